@@ -1,0 +1,41 @@
+cmake_minimum_required(VERSION 3.25)
+project(vplc VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+option(VPLC_TESTS "Build the tests" ON)
+set(VPLC_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
+
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+if(VPLC_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${VPLC_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${VPLC_SANITIZE})
+endif()
+
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(fmt REQUIRED)
+include(cmake/targets.cmake)
+
+vplc_add_folders(src)
+
+file(GLOB commands CONFIGURE_DEPENDS src/cli/*.cpp)
+add_executable(vplc ${commands})
+target_compile_definitions(vplc PRIVATE VPLC_VERSION="${PROJECT_VERSION}")
+get_property(libraries GLOBAL PROPERTY VPLC_LIBRARIES)
+target_link_libraries(vplc PRIVATE ${libraries})
+
+if(VPLC_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  vplc_add_folders(tests)
+endif()

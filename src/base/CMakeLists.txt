@@ -1,0 +1,1 @@
+vplc_library(base fmt::fmt Threads::Threads)

@@ -1,0 +1,36 @@
+#include "base/file.hpp"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <cstring>
+#include <fstream>
+
+#include "base/error.hpp"
+
+namespace vplc {
+
+std::string read_file(const std::filesystem::path& path, std::size_t max_bytes) {
+  std::ifstream file(path, std::ios::binary);
+  std::string content;
+  std::array<char, 65536> chunk;
+  while (file && content.size() <= max_bytes) {
+    file.read(chunk.data(), chunk.size());
+    content.append(chunk.data(), static_cast<std::size_t>(file.gcount()));
+  }
+  if (content.size() > max_bytes) {
+    throw InputError(
+        fmt::format("{}: larger than the limit of {} bytes", path.string(), max_bytes));
+  }
+  if (!file.eof()) throw InputError(fmt::format("{}: {}", path.string(), std::strerror(errno)));
+  return content;
+}
+
+void write_file(const std::filesystem::path& path, std::string_view content) {
+  std::ofstream file(path, std::ios::binary);
+  file << content;
+  file.close();
+  if (!file) throw std::system_error(errno, std::generic_category(), path.string());
+}
+
+}  // namespace vplc

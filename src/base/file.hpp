@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace vplc {
+
+/// The whole of a file that the user named. Throws InputError if it is unreadable or too large.
+std::string read_file(const std::filesystem::path& path, std::size_t max_bytes);
+
+/// Creates or replaces a file. Throws std::system_error.
+void write_file(const std::filesystem::path& path, std::string_view content);
+
+}  // namespace vplc

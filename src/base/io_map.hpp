@@ -1,0 +1,59 @@
+// How couplers are wired into a controller's %I and %Q areas. Shared by the plant description,
+// which reads it, and by both ends of the protocol, which follow it.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace vplc {
+
+inline constexpr std::size_t kMaxCouplersPerController = 56;
+inline constexpr std::size_t kMaxCouplersPerSegment = 16;
+inline constexpr std::size_t kMaxCouplerBytes = 256;
+inline constexpr std::size_t kMaxLatchedBits = 8;
+/// Most data bytes, each way, of one segment's couplers together. With headers it fits a
+/// 1,500-byte MTU.
+inline constexpr std::size_t kMaxSegmentBytes = 1100;
+/// Most hosts that may hold a copy of one controller.
+inline constexpr std::size_t kMaxSeats = 8;
+
+/// Bits of a coupler's status byte.
+inline constexpr std::uint8_t kStatusValid = 1;    ///< Its inputs are current.
+inline constexpr std::uint8_t kStatusSafe = 2;     ///< Its outputs were at their safe values.
+inline constexpr std::uint8_t kStatusTripped = 4;  ///< Its watchdog expired since the last scan.
+
+using Key = std::array<std::uint8_t, 16>;
+
+struct CouplerMap {
+  std::string name;
+  Region inputs;       ///< Within %I.
+  Region outputs;      ///< Within %Q.
+  Bytes safe_outputs;  ///< As long as `outputs`.
+  Bytes substitute;    ///< Inputs while it is silent. Empty: hold the last ones.
+  Duration watchdog{};
+  /// Where in %I the program finds the status byte.
+  std::optional<std::uint32_t> status_offset;
+  /// Input bits, counted from the coupler's first, whose every edge must be seen by a scan.
+  std::vector<std::uint16_t> latched_bits;
+  /// After a trip it stays safe until an operator resets it.
+  bool stay_safe = false;
+};
+
+/// Consecutive couplers of one controller that share an address.
+struct SegmentMap {
+  Address address;
+  std::uint32_t first_coupler = 0;
+  std::uint32_t coupler_count = 0;
+};
+
+struct IoMap {
+  std::vector<CouplerMap> couplers;
+  std::vector<SegmentMap> segments;
+};
+
+}  // namespace vplc

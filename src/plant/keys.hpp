@@ -1,0 +1,23 @@
+// A plant's secrets. Hosts hold the host key, from which each controller's coupler key derives.
+// A field holds only the coupler keys of its own controllers.
+#pragma once
+
+#include <string>
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+
+/// Writes whichever key files are missing, readable by their owner alone.
+void create_keys(const Plant& plant);
+
+/// Each reader throws InputError if the file is missing, malformed or open to other users.
+Key read_host_key(const Plant& plant);
+Key derive_coupler_key(const Key& host_key, std::uint32_t controller_id);
+/// By controller index. Entries of other fields' controllers are zero.
+std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field);
+
+enum class Access : std::uint8_t { read_only, operate };
+std::string read_token(const Plant& plant, Access access);
+
+}  // namespace vplc::plant

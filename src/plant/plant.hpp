@@ -1,0 +1,119 @@
+// The plant description, read and checked. Things refer to each other by index into its vectors.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/io_map.hpp"
+#include "st/program.hpp"
+
+namespace vplc::plant {
+
+/// Periods fall into classes, and each class runs on threads of its own, so that slow scans do
+/// not delay fast ones.
+inline constexpr std::uint32_t kPeriodClasses = 3;
+
+struct Host {
+  std::string name;
+  std::string rack;
+  /// Its HTTP API is on this TCP port. Lane `i` is on UDP port `address.port + i`.
+  Address address;
+  /// It has `cores * kPeriodClasses` lanes.
+  std::uint32_t cores = 1;
+  std::uint64_t link_bits_per_second = 10'000'000'000;
+  std::filesystem::path data_folder;
+};
+
+/// A process that plays couplers.
+struct Field {
+  std::string name;
+};
+
+/// The simulated machinery behind a controller's couplers.
+struct ModelChoice {
+  std::string kind;  ///< Empty: none.
+  std::uint64_t seed = 0;
+};
+
+struct InitialValue {
+  std::string tag;
+  std::string text;
+};
+
+struct Controller {
+  std::string name;
+  /// From the name, so it stays the same when the description changes. Unique, and not 0.
+  std::uint32_t id = 0;
+  std::string line;
+  Duration period{};
+  /// Scans start this long after a multiple of the period.
+  Duration phase{};
+  std::vector<std::filesystem::path> program_files;
+  std::string program_name;
+  std::uint32_t step_budget = st::CompileOptions{}.step_budget;
+  std::vector<InitialValue> initial_values;
+  std::uint32_t standbys = 1;
+  bool stop_on_standby_loss = false;
+  /// Expected time of one scan, for placement and capacity.
+  Duration scan_cost{};
+  IoMap io;
+  std::uint32_t field = 0;
+  ModelChoice model;
+  /// The hosts that may hold a copy, best first: the usual primary, the usual standby, then
+  /// spares. At most kMaxSeats.
+  std::vector<std::uint32_t> seats;
+};
+
+enum class Release : std::uint8_t { by_primary, by_standby };
+enum class ChangeDetection : std::uint8_t { marks, compare, whole_image };
+
+/// The [tuning] table. Defaults suit a plant network with round trips well under the period.
+struct Tuning {
+  Release release = Release::by_standby;
+  ChangeDetection changes = ChangeDetection::marks;
+  /// The share of a period that a copy waits for its late partner before going on alone.
+  double suspicion = 0.35;
+  /// Messages for one destination share a datagram.
+  bool share_datagrams = true;
+  /// Runs of datagrams for one destination go to the kernel in one piece (GSO and GRO).
+  bool offload = true;
+};
+
+struct Plant {
+  std::string name;
+  std::filesystem::path file;
+  std::filesystem::path keys_folder;
+  std::filesystem::path cache_folder;
+  Tuning tuning;
+  std::vector<Host> hosts;
+  std::vector<Field> fields;
+  std::vector<Controller> controllers;
+
+  /// Each throws InputError, which suggests a near name.
+  [[nodiscard]] std::uint32_t host_index(std::string_view host_name) const;
+  [[nodiscard]] std::uint32_t field_index(std::string_view field_name) const;
+  [[nodiscard]] std::uint32_t controller_index(std::string_view controller_name) const;
+};
+
+/// Reads, checks and places. Compiles nothing. Throws InputError naming file, line and cause.
+Plant load(const std::filesystem::path& file);
+
+/// The lane of `host` that runs its copy of `controller`. `lane % kPeriodClasses` is the class,
+/// 0 being the fastest.
+std::uint32_t lane_of(const Host& host, const Controller& controller);
+Address lane_address(const Host& host, const Controller& controller);
+
+/// A controller's program, and its image before the first scan.
+struct Loaded {
+  std::shared_ptr<const st::Program> program;
+  /// Shared by controllers that have the same program and initial values.
+  std::shared_ptr<const Bytes> initial_image;
+};
+
+/// Compiles in parallel, each distinct program once. The result follows `controllers`.
+std::vector<Loaded> load_programs(const Plant& plant,
+                                  const std::vector<std::uint32_t>& controllers);
+
+}  // namespace vplc::plant

@@ -1,0 +1,108 @@
+// A compiled Structured Text program. All of its state is one flat image with no addresses in it,
+// so a copy of the image continues on any host.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace vplc::st {
+
+/// Images are a whole number of lines, and writes are marked by the line.
+inline constexpr std::uint32_t kLineBytes = 64;
+inline constexpr std::uint32_t kMaxImageBytes = 4U << 20;
+
+enum class FaultKind : std::uint8_t {
+  none,
+  index_out_of_range,
+  division_by_zero,
+  step_budget,
+  bad_reference,
+  value_out_of_range,
+};
+
+/// Why a scan stopped. The same image and time give the same fault on every host.
+struct Fault {
+  FaultKind kind = FaultKind::none;
+  std::uint32_t site = 0;  ///< Names a source position to `Program::describe`.
+
+  explicit operator bool() const { return kind != FaultKind::none; }
+  bool operator==(const Fault&) const = default;
+};
+
+struct Type;
+
+/// A variable, or a part of one, such as `Recipe[3].Volume`.
+struct Tag {
+  std::string name;
+  std::string type_name;
+  Region region;                    ///< Within the image.
+  std::optional<std::uint8_t> bit;  ///< For a BOOL that is one bit of the byte at `region`.
+  bool retained = false;
+  bool writable = true;  ///< False for constants, inputs and references.
+  const Type* type = nullptr;
+};
+
+class Program {
+ public:
+  virtual ~Program() = default;
+
+  /// Runs one scan. `image` is `initial_image().size()` bytes, aligned to 16. `time` is what the
+  /// timers see. `marks` has a byte for each line: a program compiled with `mark_writes` makes
+  /// it non-zero for every line that it may have changed. Never allocates, locks or throws, and
+  /// may run on several images at once.
+  virtual Fault scan(std::uint8_t* image, Duration time, std::uint8_t* marks) const noexcept = 0;
+
+  [[nodiscard]] virtual ByteView initial_image() const = 0;
+  /// Where %I and %Q lie in the image. Each ends after its last declared variable.
+  [[nodiscard]] virtual Region inputs() const = 0;
+  [[nodiscard]] virtual Region outputs() const = 0;
+  [[nodiscard]] virtual bool marks_writes() const = 0;
+  /// Equal for two programs only if they have one layout and compute the same bits.
+  [[nodiscard]] virtual std::uint64_t fingerprint() const = 0;
+
+  /// "file:line:column: cause".
+  [[nodiscard]] virtual std::string describe(Fault fault) const = 0;
+
+  /// The PROGRAM's variables and the globals, in order of declaration.
+  [[nodiscard]] virtual std::vector<Tag> tags() const = 0;
+  /// Any letter case. Throws InputError, which suggests a near name.
+  [[nodiscard]] virtual Tag find_tag(std::string_view path) const = 0;
+  /// `value` is the tag's region. Arrays and structures print as initial values do.
+  [[nodiscard]] virtual std::string format(const Tag& tag, ByteView value) const = 0;
+  /// The inverse of `format`: the tag's whole region, or 0 or 1 for a bit. Throws InputError.
+  [[nodiscard]] virtual Bytes parse(const Tag& tag, std::string_view text) const = 0;
+
+  /// Names, types and places of all variables, as versioned text that is stored beside an image.
+  [[nodiscard]] virtual const std::string& layout() const = 0;
+};
+
+struct CompileOptions {
+  /// Which PROGRAM to run. May be empty if there is one, or a CONFIGURATION.
+  std::string program_name;
+  /// The controller's period, which a CONFIGURATION's task intervals must be multiples of.
+  Duration period = std::chrono::milliseconds(10);
+  /// Loop rounds that one scan may take.
+  std::uint32_t step_budget = 1'000'000;
+  bool mark_writes = true;
+  /// Where compiled code is kept between runs. Safe to share between processes.
+  std::filesystem::path cache_folder;
+};
+
+/// Thread-safe. Throws InputError with every diagnostic.
+std::shared_ptr<const Program> compile(const std::vector<std::filesystem::path>& files,
+                                       const CompileOptions& options);
+
+enum class Carry : std::uint8_t { retained_only, everything };
+
+/// Copies variables by name and type from an image with another layout into `new_image`, which
+/// holds initial values. Returns a sentence for each retained value that was dropped or narrowed.
+std::vector<std::string> carry_over(const std::string& old_layout, ByteView old_image,
+                                    const std::string& new_layout, ByteSpan new_image, Carry carry);
+
+}  // namespace vplc::st
