@@ -8,7 +8,8 @@
 
 namespace vplc::plant {
 
-/// Writes whichever key files are missing, readable by their owner alone.
+/// Writes whichever key files are missing, readable by their owner alone, and brings the fields'
+/// up to date. Does nothing on a machine that has a field's keys and no host key.
 void create_keys(const Plant& plant);
 
 /// Each reader throws InputError if the file is missing, malformed or open to other users.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -14,6 +15,12 @@ namespace vplc::plant {
 /// Periods fall into classes, and each class runs on threads of its own, so that slow scans do
 /// not delay fast ones.
 inline constexpr std::uint32_t kPeriodClasses = 3;
+
+inline constexpr Duration kShortestPeriod = std::chrono::milliseconds(1);
+inline constexpr Duration kLongestPeriod = std::chrono::seconds(60);
+inline constexpr std::uint32_t kMaxHosts = 2'000;
+inline constexpr std::uint32_t kMaxControllers = 50'000;
+inline constexpr std::uint32_t kMaxCores = 64;
 
 struct Host {
   std::string name;
@@ -40,6 +47,8 @@ struct ModelChoice {
 struct InitialValue {
   std::string tag;
   std::string text;
+
+  auto operator<=>(const InitialValue&) const = default;
 };
 
 struct Controller {
@@ -50,13 +59,15 @@ struct Controller {
   Duration period{};
   /// Scans start this long after a multiple of the period.
   Duration phase{};
+  /// Below kPeriodClasses. 0 holds the plant's shortest periods.
+  std::uint32_t period_class = 0;
   std::vector<std::filesystem::path> program_files;
   std::string program_name;
   std::uint32_t step_budget = st::CompileOptions{}.step_budget;
   std::vector<InitialValue> initial_values;
   std::uint32_t standbys = 1;
   bool stop_on_standby_loss = false;
-  /// Expected time of one scan, for placement and capacity.
+  /// Expected time of one scan, for placement and capacity. 0: not given.
   Duration scan_cost{};
   IoMap io;
   std::uint32_t field = 0;
@@ -64,6 +75,8 @@ struct Controller {
   /// The hosts that may hold a copy, best first: the usual primary, the usual standby, then
   /// spares. At most kMaxSeats.
   std::vector<std::uint32_t> seats;
+  /// Where the description declares it.
+  std::uint32_t source_line = 0;
 };
 
 enum class Release : std::uint8_t { by_primary, by_standby };
@@ -97,8 +110,15 @@ struct Plant {
   [[nodiscard]] std::uint32_t controller_index(std::string_view controller_name) const;
 };
 
+/// Gives the IPv4 address of a machine's name, if it has one.
+using Resolver = std::function<std::optional<std::uint32_t>(const std::string& name)>;
+std::optional<std::uint32_t> resolve_by_system(const std::string& name);
+
 /// Reads, checks and places. Compiles nothing. Throws InputError naming file, line and cause.
-Plant load(const std::filesystem::path& file);
+Plant load(const std::filesystem::path& file, const Resolver& resolve = resolve_by_system);
+
+/// The id of the controller with this name.
+std::uint32_t controller_id(std::string_view name);
 
 /// The lane of `host` that runs its copy of `controller`. `lane % kPeriodClasses` is the class,
 /// 0 being the fastest.

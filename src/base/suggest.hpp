@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace vplc {
+
+/// "; did you mean 'X'?" for the nearest of `names` in any letter case, or nothing if none is near.
+std::string suggestion(std::string_view wanted, const std::vector<std::string>& names);
+
+}  // namespace vplc

@@ -1,0 +1,53 @@
+#include "plant/generate.hpp"
+
+#include <fmt/core.h>
+
+#include <sstream>
+
+#include "cli/command.hpp"
+
+namespace vplc::cli {
+namespace {
+
+std::string folder;
+std::string host_addresses;
+std::string field_addresses;
+plant::GenerateOptions options;
+
+std::vector<std::string> split_at_commas(const std::string& text) {
+  std::vector<std::string> parts;
+  std::istringstream stream(text);
+  for (std::string part; std::getline(stream, part, ',');) parts.push_back(part);
+  return parts;
+}
+
+int run() {
+  options.host_addresses = split_at_commas(host_addresses);
+  options.field_addresses = split_at_commas(field_addresses);
+  fmt::print("Wrote {}, its programs and its keys\n", plant::generate(folder, options).string());
+  return kDone;
+}
+
+const Registration kGenerate({
+    "generate",
+    "Write the reference bottling plant, or that plant scaled",
+    {
+        {"DIR", &folder, "Where to write it", true},
+        {"--hosts", &options.hosts, "Hosts, in three racks"},
+        {"--controllers", &options.controllers, "Controllers at each period"},
+        {"--couplers", &options.couplers, "Mean couplers to a controller"},
+        {"--segment", &options.segment, "Most couplers to an address"},
+        {"--standbys", &options.standbys, "Standbys for each controller: 0 or 1"},
+        {"--seed", &options.seed, "Seed for sizes, costs and recipes"},
+        {"--stretch", &options.stretch, "Multiply every period by this"},
+        {"--fields", &options.fields, "Field processes; 0 for as many as needed"},
+        {"--cores", &options.cores, "Cores for each host"},
+        {"--host-addresses", &host_addresses, "Machines for the hosts, used in turn: a,b,..."},
+        {"--field-addresses", &field_addresses, "Machines for the fields, used in turn: a,b,..."},
+        {"--tuning", &options.tuning, "An entry of [tuning], as key=value; may be repeated"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli

@@ -1,0 +1,1 @@
+vplc_library(model vplc_base)

@@ -1,0 +1,62 @@
+#include "plant/address_book.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <charconv>
+#include <cstring>
+
+namespace vplc::plant {
+
+std::optional<std::uint32_t> resolve_by_system(const std::string& name) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(name.c_str(), nullptr, &hints, &found) != 0) return std::nullopt;
+  sockaddr_in address{};
+  std::memcpy(&address, found->ai_addr, sizeof address);
+  freeaddrinfo(found);
+  return ntohl(address.sin_addr.s_addr);
+}
+
+Address AddressBook::claim(const Value& value, std::uint32_t ports) {
+  const std::string& text = value.text();
+  const std::size_t colon = text.find(':');
+  const char* const end = text.data() + text.size();
+  std::uint16_t port = 0;
+  if (colon == 0 || colon == std::string::npos ||
+      std::from_chars(text.data() + colon + 1, end, port).ptr != end || port == 0) {
+    value.expected(R"(an IPv4 address or a name, and a port, such as "10.0.0.5:4000")");
+  }
+  if (port + ports - 1 > UINT16_MAX) {
+    value.refuse(fmt::format("the {} ports from {} on do not all exist", ports, port));
+  }
+  const Address first{ip_of(value, text.substr(0, colon)), port};
+  for (Address address = first; ports > 0; --ports, ++address.port) {
+    const auto [entry, fresh] = claimed_on_line_.emplace(address, value.line());
+    if (fresh) continue;
+    value.refuse(
+        fmt::format("port {} of {} is already used on line {} (a host uses {} ports for each core)",
+                    address.port, text.substr(0, colon), entry->second, kPeriodClasses));
+  }
+  return first;
+}
+
+std::uint32_t AddressBook::ip_of(const Value& value, const std::string& machine) {
+  if (const auto known = ips_.find(machine); known != ips_.end()) return known->second;
+  std::optional<std::uint32_t> ip;
+  // The system's resolver would read a mistyped "10.0.5" as 10.0.0.5, and "010" as 8.
+  if (machine.find_first_not_of("0123456789.") == std::string::npos) {
+    in_addr parsed{};
+    if (inet_pton(AF_INET, machine.c_str(), &parsed) == 1) ip = ntohl(parsed.s_addr);
+  } else {
+    ip = resolve_(machine);
+  }
+  if (!ip) value.refuse(fmt::format("'{}' is not an IPv4 address or a known name", machine));
+  if (*ip == INADDR_ANY || *ip >= INADDR_UNSPEC_GROUP) {
+    value.refuse(fmt::format("'{}' is not the address of one machine", machine));
+  }
+  return ips_[machine] = *ip;
+}
+
+}  // namespace vplc::plant

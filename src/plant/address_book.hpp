@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "plant/plant.hpp"
+#include "plant/table.hpp"
+
+namespace vplc::plant {
+
+/// Reads a description's addresses, looks each name up once, and refuses a port used twice.
+class AddressBook {
+ public:
+  explicit AddressBook(const Resolver& resolve) : resolve_(resolve) {}
+
+  /// Reads "machine:port", and takes `ports` ports from there on.
+  Address claim(const Value& value, std::uint32_t ports);
+
+ private:
+  std::uint32_t ip_of(const Value& value, const std::string& machine);
+
+  const Resolver& resolve_;
+  std::map<std::string, std::uint32_t> ips_;
+  std::map<Address, std::uint32_t> claimed_on_line_;
+};
+
+}  // namespace vplc::plant

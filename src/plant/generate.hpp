@@ -1,0 +1,36 @@
+// Writes the reference load, or that load scaled. docs/reference-load.md describes it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace vplc::plant {
+
+struct GenerateOptions {
+  std::uint32_t hosts = 30;
+  /// How many controllers at each period.
+  std::string controllers = "2ms=200,10ms=250,100ms=150";
+  /// The mean for each period.
+  std::uint32_t couplers = 15;
+  /// Most couplers to an address.
+  std::uint32_t segment = 16;
+  std::uint32_t standbys = 1;
+  std::uint64_t seed = 1;
+  /// Multiplies every period, and nothing else.
+  double stretch = 1;
+  /// 0: as many as the plant needs, and at least one for each of `field_addresses`.
+  std::uint32_t fields = 0;
+  std::uint32_t cores = 1;
+  /// Machines, used in turn. Empty: loopback addresses that depend on the folder.
+  std::vector<std::string> host_addresses;
+  std::vector<std::string> field_addresses;
+  /// Entries of the [tuning] table, each "key=value".
+  std::vector<std::string> tuning;
+};
+
+/// Writes plant.toml, programs and keys into `folder`, and returns the path of plant.toml. It
+/// replaces only a description that it wrote itself. Throws InputError.
+std::filesystem::path generate(const std::filesystem::path& folder, const GenerateOptions& options);
+
+}  // namespace vplc::plant

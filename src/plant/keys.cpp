@@ -1,0 +1,160 @@
+#include "plant/keys.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+
+namespace vplc::plant {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxKeyFileBytes = 8U << 20;
+
+fs::path host_key_file(const Plant& plant) {
+  return plant.keys_folder / "host.key";
+}
+
+fs::path field_key_file(const Plant& plant, const Field& field) {
+  return plant.keys_folder / fmt::format("field-{}.key", field.name);
+}
+
+fs::path token_file(const Plant& plant, Access access) {
+  return plant.keys_folder / (access == Access::operate ? "operate.token" : "read.token");
+}
+
+void start_sodium() {
+  static const int status = sodium_init();
+  VPLC_INVARIANT(status >= 0);
+}
+
+std::string to_hex(const Key& key) {
+  return fmt::format("{:02x}", fmt::join(key, ""));
+}
+
+Key from_hex(const std::string& text, const fs::path& file) {
+  Key key;
+  if (text.size() != 2 * key.size() ||
+      sodium_hex2bin(key.data(), key.size(), text.data(), text.size(), nullptr, nullptr, nullptr) !=
+          0) {
+    throw InputError(
+        fmt::format("{}: a key is {} hexadecimal digits", file.string(), 2 * key.size()));
+  }
+  return key;
+}
+
+std::string read_secret(const fs::path& file) {
+  if (!fs::exists(file)) {
+    throw InputError(fmt::format(
+        "{}: missing. Copy it from where the plant's keys were made, or make the first keys with "
+        "`vplc check`",
+        file.string()));
+  }
+  if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
+      fs::perms::none) {
+    throw InputError(fmt::format("{}: open to other users. Use chmod 600", file.string()));
+  }
+  return read_file(file, kMaxKeyFileBytes);
+}
+
+Key read_key(const fs::path& file) {
+  std::string text;
+  std::istringstream(read_secret(file)) >> text;
+  return from_hex(text, file);
+}
+
+/// A file beside `file` that was never readable by anyone else.
+fs::path write_draft(const fs::path& file, std::string_view content) {
+  std::string draft = file.string() + ".XXXXXX";
+  const int descriptor = mkostemp(draft.data(), O_CLOEXEC);
+  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), file.string());
+  close(descriptor);
+  write_file(draft, content);
+  return draft;
+}
+
+/// If two processes race, both end up using the winner's key.
+void create_if_missing(const fs::path& file) {
+  if (fs::exists(file)) return;
+  Key key;
+  randombytes_buf(key.data(), key.size());
+  const fs::path draft = write_draft(file, to_hex(key) + '\n');
+  std::error_code error;
+  fs::create_hard_link(draft, file, error);
+  fs::remove(draft);
+  if (error && error != std::errc::file_exists) throw std::system_error(error, file.string());
+}
+
+}  // namespace
+
+void create_keys(const Plant& plant) {
+  start_sodium();
+  const auto has_keys = [&](const Field& each) { return fs::exists(field_key_file(plant, each)); };
+  // This is a field's machine. A new host key would match nothing in the plant.
+  if (!fs::exists(host_key_file(plant)) && std::ranges::any_of(plant.fields, has_keys)) return;
+  if (fs::create_directories(plant.keys_folder)) {
+    fs::permissions(plant.keys_folder, fs::perms::owner_all);
+  }
+  create_if_missing(host_key_file(plant));
+  create_if_missing(token_file(plant, Access::read_only));
+  create_if_missing(token_file(plant, Access::operate));
+
+  const Key host_key = read_host_key(plant);
+  std::vector<std::string> contents(plant.fields.size());
+  for (const Controller& controller : plant.controllers) {
+    contents[controller.field] += fmt::format("{} {}\n", controller.name,
+                                              to_hex(derive_coupler_key(host_key, controller.id)));
+  }
+  for (std::size_t field = 0; field < plant.fields.size(); ++field) {
+    const fs::path file = field_key_file(plant, plant.fields[field]);
+    if (fs::exists(file) && read_secret(file) == contents[field]) continue;
+    fs::rename(write_draft(file, contents[field]), file);
+  }
+}
+
+Key read_host_key(const Plant& plant) {
+  return read_key(host_key_file(plant));
+}
+
+Key derive_coupler_key(const Key& host_key, std::uint32_t controller_id) {
+  start_sodium();
+  const std::string label = fmt::format("vplc coupler key {}", controller_id);
+  const Bytes message(label.begin(), label.end());
+  Key key;
+  crypto_generichash(key.data(), key.size(), message.data(), message.size(), host_key.data(),
+                     host_key.size());
+  return key;
+}
+
+std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field) {
+  const fs::path file = field_key_file(plant, plant.fields[field]);
+  std::istringstream lines(read_secret(file));
+  std::map<std::string, Key> by_name;
+  for (std::string name, hex; lines >> name >> hex;) by_name[name] = from_hex(hex, file);
+  std::vector<Key> keys(plant.controllers.size());
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const Controller& controller = plant.controllers[index];
+    if (controller.field != field) continue;
+    const auto found = by_name.find(controller.name);
+    if (found == by_name.end()) {
+      throw InputError(fmt::format("{}: no key for '{}'. Run `vplc check` where the host key is",
+                                   file.string(), controller.name));
+    }
+    keys[index] = found->second;
+  }
+  return keys;
+}
+
+std::string read_token(const Plant& plant, Access access) {
+  return to_hex(read_key(token_file(plant, access)));
+}
+
+}  // namespace vplc::plant

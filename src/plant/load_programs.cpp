@@ -1,0 +1,105 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <map>
+#include <thread>
+
+#include "base/error.hpp"
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+namespace {
+
+using ProgramPointer = std::shared_ptr<const st::Program>;
+
+[[noreturn]] void refuse(const Plant& plant, const Controller& controller, std::string_view cause) {
+  throw InputError(fmt::format("{}:{}: controller '{}': {}", plant.file.string(),
+                               controller.source_line, controller.name, cause));
+}
+
+auto program_key(const Controller& controller) {
+  return std::tie(controller.program_files, controller.program_name, controller.period,
+                  controller.step_budget);
+}
+
+ProgramPointer compile(const Plant& plant, const Controller& controller) {
+  for (const std::filesystem::path& file : controller.program_files) {
+    if (!std::filesystem::exists(file)) {
+      refuse(plant, controller, fmt::format("there is no file {}", file.string()));
+    }
+  }
+  return st::compile(controller.program_files,
+                     {.program_name = controller.program_name,
+                      .period = controller.period,
+                      .step_budget = controller.step_budget,
+                      .mark_writes = plant.tuning.changes == ChangeDetection::marks,
+                      .cache_folder = plant.cache_folder});
+}
+
+std::vector<ProgramPointer> compile_all(const Plant& plant,
+                                        const std::vector<const Controller*>& controllers) {
+  std::vector<ProgramPointer> programs(controllers.size());
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t index = next++; index < programs.size(); index = next++) {
+      programs[index] = compile(plant, *controllers[index]);
+    }
+  };
+  std::vector<std::future<void>> workers(
+      std::min<std::size_t>(programs.size(), std::max(1U, std::thread::hardware_concurrency())));
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, work);
+  for (std::future<void>& worker : workers) worker.get();
+  return programs;
+}
+
+Bytes initial_image(const Plant& plant, const Controller& controller, const st::Program& program) {
+  Bytes image(program.initial_image().begin(), program.initial_image().end());
+  for (const InitialValue& value : controller.initial_values) {
+    try {
+      const st::Tag tag = program.find_tag(value.tag);
+      if (!tag.writable) throw InputError("it is a constant or an input");
+      const Bytes bytes = program.parse(tag, value.text);
+      if (tag.bit) {
+        std::uint8_t& byte = image[tag.region.offset];
+        byte = (byte & ~(1U << *tag.bit)) | (bytes[0] << *tag.bit);
+      } else {
+        std::ranges::copy(bytes, image.begin() + tag.region.offset);
+      }
+    } catch (const InputError& error) {
+      refuse(plant, controller, fmt::format("initial value of {}: {}", value.tag, error.what()));
+    }
+  }
+  return image;
+}
+
+}  // namespace
+
+std::vector<Loaded> load_programs(const Plant& plant,
+                                  const std::vector<std::uint32_t>& controllers) {
+  std::map<decltype(program_key(plant.controllers[0])), std::size_t> program_of;
+  std::vector<const Controller*> first_users;
+  for (const std::uint32_t index : controllers) {
+    const Controller& controller = plant.controllers[index];
+    if (program_of.emplace(program_key(controller), first_users.size()).second) {
+      first_users.push_back(&controller);
+    }
+  }
+  const std::vector<ProgramPointer> programs = compile_all(plant, first_users);
+
+  std::map<std::pair<ProgramPointer, std::vector<InitialValue>>, std::shared_ptr<const Bytes>>
+      images;
+  std::vector<Loaded> loaded;
+  loaded.reserve(controllers.size());
+  for (const std::uint32_t index : controllers) {
+    const Controller& controller = plant.controllers[index];
+    const ProgramPointer& program = programs[program_of.at(program_key(controller))];
+    std::shared_ptr<const Bytes>& image = images[{program, controller.initial_values}];
+    if (!image) image = std::make_shared<Bytes>(initial_image(plant, controller, *program));
+    loaded.push_back({program, image});
+  }
+  return loaded;
+}
+
+}  // namespace vplc::plant

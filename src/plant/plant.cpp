@@ -1,0 +1,52 @@
+#include "plant/plant.hpp"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "base/suggest.hpp"
+
+namespace vplc::plant {
+namespace {
+
+template <typename Named>
+std::uint32_t index_of(const std::vector<Named>& all, std::string_view name,
+                       std::string_view what) {
+  const auto found = std::ranges::find(all, name, &Named::name);
+  if (found != all.end()) return static_cast<std::uint32_t>(found - all.begin());
+  std::vector<std::string> names;
+  names.reserve(all.size());
+  for (const Named& each : all) names.push_back(each.name);
+  throw InputError(fmt::format("the plant has no {} '{}'{}", what, name, suggestion(name, names)));
+}
+
+}  // namespace
+
+std::uint32_t Plant::host_index(std::string_view host_name) const {
+  return index_of(hosts, host_name, "host");
+}
+
+std::uint32_t Plant::field_index(std::string_view field_name) const {
+  return index_of(fields, field_name, "field");
+}
+
+std::uint32_t Plant::controller_index(std::string_view controller_name) const {
+  return index_of(controllers, controller_name, "controller");
+}
+
+std::uint32_t controller_id(std::string_view name) {
+  return std::max<std::uint32_t>(1, XXH32(name.data(), name.size(), 0));
+}
+
+std::uint32_t lane_of(const Host& host, const Controller& controller) {
+  return controller.id % host.cores * kPeriodClasses + controller.period_class;
+}
+
+Address lane_address(const Host& host, const Controller& controller) {
+  return {host.address.ip,
+          static_cast<std::uint16_t>(host.address.port + lane_of(host, controller))};
+}
+
+}  // namespace vplc::plant
