@@ -1,0 +1,65 @@
+// What a lane tells a recorder. Calls come on the scan path: they must not block or allocate.
+#pragma once
+
+#include "controller/spec.hpp"
+
+namespace vplc::controller {
+
+/// Everything that one scan was computed from. It is reported before anything of the scan is
+/// sent. The scan may yet be discarded, if another copy takes over without it.
+struct ScanInput {
+  std::uint32_t controller = 0;
+  ScanId scan;
+  ScanId previous;
+  /// What the program's timers saw.
+  Duration time{};
+  /// The whole %I area. It was written first.
+  ByteView inputs;
+  /// Each a run of wire::Patch. They were applied next, in order.
+  std::span<const ByteView> writes;
+  /// Then the program ran, unless it is faulted or stopped. A scan that faults changes nothing:
+  /// it is reported as one that did not run, with the former inputs and no writes.
+  bool ran = true;
+  /// For each segment, its clock at the newest sample used so far.
+  std::span<const Instant> sampled;
+  /// Couplers whose inputs this scan took from that sample, and those that count as valid. The
+  /// others keep their last inputs, or take their substitute once invalid.
+  std::uint64_t refreshed = 0;
+  std::uint64_t valid = 0;
+  /// Periods skipped just before this scan.
+  std::uint32_t missed = 0;
+  Instant due;
+  Instant began;
+  Instant ended;
+};
+
+enum class Milestone : std::uint8_t {
+  held,             ///< A standby holds the scan.
+  acknowledged,     ///< The owner knows that.
+  released,         ///< This copy sent the scan's frames for the first time.
+  resent,           ///< It sent a frame or a record again.
+  claimed,          ///< It asked for promises.
+  promised,         ///< It has enough, and began to commit.
+  took_over,        ///< It owns the epoch, and was the standby. The controller is degraded.
+  went_on_alone,    ///< It owns the epoch, and was the primary. The controller is degraded.
+  handed_over,      ///< It owns the epoch by agreement, still protected.
+  sealed,           ///< The former partner can no longer rescue the controller.
+  paired,           ///< The controller is protected again.
+  yielded,          ///< It gave way to another copy.
+  mismatch,         ///< Its state failed a checksum.
+  faulted,          ///< The program faulted.
+  stopped_cleanly,  ///< The run has ended, with nothing lost.
+};
+inline constexpr std::size_t kMilestones = 15;
+
+class Observer {
+ public:
+  virtual ~Observer() = default;
+  /// A run starts from this program image. Its first scan has `from` as `previous`.
+  virtual void started(std::uint32_t controller, ScanId from, ByteView image) = 0;
+  virtual void scanned(const ScanInput& input) = 0;
+  virtual void reached(std::uint32_t controller, Milestone milestone, Epoch epoch, Cycle cycle,
+                       Instant time) = 0;
+};
+
+}  // namespace vplc::controller

@@ -1,0 +1,68 @@
+// A client's call on one controller. The lane calls `finish` exactly once, soon after the deadline
+// at the latest, and does not touch the request afterwards.
+#pragma once
+
+#include "controller/spec.hpp"
+
+namespace vplc::controller {
+
+/// How many of its latest writes a controller remembers, to recognise a retry.
+inline constexpr std::size_t kRememberedWrites = 512;
+
+enum class Outcome : std::uint8_t {
+  done,
+  /// Ask another host, or again shortly. A write may or may not have taken effect, so repeat it
+  /// with the same id.
+  not_owner,
+  /// Too many requests are waiting. Nothing was done.
+  busy,
+  /// As for `not_owner`, a write may or may not have taken effect.
+  timed_out,
+  /// The write took effect, but a disk did not confirm it in time.
+  not_saved,
+  /// For `restart`: the controller is running.
+  running,
+  /// For `restart`: the host in `seat` has a newer state, so ask there.
+  newer_elsewhere,
+  /// For `restart`: no majority of the controller's hosts answered.
+  too_few_hosts,
+};
+
+enum class RunCommand : std::uint8_t { none, run, stop };
+
+class Request {
+ public:
+  enum class Kind : std::uint8_t {
+    read,
+    write,
+    /// Starts a lost controller from the newest state that survives.
+    restart,
+  };
+
+  virtual ~Request() = default;
+  virtual void finish(Outcome outcome) noexcept = 0;
+
+  Kind kind = Kind::read;
+  Instant deadline;
+
+  /// Read: the part of the program's image to copy into `bytes`, which must be that large.
+  Region region;
+  /// Write: a run of wire::Patch.
+  Bytes bytes;
+  /// Write: chosen at random by the client, and not 0.
+  std::uint64_t id = 0;
+  /// Write: `run` also clears a fault.
+  RunCommand command = RunCommand::none;
+
+  /// Result: the scan that was read, that holds the write, or that was restored.
+  ScanId scan;
+  /// Result: how many copies hold that scan.
+  std::uint8_t copies = 0;
+  /// Result of `restart`: the highest cycle that any coupler reports as applied.
+  Cycle last_applied = 0;
+  /// Result of `restart`: time since the restored state was saved.
+  Duration age{};
+  SeatIndex seat = 0;
+};
+
+}  // namespace vplc::controller

@@ -1,0 +1,46 @@
+// What one host needs to know to take part in one controller.
+#pragma once
+
+#include <memory>
+
+#include "base/io_map.hpp"
+#include "st/program.hpp"
+#include "wire/ids.hpp"
+
+namespace vplc::controller {
+
+using wire::Cycle;
+using wire::Epoch;
+using wire::Life;
+using wire::ScanId;
+using wire::SeatIndex;
+
+struct SeatPlace {
+  Address lane;
+  std::uint32_t rack = 0;
+};
+
+struct Spec {
+  std::uint32_t id = 0;
+  Duration period{};
+  Duration phase{};
+  std::shared_ptr<const st::Program> program;
+  std::shared_ptr<const Bytes> initial_image;
+  IoMap io;
+  Key coupler_key{};
+  /// Best first. With a single seat the controller runs with no standby.
+  std::vector<SeatPlace> seats;
+  SeatIndex seat = 0;
+  bool stop_on_standby_loss = false;
+
+  /// The standby sends a scan's outputs, which saves the hop back to the primary.
+  bool standby_releases = true;
+  /// Every record carries the whole image. Only for comparison.
+  bool ship_whole_image = false;
+  /// The share of a period that a copy waits for its late partner.
+  double suspicion = 0.35;
+  /// Where a first start begins counting.
+  Cycle first_cycle = 1;
+};
+
+}  // namespace vplc::controller

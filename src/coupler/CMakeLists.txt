@@ -1,0 +1,1 @@
+vplc_library(coupler vplc_wire)

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <array>
+
+#include "base/io_map.hpp"
+
+namespace vplc::coupler {
+
+/// Lets the scans see every edge of a coupler's latched inputs exactly once. Each level is shown
+/// until a released scan has used it, and edges that come meanwhile queue up.
+class EdgeLatch {
+ public:
+  /// Counts the edges since the last call.
+  void notice(std::span<const std::uint16_t> bits, ByteView inputs);
+  /// Replaces the latched bits of a sample taken at `now`.
+  void show(std::span<const std::uint16_t> bits, ByteSpan inputs, Instant now);
+  /// A released scan used the sample taken at `sampled`.
+  void confirm(Instant sampled);
+
+ private:
+  std::array<std::uint8_t, kMaxLatchedBits> queued_edges_{};
+  std::array<Instant, kMaxLatchedBits> shown_since_{};
+  std::uint8_t levels_ = 0;
+  std::uint8_t shown_ = 0;
+  std::uint8_t unconfirmed_ = 0;
+};
+
+}  // namespace vplc::coupler

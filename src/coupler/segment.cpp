@@ -1,0 +1,188 @@
+#include "coupler/segment.hpp"
+
+#include <algorithm>
+
+#include "base/bits.hpp"
+#include "base/error.hpp"
+#include "base/random.hpp"
+
+namespace vplc::coupler {
+
+Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,
+                 const Key& key) {
+  const SegmentMap& map = io.segments[segment];
+  return {controller,  static_cast<wire::PostIndex>(segment),
+          period,      std::span(io.couplers).subspan(map.first_coupler, map.coupler_count),
+          map.address, key};
+}
+
+Segment::Segment(const Wiring& wiring, std::uint64_t seed) : seed_(seed), clock_(new_life()) {
+  for (std::size_t i = 0; i < wiring.couplers.size(); ++i) power_on(i);
+}
+
+wire::Life Segment::new_life() {
+  seed_ = Random(seed_).next();
+  return static_cast<wire::Life>(seed_) | 1;
+}
+
+wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant arrived,
+                               Instant now, Terminals& terminals, Replies& replies) {
+  replies.count = 0;
+  const std::optional<wire::Envelope> envelope = wire::read_envelope(datagram);
+  if (!envelope) return wire::Receipt::malformed;
+  const wire::Receipt receipt =
+      wire::verify(datagram, *envelope, wiring.key, wiring.address, replays_);
+  if (receipt != wire::Receipt::accepted || powered_ == 0) return receipt;
+
+  wire::Reader reader(wire::payload_of(datagram));
+  const wire::Parcel parcel = wire::read_parcel(reader);
+  if (!reader.complete() || parcel.controller != wiring.controller) return wire::Receipt::malformed;
+
+  if (parcel.kind == wire::Kind::frame) {
+    const auto frame = wire::decode<wire::Frame>(parcel.body);
+    if (!frame || !take(wiring, *frame, arrived, terminals)) return wire::Receipt::malformed;
+    replies.answer = sample(wiring, frame->scan.cycle, now, terminals, replies.entries);
+    reply(wiring, frame->owner, replies.answer, replies);
+    if (frame->listener.port != 0) reply(wiring, frame->listener, replies.answer, replies);
+    return receipt;
+  }
+  const auto claim = wire::decode<wire::Claim>(parcel.body);
+  if (parcel.kind != wire::Kind::claim || !claim) return wire::Receipt::malformed;
+  std::array<std::uint8_t, wire::kMaxPayloadBytes> ballots;
+  const wire::Vote vote = judge(wiring, *claim, ballots);
+  // The inputs go first, so that the winner has them for its first scan.
+  replies.answer = sample(wiring, claim->held.cycle, now, terminals, replies.entries);
+  reply(wiring, claim->claimant, replies.answer, replies);
+  reply(wiring, claim->claimant, vote, replies);
+  return receipt;
+}
+
+template <typename Message>
+void Segment::reply(const Wiring& wiring, Address to, const Message& message, Replies& replies) {
+  auto* session = std::ranges::find(sessions_, to, &wire::Envelope::destination);
+  if (session == sessions_.end()) *--session = {wiring.controller, to, new_life(), 0};
+  std::rotate(sessions_.begin(), session, session + 1);
+  sessions_.front().advance();
+
+  wire::Datagram& datagram = replies.datagrams[replies.count++];
+  wire::Writer writer(datagram.payload_room());
+  wire::write_parcel(writer, wiring.controller, message);
+  VPLC_INVARIANT(writer.ok());
+  wire::seal(datagram, writer.written().size(), sessions_.front(), wiring.key);
+}
+
+bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arrived,
+                   Terminals& terminals) {
+  if (frame.named >> wiring.couplers.size() != 0) return false;
+  std::size_t expected_bytes = 0;
+  for (const std::size_t i : Bits(frame.named)) {
+    expected_bytes += sizeof(wire::Life) + wiring.couplers[i].outputs.size;
+  }
+  if (frame.entries.size() != expected_bytes) return false;
+
+  wire::Reader entries(frame.entries);
+  for (const std::size_t i : Bits(frame.named)) {
+    const CouplerMap& map = wiring.couplers[i];
+    wire::Life life = 0;
+    entries(life);
+    const ByteView outputs = entries.raw(map.outputs.size);
+    if (!has_bit(powered_, i) || life != couplers_[i].life) continue;
+    // Outputs computed from old inputs are stale, however new their cycle is.
+    const bool current = frame.sampled >= arrived - (map.watchdog + wiring.period);
+    if (current && couplers_[i].arbiter.take(frame)) {
+      drive(wiring, i, outputs, frame, arrived, terminals);
+    }
+  }
+  return true;
+}
+
+void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
+                    const wire::Frame& frame, Instant arrived, Terminals& terminals) {
+  Coupler& coupler = couplers_[index];
+  expire(wiring, index, arrived, terminals);
+  if (frame.halted) {
+    if (coupler.driving) terminals.go_safe(index, SafeCause::program_halted, arrived);
+    coupler.driving = false;
+    return;
+  }
+  coupler.latch.confirm(frame.sampled);
+  if (frame.sampled >= coupler.trip_shown) coupler.trip_unseen = false;
+  if (coupler.locked) return;
+  coupler.driving = true;
+  coupler.expires = arrived + wiring.couplers[index].watchdog;
+  terminals.apply(index, outputs, frame, arrived);
+}
+
+void Segment::expire(const Wiring& wiring, std::size_t index, Instant time, Terminals& terminals) {
+  Coupler& coupler = couplers_[index];
+  if (!coupler.driving || time <= coupler.expires) return;
+  coupler.driving = false;
+  coupler.locked = wiring.couplers[index].stay_safe;
+  coupler.trip_unseen = true;
+  coupler.trip_shown = kNever;
+  terminals.go_safe(index, SafeCause::watchdog, coupler.expires);
+}
+
+Instant Segment::check_watchdogs(const Wiring& wiring, Instant drained, Terminals& terminals) {
+  Instant next = kNever;
+  for (const std::size_t i : Bits(powered_)) {
+    expire(wiring, i, drained, terminals);
+    if (couplers_[i].driving) next = std::min(next, couplers_[i].expires + Duration(1));
+  }
+  return next;
+}
+
+wire::Vote Segment::judge(const Wiring& wiring, const wire::Claim& claim, ByteSpan entries) {
+  wire::Writer writer(entries);
+  for (const std::size_t i : Bits(powered_)) {
+    Arbiter& arbiter = couplers_[i].arbiter;
+    const wire::Verdict verdict = arbiter.judge(claim);
+    writer(wire::Ballot{couplers_[i].life, verdict, arbiter.promised(), arbiter.committed(),
+                        arbiter.applied()});
+  }
+  return {wiring.post, claim.ticket, powered_, writer.written()};
+}
+
+wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant now,
+                             Terminals& terminals, ByteSpan entries) {
+  last_sample_ = std::max(now, last_sample_ + Duration(1));
+  wire::Answer answer{wiring.post, clock_, last_sample_, asked};
+  wire::Writer writer(entries);
+  for (const std::size_t i : Bits(powered_)) {
+    const CouplerMap& map = wiring.couplers[i];
+    Coupler& coupler = couplers_[i];
+    answer.promised = std::max(answer.promised, coupler.arbiter.promised());
+    answer.committed = std::max(answer.committed, coupler.arbiter.committed());
+    answer.applied = std::max(answer.applied, coupler.arbiter.applied().cycle);
+    if (coupler.trip_unseen) coupler.trip_shown = std::min(coupler.trip_shown, last_sample_);
+    writer(coupler.life,
+           static_cast<std::uint8_t>(kStatusValid | (coupler.driving ? 0 : kStatusSafe) |
+                                     (coupler.trip_unseen ? kStatusTripped : 0)));
+    const ByteSpan inputs = writer.reserve(map.inputs.size);
+    terminals.sense(i, inputs, last_sample_);
+    if (map.latched_bits.empty()) continue;
+    coupler.latch.notice(map.latched_bits, inputs);
+    coupler.latch.show(map.latched_bits, inputs, last_sample_);
+  }
+  answer.present = powered_;
+  answer.entries = writer.written();
+  return answer;
+}
+
+void Segment::notice_inputs(const Wiring& wiring, std::size_t coupler, ByteView inputs) {
+  couplers_[coupler].latch.notice(wiring.couplers[coupler].latched_bits, inputs);
+}
+
+void Segment::power_off(std::size_t coupler, Instant now, Terminals& terminals) {
+  if (couplers_[coupler].driving) terminals.go_safe(coupler, SafeCause::power_off, now);
+  couplers_[coupler].driving = false;
+  powered_ &= ~bit(coupler);
+}
+
+void Segment::power_on(std::size_t coupler) {
+  if (has_bit(powered_, coupler)) return;
+  couplers_[coupler] = {.life = new_life()};
+  powered_ |= bit(coupler);
+}
+
+}  // namespace vplc::coupler

@@ -1,0 +1,111 @@
+// Up to 16 couplers behind one address. Each has its own arbiter, watchdog and safe values.
+// A Segment owns no socket or clock, and is plain bytes that may be copied with memcpy.
+#pragma once
+
+#include "coupler/arbiter.hpp"
+#include "coupler/edge_latch.hpp"
+#include "wire/envelope.hpp"
+
+namespace vplc::coupler {
+
+/// What a segment is configured with.
+struct Wiring {
+  std::uint32_t controller = 0;
+  wire::PostIndex post = 0;
+  Duration period{};
+  std::span<const CouplerMap> couplers;
+  Address address;
+  Key key{};
+};
+
+Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,
+                 const Key& key);
+
+enum class SafeCause : std::uint8_t { watchdog, program_halted, power_off };
+
+/// What the couplers drive and read. `coupler` counts from the segment's first.
+class Terminals {
+ public:
+  virtual ~Terminals() = default;
+  virtual void apply(std::size_t coupler, ByteView outputs, const wire::Frame& frame,
+                     Instant arrived) = 0;
+  /// The outputs take their safe values at `when`, which may be a little in the past.
+  virtual void go_safe(std::size_t coupler, SafeCause cause, Instant when) = 0;
+  virtual void sense(std::size_t coupler, ByteSpan inputs, Instant now) = 0;
+};
+
+/// Replies to one datagram. They are valid until the next call.
+struct Replies {
+  std::array<wire::Datagram, 2> datagrams;
+  std::size_t count = 0;
+  /// The sample that they carry, for recording. Its entries point into `entries`.
+  wire::Answer answer;
+  std::array<std::uint8_t, wire::kMaxPayloadBytes> entries;
+};
+
+class Segment {
+ public:
+  /// All couplers are on, and safe. `seed` must differ from one start to the next.
+  Segment(const Wiring& wiring, std::uint64_t seed);
+
+  /// Handles one datagram that the kernel received at `arrived`.
+  wire::Receipt receive(const Wiring& wiring, ByteView datagram, Instant arrived, Instant now,
+                        Terminals& terminals, Replies& replies);
+
+  /// Trips the couplers whose watchdog expired before `drained`, a time before which every
+  /// datagram has been received. Returns when the next may expire.
+  Instant check_watchdogs(const Wiring& wiring, Instant drained, Terminals& terminals);
+
+  /// Call when a latched input may have changed between two samples.
+  void notice_inputs(const Wiring& wiring, std::size_t coupler, ByteView inputs);
+
+  void power_off(std::size_t coupler, Instant now, Terminals& terminals);
+  /// The coupler remembers nothing, and is safe until an owner names its new life.
+  void power_on(std::size_t coupler);
+  /// Lets a coupler that is set to stay safe follow frames again.
+  void reset(std::size_t coupler) { couplers_[coupler].locked = false; }
+
+  [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
+
+  // The steps of `receive`, for a witness, whose messages travel in its host's datagrams.
+
+  /// False if the frame does not fit the wiring.
+  bool take(const Wiring& wiring, const wire::Frame& frame, Instant arrived, Terminals& terminals);
+  wire::Vote judge(const Wiring& wiring, const wire::Claim& claim, ByteSpan entries);
+  wire::Answer sample(const Wiring& wiring, wire::Cycle asked, Instant now, Terminals& terminals,
+                      ByteSpan entries);
+
+ private:
+  struct Coupler {
+    wire::Life life = 0;
+    bool driving = false;
+    bool locked = false;
+    /// No released scan has seen its last trip yet.
+    bool trip_unseen = false;
+    /// When a sample first showed that trip.
+    Instant trip_shown = kNever;
+    Instant expires;
+    Arbiter arbiter;
+    EdgeLatch latch;
+  };
+
+  wire::Life new_life();
+  void expire(const Wiring& wiring, std::size_t index, Instant time, Terminals& terminals);
+  void drive(const Wiring& wiring, std::size_t index, ByteView outputs, const wire::Frame& frame,
+             Instant arrived, Terminals& terminals);
+  template <typename Message>
+  void reply(const Wiring& wiring, Address to, const Message& message, Replies& replies);
+
+  /// One session for each recent destination, so that each sees unbroken sequence numbers.
+  std::array<wire::Envelope, 4> sessions_{};
+  wire::ReplayFilter replays_;
+  std::uint64_t seed_;
+  wire::Life clock_;
+  wire::CouplerMask powered_ = 0;
+  Instant last_sample_;
+  std::array<Coupler, kMaxCouplersPerSegment> couplers_{};
+};
+
+static_assert(std::is_trivially_copyable_v<Segment>);
+
+}  // namespace vplc::coupler
