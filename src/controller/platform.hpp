@@ -18,6 +18,8 @@ struct Checkpoint {
   Epoch epoch{};
   /// The run ended with this scan, and no copy can go on from another.
   bool final = false;
+  /// A client or a shutdown is waiting for it. Need not be stored.
+  bool urgent = false;
 
   bool operator==(const Checkpoint&) const = default;
 };
