@@ -1,0 +1,56 @@
+// Talks to a running plant. Calls go straight to the hosts concerned and follow takeovers. They
+// may be made from many threads at once, and report failure in their result.
+#pragma once
+
+#include <memory>
+
+#include "api/reply.hpp"
+#include "api/status.hpp"
+#include "plant/keys.hpp"
+
+namespace vplc::api {
+
+inline constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
+inline constexpr Duration kCallTimeout = std::chrono::seconds(10);
+
+/// A fresh random id for a change.
+std::string new_id();
+
+class Caller;
+
+/// Hosts and controllers are indices into the plant's lists.
+class Client {
+ public:
+  /// `plant` must outlive it. Throws InputError if the token or certificate cannot be read.
+  Client(const plant::Plant& plant, plant::Access access);
+  ~Client();
+
+  /// Asks all hosts at once. One that has not answered after `timeout` counts as down.
+  [[nodiscard]] PlantStatus status(Duration timeout = kStatusTimeout) const;
+  [[nodiscard]] std::optional<HostReport> report(std::uint32_t host,
+                                                 Duration timeout = kStatusTimeout) const;
+
+  [[nodiscard]] Reply tags(std::uint32_t controller, Duration timeout = kCallTimeout) const;
+  /// All values come from one scan, which can no longer be lost.
+  [[nodiscard]] Reply read(std::uint32_t controller, const std::vector<std::string>& tags,
+                           Duration timeout = kCallTimeout) const;
+  /// Takes effect once, however often it is repeated with the same `id`.
+  [[nodiscard]] Reply write(std::uint32_t controller, const std::string& tag,
+                            const std::string& value, const std::string& id,
+                            Duration timeout = kCallTimeout) const;
+
+  [[nodiscard]] Reply stop(std::uint32_t controller, Duration timeout = kCallTimeout) const;
+  /// For a stopped controller.
+  [[nodiscard]] Reply start(std::uint32_t controller, Duration timeout = kCallTimeout) const;
+  /// For a lost, faulted or stopped controller. Done, with no scan, if it is running already.
+  [[nodiscard]] Reply resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
+
+  /// Returns once the host has begun. Its `report` says when it is vacated.
+  [[nodiscard]] Reply drain(std::uint32_t host, Duration timeout = kCallTimeout) const;
+  [[nodiscard]] Reply undrain(std::uint32_t host, Duration timeout = kCallTimeout) const;
+
+ private:
+  std::unique_ptr<Caller> caller_;
+};
+
+}  // namespace vplc::api

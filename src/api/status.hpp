@@ -1,0 +1,58 @@
+// What hosts report of themselves, and the view of the whole plant that is merged from that.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/status.hpp"
+#include "plant/plant.hpp"
+
+namespace vplc::api {
+
+struct SeatReport {
+  controller::SeatStatus status;
+  /// "file:line:column: cause", from the owner of a faulted controller.
+  std::string fault;
+};
+
+struct HostReport {
+  std::int32_t pid = 0;
+  bool draining = false;
+  /// It is draining, and no controller depends on it any more.
+  bool vacated = false;
+  /// Summed over its lanes.
+  controller::Counters counters;
+  std::vector<std::string> alarms;
+  std::vector<SeatReport> seats;
+};
+
+enum class State : std::uint8_t { starting, protected_, degraded, faulted, stopped, lost };
+
+std::string_view name_of(State state);
+
+struct ControllerStatus {
+  State state = State::lost;
+  /// Indices of hosts.
+  std::optional<std::uint32_t> primary;
+  std::optional<std::uint32_t> standby;
+  wire::Epoch epoch{};
+  wire::Cycle cycle = 0;
+  std::string fault;
+  /// Couplers whose inputs the primary counts as valid.
+  std::uint64_t valid_couplers = 0;
+};
+
+/// Both lists follow the plant's.
+struct PlantStatus {
+  /// Nothing for a host that did not answer.
+  std::vector<std::optional<HostReport>> hosts;
+  std::vector<ControllerStatus> controllers;
+};
+
+PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts);
+
+/// What `vplc status --json` prints.
+std::string to_json(const plant::Plant& plant, const PlantStatus& status);
+
+}  // namespace vplc::api
