@@ -133,7 +133,8 @@ class Writer {
         controller.line, format_duration(controller.period));
     add("program = [\"programs/{}.st\", \"programs/station.st\", \"programs/{}.st\"]\n",
         controller.program, controller.trace_bytes > 0 ? "trace" : "no_trace");
-    add("scan_cost = \"{}\"\n", format_duration(controller.scan_cost));
+    add("scan_cost = \"{}\"\nscan_bytes = {}\n", format_duration(controller.scan_cost),
+        controller.scan_bytes);
     if (options_.standbys == 0) add("standbys = 0\n");
     add("field = \"field{}\"\nmodel = \"{}\"\nmodel_seed = {}\nstatus_at = \"%IB0\"\n", field + 1,
         controller.model, controller.seed);
@@ -187,6 +188,9 @@ fs::path generate(const fs::path& folder, const GenerateOptions& options) {
   check_range("--standbys", options.standbys, 0, 1);
   check_range("--fields", options.fields, 0, kMaxHosts);
   check_range("--cores", options.cores, 1, kMaxCores);
+  if (fs::exists(folder) && !fs::is_directory(folder)) {
+    throw InputError(fmt::format("{} is not a folder", folder.string()));
+  }
   fs::path file = folder / "plant.toml";
   if (std::string line; std::getline(std::ifstream(file), line) && line != kFirstLine) {
     throw InputError(fmt::format("{} is someone's own work: choose another folder", file.string()));
@@ -197,6 +201,16 @@ fs::path generate(const fs::path& folder, const GenerateOptions& options) {
   // The machines' names may mean something only where the plant will run.
   std::uint32_t names = 0;
   create_keys(load(file, [&](const std::string&) { return ++names; }));
+  return file;
+}
+
+fs::path write_starter(const fs::path& folder) {
+  if (fs::exists(folder) && !(fs::is_directory(folder) && fs::is_empty(folder))) {
+    throw InputError(fmt::format("{} is not an empty folder: choose another", folder.string()));
+  }
+  write_embedded("starter", folder);
+  fs::path file = folder / "plant.toml";
+  create_keys(load(file));
   return file;
 }
 

@@ -149,8 +149,8 @@ class Reader {
   void read_controller(const Value& value) {
     const Table table =
         value.table({"name", "line", "period", "program", "program_name", "step_budget", "initial",
-                     "standbys", "on_standby_loss", "scan_cost", "hosts", "field", "model",
-                     "model_seed", "watchdog", "status_at", "segment"});
+                     "standbys", "on_standby_loss", "scan_cost", "scan_bytes", "hosts", "field",
+                     "model", "model_seed", "watchdog", "status_at", "segment"});
     const Value name = table.require("name");
     Controller controller{.name = name.name(), .id = controller_id(name.name())};
     controller.source_line = value.line();
@@ -179,6 +179,9 @@ class Reader {
     }
     if (const auto cost = table.find("scan_cost")) {
       controller.scan_cost = cost->duration(Duration(1), kLongestPeriod);
+    }
+    if (const auto bytes = table.find("scan_bytes")) {
+      controller.scan_bytes = bytes->integer(1, st::kMaxImageBytes);
     }
     if (const auto values = table.find("initial")) {
       read_initial_values(*values, "", controller.initial_values);

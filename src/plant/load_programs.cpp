@@ -54,6 +54,8 @@ std::vector<ProgramPointer> compile_all(const Plant& plant,
   return programs;
 }
 
+}  // namespace
+
 Bytes initial_image(const Plant& plant, const Controller& controller, const st::Program& program) {
   Bytes image(program.initial_image().begin(), program.initial_image().end());
   for (const InitialValue& value : controller.initial_values) {
@@ -74,10 +76,8 @@ Bytes initial_image(const Plant& plant, const Controller& controller, const st::
   return image;
 }
 
-}  // namespace
-
-std::vector<Loaded> load_programs(const Plant& plant,
-                                  const std::vector<std::uint32_t>& controllers) {
+std::vector<ProgramPointer> compile_programs(const Plant& plant,
+                                             const std::vector<std::uint32_t>& controllers) {
   std::map<decltype(program_key(plant.controllers[0])), std::size_t> program_of;
   std::vector<const Controller*> first_users;
   for (const std::uint32_t index : controllers) {
@@ -86,15 +86,23 @@ std::vector<Loaded> load_programs(const Plant& plant,
       first_users.push_back(&controller);
     }
   }
-  const std::vector<ProgramPointer> programs = compile_all(plant, first_users);
+  const std::vector<ProgramPointer> distinct = compile_all(plant, first_users);
+  std::vector<ProgramPointer> programs;
+  programs.reserve(controllers.size());
+  for (const std::uint32_t index : controllers) {
+    programs.push_back(distinct[program_of.at(program_key(plant.controllers[index]))]);
+  }
+  return programs;
+}
 
+std::vector<Loaded> load_programs(const Plant& plant,
+                                  const std::vector<std::uint32_t>& controllers) {
   std::map<std::pair<ProgramPointer, std::vector<InitialValue>>, std::shared_ptr<const Bytes>>
       images;
   std::vector<Loaded> loaded;
   loaded.reserve(controllers.size());
-  for (const std::uint32_t index : controllers) {
-    const Controller& controller = plant.controllers[index];
-    const ProgramPointer& program = programs[program_of.at(program_key(controller))];
+  for (const ProgramPointer& program : compile_programs(plant, controllers)) {
+    const Controller& controller = plant.controllers[controllers[loaded.size()]];
     std::shared_ptr<const Bytes>& image = images[{program, controller.initial_values}];
     if (!image) image = std::make_shared<Bytes>(initial_image(plant, controller, *program));
     loaded.push_back({program, image});

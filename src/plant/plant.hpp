@@ -69,6 +69,8 @@ struct Controller {
   bool stop_on_standby_loss = false;
   /// Expected time of one scan, for placement and capacity. 0: not given.
   Duration scan_cost{};
+  /// Expected bytes of state that one scan changes, for capacity. 0: not given.
+  std::uint32_t scan_bytes = 0;
   IoMap io;
   std::uint32_t field = 0;
   ModelChoice model;
@@ -135,5 +137,10 @@ struct Loaded {
 /// Compiles in parallel, each distinct program once. The result follows `controllers`.
 std::vector<Loaded> load_programs(const Plant& plant,
                                   const std::vector<std::uint32_t>& controllers);
+
+/// The two halves of `load_programs`, for a caller that need not hold every image at once.
+std::vector<std::shared_ptr<const st::Program>> compile_programs(
+    const Plant& plant, const std::vector<std::uint32_t>& controllers);
+Bytes initial_image(const Plant& plant, const Controller& controller, const st::Program& program);
 
 }  // namespace vplc::plant

@@ -30,6 +30,10 @@ constexpr double kCostlyFactor = 10;
 constexpr double kLeastCostFactor = 0.7;
 constexpr double kCostFactorRange = 0.42;
 
+/// What a scan of these programs changes, besides a trace.
+constexpr std::uint32_t kBytesPerScan = 50;
+constexpr std::uint32_t kBytesPerCoupler = 3;
+
 struct Duty {
   std::string_view program;
   std::string_view model;
@@ -174,6 +178,7 @@ std::vector<DrawnController> draw_controllers(const GenerateOptions& options) {
       // 16, 4, 12 and 8 KB in turn, so that even a small plant has the worst case.
       constexpr std::array<std::uint32_t, 4> kTraceBytes{16'384, 4'096, 12'288, 8'192};
       if (index % 100 == kBusyOne) controller.trace_bytes = kTraceBytes[index / 100 % 4];
+      controller.scan_bytes = kBytesPerScan + kBytesPerCoupler * couplers + controller.trace_bytes;
       controller.seed = static_cast<std::uint32_t>(random.below(INT32_MAX));
       controller.first_changeover =
           std::chrono::round<std::chrono::milliseconds>(kChangeoverInterval * (line + 1) / kLines);

@@ -22,6 +22,7 @@ struct DrawnController {
   std::uint32_t horizon = 0;
   /// What it rewrites on every scan, if it is one of the busiest.
   std::uint32_t trace_bytes = 0;
+  std::uint32_t scan_bytes = 0;
   std::uint32_t seed = 0;
   Duration first_changeover{};
   std::vector<std::vector<CouplerSize>> segments;

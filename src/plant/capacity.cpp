@@ -1,0 +1,200 @@
+#include "plant/capacity.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+namespace vplc::plant {
+namespace {
+
+constexpr double kSecondsToSend = 4e-6;
+constexpr double kSecondsToReceive = 1e-6;
+/// Finding or applying one scan's changes, and its checksum.
+constexpr double kSecondsPerRecord = 3e-6;
+constexpr double kSecondsPerRecordByte = 1e-9;
+/// Ethernet, IP, UDP, and vplc's own header and signature.
+constexpr double kHeaderBytes = 130;
+constexpr double kPayloadBytes = 1'400;
+/// Above this, queues make scans late well before the resource is full.
+constexpr double kComfortable = 0.7;
+
+/// What one copy does in a second.
+struct Work {
+  double cpu = 0;
+  double bits_out = 0;
+  double bits_in = 0;
+
+  void send(double datagrams, double bytes) {
+    cpu += datagrams * kSecondsToSend;
+    bits_out += 8 * (datagrams * kHeaderBytes + bytes);
+  }
+  void receive(double datagrams, double bytes) {
+    cpu += datagrams * kSecondsToReceive;
+    bits_in += 8 * (datagrams * kHeaderBytes + bytes);
+  }
+};
+
+enum class Role : std::uint8_t { alone, primary, standby };
+
+Work work_of(const Controller& controller, Role role, Release release) {
+  const double rate = 1000 / to_ms(controller.period);
+  double inputs = 0;
+  double outputs = 0;
+  for (const CouplerMap& coupler : controller.io.couplers) {
+    inputs += rate * coupler.inputs.size;
+    outputs += rate * coupler.outputs.size;
+  }
+  const double segments = rate * static_cast<double>(controller.io.segments.size());
+  const double record = inputs + rate * controller.scan_bytes;
+  const double record_datagrams = rate * std::ceil(record / rate / kPayloadBytes);
+
+  Work work;
+  work.receive(segments, inputs);
+  if (role != Role::standby) work.cpu += to_ms(controller.scan_cost) / to_ms(controller.period);
+  if (role != Role::alone) work.cpu += rate * kSecondsPerRecord + record * kSecondsPerRecordByte;
+  if (role == Role::primary) {
+    work.send(record_datagrams, record);
+    work.receive(rate, 0);
+  }
+  if (role == Role::standby) {
+    work.receive(record_datagrams, record);
+    work.send(rate, 0);
+  }
+  const Role releaser = release == Release::by_standby ? Role::standby : Role::primary;
+  if (role == Role::alone || role == releaser) work.send(segments, outputs);
+  return work;
+}
+
+struct HostLoad {
+  std::array<double, kMaxCores> cores{};
+  double bits_out = 0;
+  double bits_in = 0;
+
+  [[nodiscard]] Usage usage(const Host& host) const {
+    return {*std::ranges::max_element(cores),
+            std::max(bits_out, bits_in) / static_cast<double>(host.link_bits_per_second)};
+  }
+};
+
+/// The loads of some hosts, as they differ from `base`.
+class Loads {
+ public:
+  explicit Loads(const Plant& plant, const Loads* base = nullptr) : plant_(plant), base_(base) {}
+
+  /// Adds the controller's copies, times `sign`, where they run while `gone` is.
+  void add(const Controller& controller, double sign, std::optional<std::uint32_t> gone = {}) {
+    std::vector<std::uint32_t> seats = controller.seats;
+    if (gone) std::erase(seats, *gone);
+    if (seats.size() == 1) add_copy(seats[0], controller, Role::alone, sign);
+    if (seats.size() < 2) return;
+    add_copy(seats[0], controller, Role::primary, sign);
+    add_copy(seats[1], controller, Role::standby, sign);
+  }
+
+  std::map<std::uint32_t, HostLoad> hosts;
+
+ private:
+  void add_copy(std::uint32_t host, const Controller& controller, Role role, double sign) {
+    if (base_ != nullptr && base_->hosts.contains(host)) hosts.emplace(host, base_->hosts.at(host));
+    const Work work = work_of(controller, role, plant_.tuning.release);
+    HostLoad& load = hosts[host];
+    load.cores[lane_of(plant_.hosts[host], controller) / kPeriodClasses] += sign * work.cpu;
+    load.bits_out += sign * work.bits_out;
+    load.bits_in += sign * work.bits_in;
+  }
+
+  const Plant& plant_;
+  const Loads* base_;
+};
+
+void assess_hosts(const Plant& plant, const std::vector<HostForecast>& hosts, Assessment& result) {
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    const auto judge = [&](double Usage::*share, std::string_view resource) {
+      const HostForecast& host = hosts[index];
+      if (host.worst.*share <= kComfortable) return;
+      (host.worst.*share > 1 ? result.overloads : result.warnings)
+          .push_back(fmt::format("{} needs {:.0f}% of {}, and {:.0f}% with another host gone",
+                                 plant.hosts[index].name, 100 * host.usual.*share, resource,
+                                 100 * host.worst.*share));
+    };
+    judge(&Usage::cpu, "its busiest core");
+    judge(&Usage::link, "its link");
+  }
+}
+
+void assess_controllers(const Plant& plant, Assessment& result) {
+  std::vector<std::string_view> alone;
+  std::vector<std::string_view> no_spare;
+  std::vector<std::string_view> one_rack;
+  for (const Controller& each : plant.controllers) {
+    // A scan that is cut short by a failure runs again on the standby, within the same period.
+    if (2 * each.scan_cost > each.period) {
+      (each.scan_cost > each.period ? result.overloads : result.warnings)
+          .push_back(fmt::format("a scan of {} takes {:.2f}ms of its {} period", each.name,
+                                 to_ms(each.scan_cost), format_duration(each.period)));
+    }
+    if (each.seats.size() == 1 || (each.seats.size() == 2 && each.stop_on_standby_loss)) {
+      alone.push_back(each.name);
+    } else if (each.seats.size() == 2) {
+      no_spare.push_back(each.name);
+    }
+    if (each.seats.size() > 1 &&
+        plant.hosts[each.seats[0]].rack == plant.hosts[each.seats[1]].rack) {
+      one_rack.push_back(each.name);
+    }
+  }
+  const auto warn = [&](const std::vector<std::string_view>& names, std::string_view what) {
+    if (names.empty()) return;
+    const std::string others =
+        names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "";
+    result.warnings.push_back(fmt::format("{}{} {}", names[0], others, what));
+  };
+  warn(alone, "would stop with one host gone");
+  warn(no_spare, "would stay degraded with one host gone, for want of a third");
+  warn(one_rack, "would lose both copies with one rack gone");
+  result.fits = alone.empty();
+}
+
+}  // namespace
+
+std::vector<HostForecast> forecast(const Plant& plant) {
+  std::vector<HostForecast> hosts(plant.hosts.size());
+  std::vector<std::vector<const Controller*>> copies(hosts.size());
+  Loads usual(plant);
+  for (const Controller& controller : plant.controllers) {
+    usual.add(controller, 1);
+    ++hosts[controller.seats[0]].primaries;
+    copies[controller.seats[0]].push_back(&controller);
+    if (controller.seats.size() == 1) continue;
+    ++hosts[controller.seats[1]].standbys;
+    copies[controller.seats[1]].push_back(&controller);
+  }
+  for (const auto& [host, load] : usual.hosts) {
+    hosts[host].usual = hosts[host].worst = load.usage(plant.hosts[host]);
+  }
+  for (std::uint32_t gone = 0; gone < hosts.size(); ++gone) {
+    Loads after(plant, &usual);
+    for (const Controller* controller : copies[gone]) {
+      after.add(*controller, -1);
+      after.add(*controller, 1, gone);
+    }
+    for (const auto& [host, load] : after.hosts) {
+      const Usage usage = load.usage(plant.hosts[host]);
+      Usage& worst = hosts[host].worst;
+      worst = {std::max(worst.cpu, usage.cpu), std::max(worst.link, usage.link)};
+    }
+  }
+  return hosts;
+}
+
+Assessment assess(const Plant& plant, const std::vector<HostForecast>& hosts) {
+  Assessment result;
+  assess_controllers(plant, result);
+  assess_hosts(plant, hosts, result);
+  result.fits = result.fits && result.overloads.empty();
+  return result;
+}
+
+}  // namespace vplc::plant

@@ -1,0 +1,36 @@
+// Predicts what a plant asks of each host's cores and link, with all hosts up and with any one
+// gone. docs/plant.md gives the assumptions.
+#pragma once
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+
+/// Shares of what there is: 1 is full.
+struct Usage {
+  double cpu = 0;   ///< Of its busiest core.
+  double link = 0;  ///< In the busier direction.
+};
+
+struct HostForecast {
+  std::uint32_t primaries = 0;
+  std::uint32_t standbys = 0;
+  Usage usual;
+  /// The highest of each, whichever other host is gone.
+  Usage worst;
+};
+
+/// By host. Each controller's `scan_cost` and `scan_bytes` must have been given or measured.
+std::vector<HostForecast> forecast(const Plant& plant);
+
+struct Assessment {
+  /// With any one host gone, every controller still has a host and time to run.
+  bool fits = true;
+  /// Why the plant cannot keep its periods.
+  std::vector<std::string> overloads;
+  std::vector<std::string> warnings;
+};
+
+Assessment assess(const Plant& plant, const std::vector<HostForecast>& hosts);
+
+}  // namespace vplc::plant

@@ -1,0 +1,93 @@
+#include "plant/trial.hpp"
+
+#include <algorithm>
+
+#include "model/catalog.hpp"
+
+namespace vplc::plant {
+namespace {
+
+static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16, "a vector must be able to hold an image");
+
+std::uint64_t count_changes(ByteView before, ByteView after, Region skipped) {
+  std::uint64_t changes = 0;
+  for (std::size_t at = 0; at < before.size(); ++at) {
+    if (before[at] != after[at] && (at < skipped.offset || at >= skipped.end())) ++changes;
+  }
+  return changes;
+}
+
+}  // namespace
+
+Trial::Trial(const Controller& controller, const st::Program& program, Bytes initial_image)
+    : image(std::move(initial_image)),
+      controller_(controller),
+      program_(program),
+      model_(model::make_model(controller.model.kind, controller.model.seed, controller.io,
+                               controller.period)),
+      marks_(image.size() / st::kLineBytes) {
+  machine = model_->initial_state();
+}
+
+void Trial::sample() {
+  const Region area = program_.inputs();
+  // A coupler may have more channels than the program declares.
+  const auto put = [&](std::uint32_t offset, std::uint8_t byte) {
+    if (offset < area.size) image[area.offset + offset] = byte;
+  };
+  std::array<std::uint8_t, kMaxCouplerBytes> sensed{};
+  for (std::uint32_t index = 0; index < controller_.io.couplers.size(); ++index) {
+    const CouplerMap& coupler = controller_.io.couplers[index];
+    model_->sense(machine, index, ByteSpan(sensed).first(coupler.inputs.size));
+    for (std::uint32_t at = 0; at < coupler.inputs.size; ++at) {
+      put(coupler.inputs.offset + at, sensed[at]);
+    }
+    if (coupler.status_offset) put(*coupler.status_offset, kStatusValid);
+  }
+}
+
+st::Fault Trial::scan() {
+  const st::Fault fault = program_.scan(image.data(), scan_time_, marks_.data());
+  scan_time_ += controller_.period;
+  return fault;
+}
+
+Bytes Trial::outputs() const {
+  std::uint32_t size = 0;
+  for (const CouplerMap& each : controller_.io.couplers) size = std::max(size, each.outputs.end());
+  Bytes outputs(size);
+  const Region area = program_.outputs();
+  std::copy_n(image.begin() + area.offset, std::min(size, area.size), outputs.begin());
+  return outputs;
+}
+
+void Trial::drive(ByteView outputs, Duration length) {
+  model_->advance(machine, machine.time + length, outputs);
+}
+
+ScanProfile profile(const Controller& controller, const st::Program& program, Bytes initial_image,
+                    std::uint32_t scans) {
+  Trial trial(controller, program, std::move(initial_image));
+  ScanProfile result;
+  std::vector<Duration> costs;
+  std::uint64_t changes = 0;
+  Bytes before;
+  for (std::uint32_t scan = 0; scan < scans && !result.fault; ++scan) {
+    trial.sample();
+    before = trial.image;
+    const Instant start = std::chrono::steady_clock::now();
+    result.fault = trial.scan();
+    if (scan > 0) {
+      costs.push_back(std::chrono::steady_clock::now() - start);
+      changes += count_changes(before, trial.image, program.inputs());
+    }
+    trial.drive(trial.outputs(), controller.period);
+  }
+  if (costs.empty()) return result;
+  std::ranges::sort(costs);
+  result.cost = costs[costs.size() / 2];
+  result.changed_bytes = static_cast<std::uint32_t>(changes / costs.size());
+  return result;
+}
+
+}  // namespace vplc::plant

@@ -1,0 +1,1 @@
+vplc_test(model vplc_model)

@@ -1,0 +1,1 @@
+vplc_test(plant vplc_plant)

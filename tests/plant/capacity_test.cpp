@@ -1,0 +1,57 @@
+#include "plant/capacity.hpp"
+
+#include "plant/scratch.hpp"
+
+namespace vplc::plant {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+using Capacity = Scratch;
+
+Assessment assessed(const Plant& plant) {
+  return assess(plant, forecast(plant));
+}
+
+TEST_F(Capacity, TheReferenceLoadFitsWithRoomToSpare) {
+  const Assessment assessment = assessed(generated());
+  EXPECT_TRUE(assessment.fits);
+  EXPECT_THAT(assessment.warnings, IsEmpty());
+}
+
+TEST_F(Capacity, APlantThatFitsOnlyWithEveryHostUpDoesNotFit) {
+  Plant plant = generated({.hosts = 3, .controllers = "10ms=6", .couplers = 1});
+  for (Controller& controller : plant.controllers) controller.scan_cost = 4ms;
+  for (const HostForecast& host : forecast(plant)) {
+    EXPECT_NEAR(host.usual.cpu, 0.8, 0.02);
+    EXPECT_NEAR(host.worst.cpu, 1.2, 0.02);
+  }
+  EXPECT_FALSE(assessed(plant).fits);
+  EXPECT_THAT(assessed(plant).overloads, Contains(HasSubstr("of its busiest core")));
+}
+
+TEST_F(Capacity, ALinkCarriesEveryChangedByte) {
+  Plant plant = generated({.hosts = 3, .controllers = "2ms=1", .couplers = 1});
+  for (Host& host : plant.hosts) host.link_bits_per_second = 100'000'000;
+  plant.controllers[0].scan_bytes = 50'000;
+  // 200 Mbit/s, and a tenth more in headers.
+  EXPECT_NEAR(forecast(plant)[plant.controllers[0].seats[1]].usual.link, 2.2, 0.05);
+  EXPECT_THAT(assessed(plant).overloads, Contains(HasSubstr("of its link")));
+}
+
+TEST_F(Capacity, SaysWhatTooFewHostsOrALongScanWouldCost) {
+  const Assessment lone = assessed(generated({.controllers = "2ms=3", .standbys = 0}));
+  EXPECT_FALSE(lone.fits);
+  EXPECT_THAT(lone.warnings, Contains(HasSubstr("and 2 more would stop")));
+  Plant pair = generated({.hosts = 2, .controllers = "2ms=1"});
+  EXPECT_TRUE(assessed(pair).fits);
+  EXPECT_THAT(assessed(pair).warnings, Contains(HasSubstr("would stay degraded")));
+  pair.controllers[0].scan_cost = 3ms;
+  EXPECT_THAT(assessed(pair).overloads, Contains(HasSubstr("takes 3.00ms of its 2ms period")));
+}
+
+}  // namespace
+}  // namespace vplc::plant
