@@ -1,0 +1,1 @@
+vplc_test(coupler vplc_coupler)

@@ -1,0 +1,173 @@
+#include "coupler/segment.hpp"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+namespace vplc::coupler {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::Pair;
+
+constexpr Address kOwner{1, 1};
+constexpr Address kListener{2, 1};
+constexpr wire::Epoch kEpoch{8};
+
+/// One coupler with a byte each way, a period of 2 ms and a watchdog of 4 ms.
+class OneCoupler : public testing::Test, Terminals {
+ protected:
+  OneCoupler() { ask(); }
+
+  /// Takes a sample, and learns the coupler's life from it.
+  void ask() {
+    deliver(wire::Frame{.owner = kOwner});
+    sampled = replies.answer.sampled;
+    wire::Reader(replies.answer.entries)(life, status, shown);
+  }
+
+  wire::Receipt release(wire::Cycle cycle, bool halted = false) {
+    std::array<std::uint8_t, 5> entries{};
+    wire::Writer{entries}(life, static_cast<std::uint8_t>(cycle));
+    return deliver(wire::Frame{kEpoch,
+                               {kEpoch, cycle},
+                               wire::kNoSeat,
+                               false,
+                               halted,
+                               sampled,
+                               kOwner,
+                               kListener,
+                               1,
+                               entries});
+  }
+
+  wire::Receipt deliver(const wire::Frame& frame) {
+    wire::Datagram datagram{};
+    wire::Writer writer(datagram.payload_room());
+    wire::write_parcel(writer, wiring.controller, frame);
+    envelope_.advance();
+    wire::seal(datagram, writer.written().size(), envelope_, wiring.key);
+    now += 1us;
+    return segment.receive(wiring, datagram.bytes(), now, now, *this, replies);
+  }
+
+  void wait(Duration duration) { segment.check_watchdogs(wiring, now += duration, *this); }
+  void power_off() { segment.power_off(0, now, *this); }
+
+  CouplerMap map{"c", {0, 1}, {0, 1}, {0}, {}, 4ms};
+  Wiring wiring{7, 0, 2ms, {&map, 1}, {9, 9}, {1}};
+  Segment segment{wiring, 1};
+  Replies replies;
+  Instant now{1s};
+  Instant sampled;
+  wire::Life life = 0;
+  std::uint8_t status = 0;
+  std::uint8_t input = 0;
+  std::uint8_t shown = 0;
+  Bytes applied;
+  std::vector<std::pair<SafeCause, Instant>> went_safe;
+
+ private:
+  void apply(std::size_t /*coupler*/, ByteView outputs, const wire::Frame& /*frame*/,
+             Instant /*arrived*/) override {
+    applied.push_back(outputs[0]);
+  }
+  void go_safe(std::size_t /*coupler*/, SafeCause cause, Instant when) override {
+    went_safe.emplace_back(cause, when);
+  }
+  void sense(std::size_t /*coupler*/, ByteSpan inputs, Instant /*now*/) override {
+    inputs[0] = input;
+  }
+
+  wire::Envelope envelope_{7, {9, 9}, 1, 0};
+};
+
+TEST_F(OneCoupler, StartsSafeAndAnswersBothCopies) {
+  EXPECT_EQ(status, kStatusValid | kStatusSafe);
+  release(1);
+  EXPECT_THAT(applied, ElementsAre(1));
+  ASSERT_EQ(replies.count, 2U);
+  EXPECT_EQ(replies.datagrams[0].destination, kOwner);
+  EXPECT_EQ(replies.datagrams[1].destination, kListener);
+}
+
+TEST_F(OneCoupler, IsNotKeptAliveByRepeats) {
+  release(1);
+  const Instant fed = now;
+  wait(3ms);
+  release(1);
+  wait(2ms);
+  EXPECT_THAT(applied, ElementsAre(1));
+  EXPECT_THAT(went_safe, ElementsAre(Pair(SafeCause::watchdog, fed + 4ms)));
+}
+
+TEST_F(OneCoupler, IsNotRevivedByAFrameThatSatInAFrozenHost) {
+  release(1);
+  wait(20ms);
+  release(2);
+  EXPECT_TRUE(segment.is_safe(0));
+  ask();
+  release(3);
+  EXPECT_THAT(applied, ElementsAre(1, 3));
+}
+
+TEST_F(OneCoupler, ShowsATripUntilAReleasedScanHasSeenIt) {
+  release(1);
+  wait(5ms);
+  ask();
+  ask();
+  EXPECT_EQ(status, kStatusValid | kStatusSafe | kStatusTripped);
+  release(2);
+  ask();
+  EXPECT_EQ(status, kStatusValid);
+}
+
+TEST_F(OneCoupler, CanStaySafeUntilReset) {
+  map.stay_safe = true;
+  release(1);
+  wait(5ms);
+  ask();
+  release(2);
+  segment.reset(0);
+  release(3);
+  EXPECT_THAT(applied, ElementsAre(1, 3));
+}
+
+TEST_F(OneCoupler, GoesSafeAtOnceWhenTheProgramHalts) {
+  release(1);
+  release(2, true);
+  EXPECT_THAT(went_safe, ElementsAre(Pair(SafeCause::program_halted, now)));
+}
+
+TEST_F(OneCoupler, AfterARebootFollowsNothingMeantForItsFormerLife) {
+  release(1);
+  power_off();
+  segment.power_on(0);
+  release(2);
+  ask();
+  release(3);
+  EXPECT_THAT(applied, ElementsAre(1, 3));
+}
+
+TEST_F(OneCoupler, RefusesAFrameThatDoesNotFitItsWiring) {
+  EXPECT_EQ(deliver({.named = 1}), wire::Receipt::malformed);
+  EXPECT_EQ(deliver({.named = 2}), wire::Receipt::malformed);
+  EXPECT_EQ(replies.count, 0U);
+}
+
+TEST_F(OneCoupler, ShowsEachLatchedEdgeUntilAReleasedScanHasUsedIt) {
+  map.latched_bits = {0};
+  for (const std::uint8_t level : {1, 0, 1, 0}) segment.notice_inputs(wiring, 0, {&level, 1});
+  Bytes levels;
+  for (wire::Cycle cycle = 1; cycle <= 5; ++cycle) {
+    ask();
+    ask();
+    levels.push_back(shown);
+    release(cycle);
+  }
+  EXPECT_THAT(levels, ElementsAre(1, 0, 1, 0, 0));
+}
+
+}  // namespace
+}  // namespace vplc::coupler

@@ -1,0 +1,1 @@
+vplc_test(wire vplc_wire)
