@@ -1,0 +1,33 @@
+#pragma once
+
+#include <semaphore.h>
+
+#include <atomic>
+
+#include "controller/request.hpp"
+
+namespace vplc::host {
+
+/// A request whose outcome another thread can wait for. It is submitted once.
+class Call final : public controller::Request {
+ public:
+  Call();
+  Call(const Call&) = delete;
+  ~Call() override;
+
+  void finish(controller::Outcome outcome) noexcept override;
+
+  /// For one thread, once. Gives `timed_out` shortly after the deadline even if the lane is stuck,
+  /// so read the results only after another outcome.
+  controller::Outcome wait();
+
+  /// The lane will not touch it again.
+  [[nodiscard]] bool released() const { return released_; }
+
+ private:
+  sem_t finished_;
+  controller::Outcome outcome_ = controller::Outcome::timed_out;
+  std::atomic<bool> released_ = false;
+};
+
+}  // namespace vplc::host

@@ -1,0 +1,68 @@
+// One server of a plant: a thread and a UDP port for each lane, and the store behind them.
+#pragma once
+
+#include <memory>
+
+#include "controller/lane.hpp"
+#include "host/call.hpp"
+#include "os/udp_socket.hpp"
+#include "plant/plant.hpp"
+#include "store/alarms.hpp"
+
+namespace vplc::host {
+
+struct Options {
+  /// Where lanes report their scans. Empty: nowhere.
+  std::filesystem::path record_folder;
+  /// Empty: any.
+  os::CpuList cpus;
+  /// The fastest lanes spin instead of sleeping.
+  bool poll = false;
+  /// Empty: none.
+  std::filesystem::path fault_board;
+};
+
+/// Each part is whole, and at most about 10 ms old unless its lane is stalled.
+struct Snapshot {
+  /// One for each controller that has a seat here.
+  std::vector<controller::SeatStatus> seats;
+  /// These two are summed over the lanes.
+  controller::Counters counters;
+  os::SocketCounters sockets;
+  store::Alarms alarms;
+};
+
+/// Every call is safe from any thread, and none can delay a lane. Controllers are named by id.
+class Host {
+ public:
+  /// Loads the programs, reads the disk and starts the lanes. Keeps no reference to `plant`.
+  /// Throws if the data folder or a port is in use.
+  Host(const plant::Plant& plant, std::uint32_t host_index, const Options& options);
+  /// Stops the lanes where they are, and flushes the store.
+  ~Host();
+
+  [[nodiscard]] Snapshot snapshot() const;
+  /// Null if the controller has no seat here.
+  [[nodiscard]] const plant::Loaded* loaded(std::uint32_t controller) const;
+  /// The real-time rights that were not granted.
+  [[nodiscard]] const os::Shortfalls& shortfalls() const;
+
+  /// Set the call's deadline first, by os::now. With no seat here it finishes as `not_owner`.
+  /// The host keeps the call alive for as long as a lane may touch it.
+  void submit(std::uint32_t controller, const std::shared_ptr<Call>& call);
+  controller::Outcome submit_and_wait(std::uint32_t controller, const std::shared_ptr<Call>& call) {
+    submit(controller, call);
+    return call->wait();
+  }
+
+  void set_presence(controller::Presence presence);
+  [[nodiscard]] controller::Presence presence() const;
+  /// Every lane has seen the present `presence`, and no controller depends on it any more.
+  [[nodiscard]] bool vacated() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace vplc::host

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "controller/spec.hpp"
+#include "plant/plant.hpp"
+
+namespace vplc::host {
+
+/// What the host in `seat` needs to know about `plant.controllers[controller]`.
+controller::Spec make_spec(const plant::Plant& plant, std::uint32_t controller,
+                           wire::SeatIndex seat, const plant::Loaded& loaded, const Key& host_key);
+
+}  // namespace vplc::host

@@ -1,0 +1,1 @@
+vplc_library(os vplc_base vplc_wire)

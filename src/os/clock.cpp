@@ -1,0 +1,32 @@
+#include "os/clock.hpp"
+
+#include <cerrno>
+
+namespace vplc::os {
+
+timespec to_timespec(Duration duration) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(duration);
+  return {seconds.count(), (duration - seconds).count()};
+}
+
+void sleep_until(Instant deadline) {
+  const timespec until = to_timespec(deadline.time_since_epoch());
+  while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr) == EINTR) {
+  }
+}
+
+Instant CalendarOffset::refresh() {
+  // A reading that was interrupted can confirm the offset, but is too vague to replace it.
+  constexpr Duration kTight = std::chrono::microseconds(2);
+  constexpr int kAttempts = 8;
+  for (int attempt = 1;; ++attempt) {
+    const Instant before = now();
+    const Duration calendar = calendar_now();
+    const Instant after = now();
+    if (to_instant(calendar) >= before && to_instant(calendar) <= after) return after;
+    offset_ = calendar - (before + (after - before) / 2).time_since_epoch();
+    if (after - before <= kTight || attempt == kAttempts) return after;
+  }
+}
+
+}  // namespace vplc::os

@@ -1,0 +1,156 @@
+#include "os/thread.hpp"
+
+#include <fmt/core.h>
+#include <malloc.h>
+#include <pthread.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "base/error.hpp"
+#include "os/descriptor.hpp"
+
+namespace vplc::os {
+namespace {
+
+constexpr std::size_t kMaxNameBytes = 15;
+constexpr std::size_t kStackBytes = 256 << 10;
+/// The most that glibc accepts.
+constexpr int kMmapThresholdBytes = 32 << 20;
+
+/// The first version of the kernel's `struct sched_attr`, which glibc 2.36 does not declare.
+struct SchedulingAttributes {
+  std::uint32_t size = sizeof(SchedulingAttributes);
+  std::uint32_t policy = SCHED_OTHER;
+  std::uint64_t flags = 0;
+  std::int32_t nice = 0;
+  std::uint32_t priority = 0;
+  std::uint64_t slice_ns = 0;
+  std::uint64_t deadline_ns = 0;
+  std::uint64_t period_ns = 0;
+};
+
+bool schedule(const SchedulingAttributes& attributes) {
+  return syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
+}
+
+/// From Linux 6.12, a thread with a shorter slice takes the CPU from others as it wakes.
+void schedule_ordinarily(int nice) {
+  constexpr std::uint64_t kShortestSliceNs = 100'000;
+  schedule({.nice = std::max(nice, getpriority(PRIO_PROCESS, 0)),
+            .slice_ns = kShortestSliceNs * (1 + 2 * nice)});
+}
+
+bool pin(const CpuList& cpus) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const std::uint32_t cpu : cpus) CPU_SET(cpu, &set);
+  return sched_setaffinity(0, sizeof set, &set) == 0;
+}
+
+/// Under a limit, locking future mappings would make allocations fail once it is reached. Only a
+/// process that is exempt can lock a mapping that is larger than its limit.
+bool may_lock_without_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_MEMLOCK, &limit);
+  if (limit.rlim_cur == RLIM_INFINITY) return true;
+  const std::size_t size = limit.rlim_cur + getpagesize();
+  void* const probe = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (probe == MAP_FAILED) return false;
+  const bool exempt = mlock2(probe, size, MLOCK_ONFAULT) == 0;
+  munmap(probe, size);
+  return exempt;
+}
+
+}  // namespace
+
+void merge(Shortfalls& shortfalls, const Shortfalls& more) {
+  for (const std::string& shortfall : more) {
+    if (std::ranges::count(shortfalls, shortfall) == 0) shortfalls.push_back(shortfall);
+  }
+}
+
+CpuList parse_cpu_list(std::string_view text) {
+  const CpuList allowed = allowed_cpus();
+  const char* next = text.data();
+  const char* const end = next + text.size();
+  const auto malformed = [&] {
+    return InputError(fmt::format("'{}' is not a list of CPUs such as 2-5,8", text));
+  };
+  const auto number = [&] {
+    std::uint32_t value = 0;
+    const std::from_chars_result result = std::from_chars(next, end, value);
+    if (result.ec != std::errc{}) throw malformed();
+    next = result.ptr;
+    return value;
+  };
+  const auto skip = [&](char mark) { return next != end && *next == mark && ++next != nullptr; };
+  CpuList cpus;
+  do {
+    const std::uint32_t first = number();
+    const std::uint32_t last = skip('-') ? number() : first;
+    if (last < first) throw malformed();
+    for (std::uint32_t cpu = first; cpu <= last; ++cpu) {
+      if (!std::ranges::binary_search(allowed, cpu)) {
+        throw InputError(fmt::format("CPU {} does not exist, or this process may not use it", cpu));
+      }
+      cpus.push_back(cpu);
+    }
+  } while (skip(','));
+  if (next != end) throw malformed();
+  return cpus;
+}
+
+CpuList allowed_cpus() {
+  cpu_set_t set;
+  checked(sched_getaffinity(0, sizeof set, &set), "sched_getaffinity");
+  CpuList cpus;
+  for (std::uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+Shortfalls set_up_thread(const ThreadSetup& setup) {
+  Shortfalls shortfalls;
+  pthread_setname_np(pthread_self(), setup.name.substr(0, kMaxNameBytes).c_str());
+  if (!setup.cpus.empty() && !pin(setup.cpus)) {
+    shortfalls.emplace_back("the chosen CPUs: they are outside this process's cpuset");
+  }
+  if (setup.realtime_priority == 0) {
+    schedule_ordinarily(setup.nice);
+  } else if (!schedule({.policy = SCHED_FIFO,
+                        .priority = static_cast<std::uint32_t>(setup.realtime_priority)})) {
+    shortfalls.emplace_back("real-time priority: grant CAP_SYS_NICE, or raise the rtprio limit");
+    schedule_ordinarily(setup.nice);
+  }
+  prctl(PR_SET_TIMERSLACK, 1UL);
+  return shortfalls;
+}
+
+Shortfalls lock_memory() {
+  malloc_trim(0);
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
+  // A huge page would be zeroed in the middle of a scan, and make each thread's stack 2 MB.
+  prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
+  if (may_lock_without_limit() && mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0) return {};
+  return {"locked memory: grant CAP_IPC_LOCK, or make the memlock limit unlimited"};
+}
+
+void prefault(std::size_t heap_bytes) {
+  std::array<std::uint8_t, kStackBytes> stack;
+  explicit_bzero(stack.data(), stack.size());
+  const auto heap = std::make_unique_for_overwrite<std::uint8_t[]>(heap_bytes);
+  explicit_bzero(heap.get(), heap_bytes);
+}
+
+}  // namespace vplc::os
