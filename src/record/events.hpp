@@ -1,0 +1,168 @@
+// The events of a recording. Each is a Kind, then its fields as wire/codec.hpp writes them.
+// A batch from a host is one event. A batch from the field is a sequence number, then events.
+#pragma once
+
+#include <variant>
+
+#include "controller/observer.hpp"
+#include "coupler/segment.hpp"
+#include "record/sink.hpp"
+#include "wire/codec.hpp"
+
+namespace vplc::record {
+
+enum class Kind : std::uint8_t {
+  started,
+  scanned,
+  reached,
+  applied,
+  went_safe,
+  powered,
+  sampled,
+  tallied,
+  stalled,
+  last = stalled,
+};
+
+/// See controller::Observer::started.
+struct Started {
+  static constexpr Kind kKind = Kind::started;
+  wire::ScanId from;
+  ByteView image;
+
+  static void fields(auto& m, auto& io) { io(m.from, m.image); }
+};
+
+/// See controller::ScanInput.
+struct Scanned {
+  static constexpr Kind kKind = Kind::scanned;
+  wire::ScanId scan;
+  wire::ScanId previous;
+  Duration time{};
+  bool ran = true;
+  std::uint64_t refreshed = 0;
+  std::uint64_t valid = 0;
+  std::uint32_t missed = 0;
+  Instant due;
+  Instant began;
+  Instant ended;
+  /// An Instant for each segment, as it lies in memory.
+  ByteView sampled;
+  ByteView inputs;
+  /// Each write with its 32-bit length before it.
+  ByteView writes;
+
+  /// The fields before `writes`, which a lane holds in pieces.
+  static void leading_fields(auto& m, auto& io) {
+    io(m.scan, m.previous, m.time, m.ran, m.refreshed, m.valid, m.missed, m.due, m.began, m.ended,
+       m.sampled, m.inputs);
+  }
+  static void fields(auto& m, auto& io) {
+    leading_fields(m, io);
+    io(m.writes);
+  }
+};
+
+/// See controller::Observer::reached.
+struct Reached {
+  static constexpr Kind kKind = Kind::reached;
+  /// A controller::Milestone.
+  std::uint8_t milestone = 0;
+  wire::Epoch epoch{};
+  wire::Cycle cycle = 0;
+  Instant time;
+
+  [[nodiscard]] bool is(controller::Milestone other) const {
+    return milestone == static_cast<std::uint8_t>(other);
+  }
+  static void fields(auto& m, auto& io) { io(m.milestone, m.epoch, m.cycle, m.time); }
+};
+
+/// Some couplers applied one frame.
+struct Applied {
+  static constexpr Kind kKind = Kind::applied;
+  wire::Epoch epoch{};
+  wire::ScanId scan;
+  Address owner;
+  bool degraded = false;
+  Instant sampled;
+  Instant arrived;
+  /// Bit `i` stands for the controller's coupler `i`.
+  std::uint64_t couplers = 0;
+  /// Their outputs, in order.
+  ByteView outputs;
+
+  static void fields(auto& m, auto& io) {
+    io(m.epoch, m.scan, m.owner, m.degraded, m.sampled, m.arrived, m.couplers, m.outputs);
+  }
+};
+
+struct WentSafe {
+  static constexpr Kind kKind = Kind::went_safe;
+  std::uint8_t coupler = 0;
+  /// A coupler::SafeCause.
+  std::uint8_t cause = 0;
+  Instant time;
+
+  [[nodiscard]] bool is(coupler::SafeCause other) const {
+    return cause == static_cast<std::uint8_t>(other);
+  }
+  static void fields(auto& m, auto& io) { io(m.coupler, m.cause, m.time); }
+};
+
+struct Powered {
+  static constexpr Kind kKind = Kind::powered;
+  std::uint8_t coupler = 0;
+  bool on = false;
+  Instant time;
+
+  static void fields(auto& m, auto& io) { io(m.coupler, m.on, m.time); }
+};
+
+/// A segment sent its inputs. The fields are those of wire::Answer.
+struct Sampled {
+  static constexpr Kind kKind = Kind::sampled;
+  std::uint8_t segment = 0;
+  Instant time;
+  wire::CouplerMask present = 0;
+  ByteView entries;
+
+  static void fields(auto& m, auto& io) { io(m.segment, m.time, m.present, m.entries); }
+};
+
+/// The model's model::Tally.
+struct Tallied {
+  static constexpr Kind kKind = Kind::tallied;
+  std::uint64_t produced = 0;
+  std::uint64_t damage = 0;
+  Instant time;
+
+  static void fields(auto& m, auto& io) { io(m.produced, m.damage, m.time); }
+};
+
+/// The field did not serve its couplers for a while. Its batch has kNoController and number 0.
+struct Stalled {
+  static constexpr Kind kKind = Kind::stalled;
+  Instant from;
+  Instant until;
+
+  static void fields(auto& m, auto& io) { io(m.from, m.until); }
+};
+
+using HostEvent = std::variant<Started, Scanned, Reached>;
+using FieldEvent = std::variant<Applied, WentSafe, Powered, Sampled, Tallied, Stalled>;
+
+/// The most bytes of an event, apart from the contents of its byte strings.
+inline constexpr std::size_t kEventHeaderBytes = 192;
+
+/// Reads the next event, which points into the reader's bytes. False if it is malformed.
+template <typename... Events>
+bool read_event(wire::Reader& reader, std::variant<Events...>& event) {
+  Kind kind{};
+  reader(kind);
+  reader.require(
+      ((kind == Events::kKind && (reader(event.template emplace<Events>()), true)) || ...));
+  return reader.ok();
+}
+
+}  // namespace vplc::record

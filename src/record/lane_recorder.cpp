@@ -1,0 +1,41 @@
+#include "record/lane_recorder.hpp"
+
+#include "record/write_batch.hpp"
+
+namespace vplc::record {
+
+void LaneRecorder::started(std::uint32_t controller, wire::ScanId from, ByteView image) {
+  write_batch(sink_, controller, image.size(), [&](wire::Writer& writer) {
+    writer(Started::kKind, Started{from, image});
+  });
+}
+
+void LaneRecorder::scanned(const controller::ScanInput& input) {
+  const ByteView sampled(reinterpret_cast<const std::uint8_t*>(input.sampled.data()),
+                         input.sampled.size_bytes());
+  const Scanned event{input.scan,      input.previous, input.time,   input.ran,
+                      input.refreshed, input.valid,    input.missed, input.due,
+                      input.began,     input.ended,    sampled,      input.inputs};
+  std::size_t write_bytes = 0;
+  for (const ByteView write : input.writes) write_bytes += sizeof(std::uint32_t) + write.size();
+
+  const std::size_t content = sampled.size() + input.inputs.size() + write_bytes;
+  write_batch(sink_, input.controller, content, [&](wire::Writer& writer) {
+    writer(Scanned::kKind);
+    Scanned::leading_fields(event, writer);
+    writer(write_bytes);
+    for (const ByteView write : input.writes) {
+      writer(static_cast<std::uint32_t>(write.size()));
+      writer.raw(write);
+    }
+  });
+}
+
+void LaneRecorder::reached(std::uint32_t controller, controller::Milestone milestone,
+                           wire::Epoch epoch, wire::Cycle cycle, Instant time) {
+  write_batch(sink_, controller, 0, [&](wire::Writer& writer) {
+    writer(Reached::kKind, Reached{static_cast<std::uint8_t>(milestone), epoch, cycle, time});
+  });
+}
+
+}  // namespace vplc::record

@@ -1,0 +1,87 @@
+// Judges a run from its events. It has no thread, clock or file, so it serves the simulator, a
+// live drill and a recording alike. docs/checking.md has the rules.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "record/sink.hpp"
+#include "verify/fault.hpp"
+#include "verify/report.hpp"
+#include "verify/subject.hpp"
+
+namespace vplc::verify {
+
+struct CheckOptions {
+  /// When the run began, on the field's clock. The report's times count from it.
+  Instant start;
+  /// The hosts' times are on the field's clock. If not, gaps are not split into stages, and
+  /// "held first" rests on the order in which events are fed.
+  bool shared_clock = true;
+  /// How long after a watchdog expires the field may take to say so. Matters only at the end.
+  Duration watchdog_grace = std::chrono::milliseconds(250);
+};
+
+struct Progress {
+  std::uint64_t scans_checked = 0;
+  std::uint64_t violations = 0;
+  /// Whether or not a fault will excuse them.
+  std::uint64_t misses = 0;
+};
+
+class ControllerCheck;
+struct Run;
+
+class Checker {
+ public:
+  /// Checks these controllers, and ignores events about others. They must outlive it.
+  Checker(std::span<const Subject> subjects, const CheckOptions& options);
+  ~Checker();
+
+  /// Copies a batch, to be judged later.
+  void feed(const record::Batch& batch);
+  /// Judges the field's batches so far. Whatever hosts reported before those were written must
+  /// have been fed. Calling it seldom keeps each controller's image in cache for several scans.
+  void check();
+
+  void tell(const Fault& fault);
+  /// Reads and writes may be told at any time before `finish`.
+  void tell(const ClientRead& read);
+  void tell(const ClientWrite& write);
+  /// Some batches never reached the checker.
+  void tell_lost(std::uint64_t batches);
+
+  [[nodiscard]] Progress progress() const;
+  /// Call once. Deadlines are judged up to `end`, and values in all that was fed.
+  Report finish(Instant end);
+
+ private:
+  ControllerCheck* find(std::uint32_t id);
+
+  std::unique_ptr<Run> run_;
+  std::vector<std::unique_ptr<ControllerCheck>> controllers_;
+  std::unordered_map<std::uint32_t, ControllerCheck*> by_id_;
+  std::vector<ControllerCheck*> waiting_;
+};
+
+/// Has each batch judged as it is written, for a simulation in one thread.
+class DirectSink final : public record::Sink {
+ public:
+  DirectSink(Checker& checker, record::Source source) : checker_(checker), source_(source) {}
+
+  ByteSpan reserve(std::size_t size) override {
+    if (room_.size() < size) room_.resize(size);
+    return room_;
+  }
+  void commit(std::uint32_t controller, std::size_t size) override {
+    checker_.feed({source_, controller, ByteView(room_).first(size)});
+    checker_.check();
+  }
+
+ private:
+  Checker& checker_;
+  record::Source source_;
+  Bytes room_;
+};
+
+}  // namespace vplc::verify

@@ -1,0 +1,62 @@
+// Follows the rings in a folder while a plant runs, to check their events, keep them, or both.
+#pragma once
+
+#include "verify/checker.hpp"
+
+namespace vplc::verify {
+
+enum class Keep : std::uint8_t {
+  nothing,
+  everything,
+  /// Only what happened shortly before and after a fault, a miss or a violation.
+  windows,
+};
+
+struct MonitorOptions {
+  /// Where the processes make their record::RingWriter. It is created if need be. A ring is
+  /// removed once its writer is gone and it has been read.
+  std::filesystem::path ring_folder;
+  /// False: only keep. No program is compiled, and the report is empty.
+  bool check = true;
+  std::uint32_t threads = 1;
+  /// The CPUs that the threads share. Empty: any.
+  std::vector<int> cpus;
+
+  Keep keep = Keep::nothing;
+  /// For `vplc trace` and `vplc verify`. Several monitors may keep events in one folder.
+  std::filesystem::path keep_folder;
+  /// Keeping stops at this size. Checking goes on.
+  std::uint64_t keep_bytes = std::uint64_t{2} << 30;
+};
+
+struct MonitorProgress : Progress {
+  std::uint64_t events_lost = 0;
+  std::uint64_t kept_bytes = 0;
+  /// `keep_bytes` has been reached.
+  bool full = false;
+};
+
+/// All methods are thread-safe, and only `finish` waits.
+class Monitor {
+ public:
+  /// Compiles the programs and starts its threads, which block all signals. The run starts now.
+  /// `plant` must outlive the monitor.
+  Monitor(const plant::Plant& plant, const MonitorOptions& options);
+  /// Reads and keeps what is left in the rings, if `finish` has not.
+  ~Monitor();
+
+  void tell(const Fault& fault);
+  void tell(const ClientRead& read);
+  void tell(const ClientWrite& write);
+
+  [[nodiscard]] MonitorProgress progress() const;
+  /// Reads what is left, and judges deadlines up to `end`. Call once, preferably while the plant
+  /// still runs. Throws if a thread failed, as when the recording could not be written.
+  Report finish(Instant end);
+
+ private:
+  class Workings;
+  std::unique_ptr<Workings> workings_;
+};
+
+}  // namespace vplc::verify

@@ -1,0 +1,197 @@
+// What a check found. Times count from the start of the run.
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace vplc::verify {
+
+enum class Verdict : std::uint8_t { held, late, broken };
+std::string_view name_of(Verdict verdict);
+
+enum class Promise : std::uint8_t { held_first, ordered, fresh_or_safe, like_reference, flagged };
+inline constexpr std::size_t kPromises = 5;
+
+enum class Violation : std::uint8_t {
+  early_release,       ///< An unflagged output of a scan that no other host held.
+  lost_count,          ///< A retained value fell, or parted from the plant's own count.
+  lost_write,          ///< A confirmed write is not in the history.
+  repeated_write,      ///< A write took effect twice.
+  wrong_read,          ///< A client read what the history does not hold.
+  repeated_cycle,      ///< A coupler applied a cycle no higher than its last.
+  epoch_went_back,     ///< A coupler followed an older epoch.
+  two_owners,          ///< Frames of one epoch named different owners.
+  split_history,       ///< Applied scans do not form one chain.
+  stale_output,        ///< A coupler held or took outputs that its watchdog forbids.
+  wrong_output,        ///< An applied output differs from the reference run.
+  forged_input,        ///< A scan used inputs that no coupler sent.
+  wrong_time,          ///< A scan's time went back, or parted from wall time.
+  wrong_start,         ///< A run began from the wrong image.
+  unflagged_alone,     ///< An unflagged output while no standby could be reached.
+  not_safe_when_lost,  ///< A coupler held its outputs after the controller was lost.
+};
+inline constexpr std::size_t kViolations = 16;
+std::string_view name_of(Violation violation);
+Promise promise_of(Violation violation);
+
+struct Finding {
+  Violation violation{};
+  std::string controller;
+  Duration time{};
+  std::string detail;
+};
+
+enum class Stage : std::uint8_t {
+  wake_up,
+  scan,
+  record,
+  acknowledgement,
+  suspicion,  ///< From when the output was due until a copy claimed.
+  claim,
+  commit,
+  release,
+  field,
+};
+std::string_view name_of(Stage stage);
+
+struct StageTime {
+  Stage stage{};
+  std::string host;
+  Duration took{};
+};
+
+/// One long gap, and where its time went.
+struct Gap {
+  std::string controller;
+  std::string coupler;
+  Duration from{};
+  Duration length{};
+  /// The cycle that ended it. 0 if the run ended first.
+  std::uint64_t cycle = 0;
+  bool takeover = false;
+  bool field_stalled = false;
+  /// The injected fault behind it, if any.
+  std::string fault;
+  /// In order of time. Empty if the hosts' clocks are not the field's.
+  std::vector<StageTime> stages;
+};
+
+inline constexpr std::size_t kWorstGaps = 10;
+inline constexpr std::size_t kMostFindings = 50;
+inline constexpr Duration kTimelineStep = std::chrono::milliseconds(100);
+/// Bin `i` of a histogram holds gaps over `i` and up to `i + 1` tenths of a period. The last
+/// holds all longer ones too.
+inline constexpr std::size_t kGapBinsPerPeriod = 10;
+inline constexpr std::size_t kGapBins = 41;
+
+/// The measures of all couplers with one period. Gaps, misses and trips count couplers. What a
+/// fault excused is only in the `excused_` counts, the histogram and the timeline.
+struct PeriodReport {
+  Duration period{};
+  std::uint64_t controllers = 0;
+  std::uint64_t couplers = 0;
+  Duration gap_max{};
+  Duration input_age_max{};
+  std::uint64_t misses = 0;
+  std::uint64_t misses_in_field_stalls = 0;
+  std::uint64_t excused_misses = 0;
+  /// Outputs applied past the input age. They are not fresh, so they end no gap.
+  std::uint64_t old_outputs = 0;
+  std::uint64_t trips = 0;
+  std::uint64_t excused_trips = 0;
+  std::array<std::uint64_t, kGapBins> histogram{};
+  /// The worst gap, in periods, that ended in each kTimelineStep.
+  std::vector<float> timeline;
+  /// Longest first.
+  std::vector<Gap> worst;
+
+  [[nodiscard]] double in_periods(Duration time) const { return to_ms(time) / to_ms(period); }
+};
+
+struct FaultEntry {
+  std::string kind;
+  std::string target;
+  Duration from{};
+  Duration until{};
+};
+
+struct Counts {
+  /// Scans that are part of the history, and those of them that the reference run repeated.
+  std::uint64_t scans = 0;
+  std::uint64_t scans_checked = 0;
+  /// Computed, but neither released nor built on.
+  std::uint64_t scans_discarded = 0;
+  std::uint64_t degraded_scans = 0;
+  std::uint64_t missed_periods = 0;
+  std::uint64_t outputs_checked = 0;
+  /// Cycles that a coupler never applied, between two that it did.
+  std::uint64_t skipped_cycles = 0;
+  std::uint64_t tallies_checked = 0;
+  std::uint64_t reads_checked = 0;
+  std::uint64_t reads_unchecked = 0;
+  std::uint64_t writes_checked = 0;
+  std::uint64_t produced = 0;
+  std::uint64_t model_damage = 0;
+  /// Changes of epoch, by kind. A handover is planned, so never unprovoked.
+  std::uint64_t standby_took_over = 0;
+  std::uint64_t primary_went_on_alone = 0;
+  std::uint64_t handovers = 0;
+  std::uint64_t restarts = 0;
+  std::uint64_t unprovoked_takeovers = 0;
+  /// Restarts from an older state that a fault allowed.
+  std::uint64_t rollbacks = 0;
+  std::uint64_t reprotections = 0;
+  std::uint64_t degraded_at_end = 0;
+  std::uint64_t checksum_mismatches = 0;
+  std::uint64_t program_faults = 0;
+  /// Holes in the record. Any makes the verdict `broken`, since nothing is shown without it.
+  std::uint64_t events_lost = 0;
+};
+
+struct Report {
+  std::string plant;
+  Duration duration{};
+  Counts counts;
+  std::array<std::uint64_t, kViolations> violations{};
+  /// The earliest few.
+  std::vector<Finding> findings;
+  /// Shortest period first.
+  std::vector<PeriodReport> periods;
+  std::vector<FaultEntry> faults;
+  /// From degraded to protected, by the flag in the frames and by the hosts' own reports.
+  Duration reprotect_max_by_flag{};
+  Duration reprotect_max_by_hosts{};
+  std::uint64_t field_stalls = 0;
+  Duration field_stall_max{};
+
+  /// The caller fills these in. `extra` joins the JSON's top level and the printed figures.
+  std::uint64_t replication_bytes = 0;
+  std::map<std::string, double> extra;
+
+  [[nodiscard]] std::uint64_t count(Violation violation) const {
+    return violations.at(static_cast<std::size_t>(violation));
+  }
+  [[nodiscard]] std::uint64_t count(Promise promise) const;
+  [[nodiscard]] std::uint64_t takeovers() const;
+  [[nodiscard]] std::uint64_t safe_trips() const;
+  [[nodiscard]] Verdict verdict(Promise promise) const;
+  [[nodiscard]] Verdict verdict() const;
+  /// 0 if held, 1 if broken, 3 if only late.
+  [[nodiscard]] int exit_status() const;
+
+  /// Adds the report on other controllers of the same run.
+  void merge(const Report& other);
+};
+
+std::string to_json(const Report& report);
+/// The verdict on each promise and the longest gap of each period, for a terminal.
+std::string to_text(const Report& report);
+/// One page that needs no other file.
+std::string to_html(const Report& report);
+
+}  // namespace vplc::verify
