@@ -13,7 +13,6 @@
 #include <array>
 #include <charconv>
 #include <cstring>
-#include <memory>
 
 #include "base/error.hpp"
 #include "os/descriptor.hpp"
@@ -149,8 +148,9 @@ Shortfalls lock_memory() {
 void prefault(std::size_t heap_bytes) {
   std::array<std::uint8_t, kStackBytes> stack;
   explicit_bzero(stack.data(), stack.size());
-  const auto heap = std::make_unique_for_overwrite<std::uint8_t[]>(heap_bytes);
-  explicit_bzero(heap.get(), heap_bytes);
+  // In pieces, since `malloc` maps a large block apart and gives it back.
+  std::vector<std::vector<std::uint8_t>> pieces(heap_bytes / kStackBytes);
+  for (std::vector<std::uint8_t>& piece : pieces) piece.assign(kStackBytes, 1);
 }
 
 }  // namespace vplc::os

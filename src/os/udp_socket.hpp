@@ -51,7 +51,7 @@ class ReceiveBuffer {
     iovec data;
     sockaddr_in source;
     alignas(cmsghdr) std::array<char, 96> control;
-    /// A little more than the largest run, so that slots start in different cache sets.
+    /// Holds the largest run.
     std::array<std::uint8_t, 65536> bytes;
   };
 

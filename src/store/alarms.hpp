@@ -5,7 +5,7 @@ namespace vplc::store {
 struct Alarms {
   /// The disk refused the last write: it is full, read-only or failing. Writes are retried.
   bool full = false;
-  /// What is on disk is more than a second behind.
+  /// The present or last write has taken more than a second.
   bool slow = false;
   /// The log was damaged when the host started, and some of what it held is unknown.
   bool damaged = false;

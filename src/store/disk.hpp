@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <system_error>
+
+#include "base/bytes.hpp"
+
+namespace vplc::store {
+
+/// The one file that holds a host's log, real or simulated. A write that reports no error is
+/// durable.
+class Disk {
+ public:
+  /// Gives the next piece of a file, which lasts until the next call. Empty: the end.
+  using Pieces = std::function<ByteView()>;
+
+  virtual ~Disk() = default;
+
+  /// For messages.
+  [[nodiscard]] virtual std::string name() const = 0;
+  /// The whole file, or nothing if there is none. Throws if it cannot be read.
+  virtual std::optional<Bytes> read() = 0;
+  /// After an error or a crash, any part of `bytes` may be missing or wrong.
+  virtual std::error_code append(ByteView bytes) = 0;
+  /// After an error or a crash, the file is either the old one or the new one.
+  virtual std::error_code replace(const Pieces& pieces) = 0;
+};
+
+}  // namespace vplc::store

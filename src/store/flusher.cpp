@@ -1,0 +1,68 @@
+#include "store/flusher.hpp"
+
+#include <random>
+
+#include "base/random.hpp"
+#include "os/clock.hpp"
+#include "os/thread.hpp"
+
+namespace vplc::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The wait between two flushes is drawn from this range, so hosts on one disk do not fall in step.
+constexpr Duration kShortestWait = 150ms;
+constexpr Duration kLongestWait = 250ms;
+constexpr Duration kSlow = 1s;
+/// Below every lane, but not so low that a busy machine keeps a client's write waiting.
+constexpr int kNice = 10;
+
+}  // namespace
+
+Flusher::Flusher(Log& log, std::vector<Slot*> slots, std::function<void()> on_confirmed)
+    : log_(log),
+      slots_(std::move(slots)),
+      on_confirmed_(std::move(on_confirmed)),
+      thread_([this] { run(); }) {}
+
+Flusher::~Flusher() {
+  stopping_ = true;
+  hurry();
+  thread_.join();
+}
+
+Alarms Flusher::alarms() const {
+  return {.full = error_ != 0,
+          .slow = was_slow_ || flushing_since_.load() < os::now() - kSlow,
+          .damaged = log_.condition() == Condition::damaged};
+}
+
+void Flusher::run() {
+  os::set_up_thread({.name = "store", .nice = kNice});
+  Random random(std::random_device{}());
+  while (!stopping_) {
+    flush();
+    const Instant next =
+        os::now() + kShortestWait + Duration(random.below((kLongestWait - kShortestWait).count()));
+    // Each retry writes the whole log, so nobody may hurry it.
+    if (error_ != 0) os::sleep_until(next);
+    wakeup_.wait(next);
+  }
+  flush();
+}
+
+void Flusher::flush() {
+  const Instant began = os::now();
+  flushing_since_ = began;
+  for (Slot* slot : slots_) slot->collect(log_);
+  error_ = log_.flush().value();
+  was_slow_ = os::now() - began > kSlow;
+  flushing_since_ = kNever;
+  if (error_ != 0) return;
+  bool news = false;
+  for (Slot* slot : slots_) news = slot->confirm() || news;
+  if (news) on_confirmed_();
+}
+
+}  // namespace vplc::store

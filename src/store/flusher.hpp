@@ -1,0 +1,42 @@
+#pragma once
+
+#include <thread>
+
+#include "os/wakeup.hpp"
+#include "store/alarms.hpp"
+#include "store/slot.hpp"
+
+namespace vplc::store {
+
+/// The only thread of a host that waits for the disk. It moves the slots' states into the log.
+class Flusher {
+ public:
+  /// `on_confirmed` is called on that thread, when a slot has something for its lane to take.
+  Flusher(Log& log, std::vector<Slot*> slots, std::function<void()> on_confirmed);
+  /// Flushes once more.
+  ~Flusher();
+
+  /// Flushes now instead of at the next interval. Never blocks.
+  void hurry() const { wakeup_.ring(); }
+
+  // Safe from any thread.
+  [[nodiscard]] Alarms alarms() const;
+  /// Why the last flush failed, if it did.
+  [[nodiscard]] std::error_code error() const { return {error_, std::generic_category()}; }
+
+ private:
+  void run();
+  void flush();
+
+  Log& log_;
+  std::vector<Slot*> slots_;
+  std::function<void()> on_confirmed_;
+  os::Wakeup wakeup_;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<int> error_ = 0;
+  std::atomic<Instant> flushing_since_ = kNever;
+  std::atomic<bool> was_slow_ = false;
+  std::thread thread_;
+};
+
+}  // namespace vplc::store

@@ -1,0 +1,107 @@
+#include "store/folder_disk.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+namespace vplc::store {
+namespace {
+
+constexpr const char* kLogName = "retained.log";
+constexpr const char* kReplacementName = "retained.new";
+
+std::error_code last_error() {
+  return {errno, std::generic_category()};
+}
+
+bool write_all(const os::Descriptor& file, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = write(file.get(), bytes.data(), bytes.size());
+    if (written < 0) return false;
+    bytes = bytes.subspan(written);
+  }
+  return true;
+}
+
+os::Descriptor open_folder(const std::filesystem::path& path) {
+  return os::Descriptor(
+      os::checked(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path.native()));
+}
+
+/// A new folder survives a power cut only once its parent has been synced.
+void create_durably(const std::filesystem::path& folder) {
+  if (std::filesystem::exists(folder)) return;
+  create_durably(folder.parent_path());
+  std::filesystem::create_directory(folder);
+  os::checked(fsync(open_folder(folder.parent_path()).get()), folder.native());
+}
+
+}  // namespace
+
+FolderDisk::FolderDisk(std::filesystem::path folder) : path_(std::move(folder)) {
+  create_durably(std::filesystem::absolute(path_));
+  folder_ = open_folder(path_);
+  const int locked = flock(folder_.get(), LOCK_EX | LOCK_NB);
+  if (locked != 0 && errno == EWOULDBLOCK) {
+    throw std::runtime_error(
+        fmt::format("{}: another process is using this data folder", path_.string()));
+  }
+  os::checked(locked, path_.native());
+}
+
+std::string FolderDisk::name() const {
+  return path_ / kLogName;
+}
+
+std::optional<Bytes> FolderDisk::read() {
+  const std::string what = name();
+  const int opened = openat(folder_.get(), kLogName, O_RDWR | O_APPEND | O_CLOEXEC);
+  if (opened < 0 && errno == ENOENT) return std::nullopt;
+  log_ = os::Descriptor(os::checked(opened, what));
+  // The last process may have died between a write and its sync.
+  os::checked(fdatasync(log_.get()), what);
+  os::checked(fsync(folder_.get()), what);
+  Bytes bytes(os::checked(lseek(log_.get(), 0, SEEK_END), what));
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        os::checked(pread(log_.get(), bytes.data() + done, bytes.size() - done, done), what);
+    if (count == 0) bytes.resize(done);
+    done += count;
+  }
+  return bytes;
+}
+
+std::error_code FolderDisk::append(ByteView bytes) {
+  struct stat status {};
+  if (!write_all(log_, bytes) || fdatasync(log_.get()) != 0 || fstat(log_.get(), &status) != 0) {
+    return last_error();
+  }
+  // Writes to a file that somebody has deleted succeed, and save nothing.
+  if (status.st_nlink == 0) return std::make_error_code(std::errc::no_such_file_or_directory);
+  return {};
+}
+
+std::error_code FolderDisk::replace(const Pieces& pieces) {
+  const std::error_code error = write_replacement(pieces);
+  if (error) unlinkat(folder_.get(), kReplacementName, 0);
+  return error;
+}
+
+std::error_code FolderDisk::write_replacement(const Pieces& pieces) {
+  os::Descriptor next(openat(folder_.get(), kReplacementName,
+                             O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0600));
+  if (!next) return last_error();
+  for (ByteView piece = pieces(); !piece.empty(); piece = pieces()) {
+    if (!write_all(next, piece)) return last_error();
+  }
+  if (fdatasync(next.get()) != 0 ||
+      renameat(folder_.get(), kReplacementName, folder_.get(), kLogName) != 0 ||
+      fsync(folder_.get()) != 0) {
+    return last_error();
+  }
+  log_ = std::move(next);
+  return {};
+}
+
+}  // namespace vplc::store

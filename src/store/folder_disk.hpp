@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+
+#include "os/descriptor.hpp"
+#include "store/disk.hpp"
+
+namespace vplc::store {
+
+/// The log in a host's data folder.
+class FolderDisk final : public Disk {
+ public:
+  /// Creates the folder if need be, and locks it. Throws if another process has it.
+  explicit FolderDisk(std::filesystem::path folder);
+
+  [[nodiscard]] std::string name() const override;
+  std::optional<Bytes> read() override;
+  std::error_code append(ByteView bytes) override;
+  std::error_code replace(const Pieces& pieces) override;
+
+ private:
+  std::error_code write_replacement(const Pieces& pieces);
+
+  std::filesystem::path path_;
+  os::Descriptor folder_;
+  os::Descriptor log_;
+};
+
+}  // namespace vplc::store

@@ -1,0 +1,66 @@
+// The latest state of each controller, kept on a Disk as a log of changes. It has no thread or
+// clock of its own. It keeps these invariants:
+//
+// - A state that it reads back was put, byte for byte, together with that checkpoint and time.
+// - After a `flush` with no error, a crash loses nothing that was put before it.
+// - If any byte of the file is unaccounted for, no state reads back as final: what is missing may
+//   have been a later start.
+#pragma once
+
+#include <map>
+
+#include "controller/platform.hpp"
+#include "store/disk.hpp"
+#include "store/frames.hpp"
+
+namespace vplc::store {
+
+struct Entry {
+  controller::OnDisk on_disk;
+  /// By the calendar, since 1970.
+  Duration saved_at{};
+  /// The `layout()` of the program that the state belongs to.
+  std::string layout;
+  /// Empty if only a start is known.
+  Bytes state;
+  /// Counts this controller's states. A record of changes applies only to the one before it.
+  std::uint64_t serial = 0;
+};
+
+class Log {
+ public:
+  /// Reads the disk, and writes nothing yet. The file is rewritten once it is `slack_bytes` larger
+  /// than three times what it describes. Throws for an unknown format version.
+  explicit Log(Disk& disk, std::size_t slack_bytes = 8 << 20);
+
+  /// Null if nothing is known of the controller.
+  [[nodiscard]] const Entry* find(std::uint32_t controller) const;
+  /// How the file was found.
+  [[nodiscard]] Condition condition() const { return condition_; }
+
+  void put_state(std::uint32_t controller, const controller::Checkpoint& checkpoint,
+                 Duration saved_at, std::string_view layout, ByteView state);
+  void put_start(std::uint32_t controller, wire::Epoch epoch);
+
+  /// Makes everything put so far durable, with one write to the disk or none. After an error,
+  /// call it again later: nothing is forgotten, and memory does not grow.
+  std::error_code flush();
+
+ private:
+  /// False if the records make no sense, or follow a state that is missing.
+  bool replay(ByteView records);
+  std::error_code rewrite();
+
+  Disk& disk_;
+  std::size_t slack_bytes_;
+  std::map<std::uint32_t, Entry> entries_;
+  Condition condition_ = Condition::intact;
+  std::uint32_t generation_ = 0;
+  /// Nothing while the file is absent or its end is in doubt. Then only a rewrite will do.
+  std::optional<std::uint64_t> file_bytes_;
+  /// Room for a frame's header, then the records put since the last flush.
+  Bytes batch_;
+  Bytes patches_;
+};
+
+}  // namespace vplc::store

@@ -1,0 +1,94 @@
+#include "store/slot.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace vplc::store {
+
+using controller::Checkpoint;
+using controller::kLedgerBytes;
+using wire::Epoch;
+
+Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
+           std::shared_ptr<const Bytes> initial_image, const Log& log)
+    : controller_(controller),
+      program_(std::move(program)),
+      initial_image_(std::move(initial_image)),
+      state_(kLedgerBytes + initial_image_->size()) {
+  const Entry* const entry = log.find(controller);
+  if (entry == nullptr) return;
+  on_disk_.started = entry->on_disk.started;
+  if (entry->state.size() < kLedgerBytes) return;
+  on_disk_ = entry->on_disk;
+  saved_at_ = entry->saved_at;
+  if (entry->layout == program_->layout() && entry->state.size() == state_.size()) {
+    state_ = entry->state;
+  } else {
+    state_ = warm(entry->layout, entry->state, losses_);
+  }
+}
+
+Bytes Slot::warm(const std::string& layout, ByteView state,
+                 std::vector<std::string>& losses) const {
+  Bytes result(state_.size());
+  const ByteSpan image = ByteSpan(result).subspan(kLedgerBytes);
+  std::ranges::copy(state.first(kLedgerBytes), result.begin());
+  std::ranges::copy(*initial_image_, image.begin());
+  losses = st::carry_over(layout, state.subspan(kLedgerBytes), program_->layout(), image,
+                          st::Carry::retained_only);
+  return result;
+}
+
+bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
+  VPLC_INVARIANT(state.size() == state_.size());
+  Turn turn = turn_;
+  if (turn == Turn::collecting || !turn_.compare_exchange_strong(turn, Turn::filling)) return false;
+  std::ranges::copy(state, state_.begin());
+  checkpoint_ = checkpoint;
+  saved_at_ = time;
+  turn_ = Turn::waiting;
+  return true;
+}
+
+std::optional<controller::Restored> Slot::restore(Duration time) const {
+  if (!saved_at_) return std::nullopt;
+  std::vector<std::string> none_within_one_layout;
+  return controller::Restored{warm(program_->layout(), state_, none_within_one_layout),
+                              std::max(Duration{}, time - *saved_at_)};
+}
+
+std::optional<Checkpoint> Slot::take_saved() {
+  const std::uint64_t version = saved_.version();
+  if (version == saved_version_taken_) return std::nullopt;
+  const std::optional<Checkpoint> saved = saved_.try_load();
+  if (saved) saved_version_taken_ = version;
+  return saved;
+}
+
+std::optional<Epoch> Slot::take_start_saved() {
+  const Epoch epoch = start_saved_.exchange(Epoch::none);
+  return epoch == Epoch::none ? std::nullopt : std::optional(epoch);
+}
+
+void Slot::collect(Log& log) {
+  if (const Epoch epoch = start_waiting_.exchange(Epoch::none); epoch != Epoch::none) {
+    log.put_start(controller_, epoch);
+    start_collected_ = epoch;
+  }
+  Turn expected = Turn::waiting;
+  if (!turn_.compare_exchange_strong(expected, Turn::collecting)) return;
+  log.put_state(controller_, checkpoint_, *saved_at_, program_->layout(), state_);
+  collected_ = checkpoint_;
+  turn_ = Turn::idle;
+}
+
+bool Slot::confirm() {
+  const bool news = collected_ || start_collected_ != Epoch::none;
+  if (collected_) saved_.store(*std::exchange(collected_, std::nullopt));
+  if (start_collected_ != Epoch::none) start_saved_ = std::exchange(start_collected_, Epoch::none);
+  return news;
+}
+
+}  // namespace vplc::store
