@@ -1,6 +1,7 @@
 // The answer to a call on a controller or a host.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,11 @@ struct Reply {
   std::vector<TagInfo> tags;
   /// Of a change: what to repeat it with.
   std::string id;
+
+  /// From a host that does not own the controller: the seat to ask next.
+  std::optional<wire::SeatIndex> ask;
+  /// From such a host: asking it again will not help.
+  bool settled = false;
 
   [[nodiscard]] bool done() const { return result == Result::done; }
 };

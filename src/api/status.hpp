@@ -43,11 +43,17 @@ struct ControllerStatus {
   std::uint64_t valid_couplers = 0;
 };
 
-/// Both lists follow the plant's.
+/// A sentence for each coupler that the running controller does not hear.
+std::vector<std::string> alarms_of(const plant::Controller& controller,
+                                   const ControllerStatus& status);
+
+/// The first two lists follow the plant's.
 struct PlantStatus {
   /// Nothing for a host that did not answer.
   std::vector<std::optional<HostReport>> hosts;
   std::vector<ControllerStatus> controllers;
+  /// A sentence for each host that answered, but would not report.
+  std::vector<std::string> refusals;
 };
 
 PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts);

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <string>
 
 namespace vplc {
 
@@ -12,5 +13,9 @@ struct Address {
 
   auto operator<=>(const Address&) const = default;
 };
+
+/// As in "10.0.0.1" and "10.0.0.1:4100".
+std::string format_ip(std::uint32_t ip);
+std::string format_address(Address address);
 
 }  // namespace vplc

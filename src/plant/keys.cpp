@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "plant/certificate.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -81,12 +82,16 @@ fs::path write_draft(const fs::path& file, std::string_view content) {
   return draft;
 }
 
-/// If two processes race, both end up using the winner's key.
-void create_if_missing(const fs::path& file) {
-  if (fs::exists(file)) return;
+std::string make_key() {
   Key key;
   randombytes_buf(key.data(), key.size());
-  const fs::path draft = write_draft(file, to_hex(key) + '\n');
+  return to_hex(key) + '\n';
+}
+
+/// If two processes race, both end up using the winner's key.
+void create_if_missing(const fs::path& file, const std::function<std::string()>& make = make_key) {
+  if (fs::exists(file)) return;
+  const fs::path draft = write_draft(file, make());
   std::error_code error;
   fs::create_hard_link(draft, file, error);
   fs::remove(draft);
@@ -106,6 +111,10 @@ void create_keys(const Plant& plant) {
   create_if_missing(host_key_file(plant));
   create_if_missing(token_file(plant, Access::read_only));
   create_if_missing(token_file(plant, Access::operate));
+  if (std::ranges::any_of(plant.hosts, needs_tls) && !fs::exists(certificate_file(plant))) {
+    create_if_missing(tls_key_file(plant), make_tls_key);
+    create_if_missing(certificate_file(plant), [&] { return make_certificate(plant); });
+  }
 
   const Key host_key = read_host_key(plant);
   std::vector<std::string> contents(plant.fields.size());
@@ -151,6 +160,10 @@ std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field) {
     keys[index] = found->second;
   }
   return keys;
+}
+
+void check_tls_key(const Plant& plant) {
+  read_secret(tls_key_file(plant));
 }
 
 std::string read_token(const Plant& plant, Access access) {

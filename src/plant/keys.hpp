@@ -18,6 +18,8 @@ Key derive_coupler_key(const Key& host_key, std::uint32_t controller_id);
 /// By controller index. Entries of other fields' controllers are zero.
 std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field);
 
+void check_tls_key(const Plant& plant);
+
 enum class Access : std::uint8_t { read_only, operate };
 std::string read_token(const Plant& plant, Access access);
 

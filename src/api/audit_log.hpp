@@ -1,0 +1,35 @@
+// A line of JSON before and after every change that this host makes.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "api/call.hpp"
+#include "api/reply.hpp"
+
+namespace vplc::api {
+
+/// Thread-safe.
+class AuditLog {
+ public:
+  /// At this size the file becomes `audit.log.1`, which it replaces.
+  static constexpr std::uintmax_t kMaxBytes = 64U << 20;
+
+  AuditLog(const plant::Plant& plant, const plant::Host& host);
+
+  /// Calls `change` between the two lines. A failing disk raises an alarm, but must not keep an
+  /// operator from stopping a machine.
+  Reply record(const Call& call, const std::function<Reply()>& change);
+
+  [[nodiscard]] bool failing() const { return failing_; }
+
+ private:
+  void append(const Call& call, const Reply* reply);
+
+  const plant::Plant& plant_;
+  std::filesystem::path file_;
+  std::mutex mutex_;
+  std::atomic<bool> failing_ = false;
+};
+
+}  // namespace vplc::api

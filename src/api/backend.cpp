@@ -1,0 +1,73 @@
+#include "api/backend.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "host/host.hpp"
+
+namespace vplc::api {
+namespace {
+
+using controller::Presence;
+using controller::SeatStatus;
+
+std::vector<std::string> describe(const store::Alarms& disk) {
+  std::vector<std::string> alarms;
+  if (disk.full) alarms.emplace_back("its disk refuses writes");
+  if (disk.slow) alarms.emplace_back("its disk is more than a second behind");
+  if (disk.damaged) alarms.emplace_back("its stored state was damaged when it started");
+  return alarms;
+}
+
+class HostBackend final : public Backend {
+ public:
+  explicit HostBackend(host::Host& host) : host_(host) {}
+
+  [[nodiscard]] HostReport report() const override {
+    const host::Snapshot snapshot = host_.snapshot();
+    const bool draining = host_.presence() != Presence::serving;
+    HostReport report{.pid = getpid(),
+                      .draining = draining,
+                      .vacated = draining && host_.vacated(),
+                      .counters = snapshot.counters,
+                      .alarms = describe(snapshot.alarms)};
+    for (const SeatStatus& seat : snapshot.seats) {
+      if (seat.role == controller::Role::vacant) continue;
+      report.seats.push_back(
+          {seat, seat.fault ? host_.loaded(seat.controller)->program->describe(seat.fault) : ""});
+    }
+    return report;
+  }
+
+  [[nodiscard]] SeatStatus seat(std::uint32_t controller) const override {
+    const std::vector<SeatStatus> seats = host_.snapshot().seats;
+    const auto found = std::ranges::find(seats, controller, &SeatStatus::controller);
+    return found != seats.end() ? *found : SeatStatus{};
+  }
+
+  [[nodiscard]] const plant::Loaded* loaded(std::uint32_t controller) const override {
+    return host_.loaded(controller);
+  }
+
+  controller::Outcome perform(std::uint32_t controller,
+                              const std::shared_ptr<host::Call>& call) override {
+    return host_.submit_and_wait(controller, call);
+  }
+
+  void set_draining(bool draining) override {
+    if (host_.presence() == Presence::shutting_down) return;
+    host_.set_presence(draining ? Presence::draining : Presence::serving);
+  }
+
+ private:
+  host::Host& host_;
+};
+
+}  // namespace
+
+std::unique_ptr<Backend> backend_of(host::Host& host) {
+  return std::make_unique<HostBackend>(host);
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,35 @@
+// What the API needs of the host that it speaks for.
+#pragma once
+
+#include <memory>
+
+#include "api/status.hpp"
+#include "host/call.hpp"
+
+namespace vplc::host {
+class Host;
+}
+
+namespace vplc::api {
+
+/// Thread-safe. Controllers are named by id.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  /// Leaves out vacant seats.
+  [[nodiscard]] virtual HostReport report() const = 0;
+  /// It may be some milliseconds old.
+  [[nodiscard]] virtual controller::SeatStatus seat(std::uint32_t controller) const = 0;
+  /// Null if the controller has no seat here.
+  [[nodiscard]] virtual const plant::Loaded* loaded(std::uint32_t controller) const = 0;
+  /// Waits for the outcome.
+  virtual controller::Outcome perform(std::uint32_t controller,
+                                      const std::shared_ptr<host::Call>& call) = 0;
+  virtual void set_draining(bool draining) = 0;
+};
+
+/// `host` must outlive the result.
+std::unique_ptr<Backend> backend_of(host::Host& host);
+
+}  // namespace vplc::api

@@ -1,0 +1,204 @@
+#include "api/caller.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "api/json.hpp"
+#include "base/error.hpp"
+#include "plant/certificate.hpp"
+
+namespace vplc::api {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A frozen host accepts a connection and never answers, which looks just like an owner that is
+/// waiting for its disk. So after this long the next host is asked as well.
+constexpr Duration kHedgeDelay = 50ms;
+/// The least time between two calls to one host.
+constexpr Duration kRetryDelay = 20ms;
+
+/// Offers one call to the hosts that might answer it, until one does. Offering it twice is safe,
+/// because a change carries an id.
+class Search {
+ public:
+  Search(const plant::Plant& plant, const Credentials& credentials, const Call& call,
+         const std::vector<std::uint32_t>& hosts, std::size_t first)
+      : plant_(plant),
+        call_(call),
+        hosts_(hosts),
+        transport_(plant, credentials),
+        places_(hosts.size()),
+        next_(first) {}
+
+  Reply run(Instant deadline) {
+    Instant ask_at = Instant::clock::now();
+    while (!std::ranges::all_of(places_, &Place::settled)) {
+      const Instant now = Instant::clock::now();
+      if (now >= deadline) break;
+      if (now >= ask_at) ask_at = ask_next(now);
+      const std::optional<Answer> answer = transport_.wait(std::min(ask_at, deadline));
+      if (!answer) continue;
+      answered_ = std::ranges::find(hosts_, answer->host) - hosts_.begin();
+      Reply reply = interpret(*answer);
+      if (is_final(reply.result)) return reply;
+      remember(std::move(reply), answer->body.has_value());
+      if (transport_.idle()) ask_at = now;
+    }
+    return give_up();
+  }
+
+  /// The place in `hosts` of the last to answer.
+  [[nodiscard]] std::size_t answered() const { return answered_; }
+
+ private:
+  struct Place {
+    Instant not_before;
+    bool settled = false;
+  };
+
+  /// How much a failure tells the user.
+  enum class Weight : std::uint8_t { unreachable, not_here, cause };
+
+  /// A refusal says that nothing was changed, which it cannot know of an earlier attempt.
+  [[nodiscard]] bool is_final(Result result) const {
+    return result == Result::done || result == Result::bad_input || result == Result::denied ||
+           (result == Result::refused && !doubt_);
+  }
+
+  /// Returns when to ask another.
+  Instant ask_next(Instant now) {
+    for (std::size_t step = 0; step < hosts_.size(); ++step) {
+      const std::size_t place = (next_ + step) % hosts_.size();
+      if (transport_.awaits(hosts_[place]) || now < places_[place].not_before) continue;
+      transport_.send(hosts_[place], call_);
+      places_[place] = {.not_before = now + kRetryDelay};
+      next_ = place + 1;
+      return now + kHedgeDelay;
+    }
+    return now + kRetryDelay;
+  }
+
+  [[nodiscard]] Reply interpret(const Answer& answer) const {
+    if (answer.body) {
+      const std::optional<Reply> reply = decode_reply(*answer.body);
+      const bool complete = reply && (call_.verb != Verb::read || !reply->done() ||
+                                      reply->values.size() == call_.tags.size());
+      if (complete) return *reply;
+    }
+    const plant::Host& host = plant_.hosts[answer.host];
+    return {.result = answer.sent && is_change(call_.verb) ? Result::unknown : Result::unavailable,
+            .message = fmt::format("{} at {}: {}", host.name, format_address(host.address),
+                                   answer.body ? "not an answer of vplc's" : answer.failure),
+            .settled = !answer.sent};
+  }
+
+  void remember(Reply reply, bool from_host) {
+    places_[answered_].settled = reply.settled || reply.result == Result::refused;
+    if (reply.ask && *reply.ask < hosts_.size() && !asked_lately(*reply.ask)) next_ = *reply.ask;
+    Weight weight = from_host ? Weight::not_here : Weight::unreachable;
+    if (from_host && (reply.settled || reply.result == Result::busy)) weight = Weight::cause;
+    if (reply.result == Result::unknown) {
+      doubt_ = std::move(reply.message);
+    } else if (weight >= weight_) {
+      weight_ = weight;
+      reason_ = std::move(reply);
+    }
+  }
+
+  /// Two hosts that point at each other must not keep the rest from being asked.
+  [[nodiscard]] bool asked_lately(std::size_t place) const {
+    return Instant::clock::now() < places_[place].not_before + 2 * kHedgeDelay;
+  }
+
+  Reply give_up() {
+    if (!doubt_ && is_change(call_.verb) && transport_.any_sent()) doubt_ = silent_host();
+    if (doubt_) return {.result = Result::unknown, .message = *doubt_};
+    if (reason_.message.empty()) reason_.message = silent_host();
+    return {.result = reason_.result, .message = reason_.message};
+  }
+
+  [[nodiscard]] std::string silent_host() const {
+    for (const std::uint32_t host : hosts_) {
+      if (transport_.awaits(host)) return plant_.hosts[host].name + " did not answer in time";
+    }
+    return "no host answered in time";
+  }
+
+  const plant::Plant& plant_;
+  const Call& call_;
+  const std::vector<std::uint32_t>& hosts_;
+  Transport transport_;
+  std::vector<Place> places_;
+  std::size_t next_;
+  std::size_t answered_ = 0;
+  /// Why the change may have been made although no host has confirmed it.
+  std::optional<std::string> doubt_;
+  Reply reason_;
+  Weight weight_ = Weight::unreachable;
+};
+
+}  // namespace
+
+Caller::Caller(const plant::Plant& plant, plant::Access access)
+    : plant_(plant),
+      credentials_{.token = plant::read_token(plant, access)},
+      owners_(plant.controllers.size()) {
+  if (std::ranges::any_of(plant.hosts, plant::needs_tls)) {
+    credentials_.pin = plant::read_certificate_pin(plant);
+  }
+}
+
+PlantStatus Caller::status(Duration timeout) const {
+  const Instant deadline = Instant::clock::now() + timeout;
+  const Call call{.verb = Verb::report};
+  Transport transport(plant_, credentials_);
+  for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) transport.send(host, call);
+
+  std::vector<std::optional<HostReport>> reports(plant_.hosts.size());
+  std::vector<std::string> refusals;
+  while (!transport.idle()) {
+    const std::optional<Answer> answer = transport.wait(deadline);
+    if (!answer) break;
+    std::string refusal = answer->untrusted ? answer->failure : "";
+    if (answer->body && !(reports[answer->host] = decode_report(*answer->body))) {
+      refusal = decode_reply(*answer->body).value_or(Reply{.message = "not vplc"}).message;
+    }
+    if (!refusal.empty()) refusals.push_back(plant_.hosts[answer->host].name + ": " + refusal);
+  }
+  PlantStatus status = merge(plant_, std::move(reports));
+  status.refusals = std::move(refusals);
+  return status;
+}
+
+std::optional<HostReport> Caller::report(std::uint32_t host, Duration timeout) const {
+  const Call call{.verb = Verb::report};
+  Transport transport(plant_, credentials_);
+  transport.send(host, call);
+  const std::optional<Answer> answer = transport.wait(Instant::clock::now() + timeout);
+  return answer && answer->body ? decode_report(*answer->body) : std::nullopt;
+}
+
+Reply Caller::call(const Call& call, Duration timeout) {
+  const Instant deadline = Instant::clock::now() + timeout;
+  Reply reply;
+  try {
+    check(call);
+    if (subject_of(call.verb) == Subject::host) {
+      const std::vector<std::uint32_t> host{call.subject};
+      reply = Search(plant_, credentials_, call, host, 0).run(deadline);
+    } else {
+      const plant::Controller& controller = plant_.controllers[call.subject];
+      Search search(plant_, credentials_, call, controller.seats, owners_[call.subject]);
+      reply = search.run(deadline + 2 * controller.period);
+      if (reply.scan) owners_[call.subject] = static_cast<wire::SeatIndex>(search.answered());
+    }
+  } catch (const InputError& error) {
+    reply = {.result = Result::bad_input, .message = error.what()};
+  }
+  reply.id = call.id;
+  return reply;
+}
+
+}  // namespace vplc::api

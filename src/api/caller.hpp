@@ -1,0 +1,33 @@
+// Gets a call to the host that can answer it. Commands use this, and so does a host that answers
+// for another.
+#pragma once
+
+#include <atomic>
+
+#include "api/reply.hpp"
+#include "api/status.hpp"
+#include "api/transport.hpp"
+#include "plant/keys.hpp"
+
+namespace vplc::api {
+
+/// Thread-safe.
+class Caller {
+ public:
+  Caller(const plant::Plant& plant, plant::Access access);
+
+  [[nodiscard]] const std::string& token() const { return credentials_.token; }
+
+  [[nodiscard]] PlantStatus status(Duration timeout) const;
+  [[nodiscard]] std::optional<HostReport> report(std::uint32_t host, Duration timeout) const;
+  /// A call on a controller gets two of its periods more than `timeout`.
+  Reply call(const Call& call, Duration timeout);
+
+ private:
+  const plant::Plant& plant_;
+  Credentials credentials_;
+  /// By controller, the seat that answered last.
+  std::vector<std::atomic<wire::SeatIndex>> owners_;
+};
+
+}  // namespace vplc::api

@@ -1,0 +1,85 @@
+#include "api/client.hpp"
+
+#include <fmt/core.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include <random>
+
+#include "api/caller.hpp"
+
+namespace vplc::api {
+namespace {
+
+std::string login_name() {
+  std::array<char, 4096> buffer{};
+  passwd entry{};
+  passwd* found = nullptr;
+  getpwuid_r(getuid(), &entry, buffer.data(), buffer.size(), &found);
+  return found != nullptr ? found->pw_name : std::to_string(getuid());
+}
+
+Call change(Verb verb, std::uint32_t subject) {
+  static const std::string user = login_name();
+  return {.verb = verb, .subject = subject, .id = new_id(), .user = user};
+}
+
+}  // namespace
+
+std::string new_id() {
+  std::random_device source;
+  return fmt::format("{:08x}{:08x}{:08x}", source(), source(), source());
+}
+
+Client::Client(const plant::Plant& plant, plant::Access access)
+    : caller_(std::make_unique<Caller>(plant, access)) {}
+
+Client::~Client() = default;
+
+PlantStatus Client::status(Duration timeout) const {
+  return caller_->status(timeout);
+}
+
+std::optional<HostReport> Client::report(std::uint32_t host, Duration timeout) const {
+  return caller_->report(host, timeout);
+}
+
+Reply Client::tags(std::uint32_t controller, Duration timeout) const {
+  return caller_->call({.verb = Verb::tags, .subject = controller}, timeout);
+}
+
+Reply Client::read(std::uint32_t controller, const std::vector<std::string>& tags,
+                   Duration timeout) const {
+  return caller_->call({.verb = Verb::read, .subject = controller, .tags = tags}, timeout);
+}
+
+Reply Client::write(std::uint32_t controller, const std::string& tag, const std::string& value,
+                    const std::string& id, Duration timeout) const {
+  Call call = change(Verb::write, controller);
+  call.tags = {tag};
+  call.value = value;
+  call.id = id;
+  return caller_->call(call, timeout);
+}
+
+Reply Client::stop(std::uint32_t controller, Duration timeout) const {
+  return caller_->call(change(Verb::stop, controller), timeout);
+}
+
+Reply Client::start(std::uint32_t controller, Duration timeout) const {
+  return caller_->call(change(Verb::start, controller), timeout);
+}
+
+Reply Client::resume(std::uint32_t controller, Duration timeout) const {
+  return caller_->call(change(Verb::resume, controller), timeout);
+}
+
+Reply Client::drain(std::uint32_t host, Duration timeout) const {
+  return caller_->call(change(Verb::drain, host), timeout);
+}
+
+Reply Client::undrain(std::uint32_t host, Duration timeout) const {
+  return caller_->call(change(Verb::undrain, host), timeout);
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "api/status.hpp"
+
+namespace vplc::api {
+
+/// Why the other hosts that are in service cannot take over this one's copies. Nothing if they can.
+std::optional<std::string> objection_to_draining(const plant::Plant& plant,
+                                                 const PlantStatus& status, std::uint32_t host);
+
+}  // namespace vplc::api

@@ -1,0 +1,189 @@
+#include "api/json.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace vplc::controller {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::vacant, "vacant"},
+                                    {Role::starting, "starting"},
+                                    {Role::lost, "lost"},
+                                    {Role::learner, "learner"},
+                                    {Role::standby, "standby"},
+                                    {Role::claimant, "claimant"},
+                                    {Role::owner, "owner"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(RunState, {{RunState::starting, "starting"},
+                                        {RunState::protected_, "protected"},
+                                        {RunState::degraded, "degraded"},
+                                        {RunState::faulted, "faulted"},
+                                        {RunState::stopped, "stopped"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, scans, degraded_scans, missed_periods, datagrams_sent,
+                                   replication_bytes, received, milestones)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeatStatus, controller, role, epoch, cycle, owner, state,
+                                   standby, valid_couplers)
+
+}  // namespace vplc::controller
+
+namespace vplc::api {
+
+using Json = nlohmann::json;
+
+// A name that this release does not know reads as the first entry.
+NLOHMANN_JSON_SERIALIZE_ENUM(Result, {{Result::unknown, "unknown"},
+                                      {Result::done, "done"},
+                                      {Result::bad_input, "bad_input"},
+                                      {Result::denied, "denied"},
+                                      {Result::refused, "refused"},
+                                      {Result::busy, "busy"},
+                                      {Result::unavailable, "unavailable"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagInfo, name, type, retained, writable)
+
+void to_json(Json& json, const SeatReport& seat) {
+  json = seat.status;
+  if (!seat.fault.empty()) json["fault"] = seat.fault;
+}
+
+void from_json(const Json& json, SeatReport& seat) {
+  json.get_to(seat.status);
+  seat.fault = json.value("fault", "");
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostReport, pid, draining, vacated, counters, alarms, seats)
+
+namespace {
+
+constexpr std::size_t kAuditedValueBytes = 256;
+
+/// Messages quote what a client sent, which need not be UTF-8.
+std::string dump(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+void put_unless_empty(Json& json, const char* key, const auto& value) {
+  if (!value.empty()) json[key] = value;
+}
+
+Json describe(const Reply& reply) {
+  Json json{{"result", reply.result}};
+  put_unless_empty(json, "message", reply.message);
+  put_unless_empty(json, "values", reply.values);
+  put_unless_empty(json, "tags", reply.tags);
+  put_unless_empty(json, "id", reply.id);
+  if (reply.scan) {
+    json["epoch"] = reply.scan.epoch;
+    json["cycle"] = reply.scan.cycle;
+  }
+  if (reply.copies > 0) json["copies"] = reply.copies;
+  if (reply.ask) json["ask"] = *reply.ask;
+  if (reply.settled) json["settled"] = true;
+  return json;
+}
+
+Reply read_reply(const Json& json) {
+  Reply reply;
+  const auto take = [&](const char* key, auto& target) {
+    if (json.contains(key)) json[key].get_to(target);
+  };
+  json.at("result").get_to(reply.result);
+  take("message", reply.message);
+  take("values", reply.values);
+  take("tags", reply.tags);
+  take("id", reply.id);
+  take("epoch", reply.scan.epoch);
+  take("cycle", reply.scan.cycle);
+  take("copies", reply.copies);
+  take("settled", reply.settled);
+  if (json.contains("ask")) json["ask"].get_to(reply.ask.emplace());
+  return reply;
+}
+
+template <typename Value>
+std::optional<Value> decode(std::string_view text, auto&& read) {
+  try {
+    return read(Json::parse(text));
+  } catch (const Json::exception&) {
+    return std::nullopt;
+  }
+}
+
+Json describe(const plant::Host& host, const std::optional<HostReport>& report) {
+  Json json{{"name", host.name}, {"rack", host.rack}, {"up", report.has_value()}, {"pid", nullptr}};
+  if (report) {
+    json["pid"] = report->pid;
+    json["draining"] = report->draining;
+    json["alarms"] = report->alarms;
+  }
+  return json;
+}
+
+Json describe(const plant::Plant& plant, const plant::Controller& controller,
+              const ControllerStatus& status) {
+  const auto host_name = [&](std::optional<std::uint32_t> host) {
+    return host ? Json(plant.hosts[*host].name) : Json();
+  };
+  const double period = to_ms(controller.period);
+  const auto whole_period = static_cast<std::int64_t>(period);
+  Json json;
+  json["name"] = controller.name;
+  json["line"] = controller.line;
+  json["period_ms"] = period == whole_period ? Json(whole_period) : Json(period);
+  json["state"] = name_of(status.state);
+  json["primary"] = host_name(status.primary);
+  json["standby"] = host_name(status.standby);
+  json["epoch"] = status.epoch;
+  json["cycle"] = status.cycle;
+  put_unless_empty(json, "fault", status.fault);
+  put_unless_empty(json, "alarms", alarms_of(controller, status));
+  return json;
+}
+
+}  // namespace
+
+std::string encode(const Reply& reply) {
+  return dump(describe(reply));
+}
+
+std::string encode(const HostReport& report) {
+  return dump(report);
+}
+
+std::optional<Reply> decode_reply(std::string_view text) {
+  return decode<Reply>(text, read_reply);
+}
+
+std::optional<HostReport> decode_report(std::string_view text) {
+  return decode<HostReport>(text, [](const Json& json) { return json.get<HostReport>(); });
+}
+
+std::string encode_audit(const plant::Plant& plant, std::string_view time, const Call& call,
+                         const Reply* reply) {
+  Json json = reply != nullptr ? describe(*reply) : Json{{"result", "begun"}};
+  json["time"] = time;
+  json["user"] = call.user;
+  json["action"] = name_of(call.verb);
+  json["id"] = call.id;
+  if (subject_of(call.verb) == Subject::host) {
+    json["host"] = plant.hosts[call.subject].name;
+  } else {
+    json["controller"] = plant.controllers[call.subject].name;
+  }
+  if (call.verb == Verb::write) {
+    json["tag"] = call.tags.front();
+    json["value"] = call.value.substr(0, kAuditedValueBytes);
+    if (call.value.size() > kAuditedValueBytes) json["value_bytes"] = call.value.size();
+  }
+  return dump(json);
+}
+
+std::string to_json(const plant::Plant& plant, const PlantStatus& status) {
+  Json hosts = Json::array();
+  for (std::size_t index = 0; index < plant.hosts.size(); ++index) {
+    hosts.push_back(describe(plant.hosts[index], status.hosts[index]));
+  }
+  Json controllers = Json::array();
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    controllers.push_back(describe(plant, plant.controllers[index], status.controllers[index]));
+  }
+  return dump({{"hosts", std::move(hosts)}, {"controllers", std::move(controllers)}});
+}
+
+}  // namespace vplc::api

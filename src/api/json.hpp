@@ -1,0 +1,21 @@
+// The API's answers as JSON. Only json.cpp includes the JSON library, which is slow to compile.
+#pragma once
+
+#include "api/call.hpp"
+#include "api/reply.hpp"
+#include "api/status.hpp"
+
+namespace vplc::api {
+
+std::string encode(const Reply& reply);
+std::string encode(const HostReport& report);
+
+/// Each gives nothing for a text of another shape.
+std::optional<Reply> decode_reply(std::string_view text);
+std::optional<HostReport> decode_report(std::string_view text);
+
+/// One line of the audit log. There is no `reply` yet when the change is about to be made.
+std::string encode_audit(const plant::Plant& plant, std::string_view time, const Call& call,
+                         const Reply* reply);
+
+}  // namespace vplc::api

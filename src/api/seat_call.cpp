@@ -1,0 +1,289 @@
+#include "api/seat_call.hpp"
+
+#include <fmt/core.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <cstring>
+#include <thread>
+
+#include "api/limits.hpp"
+#include "base/error.hpp"
+#include "os/clock.hpp"
+#include "wire/patch.hpp"
+
+namespace vplc::api {
+namespace {
+
+using namespace std::chrono_literals;
+using controller::Outcome;
+using controller::Role;
+using controller::RunCommand;
+using controller::RunState;
+using Kind = controller::Request::Kind;
+
+/// How long a request may take besides its wait for the next scans. A restart spends a second on
+/// hosts that are gone.
+constexpr Duration kPatience = 3s;
+
+/// What the copies remember a change by. It covers the content, so that an id used again for
+/// another value is not mistaken for a retry and confirmed unwritten.
+std::uint64_t fingerprint(const Call& call) {
+  const std::string text = fmt::format("{} {} {}\n{}", call.id, name_of(call.verb),
+                                       call.tags.empty() ? "" : call.tags.front(), call.value);
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
+                     text.size(), nullptr, 0);
+  std::uint64_t id = 0;
+  std::memcpy(&id, hash.data(), sizeof id);
+  return std::max<std::uint64_t>(id, 1);
+}
+
+void check_size(std::size_t bytes) {
+  if (bytes <= kMaxTagBytes) return;
+  throw InputError(fmt::format("that is {} bytes of variables, and one call takes at most {}",
+                               bytes, kMaxTagBytes));
+}
+
+/// Sets all that is not retained to its initial value. It touches no retained byte, so it cannot
+/// undo a write that comes between the reading of `image` and this patch.
+Bytes warm_restart_patches(const plant::Loaded& loaded, const Bytes& image) {
+  const st::Program& program = *loaded.program;
+  Bytes warm = *loaded.initial_image;
+  st::carry_over(program.layout(), image, program.layout(), warm, st::Carry::retained_only);
+  const Region inputs = program.inputs();
+  std::copy_n(image.begin() + inputs.offset, inputs.size, warm.begin() + inputs.offset);
+
+  Bytes patches;
+  for (std::uint32_t start = 0; start < image.size(); ++start) {
+    std::uint32_t end = start;
+    while (end < image.size() && warm[end] != image[end]) ++end;
+    if (end == start) continue;
+    wire::append_patch(patches,
+                       {.offset = start, .bytes = ByteView(warm).subspan(start, end - start)});
+    start = end;
+  }
+  return patches;
+}
+
+std::string describe_restart(const controller::Request& request) {
+  const wire::Cycle restored = request.scan.cycle;
+  const std::string loss =
+      request.last_applied > restored
+          ? fmt::format("Couplers had applied cycle {}, so what at least {} scans changed is lost.",
+                        request.last_applied, request.last_applied - restored)
+          : "No coupler reports a later cycle, but whatever later scans changed is lost.";
+  if (!request.scan) return "No saved state survives, so it starts from its initial values.";
+  return fmt::format("Restored cycle {}, saved {:.1f} s ago. {}", restored,
+                     to_ms(request.age) / 1000, loss);
+}
+
+class SeatCall {
+ public:
+  SeatCall(Backend& backend, AuditLog& audit, const plant::Controller& controller,
+           const plant::Loaded& loaded, const Call& call)
+      : backend_(backend),
+        audit_(audit),
+        controller_(controller),
+        loaded_(loaded),
+        program_(*loaded.program),
+        call_(call),
+        seat_(backend.seat(controller.id)) {}
+
+  Reply run() {
+    if (call_.verb == Verb::tags) return list_tags();
+    if (call_.verb == Verb::read) return read();
+    if (call_.verb == Verb::write) return write();
+    if (call_.verb == Verb::resume && seat_.role == Role::lost) return restart();
+    return change_run_state();
+  }
+
+ private:
+  [[nodiscard]] Reply list_tags() const {
+    Reply reply{.result = Result::done};
+    for (const st::Tag& tag : program_.tags()) {
+      reply.tags.push_back({tag.name, tag.type_name, tag.retained, tag.writable});
+    }
+    return reply;
+  }
+
+  Reply read() {
+    std::vector<st::Tag> tags;
+    std::uint32_t start = st::kMaxImageBytes;
+    std::uint32_t end = 0;
+    std::size_t bytes = 0;
+    for (const std::string& name : call_.tags) {
+      const Region region = tags.emplace_back(program_.find_tag(name)).region;
+      start = std::min(start, region.offset);
+      end = std::max(end, region.end());
+      bytes += region.size;
+    }
+    check_size(bytes);
+    Bytes memory;
+    Reply reply = fetch({start, end - start}, memory);
+    if (!reply.done()) return reply;
+    for (const st::Tag& tag : tags) {
+      reply.values.push_back(program_.format(
+          tag, ByteView(memory).subspan(tag.region.offset - start, tag.region.size)));
+    }
+    return reply;
+  }
+
+  Reply write() {
+    const st::Tag tag = program_.find_tag(call_.tags.front());
+    if (!tag.writable) {
+      throw InputError(tag.name + " cannot be written: it is an input, a constant or a reference");
+    }
+    check_size(tag.region.size);
+    Bytes value = program_.parse(tag, call_.value);
+    if (seat_.role != Role::owner) return elsewhere();
+    wire::Patch patch{.offset = tag.region.offset, .bytes = value};
+    if (tag.bit) {
+      patch.mask = static_cast<std::uint8_t>(1U << *tag.bit);
+      value[0] = static_cast<std::uint8_t>(value[0] << *tag.bit);
+    }
+    Bytes patches;
+    wire::append_patch(patches, patch);
+    return change(std::move(patches), RunCommand::none);
+  }
+
+  Reply change_run_state() {
+    if (Reply reply = refresh_seat(); !reply.done()) return reply;
+    if (seat_.state == RunState::faulted) {
+      if (call_.verb == Verb::resume) return clear_fault();
+      return {.result = Result::refused,
+              .message = fmt::format("{} is faulted, and only resume restarts it: {}",
+                                     controller_.name, program_.describe(seat_.fault))};
+    }
+    if (call_.verb == Verb::stop) {
+      return saying(change({}, RunCommand::stop), "Stopped. Its outputs are at their safe values.");
+    }
+    if (seat_.state == RunState::stopped) {
+      return saying(change({}, RunCommand::run), "Started where it had stopped. Nothing is lost.");
+    }
+    return {.result = Result::done, .message = controller_.name + " is running already."};
+  }
+
+  Reply clear_fault() {
+    Bytes image;
+    const auto size = static_cast<std::uint32_t>(loaded_.initial_image->size());
+    if (Reply reply = fetch({0, size}, image); !reply.done()) return reply;
+    return saying(change(warm_restart_patches(loaded_, image), RunCommand::run),
+                  fmt::format("Restarted after the fault at {}. Retained variables are as before "
+                              "the scan that faulted. All others have their initial values.",
+                              program_.describe(seat_.fault)));
+  }
+
+  Reply restart() {
+    const auto request = new_request(Kind::restart);
+    return audit_.record(call_, [&] {
+      const Reply reply = perform(request);
+      return reply.done() ? saying(reply, describe_restart(*request)) : reply;
+    });
+  }
+
+  /// The published status can be older than a change that was just confirmed. So this passes an
+  /// empty read through the controller, and waits for a status that is at least as new.
+  Reply refresh_seat() {
+    Bytes nothing;
+    Reply reply = fetch({}, nothing);
+    for (const Instant deadline = os::now() + kPatience; reply.done();) {
+      seat_ = backend_.seat(controller_.id);
+      if (seat_.role != Role::owner || os::now() > deadline) return elsewhere();
+      if (seat_.cycle >= reply.scan.cycle) break;
+      std::this_thread::sleep_for(2ms);
+    }
+    return reply;
+  }
+
+  Reply fetch(Region region, Bytes& memory) {
+    if (seat_.role != Role::owner) return elsewhere();
+    const auto request = new_request(Kind::read);
+    request->region = region;
+    request->bytes.resize(region.size);
+    Reply reply = perform(request);
+    if (reply.done()) memory = std::move(request->bytes);
+    return reply;
+  }
+
+  Reply change(Bytes patches, RunCommand command) {
+    const auto request = new_request(Kind::write);
+    request->bytes = std::move(patches);
+    request->command = command;
+    request->id = fingerprint(call_);
+    return audit_.record(call_, [&] { return perform(request); });
+  }
+
+  [[nodiscard]] std::shared_ptr<host::Call> new_request(Kind kind) const {
+    auto request = std::make_shared<host::Call>();
+    request->kind = kind;
+    request->deadline = os::now() + kPatience + 2 * controller_.period;
+    return request;
+  }
+
+  Reply perform(const std::shared_ptr<host::Call>& request) {
+    const Result unconfirmed = request->kind == Kind::read ? Result::unavailable : Result::unknown;
+    const auto failure = [&](Result result, std::string_view why) {
+      return Reply{.result = result, .message = fmt::format("{} {}", controller_.name, why)};
+    };
+    Reply reply;
+    switch (backend_.perform(controller_.id, request)) {
+      case Outcome::done:
+        return {.result = Result::done, .scan = request->scan, .copies = request->copies};
+      case Outcome::not_owner:
+        return failure(unconfirmed, "changed hosts during the call");
+      case Outcome::busy:
+        return failure(Result::busy, "has too many calls waiting");
+      case Outcome::timed_out:
+        return failure(unconfirmed, "did not confirm the call in time");
+      case Outcome::not_saved:
+        return failure(Result::unknown, "has taken the change, but a disk has not confirmed it");
+      case Outcome::running:
+        return failure(Result::unavailable, "has a running copy, which did not answer");
+      case Outcome::newer_elsewhere:
+        reply = failure(Result::unavailable, "has a newer state on another host");
+        reply.ask = request->seat;
+        break;
+      case Outcome::too_few_hosts:
+        reply = failure(Result::unavailable, "cannot restart until most of its hosts are up");
+        reply.settled = true;
+        break;
+    }
+    return reply;
+  }
+
+  static Reply saying(Reply reply, std::string message) {
+    if (reply.done()) reply.message = std::move(message);
+    return reply;
+  }
+
+  [[nodiscard]] Reply elsewhere() const {
+    if (seat_.role == Role::lost) {
+      return {.message = controller_.name + " is lost. `vplc resume` restarts it", .settled = true};
+    }
+    Reply reply{.message = controller_.name + " has no primary that answers"};
+    if (seat_.owner != wire::kNoSeat) reply.ask = seat_.owner;
+    return reply;
+  }
+
+  Backend& backend_;
+  AuditLog& audit_;
+  const plant::Controller& controller_;
+  const plant::Loaded& loaded_;
+  const st::Program& program_;
+  const Call& call_;
+  controller::SeatStatus seat_;
+};
+
+}  // namespace
+
+Reply call_seat(Backend& backend, AuditLog& audit, const plant::Controller& controller,
+                const Call& call) {
+  const plant::Loaded* loaded = backend.loaded(controller.id);
+  if (loaded == nullptr) {
+    return {.message = controller.name + " has no seat on this host", .settled = true};
+  }
+  return SeatCall(backend, audit, controller, *loaded, call).run();
+}
+
+}  // namespace vplc::api

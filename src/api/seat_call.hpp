@@ -1,0 +1,14 @@
+// Carries out a call on this host's own seat of a controller.
+#pragma once
+
+#include "api/audit_log.hpp"
+#include "api/backend.hpp"
+
+namespace vplc::api {
+
+/// Waits for scans and disks. Throws InputError for a tag or value that the program does not take.
+/// Calls that start or stop one controller must come one at a time.
+Reply call_seat(Backend& backend, AuditLog& audit, const plant::Controller& controller,
+                const Call& call);
+
+}  // namespace vplc::api

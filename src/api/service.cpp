@@ -1,0 +1,164 @@
+#include "api/service.hpp"
+
+#include <fmt/core.h>
+#include <sodium.h>
+#include <strings.h>
+
+#include "api/client.hpp"
+#include "api/drain.hpp"
+#include "api/json.hpp"
+#include "api/seat_call.hpp"
+#include "base/error.hpp"
+
+namespace vplc::api {
+namespace {
+
+/// However many ask this host for the whole plant's status, it asks the others only this often.
+constexpr Duration kStatusLifetime = std::chrono::milliseconds(200);
+constexpr std::size_t kMaxUserBytes = 128;
+constexpr int kUnauthorized = 401;
+constexpr int kInternalError = 500;
+
+HttpResponse respond(const Reply& reply) {
+  // In the order of Result.
+  constexpr std::array kStatuses{200, 400, 403, 409, 429, 503, 504};
+  return {kStatuses[static_cast<std::size_t>(reply.result)], encode(reply)};
+}
+
+HttpResponse respond(Result result, std::string message) {
+  return respond({.result = result, .message = std::move(message)});
+}
+
+/// Counts one call for as long as it lives.
+class Turn {
+ public:
+  Turn(std::atomic<std::ptrdiff_t>& count, std::ptrdiff_t limit)
+      : count_(count), granted_(++count <= limit) {}
+  Turn(const Turn&) = delete;
+  ~Turn() { --count_; }
+
+  [[nodiscard]] bool granted() const { return granted_; }
+
+ private:
+  std::atomic<std::ptrdiff_t>& count_;
+  bool granted_;
+};
+
+bool bears(const std::string& authorization, const std::string& token) {
+  constexpr std::string_view kScheme = "Bearer ";
+  return authorization.size() == kScheme.size() + token.size() &&
+         strncasecmp(authorization.c_str(), kScheme.data(), kScheme.size()) == 0 &&
+         sodium_memcmp(authorization.data() + kScheme.size(), token.data(), token.size()) == 0;
+}
+
+void add_change_details(const HttpRequest& request, Call& call) {
+  call.id = request.header(kIdHeader);
+  if (call.id.empty()) call.id = new_id();
+  const std::string user = request.header(kUserHeader).substr(0, kMaxUserBytes);
+  call.user = fmt::format("{} from {}", user.empty() ? "unnamed" : user, request.connection.peer());
+  if (call.verb == Verb::write) call.value = request.read_body();
+}
+
+}  // namespace
+
+Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend)
+    : plant_(plant),
+      host_(host),
+      backend_(backend),
+      audit_(plant, plant.hosts[host]),
+      read_only_(plant, plant::Access::read_only),
+      operate_(plant, plant::Access::operate),
+      run_state_locks_(plant.controllers.size()) {}
+
+HttpResponse Service::answer(const HttpRequest& request) {
+  Door* const door = door_for(request);
+  if (door == nullptr) {
+    return {kUnauthorized,
+            encode(Reply{.result = Result::denied,
+                         .message = "the token is missing, or is not one of this plant's"})};
+  }
+  try {
+    return admit(request, *door);
+  } catch (const InputError& error) {
+    return respond(Result::bad_input, error.what());
+  } catch (const std::exception& error) {
+    return {kInternalError, encode(Reply{.result = Result::unknown, .message = error.what()})};
+  }
+}
+
+Service::Door* Service::door_for(const HttpRequest& request) {
+  const std::string authorization = request.header("Authorization");
+  if (bears(authorization, operate_.caller.token())) return &operate_;
+  return bears(authorization, read_only_.caller.token()) ? &read_only_ : nullptr;
+}
+
+HttpResponse Service::admit(const HttpRequest& request, Door& door) {
+  const std::string& name = plant_.hosts[host_].name;
+  if (!door.rate.admit(Instant::clock::now())) {
+    return respond(Result::busy, fmt::format("{} takes {} requests a second with one token", name,
+                                             kRequestsPerSecond));
+  }
+  Call call = parse_call(plant_, request.method, request.path);
+  if (is_change(call.verb) && &door != &operate_) {
+    return respond(Result::denied, "this token is read-only");
+  }
+  if (call.verb == Verb::report) return {.body = encode(report())};
+
+  const bool relayed = call.verb == Verb::status || request.header(kDirectHeader).empty();
+  const std::ptrdiff_t limit = relayed ? kMaxRelayedCalls : kMaxLocalCalls;
+  const Turn turn(relayed ? relayed_calls_ : local_calls_, limit);
+  if (!turn.granted()) {
+    return respond(Result::busy, fmt::format("{} takes {} such calls at once", name, limit));
+  }
+  if (call.verb == Verb::status) return {.body = plant_status()};
+  if (is_change(call.verb)) add_change_details(request, call);
+  if (relayed) return respond(door.caller.call(call, kRelayTimeout));
+
+  check(call);
+  // A host that thaws finds requests that were given up long ago, and may have been overtaken.
+  if (request.connection.abandoned()) return respond(Result::unavailable, "the caller has gone");
+  return respond(answer_here(call));
+}
+
+Reply Service::answer_here(const Call& call) {
+  if (subject_of(call.verb) == Subject::host) return drain(call);
+  std::unique_lock lock(run_state_locks_[call.subject], std::defer_lock);
+  if (is_change(call.verb) && call.verb != Verb::write && !lock.try_lock()) {
+    return {.result = Result::busy, .message = "it is being stopped or started by another call"};
+  }
+  return call_seat(backend_, audit_, plant_.controllers[call.subject], call);
+}
+
+Reply Service::drain(const Call& call) {
+  const std::string& name = plant_.hosts[host_].name;
+  if (call.subject != host_) return {.result = Result::refused, .message = "this host is " + name};
+  const bool draining = call.verb == Verb::drain;
+  if (draining && !backend_.report().draining) {
+    const PlantStatus status = operate_.caller.status(kStatusTimeout);
+    if (const auto objection = objection_to_draining(plant_, status, host_)) {
+      return {.result = Result::refused,
+              .message = fmt::format("{} cannot be drained: {}", name, *objection)};
+    }
+  }
+  return audit_.record(call, [&] {
+    backend_.set_draining(draining);
+    return Reply{.result = Result::done};
+  });
+}
+
+HostReport Service::report() const {
+  HostReport report = backend_.report();
+  if (audit_.failing()) report.alarms.emplace_back("its audit log cannot be written");
+  return report;
+}
+
+std::string Service::plant_status() {
+  const std::lock_guard lock(status_mutex_);
+  if (Instant::clock::now() >= status_expires_) {
+    status_ = to_json(plant_, read_only_.caller.status(kStatusTimeout));
+    status_expires_ = Instant::clock::now() + kStatusLifetime;
+  }
+  return status_;
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,107 @@
+#include "api/status.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "base/bits.hpp"
+
+namespace vplc::api {
+namespace {
+
+using controller::Role;
+using controller::RunState;
+
+struct Witness {
+  std::uint32_t host;
+  const SeatReport* seat;
+};
+
+State state_of(RunState state) {
+  switch (state) {
+    case RunState::protected_:
+      return State::protected_;
+    case RunState::degraded:
+      return State::degraded;
+    case RunState::faulted:
+      return State::faulted;
+    case RunState::stopped:
+      return State::stopped;
+    case RunState::starting:
+      break;
+  }
+  return State::starting;
+}
+
+ControllerStatus believe_owner(const plant::Controller& controller, const Witness& owner) {
+  const controller::SeatStatus& seat = owner.seat->status;
+  ControllerStatus status{.state = state_of(seat.state),
+                          .primary = owner.host,
+                          .epoch = seat.epoch,
+                          .cycle = seat.cycle,
+                          .fault = owner.seat->fault,
+                          .valid_couplers = seat.valid_couplers};
+  if (seat.standby < controller.seats.size()) status.standby = controller.seats[seat.standby];
+  return status;
+}
+
+ControllerStatus judge(const plant::Controller& controller, const std::vector<Witness>& witnesses) {
+  const auto newest = [&](Role role) {
+    const Witness* found = nullptr;
+    for (const Witness& each : witnesses) {
+      if (each.seat->status.role != role) continue;
+      if (found == nullptr || each.seat->status.epoch > found->seat->status.epoch) found = &each;
+    }
+    return found;
+  };
+  if (const Witness* owner = newest(Role::owner)) return believe_owner(controller, *owner);
+
+  ControllerStatus status;
+  for (const Witness& each : witnesses) {
+    status.epoch = std::max(status.epoch, each.seat->status.epoch);
+    status.cycle = std::max(status.cycle, each.seat->status.cycle);
+  }
+  if (newest(Role::claimant) != nullptr || newest(Role::standby) != nullptr) {
+    status.state = State::degraded;
+  } else if (newest(Role::starting) != nullptr && newest(Role::lost) == nullptr) {
+    status.state = State::starting;
+  }
+  return status;
+}
+
+}  // namespace
+
+std::string_view name_of(State state) {
+  constexpr std::array kNames{"starting", "protected", "degraded", "faulted", "stopped", "lost"};
+  return kNames[static_cast<std::size_t>(state)];
+}
+
+std::vector<std::string> alarms_of(const plant::Controller& controller,
+                                   const ControllerStatus& status) {
+  std::vector<std::string> alarms;
+  if (!status.primary || status.state == State::starting) return alarms;
+  for (std::size_t index = 0; index < controller.io.couplers.size(); ++index) {
+    if (has_bit(status.valid_couplers, index)) continue;
+    alarms.push_back(fmt::format("coupler {} is silent", controller.io.couplers[index].name));
+  }
+  return alarms;
+}
+
+PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts) {
+  PlantStatus status{.hosts = std::move(hosts)};
+  std::unordered_map<std::uint32_t, std::vector<Witness>> by_controller(plant.controllers.size());
+  for (std::uint32_t host = 0; host < status.hosts.size(); ++host) {
+    if (!status.hosts[host]) continue;
+    for (const SeatReport& seat : status.hosts[host]->seats) {
+      by_controller[seat.status.controller].push_back({host, &seat});
+    }
+  }
+  status.controllers.reserve(plant.controllers.size());
+  for (const plant::Controller& controller : plant.controllers) {
+    status.controllers.push_back(judge(controller, by_controller[controller.id]));
+  }
+  return status;
+}
+
+}  // namespace vplc::api

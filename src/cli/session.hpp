@@ -1,0 +1,28 @@
+// What the commands that talk to a running plant have in common.
+#pragma once
+
+#include "api/client.hpp"
+#include "cli/command.hpp"
+
+namespace vplc::cli {
+
+inline Argument plant_argument(std::string& file) {
+  return {"PLANT", &file, "The plant description", true};
+}
+
+inline Argument controller_argument(std::string& name) {
+  return {"CONTROLLER", &name, "The controller's name", true};
+}
+
+struct Session {
+  Session(const std::string& plant_file, plant::Access access)
+      : plant(plant::load(plant_file)), client(plant, access) {}
+
+  const plant::Plant plant;
+  const api::Client client;
+};
+
+/// Returns the reply if it is done. Otherwise throws what gives the right message and exit status.
+api::Reply require_done(api::Reply reply);
+
+}  // namespace vplc::cli

@@ -1,0 +1,95 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cli/session.hpp"
+#include "cli/table.hpp"
+
+namespace vplc::cli {
+namespace {
+
+std::string plant_file;
+bool as_json = false;
+
+void print_hosts(const plant::Plant& plant, const api::PlantStatus& status) {
+  std::vector<int> primaries(plant.hosts.size());
+  std::vector<int> standbys(plant.hosts.size());
+  for (const api::ControllerStatus& controller : status.controllers) {
+    if (controller.primary) ++primaries[*controller.primary];
+    if (controller.standby) ++standbys[*controller.standby];
+  }
+  std::vector<Row> rows{{"HOST", "RACK", "STATE", "PID", "PRIMARIES", "STANDBYS", "NOTES"}};
+  for (std::size_t index = 0; index < plant.hosts.size(); ++index) {
+    Row& row = rows.emplace_back(Row{plant.hosts[index].name, plant.hosts[index].rack, "down"});
+    const std::optional<api::HostReport>& report = status.hosts[index];
+    if (!report) continue;
+    row.back() = report->vacated ? "drained" : report->draining ? "draining" : "up";
+    row.insert(row.end(),
+               {std::to_string(report->pid), std::to_string(primaries[index]),
+                std::to_string(standbys[index]), fmt::to_string(fmt::join(report->alarms, "; "))});
+  }
+  print_table(rows);
+}
+
+void print_controllers(const plant::Plant& plant, const api::PlantStatus& status) {
+  const auto host_name = [&](std::optional<std::uint32_t> host) {
+    return host ? plant.hosts[*host].name : "-";
+  };
+  std::vector<Row> rows{
+      {"CONTROLLER", "LINE", "PERIOD", "STATE", "PRIMARY", "STANDBY", "EPOCH", "CYCLE", "NOTES"}};
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    const plant::Controller& controller = plant.controllers[index];
+    const api::ControllerStatus& now = status.controllers[index];
+    std::vector<std::string> notes = api::alarms_of(controller, now);
+    if (notes.size() > 1) notes = {fmt::format("{} couplers are silent", notes.size())};
+    if (!now.fault.empty()) notes.push_back(now.fault);
+    rows.push_back({controller.name, controller.line, format_duration(controller.period),
+                    std::string(name_of(now.state)), host_name(now.primary), host_name(now.standby),
+                    std::to_string(wire::number(now.epoch)), std::to_string(now.cycle),
+                    fmt::to_string(fmt::join(notes, "; "))});
+  }
+  // Trouble goes last, where a terminal leaves it in sight.
+  std::stable_partition(rows.begin() + 1, rows.end(),
+                        [](const Row& row) { return row[3] == "protected" && row.back().empty(); });
+  print_table(rows);
+}
+
+void print_summary(const api::PlantStatus& status) {
+  std::map<api::State, int> counts;
+  for (const api::ControllerStatus& controller : status.controllers) ++counts[controller.state];
+  std::vector<std::string> parts;
+  parts.reserve(counts.size());
+  for (const auto& [state, count] : counts) {
+    parts.push_back(fmt::format("{} {}", count, name_of(state)));
+  }
+  fmt::print("{} of {} hosts up. Controllers: {}\n",
+             std::ranges::count_if(status.hosts, [](const auto& host) { return host.has_value(); }),
+             status.hosts.size(), fmt::join(parts, ", "));
+}
+
+int run() {
+  const Session session(plant_file, plant::Access::read_only);
+  const api::PlantStatus status = session.client.status();
+  if (as_json) {
+    fmt::print("{}", api::to_json(session.plant, status));
+  } else {
+    print_hosts(session.plant, status);
+    fmt::print("\n");
+    print_controllers(session.plant, status);
+    fmt::print("\n");
+    print_summary(status);
+  }
+  for (const std::string& refusal : status.refusals) fmt::print(stderr, "vplc: {}\n", refusal);
+  return status.refusals.empty() ? kDone : kFailed;
+}
+
+const Registration kStatus({
+    "status",
+    "Show the hosts and controllers of a running plant",
+    {plant_argument(plant_file), {"--json", &as_json, "Print JSON"}},
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli

@@ -1,0 +1,130 @@
+// The commands that list, read, watch and write a controller's variables.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "api/limits.hpp"
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "cli/session.hpp"
+#include "cli/table.hpp"
+
+namespace vplc::cli {
+namespace {
+
+constexpr Duration kShortestInterval = std::chrono::milliseconds(10);
+
+std::string plant_file;
+std::string controller_name;
+std::vector<std::string> tags;
+std::string tag;
+std::string value;
+std::string id;
+Duration interval = std::chrono::milliseconds(500);
+std::uint64_t count = 0;
+
+int list() {
+  const Session session(plant_file, plant::Access::read_only);
+  const api::Reply reply =
+      require_done(session.client.tags(session.plant.controller_index(controller_name)));
+  std::vector<Row> rows{{"TAG", "RETAINED", "WRITABLE", "TYPE"}};
+  for (const api::TagInfo& each : reply.tags) {
+    rows.push_back(
+        {each.name, each.retained ? "yes" : "no", each.writable ? "yes" : "no", each.type});
+  }
+  print_table(rows);
+  return kDone;
+}
+
+int read() {
+  const Session session(plant_file, plant::Access::read_only);
+  const api::Reply reply =
+      require_done(session.client.read(session.plant.controller_index(controller_name), tags));
+  fmt::print("{}\n", fmt::join(reply.values, "\n"));
+  return kDone;
+}
+
+int watch() {
+  if (interval < kShortestInterval) {
+    throw InputError("--interval must be at least " + format_duration(kShortestInterval));
+  }
+  const Session session(plant_file, plant::Access::read_only);
+  const std::uint32_t controller = session.plant.controller_index(controller_name);
+  int status = kDone;
+  for (std::uint64_t round = 0; count == 0 || round < count; ++round) {
+    if (round > 0) std::this_thread::sleep_for(interval);
+    api::Reply reply = session.client.read(controller, tags);
+    if (reply.result == api::Result::unavailable || reply.result == api::Result::busy) {
+      fmt::print(stderr, "vplc: {}\n", reply.message);
+      status = kFailed;
+      continue;
+    }
+    reply = require_done(std::move(reply));
+    fmt::print("cycle {}", reply.scan.cycle);
+    for (std::size_t index = 0; index < tags.size(); ++index) {
+      fmt::print("  {} = {}", tags[index], reply.values[index]);
+    }
+    fmt::print("\n");
+    std::fflush(stdout);
+  }
+  return status;
+}
+
+int write() {
+  if (value.starts_with('@')) value = read_file(value.substr(1), api::kMaxValueBytes);
+  const Session session(plant_file, plant::Access::operate);
+  api::Reply reply = session.client.write(session.plant.controller_index(controller_name), tag,
+                                          value, id.empty() ? api::new_id() : id);
+  if (reply.result == api::Result::unknown) {
+    reply.message += fmt::format(". Repeat the write with --id {}, and it counts once", reply.id);
+  }
+  if (require_done(reply).copies < 2) {
+    fmt::print(stderr, "Saved, but on one host only: {} has no standby\n", controller_name);
+  }
+  return kDone;
+}
+
+const Argument kTagsArgument{"TAG", &tags, "A variable or part of one, such as Recipe[3]", true};
+
+const Registration kTags({
+    "tags",
+    "List a running controller's variables",
+    {plant_argument(plant_file), controller_argument(controller_name)},
+    list,
+});
+
+const Registration kRead({
+    "read",
+    "Print the values of variables, one to a line, all from one scan",
+    {plant_argument(plant_file), controller_argument(controller_name), kTagsArgument},
+    read,
+});
+
+const Registration kWatch({
+    "watch",
+    "Print the values of variables again and again",
+    {
+        plant_argument(plant_file),
+        controller_argument(controller_name),
+        kTagsArgument,
+        {"--interval", &interval, "Pause between two readings"},
+        {"--count", &count, "Stop after this many readings; 0 for never"},
+    },
+    watch,
+});
+
+const Registration kWrite({
+    "write",
+    "Set a variable, and return once the value is saved",
+    {
+        plant_argument(plant_file),
+        controller_argument(controller_name),
+        {"TAG", &tag, kTagsArgument.help, true},
+        {"VALUE", &value, "As in Structured Text, or @FILE to take it from a file", true},
+        {"--id", &id, "Repeat the write that had this id, without it counting twice"},
+    },
+    write,
+});
+
+}  // namespace
+}  // namespace vplc::cli

@@ -1,0 +1,21 @@
+// The one TLS identity that all of a plant's hosts present.
+#pragma once
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+
+/// True unless the host's address is on loopback.
+bool needs_tls(const Host& host);
+
+std::filesystem::path certificate_file(const Plant& plant);
+std::filesystem::path tls_key_file(const Plant& plant);
+
+/// These two give PEM text. The certificate is self-signed, and names every host's address.
+std::string make_tls_key();
+std::string make_certificate(const Plant& plant);
+
+/// The SHA-256 of the certificate's public key, in Base64. Throws InputError.
+std::string read_certificate_pin(const Plant& plant);
+
+}  // namespace vplc::plant
