@@ -1,0 +1,48 @@
+// A process that plays the couplers of many controllers, and the machines behind them.
+#pragma once
+
+#include <thread>
+
+#include "field/worker.hpp"
+#include "record/ring.hpp"
+
+namespace vplc::field {
+
+struct Options {
+  /// Where the couplers' events go. Empty: nowhere.
+  std::filesystem::path record_folder;
+  /// A thread runs on each. Empty: as many threads as the load needs, on any CPU.
+  os::CpuList cpus;
+  /// Threads spin instead of sleeping.
+  bool poll = false;
+};
+
+class Field {
+ public:
+  /// Opens a socket for each segment, and starts serving. `plant` must outlive it.
+  Field(const plant::Plant& plant, std::uint32_t index, const Options& options);
+
+  /// Bit `i` of `couplers` is the controller's coupler `i`. False if this field has no coupler of
+  /// that controller. For one thread at a time.
+  bool operate(std::uint32_t controller_id, std::uint64_t couplers, Switch position);
+
+  [[nodiscard]] Counters counters() const;
+  /// The real-time rights that were not granted.
+  [[nodiscard]] const os::Shortfalls& shortfalls() const { return shortfalls_; }
+
+ private:
+  record::Sink* add_ring(const Options& options, double bytes_per_second);
+  void open_ports();
+  void start_threads(const Options& options);
+
+  std::uint32_t index_;
+  Rigs rigs_;
+  std::deque<record::RingWriter> rings_;
+  Draft operator_draft_;
+  std::deque<Port> ports_;
+  std::deque<Worker> workers_;
+  os::Shortfalls shortfalls_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace vplc::field

@@ -1,0 +1,36 @@
+// How an operator on the field's own machine reaches it: a Unix socket in the abstract namespace,
+// named after the field's first address. Each end talks only to its own user and to root.
+#pragma once
+
+#include "field/field.hpp"
+
+namespace vplc::field {
+
+inline constexpr std::uint64_t kAllCouplers = ~std::uint64_t{0};
+
+/// The field's end.
+class Panel {
+ public:
+  /// Does nothing for a field with no couplers.
+  Panel(const plant::Plant& plant, std::uint32_t index, Field& field);
+
+  /// Readable when a caller is waiting.
+  [[nodiscard]] int descriptor() const { return listener_.get(); }
+  void serve_one();
+
+ private:
+  Field& field_;
+  os::Descriptor listener_;
+};
+
+/// Throws InputError, which suggests a near name.
+std::size_t coupler_index(const plant::Controller& controller, std::string_view name);
+
+/// Throws if the controller's field is not running on this machine.
+void operate(const plant::Plant& plant, const plant::Controller& controller, std::uint64_t couplers,
+             Switch position);
+
+/// Nothing if the field is not running on this machine.
+std::optional<Counters> ask_counters(const plant::Plant& plant, std::uint32_t field);
+
+}  // namespace vplc::field

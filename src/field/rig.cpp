@@ -1,0 +1,190 @@
+#include "field/rig.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bits.hpp"
+#include "base/random.hpp"
+#include "model/catalog.hpp"
+
+namespace vplc::field {
+namespace {
+
+constexpr std::uint32_t block_of(std::uint64_t head) {
+  return static_cast<std::uint32_t>(head);
+}
+
+RigSpec make_spec(const plant::Controller& controller, const Key& key) {
+  const IoMap& io = controller.io;
+  RigSpec spec{&controller};
+  for (std::size_t post = 0; post < io.segments.size(); ++post) {
+    spec.wirings.push_back(coupler::wiring_of(controller.id, controller.period, io, post, key));
+  }
+  spec.model =
+      model::make_model(controller.model.kind, controller.model.seed, io, controller.period);
+  for (const CouplerMap& map : io.couplers) {
+    spec.output_bytes = std::max<std::size_t>(spec.output_bytes, map.outputs.end());
+  }
+  return spec;
+}
+
+}  // namespace
+
+Rigs::Rigs(const plant::Plant& plant, std::uint32_t field, const std::vector<Key>& keys,
+           std::uint64_t seed, Instant start)
+    : start_(start) {
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    const plant::Controller& controller = plant.controllers[index];
+    if (controller.field != field || controller.io.segments.empty()) continue;
+    specs_.push_back(make_spec(controller, keys[index]));
+    most_output_bytes_ = std::max(most_output_bytes_, specs_.back().output_bytes);
+  }
+  heads_ = std::vector<Head>(specs_.size());
+  Random random(seed);
+  for (std::size_t rig = 0; rig < specs_.size(); ++rig) {
+    const RigSpec& spec = specs_[rig];
+    heads_[rig].value = add_version();
+    Version& version = versions_.back();
+    version.machine = spec.model->initial_state();
+    for (const CouplerMap& map : spec.controller->io.couplers) {
+      std::ranges::copy(map.safe_outputs, version.outputs.begin() + map.outputs.offset);
+    }
+    for (const coupler::Wiring& wiring : spec.wirings) {
+      version.posts[wiring.post].segment = &segments_.emplace_back(wiring, random.next());
+    }
+  }
+}
+
+std::uint32_t Rigs::add_version() {
+  versions_.emplace_back().outputs.resize(most_output_bytes_);
+  return static_cast<std::uint32_t>(versions_.size() - 1);
+}
+
+Instant Rigs::watchdog_due(std::size_t rig) const {
+  return versions_[block_of(heads_[rig].value.load(std::memory_order_acquire))].watchdog_due;
+}
+
+Draft::Draft(Rigs& rigs, record::Sink* sink)
+    : rigs_(rigs),
+      sink_(sink),
+      block_(rigs.add_version()),
+      version_(&rigs.versions_.back()),
+      segment_(&rigs.segments_.emplace_back(coupler::Wiring{}, 0)) {}
+
+// As with a sequence lock, the blocks may be reused while they are read. They are never freed, and
+// nothing read from them is used until the head shows that they were still current.
+bool Draft::copy(const Rigs::Head& head, std::uint64_t seen, std::size_t post) {
+  const auto still_current = [&] {
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return head.value.load(std::memory_order_relaxed) == seen;
+  };
+  const Rigs::Version& current = rigs_.versions_[block_of(seen)];
+  version_->number = current.number;
+  version_->machine = current.machine;
+  std::copy_n(current.outputs.begin(), spec_->output_bytes, version_->outputs.begin());
+  std::copy_n(current.posts.begin(), spec_->wirings.size(), version_->posts.begin());
+  if (!still_current()) return false;
+  *segment_ = *version_->posts[post].segment;
+  return still_current();
+}
+
+template <typename Work>
+void Draft::publish(std::size_t rig, std::size_t post, const Work& work) {
+  spec_ = &rigs_.specs_[rig];
+  first_coupler_ = spec_->controller->io.segments[post].first_coupler;
+  const coupler::Wiring& wiring = spec_->wirings[post];
+  Rigs::Head& head = rigs_.heads_[rig];
+  // A round fails only because another thread's has succeeded.
+  for (;;) {
+    std::uint64_t seen = head.value.load(std::memory_order_acquire);
+    if (!copy(head, seen, post)) continue;
+    batch_.clear();
+    const std::span posts(version_->posts.data(), spec_->wirings.size());
+    if (!work(wiring, posts[post])) return;
+    posts[post].watchdog_due = segment_->check_watchdogs(wiring, posts[post].time, *this);
+    version_->watchdog_due = std::ranges::min(posts, {}, &Rigs::Post::watchdog_due).watchdog_due;
+    coupler::Segment* const displaced = std::exchange(posts[post].segment, segment_);
+    const std::uint64_t number = ++version_->number;
+    if (!head.value.compare_exchange_strong(seen, number << 32 | block_)) continue;
+    segment_ = displaced;
+    block_ = block_of(seen);
+    version_ = &rigs_.versions_[block_];
+    if (sink_ != nullptr) batch_.write(*sink_, wiring.controller, number);
+    return;
+  }
+}
+
+wire::Receipt Draft::receive(std::size_t rig, std::size_t post, ByteView datagram, Instant arrived,
+                             Instant now) {
+  wire::Receipt receipt{};
+  publish(rig, post, [&](const coupler::Wiring& wiring, Rigs::Post& state) {
+    // A datagram that was overtaken takes effect no earlier than what overtook it.
+    state.time = std::max(state.time, arrived);
+    receipt =
+        segment_->receive(wiring, datagram, state.time, std::max(state.time, now), *this, replies_);
+    if (replies_.count > 0) batch_.sampled(replies_.answer);
+    return receipt == wire::Receipt::accepted;
+  });
+  return receipt;
+}
+
+void Draft::check_watchdogs(std::size_t rig, std::size_t post, Instant drained) {
+  publish(rig, post, [&](const coupler::Wiring& /*wiring*/, Rigs::Post& state) {
+    state.time = std::max(state.time, drained);
+    return state.watchdog_due <= drained;
+  });
+}
+
+void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask couplers, Switch position,
+                    Instant now) {
+  publish(rig, post, [&](const coupler::Wiring& /*wiring*/, Rigs::Post& state) {
+    const Instant time = std::max(state.time, now);
+    for (const std::size_t i : Bits(couplers)) {
+      if (position == Switch::reset) {
+        segment_->reset(i);
+      } else if (has_bit(state.off, i) == (position == Switch::on)) {
+        position == Switch::on ? segment_->power_on(i) : segment_->power_off(i, time, *this);
+        state.off ^= bit(i);
+        batch_.powered(first_coupler_ + i, position == Switch::on, time);
+      }
+    }
+    return true;
+  });
+}
+
+void Draft::advance(Instant time) {
+  model::State& machine = version_->machine;
+  if (time - rigs_.start_ <= machine.time) return;
+  const model::Tally before = machine.tally;
+  spec_->model->advance(machine, time - rigs_.start_,
+                        {version_->outputs.data(), spec_->output_bytes});
+  if (machine.tally.produced != before.produced || machine.tally.damage != before.damage) {
+    batch_.tallied(machine.tally, time);
+  }
+}
+
+void Draft::drive(std::size_t coupler, ByteView outputs, Instant time) {
+  advance(time);
+  const Region region = spec_->controller->io.couplers[coupler].outputs;
+  std::ranges::copy(outputs, version_->outputs.begin() + region.offset);
+}
+
+void Draft::apply(std::size_t coupler, ByteView outputs, const wire::Frame& frame,
+                  Instant arrived) {
+  drive(first_coupler_ + coupler, outputs, arrived);
+  batch_.applied(first_coupler_ + coupler, outputs, frame, arrived);
+}
+
+void Draft::go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when) {
+  const std::size_t index = first_coupler_ + coupler;
+  drive(index, spec_->controller->io.couplers[index].safe_outputs, when);
+  batch_.went_safe(index, cause, when);
+}
+
+void Draft::sense(std::size_t coupler, ByteSpan inputs, Instant now) {
+  advance(now);
+  spec_->model->sense(version_->machine, static_cast<std::uint32_t>(first_coupler_ + coupler),
+                      inputs);
+}
+
+}  // namespace vplc::field

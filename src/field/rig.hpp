@@ -1,0 +1,124 @@
+// The state of the field, kept so that any thread may stall at any instruction and hold up no
+// other.
+//
+// A rig is one controller's couplers and the machine behind them. Its state is a version that
+// nobody changes. A thread copies the part that it needs into its own draft, works on that, and
+// publishes the draft by compare-and-swap. The blocks that this displaces become its next draft, so
+// nothing is allocated or freed. If another thread published first, the work is done again.
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "coupler/segment.hpp"
+#include "model/model.hpp"
+#include "plant/plant.hpp"
+#include "record/field_batch.hpp"
+
+namespace vplc::field {
+
+/// What an operator can do to a coupler.
+enum class Switch : std::uint8_t { off, on, reset, last = reset };
+
+/// What never changes about a rig.
+struct RigSpec {
+  const plant::Controller* controller = nullptr;
+  std::vector<coupler::Wiring> wirings;
+  std::unique_ptr<model::Model> model;
+  std::size_t output_bytes = 0;
+};
+
+class Rigs {
+ public:
+  /// The rigs of one field. `keys` is by controller. The machines' time begins at `start`.
+  Rigs(const plant::Plant& plant, std::uint32_t field, const std::vector<Key>& keys,
+       std::uint64_t seed, Instant start);
+
+  [[nodiscard]] std::size_t size() const { return specs_.size(); }
+  [[nodiscard]] const RigSpec& spec(std::size_t rig) const { return specs_[rig]; }
+
+  /// When a watchdog of the rig may next expire. Only a hint, if a draft is being published.
+  [[nodiscard]] Instant watchdog_due(std::size_t rig) const;
+
+ private:
+  friend class Draft;
+
+  struct Post {
+    coupler::Segment* segment = nullptr;
+    /// Of the segment's latest event.
+    Instant time;
+    Instant watchdog_due = kNever;
+    wire::CouplerMask off = 0;
+  };
+
+  struct alignas(64) Version {
+    /// Counts the rig's versions with no holes, and so orders its recorded batches.
+    std::uint64_t number = 0;
+    Instant watchdog_due = kNever;
+    model::State machine;
+    Bytes outputs;
+    std::array<Post, kMaxCouplersPerController> posts;
+  };
+
+  /// The low half names a block of `versions_`. The high half counts, so that a block which comes
+  /// back to the same rig is not mistaken for its former self.
+  struct alignas(64) Head {
+    std::atomic<std::uint64_t> value;
+  };
+
+  std::uint32_t add_version();
+
+  Instant start_;
+  std::size_t most_output_bytes_ = 0;
+  std::vector<RigSpec> specs_;
+  std::vector<Head> heads_;
+  std::deque<Version> versions_;
+  std::deque<coupler::Segment> segments_;
+};
+
+/// One thread's working copy. Make every draft before any thread uses one. `post` is a segment's
+/// place in its controller.
+class Draft final : private coupler::Terminals {
+ public:
+  /// `sink` may be null. It gets a batch for each version that this draft publishes.
+  Draft(Rigs& rigs, record::Sink* sink);
+
+  wire::Receipt receive(std::size_t rig, std::size_t post, ByteView datagram, Instant arrived,
+                        Instant now);
+  /// What the last `receive` has to send.
+  [[nodiscard]] std::span<const wire::Datagram> replies() const {
+    return {replies_.datagrams.data(), replies_.count};
+  }
+
+  /// Every datagram that reached the segment before `drained` must have been received.
+  void check_watchdogs(std::size_t rig, std::size_t post, Instant drained);
+
+  /// `couplers` counts from the segment's first.
+  void operate(std::size_t rig, std::size_t post, wire::CouplerMask couplers, Switch position,
+               Instant now);
+
+ private:
+  /// `work` is given the wiring and the segment's Post, and returns whether it did anything.
+  template <typename Work>
+  void publish(std::size_t rig, std::size_t post, const Work& work);
+  [[nodiscard]] bool copy(const Rigs::Head& head, std::uint64_t seen, std::size_t post);
+  void advance(Instant time);
+  void drive(std::size_t coupler, ByteView outputs, Instant time);
+
+  void apply(std::size_t coupler, ByteView outputs, const wire::Frame& frame,
+             Instant arrived) override;
+  void go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when) override;
+  void sense(std::size_t coupler, ByteSpan inputs, Instant now) override;
+
+  Rigs& rigs_;
+  record::Sink* sink_;
+  std::uint32_t block_;
+  Rigs::Version* version_;
+  coupler::Segment* segment_;
+  const RigSpec* spec_ = nullptr;
+  std::uint32_t first_coupler_ = 0;
+  record::FieldBatch batch_;
+  coupler::Replies replies_;
+};
+
+}  // namespace vplc::field

@@ -1,0 +1,147 @@
+#include "field/worker.hpp"
+
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
+
+namespace vplc::field {
+namespace {
+
+constexpr std::size_t kEventsAtOnce = 32;
+/// However slow the plant, a trip is acted on within a couple of milliseconds.
+constexpr Duration kSlowestPace = std::chrono::milliseconds(32);
+
+void watch(const os::Descriptor& epoll, int descriptor, Port* port) {
+  epoll_event event{EPOLLIN, {port}};
+  os::checked(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+}
+
+/// A timer that runs on by itself is cheaper than a timeout for each sleep, above all in a virtual
+/// machine.
+os::Descriptor start_ticking(Duration tick) {
+  os::Descriptor timer(
+      os::checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create"));
+  const itimerspec setting{os::to_timespec(tick), os::to_timespec(tick)};
+  os::checked(timerfd_settime(timer.get(), 0, &setting, nullptr), "timerfd_settime");
+  return timer;
+}
+
+}  // namespace
+
+Pace::Pace(Duration period)
+    : tick(std::min(period, kSlowestPace) / 16), patience(2 * tick), slow_answer(period / 4) {}
+
+Worker::Worker(Rigs& rigs, record::Sink* sink, Pace pace)
+    : rigs_(rigs),
+      sink_(sink),
+      pace_(pace),
+      epoll_(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      draft_(rigs, sink) {}
+
+void Worker::adopt(std::size_t rig, const std::vector<Port*>& ports) {
+  homes_.push_back({rig, ports});
+  for (Port* port : ports) {
+    ports_.push_back(port);
+    watch(epoll_, port->socket().descriptor(), port);
+  }
+}
+
+void Worker::run(const std::stop_token& stop, const std::deque<Worker>& crew, bool spin) {
+  for (const Worker& other : crew) sweep_.reserve(other.ports_.size());
+  // Started here, so that it fires on this thread's CPU and no other CPU's stall holds it up.
+  const os::Descriptor timer = start_ticking(pace_.tick);
+  watch(epoll_, timer.get(), nullptr);
+  std::array<epoll_event, kEventsAtOnce> events;
+  bool covering = false;
+  while (!stop.stop_requested()) {
+    const int ready =
+        epoll_wait(epoll_.get(), events.data(), kEventsAtOnce, spin || covering ? 0 : -1);
+    bool ticked = false;
+    for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
+      if (event.data.ptr == nullptr) {
+        std::uint64_t ticks = 0;
+        ticked = read(timer.get(), &ticks, sizeof ticks) > 0;
+      } else {
+        serve(*static_cast<Port*>(event.data.ptr));
+      }
+    }
+    if (!ticked && !covering) continue;
+    covering = false;
+    const Instant overdue = beat() - pace_.patience;
+    for (const Worker& other : crew) {
+      if (other.heartbeat_.load(std::memory_order_relaxed) < overdue) covering |= cover(other);
+    }
+    check_watchdogs(*this);
+    published_.store(counters_);
+  }
+}
+
+Instant Worker::beat() {
+  const Instant now = os::now();
+  const Instant last = heartbeat_.load(std::memory_order_relaxed);
+  if (last < now - pace_.patience) {
+    ++counters_.thread_stalls;
+    counters_.longest_thread_stall = std::max(counters_.longest_thread_stall, now - last);
+  }
+  heartbeat_.store(now, std::memory_order_relaxed);
+  return now;
+}
+
+std::optional<Instant> Worker::serve(Port& port) {
+  const Instant began = beat();
+  if (!port.begin_turn(began, pace_.patience)) return std::nullopt;
+  if (!port.receive(arrival_)) {
+    port.end_turn(began);
+    return kNever;
+  }
+  const Instant now = calendar_.refresh();
+  const Instant arrived = std::min(calendar_.to_instant(arrival_.stamp), now);
+  const wire::Receipt receipt = draft_.receive(
+      port.rig(), port.post(), ByteView(arrival_.buffer).first(arrival_.size), arrived, now);
+  port.end_turn(began);
+  ++counters_.received.at(static_cast<std::size_t>(receipt));
+  counters_.send_errors += draft_.replies().size() - port.send(draft_.replies());
+  note_wait(arrived);
+  return arrived;
+}
+
+void Worker::note_wait(Instant arrived) {
+  const Instant now = os::now();
+  counters_.longest_wait = std::max(counters_.longest_wait, now - arrived);
+  // The backlog after one stall is not another.
+  if (sink_ != nullptr && now - std::max(arrived, stall_recorded_until_) > pace_.slow_answer) {
+    record::write_stall(*sink_, arrived, now);
+    stall_recorded_until_ = now;
+  }
+}
+
+void Worker::check_watchdogs(const Worker& owner) {
+  const Instant drained = beat();
+  for (const Home& home : owner.homes_) {
+    if (rigs_.watchdog_due(home.rig) > drained) continue;
+    for (Port* port : home.ports) {
+      std::optional<Instant> arrived;
+      do {
+        arrived = serve(*port);
+      } while (arrived && *arrived < drained);
+      // A frame in another thread's hand may have come in time. Waiting changes no trip's time.
+      if (arrived && !port->in_use()) draft_.check_watchdogs(home.rig, port->post(), drained);
+    }
+  }
+}
+
+bool Worker::cover(const Worker& stalled) {
+  // The stalled thread may hold a lock of its epoll set. A poll with no timeout takes none.
+  sweep_.clear();
+  for (const Port* port : stalled.ports_) sweep_.push_back({port->socket().descriptor(), POLLIN});
+  poll(sweep_.data(), sweep_.size(), 0);
+  const std::uint64_t before = counters_.covered;
+  for (std::size_t i = 0; i < sweep_.size(); ++i) {
+    if (sweep_[i].revents != 0 && serve(*stalled.ports_[i]).value_or(kNever) != kNever) {
+      ++counters_.covered;
+    }
+  }
+  check_watchdogs(stalled);
+  return counters_.covered > before;
+}
+
+}  // namespace vplc::field

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <poll.h>
+
+#include <stop_token>
+
+#include "field/counters.hpp"
+#include "field/port.hpp"
+#include "field/rig.hpp"
+#include "os/seqlock.hpp"
+
+namespace vplc::field {
+
+/// The times that the workers go by, all from the field's shortest period.
+struct Pace {
+  explicit Pace(Duration period);
+
+  /// How often a worker looks at the watchdogs and at the other workers.
+  Duration tick;
+  /// A worker that has not been seen for this long is stalled.
+  Duration patience;
+  /// An answer that takes longer is recorded as a stall of the field.
+  Duration slow_answer;
+};
+
+/// One thread of the field. It serves its own rigs, and those of any worker that has stalled.
+class Worker {
+ public:
+  /// `sink` may be null.
+  Worker(Rigs& rigs, record::Sink* sink, Pace pace);
+
+  /// Call before any worker runs. `ports` are the rig's.
+  void adopt(std::size_t rig, const std::vector<Port*>& ports);
+
+  /// `crew` may include this worker. If it is to `spin`, it never sleeps.
+  void run(const std::stop_token& stop, const std::deque<Worker>& crew, bool spin);
+
+  /// Safe in any thread.
+  [[nodiscard]] Counters counters() const { return published_.load(); }
+
+ private:
+  struct Home {
+    std::size_t rig;
+    std::vector<Port*> ports;
+  };
+
+  /// Reads the clock, and shows the others that this worker is running.
+  Instant beat();
+  /// The arrival time of the datagram that it served, or kNever if there was none. Nothing if it
+  /// is another thread's turn.
+  std::optional<Instant> serve(Port& port);
+  void note_wait(Instant arrived);
+  void check_watchdogs(const Worker& owner);
+  /// Whether there was anything to serve.
+  bool cover(const Worker& stalled);
+
+  const Rigs& rigs_;
+  record::Sink* sink_;
+  Pace pace_;
+  os::Descriptor epoll_;
+  std::vector<Home> homes_;
+  std::vector<Port*> ports_;
+
+  alignas(64) std::atomic<Instant> heartbeat_ = kNever;
+  alignas(64) Draft draft_;
+  Arrival arrival_;
+  os::CalendarOffset calendar_;
+  std::vector<pollfd> sweep_;
+  Instant stall_recorded_until_;
+  Counters counters_;
+  os::Seqlock<Counters> published_;
+};
+
+}  // namespace vplc::field

@@ -1,0 +1,1 @@
+vplc_test(field vplc_field)

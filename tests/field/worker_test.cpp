@@ -1,0 +1,114 @@
+#include "field/worker.hpp"
+
+#include <thread>
+
+#include "field/bench.hpp"
+
+namespace vplc::field::test {
+namespace {
+
+bool eventually(auto&& condition) {
+  const Instant give_up = os::now() + 20s;
+  while (!condition() && os::now() < give_up) std::this_thread::sleep_for(1ms);
+  return condition();
+}
+
+/// The first worker has the rig, and the second has none of its own.
+class WorkerTest : public testing::Test {
+ protected:
+  static constexpr Duration kWatchdog = 500ms;
+
+  WorkerTest() {
+    plant_.controllers[0].io.segments[0].address = port_.socket().address();
+    rigs_.emplace(plant_, 0, std::vector{kKey}, 1, os::now());
+    for (Log::Writer& writer : writers_) crew_.emplace_back(*rigs_, &writer, Pace(kPeriod));
+    crew_[0].adopt(0, {&port_});
+  }
+
+  std::jthread run(std::size_t worker) {
+    return std::jthread(
+        [this, worker](const std::stop_token& stop) { crew_[worker].run(stop, crew_, false); });
+  }
+
+  void post(const std::vector<Seen>& couplers, wire::Cycle cycle) {
+    // Its inputs must count as current however slowly the test runs.
+    owner_.send(std::array{
+        frame_for(port_.socket().address(), couplers, cycle, os::now() + 1h, owner_.address())});
+  }
+
+  std::vector<Seen> look() {
+    post({}, 0);
+    std::span<const os::Received> answers;
+    EXPECT_TRUE(eventually([&] {
+      if (answers.empty()) answers = owner_.receive(buffer_);
+      return !answers.empty();
+    }));
+    return answers.empty() ? std::vector<Seen>{} : read_answer(answers[0].bytes);
+  }
+
+  bool has_tripped() {
+    return eventually([&] { return log_.events<record::WentSafe>().size() == 2; });
+  }
+
+  plant::Plant plant_ = small_plant(kWatchdog);
+  Port port_{{kLoopback, 0}, 0, 0};
+  std::optional<Rigs> rigs_;
+  Log log_;
+  std::array<Log::Writer, 2> writers_{Log::Writer(log_), Log::Writer(log_)};
+  std::deque<Worker> crew_;
+  os::UdpSocket owner_{{kLoopback, 0}};
+  os::ReceiveBuffer buffer_;
+};
+
+TEST_F(WorkerTest, AnotherWorkerAnswersAndTripsForOneThatHasStalled) {
+  std::jthread home = run(0);
+  const std::vector<Seen> couplers = look();
+  home = {};
+  const std::jthread helper = run(1);
+  post(couplers, 1);
+  ASSERT_TRUE(has_tripped());
+  EXPECT_EQ(log_.events<record::WentSafe>()[0].time,
+            log_.events<record::Applied>().at(0).arrived + kWatchdog);
+  EXPECT_EQ(crew_[1].counters().covered, 1U);
+}
+
+TEST_F(WorkerTest, AThreadThatStallsInItsTurnKeepsNoFrameOutButPutsOffTheTrip) {
+  const std::jthread home = run(0);
+  const Instant began = os::now();
+  ASSERT_TRUE(port_.begin_turn(began, 1ms));
+  post(look(), 1);
+  ASSERT_TRUE(eventually([&] { return !log_.events<record::Applied>().empty(); }));
+  std::this_thread::sleep_for(kWatchdog + 50ms);
+  EXPECT_TRUE(log_.events<record::WentSafe>().empty());
+  port_.end_turn(began);
+  EXPECT_TRUE(has_tripped());
+}
+
+TEST_F(WorkerTest, AFrameCountsFromWhenTheKernelReceivedIt) {
+  std::jthread home = run(0);
+  const std::vector<Seen> couplers = look();
+  home = {};
+  // The kernel begins to stamp datagrams a moment after a socket first asks it to.
+  std::this_thread::sleep_for(200ms);
+  post(couplers, 1);
+  std::this_thread::sleep_for(100ms);
+  const Instant resumed = os::now();
+  home = run(0);
+  ASSERT_TRUE(has_tripped());
+  EXPECT_LT(log_.events<record::Applied>().at(0).arrived, resumed);
+}
+
+TEST_F(WorkerTest, DatagramsThatAreNoFramesAreCounted) {
+  const std::jthread home = run(0);
+  const wire::Datagram frame = frame_for(port_.socket().address(), {}, 0, {}, owner_.address());
+  std::array datagrams{frame, frame, frame, frame};
+  datagrams[2].buffer[frame.size - 1] ^= 1;
+  datagrams[3].size = 3;
+  owner_.send(datagrams);
+  EXPECT_TRUE(eventually([&] {
+    return crew_[0].counters().received == std::array<std::uint64_t, 4>{1, 1, 1, 1};
+  }));
+}
+
+}  // namespace
+}  // namespace vplc::field::test
