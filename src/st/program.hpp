@@ -46,6 +46,7 @@ struct Tag {
   bool retained = false;
   bool writable = true;  ///< False for constants, inputs and references.
   const Type* type = nullptr;
+  bool constant = false;
 };
 
 class Program {

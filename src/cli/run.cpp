@@ -1,0 +1,40 @@
+#include "st/offline/run.hpp"
+
+#include <iostream>
+
+#include "base/error.hpp"
+#include "cli/command.hpp"
+
+namespace vplc::cli {
+namespace {
+
+std::vector<std::string> files;
+std::string inputs;
+st::CompileOptions options{.mark_writes = false};
+st::OfflineRun offline;
+
+int run() {
+  if (inputs.empty() == (offline.scans == 0)) throw InputError("give either --inputs or --scans");
+  if (options.period <= Duration::zero()) throw InputError("--period must be more than 0");
+  offline.period = options.period;
+  offline.inputs = inputs;
+  st::run_offline(*st::compile({files.begin(), files.end()}, options), offline, std::cout);
+  if (!std::cout.flush()) throw std::runtime_error("cannot write the results");
+  return kDone;
+}
+
+const Registration kRun({
+    "run",
+    "Run one program offline, and print its outputs as CSV",
+    {{"FILE", &files, "Structured Text files", true},
+     {"--period", &options.period, "Time from one scan to the next"},
+     {"--inputs", &inputs, "CSV with a row for each scan, whose header names input variables"},
+     {"--scans", &offline.scans, "Run this many scans with no inputs"},
+     {"--watch", &offline.watched, "Print this variable too"},
+     {"--program", &options.program_name, "Which PROGRAM to run, if there are several"},
+     {"--step-budget", &options.step_budget, "Loop rounds that one scan may take"}},
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli

@@ -1,0 +1,21 @@
+pkg_check_modules(SLEEF REQUIRED IMPORTED_TARGET sleef)
+pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
+vplc_library(st vplc_base PkgConfig::SLEEF PkgConfig::XXHASH ${CMAKE_DL_LIBS})
+
+# The compiler carries these files as text: st/embedded.hpp names each after its file.
+set(embedded "#pragma once\n#include <string_view>\nnamespace vplc::st::embedded {\n")
+foreach(path library/blocks.st library/counters.st library/timers.st
+             runtime/abi.h runtime/prelude.h runtime/text.h runtime/calendar.h)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+  file(READ ${path} content)
+  get_filename_component(name ${path} NAME)
+  string(MAKE_C_IDENTIFIER ${name} name)
+  string(APPEND embedded "inline constexpr std::string_view ${name} = R\"text(${content})text\";\n")
+endforeach()
+file(CONFIGURE OUTPUT generated/st/embedded.hpp CONTENT "@embedded@}\n" @ONLY)
+target_include_directories(vplc_st SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
+
+# In a sanitizer build, compiled programs are checked too.
+if(VPLC_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  target_compile_definitions(vplc_st PRIVATE VPLC_PROGRAM_SANITIZERS="${VPLC_SANITIZE}")
+endif()

@@ -1,0 +1,245 @@
+#include <algorithm>
+
+#include "st/check/checker.hpp"
+#include "st/check/operations.hpp"
+#include "st/library/functions.hpp"
+
+namespace vplc::st {
+namespace {
+
+using syntax::Form;
+
+bool is_named(const syntax::Expression& argument) {
+  return argument.form == Form::input || argument.form == Form::output ||
+         argument.form == Form::negated_output;
+}
+
+const syntax::Expression& value_of(const syntax::Expression& argument) {
+  return is_named(argument) ? argument.operands[0] : argument;
+}
+
+bool is_parameter(const Variable& variable) {
+  return variable.section == Section::input || variable.section == Section::in_out ||
+         variable.section == Section::output;
+}
+
+/// The parameter that an argument is for. Unnamed ones take inputs in order, and then outputs.
+const Variable& find_parameter(const Pou& callee, const syntax::Expression& argument,
+                               std::size_t index) {
+  std::vector<const Variable*> parameters;
+  std::vector<std::string> names;
+  if (const Variable* named = is_named(argument) ? callee.variables.find(argument.text) : nullptr;
+      named != nullptr && is_parameter(*named)) {
+    return *named;
+  }
+  for (const Variable& variable : callee.variables) {
+    if (!is_parameter(variable)) continue;
+    parameters.push_back(&variable);
+    names.push_back(variable.name);
+  }
+  if (is_named(argument)) {
+    fail(argument.position, "{} has no parameter '{}'{}", callee.name, argument.text,
+         suggestion(argument.text, names));
+  }
+  if (index >= parameters.size()) fail(argument.position, "too many arguments for {}", callee.name);
+  std::ranges::stable_partition(
+      parameters, [](const Variable* parameter) { return parameter->section != Section::output; });
+  return *parameters[index];
+}
+
+bool suits_reference(const Type& parameter, const Type& argument) {
+  if (parameter.is(Kind::string) && argument.is(Kind::string)) {
+    return parameter.element == argument.element && parameter.size <= argument.size;
+  }
+  if (!parameter.is(Kind::open_array) || argument.is(Kind::open_array)) {
+    return same_type(parameter, argument);
+  }
+  const Type* element = &argument;
+  for (std::uint32_t dimension = 0; dimension < parameter.rank; ++dimension) {
+    if (!element->is(Kind::array)) return false;
+    element = element->element;
+  }
+  return same_type(*parameter.element, *element);
+}
+
+void take_address(const Expression& place) {
+  if (place.op == Op::part || (place.op == Op::variable && place.variable->location.bit)) {
+    fail(place.position, "a bit or a part of a word has no address; copy it to a variable");
+  }
+  if (const Variable* root = root_variable(place)) root->address_taken = true;
+}
+
+}  // namespace
+
+Checker::Arguments Checker::split_arguments(const std::vector<syntax::Expression>& list,
+                                            std::size_t first, const Pou* callee) {
+  Arguments arguments;
+  // Older libraries declare an ordinary input called EN.
+  const bool own_enable = callee != nullptr && callee->variables.find("EN") != nullptr;
+  for (std::size_t at = first; at < list.size(); ++at) {
+    const syntax::Expression& argument = list[at];
+    if (argument.form == Form::input && upper(argument.text) == "EN" && !own_enable) {
+      arguments.enable = &argument;
+    } else if (argument.form == Form::output && upper(argument.text) == "ENO") {
+      arguments.enable_out = &argument;
+    } else {
+      arguments.list.push_back(&argument);
+    }
+  }
+  return arguments;
+}
+
+Expression Checker::call(const syntax::Expression& source, const Type* hint) {
+  const syntax::Expression& target = source.operands[0];
+  const Variable* variable = target.form == Form::name ? find_variable(target.text) : nullptr;
+  std::optional<Expression> instance;
+  const Pou* callee = nullptr;
+  if (target.form != Form::name || (variable != nullptr && variable->type->is(Kind::block))) {
+    instance = place(target);
+    callee = instance->type->pou;
+    if (callee == nullptr) fail(target.position, "{} cannot be called", instance->type->name);
+    if (const Variable* root = root_variable(*instance)) ++root->writes;
+  } else if (const auto entry = definitions_.find(upper(target.text));
+             entry != definitions_.end()) {
+    callee = entry->second.pou;
+    if (callee != nullptr && callee->kind == PouKind::program) {
+      fail(target.position,
+           "calling a PROGRAM is not supported; give it a TASK, or make it a FUNCTION_BLOCK");
+    }
+    if (callee == nullptr || callee->kind == PouKind::block) {
+      fail(target.position, "'{}' is a type; declare a variable of it, and call that", target.text);
+    }
+  }
+  Arguments arguments = split_arguments(source.operands, 1, callee);
+  Expression result = callee != nullptr
+                          ? call_pou(*callee, std::move(instance), arguments, source.position)
+                          : call_standard(target, arguments, hint);
+  if (arguments.enable == nullptr && arguments.enable_out == nullptr) return result;
+  const Type& boolean = elementary("BOOL");
+  std::vector<Expression> operands =
+      list_of(arguments.enable != nullptr ? expression_as(value_of(*arguments.enable), boolean)
+                                          : make_constant(boolean, {1}, source.position),
+              settle(std::move(result), hint));
+  if (arguments.enable_out != nullptr) {
+    operands.push_back(writable_place(value_of(*arguments.enable_out)));
+    if (!operands[2].type->is(Kind::boolean)) fail(operands[2].position, "ENO needs a BOOL");
+  }
+  const Type& type = *operands[1].type;
+  return make_node(Op::enabled, type, source.position, std::move(operands));
+}
+
+Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instance,
+                             Arguments& arguments, Position position) {
+  if (scope_ == nullptr) fail(position, "this must be a constant");
+  if (arguments.enable_out != nullptr && callee.variables.find("ENO") != nullptr) {
+    arguments.list.push_back(arguments.enable_out);
+  }
+  std::vector<Expression> operands;
+  if (instance) operands.push_back(std::move(*instance));
+  std::set<const Variable*> given;
+  for (const syntax::Expression* argument : arguments.list) {
+    const Variable& parameter = complete(find_parameter(callee, *argument, given.size()));
+    if (!given.insert(&parameter).second)
+      fail(argument->position, "'{}' is given twice", parameter.name);
+    operands.push_back(bind(parameter, *argument));
+  }
+  const bool in_order = !arguments.list.empty() && !is_named(*arguments.list.front());
+  for (const Variable& parameter : callee.variables) {
+    const bool needed = parameter.storage == Storage::reference ||
+                        (in_order && !instance && parameter.section == Section::input &&
+                         complete(parameter).initial.empty());
+    if (needed && !given.contains(&parameter)) {
+      fail(position, "this call of {} needs a value for '{}'", callee.name, parameter.name);
+    }
+  }
+  scope_->calls.try_emplace(callee.name, &callee, position);
+  const Type& type = callee.result != nullptr ? *complete(*callee.result).type : nothing_type();
+  Expression result = make_node(Op::call, type, position, std::move(operands));
+  result.callee = &callee;
+  return result;
+}
+
+Expression Checker::bind(const Variable& parameter, const syntax::Expression& argument) {
+  const Type& type = *parameter.type;
+  const bool is_output = parameter.section == Section::output;
+  if (is_named(argument) && is_output == (argument.form == Form::input)) {
+    fail(argument.position, "'{}' is an {}; connect it with '{}'", parameter.name,
+         is_output ? "output" : "input", is_output ? "=>" : ":=");
+  }
+  const syntax::Expression& source = value_of(argument);
+  std::vector<Expression> operands;
+  if (is_output) {
+    operands.push_back(writable_place(source));
+    Expression value = make_node(Op::produced, type, argument.position);
+    if (argument.form == Form::negated_output)
+      value = apply_unary("NOT", std::move(value), nullptr);
+    operands.push_back(convert(std::move(value), *operands[0].type));
+  } else if (parameter.storage == Storage::reference) {
+    operands.push_back(parameter.constant ? place(source) : writable_place(source));
+    if (!suits_reference(type, *operands[0].type)) {
+      fail(source.position, "'{}' needs a variable of type {}, but this is {}", parameter.name,
+           type.name, operands[0].type->name);
+    }
+    take_address(operands[0]);
+  } else {
+    operands.push_back(expression_as(source, type));
+  }
+  Expression result = make_node(is_output ? Op::output : Op::argument, type, argument.position,
+                                std::move(operands));
+  result.variable = &parameter;
+  return result;
+}
+
+Expression Checker::size_of(const syntax::Expression& source) {
+  const Variable* variable = source.form == Form::name ? find_variable(source.text) : nullptr;
+  const Type& type = source.form == Form::name && variable == nullptr
+                         ? find_type({source.text, source.position})
+                         : *place(source).type;
+  if (type.is(Kind::open_array))
+    fail(source.position, "use LOWER_BOUND and UPPER_BOUND for ARRAY[*]");
+  return make_constant(elementary("ANY_INT"), {type.size}, source.position);
+}
+
+Expression Checker::call_standard(const syntax::Expression& function, const Arguments& arguments,
+                                  const Type* hint) {
+  const std::string key = upper(function.text);
+  const Position position = function.position;
+  if (key == "SIZEOF" || key == "ADR" || key == "REF") {
+    if (arguments.list.size() != 1) fail(position, "{} takes one argument", key);
+    if (key == "SIZEOF") return size_of(value_of(*arguments.list[0]));
+    Expression target = place(value_of(*arguments.list[0]));
+    take_address(target);
+    if (const Variable* root = root_variable(target)) ++root->writes;
+    return make_node(Op::address, any_pointer_type(), position, list_of(std::move(target)));
+  }
+  const std::optional<StandardFunction> standard = find_standard_function(key);
+  if (!standard) {
+    std::vector<std::string> names = standard_function_names();
+    for (const Pou& pou : module_.pous) names.push_back(pou.name);
+    if (scope_ != nullptr) std::ranges::move(scope_->variables.names(), std::back_inserter(names));
+    if (find_variable(key) != nullptr)
+      fail(position, "'{}' is a variable, and cannot be called", function.text);
+    fail(position, "unknown function '{}'{}", function.text, suggestion(function.text, names));
+  }
+  const std::vector<std::string> names = parameter_names(*standard, arguments.list.size());
+  if (names.size() != arguments.list.size()) {
+    fail(position, "{} takes ({})", key, fmt::join(names, ", "));
+  }
+  StandardCall checked{key, position, std::vector<Expression>(names.size()), hint};
+  for (std::size_t at = 0; at < names.size(); ++at) {
+    const syntax::Expression& argument = *arguments.list[at];
+    const std::size_t slot =
+        is_named(argument) ? std::ranges::find(names, upper(argument.text)) - names.begin() : at;
+    if (slot == names.size() || checked.operands[slot].type != nullptr) {
+      fail(argument.position, "{} takes ({})", key, fmt::join(names, ", "));
+    }
+    const bool is_output = slot >= names.size() - standard->outputs;
+    checked.operands[slot] = is_output ? writable_place(value_of(argument))
+                                       : expression(value_of(argument), standard->hint(hint));
+  }
+  Expression result = standard->check(checked);
+  result.position = position;
+  return result;
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,236 @@
+// Declares every name, and completes variables on demand.
+#include <utility>
+
+#include "st/check/checker.hpp"
+#include "st/check/operations.hpp"
+#include "st/limits.hpp"
+
+namespace vplc::st {
+namespace {
+
+Storage storage_of(const syntax::Declaration& declaration, const Pou* scope) {
+  if (declaration.location) return Storage::located;
+  if (declaration.section == Section::global) return Storage::global;
+  if (declaration.section == Section::in_out) return Storage::reference;
+  const bool in_function = scope != nullptr && scope->kind == PouKind::function;
+  return in_function || declaration.section == Section::temporary ? Storage::local
+                                                                  : Storage::member;
+}
+
+void locate(Variable& variable, const Type& type, const syntax::Declaration& declaration) {
+  const auto [text, position] = declaration.location.value_or(syntax::Name{});
+  variable.location = read_location(text, position);
+  const std::uint32_t bits = variable.location.bits;
+  if (declaration.names.size() > 1) fail(position, "an address belongs to one variable");
+  if (type.holds_pointers || type.holds_instances) {
+    fail(position, "a located variable cannot hold references or function block instances");
+  }
+  if (variable.section == Section::in_out || variable.section == Section::temporary) {
+    fail(position, "VAR_IN_OUT and VAR_TEMP cannot be located");
+  }
+  const bool fits =
+      bits == 1 ? type.is(Kind::boolean) : bits == 8 || !type.is_scalar() || bits == 8 * type.size;
+  if (!fits) {
+    fail(position, "{} names {} bits, but {} takes {}; a %{}B address suits any type", text, bits,
+         type.name, 8 * type.size, text[1]);
+  }
+  if (variable.location.offset + type.size > kMaxAreaBytes) {
+    fail(position, "this ends beyond the limit of {} bytes for an area", kMaxAreaBytes);
+  }
+}
+
+Statement assign(const Variable& target, Expression value) {
+  ++target.writes;
+  return {StatementKind::assignment, target.position,
+          list_of(make_variable(target, target.position), std::move(value))};
+}
+
+/// The body reads an R_EDGE or F_EDGE input through a hidden variable that holds its edge.
+void detect_edge(const Pou& pou, syntax::Name name, syntax::Edge edge, Block& body) {
+  const auto declared = [&](const std::string& wanted) -> const Variable& {
+    const Variable* variable = pou.variables.find(wanted);
+    if (variable == nullptr || variable->type == nullptr) throw CompileError{};
+    return *variable;
+  };
+  const Variable& input = declared(std::string(name.text));
+  const Variable& last = declared(fmt::format("__{}_last", name.text));
+  const Variable& seen = declared(fmt::format("__{}_edge", name.text));
+  Expression now = convert(make_variable(input, name.position), elementary("BOOL"));
+  body.push_back(assign(seen, apply_binary(edge == syntax::Edge::rising ? ">" : "<", name.position,
+                                           now, make_variable(last, name.position), nullptr)));
+  body.push_back(assign(last, std::move(now)));
+}
+
+}  // namespace
+
+void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
+                    const CompileOptions& options) {
+  for (const syntax::Declaration& declaration : user.types) {
+    for (const syntax::Name& type_name : declaration.names) {
+      diagnostics_.attempt([&] { define(type_name).declaration = &declaration; });
+    }
+  }
+  for (const syntax::Declaration& declaration : user.globals) {
+    declare_variables(declaration, module_.globals, nullptr);
+  }
+  for (const syntax::Pou& pou : user.pous) diagnostics_.attempt([&] { declare_pou(pou); });
+  for (const syntax::Pou& pou : library.pous) {
+    if (!definitions_.contains(upper(pou.name.text))) declare_pou(pou);
+  }
+  for (const bool pous : {false, true}) {
+    for (auto& entry : definitions_) {
+      if ((entry.second.pou != nullptr) != pous) continue;
+      diagnostics_.attempt([&] { resolve(entry.second); });
+    }
+  }
+  complete_all(module_.globals);
+  for (const Pou& pou : module_.pous) complete_all(pou.variables);
+  for (const auto& [key, definition] : definitions_) {
+    if (definition.pou != nullptr) check_body(definition);
+  }
+  diagnostics_.throw_if_any();
+  diagnostics_.attempt([&] { plan_scan(user, options), order_calls(); });
+  diagnostics_.throw_if_any();
+}
+
+Checker::Definition& Checker::define(syntax::Name name) {
+  const std::string key = upper(name.text);
+  if (find_elementary(key) != nullptr) fail(name.position, "'{}' is a standard type", name.text);
+  const auto [entry, added] = definitions_.try_emplace(key, Definition{name});
+  if (!added) {
+    fail(name.position, "'{}' is already declared on line {}", name.text,
+         entry->second.name.position.line);
+  }
+  entry->second.type = &module_.types.emplace_back(Type{.name = std::string(name.text)});
+  return entry->second;
+}
+
+void Checker::declare_pou(const syntax::Pou& source) {
+  Definition& definition = define(source.name);
+  Pou& pou = module_.pous.emplace_back(
+      Pou{source.kind, std::string(source.name.text), source.name.position});
+  definition.source = &source;
+  definition.pou = &pou;
+  if (source.result) {
+    declare_variables(*source.result, pou.variables, &pou);
+    pou.result = pou.variables.find(pou.name);
+  }
+  for (const syntax::Declaration& declaration : source.variables) {
+    if (declaration.section == Section::global) {
+      declare_variables(declaration, module_.globals, nullptr);
+    } else if (declaration.section != Section::external) {
+      declare_variables(declaration, pou.variables, &pou);
+    }
+  }
+  if (source.mentions_eno && pou.variables.find("ENO") == nullptr) {
+    const Storage storage = pou.kind == PouKind::function ? Storage::local : Storage::member;
+    const Variable& eno =
+        pou.variables.add({"ENO", pou.position, &elementary("BOOL"), Section::output, storage});
+    pou.body.push_back(assign(eno, make_constant(*eno.type, {1}, pou.position)));
+  }
+}
+
+void Checker::declare_variables(const syntax::Declaration& declaration, Variables& into,
+                                Pou* scope) {
+  for (const syntax::Name& variable_name : declaration.names) {
+    diagnostics_.attempt([&] {
+      Variable& variable = into.add({std::string(variable_name.text), variable_name.position,
+                                     nullptr, declaration.section, storage_of(declaration, scope)});
+      variable.constant = declaration.constant && declaration.section != Section::input;
+      variable.retained = declaration.retained;
+      pending_[&variable] = {&variable, &declaration, scope};
+      if (declaration.edge == syntax::Edge::none) return;
+      if (variable.storage != Storage::member || variable.section != Section::input) {
+        fail(variable.position, "R_EDGE and F_EDGE are for the inputs of a function block");
+      }
+      const Type* boolean = &elementary("BOOL");
+      into.add({fmt::format("__{}_last", variable.name), variable.position, boolean});
+      into.add({fmt::format("__{}_edge", variable.name),
+                variable.position,
+                boolean,
+                {},
+                Storage::local});
+    });
+  }
+}
+
+const Variable& Checker::complete(const Variable& variable) {
+  if (const auto entry = pending_.find(&variable); entry != pending_.end()) {
+    PendingVariable& pending = entry->second;
+    if (pending.progress == Progress::started) {
+      fail(variable.position, "'{}' is defined in terms of itself", variable.name);
+    }
+    const NestingGuard guard(resolve_depth_, 2 * kMaxNesting, variable.position);
+    pending.progress = Progress::started;
+    Pou* const outer = std::exchange(scope_, pending.scope);
+    diagnostics_.attempt([&] { resolve_variable(*pending.variable, *pending.declaration); });
+    scope_ = outer;
+    pending_.erase(entry);
+  }
+  if (variable.type == nullptr) throw CompileError{};
+  return variable;
+}
+
+void Checker::complete_all(const Variables& variables) {
+  for (const Variable& variable : variables) diagnostics_.attempt([&] { complete(variable); });
+}
+
+void Checker::resolve_variable(Variable& variable, const syntax::Declaration& declaration) {
+  const Type& type = resolve_type(declaration.type);
+  if (type.is(Kind::open_array)) {
+    const bool function_input =
+        variable.section == Section::input && variable.storage == Storage::local;
+    if (variable.storage != Storage::reference && !function_input) {
+      fail(variable.position, "ARRAY[*] is for VAR_IN_OUT, and for the inputs of a function");
+    }
+    variable.storage = Storage::reference;
+    variable.constant |= function_input;
+  }
+  if (variable.storage == Storage::located) locate(variable, type, declaration);
+  if (variable.retained && type.holds_pointers) {
+    fail(variable.position, "a retained variable cannot hold references");
+  }
+  if (variable.retained &&
+      (variable.storage == Storage::local || variable.storage == Storage::reference)) {
+    fail(variable.position, "'{}' lasts for one call, so it cannot be retained", variable.name);
+  }
+  if (declaration.initial && variable.storage == Storage::reference) {
+    fail(variable.position, "'{}' is the caller's variable, so it has no initial value",
+         variable.name);
+  }
+  if (declaration.initial) variable.initial = make_initial(type, *declaration.initial);
+  variable.type = &type;
+}
+
+void Checker::check_externals(const syntax::Declaration& declaration) {
+  const Type& type = resolve_type(declaration.type);
+  for (const auto& [text, position] : declaration.names) {
+    const Variable* global = module_.globals.find(text);
+    if (global == nullptr) {
+      fail(position, "no VAR_GLOBAL declares '{}'{}", text,
+           suggestion(text, module_.globals.names()));
+    }
+    if (!same_type(*complete(*global).type, type)) {
+      fail(position, "the global '{}' is {}, not {}", text, global->type->name, type.name);
+    }
+    if (declaration.constant) scope_->constant_externals.insert(global->name);
+  }
+}
+
+void Checker::check_body(const Definition& definition) {
+  scope_ = definition.pou;
+  for (const syntax::Declaration& declaration : definition.source->variables) {
+    diagnostics_.attempt([&] {
+      if (declaration.section == Section::external) return check_externals(declaration);
+      if (declaration.edge == syntax::Edge::none) return;
+      for (const syntax::Name& input : declaration.names) {
+        detect_edge(*scope_, input, declaration.edge, scope_->body);
+      }
+    });
+  }
+  for (Statement& checked : block(definition.source->body))
+    scope_->body.push_back(std::move(checked));
+  scope_ = nullptr;
+}
+
+}  // namespace vplc::st

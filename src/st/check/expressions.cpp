@@ -1,0 +1,301 @@
+#include <algorithm>
+
+#include "st/check/checker.hpp"
+#include "st/check/operations.hpp"
+
+namespace vplc::st {
+namespace {
+
+using syntax::Form;
+
+bool is_place(const Expression& value) {
+  if (value.op == Op::variable || value.op == Op::dereference) return true;
+  return (value.op == Op::member || value.op == Op::index || value.op == Op::part) &&
+         is_place(value.operands[0]);
+}
+
+/// A scalar CONSTANT stands for its value.
+Expression variable_value(const Variable& variable, Position position) {
+  const bool known = variable.constant && variable.storage != Storage::reference &&
+                     variable.storage != Storage::located &&
+                     (variable.type->is_scalar() || variable.type->is(Kind::string));
+  if (!known) return make_variable(variable, position);
+  return make_constant(*variable.type, load(*variable.type, initial_bytes(variable)), position);
+}
+
+std::optional<Expression> find_enumerator(const Type& type, const syntax::Expression& source) {
+  const std::string key = upper(source.text);
+  for (const Enumerator& value : type.enumerators) {
+    if (value.name.size() == key.size() && upper(value.name) == key) {
+      return make_constant(type, {value.value}, source.position);
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> enumerator_names(const Type& type) {
+  std::vector<std::string> names;
+  names.reserve(type.enumerators.size());
+  for (const Enumerator& value : type.enumerators) names.push_back(value.name);
+  return names;
+}
+
+Expression enumerator(const Type& type, const syntax::Expression& source) {
+  if (std::optional<Expression> value = find_enumerator(type, source)) return std::move(*value);
+  fail(source.position, "{} has no value '{}'{}", type.name, source.text,
+       suggestion(source.text, enumerator_names(type)));
+}
+
+Expression literal(const syntax::Expression& source) {
+  const auto [text, position] = std::pair(source.text, source.position);
+  if (source.form == Form::boolean) {
+    return make_constant(elementary("BOOL"), {upper(text) == "TRUE" ? 1 : 0}, position);
+  }
+  if (source.form == Form::string) {
+    const std::uint32_t width = text.front() == '"' ? 2 : 1;
+    const std::string bytes = read_string(text, position);
+    const Type& type = string_type(width, bytes.size() / width);
+    Bytes stored(type.size);
+    store(type, {.bytes = bytes}, stored);
+    return make_constant(type, load(type, stored), position);
+  }
+  if (source.form == Form::time) {
+    const std::size_t hash = text.find('#');
+    const TimePrefix& prefix = *find_time_prefix(upper(text.substr(0, hash)));
+    return make_constant(elementary(prefix.type_name),
+                         {read_time(prefix, text.substr(hash + 1), position)}, position);
+  }
+  if (is_real_literal(text)) {
+    return make_constant(elementary("ANY_REAL"), {.real = read_real(text, position)}, position);
+  }
+  return make_constant(elementary("ANY_INT"), {read_integer(text, position)}, position);
+}
+
+/// `word.3`, `word.%X3` or `word.%B1`.
+Expression part(Expression whole, const syntax::Expression& source) {
+  const std::string text = upper(source.text);
+  const bool sized = text.starts_with('%');
+  const std::uint32_t width = sized && text.size() > 2 ? width_of_size_letter(text[1]) : 1;
+  if (width == 0) fail(source.position, "expected a part such as %X3, %B1 or %W0");
+  if (!whole.type->is_integer() || whole.type->is_subrange() || whole.type->is_untyped()) {
+    fail(source.position, "{} has no bits to select", whole.type->name);
+  }
+  const Integer first = read_integer(text.substr(sized ? std::min<std::size_t>(2, text.size()) : 0),
+                                     source.position) *
+                        width;
+  if (first + width > 8 * whole.type->size) {
+    fail(source.position, "{} has only bits 0 to {}", whole.type->name, 8 * whole.type->size - 1);
+  }
+  const Type& type = width == 1 ? elementary("BOOL") : integer_type(Kind::bits, width / 8);
+  Expression result = make_node(Op::part, type, whole.position, list_of(whole));
+  result.value.integer = first;
+  return result;
+}
+
+Expression dereference(Expression pointer) {
+  const Type& type = *pointer.type;
+  const Position position = pointer.position;
+  if (!type.is(Kind::pointer)) fail(position, "'^' needs a reference, but this is {}", type.name);
+  if (type.element->is(Kind::nothing) || type.element->is(Kind::open_array)) {
+    fail(position, "a reference to {} cannot be followed", type.element->name);
+  }
+  return make_node(Op::dereference, *type.element, position, list_of(std::move(pointer)));
+}
+
+}  // namespace
+
+const Variable* root_variable(const Expression& place) {
+  if (place.op == Op::variable) return place.variable;
+  return place.op == Op::dereference ? nullptr : root_variable(place.operands[0]);
+}
+
+Expression Checker::expression(const syntax::Expression& source, const Type* hint) {
+  switch (source.form) {
+    case Form::number:
+    case Form::boolean:
+    case Form::string:
+    case Form::time:
+      return literal(source);
+    case Form::typed:
+      return typed_literal(source, hint);
+    case Form::name:
+      return name(source, hint);
+    case Form::address:
+      return direct_address(source);
+    case Form::unary:
+      return apply_unary(upper(source.text), expression(source.operands[0], hint), hint);
+    case Form::binary:
+      return binary(source, hint);
+    case Form::member:
+      return member(source);
+    case Form::part:
+      return part(expression(source.operands[0], nullptr), source);
+    case Form::index:
+      return index(source);
+    case Form::dereference:
+      return dereference(expression(source.operands[0], nullptr));
+    case Form::call:
+      return call(source, hint);
+    default:
+      fail(source.position, "expected a single value");
+  }
+}
+
+Expression Checker::expression_as(const syntax::Expression& source, const Type& type) {
+  return convert(expression(source, &type), type);
+}
+
+Expression Checker::place(const syntax::Expression& source) {
+  const Variable* variable = source.form == Form::name ? find_variable(source.text) : nullptr;
+  Expression result =
+      variable != nullptr ? make_variable(*variable, source.position) : expression(source, nullptr);
+  if (!is_place(result)) fail(source.position, "expected a variable that is not a constant");
+  return result;
+}
+
+Expression Checker::writable_place(const syntax::Expression& source) {
+  Expression result = place(source);
+  for (const Expression* step = &result; step->op != Op::dereference; step = &step->operands[0]) {
+    const Variable* variable = step->variable;
+    if (variable != nullptr &&
+        (variable->constant || (scope_ != nullptr && variable->section == Section::global &&
+                                scope_->constant_externals.contains(variable->name)))) {
+      fail(source.position, "'{}' is a constant", variable->name);
+    }
+    if (variable == nullptr) continue;
+    if (step->op == Op::variable) {
+      ++variable->writes;
+      break;
+    }
+    if (step->operands[0].type->is(Kind::block) && variable->section != Section::input) {
+      fail(source.position, "only the inputs of a function block can be set from outside it");
+    }
+  }
+  return result;
+}
+
+const Variable* Checker::find_variable(std::string_view name) {
+  const Variable* variable = nullptr;
+  if (scope_ != nullptr) {
+    variable = scope_->variables.find(fmt::format("__{}_edge", name));
+    if (variable == nullptr) variable = scope_->variables.find(name);
+  }
+  if (variable == nullptr) variable = module_.globals.find(name);
+  return variable == nullptr ? nullptr : &complete(*variable);
+}
+
+Expression Checker::name(const syntax::Expression& source, const Type* hint) {
+  const Variable* variable = find_variable(source.text);
+  const bool wants_enumerator = hint != nullptr && hint->is(Kind::enumeration);
+  if (wants_enumerator && (variable == nullptr || !same_type(*variable->type, *hint))) {
+    if (std::optional<Expression> value = find_enumerator(*hint, source)) return std::move(*value);
+  }
+  if (variable != nullptr) return variable_value(*variable, source.position);
+  const std::string key = upper(source.text);
+  if (enumerations_.count(key) > 1) {
+    fail(source.position, "several enumerations have '{0}'; write it like {1}#{0}", source.text,
+         enumerations_.find(key)->second->name);
+  }
+  if (enumerations_.contains(key)) return enumerator(*enumerations_.find(key)->second, source);
+  if (key == "NULL") return make_constant(any_pointer_type(), {}, source.position);
+  std::vector<std::string> names =
+      wants_enumerator ? enumerator_names(*hint) : module_.globals.names();
+  if (scope_ != nullptr) std::ranges::move(scope_->variables.names(), std::back_inserter(names));
+  fail(source.position, "unknown name '{}'{}", source.text, suggestion(source.text, names));
+}
+
+Expression Checker::typed_literal(const syntax::Expression& source, const Type* hint) {
+  // A client's value is checked with no names in scope.
+  const bool as_hinted = hint != nullptr && upper(hint->name) == upper(source.text);
+  const Type& type = as_hinted ? *hint : find_type({source.text, source.position});
+  const syntax::Expression& text = source.operands[0];
+  if (type.is(Kind::enumeration)) return enumerator(type, text);
+  Expression value = expression(text, &type);
+  const bool is_code = type.is(Kind::character) && value.type->is(Kind::any_integer);
+  if (is_code) {
+    value =
+        convert_explicitly(convert(std::move(value), integer_type(Kind::bits, type.size)), type);
+  }
+  value = convert(std::move(value), type);
+  if (!value.is_constant()) fail(text.position, "expected a literal after '#'");
+  return value;
+}
+
+Expression Checker::binary(const syntax::Expression& source, const Type* hint) {
+  const std::string sign = upper(source.text);
+  if (sign.find_first_of("=<>") != std::string::npos) hint = nullptr;
+  Expression left = expression(source.operands[0], hint);
+  const bool guides = hint == nullptr && !left.type->is_untyped();
+  Expression right = expression(source.operands[1], guides ? &left.declared_type() : hint);
+  return apply_binary(sign, source.position, std::move(left), std::move(right), hint);
+}
+
+Expression Checker::member(const syntax::Expression& source) {
+  const syntax::Expression& owner = source.operands[0];
+  if (owner.form == Form::name && find_variable(owner.text) == nullptr) {
+    const auto entry = definitions_.find(upper(owner.text));
+    if (entry != definitions_.end() && entry->second.pou == nullptr) {
+      return enumerator(resolve(entry->second), source);
+    }
+  }
+  Expression whole = expression(owner, nullptr);
+  const Type& type = *whole.type;
+  if (type.is_integer()) {  // A named constant may number a bit.
+    const std::string number = fmt::to_string(
+        constant_of({Form::name, source.position, source.text}, elementary("LINT")).integer);
+    return part(std::move(whole), {Form::part, source.position, number});
+  }
+  const Variable* field = type.fields == nullptr ? nullptr : type.fields->find(source.text);
+  if (field == nullptr) {
+    fail(source.position, "{} has no member '{}'{}", type.name, source.text,
+         type.fields == nullptr ? "" : suggestion(source.text, type.fields->names()));
+  }
+  if (field->storage != Storage::member) {
+    fail(source.position, "'{}' can be used only inside {}", field->name, type.name);
+  }
+  const Position position = whole.position;
+  Expression result =
+      make_node(Op::member, *complete(*field).type, position, list_of(std::move(whole)));
+  result.variable = field;
+  return result;
+}
+
+Expression Checker::index(const syntax::Expression& source) {
+  Expression array = expression(source.operands[0], nullptr);
+  if (source.operands.size() == 1) fail(source.position, "expected an index between the brackets");
+  for (std::size_t next = 1; next < source.operands.size();) {
+    const Type& type = *array.type;
+    if (type.element == nullptr || type.is_scalar()) {
+      fail(source.operands[next].position, "{} cannot be indexed", type.name);
+    }
+    const std::size_t count = type.is(Kind::open_array) ? type.rank : 1;
+    if (next + count > source.operands.size()) fail(source.position, "expected {} indexes", count);
+    std::vector<Expression> operands = list_of(std::move(array));
+    while (operands.size() <= count) {
+      operands.push_back(require_integer(expression(source.operands[next++], nullptr), "an index"));
+    }
+    const bool known = operands[1].is_constant() && !type.is(Kind::open_array);
+    if (known && !type.holds(operands[1].value.integer)) {
+      fail(operands[1].position, "the index {} is outside {}..{}", operands[1].value.integer,
+           type.low, type.high);
+    }
+    array = make_node(Op::index, *type.element, source.position, std::move(operands));
+    array.can_fault |= !known;
+  }
+  return array;
+}
+
+Expression Checker::direct_address(const syntax::Expression& source) {
+  const Location location = read_location(source.text, source.position);
+  const Type& type =
+      location.bit ? elementary("BOOL") : integer_type(Kind::bits, location.bits / 8);
+  // A variable declared with no name gives its address a type.
+  if (const Variable* declared = find_variable(source.text))
+    return make_variable(*declared, source.position);
+  if (scope_ == nullptr) fail(source.position, "this must be a constant");
+  scope_->direct_variables.push_back(
+      {upper(source.text), source.position, &type, Section::global, Storage::located, 0, location});
+  return make_variable(scope_->direct_variables.back(), source.position);
+}
+
+}  // namespace vplc::st

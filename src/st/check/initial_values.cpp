@@ -1,0 +1,81 @@
+#include <algorithm>
+
+#include "st/check/checker.hpp"
+#include "st/check/operations.hpp"
+#include "st/limits.hpp"
+
+namespace vplc::st {
+
+using syntax::Form;
+
+Constant Checker::constant_of(const syntax::Expression& source, const Type& type) {
+  Expression value = expression_as(source, type);
+  if (!value.is_constant()) fail(source.position, "this must be a constant");
+  return std::move(value.value);
+}
+
+Bytes Checker::make_initial(const Type& type, const syntax::Expression& value) {
+  initial_bytes_ += type.size;
+  if (initial_bytes_ > kMaxInitialValueBytes) {
+    fail(value.position, "initial values exceed the limit of {} bytes", kMaxInitialValueBytes);
+  }
+  Bytes bytes = initial_bytes(type);
+  write_value(type, value, bytes);
+  return bytes;
+}
+
+void Checker::write_value(const Type& type, const syntax::Expression& value, ByteSpan bytes) {
+  if (value.form == Form::array_value) {
+    if (!type.is(Kind::array)) fail(value.position, "expected {}, but this is an array", type.name);
+    ByteSpan rest = bytes.first(type.size);
+    return write_elements(type, value.operands, 0, rest);
+  }
+  if (value.form != Form::structure_value) return store(type, constant_of(value, type), bytes);
+  if (type.fields == nullptr)
+    fail(value.position, "expected {}, but this is a structure", type.name);
+  for (const syntax::Expression& item : value.operands) {
+    const Variable* field = type.fields->find(item.text);
+    if (field == nullptr || field->storage != Storage::member) {
+      fail(item.position, "{} has no member '{}'{}", type.name, item.text,
+           suggestion(item.text, type.fields->names()));
+    }
+    const Type& field_type = *complete(*field).type;
+    write_value(field_type, item.operands[0], bytes.subspan(field->offset));
+  }
+}
+
+/// Consumes `rest`. An array of several dimensions takes one flat list, or a list for each row.
+void Checker::write_elements(const Type& array, const std::vector<syntax::Expression>& items,
+                             std::size_t first, ByteSpan& rest) {
+  const Type* innermost = array.element;
+  while (innermost->is(Kind::array)) innermost = innermost->element;
+  const auto take = [&](Integer size, Position position) {
+    if (size > static_cast<Integer>(rest.size()))
+      fail(position, "too many values for {}", array.name);
+    const ByteSpan taken = rest.first(static_cast<std::size_t>(size));
+    rest = rest.subspan(taken.size());
+    return taken;
+  };
+  for (std::size_t at = first; at < items.size(); ++at) {
+    const syntax::Expression& item = items[at];
+    if (item.form != Form::repeat) {
+      const Type& type = item.form == Form::array_value ? *array.element : *innermost;
+      write_value(type, item, take(type.size, item.position));
+      continue;
+    }
+    const Integer count = read_integer(item.operands[0].text, item.position);
+    if (count == 0) continue;
+    const ByteSpan before = rest;
+    if (item.operands.size() == 1) {
+      take(count * innermost->size, item.position);  // `3()` keeps three initial values.
+      continue;
+    }
+    write_elements(array, item.operands, 1, rest);
+    const ByteSpan pattern = before.first(before.size() - rest.size());
+    const ByteSpan copies = take((count - 1) * pattern.size(), item.position);
+    for (std::size_t byte = 0; byte < copies.size(); ++byte)
+      copies[byte] = pattern[byte % pattern.size()];
+  }
+}
+
+}  // namespace vplc::st

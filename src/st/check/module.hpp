@@ -1,0 +1,102 @@
+// A checked program: every name is resolved, and every conversion is spelled out.
+#pragma once
+
+#include <set>
+
+#include "st/types/value.hpp"
+
+namespace vplc::st {
+
+enum class Op : std::uint8_t {
+  constant,
+  variable,
+  member,  ///< `variable` of operand 0.
+  index,   ///< Operand 0 at one index, or at all of an open array's.
+  part,    ///< Bits of operand 0, from bit `value.integer`.
+  dereference,
+  address,
+  intrinsic,   ///< The macro `name` of the runtime, applied to the operands.
+  checked,     ///< An intrinsic that may fault.
+  buffered,    ///< An intrinsic that needs room for the string that it makes.
+  select,      ///< Operand 0 chooses the one other operand that is evaluated.
+  call,        ///< Of `callee`, with a block's instance first, and then arguments and outputs.
+  argument,    ///< Operand 0 for the parameter `variable`.
+  output,      ///< After the call, operand 0 := operand 1, which is made from `produced`.
+  produced,    ///< The value of the output in question.
+  distribute,  ///< Operand 0 is what is `produced` for the other operands, which are outputs.
+  enabled,     ///< Operand 1 if EN, operand 0, is true. Operand 2, if any, receives ENO.
+};
+
+struct Expression {
+  Op op = Op::constant;
+  const Type* type = nullptr;
+  Position position;
+  std::vector<Expression> operands;
+  Constant value;
+  std::string name;
+  const Variable* variable = nullptr;
+  const Pou* callee = nullptr;
+  /// Set where the value is carried in a wider `type` than the language gives it: INT + INT is
+  /// an INT that is worked out in 32 bits.
+  const Type* narrow_type = nullptr;
+  bool has_call = false;
+  bool can_fault = false;
+
+  [[nodiscard]] const Type& declared_type() const {
+    return narrow_type != nullptr ? *narrow_type : *type;
+  }
+  [[nodiscard]] bool is_constant() const { return op == Op::constant; }
+};
+
+struct Statement;
+using Block = std::vector<Statement>;
+
+/// An arm of an IF or CASE. ELSE has neither condition nor labels.
+struct Branch {
+  std::optional<Expression> condition;
+  std::vector<std::pair<Integer, Integer>> labels;
+  Block body;
+};
+
+struct Statement {
+  StatementKind kind = StatementKind::call;
+  Position position;
+  /// In the order written. A FOR has its counter, start, end and step.
+  std::vector<Expression> operands;
+  std::vector<Branch> branches;
+  Block body;
+  bool assigns_counter = false;  ///< The body of this FOR changes the counter.
+  bool exits = false;            ///< Holds an EXIT or CONTINUE of an enclosing loop.
+  bool returns = false;          ///< Holds a RETURN.
+};
+
+/// A program organisation unit: a PROGRAM, FUNCTION or FUNCTION_BLOCK.
+struct Pou {
+  PouKind kind = PouKind::program;
+  std::string name;
+  Position position;
+  Variables variables;
+  const Variable* result = nullptr;
+  const Type* instance_type = nullptr;  ///< Null for a FUNCTION.
+  /// Addresses that statements use directly, such as %IX0.0.
+  std::deque<Variable> direct_variables;
+  Block body;
+  std::map<std::string, std::pair<const Pou*, Position>> calls;
+  std::set<std::string> constant_externals;
+};
+
+struct Module {
+  std::deque<Type> types;
+  std::deque<Variables> field_lists;
+  std::deque<Pou> pous;
+  Variables globals;
+  /// The instances of the PROGRAMs that run.
+  Variables instances;
+  /// One scan: calls each instance that is due.
+  Pou scan;
+  bool counts_scans = false;  ///< Some task is not due in every scan.
+  /// `scan` and all that it can reach, each after those that it calls.
+  std::vector<const Pou*> call_order;
+};
+
+}  // namespace vplc::st

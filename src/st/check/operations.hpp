@@ -1,0 +1,51 @@
+// The typing rules. Each function builds a checked expression from checked operands, works out
+// constants, and throws CompileError for operands that do not suit.
+//
+// A `hint` is the type that the context wants, or null. It only gives a type to literals.
+#pragma once
+
+#include "st/check/module.hpp"
+
+namespace vplc::st {
+
+template <typename... Expressions>
+std::vector<Expression> list_of(Expressions... expressions) {
+  std::vector<Expression> list;
+  (list.push_back(std::move(expressions)), ...);
+  return list;
+}
+
+// folding.cpp
+Expression make_node(Op op, const Type& type, Position position,
+                     std::vector<Expression> operands = {});
+Expression make_constant(const Type& type, Constant value, Position position);
+Expression make_variable(const Variable& variable, Position position);
+/// `name` is a macro of runtime/prelude.h. The position is that of the first operand.
+Expression make_intrinsic(std::string_view name, const Type& type, std::vector<Expression> operands,
+                          Op op = Op::intrinsic);
+Expression make_select(Expression selector, std::vector<Expression> choices);
+
+// conversions.cpp
+/// As an assignment converts.
+Expression convert(Expression value, const Type& to);
+/// As a function such as REAL_TO_INT converts.
+Expression convert_explicitly(Expression value, const Type& to);
+/// Gives a literal a type, and narrows a value that is carried wider than its type.
+Expression settle(Expression value, const Type* hint);
+/// Any integer, at full width. `role` names it in the error.
+Expression require_integer(Expression value, std::string_view role);
+/// The type that all operands can take. It is untyped if they all are.
+const Type& common_type(const std::vector<Expression>& operands, const Type* hint);
+/// Converts all operands to their common type, which it returns.
+const Type& unify(std::vector<Expression>& operands, const Type* hint);
+
+// operators.cpp. A `sign` is in capitals.
+Expression apply_unary(std::string_view sign, Expression operand, const Type* hint);
+Expression apply_binary(std::string_view sign, Position position, Expression left, Expression right,
+                        const Type* hint);
+/// Integers are worked on in at least 32 bits, and in a type that holds both signs if one does.
+const Type& working_type(const Type& common, const std::vector<Expression>& operands);
+/// A REAL or LREAL for the functions that need one.
+Expression require_real(Expression value, const Type* hint);
+
+}  // namespace vplc::st

@@ -1,0 +1,197 @@
+#include <algorithm>
+#include <utility>
+
+#include "st/check/checker.hpp"
+#include "st/check/operations.hpp"
+#include "st/limits.hpp"
+
+namespace vplc::st {
+
+using syntax::Form;
+using syntax::TypeForm;
+
+const Type& Checker::resolve(Definition& definition) {
+  Type& type = *definition.type;
+  if (definition.progress == Progress::started) {
+    fail(definition.name.position, "'{}' contains itself", type.name);
+  }
+  if (definition.progress == Progress::waiting) {
+    const NestingGuard guard(resolve_depth_, 2 * kMaxNesting, definition.name.position);
+    definition.progress = Progress::started;
+    Pou* const outer = std::exchange(scope_, nullptr);
+    const bool resolved = diagnostics_.attempt([&] { resolve_declared_type(definition); });
+    scope_ = outer;
+    definition.progress = resolved ? Progress::done : Progress::failed;
+  }
+  if (definition.progress == Progress::failed) throw CompileError{};
+  return type;
+}
+
+void Checker::resolve_declared_type(Definition& definition) {
+  Type& type = *definition.type;
+  if (Pou* pou = definition.pou) {
+    if (pou->kind == PouKind::function) return;
+    for (const Variable& variable : pou->variables) {
+      if (variable.storage == Storage::member) diagnostics_.attempt([&] { complete(variable); });
+    }
+    lay_out(type, pou->variables, pou->position);
+    type.kind = Kind::block;
+    type.pou = pou;
+    pou->instance_type = &type;
+    type.holds_instances = true;
+    return;
+  }
+  const syntax::Declaration& declaration = *definition.declaration;
+  const Type& defined = resolve_type(declaration.type);
+  if (declaration.type.form == TypeForm::enumeration ||
+      declaration.type.form == TypeForm::structure) {
+    module_.types.back().name = type.name;  // It was made just now, for this declaration alone.
+  }
+  Type alias = defined;
+  alias.name = type.name;
+  alias.base = &defined.root();
+  if (declaration.initial) alias.initial = make_initial(defined, *declaration.initial);
+  type = std::move(alias);
+}
+
+const Type& Checker::find_type(syntax::Name name) {
+  const std::string key = upper(name.text);
+  if (const Type* type = find_elementary(key); type != nullptr && !type->is_untyped()) return *type;
+  if (key.starts_with("ANY")) {
+    if (!definitions_.contains(key))
+      fail(name.position, "generic types such as ANY are not supported");
+  }
+  const auto entry = definitions_.find(key);
+  if (entry == definitions_.end()) {
+    std::vector<std::string> names = elementary_names();
+    for (const auto& [other, definition] : definitions_) names.push_back(definition.type->name);
+    fail(name.position, "unknown type '{}'{}", name.text, suggestion(name.text, names));
+  }
+  if (const Pou* pou = entry->second.pou; pou != nullptr && pou->kind != PouKind::block) {
+    fail(name.position, "'{}' is a {}, not a type", name.text,
+         pou->kind == PouKind::function ? "FUNCTION" : "PROGRAM");
+  }
+  return resolve(entry->second);
+}
+
+const Type& Checker::resolve_type(const syntax::TypeSpec& spec) {
+  const NestingGuard guard(resolve_depth_, 2 * kMaxNesting, spec.name.position);
+  switch (spec.form) {
+    case TypeForm::named:
+      return find_type(spec.name);
+    case TypeForm::string: {
+      const Integer length = constant_of(spec.arguments[0], elementary("LINT")).integer;
+      if (length < 1 || length > kMaxStringLength) {
+        fail(spec.arguments[0].position, "a string holds 1 to {} characters", kMaxStringLength);
+      }
+      return string_type(find_type(spec.name).character_size(), static_cast<std::uint32_t>(length));
+    }
+    case TypeForm::subrange:
+      return module_.types.emplace_back(resolve_subrange(spec));
+    case TypeForm::array:
+      return module_.types.emplace_back(resolve_array(spec));
+    case TypeForm::structure:
+      return module_.types.emplace_back(resolve_structure(spec));
+    case TypeForm::enumeration: {
+      const Type& type = module_.types.emplace_back(resolve_enumeration(spec));
+      for (const Enumerator& value : type.enumerators)
+        enumerations_.emplace(upper(value.name), &type);
+      return type;
+    }
+    case TypeForm::pointer:
+      break;
+  }
+  // A named target is left for later, so that a structure can point to its own kind.
+  const auto target = definitions_.find(upper(spec.element->name.text));
+  const bool deferred =
+      spec.element->form == TypeForm::named && target != definitions_.end() &&
+      (target->second.pou == nullptr || target->second.pou->kind == PouKind::block);
+  return module_.types.emplace_back(
+      make_pointer(deferred ? *target->second.type : resolve_type(*spec.element)));
+}
+
+std::pair<Integer, Integer> Checker::resolve_range(const syntax::Expression& range,
+                                                   const Type& type) {
+  if (range.form != Form::range) fail(range.position, "expected a range such as 1..10");
+  const Integer low = constant_of(range.operands[0], type).integer;
+  const Integer high = constant_of(range.operands[1], type).integer;
+  if (low > high) fail(range.position, "the range {}..{} is empty", low, high);
+  return {low, high};
+}
+
+Type Checker::resolve_array(const syntax::TypeSpec& spec) {
+  const Position position = spec.name.position;
+  const Type* element = &resolve_type(*spec.element);
+  if (element->is(Kind::open_array)) fail(position, "ARRAY[*] cannot be an element");
+  const auto is_open = [](const syntax::Expression& range) {
+    return range.form == Form::open_range;
+  };
+  if (std::ranges::all_of(spec.arguments, is_open)) {
+    if (spec.arguments.size() > kMaxOpenDimensions) {
+      fail(position, "ARRAY[*] has at most {} dimensions", kMaxOpenDimensions);
+    }
+    Type type{.kind = Kind::open_array, .name = "ARRAY[*] OF " + element->name, .element = element};
+    type.rank = spec.arguments.size();
+    return type;
+  }
+  for (std::size_t dimension = spec.arguments.size() - 1;; --dimension) {
+    const auto [low, high] = resolve_range(spec.arguments[dimension], elementary("DINT"));
+    Type array = make_array(*element, low, high, position);
+    if (dimension == 0) return array;
+    element = &module_.types.emplace_back(std::move(array));
+  }
+}
+
+Type Checker::resolve_subrange(const syntax::TypeSpec& spec) {
+  const Type& base = find_type(spec.name);
+  if (!base.is_integer() || spec.arguments.size() != 1) {
+    fail(spec.name.position, "a subrange is an integer type and one range, such as INT(0..100)");
+  }
+  Type type = base;
+  type.base = &base.root();
+  std::tie(type.low, type.high) = resolve_range(spec.arguments[0], base);
+  type.name = fmt::format("{}({}..{})", base.name, type.low, type.high);
+  type.initial.resize(type.size);
+  store(type, {type.low}, type.initial);
+  return type;
+}
+
+Type Checker::resolve_enumeration(const syntax::TypeSpec& spec) {
+  const Type& base = spec.name.text.empty() ? elementary("INT") : find_type(spec.name).root();
+  if (!base.is_integer() || spec.arguments.empty()) {
+    fail(spec.name.position, "an enumeration needs values, and an integer type if it names one");
+  }
+  Type type{Kind::enumeration, "an enumeration", base.size, base.size, base.low, base.high, &base};
+  std::set<std::string> seen;
+  Integer next = 0;
+  for (const syntax::Expression& item : spec.arguments) {
+    if (item.form != Form::name && item.form != Form::input) fail(item.position, "expected a name");
+    if (!seen.insert(upper(item.text)).second)
+      fail(item.position, "'{}' is listed twice", item.text);
+    if (item.form == Form::input) next = constant_of(item.operands[0], base).integer;
+    if (!base.holds(next)) fail(item.position, "{} is outside the range of {}", next, base.name);
+    type.enumerators.push_back({std::string(item.text), next++});
+  }
+  type.initial.resize(type.size);
+  store(type, {type.enumerators.front().value}, type.initial);
+  return type;
+}
+
+Type Checker::resolve_structure(const syntax::TypeSpec& spec) {
+  Variables& fields = module_.field_lists.emplace_back();
+  for (const syntax::Declaration& field : spec.fields) {
+    if (field.location)
+      fail(field.location->position, "located structure members are not supported");
+    declare_variables(field, fields, nullptr);
+  }
+  for (const Variable& field : fields) {
+    if (const auto entry = pending_.find(&field); entry != pending_.end())
+      entry->second.scope = scope_;
+  }
+  complete_all(fields);
+  Type type{Kind::structure, "a structure"};
+  lay_out(type, fields, spec.name.position);
+  return type;
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,137 @@
+#include <algorithm>
+
+#include "st/check/checker.hpp"
+#include "st/check/operations.hpp"
+
+namespace vplc::st {
+namespace {
+
+void inherit_jumps(Statement& outer, const Block& body) {
+  outer.exits |= std::ranges::any_of(body, &Statement::exits);
+  outer.returns |= std::ranges::any_of(body, &Statement::returns);
+}
+
+}  // namespace
+
+Block Checker::block(const syntax::Block& source) {
+  Block result;
+  for (const syntax::Statement& item : source) {
+    diagnostics_.attempt([&] { result.push_back(statement(item)); });
+  }
+  return result;
+}
+
+Statement Checker::statement(const syntax::Statement& source) {
+  Statement result{source.kind, source.position};
+  switch (source.kind) {
+    case StatementKind::assignment: {
+      Expression target = writable_place(source.operands[0]);
+      Expression value = expression_as(source.operands[1], *target.type);
+      result.operands = list_of(std::move(target), std::move(value));
+      break;
+    }
+    case StatementKind::call:
+      result.operands.push_back(settle(expression(source.operands[0], nullptr), nullptr));
+      break;
+    case StatementKind::if_then:
+      check_if(source, result);
+      break;
+    case StatementKind::case_of:
+      check_case(source, result);
+      break;
+    case StatementKind::for_loop:
+    case StatementKind::while_loop:
+    case StatementKind::repeat_loop:
+      check_loop(source, result);
+      break;
+    case StatementKind::exit_loop:
+    case StatementKind::continue_loop:
+      if (loop_depth_ == 0) fail(source.position, "EXIT and CONTINUE belong inside a loop");
+      result.exits = true;
+      break;
+    case StatementKind::return_now:
+      result.returns = true;
+      break;
+  }
+  return result;
+}
+
+void Checker::check_if(const syntax::Statement& source, Statement& result) {
+  for (const syntax::Branch& arm : source.branches) {
+    Branch& branch = result.branches.emplace_back();
+    if (!arm.guards.empty()) {
+      diagnostics_.attempt(
+          [&] { branch.condition = expression_as(arm.guards[0], elementary("BOOL")); });
+    }
+    branch.body = block(arm.body);
+    inherit_jumps(result, branch.body);
+  }
+}
+
+void Checker::check_case(const syntax::Statement& source, Statement& result) {
+  Expression selector = settle(expression(source.operands[0], nullptr), nullptr);
+  const Type& type = selector.type->root();
+  if (!type.is(Kind::boolean) && !type.is(Kind::character)) {
+    selector = require_integer(std::move(selector), "the value of a CASE");
+  }
+  result.operands.push_back(std::move(selector));
+  std::map<Integer, Integer> taken;  // The start of each range, by its end.
+  for (const syntax::Branch& arm : source.branches) {
+    Branch& branch = result.branches.emplace_back();
+    for (const syntax::Expression& label : arm.guards) {
+      diagnostics_.attempt([&] {
+        const Type& wanted =
+            label.form == syntax::Form::number && type.is(Kind::enumeration) ? *type.element : type;
+        const Integer single =
+            label.form == syntax::Form::range ? 0 : constant_of(label, wanted).integer;
+        const auto [low, high] = label.form == syntax::Form::range ? resolve_range(label, wanted)
+                                                                   : std::pair(single, single);
+        if (const auto other = taken.lower_bound(low);
+            other != taken.end() && other->second <= high) {
+          fail(label.position, "an earlier label of this CASE covers {}",
+               std::max(low, other->second));
+        }
+        taken[high] = low;
+        branch.labels.emplace_back(low, high);
+      });
+    }
+    branch.body = block(arm.body);
+    inherit_jumps(result, branch.body);
+  }
+}
+
+void Checker::check_for_heading(const syntax::Statement& source, Statement& result) {
+  Expression counter = writable_place(source.operands[0]);
+  const Type& type = counter.type->root();
+  if (!type.is_integer() || counter.op == Op::part) {
+    fail(counter.position, "the counter of a FOR must be an integer variable, but this is {}",
+         type.name);
+  }
+  const auto limit = [&](const syntax::Expression& value) {
+    return require_integer(expression(value, &type), "the end and step of a FOR");
+  };
+  Expression start = expression_as(source.operands[1], type);
+  Expression end = limit(source.operands[2]);
+  Expression step = source.operands.size() > 3 ? limit(source.operands[3])
+                                               : make_constant(type, {1}, source.position);
+  if (step.is_constant() && step.value.integer == 0)
+    fail(step.position, "the step of a FOR cannot be 0");
+  result.operands = list_of(std::move(counter), std::move(start), std::move(end), std::move(step));
+}
+
+void Checker::check_loop(const syntax::Statement& source, Statement& result) {
+  const bool sound = diagnostics_.attempt([&] {
+    if (source.kind == StatementKind::for_loop) return check_for_heading(source, result);
+    result.operands.push_back(expression_as(source.operands[0], elementary("BOOL")));
+  });
+  const Variable* counter =
+      sound && source.kind == StatementKind::for_loop ? root_variable(result.operands[0]) : nullptr;
+  const std::uint32_t writes_before = counter != nullptr ? counter->writes : 0;
+  ++loop_depth_;
+  result.body = block(source.body);
+  --loop_depth_;
+  result.assigns_counter = counter == nullptr || counter->writes != writes_before;
+  result.returns = std::ranges::any_of(result.body, &Statement::returns);
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,103 @@
+#include "st/emit/emitter.hpp"
+
+namespace vplc::st {
+
+std::string Emitter::call(const Expression& source) {
+  const Pou& callee = *source.callee;
+  const Routine& routine = routines_.at(&callee);
+  routine_.cost += routine.cost;
+  std::optional<Place> instance;
+  if (callee.instance_type != nullptr) instance = checked_place(source.operands[0]);
+  const auto arguments = std::span(source.operands).subspan(instance ? 1 : 0);
+  const bool has_calls = std::ranges::any_of(arguments, [](const Expression& argument) {
+    return argument.op == Op::argument && argument.has_call;
+  });
+  std::map<const Variable*, std::string> passed;
+  for (const Expression& argument : arguments) {
+    if (argument.op != Op::argument) continue;
+    const Variable& parameter = *argument.variable;
+    if (parameter.storage == Storage::local || parameter.storage == Storage::reference) {
+      passed[&parameter] = pass(argument, has_calls);
+    } else {
+      const std::string given = value(argument.operands[0]);
+      write(instance && parameter.storage == Storage::member ? member_place(*instance, parameter)
+                                                             : variable_place(parameter),
+            given);
+    }
+  }
+  std::string list = instance ? ", &" + instance->lvalue : "";
+  std::map<const Variable*, Place> results;
+  for (const Variable& variable : callee.variables) {
+    const Type& type = *variable.type;
+    const bool is_default =
+        variable.storage == Storage::local && variable.section == Section::input;
+    if (passed.contains(&variable)) {
+      list += ", " + passed[&variable];
+    } else if (is_default || is_returned(callee, variable)) {
+      const Place& room = results[&variable] =
+          type.is_scalar() ? Place{temporary(types_.stored(type), "0"), &type} : scratch(type);
+      if (is_default) initialise(room, initial_bytes(variable));
+      const bool by_value = is_default && (type.is_scalar() || type.is(Kind::string));
+      list += ", " + (by_value ? read(room) : "&" + room.lvalue);
+    }
+  }
+  if (instance) mark_parts(*instance, routine.instance_writes);
+  line("{}(c, m, k{});", routine.name, list);
+  for (const Expression& output : arguments) {
+    if (output.op != Op::output) continue;
+    const Variable& variable = *output.variable;
+    deliver(output, read(variable.storage == Storage::located ? variable_place(variable)
+                         : instance                           ? member_place(*instance, variable)
+                                                              : results.at(&variable)));
+  }
+  return callee.result != nullptr ? read(results.at(callee.result)) : "";
+}
+
+std::string Emitter::pass(const Expression& argument, bool calls_follow) {
+  const Type& type = *argument.type;
+  const Expression& given = argument.operands[0];
+  if (argument.variable->storage == Storage::reference) {
+    const Place target = checked_place(given);
+    if (type.is(Kind::open_array)) return pass_open_array(type, target);
+    if (type.size <= kSmallBytes) mark(target);
+    return "(void *)&" + target.lvalue;
+  }
+  std::string text = value(given);
+  if (calls_follow || type.is_scalar()) text = hold(text, *given.type);
+  return type.is_scalar() || type.is(Kind::string) ? text : "&" + text;
+}
+
+std::string Emitter::pass_open_array(const Type& parameter, const Place& array) {
+  if (array.type->is(Kind::open_array)) return array.lvalue;
+  std::string bounds;
+  const Type* dimension = array.type;
+  for (std::uint32_t at = 0; at < parameter.rank; ++at, dimension = dimension->element) {
+    bounds += fmt::format("{{{}, {}}}, ", dimension->low, dimension->high);
+  }
+  return temporary("open_array", fmt::format("{{(u8 *)&{}, {{{}}}}}", array.lvalue, bounds));
+}
+
+void Emitter::deliver(const Expression& output, std::string produced) {
+  const Place target = checked_place(output.operands[0]);
+  produced_ = std::move(produced);
+  write(target, value(output.operands[1]));
+}
+
+/// A call that is not enabled gives the initial value of its type.
+std::string Emitter::enabled(const Expression& source) {
+  const Type& type = *source.type;
+  const std::string enable = temporary("u8", value(source.operands[0]));
+  if (source.operands.size() > 2) write(checked_place(source.operands[2]), enable);
+  std::optional<Place> result;
+  if (!type.is(Kind::nothing)) {
+    result = type.is_scalar() ? Place{temporary(types_.stored(type), "0"), &type} : scratch(type);
+    initialise(*result, initial_bytes(type));
+  }
+  line("if ({}) {{", enable);
+  const std::string produced = value(source.operands[1]);
+  if (result) write(*result, produced);
+  line("}}");
+  return result ? read(*result) : "";
+}
+
+}  // namespace vplc::st

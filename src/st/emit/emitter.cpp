@@ -1,0 +1,126 @@
+// The C file as a whole, and one function for each POU.
+#include "st/emit/emitter.hpp"
+
+#include "st/embedded.hpp"
+#include "st/limits.hpp"
+
+namespace vplc::st {
+
+bool is_returned(const Pou& pou, const Variable& variable) {
+  return pou.kind == PouKind::function && variable.storage == Storage::local &&
+         (variable.section == Section::output || &variable == pou.result);
+}
+
+EmittedProgram Emitter::emit() {
+  for (const Pou* pou : module_.call_order) emit_pou(*pou);
+  // The spare room lets a pointer to a long string type read a short string at the very end.
+  const std::uint32_t end = routine_.frame_end + (follows_pointers_ ? kSmallBytes : 0);
+  const std::uint32_t size = align_up(end, kLineBytes);
+  if (size > kMaxImageBytes) {
+    fail(module_.scan.position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
+  }
+  const std::string entry = entry_point();
+  return {fmt::format(
+              "#define IMAGE_BYTES {}\n#define SCRATCH {}\n#define STEP_BUDGET {}\n{}{}{}{}{}{}{}",
+              size, plan_.scratch, options_.step_budget, embedded::abi_h, embedded::prelude_h,
+              embedded::text_h, embedded::calendar_h, types_.definitions(), code_, entry),
+          size, std::move(sites_)};
+}
+
+std::string Emitter::entry_point() {
+  return capture([&] {
+    line("static void run_scan(ENVIRONMENT) {{");
+    if (module_.counts_scans) image_writes_.add({0, 8});
+    if (options_.mark_writes) {
+      for (const Region& region : image_writes_.regions()) {
+        line("MARK(m + {}, {});", region.offset, region.size);
+      }
+    }
+    line("{}(c, m, k);", routine_.name);
+    if (module_.counts_scans) line("++SCAN_COUNT;");
+    line("}}");
+  });
+}
+
+void Emitter::emit_pou(const Pou& pou) {
+  pou_ = &pou;
+  routine_ = {fmt::format("pou{}", routines_.size()), {}, plan_.scratch};
+  for (const auto& [name, callee] : pou.calls) {
+    routine_.frame_end = std::max(routine_.frame_end, routines_.at(callee.first).frame_end);
+  }
+  frame_top_ = routine_.frame_end;
+  names_used_ = 0;
+  locals_.clear();
+  std::string parameters;
+  if (pou.instance_type != nullptr)
+    parameters = fmt::format(", {} *s", types_.stored(*pou.instance_type));
+  std::string closing;
+  const std::string body = capture([&] {
+    for (const Variable& variable : pou.variables)
+      parameters += declare_variable(variable, closing);
+    block(pou.body);
+  });
+  if (routine_.cost > kMaxOperations) {
+    fail(pou.position, "one call takes over the limit of {} operations, even without its loops",
+         kMaxOperations);
+  }
+  line("static void {}(ENVIRONMENT{}) {{\n{}done:;\n{}}}", routine_.name, parameters, body,
+       closing);
+  routines_[&pou] = routine_;
+}
+
+/// Returns the C parameter that the variable needs, if any.
+std::string Emitter::declare_variable(const Variable& variable, std::string& closing) {
+  if (variable.storage != Storage::local && variable.storage != Storage::reference) return "";
+  const Type& type = *variable.type;
+  const std::string& c_type = types_.stored(type);
+  const std::string parameter = fresh('p');
+  if (type.is(Kind::open_array)) {
+    locals_[&variable] = {parameter, &type};
+    return ", open_array " + parameter;
+  }
+  if (variable.storage == Storage::reference) {
+    const Marking marking = type.size <= kSmallBytes ? Marking::not_needed : Marking::at_run_time;
+    locals_[&variable] = {fmt::format("(*{})", parameter), &type, marking};  // Or the caller marks.
+    return fmt::format(", {} *{}", c_type, parameter);
+  }
+  const bool in_register = type.is_scalar() && !variable.address_taken;
+  const Place& local = locals_[&variable] =
+      in_register ? Place{temporary(c_type, "0"), &type} : scratch(type);
+  if (variable.section == Section::input) {
+    if (type.is_scalar() || type.is(Kind::string)) {
+      if (type.is(Kind::string) && variable.address_taken) initialise(local, Bytes(type.size));
+      write(local, parameter);
+      return fmt::format(", {} {}", types_.value(type), parameter);
+    }
+    write(local, "*" + parameter);
+    return fmt::format(", const {} *{}", c_type, parameter);
+  }
+  initialise(local, initial_bytes(variable));
+  if (!is_returned(*pou_, variable)) return "";
+  closing += fmt::format("*{} = {};\n", parameter, local.lvalue);
+  return fmt::format(", {} *{}", c_type, parameter);
+}
+
+std::string Emitter::temporary(std::string_view c_type, std::string_view value) {
+  std::string name = fresh('t');
+  line("{} {} = {};", c_type, name, value);
+  return name;
+}
+
+Emitter::Place Emitter::scratch(const Type& type) {
+  const std::uint32_t offset = align_up(frame_top_, type.alignment);
+  frame_top_ = offset + type.size;
+  if (frame_top_ > kMaxImageBytes) {
+    fail(pou_->position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
+  }
+  routine_.frame_end = std::max(routine_.frame_end, frame_top_);
+  return {fmt::format("AT({}, {})", types_.stored(type), offset), &type};
+}
+
+std::uint32_t Emitter::site(Position position) {
+  sites_.push_back(position);
+  return sites_.size() - 1;
+}
+
+}  // namespace vplc::st

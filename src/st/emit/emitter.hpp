@@ -1,0 +1,146 @@
+// Writes a checked module as C, for the macros of runtime/prelude.h.
+//
+// In the C text `m` is the image, `k` the marks, `c` the scan's context and `s` the instance.
+// Whatever can fault or has an effect becomes a statement of its own, so the order is fixed here
+// and not by the C compiler. What is left in C expressions only reads.
+#pragma once
+
+#include <utility>
+
+#include "st/check/module.hpp"
+#include "st/emit/c_types.hpp"
+#include "st/emit/image_plan.hpp"
+#include "st/emit/write_set.hpp"
+
+namespace vplc::st {
+
+struct EmittedProgram {
+  std::string c_source;
+  std::uint32_t image_size = 0;
+  std::vector<Position> fault_sites;
+};
+
+class Emitter {
+ public:
+  Emitter(const Module& module, const ImagePlan& plan, const CompileOptions& options)
+      : module_(module), plan_(plan), options_(options) {}
+
+  /// Throws CompileError.
+  EmittedProgram emit();
+
+ private:
+  /// A write of up to this size is marked once a scan, whether it happens or not. So is a write to
+  /// any element of an array of up to this size.
+  static constexpr std::uint32_t kSmallBytes = 256;
+
+  /// How a write to a place gets marked.
+  enum class Marking : std::uint8_t { not_needed, in_instance, in_image, at_run_time };
+
+  struct Place {
+    std::string lvalue;
+    const Type* type = nullptr;
+    Marking marking = Marking::not_needed;
+    /// Holds the place, relative to the instance or the image. If `exact`, it is the place.
+    Region extent;
+    bool exact = true;
+    bool aligned = false;
+    /// Set while a place that a pointer led to has not been checked against the image.
+    std::optional<Position> unchecked;
+    /// If not null, the place is some bits of `lvalue`, which has this type.
+    const Type* whole = nullptr;
+    std::uint32_t first_bit = 0;
+  };
+
+  /// What callers need to know of a POU that has been written.
+  struct Routine {
+    std::string name;
+    WriteSet instance_writes;
+    std::uint32_t frame_end = 0;  ///< A caller's scratch space lies above that of its callees.
+    std::uint64_t cost = 0;       ///< Operations in one call, apart from those in loops.
+  };
+
+  // emitter.cpp
+  void emit_pou(const Pou& pou);
+  std::string declare_variable(const Variable& variable, std::string& closing);
+  std::string entry_point();
+  template <typename... Arguments>
+  void line(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    fmt::format_to(std::back_inserter(code_), format, std::forward<Arguments>(arguments)...);
+    code_ += '\n';
+  }
+  /// Returns the code that `write` emits, instead of keeping it.
+  template <typename Write>
+  std::string capture(const Write& write) {
+    std::string outer = std::exchange(code_, {});
+    write();
+    return std::exchange(code_, std::move(outer));
+  }
+  std::string fresh(char prefix) { return fmt::format("{}{}", prefix, names_used_++); }
+  std::string temporary(std::string_view c_type, std::string_view value);
+  Place scratch(const Type& type);
+  std::uint32_t site(Position position);
+
+  // places.cpp
+  Place place(const Expression& source);
+  Place variable_place(const Variable& variable);
+  Place element_place(const Expression& source);
+  Place open_element_place(const Expression& source);
+  static Place member_place(Place owner, const Variable& member);
+  /// A place that is known to lie in the image.
+  Place checked_place(const Expression& source);
+  std::string read(const Place& place);
+  void write(const Place& place, std::string_view value);
+  void initialise(const Place& place, const Bytes& bytes);
+  void mark(const Place& place);
+  void mark_parts(const Place& place, const WriteSet& parts);
+
+  // expressions.cpp
+  std::string value(const Expression& source);
+  /// Copies a value, so that a later call cannot change it.
+  std::string hold(std::string_view value, const Type& type);
+  std::string intrinsic(const Expression& source);
+  std::string select(const Expression& source);
+
+  // calls.cpp
+  std::string call(const Expression& source);
+  std::string pass(const Expression& argument, bool calls_follow);
+  std::string pass_open_array(const Type& parameter, const Place& array);
+  void deliver(const Expression& output, std::string produced);
+  std::string enabled(const Expression& source);
+
+  // statements.cpp
+  void block(const Block& body);
+  void statement(const Statement& source);
+  void if_then(const Statement& source);
+  void case_of(const Statement& source);
+  void conditional_loop(const Statement& source);
+  void for_loop(const Statement& source);
+  /// Returns the code of one round, and the steps that it is charged.
+  std::pair<std::string, std::uint64_t> loop_round(const Statement& source,
+                                                   const std::string& label);
+
+  const Module& module_;
+  const ImagePlan& plan_;
+  const CompileOptions& options_;
+  CTypes types_;
+  std::string code_;
+  std::vector<Position> sites_;
+  std::map<const Pou*, Routine> routines_;
+  WriteSet image_writes_;
+  bool follows_pointers_ = false;
+
+  // Of the POU being written.
+  const Pou* pou_ = nullptr;
+  Routine routine_;
+  std::map<const Variable*, Place> locals_;
+  std::map<const Variable*, std::string> counters_;
+  std::vector<std::string> loop_labels_;
+  std::string produced_;
+  std::uint32_t frame_top_ = 0;
+  std::uint32_t names_used_ = 0;
+};
+
+/// Whether a variable of a function is handed back through a pointer after the call.
+bool is_returned(const Pou& pou, const Variable& variable);
+
+}  // namespace vplc::st

@@ -1,0 +1,104 @@
+// A scalar's value is a C value, a string's is a view, and any other is a C lvalue.
+#include "base/error.hpp"
+#include "st/emit/emitter.hpp"
+
+namespace vplc::st {
+
+std::string Emitter::value(const Expression& source) {
+  ++routine_.cost;
+  switch (source.op) {
+    case Op::constant:
+      return c_constant(*source.type, source.value);
+    case Op::variable:
+      if (const auto counter = counters_.find(source.variable); counter != counters_.end()) {
+        return counter->second;
+      }
+      [[fallthrough]];
+    case Op::member:
+    case Op::index:
+    case Op::part:
+    case Op::dereference:
+      return read(checked_place(source));
+    case Op::address: {
+      const Place target = place(source.operands[0]);
+      return fmt::format("OFFSET_OF({}{})", target.type->is(Kind::open_array) ? "*" : "",
+                         target.lvalue + (target.type->is(Kind::open_array) ? ".start" : ""));
+    }
+    case Op::intrinsic:
+    case Op::checked:
+    case Op::buffered:
+      return intrinsic(source);
+    case Op::select:
+      return select(source);
+    case Op::call:
+      return call(source);
+    case Op::enabled:
+      return enabled(source);
+    case Op::distribute: {
+      const std::string whole = hold(value(source.operands[0]), *source.operands[0].type);
+      for (std::size_t at = 1; at < source.operands.size(); ++at)
+        deliver(source.operands[at], whole);
+      return "";
+    }
+    default:
+      VPLC_INVARIANT(source.op == Op::produced);
+      return produced_;
+  }
+}
+
+std::string Emitter::hold(std::string_view value, const Type& type) {
+  if (type.is_scalar()) return temporary("__auto_type", value);
+  const Place copy = scratch(type);
+  write(copy, value);
+  return read(copy);
+}
+
+std::string Emitter::intrinsic(const Expression& source) {
+  const std::string c_type = types_.value(*source.type);
+  std::string arguments;
+  for (auto operand = source.operands.begin(); operand != source.operands.end(); ++operand) {
+    std::string text = value(*operand);
+    const bool may_change = !operand->is_constant() && !operand->type->is(Kind::open_array) &&
+                            std::any_of(operand + 1, source.operands.end(),
+                                        [](const Expression& later) { return later.has_call; });
+    arguments += ", " + (may_change ? hold(text, *operand->type) : text);
+    if (operand->type->is(Kind::string)) routine_.cost += operand->type->size;
+  }
+  if (source.op == Op::intrinsic) return fmt::format("{}({}{})", source.name, c_type, arguments);
+  const std::string first = source.op == Op::checked
+                                ? fmt::to_string(site(source.position))
+                                : fmt::format("view(&{}, {}, {})", scratch(*source.type).lvalue,
+                                              source.type->count(), source.type->character_size());
+  return temporary(c_type, fmt::format("{}({}, {}{})", source.name, c_type, first, arguments));
+}
+
+std::string Emitter::select(const Expression& source) {
+  const Type& type = *source.type;
+  const bool is_binary = source.operands[0].type->is(Kind::boolean);
+  const bool by_address = !type.is_scalar() && !type.is(Kind::string);
+  const std::string selector = value(source.operands[0]);
+  std::vector<std::pair<std::string, std::string>> choices;  // Statements, and then a value.
+  for (std::size_t at = 1; at < source.operands.size(); ++at) {
+    std::string choice;
+    std::string statements = capture([&] { choice = value(source.operands[at]); });
+    choices.emplace_back(std::move(statements), (by_address ? "&" : "") + choice);
+  }
+  std::string result;
+  if (is_binary && choices[0].first.empty() && choices[1].first.empty()) {
+    result = fmt::format("({} ? {} : {})", selector, choices[1].second, choices[0].second);
+    if (type.is_scalar()) result = fmt::format("(({}){})", types_.value(type), result);
+  } else {
+    result = fresh('t');
+    line("{} {}{};\nswitch ({}) {{", types_.value(type), by_address ? "*" : "", result, selector);
+    for (std::size_t at = 0; at < choices.size(); ++at) {
+      line("{}: {{\n{}{} = {};\nbreak; }}",
+           is_binary && at == 1 ? "default" : fmt::format("case {}", at), choices[at].first, result,
+           choices[at].second);
+    }
+    if (!is_binary) line("default: fault(c, FAULT_INDEX, {});", site(source.position));
+    line("}}");
+  }
+  return by_address ? fmt::format("(*{})", result) : result;
+}
+
+}  // namespace vplc::st

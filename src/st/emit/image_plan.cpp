@@ -1,0 +1,81 @@
+#include "st/emit/image_plan.hpp"
+
+#include <algorithm>
+
+#include "st/program.hpp"
+
+namespace vplc::st {
+namespace {
+
+/// The located variables of the globals and of the code that can run.
+template <typename ModuleType, typename Visit>
+void for_each_located(ModuleType& module, const Visit& visit) {
+  const std::set<const Pou*> reached(module.call_order.begin(), module.call_order.end());
+  const auto visit_all = [&](auto& variables) {
+    for (auto& variable : variables) {
+      if (variable.storage == Storage::located) visit(variable);
+    }
+  };
+  visit_all(module.globals);
+  for (auto& pou : module.pous) {
+    if (!reached.contains(&pou)) continue;
+    visit_all(pou.variables);
+    visit_all(pou.direct_variables);
+  }
+  visit_all(module.scan.direct_variables);
+}
+
+}  // namespace
+
+ImagePlan plan_image(Module& module) {
+  ImagePlan plan;
+  const auto area_of = [&](const Variable& variable) -> Region& {
+    const Area area = variable.location.area;
+    return area == Area::input ? plan.inputs : area == Area::output ? plan.outputs : plan.memory;
+  };
+  for_each_located(module, [&](const Variable& variable) {
+    Region& area = area_of(variable);
+    area.size = std::max(area.size, variable.location.offset + variable.type->size);
+  });
+  std::uint32_t end = kLineBytes;
+  for (Region* area : {&plan.inputs, &plan.outputs, &plan.memory}) {
+    area->offset = end;
+    end = align_up(area->end(), kLineBytes);
+  }
+  for_each_located(module, [&](Variable& variable) {
+    variable.offset = area_of(variable).offset + variable.location.offset;
+  });
+  for (Variables* variables : {&module.globals, &module.instances}) {
+    for (Variable& variable : *variables) {
+      if (variable.storage != Storage::global) continue;
+      variable.offset = align_up(end, variable.type->alignment);
+      end = variable.offset + variable.type->size;
+      if (end > kMaxImageBytes) {
+        fail(variable.position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
+      }
+    }
+    end = align_up(end, kLineBytes);
+  }
+  plan.scratch = end;
+  return plan;
+}
+
+Bytes initial_image(const Module& module, std::uint32_t size) {
+  Bytes image(size);
+  for (const Variables* variables : {&module.globals, &module.instances}) {
+    for (const Variable& variable : *variables) {
+      if (variable.storage != Storage::global) continue;
+      std::ranges::copy(initial_bytes(variable), image.begin() + variable.offset);
+    }
+  }
+  // Located variables may overlap, so each only sets bits.
+  for_each_located(module, [&](const Variable& variable) {
+    std::uint32_t at = variable.offset;
+    for (const std::uint8_t byte : initial_bytes(variable)) {
+      image[at++] |= byte << variable.location.bit.value_or(0);
+    }
+  });
+  return image;
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "st/check/module.hpp"
+
+namespace vplc::st {
+
+/// Where the parts of an image lie. Each starts on a line. The first line, which no reference
+/// can reach, holds the count of scans that tasks go by.
+struct ImagePlan {
+  Region inputs;
+  Region outputs;
+  Region memory;
+  /// From here to the end lie the variables of calls that need an address. This part is zero
+  /// between scans.
+  std::uint32_t scratch = 0;
+};
+
+/// Gives every global, located variable and program instance its offset. Throws CompileError.
+ImagePlan plan_image(Module& module);
+
+/// The image before the first scan.
+Bytes initial_image(const Module& module, std::uint32_t size);
+
+}  // namespace vplc::st

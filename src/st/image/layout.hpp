@@ -1,0 +1,10 @@
+#pragma once
+
+#include "st/program.hpp"
+
+namespace vplc::st {
+
+/// The text behind `Program::layout`, which `carry_over` reads.
+std::string describe_layout(const std::vector<Tag>& tags);
+
+}  // namespace vplc::st

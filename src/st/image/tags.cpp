@@ -1,0 +1,200 @@
+#include "st/image/tags.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/error.hpp"
+#include "st/check/checker.hpp"
+#include "st/syntax/parser.hpp"
+
+namespace vplc::st {
+namespace {
+
+using syntax::Form;
+
+void set_type(Tag& tag, const Type& type, std::uint32_t offset) {
+  tag.type = &type;
+  tag.type_name = type.name;
+  tag.region = {offset, type.size};
+}
+
+Tag make_tag(const Variable& variable, const Tag& owner, std::string name) {
+  Tag tag{std::move(name)};
+  const bool is_located = variable.storage == Storage::located;
+  set_type(tag, *variable.type, variable.offset + (is_located ? 0 : owner.region.offset));
+  tag.bit = variable.location.bit;
+  tag.retained = owner.retained || variable.retained;
+  tag.constant = owner.constant || variable.constant;
+  tag.writable = owner.writable && !variable.constant &&
+                 !(is_located && variable.location.area == Area::input);
+  return tag;
+}
+
+/// Runs `use` on the text as one value, and gives its errors as one line about `subject`.
+template <typename Use>
+auto with_parsed(std::string_view text, std::string_view subject, const Use& use) {
+  const std::vector<Source> sources{{std::string(subject), std::string(text)}};
+  Diagnostics diagnostics(sources);
+  try {
+    syntax::Parser parser(sources[0].text, 0, diagnostics);
+    diagnostics.throw_if_any();
+    return use(parser.parse_value(), diagnostics);
+  } catch (const CompileError& error) {
+    throw InputError(fmt::format("{}: {}", subject, error.message));
+  }
+}
+
+class PathFinder {
+ public:
+  PathFinder(const std::vector<Tag>& roots, Diagnostics& diagnostics)
+      : roots_(roots), checker_(no_names_, diagnostics) {}
+
+  Tag find(const syntax::Expression& path) {
+    if (path.form == Form::name || path.form == Form::address) return root(std::string(path.text));
+    if (path.form == Form::member) return member(path);
+    if (path.form != Form::index && path.form != Form::part)
+      fail({}, "this is not the name of a variable");
+    Tag tag = find(path.operands[0]);
+    if (path.form == Form::part) return bit(std::move(tag), read_integer(path.text, {}));
+    for (std::size_t at = 1; at < path.operands.size(); ++at) {
+      const Type& array = *tag.type;
+      if (!array.is(Kind::array)) fail({}, "{} is not an array", tag.name);
+      const Integer index = checker_.constant_of(path.operands[at], elementary("DINT")).integer;
+      if (!array.holds(index))
+        fail({}, "the index {} is outside {}..{}", index, array.low, array.high);
+      if (at > 1) tag.name.pop_back();
+      tag.name += fmt::format("{}{}]", at > 1 ? "," : "[", index);
+      set_type(
+          tag, *array.element,
+          tag.region.offset + static_cast<std::uint32_t>(index - array.low) * array.element->size);
+    }
+    return tag;
+  }
+
+ private:
+  [[nodiscard]] const Tag* lookup(const std::string& name) const {
+    const auto found = std::ranges::find_if(roots_, [key = upper(name)](const Tag& tag) {
+      return tag.name.size() == key.size() && upper(tag.name) == key;
+    });
+    return found == roots_.end() ? nullptr : &*found;
+  }
+
+  [[nodiscard]] Tag root(const std::string& name) const {
+    if (const Tag* tag = lookup(name)) return *tag;
+    std::vector<std::string> names;
+    names.reserve(roots_.size());
+    for (const Tag& tag : roots_) names.push_back(tag.name);
+    fail({}, "there is no variable '{}'{}", name, suggestion(name, names));
+  }
+
+  Tag member(const syntax::Expression& path) {
+    const syntax::Expression& first = path.operands[0];
+    if (first.form == Form::name && lookup(std::string(first.text)) == nullptr) {
+      const Tag* of_instance = lookup(fmt::format("{}.{}", first.text, path.text));
+      if (of_instance != nullptr) return *of_instance;
+    }
+    const Tag owner = find(first);
+    const Variables* fields = owner.type->fields;
+    const Variable* field = fields == nullptr ? nullptr : fields->find(path.text);
+    if (field == nullptr || field->storage != Storage::member) {
+      fail({}, "{} has no member '{}'{}", owner.name, path.text,
+           fields == nullptr || field != nullptr ? "" : suggestion(path.text, fields->names()));
+    }
+    return make_tag(*field, owner, owner.name + "." + field->name);
+  }
+
+  static Tag bit(Tag tag, Integer number) {
+    if (!tag.type->is_integer() || number >= 8 * tag.type->size)
+      fail({}, "{} has no bit {}", tag.name, number);
+    tag.name += fmt::format(".{}", number);
+    tag.bit = static_cast<std::uint8_t>(number % 8);
+    set_type(tag, elementary("BOOL"), tag.region.offset + static_cast<std::uint32_t>(number / 8));
+    return tag;
+  }
+
+  const std::vector<Tag>& roots_;
+  Module no_names_;
+  Checker checker_;
+};
+
+/// What a person may type for a single value besides a literal.
+std::optional<Constant> plain_value(const Type& type, std::string_view text) {
+  if (type.is(Kind::string) && type.character_size() == 1 && !text.starts_with('\'')) {
+    return Constant{.bytes = std::string(text)};
+  }
+  const char* const end = text.data() + text.size();
+  const auto whole = [&](std::from_chars_result result) {
+    return result.ec == std::errc{} && result.ptr == end;
+  };
+  if (float real = 0;
+      type.is_real() && type.size == 4 && whole(std::from_chars(text.data(), end, real))) {
+    return Constant{.real = real};
+  }
+  if (double real = 0;
+      type.is_real() && type.size == 8 && whole(std::from_chars(text.data(), end, real))) {
+    return Constant{.real = real};
+  }
+  std::int64_t number = 0;
+  if (!whole(std::from_chars(text.data(), end, number))) return std::nullopt;
+  const bool is_value = std::ranges::count(type.enumerators, number, &Enumerator::value) > 0;
+  if ((is_value || type.is_integer() || type.is(Kind::boolean)) && type.holds(number))
+    return Constant{number};
+  const Integer nanoseconds = Integer{number} * type.unit;
+  if (type.is(Kind::duration) && type.holds(nanoseconds)) return Constant{nanoseconds};
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<Tag> list_tags(const Module& module) {
+  std::vector<Tag> tags;
+  const bool several = std::distance(module.instances.begin(), module.instances.end()) > 1;
+  for (const Variable& instance : module.instances) {
+    const Tag owner = make_tag(instance, {}, instance.name);
+    for (const Variable& variable : *instance.type->fields) {
+      if (variable.storage != Storage::member && variable.storage != Storage::located) continue;
+      const bool qualified = several || module.globals.find(variable.name) != nullptr;
+      tags.push_back(
+          make_tag(variable, owner, (qualified ? instance.name + "." : "") + variable.name));
+    }
+  }
+  for (const Variable& global : module.globals) tags.push_back(make_tag(global, {}, global.name));
+  for (Tag& tag : tags) tag.writable = tag.writable && !tag.type->is(Kind::pointer);
+  return tags;
+}
+
+Tag find_tag(const std::vector<Tag>& roots, std::string_view path) {
+  Tag tag = with_parsed(path, fmt::format("{:.100}", path),
+                        [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
+                          return PathFinder(roots, diagnostics).find(parsed);
+                        });
+  tag.writable = tag.writable && !tag.type->holds_pointers;
+  return tag;
+}
+
+std::string format_tag(const Tag& tag, ByteView value) {
+  VPLC_INVARIANT(value.size() >= tag.region.size);
+  if (!tag.bit) return format_value(*tag.type, value);
+  return format_value(*tag.type, Bytes{static_cast<std::uint8_t>(value[0] >> *tag.bit & 1)});
+}
+
+Bytes parse_tag(const Tag& tag, std::string_view text) {
+  const Type& type = *tag.type;
+  Bytes bytes = initial_bytes(type);
+  std::optional<Constant> value = plain_value(type, text);
+  if (!value) {
+    with_parsed(text, tag.name, [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
+      Module no_names;
+      Checker checker(no_names, diagnostics);
+      if (!type.is(Kind::string)) return checker.write_value(type, parsed, bytes);
+      value = checker.constant_of(parsed, type);
+    });
+  }
+  if (value && value->bytes.size() > type.size - type.character_size()) {
+    throw InputError(fmt::format("{}: this is too long for {}", tag.name, type.name));
+  }
+  if (value) store(type, *value, bytes);
+  return bytes;
+}
+
+}  // namespace vplc::st

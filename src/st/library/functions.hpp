@@ -1,0 +1,45 @@
+// The standard functions, as typing rules that build intrinsics.
+#pragma once
+
+#include "st/check/operations.hpp"
+
+namespace vplc::st {
+
+struct StandardCall {
+  std::string name;  ///< In capitals.
+  Position position;
+  std::vector<Expression> operands;
+  const Type* hint = nullptr;
+};
+
+struct StandardFunction {
+  /// Names with spaces between. A last name such as "IN1..." stands for two or more.
+  std::string_view parameters;
+  Expression (*check)(StandardCall& call) = nullptr;
+  std::size_t outputs = 0;  ///< How many of the last parameters are outputs.
+  /// For a conversion, the type of the argument if its name gives one.
+  const Type* from = nullptr;
+  bool converts = false;
+
+  /// What the arguments should be, given what the result should be.
+  [[nodiscard]] const Type* hint(const Type* result) const { return converts ? from : result; }
+};
+
+using FunctionTable = std::map<std::string_view, StandardFunction>;
+
+std::optional<StandardFunction> find_standard_function(const std::string& name);
+std::vector<std::string> standard_function_names();
+/// The parameters of a call with `count` arguments, or of the nearest valid call.
+std::vector<std::string> parameter_names(const StandardFunction& function, std::size_t count);
+
+/// The groups of functions.
+FunctionTable numeric_functions();
+FunctionTable text_functions();
+FunctionTable time_functions();
+/// Such as INT_TO_REAL, TO_INT, REAL_TRUNC_INT and WORD_BCD_TO_UINT.
+std::optional<StandardFunction> find_conversion(std::string_view name);
+
+/// The standard function blocks, in Structured Text.
+std::string standard_blocks();
+
+}  // namespace vplc::st

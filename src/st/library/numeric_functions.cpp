@@ -1,0 +1,180 @@
+// Arithmetic, bit, selection and comparison functions.
+#include <algorithm>
+
+#include "st/library/functions.hpp"
+
+namespace vplc::st {
+namespace {
+
+std::string_view sign_of(std::string_view name) {
+  static const std::map<std::string_view, std::string_view> signs{
+      {"ADD", "+"}, {"SUB", "-"}, {"MUL", "*"}, {"DIV", "/"}, {"EXPT", "**"}, {"EQ", "="},
+      {"NE", "<>"}, {"LT", "<"},  {"GT", ">"},  {"LE", "<="}, {"GE", ">="}};
+  const auto sign = signs.find(name);
+  return sign == signs.end() ? name : sign->second;
+}
+
+Expression check_operator(StandardCall& call) {
+  Expression result = std::move(call.operands[0]);
+  for (std::size_t at = 1; at < call.operands.size(); ++at) {
+    result = apply_binary(sign_of(call.name), call.position, std::move(result),
+                          std::move(call.operands[at]), call.hint);
+  }
+  return result;
+}
+
+/// GT(a, b, c) is a > b AND b > c.
+Expression check_comparison(StandardCall& call) {
+  Expression result = make_constant(elementary("BOOL"), {1}, call.position);
+  for (std::size_t at = 1; at < call.operands.size(); ++at) {
+    const Expression& right = call.operands[at];
+    if (at + 1 < call.operands.size() && (right.has_call || right.type->is(Kind::boolean))) {
+      fail(right.position,
+           "a call or a BOOL in the middle of a chain of comparisons is not supported");
+    }
+    result = apply_binary(
+        "AND", call.position, std::move(result),
+        apply_binary(sign_of(call.name), call.position, call.operands[at - 1], right, nullptr),
+        nullptr);
+  }
+  return result;
+}
+
+Expression check_real_function(StandardCall& call) {
+  for (Expression& operand : call.operands) operand = require_real(std::move(operand), call.hint);
+  const Type& type = unify(call.operands, call.hint);
+  return make_intrinsic(call.name, type, std::move(call.operands));
+}
+
+Expression check_absolute(StandardCall& call) {
+  Expression& value = call.operands[0];
+  if (value.type->is(Kind::any_real)) value = settle(std::move(value), call.hint);
+  const Type& type = value.type->root();
+  if (!type.is_number() && !type.is(Kind::duration)) fail(value.position, "ABS needs a number");
+  const Type* narrow_type = value.narrow_type;
+  Expression result =
+      make_intrinsic(type.is_real() ? "FABS" : "ABS", type, std::move(call.operands));
+  result.narrow_type = narrow_type;
+  return result;
+}
+
+Expression check_shift(StandardCall& call) {
+  Expression value = settle(std::move(call.operands[0]), call.hint);
+  const Type& type = value.type->root();
+  if (!type.is_integer()) fail(value.position, "{} needs a bit string or an integer", call.name);
+  return make_intrinsic(call.name, type,
+                        list_of(std::move(value), require_integer(std::move(call.operands[1]),
+                                                                  "the number of places")));
+}
+
+Expression extreme(std::string_view name, std::vector<Expression> operands, const Type* hint) {
+  const Type& common = common_type(operands, hint);
+  const Type& type = working_type(common, operands);
+  const bool widens = &type != &common;
+  if (widens) {
+    for (Expression& operand : operands) operand = convert_explicitly(std::move(operand), type);
+  } else if (!type.is(Kind::any_integer)) {
+    unify(operands, hint);
+  }
+  if (!type.is_scalar() && !type.is(Kind::string))
+    fail(operands[0].position, "{} has no order", type.name);
+  const Type& result_type = type.is(Kind::any_real) ? *operands[0].type : type;
+  if (type.is(Kind::string)) name = name == "MIN" ? "TEXT_MIN" : "TEXT_MAX";
+  Expression result = std::move(operands[0]);
+  for (std::size_t at = 1; at < operands.size(); ++at) {
+    result = make_intrinsic(name, result_type, list_of(std::move(result), std::move(operands[at])));
+  }
+  if (widens) result.narrow_type = &common;
+  return result;
+}
+
+Expression check_extreme(StandardCall& call) {
+  return extreme(call.name, std::move(call.operands), call.hint);
+}
+
+Expression check_limit(StandardCall& call) {
+  Expression high = std::move(call.operands.back());
+  call.operands.pop_back();
+  return extreme("MIN",
+                 list_of(extreme("MAX", std::move(call.operands), call.hint), std::move(high)),
+                 call.hint);
+}
+
+Expression check_selection(StandardCall& call) {
+  Expression selector = call.name == "SEL"
+                            ? convert(std::move(call.operands[0]), elementary("BOOL"))
+                            : require_integer(std::move(call.operands[0]), "K");
+  call.operands.erase(call.operands.begin());
+  unify(call.operands, call.hint);
+  return make_select(std::move(selector), std::move(call.operands));
+}
+
+Expression check_move(StandardCall& call) {
+  return std::move(call.operands[0]);
+}
+
+Expression check_validity(StandardCall& call) {
+  const Type& boolean = elementary("BOOL");
+  Expression& value = call.operands[0];
+  value = call.name == "IS_VALID" ? require_real(std::move(value), nullptr)
+                                  : require_integer(settle(std::move(value), nullptr), "IN");
+  return make_intrinsic(call.name, boolean, std::move(call.operands));
+}
+
+/// Images are little-endian.
+Expression check_byte_order(StandardCall& call) {
+  Expression value = settle(std::move(call.operands[0]), call.hint);
+  const Type& type = value.type->root();
+  if (!type.is_scalar()) fail(value.position, "{} of {} is not supported", call.name, type.name);
+  if (call.name.find("LITTLE") != std::string::npos || type.size == 1)
+    return make_intrinsic("CAST", type, list_of(std::move(value)));
+  return make_intrinsic("SWAP_BYTES", type, list_of(std::move(value)));
+}
+
+Expression check_bound(StandardCall& call) {
+  const Type* type = call.operands[0].type;
+  const Type& result = elementary("DINT");
+  const bool lower = call.name == "LOWER_BOUND";
+  const Expression& dimension = call.operands[1] =
+      require_integer(std::move(call.operands[1]), "DIM");
+  Integer remaining = dimension.is_constant() ? dimension.value.integer : 0;
+  if (type->is(Kind::open_array) && remaining >= 1 && remaining <= type->rank) {
+    return make_intrinsic(call.name, result, std::move(call.operands));
+  }
+  for (; remaining > 1 && type->is(Kind::array); --remaining) type = type->element;
+  if (remaining != 1 || !type->is(Kind::array)) {
+    fail(call.position, "{} needs an array, and a constant that numbers one of its dimensions",
+         call.name);
+  }
+  return make_constant(result, {lower ? type->low : type->high}, call.position);
+}
+
+}  // namespace
+
+FunctionTable numeric_functions() {
+  FunctionTable table;
+  const auto add = [&](std::initializer_list<std::string_view> names, StandardFunction function) {
+    for (const std::string_view name : names) table[name] = function;
+  };
+  add({"ADD", "MUL", "AND", "OR", "XOR"}, {"IN1...", check_operator});
+  add({"SUB", "DIV", "MOD", "EXPT", "NE"}, {"IN1 IN2", check_operator});
+  add({"GT", "GE", "EQ", "LE", "LT"}, {"IN1...", check_comparison});
+  add({"SQRT", "LN", "LOG", "EXP", "SIN", "COS", "TAN", "ASIN", "ACOS", "ATAN"},
+      {"IN", check_real_function});
+  add({"ATAN2"}, {"Y X", check_real_function});
+  add({"ABS"}, {"IN", check_absolute});
+  add({"SHL", "SHR", "ROL", "ROR"}, {"IN N", check_shift});
+  add({"MIN", "MAX"}, {"IN1...", check_extreme});
+  add({"LIMIT"}, {"MN IN MX", check_limit});
+  add({"SEL"}, {"G IN0 IN1", check_selection});
+  add({"MUX"}, {"K IN0...", check_selection});
+  add({"MOVE"}, {"IN", check_move});
+  add({"IS_VALID", "IS_VALID_BCD"}, {"IN", check_validity});
+  add({"TO_BIG_ENDIAN", "TO_LITTLE_ENDIAN", "FROM_BIG_ENDIAN", "FROM_LITTLE_ENDIAN",
+       "BIG_ENDIAN_TO", "LITTLE_ENDIAN_TO"},
+      {"IN", check_byte_order});
+  add({"LOWER_BOUND", "UPPER_BOUND"}, {"ARR DIM", check_bound});
+  return table;
+}
+
+}  // namespace vplc::st

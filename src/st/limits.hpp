@@ -1,0 +1,25 @@
+// What the compiler refuses. docs/language.md lists the same figures.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace vplc::st {
+
+inline constexpr std::size_t kMaxSourceBytes = 8U << 20;  ///< All files of a program together.
+inline constexpr std::size_t kMaxNameLength = 255;
+inline constexpr std::size_t kMaxErrors = 25;
+/// Of brackets, of statements, of types and of calls, each counted apart.
+inline constexpr int kMaxNesting = 100;
+/// Operators in a row, as in `a + b + c`, and arguments of one standard function.
+inline constexpr std::uint32_t kMaxExpressionDepth = 500;
+inline constexpr std::size_t kMaxOpenDimensions = 4;  ///< Of ARRAY[*].
+inline constexpr std::uint32_t kMaxStringLength = 32767;
+inline constexpr std::uint32_t kDefaultStringLength = 80;
+/// Of each of %I, %Q and %M.
+inline constexpr std::uint32_t kMaxAreaBytes = 1U << 20;
+inline constexpr std::size_t kMaxInitialValueBytes = 64U << 20;
+/// In one scan, outside loops. Calls that fan out could otherwise take years with no loop at all.
+inline constexpr std::uint64_t kMaxOperations = 1U << 28;
+
+}  // namespace vplc::st

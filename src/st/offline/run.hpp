@@ -1,0 +1,22 @@
+// Runs a program with no plant: inputs come from a table, and outputs go to another.
+#pragma once
+
+#include <ostream>
+
+#include "st/program.hpp"
+
+namespace vplc::st {
+
+struct OfflineRun {
+  Duration period = std::chrono::milliseconds(10);
+  /// CSV whose header names variables, with a row for each scan. If empty, `scans` are run.
+  std::filesystem::path inputs;
+  std::uint64_t scans = 0;
+  /// Tags to print after the %Q variables.
+  std::vector<std::string> watched;
+};
+
+/// Prints CSV. Throws InputError before it prints anything, and std::runtime_error at a fault.
+void run_offline(const Program& program, const OfflineRun& run, std::ostream& out);
+
+}  // namespace vplc::st

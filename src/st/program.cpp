@@ -1,0 +1,102 @@
+#include "st/program.hpp"
+
+#include <xxhash.h>
+
+#include "st/image/layout.hpp"
+#include "st/image/tags.hpp"
+#include "st/runtime/native_code.hpp"
+#include "st/translate.hpp"
+
+namespace vplc::st {
+namespace {
+
+class CompiledProgram final : public Program {
+ public:
+  CompiledProgram(std::vector<std::filesystem::path> files, Translation translation,
+                  const CompileOptions& options)
+      : files_(std::move(files)),
+        module_(std::move(translation.module)),
+        plan_(translation.plan),
+        sites_(std::move(translation.emitted.fault_sites)),
+        code_(translation.emitted.c_source, options.cache_folder),
+        image_(st::initial_image(*module_, translation.emitted.image_size)),
+        tags_(list_tags(*module_)),
+        layout_(describe_layout(tags_)),
+        step_budget_(options.step_budget),
+        marks_writes_(options.mark_writes) {
+    const std::string text = code_.identity() + layout_;
+    fingerprint_ =
+        XXH3_64bits_withSeed(image_.data(), image_.size(), XXH3_64bits(text.data(), text.size()));
+  }
+
+  Fault scan(std::uint8_t* image, Duration time, std::uint8_t* marks) const noexcept override {
+    const std::uint64_t outcome = code_.scan(image, time.count(), marks);
+    return {static_cast<FaultKind>(outcome & 0xFFU), static_cast<std::uint32_t>(outcome >> 8U)};
+  }
+
+  [[nodiscard]] ByteView initial_image() const override { return image_; }
+  [[nodiscard]] Region inputs() const override { return plan_.inputs; }
+  [[nodiscard]] Region outputs() const override { return plan_.outputs; }
+  [[nodiscard]] bool marks_writes() const override { return marks_writes_; }
+  [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
+  [[nodiscard]] std::vector<Tag> tags() const override { return tags_; }
+  [[nodiscard]] const std::string& layout() const override { return layout_; }
+
+  [[nodiscard]] std::string describe(Fault fault) const override {
+    if (!fault || fault.site >= sites_.size()) return cause(fault.kind);
+    const Position position = sites_[fault.site];
+    const std::string file =
+        position.file < files_.size() ? files_[position.file].string() : "standard library";
+    return fmt::format("{}:{}:{}: {}", file, position.line, position.column, cause(fault.kind));
+  }
+
+  [[nodiscard]] Tag find_tag(std::string_view path) const override {
+    return st::find_tag(tags_, path);
+  }
+  [[nodiscard]] std::string format(const Tag& tag, ByteView value) const override {
+    return format_tag(tag, value);
+  }
+  [[nodiscard]] Bytes parse(const Tag& tag, std::string_view text) const override {
+    return parse_tag(tag, text);
+  }
+
+ private:
+  [[nodiscard]] std::string cause(FaultKind kind) const {
+    switch (kind) {
+      case FaultKind::none:
+        return "no fault";
+      case FaultKind::index_out_of_range:
+        return "index out of range";
+      case FaultKind::division_by_zero:
+        return "division by zero";
+      case FaultKind::step_budget:
+        return fmt::format("this loop took the scan over its budget of {} steps", step_budget_);
+      case FaultKind::bad_reference:
+        return "this reference is NULL, or points outside the program's memory";
+      case FaultKind::value_out_of_range:
+        return "value out of range";
+    }
+    return "unknown fault";
+  }
+
+  std::vector<std::filesystem::path> files_;
+  std::unique_ptr<const Module> module_;  ///< Owns the types that tags point to.
+  ImagePlan plan_;
+  std::vector<Position> sites_;
+  NativeCode code_;
+  Bytes image_;
+  std::vector<Tag> tags_;
+  std::string layout_;
+  std::uint32_t step_budget_;
+  bool marks_writes_;
+  std::uint64_t fingerprint_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<const Program> compile(const std::vector<std::filesystem::path>& files,
+                                       const CompileOptions& options) {
+  return std::make_shared<CompiledProgram>(files, translate(read_sources(files), options), options);
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,34 @@
+// Turns C into loaded machine code. The C compiler runs as a separate process, so it adds nothing
+// to a host's memory, and its results are cached in a folder that processes may share.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "st/runtime/services.hpp"
+
+namespace vplc::st {
+
+class NativeCode {
+ public:
+  /// An empty `cache_folder` means a private, temporary one. Throws std::runtime_error.
+  NativeCode(const std::string& c_source, const std::filesystem::path& cache_folder);
+
+  /// Returns a fault's site above its kind, which is the low byte.
+  std::uint64_t scan(std::uint8_t* image, std::int64_t now_ns, std::uint8_t* marks) const {
+    return entry_(image, now_ns, marks, &kServices);
+  }
+
+  /// Covers the source, the C compiler with its options and target, and the maths library.
+  [[nodiscard]] const std::string& identity() const { return identity_; }
+
+ private:
+  using Entry = std::uint64_t (*)(std::uint8_t*, std::int64_t, std::uint8_t*, const vplc_services*);
+
+  std::string identity_;
+  std::shared_ptr<void> library_;
+  Entry entry_ = nullptr;
+};
+
+}  // namespace vplc::st

@@ -1,0 +1,256 @@
+#include "st/syntax/lexer.hpp"
+
+#include <set>
+
+#include "st/limits.hpp"
+#include "st/syntax/literals.hpp"
+
+namespace vplc::st {
+namespace {
+
+// Words such as TASK, ON and STEP are left out: real programs use them as names.
+const std::set<std::string_view> kKeywords{"AND",
+                                           "AND_THEN",
+                                           "ARRAY",
+                                           "AT",
+                                           "BY",
+                                           "CASE",
+                                           "CONFIGURATION",
+                                           "CONSTANT",
+                                           "CONTINUE",
+                                           "DO",
+                                           "ELSE",
+                                           "ELSIF",
+                                           "END_CASE",
+                                           "END_CONFIGURATION",
+                                           "END_FOR",
+                                           "END_FUNCTION",
+                                           "END_FUNCTION_BLOCK",
+                                           "END_IF",
+                                           "END_PROGRAM",
+                                           "END_REPEAT",
+                                           "END_RESOURCE",
+                                           "END_STRUCT",
+                                           "END_TYPE",
+                                           "END_VAR",
+                                           "END_WHILE",
+                                           "EXIT",
+                                           "FALSE",
+                                           "FOR",
+                                           "FUNCTION",
+                                           "FUNCTION_BLOCK",
+                                           "IF",
+                                           "MOD",
+                                           "NON_RETAIN",
+                                           "NOT",
+                                           "OF",
+                                           "OR",
+                                           "OR_ELSE",
+                                           "PERSISTENT",
+                                           "PROGRAM",
+                                           "REF_TO",
+                                           "REPEAT",
+                                           "RETAIN",
+                                           "RETURN",
+                                           "STRUCT",
+                                           "THEN",
+                                           "TO",
+                                           "TRUE",
+                                           "TYPE",
+                                           "UNTIL",
+                                           "VAR",
+                                           "VAR_ACCESS",
+                                           "VAR_CONFIG",
+                                           "VAR_EXTERNAL",
+                                           "VAR_GLOBAL",
+                                           "VAR_INPUT",
+                                           "VAR_IN_OUT",
+                                           "VAR_OUTPUT",
+                                           "VAR_TEMP",
+                                           "WHILE",
+                                           "XOR"};
+const std::set<std::string_view> kPairs{":=", "=>", "<=", ">=", "<>", "**", ".."};
+constexpr std::string_view kSingles = "+-*/=<>()[],;:.^&";
+
+bool is_digit(char letter) {
+  return letter >= '0' && letter <= '9';
+}
+
+bool is_word(char letter) {
+  return is_digit(letter) || letter == '_' || (letter >= 'a' && letter <= 'z') ||
+         (letter >= 'A' && letter <= 'Z');
+}
+
+class Lexer {
+ public:
+  Lexer(std::string_view text, std::uint32_t file) : rest_(text), position_{file} {}
+
+  /// Always makes progress, even when it throws.
+  Token next(bool after_dot) {
+    skip_blanks();
+    Token token{TokenKind::end, position_};
+    const char* const start = rest_.data();
+    if (!rest_.empty()) token.kind = scan(after_dot);
+    token.text = {start, rest_.data()};
+    token.end = position_;
+    if (token.kind == TokenKind::type_prefix) token.text.remove_suffix(1);
+    return token;
+  }
+
+ private:
+  [[nodiscard]] char peek(std::size_t ahead = 0) const {
+    return ahead < rest_.size() ? rest_[ahead] : '\0';
+  }
+
+  void advance(std::size_t count = 1) {
+    for (; count > 0 && !rest_.empty(); --count, rest_.remove_prefix(1)) {
+      if (rest_.front() == '\n') {
+        position_ = {position_.file, position_.line + 1, 1};
+      } else if (!is_continuation(rest_.front())) {
+        ++position_.column;
+      }
+    }
+  }
+
+  bool accept(std::string_view text) {
+    if (!rest_.starts_with(text)) return false;
+    advance(text.size());
+    return true;
+  }
+
+  void skip_word() {
+    while (is_word(peek())) advance();
+  }
+
+  void skip_blanks() {
+    while (!rest_.empty()) {
+      if (rest_.starts_with("(*")) {
+        skip_comment("(*", "*)");
+      } else if (rest_.starts_with("/*")) {
+        skip_comment("/*", "*/");
+      } else if (rest_.starts_with("//")) {
+        advance(rest_.find_first_of("\r\n"));
+      } else if (peek() == '{') {
+        skip_pragma();
+      } else if (std::string_view(" \t\r\n\f\v").find(peek()) != std::string_view::npos) {
+        advance();
+      } else if (!accept("\u00A0")) {  // Text pasted from a manual has no-break spaces.
+        return;
+      }
+    }
+  }
+
+  void skip_comment(std::string_view open, std::string_view close) {
+    const Position start = position_;
+    std::size_t depth = 0;
+    do {
+      if (rest_.empty()) fail(start, "this comment has no closing '{}' (comments nest)", close);
+      if (accept(open)) {
+        ++depth;
+      } else if (accept(close)) {
+        --depth;
+      } else {
+        advance();
+      }
+    } while (depth > 0);
+  }
+
+  void skip_pragma() {
+    const Position start = position_;
+    const std::string opening = upper(rest_.substr(0, 4));
+    advance(rest_.find('}'));
+    if (!accept("}")) fail(start, "this pragma has no closing '}}'");
+    // Skipping these would silently compile both branches.
+    if (opening == "{IF ") fail(start, "conditional compilation is not supported");
+  }
+
+  TokenKind scan(bool after_dot) {
+    const Position start = position_;
+    const char first = peek();
+    if (is_digit(first)) return scan_number(after_dot);
+    if (is_word(first)) return scan_word();
+    if (first == '\'' || first == '"') return scan_string();
+    if (accept("%")) {
+      while (is_word(peek()) || (peek() == '.' && is_digit(peek(1)))) advance();
+      return TokenKind::address;
+    }
+    advance(kPairs.contains(rest_.substr(0, 2)) ? 2 : 1);
+    if (kSingles.find(first) != std::string_view::npos) return TokenKind::symbol;
+    if (first > ' ' && first <= '~') fail(start, "unexpected character '{}'", first);
+    while (is_continuation(peek())) advance();
+    fail(start, "only ASCII letters, digits and signs may stand outside comments and strings");
+  }
+
+  /// After a dot, digits number a bit, so `a.1.2` holds no real.
+  TokenKind scan_number(bool after_dot) {
+    while (is_digit(peek()) || peek() == '_') advance();
+    if (after_dot) return TokenKind::number;
+    if (accept("#")) {
+      skip_word();
+      return TokenKind::number;
+    }
+    if (peek() == '.' && is_digit(peek(1))) advance();
+    while (is_digit(peek()) || peek() == '_') advance();
+    const std::size_t sign = peek(1) == '+' || peek(1) == '-' ? 1 : 0;
+    if ((peek() == 'e' || peek() == 'E') && is_digit(peek(1 + sign))) {
+      advance(1 + sign);
+      while (is_digit(peek())) advance();
+    }
+    return TokenKind::number;
+  }
+
+  TokenKind scan_word() {
+    const Position start = position_;
+    const char* const begin = rest_.data();
+    skip_word();
+    const std::string word = upper({begin, rest_.data()});
+    if (word.size() > kMaxNameLength) {
+      fail(start, "this name is longer than the limit of {} characters", kMaxNameLength);
+    }
+    if (!accept("#")) return kKeywords.contains(word) ? TokenKind::keyword : TokenKind::name;
+    const TimePrefix* prefix = find_time_prefix(word);
+    if (prefix == nullptr) return TokenKind::type_prefix;
+    if (!accept("-")) accept("+");
+    std::string_view separators = prefix->separators;
+    while (true) {
+      skip_word();
+      if (!is_digit(peek(1))) break;
+      if (!separators.empty() && peek() == separators.front()) {
+        separators.remove_prefix(1);
+      } else if (peek() != '.') {
+        break;
+      }
+      advance();
+    }
+    return TokenKind::time;
+  }
+
+  TokenKind scan_string() {
+    const Position start = position_;
+    const char quote = peek();
+    advance();
+    while (peek() != quote) {
+      if (rest_.empty() || peek() == '\n') fail(start, "this string has no closing quote");
+      advance(peek() == '$' ? 2 : 1);
+    }
+    advance();
+    return TokenKind::string;
+  }
+
+  std::string_view rest_;
+  Position position_;
+};
+
+}  // namespace
+
+std::vector<Token> tokenize(std::string_view text, std::uint32_t file, Diagnostics& diagnostics) {
+  Lexer lexer(text, file);
+  std::vector<Token> tokens;
+  while (tokens.empty() || tokens.back().kind != TokenKind::end) {
+    const bool after_dot = !tokens.empty() && tokens.back().text == ".";
+    diagnostics.attempt([&] { tokens.push_back(lexer.next(after_dot)); });
+  }
+  return tokens;
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "st/syntax/source.hpp"
+
+namespace vplc::st {
+
+enum class TokenKind : std::uint8_t {
+  name,
+  keyword,
+  symbol,
+  number,
+  string,       ///< With its quotes.
+  time,         ///< With its prefix: `T#5s`, `D#2024-01-31`.
+  type_prefix,  ///< The `INT` of `INT#5`.
+  address,      ///< `%IX0.3`.
+  end,
+};
+
+struct Token {
+  TokenKind kind = TokenKind::end;
+  Position position;
+  std::string_view text;
+  Position end;  ///< Just after the token.
+};
+
+/// Drops comments and pragmas. The last token is `end`. Tokens point into `text`.
+std::vector<Token> tokenize(std::string_view text, std::uint32_t file, Diagnostics& diagnostics);
+
+}  // namespace vplc::st

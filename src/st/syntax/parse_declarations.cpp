@@ -1,0 +1,195 @@
+#include <map>
+
+#include "st/limits.hpp"
+#include "st/syntax/parser.hpp"
+
+namespace vplc::st::syntax {
+
+void Parser::parse_top_level(Tree& tree) {
+  if (accept("PROGRAM")) {
+    tree.pous.push_back(parse_pou(PouKind::program, "END_PROGRAM"));
+  } else if (accept("FUNCTION")) {
+    tree.pous.push_back(parse_pou(PouKind::function, "END_FUNCTION"));
+  } else if (accept("FUNCTION_BLOCK")) {
+    tree.pous.push_back(parse_pou(PouKind::block, "END_FUNCTION_BLOCK"));
+  } else if (accept("TYPE")) {
+    parse_declarations({}, "END_TYPE", tree.types);
+  } else if (accept("CONFIGURATION")) {
+    parse_configuration(tree);
+  } else if (at("VAR_GLOBAL")) {
+    parse_section(tree.globals);
+  } else if (!accept(";")) {
+    refuse_unsupported();
+    fail_expecting("PROGRAM, FUNCTION, FUNCTION_BLOCK, TYPE, VAR_GLOBAL or CONFIGURATION");
+  }
+}
+
+Pou Parser::parse_pou(PouKind kind, std::string_view closing) {
+  Pou pou{kind, expect_name()};
+  if (kind == PouKind::function && accept(":")) pou.result = {{pou.name}, parse_type()};
+  accept(";");
+  while (parse_section(pou.variables)) accept(";");
+  refuse_unsupported();
+  saw_eno_ = false;
+  pou.body = parse_block();
+  pou.mentions_eno = saw_eno_;
+  expect(closing);
+  return pou;
+}
+
+bool Parser::parse_section(std::vector<Declaration>& into) {
+  static const std::map<std::string, Section> sections{{"VAR", Section::plain},
+                                                       {"VAR_INPUT", Section::input},
+                                                       {"VAR_OUTPUT", Section::output},
+                                                       {"VAR_IN_OUT", Section::in_out},
+                                                       {"VAR_TEMP", Section::temporary},
+                                                       {"VAR_GLOBAL", Section::global},
+                                                       {"VAR_EXTERNAL", Section::external}};
+  const auto section = sections.find(upper(peek().text));
+  if (section == sections.end()) return false;
+  take();
+  Declaration qualifiers{.section = section->second};
+  while (true) {
+    if (accept("CONSTANT")) {
+      qualifiers.constant = true;
+    } else if (accept("RETAIN") || accept("PERSISTENT")) {
+      qualifiers.retained = true;
+    } else if (!accept("NON_RETAIN")) {
+      break;
+    }
+  }
+  parse_declarations(qualifiers, "END_VAR", into);
+  return true;
+}
+
+void Parser::parse_declarations(const Declaration& qualifiers, std::string_view closing,
+                                std::vector<Declaration>& into) {
+  while (!accept(closing)) {
+    if (accept(";")) continue;
+    const bool named = peek().kind == TokenKind::name || at(":", 1) || at("AT");
+    if (!named || at(":=", 1) || at_top_level()) fail_expecting(closing);
+    const std::size_t start = next_;
+    const bool parsed = diagnostics_.attempt([&] {
+      into.push_back(parse_declaration(qualifiers));
+      if (into.back().type.form != TypeForm::structure && !at("END_TYPE")) expect(";");
+    });
+    if (parsed) continue;
+    if (next_ == start) take();
+    skip_past_semicolon();
+  }
+}
+
+Declaration Parser::parse_declaration(Declaration declaration) {
+  if (at("AT") && peek(1).kind == TokenKind::address) {
+    declaration.names.push_back({peek(1).text, peek(1).position});
+  } else {
+    do {
+      declaration.names.push_back(expect_name());
+    } while (accept(","));
+  }
+  if (accept("AT")) {
+    if (peek().kind != TokenKind::address) fail_expecting("an address such as %IX0.0");
+    declaration.location = {peek().text, peek().position};
+    if (take(), at("*"))
+      fail(peek().position, "incomplete addresses such as %I* are not supported");
+  }
+  refuse_unsupported();
+  expect(":");
+  declaration.type = parse_type();
+  if (accept("R_EDGE")) declaration.edge = Edge::rising;
+  if (accept("F_EDGE")) declaration.edge = Edge::falling;
+  if (!accept(":=")) return declaration;
+  if (declaration.type.form == TypeForm::array && !at("[") && peek().kind != TokenKind::name) {
+    // Older tools write an array's values without brackets.
+    declaration.initial = {Form::array_value, peek().position};
+    do {
+      declaration.initial->operands.push_back(parse_array_item());
+    } while (accept(","));
+  } else {
+    declaration.initial = parse_initial_value();
+  }
+  return declaration;
+}
+
+TypeSpec Parser::parse_type() {
+  const NestingGuard guard(block_depth_, kMaxNesting, peek().position);
+  TypeSpec type{.name = {"", peek().position}};
+  refuse_unsupported();
+  if (accept("ARRAY")) {
+    type.form = TypeForm::array;
+    expect("[");
+    if (at("]")) fail_expecting("a range such as 1..10");
+    type.arguments = parse_list(&Parser::parse_range, "]");
+    expect("OF");
+    type.element = std::make_shared<TypeSpec>(parse_type());
+  } else if (accept("STRUCT")) {
+    type.form = TypeForm::structure;
+    parse_declarations({}, "END_STRUCT", type.fields);
+  } else if (at("REF_TO") || (at("POINTER") && at("TO", 1))) {
+    take();
+    accept("TO");
+    type.form = TypeForm::pointer;
+    type.element = std::make_shared<TypeSpec>(parse_type());
+  } else if (accept("(")) {
+    type.form = TypeForm::enumeration;
+    type.arguments = parse_list(&Parser::parse_argument, ")");
+    if (peek().kind == TokenKind::name && !at(":", 1)) type.name = expect_name();
+  } else {
+    parse_named_type(type);
+  }
+  return type;
+}
+
+void Parser::parse_named_type(TypeSpec& type) {
+  if (peek().kind != TokenKind::name) fail_expecting("a type");
+  const bool is_string = at_any({"STRING", "WSTRING"});
+  type.name = expect_name();
+  if (is_string && at_any({"(", "["})) {
+    const std::string_view closing = take().text == "(" ? ")" : "]";
+    type.form = TypeForm::string;
+    type.arguments.push_back(parse_expression());
+    expect(closing);
+  } else if (accept("(")) {
+    const bool enumerated = at(":=", 1) || at(",", 1);
+    type.form = enumerated ? TypeForm::enumeration : TypeForm::subrange;
+    type.arguments = parse_list(enumerated ? &Parser::parse_argument : &Parser::parse_range, ")");
+  }
+}
+
+/// Resources only group things: the whole configuration runs on one controller.
+void Parser::parse_configuration(Tree& tree) {
+  Configuration configuration{expect_name()};
+  while (!accept("END_CONFIGURATION")) {
+    if (at("VAR_GLOBAL")) {
+      parse_section(tree.globals);
+    } else if (accept("RESOURCE")) {
+      expect_name();
+      expect("ON");
+      expect_name();
+    } else if (accept("TASK")) {
+      Task& task = configuration.tasks.emplace_back(Task{expect_name()});
+      expect("(");
+      task.settings = parse_list(&Parser::parse_argument, ")");
+    } else if (accept("PROGRAM")) {
+      configuration.instances.push_back(parse_instance());
+    } else if (!accept("END_RESOURCE") && !accept(";")) {
+      refuse_unsupported();
+      fail_expecting("VAR_GLOBAL, RESOURCE, TASK, PROGRAM or END_CONFIGURATION");
+    }
+  }
+  tree.configurations.push_back(std::move(configuration));
+}
+
+ProgramInstance Parser::parse_instance() {
+  ProgramInstance instance;
+  instance.retained = accept("RETAIN");
+  accept("NON_RETAIN");
+  instance.name = expect_name();
+  if (accept("WITH")) instance.task = expect_name();
+  expect(":");
+  instance.program = expect_name();
+  if (accept("(")) instance.connections = parse_list(&Parser::parse_argument, ")");
+  return instance;
+}
+
+}  // namespace vplc::st::syntax

@@ -1,0 +1,128 @@
+#include "st/limits.hpp"
+#include "st/syntax/parser.hpp"
+
+namespace vplc::st::syntax {
+
+Block Parser::parse_block(bool in_case) {
+  const NestingGuard guard(block_depth_, kMaxNesting, peek().position);
+  Block block;
+  while (!at_top_level() && !(in_case && at_case_label()) &&
+         !at_any({"ELSE", "ELSIF", "UNTIL", "END_IF", "END_CASE", "END_FOR", "END_WHILE",
+                  "END_REPEAT", "END_PROGRAM", "END_FUNCTION", "END_FUNCTION_BLOCK"})) {
+    if (accept(";")) continue;
+    const std::size_t start = next_;
+    if (diagnostics_.attempt([&] { block.push_back(parse_statement()); })) continue;
+    if (next_ == start) take();
+    skip_past_semicolon();
+  }
+  return block;
+}
+
+bool Parser::at_case_label() const {
+  if (peek().kind == TokenKind::keyword) return at_any({"TRUE", "FALSE"});
+  if (peek().kind != TokenKind::name) return peek().kind != TokenKind::address && !at(";");
+  const std::size_t after = at(".", 1) ? 3 : 1;
+  return at(":", after) || at(",", after) || at("..", after) || at("+", after) || at("-", after);
+}
+
+Statement Parser::parse_statement() {
+  Statement statement{.position = peek().position};
+  if (accept("IF")) {
+    parse_if(statement);
+  } else if (accept("CASE")) {
+    parse_case(statement);
+  } else if (accept("FOR")) {
+    parse_for(statement);
+  } else if (accept("WHILE")) {
+    statement.kind = StatementKind::while_loop;
+    statement.operands.push_back(parse_heading("DO"));
+    statement.body = parse_block();
+    close_statement("END_WHILE", statement);
+  } else if (accept("REPEAT")) {
+    statement.kind = StatementKind::repeat_loop;
+    statement.body = parse_block();
+    expect("UNTIL");
+    statement.operands.push_back(parse_expression());
+    accept(";");
+    close_statement("END_REPEAT", statement);
+  } else {
+    parse_simple(statement);
+    expect(";");
+  }
+  return statement;
+}
+
+void Parser::parse_simple(Statement& statement) {
+  if (accept("EXIT")) {
+    statement.kind = StatementKind::exit_loop;
+  } else if (accept("CONTINUE")) {
+    statement.kind = StatementKind::continue_loop;
+  } else if (accept("RETURN")) {
+    statement.kind = StatementKind::return_now;
+  } else {
+    refuse_unsupported();
+    if (peek().kind != TokenKind::name && peek().kind != TokenKind::address) {
+      fail_expecting("a statement");
+    }
+    statement.operands.push_back(parse_postfix());
+    if (statement.operands[0].form == Form::call && !at(":=")) return;
+    statement.kind = StatementKind::assignment;
+    expect(":=");
+    statement.operands.push_back(parse_expression());
+  }
+}
+
+/// An expression and the keyword after it. Recovers by itself, so that the body is still parsed
+/// as a body and its END_ keyword raises no second error.
+Expression Parser::parse_heading(std::string_view closing) {
+  Expression value;
+  if (!diagnostics_.attempt([&] { value = parse_expression(), expect(closing); })) {
+    while (!at_top_level() && !accept(closing) && !accept(";")) take();
+  }
+  return value;
+}
+
+void Parser::close_statement(std::string_view closing, const Statement& statement) {
+  if (accept(closing)) return;
+  diagnostics_.attempt([&] {
+    fail_expecting(fmt::format("{} for the {} on line {}", closing, closing.substr(4),
+                               statement.position.line));
+  });
+}
+
+void Parser::parse_if(Statement& statement) {
+  statement.kind = StatementKind::if_then;
+  do {
+    Branch& branch = statement.branches.emplace_back();
+    branch.guards.push_back(parse_heading("THEN"));
+    branch.body = parse_block();
+  } while (accept("ELSIF"));
+  if (accept("ELSE")) statement.branches.push_back({{}, parse_block()});
+  close_statement("END_IF", statement);
+}
+
+void Parser::parse_case(Statement& statement) {
+  statement.kind = StatementKind::case_of;
+  statement.operands.push_back(parse_heading("OF"));
+  while (peek().kind != TokenKind::end && at_case_label()) {
+    Branch& branch = statement.branches.emplace_back();
+    branch.guards = parse_list(&Parser::parse_range, ":");
+    if (branch.guards.empty()) fail(statement.position, "a branch of this CASE has no label");
+    branch.body = parse_block(true);
+  }
+  if (accept("ELSE")) statement.branches.push_back({{}, parse_block()});
+  close_statement("END_CASE", statement);
+}
+
+void Parser::parse_for(Statement& statement) {
+  statement.kind = StatementKind::for_loop;
+  statement.operands.push_back(parse_heading(":="));
+  statement.operands.push_back(parse_heading("TO"));
+  statement.operands.push_back(parse_expression());
+  if (accept("BY")) statement.operands.push_back(parse_expression());
+  diagnostics_.attempt([&] { expect("DO"); });
+  statement.body = parse_block();
+  close_statement("END_FOR", statement);
+}
+
+}  // namespace vplc::st::syntax

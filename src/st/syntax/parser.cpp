@@ -1,0 +1,116 @@
+// Moving through the tokens.
+#include "st/syntax/parser.hpp"
+
+#include <strings.h>
+
+#include <algorithm>
+#include <map>
+
+namespace vplc::st::syntax {
+
+const Token& Parser::peek(std::size_t ahead) const {
+  return tokens_[std::min(next_ + ahead, tokens_.size() - 1)];
+}
+
+bool Parser::at(std::string_view word, std::size_t ahead) const {
+  const Token& token = peek(ahead);
+  return token.text.size() == word.size() && token.kind != TokenKind::type_prefix &&
+         strncasecmp(token.text.data(), word.data(), word.size()) == 0;
+}
+
+bool Parser::at_any(std::initializer_list<std::string_view> words) const {
+  return std::ranges::any_of(words, [this](std::string_view word) { return at(word); });
+}
+
+bool Parser::at_top_level() const {
+  return peek().kind == TokenKind::end ||
+         at_any({"PROGRAM", "FUNCTION", "FUNCTION_BLOCK", "TYPE", "CONFIGURATION", "VAR_GLOBAL"});
+}
+
+const Token& Parser::take() {
+  const Token& token = peek();
+  if (token.kind != TokenKind::end) ++next_;
+  return token;
+}
+
+bool Parser::accept(std::string_view word) {
+  if (!at(word)) return false;
+  take();
+  return true;
+}
+
+void Parser::expect(std::string_view word) {
+  if (accept(word)) return;
+  if (word == ";" && next_ > 0 && tokens_[next_ - 1].end.line < peek().position.line) {
+    // The next line is probably sound, so carry on with it.
+    diagnostics_.report({tokens_[next_ - 1].end, "expected ';' at the end of this line"});
+    return;
+  }
+  fail_expecting(fmt::format("'{}'", word));
+}
+
+Name Parser::expect_name() {
+  if (peek().kind != TokenKind::name) fail_expecting("a name");
+  const Token& token = take();
+  return {token.text, token.position};
+}
+
+void Parser::fail_expecting(std::string_view wanted) const {
+  const Token& token = peek();
+  if (token.kind == TokenKind::end) fail(token.position, "expected {}, but the text ends", wanted);
+  fail(token.position, "expected {}, but found {}'{:.40}'", wanted,
+       token.kind == TokenKind::keyword ? "the keyword " : "", token.text);
+}
+
+/// These words are not reserved, so one counts only where a name could not stand.
+void Parser::refuse_unsupported() const {
+  static const std::map<std::string, std::string_view> features{
+      {"CLASS", "classes are"},
+      {"INTERFACE", "interfaces are"},
+      {"IMPLEMENTS", "interfaces are"},
+      {"METHOD", "methods are"},
+      {"PROPERTY", "properties are"},
+      {"EXTENDS", "inheritance (EXTENDS) is"},
+      {"NAMESPACE", "namespaces are"},
+      {"USING", "namespaces are"},
+      {"ACTION", "actions are"},
+      {"INITIAL_STEP", "sequential function charts are"},
+      {"STEP", "sequential function charts are"},
+      {"TRANSITION", "sequential function charts are"},
+      {"LD", "Instruction List is"},
+      {"JMP", "JMP is"},
+      {"UNION", "unions are"},
+      {"REFERENCE", "REFERENCE TO (use REF_TO) is"},
+      {"VAR_STAT", "VAR_STAT is"},
+      {"VAR_INST", "VAR_INST is"},
+      {"VAR_ACCESS", "VAR_ACCESS is"},
+      {"VAR_CONFIG", "VAR_CONFIG is"}};
+  const bool word_follows = peek(1).kind == TokenKind::name || at("TO", 1) || at("FROM", 1);
+  if (peek().kind != TokenKind::keyword && !word_follows) return;
+  const auto feature = features.find(upper(peek().text));
+  if (feature != features.end()) fail(peek().position, "{} not supported", feature->second);
+}
+
+void Parser::skip_past_semicolon() {
+  while (!at_top_level() && !accept(";")) {
+    if (peek().kind == TokenKind::keyword && upper(peek().text).starts_with("END_")) return;
+    take();
+  }
+}
+
+void Parser::parse_file(Tree& tree) {
+  while (peek().kind != TokenKind::end) {
+    const std::size_t start = next_;
+    if (diagnostics_.attempt([&] { parse_top_level(tree); })) continue;
+    if (next_ == start) take();
+    while (!at_top_level()) take();
+  }
+}
+
+Expression Parser::parse_value() {
+  Expression value = parse_initial_value();
+  if (peek().kind != TokenKind::end) fail_expecting("nothing more");
+  return value;
+}
+
+}  // namespace vplc::st::syntax

@@ -1,0 +1,78 @@
+// A recursive-descent parser. After an error it resumes at the next statement or declaration.
+#pragma once
+
+#include "st/syntax/lexer.hpp"
+#include "st/syntax/tree.hpp"
+
+namespace vplc::st::syntax {
+
+class Parser {
+ public:
+  Parser(std::string_view text, std::uint32_t file, Diagnostics& diagnostics)
+      : tokens_(tokenize(text, file, diagnostics)), diagnostics_(diagnostics) {}
+
+  /// Adds the file's declarations to `tree`.
+  void parse_file(Tree& tree);
+  /// The whole text as one initial value or expression. Throws CompileError.
+  Expression parse_value();
+
+ private:
+  // parser.cpp
+  [[nodiscard]] const Token& peek(std::size_t ahead = 0) const;
+  [[nodiscard]] bool at(std::string_view word, std::size_t ahead = 0) const;
+  [[nodiscard]] bool at_any(std::initializer_list<std::string_view> words) const;
+  [[nodiscard]] bool at_top_level() const;
+  const Token& take();
+  bool accept(std::string_view word);
+  void expect(std::string_view word);
+  Name expect_name();
+  [[noreturn]] void fail_expecting(std::string_view wanted) const;
+  void refuse_unsupported() const;
+  void skip_past_semicolon();
+
+  // parse_declarations.cpp
+  void parse_top_level(Tree& tree);
+  Pou parse_pou(PouKind kind, std::string_view closing);
+  bool parse_section(std::vector<Declaration>& into);
+  void parse_declarations(const Declaration& qualifiers, std::string_view closing,
+                          std::vector<Declaration>& into);
+  Declaration parse_declaration(Declaration declaration);
+  TypeSpec parse_type();
+  void parse_named_type(TypeSpec& type);
+  void parse_configuration(Tree& tree);
+  ProgramInstance parse_instance();
+
+  // parse_statements.cpp
+  Block parse_block(bool in_case = false);
+  [[nodiscard]] bool at_case_label() const;
+  Statement parse_statement();
+  void parse_simple(Statement& statement);
+  void parse_if(Statement& statement);
+  void parse_case(Statement& statement);
+  void parse_for(Statement& statement);
+  Expression parse_heading(std::string_view closing);
+  void close_statement(std::string_view closing, const Statement& statement);
+
+  // parse_expressions.cpp
+  Expression parse_expression();
+  Expression parse_binary(int weakest);
+  Expression parse_unary();
+  Expression parse_postfix();
+  Expression parse_primary();
+  Expression parse_argument();
+  Expression parse_range();
+  Expression parse_initial_value();
+  Expression parse_array_item();
+  Expression parse_field_value();
+  /// Items with commas between, up to and including `closing`.
+  std::vector<Expression> parse_list(Expression (Parser::*item)(), std::string_view closing);
+
+  std::vector<Token> tokens_;
+  Diagnostics& diagnostics_;
+  std::size_t next_ = 0;
+  int bracket_depth_ = 0;
+  int block_depth_ = 0;
+  bool saw_eno_ = false;
+};
+
+}  // namespace vplc::st::syntax

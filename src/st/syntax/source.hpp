@@ -1,0 +1,95 @@
+// Source text, positions in it, and the errors that point at them.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace vplc::st {
+
+struct Source {
+  std::string name;
+  std::string text;
+};
+
+struct Position {
+  std::uint32_t file = 0;  ///< Index into the list of sources.
+  std::uint32_t line = 1;
+  std::uint32_t column = 1;  ///< In characters, from 1.
+
+  auto operator<=>(const Position&) const = default;
+};
+
+/// Abandons one declaration or statement. With no message, the cause has been reported already.
+struct CompileError {
+  Position position;
+  std::string message;
+};
+
+template <typename... Arguments>
+[[noreturn]] void fail(Position position, fmt::format_string<Arguments...> format,
+                       Arguments&&... arguments) {
+  throw CompileError{position, fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+/// Collects errors, so that several are reported at once.
+class Diagnostics {
+ public:
+  explicit Diagnostics(const std::vector<Source>& sources) : sources_(sources) {}
+
+  /// Throws InputError once there are too many to be worth reading.
+  void report(const CompileError& error);
+
+  /// Runs `step` and reports its error, if any. Returns whether it succeeded.
+  template <typename Step>
+  bool attempt(const Step& step) {
+    try {
+      step();
+      return true;
+    } catch (const CompileError& error) {
+      report(error);
+      return false;
+    }
+  }
+
+  /// Throws InputError with each error, its line and a caret.
+  void throw_if_any();
+
+ private:
+  const std::vector<Source>& sources_;
+  std::vector<CompileError> errors_;
+};
+
+/// Counts one level of recursion for as long as it lives, and refuses to go beyond `limit`.
+class NestingGuard {
+ public:
+  NestingGuard(int& depth, int limit, Position position) : depth_(depth) {
+    if (depth >= limit) fail(position, "nested deeper than the limit of {} levels", limit);
+    ++depth_;
+  }
+  ~NestingGuard() { --depth_; }
+  NestingGuard(const NestingGuard&) = delete;
+  NestingGuard& operator=(const NestingGuard&) = delete;
+
+ private:
+  int& depth_;
+};
+
+/// Names are compared in this form, because letter case has no meaning.
+std::string upper(std::string_view text);
+inline char upper(char letter) {
+  return letter >= 'a' && letter <= 'z' ? static_cast<char>(letter - 'a' + 'A') : letter;
+}
+
+/// "; did you mean 'X'?" for the nearest of `names`, or nothing if none is near.
+std::string suggestion(std::string_view wanted, const std::vector<std::string>& names);
+
+/// Whether this byte continues a UTF-8 character.
+inline bool is_continuation(char byte) {
+  return (static_cast<unsigned char>(byte) & 0xC0U) == 0x80U;
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,156 @@
+// A program as it was written. Names are not yet resolved, and point into the source text.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "st/syntax/source.hpp"
+
+namespace vplc::st {
+
+enum class Section : std::uint8_t { plain, input, output, in_out, temporary, global, external };
+enum class PouKind : std::uint8_t { program, function, block };
+enum class StatementKind : std::uint8_t {
+  assignment,
+  call,
+  if_then,
+  case_of,
+  for_loop,
+  while_loop,
+  repeat_loop,
+  exit_loop,
+  continue_loop,
+  return_now,
+};
+
+namespace syntax {
+
+struct Name {
+  std::string_view text;
+  Position position;
+};
+
+enum class Form : std::uint8_t {
+  number,
+  boolean,
+  string,
+  time,
+  typed,  ///< text#operand
+  name,
+  address,
+  unary,
+  binary,
+  member,  ///< operand.text
+  part,    ///< operand.3, operand.%B1
+  index,   ///< operand[others]
+  dereference,
+  call,    ///< operand(others)
+  input,   ///< text := operand
+  output,  ///< text => operand
+  negated_output,
+  range,        ///< operand..operand
+  open_range,   ///< The * of ARRAY[*].
+  array_value,  ///< [operands]
+  repeat,       ///< operand(others), in an array value
+  structure_value,
+};
+
+struct Expression {
+  Form form = Form::name;
+  Position position;
+  std::string_view text;
+  std::vector<Expression> operands;
+  std::uint32_t depth = 1;
+};
+
+struct Statement;
+using Block = std::vector<Statement>;
+
+/// An arm of an IF with its condition, or of a CASE with its labels. ELSE has no guards.
+struct Branch {
+  std::vector<Expression> guards;
+  Block body;
+};
+
+struct Statement {
+  StatementKind kind = StatementKind::call;
+  Position position;
+  /// In the order written: a FOR has its counter, start, end and perhaps step.
+  std::vector<Expression> operands;
+  std::vector<Branch> branches;
+  Block body;
+};
+
+struct Declaration;
+
+enum class TypeForm : std::uint8_t {
+  named,
+  string,
+  subrange,
+  enumeration,
+  array,
+  structure,
+  pointer
+};
+
+struct TypeSpec {
+  TypeForm form = TypeForm::named;
+  Name name;  ///< Of the type, or of the base of a subrange or enumeration.
+  /// A string's length, ranges, or enumerators as names and inputs.
+  std::vector<Expression> arguments;
+  std::shared_ptr<TypeSpec> element;
+  std::vector<Declaration> fields;
+};
+
+enum class Edge : std::uint8_t { none, rising, falling };
+
+/// Of variables, of fields or of a type.
+struct Declaration {
+  std::vector<Name> names;
+  TypeSpec type;
+  std::optional<Expression> initial;
+  std::optional<Name> location;
+  Section section = Section::plain;
+  bool constant = false;
+  bool retained = false;
+  Edge edge = Edge::none;
+};
+
+struct Pou {
+  PouKind kind = PouKind::program;
+  Name name;
+  std::optional<Declaration> result;
+  std::vector<Declaration> variables;
+  Block body;
+  bool mentions_eno = false;
+};
+
+struct Task {
+  Name name;
+  std::vector<Expression> settings;
+};
+
+struct ProgramInstance {
+  Name name;
+  std::optional<Name> task;
+  Name program;
+  std::vector<Expression> connections;
+  bool retained = false;
+};
+
+struct Configuration {
+  Name name;
+  std::vector<Task> tasks;
+  std::vector<ProgramInstance> instances;
+};
+
+/// Everything in all files.
+struct Tree {
+  std::vector<Declaration> types;
+  std::vector<Declaration> globals;
+  std::vector<Pou> pous;
+  std::vector<Configuration> configurations;
+};
+
+}  // namespace syntax
+}  // namespace vplc::st

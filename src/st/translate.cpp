@@ -1,0 +1,51 @@
+#include "st/translate.hpp"
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "st/check/checker.hpp"
+#include "st/library/functions.hpp"
+#include "st/limits.hpp"
+#include "st/syntax/parser.hpp"
+#include "st/syntax/unicode.hpp"
+
+namespace vplc::st {
+
+Translation translate(std::vector<Source> sources, const CompileOptions& options) {
+  if (sources.empty()) throw InputError("a program needs at least one file");
+  sources.push_back({"standard library", standard_blocks()});
+  Diagnostics diagnostics(sources);
+  syntax::Tree user;
+  syntax::Tree library;
+  for (std::uint32_t file = 0; file < sources.size(); ++file) {
+    syntax::Parser(sources[file].text, file, diagnostics)
+        .parse_file(file + 1 < sources.size() ? user : library);
+  }
+  diagnostics.throw_if_any();
+  Translation result{std::make_unique<Module>()};
+  Checker(*result.module, diagnostics).check(user, library, options);
+  diagnostics.attempt([&] {
+    result.plan = plan_image(*result.module);
+    result.emitted = Emitter(*result.module, result.plan, options).emit();
+  });
+  diagnostics.throw_if_any();
+  // Only the declarations are needed from here on, and a host keeps them for as long as it runs.
+  for (Pou& pou : result.module->pous) pou.body = Block();
+  return result;
+}
+
+std::vector<Source> read_sources(const std::vector<std::filesystem::path>& files) {
+  std::vector<Source> sources;
+  std::size_t total = 0;
+  for (const std::filesystem::path& file : files) {
+    const std::string content = read_file(file, kMaxSourceBytes);
+    total += content.size();
+    if (total > kMaxSourceBytes) {
+      throw InputError(fmt::format("{}: the files together exceed the limit of {} bytes",
+                                   file.string(), kMaxSourceBytes));
+    }
+    sources.push_back({file.string(), std::string(plain_text(content, file.string()))});
+  }
+  return sources;
+}
+
+}  // namespace vplc::st
