@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 
+#include "base/bits.hpp"
 #include "host/host.hpp"
 
 namespace vplc::api {
@@ -22,7 +24,11 @@ std::vector<std::string> describe(const store::Alarms& disk) {
 
 class HostBackend final : public Backend {
  public:
-  explicit HostBackend(host::Host& host) : host_(host) {}
+  HostBackend(const plant::Plant& plant, host::Host& host) : host_(host) {
+    for (const plant::Controller& controller : plant.controllers) {
+      if (host.loaded(controller.id) != nullptr) wiring_[controller.id] = &controller.io;
+    }
+  }
 
   [[nodiscard]] HostReport report() const override {
     const host::Snapshot snapshot = host_.snapshot();
@@ -33,9 +39,7 @@ class HostBackend final : public Backend {
                       .counters = snapshot.counters,
                       .alarms = describe(snapshot.alarms)};
     for (const SeatStatus& seat : snapshot.seats) {
-      if (seat.role == controller::Role::vacant) continue;
-      report.seats.push_back(
-          {seat, seat.fault ? host_.loaded(seat.controller)->program->describe(seat.fault) : ""});
+      if (seat.role != controller::Role::vacant) report.seats.push_back(explain(seat));
     }
     return report;
   }
@@ -61,13 +65,26 @@ class HostBackend final : public Backend {
   }
 
  private:
+  [[nodiscard]] SeatReport explain(const SeatStatus& seat) const {
+    SeatReport report{seat};
+    if (seat.role != controller::Role::owner) return report;
+    if (seat.fault) report.fault = host_.loaded(seat.controller)->program->describe(seat.fault);
+    const std::vector<CouplerMap>& couplers = wiring_.at(seat.controller)->couplers;
+    for (std::size_t index = 0; index < couplers.size(); ++index) {
+      if (has_bit(seat.valid_couplers, index)) continue;
+      report.silent_couplers.push_back(couplers[index].name);
+    }
+    return report;
+  }
+
   host::Host& host_;
+  std::map<std::uint32_t, const IoMap*> wiring_;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> backend_of(host::Host& host) {
-  return std::make_unique<HostBackend>(host);
+std::unique_ptr<Backend> backend_of(const plant::Plant& plant, host::Host& host) {
+  return std::make_unique<HostBackend>(plant, host);
 }
 
 }  // namespace vplc::api

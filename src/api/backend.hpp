@@ -29,7 +29,7 @@ class Backend {
   virtual void set_draining(bool draining) = 0;
 };
 
-/// `host` must outlive the result.
-std::unique_ptr<Backend> backend_of(host::Host& host);
+/// Both must outlive the result.
+std::unique_ptr<Backend> backend_of(const plant::Plant& plant, host::Host& host);
 
 }  // namespace vplc::api

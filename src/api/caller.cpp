@@ -145,7 +145,7 @@ Caller::Caller(const plant::Plant& plant, plant::Access access)
     : plant_(plant),
       credentials_{.token = plant::read_token(plant, access)},
       owners_(plant.controllers.size()) {
-  if (std::ranges::any_of(plant.hosts, plant::needs_tls)) {
+  if (plant::uses_tls(plant)) {
     credentials_.pin = plant::read_certificate_pin(plant);
   }
 }

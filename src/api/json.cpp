@@ -19,13 +19,25 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunState, {{RunState::starting, "starting"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, scans, degraded_scans, missed_periods, datagrams_sent,
                                    replication_bytes, received, milestones)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeatStatus, controller, role, epoch, cycle, owner, state,
-                                   standby, valid_couplers)
+                                   standby)
 
 }  // namespace vplc::controller
 
 namespace vplc::api {
 
 using Json = nlohmann::json;
+
+namespace {
+
+void put_unless_empty(Json& json, const char* key, const auto& value) {
+  if (!value.empty()) json[key] = value;
+}
+
+void take_if_present(const Json& json, const char* key, auto& target) {
+  if (json.contains(key)) json[key].get_to(target);
+}
+
+}  // namespace
 
 // A name that this release does not know reads as the first entry.
 NLOHMANN_JSON_SERIALIZE_ENUM(Result, {{Result::unknown, "unknown"},
@@ -39,12 +51,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagInfo, name, type, retained, writable)
 
 void to_json(Json& json, const SeatReport& seat) {
   json = seat.status;
-  if (!seat.fault.empty()) json["fault"] = seat.fault;
+  put_unless_empty(json, "fault", seat.fault);
+  put_unless_empty(json, "silent_couplers", seat.silent_couplers);
 }
 
 void from_json(const Json& json, SeatReport& seat) {
   json.get_to(seat.status);
-  seat.fault = json.value("fault", "");
+  take_if_present(json, "fault", seat.fault);
+  take_if_present(json, "silent_couplers", seat.silent_couplers);
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostReport, pid, draining, vacated, counters, alarms, seats)
@@ -56,10 +70,6 @@ constexpr std::size_t kAuditedValueBytes = 256;
 /// Messages quote what a client sent, which need not be UTF-8.
 std::string dump(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
-}
-
-void put_unless_empty(Json& json, const char* key, const auto& value) {
-  if (!value.empty()) json[key] = value;
 }
 
 Json describe(const Reply& reply) {
@@ -80,18 +90,15 @@ Json describe(const Reply& reply) {
 
 Reply read_reply(const Json& json) {
   Reply reply;
-  const auto take = [&](const char* key, auto& target) {
-    if (json.contains(key)) json[key].get_to(target);
-  };
   json.at("result").get_to(reply.result);
-  take("message", reply.message);
-  take("values", reply.values);
-  take("tags", reply.tags);
-  take("id", reply.id);
-  take("epoch", reply.scan.epoch);
-  take("cycle", reply.scan.cycle);
-  take("copies", reply.copies);
-  take("settled", reply.settled);
+  take_if_present(json, "message", reply.message);
+  take_if_present(json, "values", reply.values);
+  take_if_present(json, "tags", reply.tags);
+  take_if_present(json, "id", reply.id);
+  take_if_present(json, "epoch", reply.scan.epoch);
+  take_if_present(json, "cycle", reply.scan.cycle);
+  take_if_present(json, "copies", reply.copies);
+  take_if_present(json, "settled", reply.settled);
   if (json.contains("ask")) json["ask"].get_to(reply.ask.emplace());
   return reply;
 }
@@ -132,7 +139,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   json["epoch"] = status.epoch;
   json["cycle"] = status.cycle;
   put_unless_empty(json, "fault", status.fault);
-  put_unless_empty(json, "alarms", alarms_of(controller, status));
+  put_unless_empty(json, "silent_couplers", status.silent_couplers);
   return json;
 }
 

@@ -127,7 +127,7 @@ class Listener::Workers {
  public:
   Workers(const plant::Plant& plant, const plant::Host& host, HttpHandler handler)
       : handler_(std::move(handler)),
-        tls_(plant::needs_tls(host) ? load_tls(plant) : nullptr),
+        tls_(plant::uses_tls(plant) ? load_tls(plant) : nullptr),
         port_(listen_on(host.address)) {
     threads_.reserve(kMaxConnections);
     const std::lock_guard lock(mutex_);

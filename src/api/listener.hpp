@@ -11,7 +11,7 @@ namespace vplc::api {
 
 class Listener {
  public:
-  /// Speaks TLS unless the host is on loopback. Throws if the port is in use, or InputError if the
+  /// Throws if the port is in use, or InputError if the
   /// certificate and its key cannot be used.
   Listener(const plant::Plant& plant, const plant::Host& host, HttpHandler handler);
   /// Waits for the requests that are being answered.

@@ -1,11 +1,7 @@
 #include "api/status.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <unordered_map>
-
-#include "base/bits.hpp"
 
 namespace vplc::api {
 namespace {
@@ -41,7 +37,7 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
                           .epoch = seat.epoch,
                           .cycle = seat.cycle,
                           .fault = owner.seat->fault,
-                          .valid_couplers = seat.valid_couplers};
+                          .silent_couplers = owner.seat->silent_couplers};
   if (seat.standby < controller.seats.size()) status.standby = controller.seats[seat.standby];
   return status;
 }
@@ -75,17 +71,6 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
 std::string_view name_of(State state) {
   constexpr std::array kNames{"starting", "protected", "degraded", "faulted", "stopped", "lost"};
   return kNames[static_cast<std::size_t>(state)];
-}
-
-std::vector<std::string> alarms_of(const plant::Controller& controller,
-                                   const ControllerStatus& status) {
-  std::vector<std::string> alarms;
-  if (!status.primary || status.state == State::starting) return alarms;
-  for (std::size_t index = 0; index < controller.io.couplers.size(); ++index) {
-    if (has_bit(status.valid_couplers, index)) continue;
-    alarms.push_back(fmt::format("coupler {} is silent", controller.io.couplers[index].name));
-  }
-  return alarms;
 }
 
 PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts) {

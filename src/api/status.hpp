@@ -14,6 +14,8 @@ struct SeatReport {
   controller::SeatStatus status;
   /// "file:line:column: cause", from the owner of a faulted controller.
   std::string fault;
+  /// The couplers that the owner does not hear.
+  std::vector<std::string> silent_couplers;
 };
 
 struct HostReport {
@@ -39,13 +41,8 @@ struct ControllerStatus {
   wire::Epoch epoch{};
   wire::Cycle cycle = 0;
   std::string fault;
-  /// Couplers whose inputs the primary counts as valid.
-  std::uint64_t valid_couplers = 0;
+  std::vector<std::string> silent_couplers;
 };
-
-/// A sentence for each coupler that the running controller does not hear.
-std::vector<std::string> alarms_of(const plant::Controller& controller,
-                                   const ControllerStatus& status);
 
 /// The first two lists follow the plant's.
 struct PlantStatus {

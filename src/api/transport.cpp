@@ -30,7 +30,7 @@ class Exchange {
            std::uint32_t host, const Call& call)
       : multi_(multi), easy_(curl_easy_init()) {
     if (!easy_) throw std::bad_alloc();
-    const bool tls = plant::needs_tls(plant.hosts[host]);
+    const bool tls = !credentials.pin.empty();
     const std::string url =
         fmt::format("{}://{}{}", tls ? "https" : "http", format_address(plant.hosts[host].address),
                     path_of(plant, call));

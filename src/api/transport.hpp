@@ -12,7 +12,7 @@ std::string percent_encode(const std::string& text);
 
 struct Credentials {
   std::string token;
-  /// Of the plant's certificate. Empty if every host is on loopback.
+  /// Of the plant's certificate. Empty: no TLS.
   std::string pin;
 };
 

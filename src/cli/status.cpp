@@ -9,6 +9,11 @@
 namespace vplc::cli {
 namespace {
 
+/// Reading a large description takes part of the second in which the answer is due. However slow
+/// that was, a healthy host gets time enough not to be shown as down.
+constexpr Duration kLongestWait = std::chrono::milliseconds(800);
+constexpr Duration kShortestTimeout = std::chrono::milliseconds(300);
+
 std::string plant_file;
 bool as_json = false;
 
@@ -41,8 +46,11 @@ void print_controllers(const plant::Plant& plant, const api::PlantStatus& status
   for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
     const plant::Controller& controller = plant.controllers[index];
     const api::ControllerStatus& now = status.controllers[index];
-    std::vector<std::string> notes = api::alarms_of(controller, now);
-    if (notes.size() > 1) notes = {fmt::format("{} couplers are silent", notes.size())};
+    std::vector<std::string> notes;
+    if (const auto& silent = now.silent_couplers; !silent.empty()) {
+      notes.push_back(silent.size() == 1 ? fmt::format("coupler {} is silent", silent.front())
+                                         : fmt::format("{} couplers are silent", silent.size()));
+    }
     if (!now.fault.empty()) notes.push_back(now.fault);
     rows.push_back({controller.name, controller.line, format_duration(controller.period),
                     std::string(name_of(now.state)), host_name(now.primary), host_name(now.standby),
@@ -69,8 +77,10 @@ void print_summary(const api::PlantStatus& status) {
 }
 
 int run() {
+  const Instant deadline = Instant::clock::now() + kLongestWait;
   const Session session(plant_file, plant::Access::read_only);
-  const api::PlantStatus status = session.client.status();
+  const api::PlantStatus status = session.client.status(
+      std::clamp(deadline - Instant::clock::now(), kShortestTimeout, api::kStatusTimeout));
   if (as_json) {
     fmt::print("{}", api::to_json(session.plant, status));
   } else {

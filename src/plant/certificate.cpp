@@ -6,6 +6,7 @@
 #include <openssl/sha.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/error.hpp"
@@ -49,8 +50,12 @@ void add_addresses(const Plant& plant, X509* certificate) {
 
 }  // namespace
 
-bool needs_tls(const Host& host) {
-  return host.address.ip >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET;
+bool uses_tls(const Plant& plant) {
+  const auto on_loopback = [](const Host& host) {
+    return host.address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  };
+  return !std::ranges::all_of(plant.hosts, on_loopback) ||
+         std::filesystem::exists(certificate_file(plant));
 }
 
 std::filesystem::path certificate_file(const Plant& plant) {

@@ -5,8 +5,8 @@
 
 namespace vplc::plant {
 
-/// True unless the host's address is on loopback.
-bool needs_tls(const Host& host);
+/// True if any host's address is beyond loopback, and also if the plant has a certificate anyway.
+bool uses_tls(const Plant& plant);
 
 std::filesystem::path certificate_file(const Plant& plant);
 std::filesystem::path tls_key_file(const Plant& plant);

@@ -111,7 +111,7 @@ void create_keys(const Plant& plant) {
   create_if_missing(host_key_file(plant));
   create_if_missing(token_file(plant, Access::read_only));
   create_if_missing(token_file(plant, Access::operate));
-  if (std::ranges::any_of(plant.hosts, needs_tls) && !fs::exists(certificate_file(plant))) {
+  if (uses_tls(plant) && !fs::exists(certificate_file(plant))) {
     create_if_missing(tls_key_file(plant), make_tls_key);
     create_if_missing(certificate_file(plant), [&] { return make_certificate(plant); });
   }

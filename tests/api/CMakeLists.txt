@@ -1,0 +1,1 @@
+vplc_test(api vplc_api)

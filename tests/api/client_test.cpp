@@ -1,0 +1,197 @@
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "api/served_plant.hpp"
+#include "plant/certificate.hpp"
+
+namespace vplc::api {
+namespace {
+
+using namespace std::chrono_literals;
+using controller::Outcome;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using ClientTest = ServedPlant;
+
+auto fails(Result result, const std::string& part) {
+  return testing::AllOf(testing::Field(&Reply::result, result),
+                        testing::Field(&Reply::message, HasSubstr(part)));
+}
+
+TEST_F(ClientTest, ReadsWhatItWrote) {
+  const Reply written = client_.write(kMixer, "target", "-12", new_id());
+  ASSERT_TRUE(written.done()) << written.message;
+  EXPECT_EQ(written.copies, 2);
+  const Reply read = client_.read(kMixer, {"Target", "Recipe[ 2 ]", "Target"});
+  EXPECT_THAT(read.values, ElementsAre("-12", "0", "-12"));
+  EXPECT_GT(read.scan, written.scan);
+}
+
+TEST_F(ClientTest, WritingABitLeavesItsNeighbours) {
+  ASSERT_TRUE(client_.write(kMixer, "Lamp", "TRUE", new_id()).done());
+  ASSERT_TRUE(client_.write(kMixer, "Horn", "TRUE", new_id()).done());
+  EXPECT_THAT(client_.read(kMixer, {"Lamp", "Horn"}).values, ElementsAre("TRUE", "TRUE"));
+  ASSERT_TRUE(client_.write(kMixer, "Lamp", "FALSE", new_id()).done());
+  EXPECT_THAT(client_.read(kMixer, {"Lamp", "Horn"}).values, ElementsAre("FALSE", "TRUE"));
+}
+
+TEST_F(ClientTest, AWholeRecipeIsOneWrite) {
+  std::vector<int> recipe(16384);
+  std::iota(recipe.begin(), recipe.end(), 1'000'000);
+  const std::string text = fmt::format("[{}]", fmt::join(recipe, ", "));
+  ASSERT_TRUE(client_.write(kMixer, "Recipe", text, new_id()).done());
+  EXPECT_EQ(writes_applied(), 1);
+  EXPECT_THAT(client_.read(kMixer, {"Recipe"}).values, ElementsAre(text));
+}
+
+TEST_F(ClientTest, BadInputIsNamedAndChangesNothing) {
+  const auto write = [&](const std::string& tag, const std::string& value) {
+    return client_.write(kMixer, tag, value, new_id());
+  };
+  EXPECT_THAT(write("Targt", "1"), fails(Result::bad_input, "Target"));
+  EXPECT_THAT(write("Target", "plenty"), fails(Result::bad_input, ""));
+  EXPECT_THAT(write("Level", "1"), fails(Result::bad_input, "cannot be written"));
+  EXPECT_THAT(write("", "1"), fails(Result::bad_input, "not the name of a tag"));
+  EXPECT_THAT(write("../../host?\r\n\xff", "1"), fails(Result::bad_input, ""));
+  EXPECT_THAT(write("Label", std::string(kMaxValueBytes + 1, 'x')),
+              fails(Result::bad_input, "at most 2097152"));
+  EXPECT_THAT(client_.write(kMixer, "Target", "1", "a\r\nb"), fails(Result::bad_input, "an id"));
+  EXPECT_THAT(client_.read(kMixer, std::vector<std::string>(5, "Recipe")),
+              fails(Result::bad_input, "at most 262144"));
+  EXPECT_EQ(writes_applied(), 0);
+}
+
+TEST_F(ClientTest, TheReadOnlyTokenChangesNothing) {
+  const Client viewer(plant_, plant::Access::read_only);
+  EXPECT_THAT(viewer.read(kMixer, {"Target"}).values, ElementsAre("7"));
+  for (const Reply& reply : {viewer.write(kMixer, "Target", "1", new_id()), viewer.stop(kMixer),
+                             viewer.start(kMixer), viewer.resume(kMixer), viewer.drain(0)}) {
+    EXPECT_THAT(reply, fails(Result::denied, "read-only"));
+  }
+  EXPECT_EQ(writes_applied(), 0);
+}
+
+TEST_F(ClientTest, FindsTheOwnerPastFrozenAndDeadHosts) {
+  freeze(0);
+  servers_[1].reset();
+  give_to(2);
+  EXPECT_TRUE(client_.write(kMixer, "Target", "9", new_id(), kPatient).done());
+  EXPECT_THAT(client_.read(kMixer, {"Target"}, kPatient).values, ElementsAre("9"));
+}
+
+TEST_F(ClientTest, RetriesAnUnconfirmedWriteUnderOneId) {
+  with_mixer([](FakeController& mixer) {
+    mixer.outcomes = {Outcome::busy, Outcome::not_owner, Outcome::timed_out, Outcome::not_saved};
+    mixer.copies = 1;
+  });
+  const Reply reply = client_.write(kMixer, "Target", "9", new_id(), kPatient);
+  EXPECT_TRUE(reply.done());
+  EXPECT_EQ(reply.scan.cycle, 5);
+  EXPECT_EQ(reply.copies, 1);
+  EXPECT_EQ(writes_applied(), 1);
+}
+
+TEST_F(ClientTest, AnIdUsedAgainForAnotherValueIsAnotherWrite) {
+  for (const char* value : {"1", "2", "1"}) {
+    EXPECT_TRUE(client_.write(kMixer, "Target", value, "same").done());
+  }
+  EXPECT_THAT(client_.read(kMixer, {"Target"}).values, ElementsAre("2"));
+}
+
+TEST_F(ClientTest, AWriteThatAFrozenHostMayHaveTakenIsUnknown) {
+  freeze(0);
+  const Reply reply = client_.write(kMixer, "Target", "9", "mine", 500ms);
+  EXPECT_EQ(reply.result, Result::unknown);
+  EXPECT_EQ(reply.id, "mine");
+  EXPECT_EQ(client_.read(kMixer, {"Target"}, 100ms).result, Result::unavailable);
+}
+
+TEST_F(ClientTest, AWriteThatNoDiskConfirmsIsUnknown) {
+  with_mixer([](FakeController& mixer) { mixer.outcomes.assign(1000, Outcome::not_saved); });
+  EXPECT_EQ(client_.write(kMixer, "Target", "9", new_id(), 500ms).result, Result::unknown);
+}
+
+TEST_F(ClientTest, GivesUpWithoutWaitingOnALostControllerOrADeadPlant) {
+  give_to(wire::kNoSeat);
+  servers_[2].reset();
+  EXPECT_THAT(client_.write(kMixer, "Target", "9", new_id(), 24h),
+              fails(Result::unavailable, "mixer is lost"));
+  for (auto& server : servers_) server.reset();
+  EXPECT_THAT(client_.write(kMixer, "Target", "9", new_id(), 24h),
+              fails(Result::unavailable, "connect"));
+}
+
+TEST_F(ClientTest, StatusCountsFrozenAndDeadHostsAsDown) {
+  freeze(0);
+  servers_[2].reset();
+  give_to(1);
+  const PlantStatus status = client_.status(2s);
+  EXPECT_FALSE(status.hosts[0] || status.hosts[2]);
+  ASSERT_TRUE(status.hosts[1]);
+  EXPECT_EQ(status.hosts[1]->pid, 101);
+  EXPECT_EQ(status.controllers[kMixer].primary, 1);
+}
+
+TEST_F(ClientTest, StatusSaysWhenTheTokenIsAnotherPlants) {
+  std::filesystem::remove(plant_.keys_folder / "read.token");
+  plant::create_keys(plant_);
+  const PlantStatus status = Client(plant_, plant::Access::read_only).status(kPatient);
+  EXPECT_THAT(status.refusals, testing::Contains(HasSubstr("a: the token")));
+}
+
+TEST_F(ClientTest, DrainsOneHostOfThreeButNotTwo) {
+  ASSERT_TRUE(client_.drain(0).done());
+  EXPECT_TRUE(client_.report(0, kPatient)->draining);
+  EXPECT_THAT(client_.drain(1), fails(Result::refused, "mixer would have no standby, with a down"));
+  EXPECT_FALSE(client_.report(1, kPatient)->draining);
+  ASSERT_TRUE(client_.undrain(0).done());
+  EXPECT_FALSE(client_.report(0, kPatient)->draining);
+}
+
+class TlsTest : public ServedPlant {
+ protected:
+  TlsTest() {
+    make_identity();
+    start_all();
+  }
+
+  void make_identity() {
+    write_file(plant::tls_key_file(plant_), plant::make_tls_key());
+    std::filesystem::permissions(plant::tls_key_file(plant_), std::filesystem::perms::owner_all);
+    write_file(plant::certificate_file(plant_), plant::make_certificate(plant_));
+  }
+};
+
+TEST_F(TlsTest, CarriesCallsAndAnswersNoPlainRequest) {
+  const Client secure(plant_, plant::Access::operate);
+  EXPECT_TRUE(secure.write(kMixer, "Recipe", "[16384(5)]", new_id()).done());
+  EXPECT_THAT(secure.read(kMixer, {"Recipe[16384]"}).values, ElementsAre("5"));
+  EXPECT_FALSE(client_.report(0));
+}
+
+TEST_F(TlsTest, AHostWithAnotherCertificateIsSentNothing) {
+  make_identity();
+  const Client secure(plant_, plant::Access::operate);
+  EXPECT_THAT(secure.write(kMixer, "Target", "1", new_id()),
+              fails(Result::unavailable, "its certificate is not"));
+  EXPECT_EQ(secure.status(kPatient).refusals.size(), kHosts);
+}
+
+TEST_F(TlsTest, AKeyThatDoesNotMatchTheCertificateIsRefused) {
+  write_file(plant::tls_key_file(plant_), plant::make_tls_key());
+  EXPECT_THAT([&] { start_all(); }, plant::refuses("not a certificate and its key"));
+}
+
+TEST_F(SmallPlant, AnAddressBeyondLoopbackNeedsACertificate) {
+  EXPECT_FALSE(plant::uses_tls(plant_));
+  plant_.hosts[1].address.ip = 0xc0000201;  // For documentation only, and nothing is sent to it.
+  EXPECT_THAT([&] { Client(plant_, plant::Access::operate); }, plant::refuses("api.crt"));
+  plant::create_keys(plant_);
+  const std::string pin = plant::read_certificate_pin(plant_);
+  plant::create_keys(plant_);
+  EXPECT_EQ(plant::read_certificate_pin(plant_), pin);
+}
+
+}  // namespace
+}  // namespace vplc::api

@@ -1,0 +1,88 @@
+// Stands in for the hosts behind the API, so that a test decides who owns a controller and how
+// each request ends.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <set>
+
+#include "api/backend.hpp"
+#include "wire/patch.hpp"
+
+namespace vplc::api {
+
+/// One controller's replicated state. Take `mutex` to touch it while servers run.
+struct FakeController {
+  using Outcome = controller::Outcome;
+
+  Outcome perform(controller::Request& request) {
+    const std::lock_guard lock(mutex);
+    Outcome outcome = Outcome::done;
+    if (!outcomes.empty()) {
+      outcome = outcomes.front();
+      outcomes.pop_front();
+    }
+    request.scan = {wire::Epoch{8}, ++cycle};
+    request.copies = copies;
+    if (request.kind == controller::Request::Kind::read) {
+      std::copy_n(image.begin() + request.region.offset, request.region.size,
+                  request.bytes.begin());
+    } else if (outcome != Outcome::busy && writes.insert(request.id).second) {
+      wire::apply_patches(request.bytes, image, [](Region) {});
+    }
+    return outcome;
+  }
+
+  plant::Loaded loaded;
+  Bytes image = *loaded.initial_image;
+  std::mutex mutex;
+  wire::SeatIndex owner = 0;
+  wire::Cycle cycle = 0;
+  std::uint8_t copies = 2;
+  /// How the next requests end. A write takes effect unless that is `busy`.
+  std::deque<Outcome> outcomes;
+  std::set<std::uint64_t> writes;
+};
+
+/// The host that has seat `seat` of the plant's first controller.
+class FakeHost final : public Backend {
+ public:
+  FakeHost(const plant::Plant& plant, FakeController& controller, std::uint32_t seat)
+      : described_(plant.controllers.front()), controller_(controller), seat_(seat) {}
+
+  [[nodiscard]] HostReport report() const override {
+    return {.pid = static_cast<std::int32_t>(100 + seat_),
+            .draining = draining_,
+            .seats = {{seat(described_.id)}}};
+  }
+
+  [[nodiscard]] controller::SeatStatus seat(std::uint32_t id) const override {
+    const std::lock_guard lock(controller_.mutex);
+    controller::SeatStatus status{.controller = id, .cycle = controller_.cycle};
+    if (controller_.owner == wire::kNoSeat) status.role = controller::Role::lost;
+    if (controller_.owner == seat_) {
+      status.role = controller::Role::owner;
+      status.state = controller::RunState::degraded;
+    }
+    return status;
+  }
+
+  [[nodiscard]] const plant::Loaded* loaded(std::uint32_t /*id*/) const override {
+    return seat_ < described_.seats.size() ? &controller_.loaded : nullptr;
+  }
+
+  controller::Outcome perform(std::uint32_t /*id*/,
+                              const std::shared_ptr<host::Call>& call) override {
+    return controller_.perform(*call);
+  }
+
+  void set_draining(bool draining) override { draining_ = draining; }
+
+ private:
+  const plant::Controller& described_;
+  FakeController& controller_;
+  std::uint32_t seat_;
+  std::atomic<bool> draining_ = false;
+};
+
+}  // namespace vplc::api

@@ -1,0 +1,155 @@
+// Requests as any HTTP client would send them.
+#include <thread>
+
+#include "api/json.hpp"
+#include "api/memory_connection.hpp"
+#include "api/served_plant.hpp"
+
+namespace vplc::api {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+auto answers(int status, const std::string& part) {
+  return AllOf(StartsWith(fmt::format("HTTP/1.1 {}", status)), HasSubstr(part));
+}
+
+class HttpTest : public ServedPlant {
+ protected:
+  std::string request(std::string_view line, std::string_view headers = "",
+                      std::string_view body = "") const {
+    return fmt::format("{} HTTP/1.1\r\nAuthorization: Bearer {}\r\n{}\r\n{}", line, token_, headers,
+                       body);
+  }
+
+  std::string put_target(std::string_view headers, std::string_view body) const {
+    return request("PUT /v1/controllers/mixer/tags/Target", headers, body);
+  }
+
+  std::string ask(const std::string& text) { return MemoryConnection(text).serve(unseated_); }
+
+  std::string token_ = plant::read_token(plant_, plant::Access::operate);
+  FakeHost host_{plant_, mixer_, 3};
+  Service unseated_{plant_, 3, host_};
+};
+
+TEST_F(HttpTest, AHostWithNoSeatAnswersForTheOwner) {
+  freeze(0);
+  give_to(1);
+  const std::string write = put_target("Content-Length: 3\r\nIdempotency-Key: k1\r\n", "41\n");
+  EXPECT_THAT(ask(write), answers(200, R"("copies":2)"));
+  EXPECT_THAT(ask(write), answers(200, R"("id":"k1")"));
+  EXPECT_EQ(writes_applied(), 1);
+  EXPECT_THAT(ask(request("GET /v1/controllers/mixer/tags/Target;Recipe%5B1%5D")),
+              answers(200, R"("values":["41","0"])"));
+  EXPECT_THAT(ask(request("GET /v1/controllers/mixer/tags")),
+              answers(200, R"({"name":"Target","retained":true,"type":"DINT","writable":true})"));
+  EXPECT_THAT(ask(request("GET /v1/status")), answers(200, R"("name":"mixer")"));
+}
+
+TEST_F(HttpTest, AForwardedCallIsNotForwardedAgain) {
+  EXPECT_THAT(ask(put_target("Content-Length: 1\r\nVplc-Direct: 1\r\n", "1")),
+              answers(503, "no seat on this host"));
+  EXPECT_EQ(writes_applied(), 0);
+}
+
+TEST_F(HttpTest, AWriteWhoseCallerHasGoneIsDropped) {
+  FakeHost owner(plant_, mixer_, 0);
+  Service thawed(plant_, 0, owner);
+  const std::string text = put_target("Content-Length: 1\r\nVplc-Direct: 1\r\n", "1");
+  MemoryConnection connection(text);
+  connection.gone = true;
+  EXPECT_THAT(connection.serve(thawed), answers(503, "gone"));
+  EXPECT_EQ(writes_applied(), 0);
+}
+
+TEST_F(HttpTest, EveryCallNeedsTheWholeToken) {
+  EXPECT_THAT(ask("GET /v1/host HTTP/1.1\r\n\r\n"), answers(401, "WWW-Authenticate: Bearer"));
+  EXPECT_THAT(ask(request("GET /v1/host")), answers(200, R"("pid":103)"));
+  token_.pop_back();
+  EXPECT_THAT(ask(request("GET /v1/host")), answers(401, "denied"));
+  token_ += 'x';
+  EXPECT_THAT(ask(request("GET /v1/host")), answers(401, "denied"));
+}
+
+TEST_F(HttpTest, RefusalsNameTheirCause) {
+  EXPECT_THAT(ask(request("GET /v1/controllers/mixr/tags")), answers(400, "'mixer'"));
+  EXPECT_THAT(ask(request("GET /v1/controllers/mixer/stop")), answers(400, "no call GET"));
+  EXPECT_THAT(ask("hello\r\n\r\n"), answers(400, "not an HTTP request"));
+  EXPECT_THAT(ask(put_target("Content-Length: 2097153\r\n", "")), answers(400, "at most 2097152"));
+  EXPECT_THAT(ask(put_target("Content-Length: 3\r\n", "12")), answers(400, "shorter"));
+  for (const char* headers : {"", "Content-Length: -1\r\n", "Transfer-Encoding: chunked\r\n",
+                              "Content-Length: 1\r\nContent-Encoding: gzip\r\n"}) {
+    EXPECT_THAT(ask(put_target(headers, "1")), answers(400, "with a Content-Length"));
+  }
+  EXPECT_EQ(writes_applied(), 0);
+}
+
+TEST_F(HttpTest, AnEndlessHeadIsNotRead) {
+  const std::string text = "GET /v1/host HTTP/1.1\r\nX: " + std::string(1U << 20, 'x');
+  MemoryConnection connection(text);
+  EXPECT_THAT(connection.serve(unseated_), answers(400, "16384"));
+  EXPECT_LE(text.size() - connection.unread.size(), kMaxHeadBytes);
+}
+
+TEST_F(HttpTest, TheOwnerLogsWhoChangedWhat) {
+  ASSERT_THAT(ask(put_target("Content-Length: 2\r\nVplc-User: night shift\r\n", "41")),
+              answers(200, "done"));
+  const std::string log = read_file(plant_.hosts[0].data_folder / "audit.log", 4096);
+  EXPECT_EQ(std::ranges::count(log, '\n'), 2);
+  EXPECT_THAT(log, AllOf(HasSubstr(R"("result":"begun")"), HasSubstr(R"("result":"done")"),
+                         HasSubstr(R"("user":"night shift from 127.0.0.9 from 127.)"),
+                         HasSubstr(R"("tag":"Target","time":"2)"), HasSubstr(R"("value":"41")")));
+}
+
+TEST_F(HttpTest, AnAuditLogThatFailsIsAnAlarm) {
+  std::filesystem::remove_all(plant_.hosts[0].data_folder);
+  EXPECT_TRUE(client_.write(kMixer, "Target", "1", new_id()).done());
+  EXPECT_THAT(client_.report(0, kPatient)->alarms, testing::ElementsAre(HasSubstr("audit log")));
+}
+
+TEST_F(HttpTest, RelaysPastTheLimitAreRefusedWhileReportsGoOn) {
+  for (std::uint32_t host = 0; host < 3; ++host) freeze(host);
+  std::vector<std::string> responses(kMaxRelayedCalls + 1);
+  std::atomic<bool> any_answered = false;
+  {
+    std::vector<std::jthread> callers;
+    callers.reserve(responses.size());
+    for (std::string& response : responses) {
+      callers.emplace_back([&] {
+        response = ask(request("GET /v1/controllers/mixer/tags/Target"));
+        any_answered = true;
+        any_answered.notify_all();
+      });
+    }
+    any_answered.wait(false);
+    EXPECT_THAT(ask(request("GET /v1/host")), answers(200, "pid"));
+    frozen_.clear();
+  }
+  EXPECT_THAT(responses, testing::Contains(answers(429, "8 such calls at once")).Times(1));
+}
+
+TEST(RateLimit, AdmitsASecondsWorthAtOnceAndThenItsRate) {
+  using namespace std::chrono_literals;
+  RateLimit limit(10);
+  const auto admitted = [&](Duration time) {
+    int count = 0;
+    while (limit.admit(Instant(time))) ++count;
+    return count;
+  };
+  EXPECT_EQ(admitted(1h), 10);
+  EXPECT_EQ(admitted(1h + 350ms), 3);
+  EXPECT_EQ(admitted(2h), 10);
+}
+
+TEST(Json, AnswersOfAnotherShapeAreNotTaken) {
+  for (const char* text : {"", "[]", "<html>", R"({"result":"done","cycle":"x"})"}) {
+    EXPECT_FALSE(decode_reply(text) || decode_report(text)) << text;
+  }
+  EXPECT_EQ(decode_reply(R"({"result":"new"})")->result, Result::unknown);
+}
+
+}  // namespace
+}  // namespace vplc::api

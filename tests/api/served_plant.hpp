@@ -1,0 +1,55 @@
+#pragma once
+
+#include "api/client.hpp"
+#include "api/fake_hosts.hpp"
+#include "api/server.hpp"
+#include "api/small_plant.hpp"
+#include "os/udp_socket.hpp"
+
+namespace vplc::api {
+
+/// Long enough that only a fault runs into it.
+inline constexpr Duration kPatient = std::chrono::seconds(30);
+
+/// Real servers on loopback, in front of fake hosts.
+class ServedPlant : public SmallPlant {
+ protected:
+  ServedPlant() { start_all(); }
+
+  void start_all() {
+    for (std::uint32_t host = 0; host < kHosts; ++host) {
+      std::filesystem::create_directories(plant_.hosts[host].data_folder);
+      servers_[host].emplace(plant_, host, std::make_unique<FakeHost>(plant_, mixer_, host));
+    }
+  }
+
+  /// Leaves a port whose connections the kernel accepts and nobody answers.
+  void freeze(std::uint32_t host) {
+    servers_[host].reset();
+    const int port = frozen_.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+    const int on = 1;
+    const sockaddr_in address = os::to_sockaddr(plant_.hosts[host].address);
+    setsockopt(port, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    os::checked(bind(port, reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
+    os::checked(listen(port, SOMAXCONN), "listen");
+  }
+
+  /// Runs `action` with the controller to itself.
+  auto with_mixer(auto&& action) {
+    const std::lock_guard lock(mixer_.mutex);
+    return action(mixer_);
+  }
+  void give_to(wire::SeatIndex seat) {
+    with_mixer([&](FakeController& mixer) { mixer.owner = seat; });
+  }
+  std::size_t writes_applied() {
+    return with_mixer([](FakeController& mixer) { return mixer.writes.size(); });
+  }
+
+  FakeController mixer_{plant::load_programs(plant_, {kMixer}).front()};
+  std::array<std::optional<Server>, kHosts> servers_;
+  std::vector<os::Descriptor> frozen_;
+  Client client_{plant_, plant::Access::operate};
+};
+
+}  // namespace vplc::api

@@ -1,0 +1,86 @@
+#include "api/drain.hpp"
+#include "api/json.hpp"
+#include "api/small_plant.hpp"
+
+namespace vplc::api {
+namespace {
+
+using controller::Role;
+using controller::RunState;
+using controller::SeatStatus;
+using testing::HasSubstr;
+using testing::Optional;
+
+class StatusTest : public SmallPlant {
+ protected:
+  /// The first hosts have these seats, and the others are down.
+  PlantStatus seen_as(const std::vector<SeatStatus>& seats) {
+    std::vector<std::optional<HostReport>> reports(kHosts);
+    for (std::size_t host = 0; host < seats.size(); ++host) {
+      HostReport report{.pid = 40, .seats = {{seats[host]}}};
+      report.seats[0].status.controller = plant_.controllers[kMixer].id;
+      reports[host] = decode_report(encode(report));
+    }
+    return merge(plant_, reports);
+  }
+
+  State state_of(const std::vector<Role>& roles) {
+    std::vector<SeatStatus> seats;
+    seats.reserve(roles.size());
+    for (const Role role : roles) seats.push_back({.role = role});
+    return seen_as(seats).controllers[kMixer].state;
+  }
+};
+
+TEST_F(StatusTest, TheOwnerWithTheHighestEpochIsBelieved) {
+  const SeatStatus deposed{
+      .role = Role::owner, .epoch = wire::Epoch{8}, .cycle = 90, .state = RunState::protected_};
+  const SeatStatus owner{
+      .role = Role::owner, .epoch = wire::Epoch{17}, .cycle = 80, .state = RunState::degraded};
+  const ControllerStatus status = seen_as({deposed, owner, deposed}).controllers[kMixer];
+  EXPECT_EQ(status.state, State::degraded);
+  EXPECT_EQ(status.primary, 1);
+  EXPECT_EQ(status.standby, std::nullopt);
+  EXPECT_EQ(status.cycle, 80);
+}
+
+TEST_F(StatusTest, WithNoOwnerTheOtherSeatsDecide) {
+  EXPECT_EQ(state_of({}), State::lost);
+  EXPECT_EQ(state_of({Role::learner, Role::vacant}), State::lost);
+  EXPECT_EQ(state_of({Role::starting, Role::lost}), State::lost);
+  EXPECT_EQ(state_of({Role::starting, Role::vacant}), State::starting);
+  EXPECT_EQ(state_of({Role::starting, Role::standby}), State::degraded);
+  EXPECT_EQ(state_of({Role::lost, Role::claimant}), State::degraded);
+}
+
+TEST_F(StatusTest, JsonNamesHostsAndHasNullForWhatIsAbsent) {
+  const std::string json = to_json(plant_, seen_as({{.role = Role::owner,
+                                                     .epoch = wire::Epoch{8},
+                                                     .cycle = 1ULL << 40,
+                                                     .state = RunState::protected_,
+                                                     .standby = 1}}));
+  EXPECT_THAT(json, HasSubstr(R"({"cycle":1099511627776,"epoch":8,"line":"","name":"mixer",)"
+                              R"("period_ms":20,"primary":"a","standby":"b","state":"protected"})"));
+  EXPECT_THAT(json, HasSubstr(R"("name":"a","pid":40,"rack":"a","up":true})"));
+  EXPECT_THAT(json, HasSubstr(R"({"name":"b","pid":null,"rack":"b","up":false})"));
+}
+
+TEST_F(StatusTest, ADrainNeedsTwoOtherHostsInService) {
+  EXPECT_EQ(objection_to_draining(plant_, seen_as({{}, {}, {}}), 0), std::nullopt);
+  EXPECT_THAT(objection_to_draining(plant_, seen_as({{}, {}}), 0),
+              Optional(HasSubstr("mixer would have no standby, with c down")));
+  EXPECT_THAT(objection_to_draining(plant_, seen_as({{}}), 0), Optional(HasSubstr("no host")));
+  EXPECT_EQ(objection_to_draining(plant_, seen_as({{}}), 3), std::nullopt);
+}
+
+TEST_F(StatusTest, ADrainMustNotOverloadAnotherHost) {
+  plant_.controllers[kMixer].scan_cost = std::chrono::milliseconds(12);
+  plant::Controller other = plant_.controllers[kMixer];
+  other.seats = {1, 2, 0};
+  plant_.controllers.push_back(other);
+  EXPECT_THAT(objection_to_draining(plant_, seen_as({{}, {}, {}}), 0),
+              Optional(HasSubstr("b would need 120% of its busiest core")));
+}
+
+}  // namespace
+}  // namespace vplc::api
