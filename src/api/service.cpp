@@ -15,7 +15,7 @@ namespace {
 
 /// However many ask this host for the whole plant's status, it asks the others only this often.
 constexpr Duration kStatusLifetime = std::chrono::milliseconds(200);
-constexpr std::size_t kMaxUserBytes = 128;
+constexpr std::size_t kMaxUserBytes = 64;
 constexpr int kUnauthorized = 401;
 constexpr int kInternalError = 500;
 
@@ -51,10 +51,11 @@ bool bears(const std::string& authorization, const std::string& token) {
          sodium_memcmp(authorization.data() + kScheme.size(), token.data(), token.size()) == 0;
 }
 
-void add_change_details(const HttpRequest& request, Call& call) {
+void add_change_details(const HttpRequest& request, bool relayed, Call& call) {
   call.id = request.header(kIdHeader);
   if (call.id.empty()) call.id = new_id();
-  const std::string user = request.header(kUserHeader).substr(0, kMaxUserBytes);
+  // A name that has come through a relay has had an address added, which must not be cut off.
+  const std::string user = request.header(kUserHeader).substr(0, (relayed ? 1 : 2) * kMaxUserBytes);
   call.user = fmt::format("{} from {}", user.empty() ? "unnamed" : user, request.connection.peer());
   if (call.verb == Verb::write) call.value = request.read_body();
 }
@@ -111,7 +112,7 @@ HttpResponse Service::admit(const HttpRequest& request, Door& door) {
     return respond(Result::busy, fmt::format("{} takes {} such calls at once", name, limit));
   }
   if (call.verb == Verb::status) return {.body = plant_status()};
-  if (is_change(call.verb)) add_change_details(request, call);
+  if (is_change(call.verb)) add_change_details(request, relayed, call);
   if (relayed) return respond(door.caller.call(call, kRelayTimeout));
 
   check(call);

@@ -85,7 +85,8 @@ class Exchange {
     set(CURLOPT_POSTFIELDS, call.value.data());
     set(CURLOPT_POSTFIELDSIZE, static_cast<long>(call.value.size()));
     add_header("Content-Type", "text/plain");
-    add_header(kIdHeader, call.id);
+    // The server decodes the values of headers.
+    add_header(kIdHeader, percent_encode(call.id));
     add_header(kUserHeader, percent_encode(call.user));
   }
 

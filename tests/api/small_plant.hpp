@@ -36,8 +36,8 @@ END_VAR
 END_PROGRAM
 )");
     // Tests that run side by side each have their own addresses.
-    const std::string ip = fmt::format("127.{}.{}.{}", 64 + (getpid() >> 16), getpid() >> 8 & 0xff,
-                                       getpid() & 0xff);
+    const std::string ip =
+        fmt::format("127.{}.{}.{}", 64 + (getpid() >> 16), getpid() >> 8 & 0xff, getpid() & 0xff);
     std::string text;
     for (std::uint32_t host = 0; host < kHosts; ++host) {
       text += fmt::format("[[host]]\nname = '{0:c}'\nrack = '{0:c}'\naddress = '{1}:{2}'\n",

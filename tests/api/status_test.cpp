@@ -59,8 +59,9 @@ TEST_F(StatusTest, JsonNamesHostsAndHasNullForWhatIsAbsent) {
                                                      .cycle = 1ULL << 40,
                                                      .state = RunState::protected_,
                                                      .standby = 1}}));
-  EXPECT_THAT(json, HasSubstr(R"({"cycle":1099511627776,"epoch":8,"line":"","name":"mixer",)"
-                              R"("period_ms":20,"primary":"a","standby":"b","state":"protected"})"));
+  EXPECT_THAT(json,
+              HasSubstr(R"({"cycle":1099511627776,"epoch":8,"line":"","name":"mixer",)"
+                        R"("period_ms":20,"primary":"a","standby":"b","state":"protected"})"));
   EXPECT_THAT(json, HasSubstr(R"("name":"a","pid":40,"rack":"a","up":true})"));
   EXPECT_THAT(json, HasSubstr(R"({"name":"b","pid":null,"rack":"b","up":false})"));
 }
