@@ -1,0 +1,2 @@
+add_executable(floor floor.cpp)
+target_link_libraries(floor PRIVATE vplc_host)

@@ -1,0 +1,1 @@
+vplc_test(os vplc_os vplc_plant)

@@ -1,0 +1,1 @@
+vplc_test(store vplc_store vplc_plant)

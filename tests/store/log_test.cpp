@@ -1,0 +1,226 @@
+#include "store/log.hpp"
+
+#include "base/random.hpp"
+#include "plant/scratch.hpp"
+#include "store/folder_disk.hpp"
+#include "store/memory_disk.hpp"
+
+namespace vplc::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using wire::Cycle;
+using wire::Epoch;
+
+constexpr std::uint32_t kPump = 1;
+constexpr std::uint32_t kValve = 2;
+constexpr Epoch kFirst{8};
+constexpr Epoch kSecond{17};
+
+/// Each cycle changes a few bytes of the one before.
+Bytes state_at(Cycle cycle, std::size_t size = 203) {
+  Random random(size);
+  Bytes state(size, 0x55);
+  for (Cycle i = 0; i < 3 * cycle; ++i) state[random.below(size)] += 1 + random.below(200);
+  state.back() = static_cast<std::uint8_t>(cycle);
+  return state;
+}
+
+void put(Log& log, std::uint32_t controller, Cycle cycle, bool final = false) {
+  log.put_state(controller, {{kFirst, cycle}, kFirst, final}, Duration(cycle), "layout",
+                state_at(cycle));
+}
+
+void save(Log& log, std::uint32_t controller, Cycle cycle, bool final = false) {
+  put(log, controller, cycle, final);
+  ASSERT_FALSE(log.flush());
+}
+
+/// The cycle of the stored state, after checking that the state is really that cycle's.
+Cycle cycle_of(const Log& log, std::uint32_t controller) {
+  const Entry* const entry = log.find(controller);
+  if (entry == nullptr || entry->state.empty()) return 0;
+  const Cycle cycle = entry->on_disk.checkpoint.scan.cycle;
+  EXPECT_EQ(entry->state, state_at(cycle));
+  EXPECT_EQ(entry->saved_at, Duration(cycle));
+  EXPECT_EQ(entry->layout, "layout");
+  return cycle;
+}
+
+bool is_final(const Log& log, std::uint32_t controller) {
+  return log.find(controller) != nullptr && log.find(controller)->on_disk.checkpoint.final;
+}
+
+class LogTest : public testing::Test {
+ protected:
+  MemoryDisk disk_;
+  Log log_{disk_};
+};
+
+TEST_F(LogTest, ReadsBackWhatWasFlushedAndNothingElse) {
+  EXPECT_EQ(log_.condition(), Condition::intact);
+  log_.put_start(kPump, kFirst);
+  for (Cycle cycle = 1; cycle <= 9; ++cycle) save(log_, kPump, cycle, cycle == 9);
+  put(log_, kValve, 1);
+  const Log reopened(disk_);
+  EXPECT_EQ(reopened.condition(), Condition::intact);
+  EXPECT_EQ(cycle_of(reopened, kPump), 9);
+  EXPECT_TRUE(is_final(reopened, kPump));
+  EXPECT_EQ(reopened.find(kPump)->on_disk.started, kFirst);
+  EXPECT_EQ(reopened.find(kValve), nullptr);
+}
+
+TEST_F(LogTest, AppendsOnlyWhatChanged) {
+  log_.put_state(kPump, {}, {}, "layout", state_at(1, 75'000));
+  ASSERT_FALSE(log_.flush());
+  const std::size_t before = disk_.file->size();
+  ASSERT_FALSE(log_.flush());
+  EXPECT_EQ(disk_.file->size(), before);
+  log_.put_state(kPump, {}, {}, "layout", state_at(2, 75'000));
+  ASSERT_FALSE(log_.flush());
+  EXPECT_LT(disk_.file->size() - before, 150);
+  EXPECT_EQ(Log(disk_).find(kPump)->state, state_at(2, 75'000));
+}
+
+TEST_F(LogTest, KeepsTheLayoutOfTheLatestState) {
+  save(log_, kPump, 1);
+  log_.put_state(kPump, {}, {}, "another", state_at(2));
+  ASSERT_FALSE(log_.flush());
+  EXPECT_EQ(Log(disk_).find(kPump)->layout, "another");
+}
+
+TEST_F(LogTest, StaysBoundedAcrossRestartsAndKeepsIdleControllers) {
+  log_.put_start(kValve, kSecond);
+  save(log_, kValve, 5, true);
+  for (Cycle cycle = 1; cycle <= 200; ++cycle) {
+    Log restarted(disk_, 1000);
+    save(restarted, kPump, cycle);
+    ASSERT_LT(disk_.file->size(), 2500);
+  }
+  const Log reopened(disk_);
+  EXPECT_EQ(cycle_of(reopened, kPump), 200);
+  EXPECT_EQ(cycle_of(reopened, kValve), 5);
+  EXPECT_TRUE(is_final(reopened, kValve));
+  EXPECT_EQ(reopened.find(kValve)->on_disk.started, kSecond);
+}
+
+TEST_F(LogTest, ATornTailCostsOnlyItsOwnBatch) {
+  save(log_, kPump, 1);
+  save(log_, kPump, 2);
+  const std::size_t durable = disk_.file->size();
+  save(log_, kPump, 3);
+  for (std::size_t size = durable + 1; size < disk_.file->size(); ++size) {
+    MemoryDisk torn = disk_;
+    torn.file->resize(size);
+    Log log(torn);
+    EXPECT_EQ(log.condition(), Condition::torn);
+    EXPECT_EQ(cycle_of(log, kPump), 2);
+    save(log, kPump, 4);
+    EXPECT_EQ(Log(torn).condition(), Condition::intact);
+    EXPECT_EQ(cycle_of(Log(torn), kPump), 4);
+  }
+}
+
+TEST_F(LogTest, NoFlippedBitGivesAWrongStateOrHidesAStartBehindAFinal) {
+  for (Cycle cycle = 1; cycle <= 4; ++cycle) {
+    save(log_, kValve, cycle);
+    save(log_, kPump, cycle, cycle == 4);
+  }
+  log_.put_start(kPump, kSecond);
+  ASSERT_FALSE(log_.flush());
+  for (std::size_t bit = 0; bit < 8 * disk_.file->size(); ++bit) {
+    MemoryDisk damaged = disk_;
+    (*damaged.file)[bit / 8] ^= 1 << bit % 8;
+    Log log(damaged);
+    ASSERT_NE(log.condition(), Condition::intact) << bit;
+    ASSERT_LE(cycle_of(log, kPump), 4);
+    ASSERT_FALSE(is_final(log, kPump)) << bit;
+    ASSERT_FALSE(log.flush());
+    ASSERT_FALSE(is_final(Log(damaged), kPump)) << bit;
+  }
+}
+
+TEST_F(LogTest, DamageInTheMiddleSparesOtherControllersAndLaterStarts) {
+  save(log_, kPump, 1);
+  const std::size_t second_save = disk_.file->size();
+  save(log_, kPump, 2);
+  save(log_, kPump, 3);
+  log_.put_start(kPump, kSecond);
+  save(log_, kValve, 7);
+  (*disk_.file)[second_save] ^= 1;
+  const Log log(disk_);
+  EXPECT_EQ(log.condition(), Condition::damaged);
+  EXPECT_EQ(cycle_of(log, kPump), 1);
+  EXPECT_EQ(log.find(kPump)->on_disk.started, kSecond);
+  EXPECT_EQ(cycle_of(log, kValve), 7);
+}
+
+TEST_F(LogTest, IgnoresARepeatedFrame) {
+  save(log_, kValve, 1);
+  const auto before = static_cast<std::ptrdiff_t>(disk_.file->size());
+  save(log_, kPump, 1, true);
+  const Bytes frame(disk_.file->begin() + before, disk_.file->end());
+  save(log_, kPump, 2);
+  ASSERT_FALSE(disk_.append(frame));
+  EXPECT_EQ(cycle_of(Log(disk_), kPump), 2);
+}
+
+TEST_F(LogTest, AnEmptiedFileIsDamageAndHeals) {
+  disk_.file.emplace();
+  Log log(disk_);
+  EXPECT_EQ(log.condition(), Condition::damaged);
+  ASSERT_FALSE(log.flush());
+  EXPECT_EQ(Log(disk_).condition(), Condition::intact);
+}
+
+TEST_F(LogTest, AFullDiskKeepsTheOldStateAndCatchesUpLater) {
+  save(log_, kPump, 1);
+  disk_.capacity = disk_.file->size() + 10;
+  put(log_, kValve, 1);
+  for (Cycle cycle = 2; cycle <= 5; ++cycle) {
+    put(log_, kPump, cycle);
+    EXPECT_EQ(log_.flush(), std::errc::no_space_on_device);
+    EXPECT_EQ(cycle_of(Log(disk_), kPump), 1);
+  }
+  disk_.capacity = SIZE_MAX;
+  ASSERT_FALSE(log_.flush());
+  const Log reopened(disk_);
+  EXPECT_EQ(reopened.condition(), Condition::intact);
+  EXPECT_EQ(cycle_of(reopened, kPump), 5);
+  EXPECT_EQ(cycle_of(reopened, kValve), 1);
+}
+
+TEST_F(LogTest, RefusesAnotherVersion) {
+  disk_.file = preamble(2);
+  EXPECT_THAT([&] { return Log(disk_); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("memory: written in format 2")));
+}
+
+using FolderDiskTest = plant::Scratch;
+
+TEST_F(FolderDiskTest, KeepsALogForOneUserAtATime) {
+  for (Cycle cycle = 0; cycle < 30; cycle += 2) {
+    FolderDisk disk(folder_ / "data" / "host");
+    EXPECT_THAT([&] { return FolderDisk(folder_ / "data" / "host"); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("another process")));
+    Log log(disk, 0);
+    ASSERT_EQ(cycle_of(log, kPump), cycle);
+    save(log, kPump, cycle + 1);
+    save(log, kPump, cycle + 2);
+  }
+}
+
+TEST_F(FolderDiskTest, ConfirmsNothingIntoADeletedFile) {
+  FolderDisk disk(folder_);
+  Log log(disk);
+  save(log, kPump, 1);
+  std::filesystem::remove(disk.name());
+  put(log, kPump, 2);
+  EXPECT_TRUE(log.flush());
+  EXPECT_FALSE(log.flush());
+  EXPECT_EQ(cycle_of(Log(disk), kPump), 2);
+}
+
+}  // namespace
+}  // namespace vplc::store
