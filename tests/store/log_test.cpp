@@ -112,7 +112,7 @@ TEST_F(LogTest, ATornTailCostsOnlyItsOwnBatch) {
   save(log_, kPump, 3);
   for (std::size_t size = durable + 1; size < disk_.file->size(); ++size) {
     MemoryDisk torn = disk_;
-    torn.file->resize(size);
+    torn.file.value().resize(size);
     Log log(torn);
     EXPECT_EQ(log.condition(), Condition::torn);
     EXPECT_EQ(cycle_of(log, kPump), 2);
@@ -131,7 +131,7 @@ TEST_F(LogTest, NoFlippedBitGivesAWrongStateOrHidesAStartBehindAFinal) {
   ASSERT_FALSE(log_.flush());
   for (std::size_t bit = 0; bit < 8 * disk_.file->size(); ++bit) {
     MemoryDisk damaged = disk_;
-    (*damaged.file)[bit / 8] ^= 1 << bit % 8;
+    damaged.file.value()[bit / 8] ^= 1 << bit % 8;
     Log log(damaged);
     ASSERT_NE(log.condition(), Condition::intact) << bit;
     ASSERT_LE(cycle_of(log, kPump), 4);

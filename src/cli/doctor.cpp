@@ -1,0 +1,102 @@
+#include "host/doctor.hpp"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/error.hpp"
+#include "cli/command.hpp"
+
+namespace vplc::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string plant_file;
+std::string cpu_list;
+Duration duration = 5s;
+
+void print_row(std::string_view what, const host::Spread& spread) {
+  fmt::print("{:<32}{:>9.3f}{:>9.3f}{:>9.3f}\n", what, to_ms(spread.median), to_ms(spread.rare),
+             to_ms(spread.worst));
+}
+
+/// Prints the slowest host that answers, and returns its median round trip.
+Duration report_hosts(const plant::Plant& plant) {
+  const std::vector<std::optional<host::Spread>> trips = host::measure_hosts(plant);
+  std::optional<std::size_t> slowest;
+  std::vector<std::size_t> silent;
+  for (std::size_t i = 0; i < trips.size(); ++i) {
+    if (!trips[i]) {
+      silent.push_back(i);
+    } else if (!slowest || trips[i]->median > trips[*slowest]->median) {
+      slowest = i;
+    }
+  }
+  if (slowest) print_row("Round trip, slowest: " + plant.hosts[*slowest].name, *trips[*slowest]);
+  if (!silent.empty()) {
+    fmt::print("Not measured: {} of {} hosts did not answer, such as {}\n", silent.size(),
+               trips.size(), plant.hosts[silent.front()].name);
+  }
+  return slowest ? trips[*slowest]->median : Duration{};
+}
+
+/// Returns whether every period of the plant can be held.
+bool report_periods(const plant::Plant& plant, Duration paired, Duration alone) {
+  std::set<std::pair<Duration, bool>> kinds;
+  for (const plant::Controller& controller : plant.controllers) {
+    kinds.emplace(controller.period, controller.standbys > 0);
+  }
+  bool all_hold = true;
+  for (const auto& [period, has_standby] : kinds) {
+    const bool holds = period >= (has_standby ? paired : alone);
+    fmt::print("  {}{}: {}\n", format_duration(period), has_standby ? "" : " with no standby",
+               holds ? "holds" : "too short");
+    all_hold = all_hold && holds;
+  }
+  return all_hold;
+}
+
+int run() {
+  if (duration < 100ms || duration > 10min) throw InputError("--duration: give 100ms to 10m");
+  const os::CpuList cpus = cpu_list.empty() ? os::allowed_cpus() : os::parse_cpu_list(cpu_list);
+  const plant::Plant plant = plant_file.empty() ? plant::Plant{} : plant::load(plant_file);
+
+  os::Shortfalls shortfalls = os::lock_memory();
+  const host::Stalls stalls = host::measure_stalls(cpus, duration);
+  os::merge(shortfalls, stalls.shortfalls);
+  const host::Spread loopback = host::measure_loopback(cpus, shortfalls);
+  fmt::print("{:<32}{:>9}{:>9}{:>9}\n",
+             fmt::format("{} CPUs for {}, in ms", cpus.size(), format_duration(duration)), "median",
+             "99.9%", "worst");
+  print_row("Late waking", stalls.alone);
+  fmt::print("{:<32}{:>27.3f}\n", "Late waking, better of two CPUs", to_ms(stalls.worst_of_pair));
+  print_row("Round trip, loopback", loopback);
+  // A round trip's own tail is the stalls, which are counted apart.
+  const Duration round_trip = std::max(loopback.median, report_hosts(plant));
+
+  const Duration paired = host::shortest_period_paired(stalls, round_trip, plant.tuning.suspicion);
+  const Duration alone = host::shortest_period_alone(stalls, round_trip);
+  fmt::print("\nShortest period, before any load: {:.1f} ms with a standby, {:.1f} ms without\n",
+             to_ms(paired), to_ms(alone));
+  const bool holds = report_periods(plant, paired, alone);
+  for (const std::string& right : shortfalls) fmt::print("Not granted: {}\n", right);
+  for (const std::string& advice : host::tuning_advice("/sys")) {
+    fmt::print("For shorter stalls: {}\n", advice);
+  }
+  return holds ? kDone : kFailed;
+}
+
+const Registration kDoctor({
+    "doctor",
+    "Measure this machine's stalls and round trips, and say which periods it can hold",
+    {
+        {"PLANT", &plant_file, "Also measure round trips to its hosts, and judge its periods"},
+        {"--cpus", &cpu_list, "Measure only these CPUs, such as 2-5,8"},
+        {"--duration", &duration, "How long to watch for stalls"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli

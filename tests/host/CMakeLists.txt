@@ -1,0 +1,1 @@
+vplc_test(host vplc_host)

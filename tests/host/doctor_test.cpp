@@ -1,0 +1,75 @@
+#include "host/doctor.hpp"
+
+#include "host/threads.hpp"
+#include "plant/scratch.hpp"
+
+namespace vplc::host {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(Doctor, APairHidesTheWorstStallButNotARareOne) {
+  const Stalls stalls{.alone = {50us, 700us, 9ms}, .worst_of_pair = 400us};
+  EXPECT_EQ(shortest_period_paired(stalls, 200us, 0.35), 2ms);
+  EXPECT_EQ(shortest_period_alone(stalls, 200us), 9200us);
+  EXPECT_EQ(shortest_period_paired({}, 1us, 0.35), plant::kShortestPeriod);
+}
+
+TEST(Doctor, MeasuresStallsAndRoundTrips) {
+  const os::CpuList cpus{os::allowed_cpus().front(), os::allowed_cpus().back()};
+  Stalls stalls = measure_stalls(cpus, 20ms);
+  EXPECT_GT(stalls.worst_of_pair, 0ns);
+  EXPECT_LE(stalls.worst_of_pair, stalls.alone.worst);
+  EXPECT_GT(measure_loopback(cpus, stalls.shortfalls).median, 0ns);
+}
+
+TEST(Doctor, TellsAListeningHostFromASilentOne) {
+  plant::Plant plant;
+  std::vector<os::Descriptor> sockets;
+  while (plant.hosts.size() < 2) {
+    const int socket = sockets.emplace_back(::socket(AF_INET, SOCK_STREAM, 0)).get();
+    sockaddr_in address = os::to_sockaddr({INADDR_LOOPBACK, 0});
+    socklen_t size = sizeof address;
+    ASSERT_EQ(bind(socket, reinterpret_cast<sockaddr*>(&address), size), 0);
+    ASSERT_EQ(getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size), 0);
+    plant.hosts.push_back({.address = {INADDR_LOOPBACK, ntohs(address.sin_port)}});
+  }
+  ASSERT_EQ(listen(sockets[0].get(), 100), 0);
+  const std::vector<std::optional<Spread>> trips = measure_hosts(plant);
+  EXPECT_TRUE(trips.at(0));
+  EXPECT_FALSE(trips.at(1));
+}
+
+using Advice = plant::Scratch;
+
+TEST_F(Advice, NamesOnlyWhatIsUntuned) {
+  std::filesystem::create_directories(folder_ / "kernel");
+  std::filesystem::create_directories(folder_ / "devices/system/cpu/cpu0/cpufreq");
+  write_file(folder_ / "kernel/realtime", "1\n");
+  write_file(folder_ / "devices/system/cpu/isolated", "2-3\n");
+  write_file(folder_ / "devices/system/cpu/cpu0/cpufreq/scaling_governor", "powersave\n");
+  EXPECT_THAT(tuning_advice(folder_), ElementsAre(HasSubstr("from powersave to performance")));
+}
+
+TEST(Threads, FasterClassesRankHigher) {
+  for (std::uint32_t lane = 1; lane < plant::kPeriodClasses; ++lane) {
+    const os::ThreadSetup faster = lane_thread_setup(lane - 1, 1, {});
+    const os::ThreadSetup slower = lane_thread_setup(lane, 1, {});
+    EXPECT_GT(faster.realtime_priority, slower.realtime_priority);
+    EXPECT_LT(faster.nice, slower.nice);
+  }
+}
+
+TEST(Threads, NoRealTimeLaneSharesACpuWithASpinningOne) {
+  const Options roomy{.cpus = {4, 5, 6}, .poll = true};
+  EXPECT_EQ(lane_thread_setup(3, 2, roomy).cpus, os::CpuList{5});
+  EXPECT_EQ(lane_thread_setup(3, 2, roomy).realtime_priority, 0);
+  EXPECT_EQ(lane_thread_setup(1, 2, roomy).cpus, os::CpuList{6});
+  EXPECT_GT(lane_thread_setup(1, 2, roomy).realtime_priority, 0);
+  EXPECT_EQ(lane_thread_setup(1, 1, {.cpus = {4}, .poll = true}).realtime_priority, 0);
+}
+
+}  // namespace
+}  // namespace vplc::host
