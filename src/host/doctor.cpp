@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "host/threads.hpp"
 #include "os/wakeup.hpp"

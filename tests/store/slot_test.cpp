@@ -1,0 +1,167 @@
+#include "store/slot.hpp"
+
+#include <future>
+
+#include "os/clock.hpp"
+#include "plant/scratch.hpp"
+#include "store/flusher.hpp"
+#include "store/memory_disk.hpp"
+
+namespace vplc::store {
+namespace {
+
+using namespace std::chrono_literals;
+using controller::Checkpoint;
+using controller::kLedgerBytes;
+using wire::Epoch;
+
+constexpr std::uint32_t kId = 5;
+constexpr Checkpoint kCheckpoint{{Epoch{8}, 100}, Epoch{9}, true};
+
+/// Each write waits at a gate that the test holds.
+struct GatedDisk : MemoryDisk {
+  std::error_code append(ByteView bytes) override {
+    const std::scoped_lock lock(gate);
+    return MemoryDisk::append(bytes);
+  }
+  std::error_code replace(const Pieces& pieces) override {
+    const std::scoped_lock lock(gate);
+    return MemoryDisk::replace(pieces);
+  }
+  std::mutex gate;
+};
+
+bool eventually(const std::function<bool()>& condition) {
+  for (const Instant limit = os::now() + 30s; os::now() < limit; os::sleep_until(os::now() + 1ms)) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
+class SlotTest : public plant::Scratch {
+ protected:
+  SlotTest() { restart("Count : DINT; Old : INT;"); }
+
+  /// As a host that starts with a program that has these retained variables.
+  void restart(const std::string& retained) {
+    write_file(folder_ / "p.st", "PROGRAM P VAR RETAIN " + retained +
+                                     " END_VAR VAR Scratch : DINT := 3; END_VAR"
+                                     " Scratch := Count; END_PROGRAM");
+    program_ = st::compile({folder_ / "p.st"}, {.cache_folder = folder_ / "cache"});
+    const ByteView image = program_->initial_image();
+    log_.emplace(disk_);
+    slot_.emplace(kId, program_, std::make_shared<Bytes>(image.begin(), image.end()), *log_);
+  }
+
+  /// A state in which every other byte is `fill`.
+  Bytes state_with(std::int32_t count, std::uint8_t fill = 1) {
+    Bytes state(kLedgerBytes + program_->initial_image().size(), fill);
+    const st::Tag tag = program_->find_tag("Count");
+    std::ranges::copy(program_->parse(tag, std::to_string(count)),
+                      &state[kLedgerBytes + tag.region.offset]);
+    return state;
+  }
+
+  std::string restored(std::string_view name) {
+    const Bytes state = slot_->restore({}).value().state;
+    const st::Tag tag = program_->find_tag(name);
+    return program_->format(tag, {&state[kLedgerBytes + tag.region.offset], tag.region.size});
+  }
+
+  void flush() {
+    slot_->collect(*log_);
+    ASSERT_FALSE(log_->flush());
+    ASSERT_TRUE(slot_->confirm());
+  }
+
+  GatedDisk disk_;
+  std::shared_ptr<const st::Program> program_;
+  std::optional<Log> log_;
+  std::optional<Slot> slot_;
+};
+
+TEST_F(SlotTest, ConfirmsTheLatestSaveOnceAndOnlyAfterTheFlush) {
+  EXPECT_FALSE(slot_->restore({}));
+  ASSERT_TRUE(slot_->save({{Epoch{8}, 99}}, state_with(41), 10s));
+  ASSERT_TRUE(slot_->save(kCheckpoint, state_with(42), 10s));
+  slot_->save_start(Epoch{8});
+  EXPECT_EQ(restored("Count"), "42");
+  EXPECT_FALSE(slot_->take_saved());
+  EXPECT_FALSE(slot_->take_start_saved());
+  flush();
+  EXPECT_EQ(slot_->take_saved(), kCheckpoint);
+  EXPECT_EQ(slot_->take_start_saved(), Epoch{8});
+  EXPECT_FALSE(slot_->take_saved());
+  EXPECT_FALSE(slot_->take_start_saved());
+}
+
+TEST_F(SlotTest, RestoresOnlyWhatIsRetainedAfterARestart) {
+  ASSERT_TRUE(slot_->save(kCheckpoint, state_with(42), 10s));
+  flush();
+  restart("Count : DINT; Old : INT;");
+  EXPECT_EQ(slot_->on_disk().checkpoint, kCheckpoint);
+  EXPECT_EQ(restored("Count"), "42");
+  EXPECT_EQ(restored("Scratch"), "3");
+  EXPECT_EQ(slot_->restore(25s)->state[kLedgerBytes - 1], 1);
+  EXPECT_EQ(slot_->restore(25s)->age, 15s);
+  EXPECT_EQ(slot_->restore(5s)->age, 0s);
+}
+
+TEST_F(SlotTest, CarriesValuesIntoAChangedProgram) {
+  ASSERT_TRUE(slot_->save(kCheckpoint, state_with(42), 10s));
+  flush();
+  restart("Added : LINT := 7; Table : ARRAY[1..99] OF INT; Count : DINT;");
+  EXPECT_EQ(restored("Count"), "42");
+  EXPECT_EQ(restored("Added"), "7");
+  EXPECT_THAT(slot_->losses(), testing::ElementsAre(testing::HasSubstr("Old")));
+}
+
+TEST_F(SlotTest, AStuckDiskHoldsUpNoSaveAndRaisesAnAlarm) {
+  std::optional<Flusher> flusher;
+  {
+    const std::scoped_lock stuck(disk_.gate);
+    flusher.emplace(*log_, std::vector{&*slot_}, [] {});
+    ASSERT_TRUE(eventually([&] { return flusher->alarms().slow; }));
+    ASSERT_TRUE(eventually([&] { return slot_->save(kCheckpoint, state_with(42), {}); }));
+    EXPECT_FALSE(slot_->take_saved());
+  }
+  EXPECT_TRUE(eventually([&] { return slot_->take_saved() == kCheckpoint; }));
+  EXPECT_TRUE(eventually([&] { return flusher->alarms() == Alarms{}; }));
+}
+
+TEST_F(SlotTest, AFullDiskConfirmsNothingUntilSpaceReturns) {
+  disk_.capacity = 100;
+  ASSERT_TRUE(slot_->save(kCheckpoint, state_with(42), {}));
+  const Flusher flusher(*log_, {&*slot_}, [] {});
+  ASSERT_TRUE(eventually([&] { return flusher.alarms().full; }));
+  EXPECT_FALSE(slot_->take_saved());
+  {
+    const std::scoped_lock lock(disk_.gate);
+    disk_.capacity = SIZE_MAX;
+  }
+  EXPECT_TRUE(eventually([&] { return slot_->take_saved() == kCheckpoint; }));
+  EXPECT_FALSE(flusher.alarms().full);
+}
+
+TEST_F(SlotTest, ASaveThatRacesTheWriterIsNeverStoredInPart) {
+  constexpr wire::Cycle kLast = 20'000;
+  std::future<void> lane = std::async(std::launch::async, [&] {
+    for (wire::Cycle cycle = 1; cycle <= kLast; ++cycle) {
+      const Bytes state(kLedgerBytes + program_->initial_image().size(), cycle % 256);
+      while (!slot_->save({{Epoch{8}, cycle}}, state, {})) std::this_thread::yield();
+    }
+  });
+  std::size_t mixed = 0;
+  for (wire::Cycle cycle = 0; cycle != kLast; std::this_thread::yield()) {
+    slot_->collect(*log_);
+    EXPECT_FALSE(log_->flush());
+    if (const Entry* const entry = log_->find(kId)) {
+      cycle = entry->on_disk.checkpoint.scan.cycle;
+      mixed += entry->state.size() - std::ranges::count(entry->state, cycle % 256);
+    }
+  }
+  EXPECT_EQ(mixed, 0);
+}
+
+}  // namespace
+}  // namespace vplc::store
