@@ -17,8 +17,8 @@ struct ScanInput {
   ByteView inputs;
   /// Each a run of wire::Patch. They were applied next, in order.
   std::span<const ByteView> writes;
-  /// Then the program ran, unless it is faulted or stopped. A scan that faults changes nothing:
-  /// it is reported as one that did not run, with the former inputs and no writes.
+  /// Then the program ran, unless it is faulted or stopped. A run that faults is undone, and is
+  /// reported as not having run.
   bool ran = true;
   /// For each segment, its clock at the newest sample used so far.
   std::span<const Instant> sampled;

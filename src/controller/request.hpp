@@ -7,7 +7,7 @@
 namespace vplc::controller {
 
 /// How many of its latest writes a controller remembers, to recognise a retry.
-inline constexpr std::size_t kRememberedWrites = 512;
+inline constexpr std::size_t kRememberedWrites = 480;
 
 enum class Outcome : std::uint8_t {
   done,

@@ -1,0 +1,56 @@
+#include "controller/context.hpp"
+
+namespace vplc::controller {
+namespace {
+
+wire::Digest fingerprint_of(const Spec& spec) {
+  std::uint64_t digest = spec.program->fingerprint();
+  const auto mix = [&](auto... values) { ((digest = Random(digest + values).next()), ...); };
+  mix(spec.period.count(), spec.seats.size());
+  for (const SegmentMap& segment : spec.io.segments) mix(segment.coupler_count);
+  for (const CouplerMap& coupler : spec.io.couplers) {
+    mix(coupler.inputs.offset, coupler.inputs.size, coupler.outputs.offset, coupler.outputs.size,
+        coupler.status_offset.value_or(UINT32_MAX));
+  }
+  return {digest};
+}
+
+}  // namespace
+
+Context::Context(Spec controller_spec, Services& lane_services)
+    : spec(std::move(controller_spec)),
+      timing(spec),
+      fingerprint(fingerprint_of(spec)),
+      services(lane_services) {
+  for (const SeatIndex seat : Bits(all_seats())) {
+    seat_channels_[seat] = services.outbox.channel(address_of(seat), wire::kHostKeyName,
+                                                   services.config.host_key, services.random);
+  }
+  for (const SegmentMap& segment : spec.io.segments) {
+    segment_channels_.push_back(
+        services.outbox.channel(segment.address, spec.id, spec.coupler_key, services.random));
+  }
+}
+
+Region Context::voters_at(wire::PostIndex post) const {
+  if (post >= wire::kFirstWitness) return {post, 1};
+  return {spec.io.segments[post].first_coupler, spec.io.segments[post].coupler_count};
+}
+
+std::uint64_t Context::posts_of(std::uint64_t voters) const {
+  std::uint64_t posts = voters & witness_posts();
+  for (const wire::PostIndex post : Bits(segment_posts())) {
+    const Region at_post = voters_at(post);
+    if ((voters >> at_post.offset & (bit(at_post.size) - 1)) != 0) posts |= bit(post);
+  }
+  return posts;
+}
+
+void Context::note(Milestone milestone, Epoch epoch, Cycle cycle) {
+  ++services.counters.milestones[static_cast<std::size_t>(milestone)];
+  if (services.observer != nullptr) {
+    services.observer->reached(spec.id, milestone, epoch, cycle, now());
+  }
+}
+
+}  // namespace vplc::controller

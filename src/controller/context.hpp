@@ -1,0 +1,62 @@
+#pragma once
+
+#include "controller/services.hpp"
+#include "controller/state/roster.hpp"
+#include "controller/timing.hpp"
+
+namespace vplc::controller {
+
+/// One seat's fixed surroundings: its controller's description, and the ways out of the lane.
+class Context {
+ public:
+  Context(Spec controller_spec, Services& lane_services);
+
+  [[nodiscard]] Instant now() const { return services.platform.now(); }
+  [[nodiscard]] Address address_of(SeatIndex seat) const { return spec.seats[seat].lane; }
+  [[nodiscard]] Address address() const { return address_of(spec.seat); }
+  [[nodiscard]] std::uint64_t all_seats() const { return bit(spec.seats.size()) - 1; }
+  [[nodiscard]] std::uint64_t other_seats() const { return all_seats() & ~bit(spec.seat); }
+
+  // A post is where voters are reached: a segment, or a witness. See wire::PostIndex.
+
+  [[nodiscard]] std::uint64_t segment_posts() const { return bit(spec.io.segments.size()) - 1; }
+  [[nodiscard]] std::uint64_t witness_posts() const { return all_seats() << wire::kFirstWitness; }
+  /// The post's voters, as the first one and their number.
+  [[nodiscard]] Region voters_at(wire::PostIndex post) const;
+  [[nodiscard]] std::uint64_t posts_of(std::uint64_t voters) const;
+
+  template <typename Message>
+  void to_seat(SeatIndex seat, const Message& message) {
+    services.outbox.post(seat_channels_[seat], spec.id, message);
+  }
+
+  template <typename Message>
+  void to_posts(std::uint64_t posts, const Message& message) {
+    for (const wire::PostIndex post : Bits(posts)) {
+      if (post >= wire::kFirstWitness) {
+        to_seat(post - wire::kFirstWitness, message);
+      } else {
+        services.outbox.post(segment_channels_[post], spec.id, message);
+      }
+    }
+  }
+
+  /// Asks for an answer, and gives no outputs.
+  void probe(std::uint64_t posts, Cycle cycle) {
+    to_posts(posts, wire::Frame{.scan = {.cycle = cycle}, .owner = address()});
+  }
+
+  void note(Milestone milestone, Epoch epoch, Cycle cycle);
+
+  const Spec spec;
+  const Timing timing;
+  /// Covers all that two copies must agree on: the program, the period and the wiring.
+  const wire::Digest fingerprint;
+  Services& services;
+
+ private:
+  std::array<Outbox::ChannelIndex, kMaxSeats> seat_channels_{};
+  std::vector<Outbox::ChannelIndex> segment_channels_;
+};
+
+}  // namespace vplc::controller

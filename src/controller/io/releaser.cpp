@@ -1,0 +1,86 @@
+#include "controller/io/releaser.hpp"
+
+namespace vplc::controller {
+namespace {
+
+constexpr std::uint32_t kMostRetries = 3;
+
+}  // namespace
+
+void Releaser::begin(ScanId scan) {
+  const bool next_in_turn = scan.epoch == scan_.epoch && scan.cycle == scan_.cycle + 1;
+  heard_earlier_ = heard_last_;
+  heard_last_ = next_in_turn ? heard_ : UINT64_MAX;
+  heard_ = applied_ = 0;
+  couplers_heard_ = retries_ = 0;
+  retry_at_ = kNever;
+  scan_ = scan;
+}
+
+std::uint64_t Releaser::posts() const {
+  return context_.segment_posts() | (image_.ledger().roster.members & context_.witness_posts());
+}
+
+void Releaser::release(const Terms& terms, Instant now) {
+  watch(terms, now + context_.timing.frame_retry);
+  for (const wire::PostIndex post : Bits(posts())) send(post);
+  context_.note(Milestone::released, terms.epoch, scan_.cycle);
+}
+
+void Releaser::watch(const Terms& terms, Instant by) {
+  terms_ = terms;
+  retry_at_ = pending() != 0 ? by : kNever;
+}
+
+void Releaser::on_answer(const wire::Answer& answer) {
+  if (answer.asked != scan_.cycle) return;
+  if (!has_bit(heard_, answer.post) && answer.post < wire::kFirstWitness) {
+    couplers_heard_ += std::popcount(answer.present);
+  }
+  heard_ |= bit(answer.post);
+  if (answer.applied >= scan_.cycle) applied_ |= bit(answer.post);
+  if (pending() == 0) retry_at_ = kNever;
+}
+
+void Releaser::poll(Instant now) {
+  if (now < retry_at_) return;
+  for (const wire::PostIndex post : Bits(pending())) send(post);
+  context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
+  retry_at_ = ++retries_ < kMostRetries ? now + context_.timing.frame_retry : kNever;
+}
+
+void Releaser::send(wire::PostIndex post) {
+  const Ledger& ledger = image_.ledger();
+  const Region area = context_.spec.program->outputs();
+  const ByteView outputs = image_.program().subspan(area.offset, area.size);
+  const Region voters = context_.voters_at(post);
+  const bool witness = post >= wire::kFirstWitness;
+  const auto named = static_cast<wire::CouplerMask>(
+      (ledger.roster.members & terms_.voters) >> voters.offset & (bit(voters.size) - 1));
+
+  std::array<std::uint8_t, wire::kMaxPayloadBytes> buffer;
+  wire::Writer entries(buffer);
+  for (const std::size_t i : Bits(named)) {
+    entries(ledger.roster.lives[voters.offset + i]);
+    if (witness) continue;
+    // The program's %Q ends after its last variable. Outputs past that are zero.
+    const Region wanted = context_.spec.io.couplers[voters.offset + i].outputs;
+    const std::uint32_t begin = std::min(wanted.offset, area.size);
+    const std::uint32_t end = std::min(wanted.end(), area.size);
+    entries.raw(outputs.subspan(begin, end - begin));
+    std::ranges::fill(entries.reserve(wanted.size - (end - begin)), 0);
+  }
+  context_.to_posts(bit(post),
+                    wire::Frame{.epoch = terms_.epoch,
+                                .scan = scan_,
+                                .heir = terms_.heir,
+                                .degraded = terms_.degraded,
+                                .halted = ledger.halted(),
+                                .sampled = witness ? Instant() : ledger.sampled[post],
+                                .owner = context_.address_of(wire::seat_of(terms_.epoch)),
+                                .listener = terms_.listener,
+                                .named = named,
+                                .entries = entries.written()});
+}
+
+}  // namespace vplc::controller

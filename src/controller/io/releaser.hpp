@@ -1,0 +1,57 @@
+#pragma once
+
+#include "controller/context.hpp"
+#include "controller/state/image.hpp"
+
+namespace vplc::controller {
+
+/// Sends the frames of the scan that the image holds, and sends them again until they are answered.
+class Releaser {
+ public:
+  struct Terms {
+    Epoch epoch{};
+    SeatIndex heir = wire::kNoSeat;
+    bool degraded = false;
+    Address listener;
+    /// The roster's members that may be given outputs.
+    std::uint64_t voters = UINT64_MAX;
+  };
+
+  Releaser(Context& context, Image& image) : context_(context), image_(image) {}
+
+  /// The image holds a new scan, or the copy has a new role. Nothing is sent until told.
+  void begin(ScanId scan);
+  void release(const Terms& terms, Instant now);
+  /// The other copy sends the frames. They are sent from here if no answer has come by `by`.
+  void watch(const Terms& terms, Instant by);
+  void on_answer(const wire::Answer& answer);
+  void poll(Instant now);
+
+  [[nodiscard]] Instant deadline() const { return retry_at_; }
+  [[nodiscard]] std::uint32_t retries() const { return retries_; }
+  /// Posts that have answered a frame of this scan, and the couplers in those answers.
+  [[nodiscard]] std::uint64_t heard() const { return heard_; }
+  [[nodiscard]] std::uint32_t couplers_heard() const { return couplers_heard_; }
+  /// Posts that answered lately, but not for this scan.
+  [[nodiscard]] std::uint64_t newly_silent() const { return posts() & ~heard_ & lively(); }
+
+ private:
+  [[nodiscard]] std::uint64_t posts() const;
+  [[nodiscard]] std::uint64_t lively() const { return heard_ | heard_last_ | heard_earlier_; }
+  [[nodiscard]] std::uint64_t pending() const { return posts() & ~applied_ & lively(); }
+  void send(wire::PostIndex post);
+
+  Context& context_;
+  Image& image_;
+  ScanId scan_;
+  Terms terms_;
+  std::uint64_t applied_ = 0;
+  std::uint64_t heard_ = 0;
+  std::uint64_t heard_last_ = 0;
+  std::uint64_t heard_earlier_ = 0;
+  std::uint32_t couplers_heard_ = 0;
+  std::uint32_t retries_ = 0;
+  Instant retry_at_ = kNever;
+};
+
+}  // namespace vplc::controller

@@ -1,0 +1,177 @@
+#include "controller/io/samples.hpp"
+
+namespace vplc::controller {
+namespace {
+
+constexpr std::size_t kEntryHeaderBytes = sizeof(Life) + 1;
+/// An answer to an older question than this may have been lying about anywhere.
+constexpr Cycle kOldestAnswerCycles = 2;
+constexpr Duration kWitnessProbeInterval = 10ms;
+constexpr std::uint32_t kSilentWitnessProbes = 3;
+
+/// The program's %I ends after its last variable. Inputs past that are dropped.
+void put_inputs(Image& image, Region area, std::uint32_t offset, ByteView bytes) {
+  if (offset >= area.size) return;
+  const Region target{area.offset + offset,
+                      std::min<std::uint32_t>(bytes.size(), area.size - offset)};
+  std::copy_n(bytes.begin(), target.size, &image.program()[target.offset]);
+  image.mark(target);
+}
+
+void put_status(Image& image, Region area, const CouplerMap& coupler, std::uint8_t status) {
+  if (coupler.status_offset) put_inputs(image, area, *coupler.status_offset, {&status, 1});
+}
+
+}  // namespace
+
+Samples::Samples(Context& context) : context_(context), segments_(context.spec.io.segments.size()) {
+  const std::vector<CouplerMap>& couplers = context.spec.io.couplers;
+  for (const wire::PostIndex post : Bits(context.segment_posts())) {
+    const Region voters = context.voters_at(post);
+    std::size_t most_bytes = 0;
+    for (std::size_t i = voters.offset; i < voters.end(); ++i) {
+      most_bytes += kEntryHeaderBytes + couplers[i].inputs.size;
+    }
+    segments_[post].entries.reserve(most_bytes);
+  }
+  for (const CouplerMap& coupler : couplers) {
+    validity_.push_back(std::min<std::int64_t>(coupler.watchdog / context.spec.period, UINT16_MAX));
+  }
+}
+
+void Samples::on_answer(const wire::Answer& answer, Cycle cycle, Instant arrived) {
+  if (answer.asked + kOldestAnswerCycles < cycle) return;
+  wire::Reader entries(answer.entries);
+  if (answer.post >= wire::kFirstWitness) {
+    Witness& witness = witnesses_[answer.post - wire::kFirstWitness];
+    witness.unanswered = 0;
+    return entries(witness.life);
+  }
+  Sample& sample = segments_[answer.post];
+  if (answer.clock == sample.clock && answer.sampled <= sample.sampled) return;
+
+  const std::uint32_t first = context_.voters_at(answer.post).offset;
+  std::array<Life, kMaxCouplersPerSegment> lives{};
+  for (const std::size_t i : Bits(answer.present)) {
+    entries(lives[i]);
+    entries.raw(1 + context_.spec.io.couplers[first + i].inputs.size);
+  }
+  if (!entries.complete()) return;
+  sample.clock = answer.clock;
+  sample.sampled = answer.sampled;
+  sample.arrived = arrived;
+  sample.silent_scans = 0;
+  sample.present = answer.present;
+  sample.lives = lives;
+  sample.entries.assign(answer.entries.begin(), answer.entries.end());
+}
+
+void Samples::forgive() {
+  for (Sample& sample : segments_) sample.silent_scans = 0;
+  for (Witness& witness : witnesses_) witness.unanswered = 0;
+}
+
+void Samples::count_scan(Cycle cycle, Instant now) {
+  bool answered = false;
+  for (Sample& sample : segments_) {
+    answered = answered || sample.silent_scans == 0;
+    if (sample.silent_scans <= context_.timing.silent_scans) ++sample.silent_scans;
+  }
+  if (answered || context_.other_seats() == 0 || now < next_witness_probe_) return;
+  next_witness_probe_ = now + kWitnessProbeInterval;
+  for (Witness& witness : witnesses_) {
+    if (++witness.unanswered > kSilentWitnessProbes) witness.life = 0;
+  }
+  context_.probe(context_.witness_posts(), cycle);
+}
+
+Roster Samples::propose(Roster roster, SeatIndex partner) const {
+  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
+    const Sample& sample = segments_[post];
+    const bool silent = sample.silent_scans > context_.timing.silent_scans;
+    // Only an answer since the last scan says what is there now.
+    if (!silent && (sample.silent_scans > 0 || sample.present == 0)) continue;
+    const Region voters = context_.voters_at(post);
+    for (std::size_t i = 0; i < voters.size; ++i) {
+      roster.set(voters.offset + i, silent ? 0 : sample.lives[i]);
+    }
+  }
+  const bool has_couplers = (roster.members & kCouplerVoters) != 0;
+  const SeatIndex witness = has_couplers ? wire::kNoSeat : best_witness(partner);
+  if (!has_couplers && witness == wire::kNoSeat) return roster;
+  for (const std::size_t voter : Bits(roster.members & ~kCouplerVoters)) roster.set(voter, 0);
+  if (!has_couplers) roster.set(wire::kFirstWitness + witness, witnesses_[witness].life);
+  return roster;
+}
+
+SeatIndex Samples::best_witness(SeatIndex partner) const {
+  const Spec& spec = context_.spec;
+  const auto shares_rack = [&](SeatIndex seat, SeatIndex copy) {
+    return copy != wire::kNoSeat && spec.seats[seat].rack == spec.seats[copy].rack;
+  };
+  const auto drawbacks = [&](SeatIndex seat) {
+    return std::tuple(seat == partner, seat == spec.seat,
+                      shares_rack(seat, spec.seat) || shares_rack(seat, partner));
+  };
+  SeatIndex best = wire::kNoSeat;
+  for (const SeatIndex seat : Bits(context_.all_seats())) {
+    if (witnesses_[seat].life == 0) continue;
+    if (best == wire::kNoSeat || drawbacks(seat) < drawbacks(best)) best = seat;
+  }
+  return best;
+}
+
+Samples::Taken Samples::take(Image& image, Instant now) const {
+  const Ledger& ledger = image.ledger();
+  Taken taken;
+  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
+    const Sample& sample = segments_[post];
+    const bool unused =
+        sample.clock != ledger.clocks[post] || sample.sampled > ledger.sampled[post];
+    const bool recent = sample.arrived > now - context_.timing.period * kOldestAnswerCycles;
+    if (unused && recent) taken.refreshed |= take_sample(image, post);
+  }
+  taken.valid = taken.refreshed;
+  for (const std::size_t coupler : Bits((bit(validity_.size()) - 1) & ~taken.refreshed)) {
+    age(image, coupler);
+    if (ledger.valid_for[coupler] > 0) taken.valid |= bit(coupler);
+  }
+  return taken;
+}
+
+std::uint64_t Samples::take_sample(Image& image, wire::PostIndex post) const {
+  const Ledger& ledger = image.ledger();
+  const Sample& sample = segments_[post];
+  const Region area = context_.spec.program->inputs();
+  const std::uint32_t first = context_.voters_at(post).offset;
+  std::uint64_t refreshed = 0;
+  wire::Reader entries(sample.entries);
+  for (const std::size_t i : Bits(sample.present)) {
+    const CouplerMap& coupler = context_.spec.io.couplers[first + i];
+    Life life = 0;
+    std::uint8_t status = 0;
+    entries(life, status);
+    const ByteView inputs = entries.raw(coupler.inputs.size);
+    if (!ledger.roster.has(first + i, life)) continue;
+    put_inputs(image, area, coupler.inputs.offset, inputs);
+    put_status(image, area, coupler, status);
+    image.set(ledger.valid_for[first + i], validity_[first + i]);
+    refreshed |= bit(first + i);
+  }
+  if (refreshed != 0) {
+    image.set(ledger.sampled[post], sample.sampled);
+    image.set(ledger.clocks[post], sample.clock);
+  }
+  return refreshed;
+}
+
+void Samples::age(Image& image, std::size_t coupler) const {
+  const std::uint16_t& valid_for = image.ledger().valid_for[coupler];
+  if (valid_for > 0) image.set(valid_for, valid_for - 1);
+  const CouplerMap& map = context_.spec.io.couplers[coupler];
+  const Region area = context_.spec.program->inputs();
+  put_status(image, area, map, valid_for > 0 ? kStatusValid : 0);
+  if (valid_for == 0) put_inputs(image, area, map.inputs.offset, map.substitute);
+}
+
+}  // namespace vplc::controller

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "controller/context.hpp"
+#include "controller/state/image.hpp"
+
+namespace vplc::controller {
+
+/// The newest answer from each post: inputs for the next scan, and which voters are alive.
+class Samples {
+ public:
+  explicit Samples(Context& context);
+
+  /// Keeps the answer if it is well-formed, and the newest. `cycle` is the copy's own.
+  void on_answer(const wire::Answer& answer, Cycle cycle, Instant arrived);
+
+  /// Forgets who has been silent, as a copy that was not asking must.
+  void forgive();
+
+  /// Counts another scan in which the posts could have answered, and looks for a witness while
+  /// no segment does.
+  void count_scan(Cycle cycle, Instant now);
+
+  /// `roster` with the silent dropped and the new admitted.
+  [[nodiscard]] Roster propose(Roster roster, SeatIndex partner) const;
+
+  struct Taken {
+    std::uint64_t refreshed = 0;
+    std::uint64_t valid = 0;
+  };
+  /// Writes the unused samples of the roster's couplers into %I, with their status bytes.
+  Taken take(Image& image, Instant now) const;
+
+ private:
+  struct Sample {
+    Life clock = 0;
+    Instant sampled;
+    Instant arrived = Instant::min();
+    std::uint32_t silent_scans = 0;
+    wire::CouplerMask present = 0;
+    std::array<Life, kMaxCouplersPerSegment> lives{};
+    Bytes entries;
+  };
+  struct Witness {
+    Life life = 0;
+    std::uint32_t unanswered = 0;
+  };
+
+  [[nodiscard]] std::uint64_t take_sample(Image& image, wire::PostIndex post) const;
+  void age(Image& image, std::size_t coupler) const;
+  [[nodiscard]] SeatIndex best_witness(SeatIndex partner) const;
+
+  Context& context_;
+  std::vector<Sample> segments_;
+  /// For each coupler, how many scans a sample stays valid.
+  std::vector<std::uint16_t> validity_;
+  std::array<Witness, kMaxSeats> witnesses_{};
+  Instant next_witness_probe_ = Instant::min();
+};
+
+}  // namespace vplc::controller

@@ -1,0 +1,98 @@
+#include "controller/roles/clients.hpp"
+
+#include <algorithm>
+
+#include "wire/patch.hpp"
+
+namespace vplc::controller {
+
+using MaybeOutcome = std::optional<Outcome>;
+
+void Clients::finish_where(auto&& outcome_of) {
+  std::size_t kept = 0;
+  for (Entry& entry : entries()) {
+    if (const MaybeOutcome outcome = outcome_of(entry)) {
+      entry.request->finish(*outcome);
+    } else {
+      entries_[kept++] = entry;
+    }
+  }
+  count_ = kept;
+}
+
+Clients::~Clients() {
+  finish_where([](Entry&) { return Outcome::not_owner; });
+}
+
+void Clients::submit(Request& request) {
+  if (count_ == kMostWaiting) return request.finish(Outcome::busy);
+  entries_[count_++] = {&request};
+}
+
+std::span<const ByteView> Clients::apply_writes(Image& image) {
+  const Ledger& ledger = image.ledger();
+  std::size_t applied = 0;
+  for (const Entry& entry : entries()) {
+    const Request& request = *entry.request;
+    if (entry.stage != Stage::waiting || request.kind != Request::Kind::write) continue;
+    // Counting a retry too makes every copy save this scan at once.
+    image.set(ledger.write_count, ledger.write_count + 1);
+    if (std::ranges::find(ledger.writes, request.id) != ledger.writes.end()) continue;
+    image.set(ledger.writes[ledger.write_count % ledger.writes.size()], request.id);
+    wire::apply_patches(request.bytes, image.program(), [&](Region region) { image.mark(region); });
+    applied_[applied++] = request.bytes;
+    if (request.command == RunCommand::none) continue;
+    image.set(ledger.stopped, request.command == RunCommand::stop ? 1 : 0);
+    if (request.command == RunCommand::run) image.set(ledger.fault_kind, st::FaultKind::none);
+  }
+  return {applied_.data(), applied};
+}
+
+void Clients::joined(ScanId scan) {
+  for (Entry& entry : entries()) {
+    if (entry.stage != Stage::waiting) continue;
+    entry.stage = Stage::in_scan;
+    entry.request->scan = scan;
+  }
+}
+
+void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
+  finish_where([&](Entry& entry) -> MaybeOutcome {
+    if (entry.stage != Stage::in_scan) return std::nullopt;
+    entry.stage = Stage::secure;
+    Request& request = *entry.request;
+    if (request.kind != Request::Kind::read) return std::nullopt;
+    request.scan = scan;
+    request.copies = copies;
+    std::ranges::copy(image.program().subspan(request.region.offset, request.region.size),
+                      request.bytes.begin());
+    return Outcome::done;
+  });
+}
+
+void Clients::saved(Cycle cycle, std::uint8_t copies) {
+  finish_where([&](Entry& entry) -> MaybeOutcome {
+    if (entry.stage != Stage::secure || entry.request->scan.cycle > cycle) return std::nullopt;
+    entry.request->copies = copies;
+    return Outcome::done;
+  });
+}
+
+void Clients::expire(Instant now) {
+  finish_where([&](Entry& entry) -> MaybeOutcome {
+    if (now < entry.request->deadline) return std::nullopt;
+    return entry.stage == Stage::secure ? Outcome::not_saved : Outcome::timed_out;
+  });
+}
+
+bool Clients::want_secure_scan() const {
+  return std::ranges::any_of(entries(), [](Entry entry) { return entry.stage != Stage::secure; });
+}
+
+Instant Clients::deadline() const {
+  Instant first = kNever;
+  for (const Entry& entry : entries()) first = std::min(first, entry.request->deadline);
+  return first;
+}
+
+}  // namespace vplc::controller

@@ -1,0 +1,65 @@
+#include "controller/roles/copy.hpp"
+
+namespace vplc::controller {
+
+Copy::Copy(Context& seat_context, Storage& seat_storage)
+    : context(seat_context),
+      storage(seat_storage),
+      image(context.spec.initial_image->size()),
+      samples(context),
+      releaser(context, image),
+      planner(context),
+      record_buffer(image.most_delta_bytes()),
+      bulk_buffer(image.most_delta_bytes()),
+      life(context.services.draw()) {}
+
+Cycle Copy::saved_cycle() const {
+  return lineage.holds(storage.confirmed()) ? storage.confirmed().cycle : 0;
+}
+
+void Copy::advance(ScanId scan) {
+  held = scan;
+  lineage.add(scan);
+  releaser.begin(scan);
+  storage.cancel_retry();
+}
+
+void Copy::renounce() {
+  life = context.services.draw();
+  base = Epoch::none;
+}
+
+void Copy::discard() {
+  note(Milestone::mismatch);
+  renounce();
+  lineage = {};
+  held = fallback = {};
+  releaser.begin({});
+  storage.cancel_retry();
+}
+
+bool Copy::audit(bool thorough) {
+  if (thorough ? image.intact() : image.spot_check()) return true;
+  if (!image.repair()) {
+    discard();
+    return false;
+  }
+  note(Milestone::mismatch);
+  return true;
+}
+
+wire::Sync Copy::announcement(Rival to, wire::Standing standing, Instant now) const {
+  return {.epoch = epoch,
+          .owner_life = life,
+          .life = to.life,
+          .standing = standing,
+          .scan = held,
+          .next_scan = due - now,
+          .scan_allowance = scan_allowance};
+}
+
+void Copy::ask_to_give_up(Rival rival, Epoch asking_epoch) {
+  context.to_seat(rival.seat, wire::Dismiss{base, asking_epoch, life, rival.life});
+}
+
+}  // namespace vplc::controller

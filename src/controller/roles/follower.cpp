@@ -1,0 +1,194 @@
+#include "controller/roles/follower.hpp"
+
+namespace vplc::controller {
+
+using wire::Duty;
+using wire::Progress;
+using wire::Standing;
+
+Follower::Follower(Copy& copy, Turn turn) : copy_(copy), heard_at_(copy.context.now()) {
+  const Timing& timing = copy.context.timing;
+  copy.releaser.begin(copy.held);
+  if (turn == Turn::yield) claim_at_ = heard_at_ + timing.suspicion;
+  if (turn == Turn::give_up) heard_at_ -= timing.abandonment;
+  if (turn == Turn::offer) {
+    offer_ = copy.highest = wire::epoch_above(copy.highest, copy.rivals.first().seat);
+    claim_at_ = std::max(heard_at_, copy.due) + timing.suspicion;
+    send_offer(heard_at_);
+  }
+}
+
+void Follower::send_offer(Instant now) {
+  const Rival standby = copy_.rivals.first();
+  wire::Sync sync = copy_.announcement(standby, Standing::paired, now);
+  sync.handover = offer_;
+  copy_.context.to_seat(standby.seat, sync);
+  offer_again_at_ = now + copy_.context.timing.record_retry;
+}
+
+bool Follower::is_standby() const {
+  return paired() && claim_at_ != kNever;
+}
+
+Turn Follower::on_sync(const wire::Sync& sync, Instant arrived) {
+  if (sync.epoch < std::max(copy_.epoch, copy_.base)) return Turn::stay;
+  if (sync.epoch > copy_.epoch) follow(sync);
+  if (adopted_ && sync.scan.cycle < copy_.held.cycle) return Turn::stay;
+  expect_next_scan(sync, arrived);
+
+  const Standing standing = sync.life == copy_.life ? sync.standing : Standing::learner;
+  const bool held_before = copy_.held == sync.scan;
+  const Progress progress = held_before ? Progress::holds : receive(sync, standing);
+  if (progress != Progress::holds) {
+    if (sync.fragment + 1 >= sync.fragments) acknowledge(progress, sync.scan.cycle);
+    return Turn::stay;
+  }
+  adopted_ = true;
+  if (standing == Standing::paired && !paired()) {
+    copy_.base = sync.epoch;
+    copy_.agreed = copy_.ledger().roster;
+  }
+  return on_holding(sync, !held_before, arrived);
+}
+
+void Follower::follow(const wire::Sync& sync) {
+  copy_.epoch = sync.epoch;
+  copy_.learn_of(sync.epoch);
+  copy_.rivals.set({wire::seat_of(sync.epoch), sync.owner_life});
+  copy_.releaser.begin(copy_.held);
+  announced_ = 0;
+  adopted_ = probing_ = false;
+  offer_again_at_ = kNever;
+}
+
+void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
+  if (sync.scan.cycle < announced_) return;
+  const Timing& timing = copy_.context.timing;
+  announced_ = sync.scan.cycle;
+  heard_at_ = arrived;
+  copy_.due = arrived + std::clamp(sync.next_scan, -timing.period, timing.period * 2);
+  copy_.scan_allowance = std::clamp(sync.scan_allowance, Duration(), timing.period);
+  claim_at_ = std::max(copy_.due + copy_.scan_allowance, arrived) + timing.suspicion;
+  // If the owner dies in the middle of a record, its scan has to be computed here.
+  if (paired() && sync.scan != copy_.held && sync.fragments > 1) {
+    const Duration sending = copy_.context.services.record_pacer.time_for(
+        static_cast<std::size_t>(sync.fragments) * wire::kFragmentBytes);
+    copy_.due -= timing.period;
+    claim_at_ = copy_.due + copy_.scan_allowance + timing.suspicion +
+                std::min(sending, timing.bulk_allowance);
+  }
+}
+
+Progress Follower::receive(const wire::Sync& sync, Standing standing) {
+  const bool whole = !sync.from;
+  // A deposed owner's last scan was never released if the new owner went on without it.
+  const bool undo = !whole && !adopted_ && sync.from == copy_.fallback;
+  if (sync.fragments == 0 || !(whole || undo || sync.from == copy_.held)) return Progress::behind;
+  const std::optional<ByteView> delta = reassembly_.add(sync, copy_.bulk_buffer);
+  if (!delta) return Progress::partial;
+
+  if (undo) {
+    copy_.image.undo();
+    copy_.lineage.drop_last();
+  }
+  if (!copy_.image.apply(*delta, sync.scan.cycle, sync.checksum, whole)) {
+    copy_.discard();
+    adopted_ = false;
+    return Progress::behind;
+  }
+  if (whole) copy_.lineage = {};
+  // Its roster may now have voters that know nothing of the epochs since its base.
+  if (standing == Standing::learner) copy_.base = Epoch::none;
+  copy_.fallback = {};
+  copy_.advance(sync.scan);
+  if (copy_.agreed != copy_.ledger().roster) copy_.agreed = copy_.ledger().roster;
+  probing_ = false;
+  return Progress::holds;
+}
+
+Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arrived) {
+  expect_next_scan(sync, arrived);
+  if (paired() && sync.handover > sync.epoch &&
+      wire::seat_of(sync.handover) == copy_.context.spec.seat) {
+    copy_.base = sync.handover;
+    return Turn::inherit;
+  }
+  if (just_applied || sync.fragments == 0) {
+    copy_.context.note(Milestone::held, copy_.held.epoch, copy_.held.cycle);
+    if (paired()) perform(sync.duty, arrived);
+  }
+  acknowledge(probing_ ? Progress::probed : Progress::holds, sync.scan.cycle);
+  if (just_applied && !copy_.audit(false)) {
+    adopted_ = false;
+    return Turn::stay;
+  }
+  if (copy_.ledger().final != 0 && paired()) {
+    claim_at_ = kNever;
+    heard_at_ -= copy_.context.timing.abandonment;
+    copy_.storage.save(copy_.image, {copy_.held, copy_.highest, true, true});
+  } else {
+    copy_.storage.keep(copy_.image, copy_.held, copy_.highest, arrived);
+  }
+  return Turn::stay;
+}
+
+void Follower::perform(Duty duty, Instant arrived) {
+  Releaser& releaser = copy_.releaser;
+  Releaser::Terms terms{.epoch = copy_.epoch};
+  if (duty == Duty::release) {
+    releaser.release(terms, arrived);
+    releaser.watch(terms, kNever);  // The answers go to the owner, so resending is up to it.
+    return;
+  }
+  terms.listener = copy_.context.address();
+  if (duty == Duty::watch) releaser.watch(terms, arrived + copy_.context.timing.suspicion);
+  if (duty == Duty::probe) {
+    probing_ = true;
+    releaser.begin(copy_.held);
+    releaser.release(terms, arrived);
+  }
+}
+
+void Follower::acknowledge(Progress progress, Cycle asked) {
+  Context& context = copy_.context;
+  context.to_seat(
+      wire::seat_of(copy_.epoch),
+      wire::Ack{.seat = context.spec.seat,
+                .life = copy_.life,
+                .epoch = copy_.epoch,
+                .progress = progress,
+                .asked = asked,
+                .held = copy_.held,
+                .fallback = copy_.fallback,
+                .paired = paired(),
+                .leaving = context.services.presence != Presence::serving,
+                .unsaved = copy_.held.cycle - copy_.saved_cycle(),
+                .couplers_heard = static_cast<std::uint8_t>(copy_.releaser.couplers_heard()),
+                .missing = progress == Progress::partial ? reassembly_.missing() : ByteView()});
+}
+
+Turn Follower::on_answer(const wire::Answer& answer) {
+  copy_.releaser.on_answer(answer);
+  if (probing_ && answer.asked == copy_.held.cycle) acknowledge(Progress::probed, answer.asked);
+  return Turn::stay;
+}
+
+void Follower::on_saved(const Checkpoint& checkpoint) {
+  if (checkpoint.urgent && paired() && adopted_) acknowledge(Progress::holds, copy_.held.cycle);
+}
+
+Turn Follower::poll(Instant drained) {
+  if (drained >= claim_at_) {
+    claim_at_ = kNever;
+    if (copy_.has_base()) return Turn::claim;
+  }
+  if (drained >= offer_again_at_) send_offer(copy_.context.now());
+  copy_.releaser.poll(drained);
+  return Turn::stay;
+}
+
+Instant Follower::deadline() const {
+  return std::min({claim_at_, offer_again_at_, copy_.releaser.deadline()});
+}
+
+}  // namespace vplc::controller

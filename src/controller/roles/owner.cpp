@@ -1,0 +1,261 @@
+#include "controller/roles/owner.hpp"
+
+namespace vplc::controller {
+namespace {
+
+using wire::Duty;
+
+constexpr Duration kFirstStandbyWait = 1s;
+constexpr Duration kReviewInterval = 50ms;
+/// Long enough for a survey to show whether any other host would take the controller.
+constexpr Duration kShutdownWait = 300ms;
+
+Copy& enter_epoch(Copy& copy, Turn turn) {
+  const bool was_owner = wire::seat_of(copy.epoch) == copy.context.spec.seat;
+  const SeatIndex former_owner = wire::seat_of(copy.epoch);
+  copy.epoch = copy.base;
+  copy.learn_of(copy.epoch);
+  copy.planner.recall(copy.ledger());
+  copy.releaser.begin(copy.held);
+  if (!was_owner) copy.samples.forgive();
+  if (turn == Turn::inherit) copy.note(Milestone::handed_over);
+  if (turn == Turn::win) copy.note(was_owner ? Milestone::went_on_alone : Milestone::took_over);
+  if (turn == Turn::win && !was_owner) copy.planner.strike(former_owner);
+  return copy;
+}
+
+}  // namespace
+
+Owner::Owner(Copy& copy, Turn turn)
+    : copy_(enter_epoch(copy, turn)),
+      began_(copy.context.now()),
+      partners_(copy, turn == Turn::inherit, began_),
+      next_review_(began_) {
+  if (turn == Turn::stay && copy.context.other_seats() != 0) {
+    first_scan_by_ = began_ + kFirstStandbyWait;
+  }
+  proceed(began_);
+}
+
+bool Owner::may_scan(Instant now) const {
+  if (copy_.ledger().final != 0) return false;
+  return partners_.standby() != nullptr ||
+         (!copy_.context.spec.stop_on_standby_loss && now >= first_scan_by_);
+}
+
+bool Owner::should_end_run(Instant now) const {
+  const Services& services = copy_.context.services;
+  if (services.presence != Presence::shutting_down || copy_.ledger().final != 0) return false;
+  const Link* standby = partners_.standby();
+  return now - services.presence_since >= kShutdownWait && !copy_.planner.any_willing() &&
+         !partners_.replacing() && (standby == nullptr || standby->leaving());
+}
+
+Releaser::Terms Owner::terms() const {
+  Releaser::Terms terms{.epoch = copy_.epoch, .heir = partners_.heir()};
+  if (const Link* standby = partners_.standby()) {
+    const Context& context = copy_.context;
+    if (!context.spec.standby_releases) terms.listener = context.address_of(standby->peer().seat);
+  } else {
+    terms.degraded = true;
+    if (!partners_.sealed()) terms.voters = copy_.agreed.shared_with(copy_.ledger().roster);
+  }
+  return terms;
+}
+
+Turn Owner::scan() {
+  Context& context = copy_.context;
+  const Instant began = context.now();
+  const bool final = should_end_run(began);
+  if (!final && !may_scan(began)) {
+    // Keeps the inputs fresh for the moment when it may.
+    schedule_next_scan(copy_, began);
+    context.probe(context.segment_posts(), copy_.held.cycle);
+    return Turn::stay;
+  }
+  const bool paired = partners_.standby() != nullptr;
+  Roster roster = copy_.samples.propose(copy_.ledger().roster, partners_.partner().seat);
+  if (!paired && !partners_.sealed()) {
+    if (roster != copy_.ledger().roster) partners_.need_seal(began);
+    roster = copy_.ledger().roster;
+  }
+  const std::optional<Record> record = run_scan(copy_, clients_, {roster, final}, began);
+  if (!record) return Turn::give_up;
+
+  const Instant now = context.now();
+  const bool delegate = paired && context.spec.standby_releases && !partners_.replacing();
+  const Duty duty = delegate ? Duty::release : partners_.replacing() ? Duty::none : Duty::watch;
+  partners_.send_record(*record, duty, now);
+  copy_.samples.count_scan(copy_.held.cycle, now);
+  first_scan_by_ = Instant::min();
+  frames_ = delegate ? Frames::left_to_standby : Frames::withheld;
+  secure_ = probing_ = false;
+  review_at_ = kNever;
+  if (paired) {
+    const Duration sending = context.services.record_pacer.time_for(record->changes.size());
+    claim_at_ = now + context.timing.suspicion + std::min(sending, context.timing.bulk_allowance);
+  } else {
+    ++context.services.counters.degraded_scans;
+  }
+  return proceed(now);
+}
+
+/// Takes the newest scan as far as the other copies allow.
+Turn Owner::proceed(Instant now) {
+  const Timing& timing = copy_.context.timing;
+  if (partners_.awaited()) {
+    claim_at_ = std::min(claim_at_, now + timing.suspicion + timing.bulk_allowance);
+    return Turn::stay;
+  }
+  claim_at_ = kNever;
+  const bool paired = partners_.standby() != nullptr;
+  if ((paired || partners_.sealed()) && copy_.agreed != copy_.ledger().roster) {
+    copy_.agreed = copy_.ledger().roster;
+  }
+  const bool may_release = paired || !copy_.context.spec.stop_on_standby_loss;
+  if (frames_ != Frames::sent && may_release) {
+    if (paired) copy_.note(Milestone::acknowledged);
+    if (frames_ == Frames::left_to_standby) {
+      copy_.releaser.watch(terms(), now + timing.frame_retry);
+    } else {
+      copy_.releaser.release(terms(), now);
+    }
+    frames_ = Frames::sent;
+    if (paired && now >= next_review_) review_at_ = now + timing.frame_retry;
+    if (paired) paired_since_ = std::min(paired_since_, now);
+  }
+  copy_.storage.keep(copy_.image, copy_.held, copy_.highest, now);
+  if (clients_.want_secure_scan() || copy_.ledger().final != 0) partners_.need_seal(now);
+  return check_secure();
+}
+
+Turn Owner::check_secure() {
+  const bool paired = partners_.standby() != nullptr;
+  const bool final = copy_.ledger().final != 0;
+  if (!secure_) {
+    // With no standby to vouch for it, a voter's answer shows that the owner is not deposed.
+    const bool vouched = copy_.releaser.heard() != 0 || copy_.ledger().roster.members == 0 || final;
+    secure_ = paired ? !partners_.awaited() : partners_.sealed() && vouched;
+    if (secure_) clients_.secured(copy_.image, copy_.held, paired ? 2 : 1);
+  }
+  confirm_writes();
+  if (!secure_ || !final) return Turn::stay;
+  copy_.storage.save(copy_.image, {copy_.held, copy_.highest, true, true});
+  copy_.note(Milestone::stopped_cleanly);
+  copy_.renounce();
+  return Turn::give_up;
+}
+
+void Owner::confirm_writes() {
+  if (clients_.empty()) return;
+  const Link* standby = partners_.standby();
+  const Cycle own = copy_.saved_cycle();
+  clients_.saved(standby != nullptr ? std::min(own, standby->saved_cycle()) : own,
+                 standby != nullptr ? 2 : 1);
+}
+
+Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
+  if (ack.epoch != copy_.epoch) return Turn::stay;
+  partners_.on_ack(ack, arrived);
+  const Turn turn = proceed(arrived);
+  const Link* standby = partners_.standby();
+  const bool probed = probing_ && ack.progress == wire::Progress::probed &&
+                      ack.held == copy_.held && standby != nullptr &&
+                      standby->peer().life == ack.life;
+  return turn == Turn::stay && probed ? on_probed(ack.couplers_heard) : turn;
+}
+
+Turn Owner::on_answer(const wire::Answer& answer) {
+  if (answer.committed > copy_.epoch) return Turn::yield;
+  if (answer.promised > copy_.epoch) return Turn::claim;
+  copy_.releaser.on_answer(answer);
+  return secure_ ? Turn::stay : check_secure();
+}
+
+Turn Owner::on_vote(const wire::Vote& vote, Instant arrived) {
+  partners_.on_vote(vote, arrived);
+  return proceed(arrived);
+}
+
+Turn Owner::on_dismissed(Life life) {
+  const SeatIndex before = partners_.partner().seat;
+  partners_.on_dismissed(life);
+  if (partners_.partner().seat != before) paired_since_ = kNever;
+  return proceed(copy_.context.now());
+}
+
+void Owner::on_report(const wire::Report& report, Instant arrived) {
+  copy_.learn_of(report.started);
+  partners_.on_report(report, arrived);
+}
+
+/// Has the standby try the couplers, if it might be the better owner.
+void Owner::review(Instant now) {
+  Link* standby = partners_.standby();
+  const std::uint64_t segments = copy_.context.segment_posts();
+  const bool hears_all = (copy_.releaser.heard() & segments) == segments;
+  const bool due_to_move = now - copy_.context.timing.probation >= paired_since_ &&
+                           copy_.planner.should_hand_over(partners_.partner());
+  review_at_ = kNever;
+  next_review_ = now + kReviewInterval;
+  if (standby == nullptr || probing_ || (hears_all && !due_to_move)) return;
+  probing_ = true;
+  standby->ask_to_probe(now);
+}
+
+Turn Owner::on_probed(std::uint32_t couplers_heard) {
+  if (partners_.replacing() || partners_.awaited() || copy_.ledger().final != 0) return Turn::stay;
+  const std::uint32_t own = copy_.releaser.couplers_heard();
+  const bool better = couplers_heard > own || (couplers_heard == own &&
+                                               copy_.planner.should_hand_over(partners_.partner()));
+  return better ? Turn::offer : Turn::stay;
+}
+
+Turn Owner::poll(Instant drained) {
+  clients_.expire(drained);
+  if (drained >= claim_at_) {
+    partners_.blame_latecomers();
+    return Turn::claim;
+  }
+  // Unsealed, it can neither admit a coupler nor pair. As a claimant it is seen to be stuck.
+  if (drained - copy_.context.timing.abandonment >= partners_.sealing_since()) return Turn::claim;
+  if (!partners_.awaited()) {
+    if (should_end_run(drained)) copy_.due = std::min(copy_.due, drained);
+    if (drained >= copy_.due) return scan();
+  }
+  const std::uint32_t retries = copy_.releaser.retries();
+  copy_.releaser.poll(drained);
+  const bool cut_off =
+      retries == 1 && copy_.releaser.retries() == 2 && copy_.releaser.newly_silent() != 0;
+  if (cut_off || drained >= review_at_) review(drained);
+  partners_.poll(drained);
+  return proceed(drained);
+}
+
+Instant Owner::deadline() const {
+  return std::min({partners_.awaited() ? claim_at_ : copy_.due, partners_.deadline(),
+                   copy_.releaser.deadline(), review_at_, clients_.deadline()});
+}
+
+void Owner::describe(SeatStatus& status) const {
+  const Ledger& ledger = copy_.ledger();
+  const Link* standby = partners_.standby();
+  const bool in_sync = standby != nullptr && standby->confirmed();
+  status.role = Role::owner;
+  status.fault = ledger.fault();
+  if (in_sync) status.standby = standby->peer().seat;
+  for (std::size_t coupler = 0; coupler < copy_.context.spec.io.couplers.size(); ++coupler) {
+    if (ledger.valid_for[coupler] > 0) status.valid_couplers |= bit(coupler);
+  }
+  if (ledger.fault()) {
+    status.state = RunState::faulted;
+  } else if (first_scan_by_ != Instant::min()) {
+    status.state = RunState::starting;
+  } else if (ledger.halted() || (!in_sync && copy_.context.spec.stop_on_standby_loss)) {
+    status.state = RunState::stopped;
+  } else {
+    status.state = in_sync ? RunState::protected_ : RunState::degraded;
+  }
+}
+
+}  // namespace vplc::controller

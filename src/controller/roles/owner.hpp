@@ -1,0 +1,59 @@
+// The copy that scans. It keeps these invariants:
+//  - While any copy is paired, a scan's frames go out only once all such copies hold it, and no
+//    scan starts before that. With none paired, every frame is flagged degraded.
+//  - It changes the roster only while it is paired or sealed.
+//  - Clients see only secure scans.
+#pragma once
+
+#include "controller/roles/partners.hpp"
+#include "controller/status.hpp"
+
+namespace vplc::controller {
+
+class Owner {
+ public:
+  /// Owns `copy.base`. `turn` is how it came to, or Turn::stay at the start of a run.
+  Owner(Copy& copy, Turn turn);
+
+  Turn on_ack(const wire::Ack& ack, Instant arrived);
+  Turn on_answer(const wire::Answer& answer);
+  Turn on_vote(const wire::Vote& vote, Instant arrived);
+  Turn on_dismissed(Life life);
+  void on_report(const wire::Report& report, Instant arrived);
+  void on_saved() { confirm_writes(); }
+  void submit(Request& request) { clients_.submit(request); }
+  Turn poll(Instant drained);
+
+  [[nodiscard]] Instant deadline() const;
+  void describe(SeatStatus& status) const;
+
+ private:
+  enum class Frames : std::uint8_t { withheld, left_to_standby, sent };
+
+  [[nodiscard]] bool may_scan(Instant now) const;
+  [[nodiscard]] bool should_end_run(Instant now) const;
+  [[nodiscard]] Releaser::Terms terms() const;
+  Turn scan();
+  Turn proceed(Instant now);
+  Turn check_secure();
+  void confirm_writes();
+  void review(Instant now);
+  Turn on_probed(std::uint32_t couplers_heard);
+
+  Copy& copy_;
+  Instant began_;
+  Partners partners_;
+  Clients clients_;
+  Frames frames_ = Frames::withheld;
+  bool secure_ = false;
+  /// At the start of a run, the first scan waits until then for a standby.
+  Instant first_scan_by_ = Instant::min();
+  Instant claim_at_ = kNever;
+  /// Since when the standby has been a candidate for taking the controller over.
+  Instant paired_since_ = kNever;
+  Instant review_at_ = kNever;
+  Instant next_review_;
+  bool probing_ = false;
+};
+
+}  // namespace vplc::controller

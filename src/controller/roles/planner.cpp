@@ -1,0 +1,100 @@
+#include "controller/roles/planner.hpp"
+
+#include <utility>
+
+namespace vplc::controller {
+namespace {
+
+constexpr std::uint64_t kStrikesToShun = 4;
+constexpr std::uint64_t kMostDoublings = 6;
+constexpr Duration kFirstShunTime = 2s;
+/// When a whole plant stops, its hosts are told within this time. No copy need move for that.
+constexpr Duration kNoticeTime = 100ms;
+
+}  // namespace
+
+void Planner::recall(const Ledger& ledger) {
+  for (const SeatIndex seat : Bits(context_.all_seats())) {
+    if (ledger.strikes[seat].last > strikes_[seat].last) strikes_[seat] = ledger.strikes[seat];
+  }
+  time_ = ledger.time;
+  willing_ = answered_ = 0;
+}
+
+Duration Planner::shun_time(std::uint64_t count) const {
+  if (count < kStrikesToShun) return {};
+  return std::max(kFirstShunTime, context_.timing.period * 30) *
+         bit(std::min(count - kStrikesToShun, kMostDoublings));
+}
+
+void Planner::strike(SeatIndex seat) {
+  Strikes& strikes = strikes_[seat];
+  if (shunned(seat)) return;
+  const Duration memory = 2 * shun_time(strikes.count) + context_.timing.period * 30;
+  strikes = {time_, time_ - strikes.last <= memory ? strikes.count + 1 : 1};
+}
+
+bool Planner::shunned(SeatIndex seat) const {
+  return time_ - strikes_[seat].last < shun_time(strikes_[seat].count);
+}
+
+void Planner::survey() {
+  willing_ &= std::exchange(answered_, 0);
+  ticket_ = context_.services.draw();
+  for (const SeatIndex seat : Bits(context_.other_seats())) {
+    context_.to_seat(seat, wire::Survey{context_.spec.seat, ticket_});
+  }
+}
+
+void Planner::on_report(const wire::Report& report) {
+  if (report.ticket != ticket_) return;
+  if (!report.willing || report.program != context_.fingerprint) return forget(report.seat);
+  willing_ |= bit(report.seat);
+  answered_ |= bit(report.seat);
+}
+
+bool Planner::leaving() const {
+  const Services& services = context_.services;
+  return services.presence != Presence::serving &&
+         context_.now() - services.presence_since >= kNoticeTime;
+}
+
+bool Planner::unfit(SeatIndex seat, Partner partner) const {
+  return shunned(seat) || (seat == context_.spec.seat && leaving()) ||
+         (seat == partner.seat && partner.leaving);
+}
+
+bool Planner::content(Partner partner) const {
+  return context_.spec.seat == 0 && partner.seat == 1 && !unfit(0, partner) && !unfit(1, partner);
+}
+
+SeatIndex Planner::best_owner(Partner partner) const {
+  for (const SeatIndex seat : Bits(context_.all_seats())) {
+    const bool up = seat == context_.spec.seat || seat == partner.seat || has_bit(willing_, seat);
+    if (up && !unfit(seat, partner)) return seat;
+  }
+  return context_.spec.seat;
+}
+
+SeatIndex Planner::best_partner(Partner partner) const {
+  const Spec& spec = context_.spec;
+  const bool has_partner = partner.seat != wire::kNoSeat;
+  const SeatIndex owner = best_owner(partner);
+  if (has_partner && owner != spec.seat) return owner;
+
+  const auto drawbacks = [&](SeatIndex seat) {
+    return std::tuple(seat == partner.seat && partner.leaving, shunned(seat),
+                      spec.seats[seat].rack == spec.seats[spec.seat].rack, seat);
+  };
+  SeatIndex best = partner.seat;
+  for (const SeatIndex seat : Bits(willing_)) {
+    if (best == wire::kNoSeat || drawbacks(seat) < drawbacks(best)) best = seat;
+  }
+  return best;
+}
+
+bool Planner::should_hand_over(Partner partner) const {
+  return best_owner(partner) == partner.seat;
+}
+
+}  // namespace vplc::controller

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "controller/io/outbox.hpp"
+#include "controller/io/pacer.hpp"
+#include "controller/lane.hpp"
+
+namespace vplc::controller {
+
+/// What the seats of one lane share.
+struct Services {
+  Services(const LaneConfig& lane_config, Platform& lane_platform, Observer* lane_observer)
+      : config(lane_config),
+        platform(lane_platform),
+        observer(lane_observer),
+        random(config.seed),
+        outbox(platform, counters, config.share_datagrams),
+        record_pacer(config.link_bits_per_second, config.fastest ? 0.7 : 0.2),
+        fill_pacer(config.link_bits_per_second, 0.15) {}
+
+  /// Never 0.
+  std::uint32_t draw() { return static_cast<std::uint32_t>(random.next()) | 1; }
+
+  LaneConfig config;
+  Platform& platform;
+  Observer* observer;
+  Counters counters;
+  Random random;
+  Outbox outbox;
+  /// For records of several datagrams, and for bringing a copy up to date.
+  Pacer record_pacer;
+  Pacer fill_pacer;
+  Presence presence = Presence::serving;
+  Instant presence_since;
+};
+
+}  // namespace vplc::controller

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "controller/platform.hpp"
+#include "controller/request.hpp"
+#include "controller/state/roster.hpp"
+
+namespace vplc::controller {
+
+/// How often a seat's host has been late, and when last, in program time.
+struct Strikes {
+  Duration last{};
+  std::uint64_t count = 0;
+
+  bool operator==(const Strikes&) const = default;
+};
+
+/// The runtime's own replicated state. It lies in front of the program's image, so that it is
+/// compared, shipped, undone and stored with it. It changes only as part of a scan.
+/// Its layout is part of the disk and wire formats.
+struct Ledger {
+  /// What the program's timers see.
+  Duration time{};
+  std::uint64_t write_count = 0;
+  std::uint32_t fault_site = 0;
+  st::FaultKind fault_kind = st::FaultKind::none;
+  std::uint8_t stopped = 0;
+  /// This scan ends the run.
+  std::uint8_t final = 0;
+  std::uint8_t unused = 0;
+  /// For each segment, the newest sample used, and the clock that it was read from.
+  std::array<Instant, kMaxCouplersPerController> sampled{};
+  std::array<Life, kMaxCouplersPerController> clocks{};
+  /// For each coupler, how many more scans its last inputs stay valid.
+  std::array<std::uint16_t, kMaxCouplersPerController> valid_for{};
+  Roster roster;
+  std::array<Strikes, kMaxSeats> strikes{};
+  /// Ids of the latest writes, as a ring.
+  std::array<std::uint64_t, kRememberedWrites> writes{};
+
+  [[nodiscard]] st::Fault fault() const { return {fault_kind, fault_site}; }
+  [[nodiscard]] bool halted() const { return fault() || stopped != 0 || final != 0; }
+};
+
+static_assert(sizeof(Ledger) <= kLedgerBytes && kLedgerBytes % st::kLineBytes == 0);
+static_assert(std::has_unique_object_representations_v<Ledger>);
+
+}  // namespace vplc::controller

@@ -1,0 +1,49 @@
+// Every timer of a running controller, from its period. None of them bears on safety.
+#pragma once
+
+#include <algorithm>
+
+#include "controller/spec.hpp"
+
+namespace vplc::controller {
+
+using namespace std::chrono_literals;
+
+struct Timing {
+  explicit Timing(const Spec& spec)
+      : period(spec.period),
+        suspicion(std::chrono::duration_cast<Duration>(period * spec.suspicion)) {}
+
+  /// How many scans take at least `time`, and at least `fewest`.
+  [[nodiscard]] std::uint32_t scans_in(Duration time, std::uint32_t fewest) const {
+    return std::max(fewest, static_cast<std::uint32_t>(time / period));
+  }
+
+  Duration period;
+  /// How late a record or an acknowledgement may be.
+  Duration suspicion;
+  /// The most that a large record adds to that.
+  Duration bulk_allowance = period * 3 / 10;
+  /// Two more tries of a record fit within the suspicion.
+  Duration record_retry = suspicion / 3;
+  /// Three more tries of a frame fit within the period.
+  Duration frame_retry = period / 5;
+  Duration claim_retry = period / 12;
+  /// For anything that no output waits for.
+  Duration slow_retry = std::max<Duration>(period / 2, 10ms);
+  /// How long a claim fails before the rivals are asked to give up. A copy that can send but not
+  /// receive would otherwise talk the healthy one out of a claim that it is about to win.
+  Duration dismissal = period * 3;
+  /// How long a silent partner is waited for before it is replaced.
+  Duration patience = std::max<Duration>(period / 10, 6ms);
+  /// How long a partner must have kept pace before it is made the owner.
+  Duration probation = std::max<Duration>(period * 3, 300ms);
+  /// A copy that has had no owner for this long is no longer part of a running controller.
+  Duration abandonment = std::max<Duration>(period * 3, 500ms);
+  /// Scans without an answer, after which a segment leaves the roster.
+  std::uint32_t silent_scans = scans_in(20ms, 3);
+  /// Scans that a learner must keep pace with before it replaces a working standby.
+  std::uint32_t steady_scans = scans_in(50ms, 2);
+};
+
+}  // namespace vplc::controller
