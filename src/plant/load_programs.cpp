@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <atomic>
 #include <future>
 #include <map>
+#include <numeric>
 #include <thread>
 
 #include "base/error.hpp"
@@ -38,19 +38,38 @@ ProgramPointer compile(const Plant& plant, const Controller& controller) {
                       .cache_folder = plant.cache_folder});
 }
 
-std::vector<ProgramPointer> compile_all(const Plant& plant,
-                                        const std::vector<const Controller*>& controllers) {
-  std::vector<ProgramPointer> programs(controllers.size());
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    for (std::size_t index = next++; index < programs.size(); index = next++) {
-      programs[index] = compile(plant, *controllers[index]);
-    }
-  };
-  std::vector<std::future<void>> workers(
-      std::min<std::size_t>(programs.size(), std::max(1U, std::thread::hardware_concurrency())));
-  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, work);
+/// Runs `job` for each number below `count`. Of several that throw, the lowest is reported.
+void in_parallel(std::size_t count, const std::function<void(std::size_t)>& job) {
+  const std::size_t threads =
+      std::min<std::size_t>(count, std::max(1U, std::thread::hardware_concurrency()));
+  std::vector<std::future<void>> workers(threads);
+  for (std::size_t worker = 0; worker < threads; ++worker) {
+    workers[worker] = std::async(std::launch::async, [=, &job] {
+      const std::size_t end = count * (worker + 1) / threads;
+      for (std::size_t at = count * worker / threads; at < end; ++at) job(at);
+    });
+  }
   for (std::future<void>& worker : workers) worker.get();
+}
+
+std::vector<ProgramPointer> compile_programs(const Plant& plant,
+                                             const std::vector<std::uint32_t>& controllers) {
+  std::map<decltype(program_key(plant.controllers[0])), std::size_t> program_of;
+  std::vector<const Controller*> first_users;
+  for (const std::uint32_t index : controllers) {
+    const Controller& controller = plant.controllers[index];
+    if (program_of.emplace(program_key(controller), first_users.size()).second) {
+      first_users.push_back(&controller);
+    }
+  }
+  std::vector<ProgramPointer> distinct(first_users.size());
+  in_parallel(distinct.size(),
+              [&](std::size_t at) { distinct[at] = compile(plant, *first_users[at]); });
+  std::vector<ProgramPointer> programs;
+  programs.reserve(controllers.size());
+  for (const std::uint32_t index : controllers) {
+    programs.push_back(distinct[program_of.at(program_key(plant.controllers[index]))]);
+  }
   return programs;
 }
 
@@ -76,34 +95,27 @@ Bytes initial_image(const Plant& plant, const Controller& controller, const st::
   return image;
 }
 
-std::vector<ProgramPointer> compile_programs(const Plant& plant,
-                                             const std::vector<std::uint32_t>& controllers) {
-  std::map<decltype(program_key(plant.controllers[0])), std::size_t> program_of;
-  std::vector<const Controller*> first_users;
-  for (const std::uint32_t index : controllers) {
-    const Controller& controller = plant.controllers[index];
-    if (program_of.emplace(program_key(controller), first_users.size()).second) {
-      first_users.push_back(&controller);
-    }
-  }
-  const std::vector<ProgramPointer> distinct = compile_all(plant, first_users);
-  std::vector<ProgramPointer> programs;
-  programs.reserve(controllers.size());
-  for (const std::uint32_t index : controllers) {
-    programs.push_back(distinct[program_of.at(program_key(plant.controllers[index]))]);
-  }
+std::vector<ProgramPointer> check_programs(const Plant& plant) {
+  std::vector<std::uint32_t> all(plant.controllers.size());
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<ProgramPointer> programs = compile_programs(plant, all);
+  in_parallel(all.size(),
+              [&](std::size_t at) { initial_image(plant, plant.controllers[at], *programs[at]); });
   return programs;
 }
 
 std::vector<Loaded> load_programs(const Plant& plant,
                                   const std::vector<std::uint32_t>& controllers) {
-  std::map<std::pair<ProgramPointer, std::vector<InitialValue>>, std::shared_ptr<const Bytes>>
+  std::map<std::pair<ProgramPointer, std::vector<std::string>>, std::shared_ptr<const Bytes>>
       images;
   std::vector<Loaded> loaded;
   loaded.reserve(controllers.size());
   for (const ProgramPointer& program : compile_programs(plant, controllers)) {
     const Controller& controller = plant.controllers[controllers[loaded.size()]];
-    std::shared_ptr<const Bytes>& image = images[{program, controller.initial_values}];
+    std::vector<std::string> values;
+    for (const auto& [tag, text] : controller.initial_values)
+      values.insert(values.end(), {tag, text});
+    std::shared_ptr<const Bytes>& image = images[{program, std::move(values)}];
     if (!image) image = std::make_shared<Bytes>(initial_image(plant, controller, *program));
     loaded.push_back({program, image});
   }

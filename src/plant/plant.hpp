@@ -48,7 +48,7 @@ struct InitialValue {
   std::string tag;
   std::string text;
 
-  auto operator<=>(const InitialValue&) const = default;
+  bool operator==(const InitialValue&) const = default;
 };
 
 struct Controller {
@@ -138,9 +138,10 @@ struct Loaded {
 std::vector<Loaded> load_programs(const Plant& plant,
                                   const std::vector<std::uint32_t>& controllers);
 
-/// The two halves of `load_programs`, for a caller that need not hold every image at once.
-std::vector<std::shared_ptr<const st::Program>> compile_programs(
-    const Plant& plant, const std::vector<std::uint32_t>& controllers);
+/// Refuses whatever `load_programs` would for any controller, and keeps only the programs.
+std::vector<std::shared_ptr<const st::Program>> check_programs(const Plant& plant);
+
+/// The program's own initial image, with the controller's initial values. Throws InputError.
 Bytes initial_image(const Plant& plant, const Controller& controller, const st::Program& program);
 
 }  // namespace vplc::plant

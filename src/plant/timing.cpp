@@ -50,6 +50,7 @@ std::vector<Controllers> group_by_phase(const Plant& plant, const Controllers& c
         .push_back(controller);
   }
   std::vector<Controllers> list;
+  list.reserve(groups.size());
   for (auto& [key, group] : groups) list.push_back(std::move(group));
   return list;
 }

@@ -1,0 +1,114 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "cli/command.hpp"
+#include "plant/capacity.hpp"
+#include "plant/keys.hpp"
+#include "plant/trial.hpp"
+
+namespace vplc::cli {
+namespace {
+
+constexpr std::uint32_t kTrialScans = 32;
+
+std::string plant_file;
+bool measure_all = false;
+
+/// Compiles the programs, and measures what the description does not say. Returns their faults.
+std::vector<std::string> try_programs(plant::Plant& plant) {
+  const auto programs = plant::check_programs(plant);
+  std::vector<std::string> faults;
+  for (std::size_t index = 0; index < programs.size(); ++index) {
+    plant::Controller& controller = plant.controllers[index];
+    const st::Program& program = *programs[index];
+    const bool needs_cost = measure_all || controller.scan_cost == Duration::zero();
+    const bool needs_bytes = measure_all || controller.scan_bytes == 0;
+    if (needs_cost || needs_bytes) {
+      const plant::ScanProfile profile = plant::profile(
+          controller, program, plant::initial_image(plant, controller, program), kTrialScans);
+      if (needs_cost) controller.scan_cost = profile.cost;
+      if (needs_bytes) controller.scan_bytes = profile.changed_bytes;
+      if (profile.fault) {
+        faults.push_back(fmt::format("{} faulted in a trial run on simulated inputs: {}",
+                                     controller.name, program.describe(profile.fault)));
+      }
+    }
+    if (plant.tuning.changes == plant::ChangeDetection::whole_image) {
+      controller.scan_bytes = program.initial_image().size();
+    }
+  }
+  return faults;
+}
+
+void print_periods(const plant::Plant& plant) {
+  struct Row {
+    std::size_t couplers = 0;
+    std::vector<double> costs_us;
+    std::vector<std::uint32_t> bytes;
+  };
+  std::map<Duration, Row> rows;
+  for (const plant::Controller& controller : plant.controllers) {
+    Row& row = rows[controller.period];
+    row.couplers += controller.io.couplers.size();
+    row.costs_us.push_back(1000 * to_ms(controller.scan_cost));
+    row.bytes.push_back(controller.scan_bytes);
+  }
+  fmt::print("period  controllers  couplers  mean scan  longest scan  median change  largest\n");
+  for (auto& [period, row] : rows) {
+    std::ranges::sort(row.bytes);
+    const std::size_t count = row.bytes.size();
+    fmt::print("{:>6}  {:11}  {:8}  {:7.1f}us  {:10.1f}us  {:11} B  {:5} B\n",
+               format_duration(period), count, row.couplers,
+               std::reduce(row.costs_us.begin(), row.costs_us.end()) / static_cast<double>(count),
+               std::ranges::max(row.costs_us), row.bytes[count / 2], row.bytes.back());
+  }
+}
+
+void print_hosts(const plant::Plant& plant, const std::vector<plant::HostForecast>& hosts) {
+  std::size_t width = std::string_view("host").size();
+  for (const plant::Host& host : plant.hosts) width = std::max(width, host.name.size());
+  fmt::print("\n{:{}}  primaries  standbys   core    link   with one gone: core    link\n", "host",
+             width);
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    const plant::HostForecast& host = hosts[index];
+    fmt::print("{:{}}  {:9}  {:8}  {:4.0f}%  {:5.1f}%  {:19.0f}%  {:5.1f}%\n",
+               plant.hosts[index].name, width, host.primaries, host.standbys, 100 * host.usual.cpu,
+               100 * host.usual.link, 100 * host.worst.cpu, 100 * host.worst.link);
+  }
+}
+
+int run() {
+  plant::Plant plant = plant::load(plant_file);
+  const std::vector<std::string> faults = try_programs(plant);
+  plant::create_keys(plant);
+  const std::vector<plant::HostForecast> hosts = plant::forecast(plant);
+  const plant::Assessment assessment = plant::assess(plant, hosts);
+
+  print_periods(plant);
+  print_hosts(plant, hosts);
+  fmt::print("\n");
+  for (const std::string& text : faults) fmt::print("warning: {}\n", text);
+  for (const std::string& text : assessment.warnings) fmt::print("warning: {}\n", text);
+  for (const std::string& text : assessment.overloads) {
+    fmt::print("cannot keep its periods: {}\n", text);
+  }
+  fmt::print("The description and programs are valid. The plant {} with any one host gone.\n",
+             assessment.fits ? "fits" : "does not fit");
+  return assessment.overloads.empty() ? kDone : kFailed;
+}
+
+const Registration kCheck({
+    "check",
+    "Check a description and its programs, and predict whether the plant fits",
+    {
+        {"PLANT", &plant_file, "The plant description", true},
+        {"--measure", &measure_all, "Time every program, even where scan_cost is given"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli
