@@ -1,0 +1,1 @@
+vplc_test(controller vplc_controller)
