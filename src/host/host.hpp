@@ -30,7 +30,12 @@ struct Snapshot {
   controller::Counters counters;
   os::SocketCounters sockets;
   store::Alarms alarms;
+  /// The cause of `alarms.full`.
+  std::error_code disk_error;
 };
+
+/// Frees the wiring and initial values of the controllers that have no seat on this host.
+void forget_unseated(plant::Plant& plant, std::uint32_t host_index);
 
 /// Every call is safe from any thread, and none can delay a lane. Controllers are named by id.
 class Host {
@@ -44,6 +49,8 @@ class Host {
   [[nodiscard]] Snapshot snapshot() const;
   /// Null if the controller has no seat here.
   [[nodiscard]] const plant::Loaded* loaded(std::uint32_t controller) const;
+  /// A sentence for each stored value that a changed program cannot take as it is.
+  [[nodiscard]] const std::vector<std::string>& retained_losses() const;
   /// The real-time rights that were not granted.
   [[nodiscard]] const os::Shortfalls& shortfalls() const;
 
@@ -55,6 +62,7 @@ class Host {
     return call->wait();
   }
 
+  /// `shutting_down` cannot be undone.
   void set_presence(controller::Presence presence);
   [[nodiscard]] controller::Presence presence() const;
   /// Every lane has seen the present `presence`, and no controller depends on it any more.

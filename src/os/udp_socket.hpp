@@ -73,6 +73,8 @@ class UdpSocket {
   std::span<const Received> receive(ReceiveBuffer& buffer);
   /// The last `receive` took everything that had arrived before it was called.
   [[nodiscard]] bool drained() const { return drained_; }
+  /// Everything that arrived before this time has been read. It never goes back.
+  [[nodiscard]] Instant read_until() const { return earliest_; }
 
   /// Sends in order. What the kernel will not take at once is dropped and counted.
   void send(std::span<const wire::Datagram> datagrams);

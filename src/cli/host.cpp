@@ -1,0 +1,87 @@
+#include "host/host.hpp"
+
+#include <csignal>
+
+#include "cli/command.hpp"
+#include "host/event_log.hpp"
+#include "host/threads.hpp"
+
+namespace vplc::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLogEvery = 50ms;
+constexpr Duration kLongestShutdown = 3s;
+/// For the log and the API: below every lane.
+constexpr int kBackgroundNice = 10;
+
+std::string plant_file;
+std::string host_name;
+std::string record_folder;
+std::string cpu_list;
+std::string fault_board;
+bool poll = false;
+
+/// Threads inherit the mask, so call this before starting any.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // A closed log or a file size limit must not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  return signals;
+}
+
+/// Returns whether every copy was handed over or ended in time.
+bool shut_down(host::Host& host) {
+  host.set_presence(controller::Presence::shutting_down);
+  const Instant limit = os::now() + kLongestShutdown;
+  while (!host.vacated() && os::now() < limit) os::sleep_until(os::now() + 5ms);
+  return host.vacated();
+}
+
+int run() {
+  const host::Options options{
+      .record_folder = record_folder,
+      .cpus = cpu_list.empty() ? os::CpuList{} : os::parse_cpu_list(cpu_list),
+      .poll = poll,
+      .fault_board = fault_board};
+  plant::Plant plant = plant::load(plant_file);
+  const std::uint32_t index = plant.host_index(host_name);
+  host::forget_unseated(plant, index);
+
+  const sigset_t stop_signals = block_stop_signals();
+  os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
+  host::Host host(plant, index, options);
+  // Only now, since lanes would inherit it and might not be allowed to undo it.
+  os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
+  host::EventLog log(plant, index, host, stderr);
+
+  const timespec log_every = os::to_timespec(kLogEvery);
+  while (sigtimedwait(&stop_signals, nullptr, &log_every) < 0) log.update();
+  const bool vacated = shut_down(host);
+  log.update();
+  log.write("stopped", vacated ? "vacated=true" : "vacated=false");
+  return kDone;
+}
+
+const Registration kHost({
+    "host",
+    "Run one host of a plant, until SIGINT or SIGTERM",
+    {
+        {"PLANT", &plant_file, "The plant description", true},
+        {"NAME", &host_name, "Which host", true},
+        {"--record", &record_folder, "Report every scan to a checker that reads this folder"},
+        {"--cpus", &cpu_list, "Run only on these CPUs, such as 2-5,8"},
+        {"--poll", &poll, "Spin instead of sleeping between the fastest scans; takes a whole CPU"},
+        {"--fault-board", &fault_board, "Let a drill inject faults through this file"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli

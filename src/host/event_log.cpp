@@ -1,0 +1,93 @@
+#include "host/event_log.hpp"
+
+#include <fmt/chrono.h>
+
+namespace vplc::host {
+namespace {
+
+using controller::Role;
+using controller::SeatStatus;
+
+constexpr std::array kRoles{"vacant",  "starting", "lost", "learner",
+                            "standby", "claimant", "owner"};
+constexpr std::array kStates{"starting", "protected", "degraded", "faulted", "stopped"};
+static_assert(kRoles.size() == static_cast<std::size_t>(Role::owner) + 1);
+static_assert(kStates.size() == static_cast<std::size_t>(controller::RunState::stopped) + 1);
+
+bool at_rest(const SeatStatus& seat) {
+  return seat.role == Role::vacant || seat.role == Role::starting;
+}
+
+auto standing(const SeatStatus& seat) {
+  return std::tie(seat.role, seat.epoch, seat.owner, seat.state, seat.standby);
+}
+
+}  // namespace
+
+EventLog::EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host,
+                   std::FILE* out)
+    : plant_(plant), host_index_(host_index), host_(host), out_(out) {
+  for (const plant::Controller& controller : plant.controllers) {
+    if (host.loaded(controller.id) != nullptr) controllers_[controller.id] = &controller;
+  }
+  last_.seats.resize(controllers_.size());
+  write("started", fmt::format("pid={} seats={}", getpid(), controllers_.size()));
+  for (const std::string& right : host.shortfalls()) {
+    write("not_granted", fmt::format("what={:?}", right));
+  }
+  for (const std::string& loss : host.retained_losses()) {
+    write("retained_loss", fmt::format("what={:?}", loss));
+  }
+}
+
+void EventLog::write(std::string_view event, std::string_view pairs) const {
+  const auto time = duration_cast<std::chrono::milliseconds>(os::calendar_now()).count();
+  const std::string line = fmt::format(
+      "time={:%FT%T}.{:03}Z host={:?} event={}{}{}\n", fmt::gmtime(std::time_t{time / 1000}),
+      time % 1000, plant_.hosts[host_index_].name, event, pairs.empty() ? "" : " ", pairs);
+  // A log that cannot be written is no reason to stop the plant.
+  std::fputs(line.c_str(), out_);
+  std::fflush(out_);
+}
+
+void EventLog::update() {
+  Snapshot next = host_.snapshot();
+  for (std::size_t i = 0; i < next.seats.size(); ++i) update_seat(last_.seats[i], next.seats[i]);
+  update_alarm("disk_full", last_.alarms.full, next.alarms.full, next.disk_error.message());
+  update_alarm("disk_slow", last_.alarms.slow, next.alarms.slow, "a write took over a second");
+  update_alarm("disk_damaged", last_.alarms.damaged, next.alarms.damaged,
+               "part of the log could not be read");
+  constexpr auto kMismatch = static_cast<std::size_t>(controller::Milestone::mismatch);
+  if (next.counters.milestones[kMismatch] != last_.counters.milestones[kMismatch]) {
+    update_alarm("state_mismatch", false, true, "a copy failed its checksum, and is replaced");
+  }
+  last_ = std::move(next);
+}
+
+void EventLog::update_seat(const SeatStatus& before, const SeatStatus& seat) const {
+  const plant::Controller& controller = *controllers_.at(seat.controller);
+  if (standing(seat) != standing(before) && !(at_rest(seat) && at_rest(before))) {
+    std::string pairs = fmt::format("controller={:?} role={} epoch={} cycle={}", controller.name,
+                                    kRoles[static_cast<std::size_t>(seat.role)],
+                                    wire::number(seat.epoch), seat.cycle);
+    const bool owns = seat.role == Role::owner;
+    if (owns) pairs += fmt::format(" state={}", kStates[static_cast<std::size_t>(seat.state)]);
+    const wire::SeatIndex partner = owns ? seat.standby : seat.owner;
+    if (partner < controller.seats.size()) {
+      pairs += fmt::format(" partner={:?}", plant_.hosts[controller.seats[partner]].name);
+    }
+    write("role", pairs);
+  }
+  if (seat.fault && seat.fault != before.fault) {
+    write("fault", fmt::format("controller={:?} cycle={} cause={:?}", controller.name, seat.cycle,
+                               host_.loaded(seat.controller)->program->describe(seat.fault)));
+  }
+}
+
+void EventLog::update_alarm(std::string_view alarm, bool before, bool raised,
+                            std::string_view cause) const {
+  if (raised && !before) write("alarm", fmt::format("alarm={} cause={:?}", alarm, cause));
+  if (before && !raised) write("alarm_cleared", fmt::format("alarm={}", alarm));
+}
+
+}  // namespace vplc::host

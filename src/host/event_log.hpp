@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdio>
+#include <map>
+
+#include "host/host.hpp"
+
+namespace vplc::host {
+
+/// Writes a line of key=value pairs for each change between a host's snapshots. Lanes never log,
+/// so a stuck terminal holds up only the thread that calls this.
+class EventLog {
+ public:
+  /// Logs the start, and whatever the host could not get or keep.
+  EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host, std::FILE* out);
+
+  /// Logs what has changed since the last call.
+  void update();
+  /// `pairs` is already in the form key=value.
+  void write(std::string_view event, std::string_view pairs = {}) const;
+
+ private:
+  void update_seat(const controller::SeatStatus& before, const controller::SeatStatus& seat) const;
+  void update_alarm(std::string_view alarm, bool before, bool raised, std::string_view cause) const;
+
+  const plant::Plant& plant_;
+  std::uint32_t host_index_;
+  const Host& host_;
+  std::FILE* out_;
+  std::map<std::uint32_t, const plant::Controller*> controllers_;
+  Snapshot last_;
+};
+
+}  // namespace vplc::host

@@ -1,0 +1,169 @@
+#include "host/lane_thread.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace vplc::host {
+namespace {
+
+constexpr Duration kPublishEvery = std::chrono::milliseconds(10);
+/// Reads of the socket in one pass, so that a flood cannot keep scans from running.
+constexpr int kMaxReads = 32;
+/// A copy takes about this many times its image.
+constexpr std::size_t kHeapPerImageByte = 6;
+/// A host usually holds copies for a third of its seats, and more when a partner has died.
+constexpr std::size_t kSeatsPerCopy = 2;
+
+/// The memory to have ready for the copies that the lane may be given.
+std::size_t heap_for_copies(const std::vector<controller::Spec>& specs) {
+  std::size_t total = 0;
+  std::size_t largest = 0;
+  for (const controller::Spec& spec : specs) {
+    total += spec.initial_image->size();
+    largest = std::max(largest, spec.initial_image->size());
+  }
+  return kHeapPerImageByte * (largest + total / kSeatsPerCopy);
+}
+
+}  // namespace
+
+LaneThread::LaneThread(LaneSetup setup)
+    : setup_(std::move(setup)),
+      socket_(setup_.config.address, setup_.socket),
+      network_(socket_, setup_.fault_board, setup_.config.seed),
+      seats_(setup_.specs.size()) {
+  if (setup_.record) recorder_.emplace(*setup_.record);
+}
+
+std::future<os::Shortfalls> LaneThread::start(const store::Flusher& flusher) {
+  flusher_ = &flusher;
+  std::promise<os::Shortfalls> promise;
+  std::future<os::Shortfalls> future = promise.get_future();
+  thread_ = std::thread([this, ready = std::move(promise)]() mutable {
+    try {
+      ready.set_value(prepare());
+    } catch (...) {
+      return ready.set_exception(std::current_exception());
+    }
+    run();
+  });
+  return future;
+}
+
+void LaneThread::stop() {
+  stopping_ = true;
+  wakeup_.ring();
+  if (thread_.joinable()) thread_.join();
+}
+
+os::Shortfalls LaneThread::prepare() {
+  // On this thread, whose heap is its own, and before it has a priority that could delay others.
+  const std::size_t heap_bytes = heap_for_copies(setup_.specs);
+  lane_.emplace(setup_.config, static_cast<Platform&>(*this), recorder_ ? &*recorder_ : nullptr);
+  for (std::size_t seat = 0; seat < setup_.specs.size(); ++seat) {
+    lane_->add(std::move(setup_.specs[seat]), setup_.slots[seat]->on_disk());
+  }
+  os::prefault(heap_bytes);
+  publish();
+  os::Shortfalls shortfalls = os::set_up_thread(setup_.thread);
+  os::merge(shortfalls, socket_.shortfalls());
+  return shortfalls;
+}
+
+void LaneThread::run() {
+  Instant publish_by;
+  while (!stopping_) {
+    const Instant drained = drain();
+    if (has_mail_ && has_mail_.exchange(false)) read_mail();
+    const Instant lane_due = lane_->poll(drained);
+    const Instant next = std::min(lane_due, network_.next_due());
+    // Publishing before a sleep that would pass the limit saves waking up for it.
+    if (std::max(next, drained) >= publish_by) {
+      publish();
+      publish_by = drained + kPublishEvery;
+    }
+    if (!setup_.poll && next > drained) wakeup_.wait(next, socket_.descriptor());
+  }
+}
+
+Instant LaneThread::drain() {
+  for (int reads = 0; reads < kMaxReads; ++reads) {
+    for (const os::Received& datagram : network_.receive(buffer_)) {
+      lane_->receive(datagram.bytes, datagram.arrived);
+    }
+    if (socket_.drained()) break;
+  }
+  return socket_.read_until();
+}
+
+void LaneThread::read_mail() {
+  if (const controller::Presence wanted = wanted_presence_; wanted != presence_) {
+    presence_ = wanted;
+    lane_->set_presence(wanted);
+  }
+  for (const std::size_t end = queued_; dequeued_ != end; ++dequeued_) {
+    const Queued& queued = queue_[dequeued_ % kMaxQueuedCalls];
+    lane_->submit(queued.controller, *queued.call);
+  }
+  for (store::Slot* slot : setup_.slots) {
+    if (const auto epoch = slot->take_start_saved()) {
+      lane_->on_start_saved(slot->controller(), *epoch);
+    }
+    if (const auto saved = slot->take_saved()) lane_->on_saved(slot->controller(), *saved);
+  }
+}
+
+void LaneThread::publish() {
+  for (std::size_t seat = 0; seat < seats_.size(); ++seat) seats_[seat].store(lane_->status(seat));
+  report_.store({lane_->counters(), socket_.counters(), presence_, lane_->vacated()});
+}
+
+store::Slot& LaneThread::slot_of(std::uint32_t controller) {
+  const auto found = std::ranges::find(setup_.slots, controller, &store::Slot::controller);
+  VPLC_INVARIANT(found != setup_.slots.end());
+  return **found;
+}
+
+bool LaneThread::save(std::uint32_t controller, const controller::Checkpoint& checkpoint,
+                      ByteView state) {
+  if (!slot_of(controller).save(checkpoint, state, os::calendar_now())) return false;
+  if (checkpoint.urgent || checkpoint.final) flusher_->hurry();
+  return true;
+}
+
+void LaneThread::save_start(std::uint32_t controller, wire::Epoch epoch) {
+  slot_of(controller).save_start(epoch);
+  flusher_->hurry();
+}
+
+std::optional<controller::Restored> LaneThread::restore(std::uint32_t controller) {
+  return slot_of(controller).restore(os::calendar_now());
+}
+
+void LaneThread::submit(std::uint32_t controller, const std::shared_ptr<Call>& call) {
+  const std::scoped_lock lock(submit_mutex_);
+  // Calls are let go of here, so that the lane never frees another thread's memory.
+  std::erase_if(calls_in_flight_, [](const auto& earlier) { return earlier->released(); });
+  if (queued_ - dequeued_ == kMaxQueuedCalls) return call->finish(controller::Outcome::busy);
+  calls_in_flight_.push_back(call);
+  queue_[queued_ % kMaxQueuedCalls] = {controller, call.get()};
+  ++queued_;
+  notify();
+}
+
+void LaneThread::set_presence(controller::Presence presence) {
+  wanted_presence_ = presence;
+  notify();
+}
+
+void LaneThread::notify() {
+  has_mail_ = true;
+  wakeup_.ring();
+}
+
+void LaneThread::append_seats(std::vector<controller::SeatStatus>& seats) const {
+  for (const auto& seat : seats_) seats.push_back(seat.load());
+}
+
+}  // namespace vplc::host

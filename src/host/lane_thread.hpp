@@ -1,0 +1,107 @@
+// Runs one controller::Lane on a real thread, socket and clock. Once started, this thread takes no
+// lock and touches no file. Other threads reach it through atomics, and see it through seqlocks.
+#pragma once
+
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "controller/lane.hpp"
+#include "host/call.hpp"
+#include "os/faulty_socket.hpp"
+#include "record/lane_recorder.hpp"
+#include "store/flusher.hpp"
+
+namespace vplc::host {
+
+struct LaneSetup {
+  controller::LaneConfig config;
+  os::ThreadSetup thread;
+  os::SocketOptions socket;
+  /// Spin instead of sleeping.
+  bool poll = false;
+  /// One of each for every seat, in the same order.
+  std::vector<controller::Spec> specs;
+  std::vector<store::Slot*> slots;
+  // Each may be null.
+  const os::FaultBoard* fault_board = nullptr;
+  std::unique_ptr<record::Sink> record;
+};
+
+/// What a lane last published, apart from its seats.
+struct LaneReport {
+  controller::Counters counters;
+  os::SocketCounters socket;
+  controller::Presence presence = controller::Presence::serving;
+  bool vacated = false;
+};
+
+class LaneThread final : private controller::Platform {
+ public:
+  /// Opens the socket.
+  explicit LaneThread(LaneSetup setup);
+  ~LaneThread() override { stop(); }
+
+  /// The result is ready once the lane is serving. `flusher` must last until `stop`.
+  std::future<os::Shortfalls> start(const store::Flusher& flusher);
+  void stop();
+
+  // The rest is safe from any thread.
+  void submit(std::uint32_t controller, const std::shared_ptr<Call>& call);
+  void set_presence(controller::Presence presence);
+  /// Makes the lane look at its slots, calls and presence.
+  void notify();
+  [[nodiscard]] LaneReport report() const { return report_.load(); }
+  void append_seats(std::vector<controller::SeatStatus>& seats) const;
+
+ private:
+  static constexpr std::size_t kMaxQueuedCalls = 256;
+
+  struct Queued {
+    std::uint32_t controller = 0;
+    Call* call = nullptr;
+  };
+
+  Instant now() override { return os::now(); }
+  void send(std::span<const wire::Datagram> datagrams) override { network_.send(datagrams); }
+  bool save(std::uint32_t controller, const controller::Checkpoint& checkpoint,
+            ByteView state) override;
+  void save_start(std::uint32_t controller, wire::Epoch epoch) override;
+  std::optional<controller::Restored> restore(std::uint32_t controller) override;
+  store::Slot& slot_of(std::uint32_t controller);
+
+  os::Shortfalls prepare();
+  void run();
+  /// Gives the lane its datagrams. Returns a time before which none is still unread.
+  Instant drain();
+  void read_mail();
+  void publish();
+
+  LaneSetup setup_;
+  os::UdpSocket socket_;
+  os::FaultySocket network_;
+  os::ReceiveBuffer buffer_;
+  os::Wakeup wakeup_;
+  const store::Flusher* flusher_ = nullptr;
+
+  /// Only submitting threads take this.
+  std::mutex submit_mutex_;
+  std::vector<std::shared_ptr<Call>> calls_in_flight_;
+  std::array<Queued, kMaxQueuedCalls> queue_;
+  std::atomic<std::size_t> queued_ = 0;
+  std::atomic<std::size_t> dequeued_ = 0;
+
+  std::atomic<bool> has_mail_ = false;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<controller::Presence> wanted_presence_ = controller::Presence::serving;
+  controller::Presence presence_ = controller::Presence::serving;
+
+  os::Seqlock<LaneReport> report_;
+  std::vector<os::Seqlock<controller::SeatStatus>> seats_;
+
+  std::optional<record::LaneRecorder> recorder_;
+  std::optional<controller::Lane> lane_;
+  std::thread thread_;
+};
+
+}  // namespace vplc::host
