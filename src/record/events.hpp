@@ -1,5 +1,6 @@
 // The events of a recording. Each is a Kind, then its fields as wire/codec.hpp writes them.
-// A batch from a host is one event. A batch from the field is a sequence number, then events.
+// A batch from a host is one event. A batch about a controller's couplers is a sequence number,
+// then events.
 #pragma once
 
 #include <variant>
@@ -21,7 +22,8 @@ enum class Kind : std::uint8_t {
   sampled,
   tallied,
   stalled,
-  last = stalled,
+  dropped,
+  last = dropped,
 };
 
 /// See controller::Observer::started.
@@ -48,6 +50,7 @@ struct Scanned {
   Instant ended;
   /// An Instant for each segment, as it lies in memory.
   ByteView sampled;
+  /// The %I area, without some or all of the zeros at its end.
   ByteView inputs;
   /// Each write with its 32-bit length before it.
   ByteView writes;
@@ -86,14 +89,15 @@ struct Applied {
   Address owner;
   bool degraded = false;
   Instant sampled;
-  Instant arrived;
+  /// When the kernel received the frame.
+  Instant time;
   /// Bit `i` stands for the controller's coupler `i`.
   std::uint64_t couplers = 0;
   /// Their outputs, in order.
   ByteView outputs;
 
   static void fields(auto& m, auto& io) {
-    io(m.epoch, m.scan, m.owner, m.degraded, m.sampled, m.arrived, m.couplers, m.outputs);
+    io(m.epoch, m.scan, m.owner, m.degraded, m.sampled, m.time, m.couplers, m.outputs);
   }
 };
 
@@ -140,7 +144,7 @@ struct Tallied {
   static void fields(auto& m, auto& io) { io(m.produced, m.damage, m.time); }
 };
 
-/// The field did not serve its couplers for a while. Its batch has kNoController and number 0.
+/// The field did not serve its couplers for a while. It is a batch alone, with kNoController.
 struct Stalled {
   static constexpr Kind kKind = Kind::stalled;
   Instant from;
@@ -149,8 +153,17 @@ struct Stalled {
   static void fields(auto& m, auto& io) { io(m.from, m.until); }
 };
 
+/// A ring had no room for some batches. It travels as Stalled does, whoever wrote the ring.
+struct Dropped {
+  static constexpr Kind kKind = Kind::dropped;
+  std::uint64_t batches = 0;
+
+  static void fields(auto& m, auto& io) { io(m.batches); }
+};
+
 using HostEvent = std::variant<Started, Scanned, Reached>;
-using FieldEvent = std::variant<Applied, WentSafe, Powered, Sampled, Tallied, Stalled>;
+using FieldEvent = std::variant<Applied, WentSafe, Powered, Sampled, Tallied>;
+using SourceEvent = std::variant<Stalled, Dropped>;
 
 /// The most bytes of an event, apart from the contents of its byte strings.
 inline constexpr std::size_t kEventHeaderBytes = 192;
@@ -163,6 +176,25 @@ bool read_event(wire::Reader& reader, std::variant<Events...>& event) {
   reader.require(
       ((kind == Events::kKind && (reader(event.template emplace<Events>()), true)) || ...));
   return reader.ok();
+}
+
+/// A batch from the field about one controller.
+class FieldEvents {
+ public:
+  explicit FieldEvents(ByteView batch) : reader_(batch) { reader_(sequence_); }
+
+  [[nodiscard]] std::uint64_t sequence() const { return sequence_; }
+  /// False at the end, or at a malformed event.
+  bool next(FieldEvent& event) { return reader_.more() && read_event(reader_, event); }
+  [[nodiscard]] bool complete() const { return reader_.complete(); }
+
+ private:
+  wire::Reader reader_;
+  std::uint64_t sequence_ = 0;
+};
+
+inline Instant time_of(const FieldEvent& event) {
+  return std::visit([](const auto& which) { return which.time; }, event);
 }
 
 }  // namespace vplc::record

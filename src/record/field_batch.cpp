@@ -30,7 +30,7 @@ void FieldBatch::close_frame() {
 void FieldBatch::applied(std::size_t coupler, ByteView outputs, const wire::Frame& frame,
                          Instant arrived) {
   const bool joins = frame_.couplers != 0 && frame_.couplers < bit(coupler) &&
-                     frame_.arrived == arrived && frame_.scan == frame.scan &&
+                     frame_.time == arrived && frame_.scan == frame.scan &&
                      frame_.epoch == frame.epoch && frame_.sampled == frame.sampled &&
                      frame_.owner == frame.owner && frame_.degraded == frame.degraded;
   if (!joins) {
@@ -80,7 +80,7 @@ void FieldBatch::write(Sink& sink, std::uint32_t controller, std::uint64_t seque
 
 void write_stall(Sink& sink, Instant from, Instant until) {
   write_batch(sink, kNoController, 0, [&](wire::Writer& writer) {
-    writer(std::uint64_t{0}, Stalled::kKind, Stalled{from, until});
+    writer(Stalled::kKind, Stalled{from, until});
   });
 }
 

@@ -1,8 +1,21 @@
 #include "record/lane_recorder.hpp"
 
+#include "record/same_bytes.hpp"
 #include "record/write_batch.hpp"
 
 namespace vplc::record {
+namespace {
+
+/// Programs often declare a far larger %I area than is wired.
+ByteView without_final_zeros(ByteView bytes) {
+  static constexpr std::array<std::uint8_t, 256> kZeros{};
+  while (bytes.size() >= kZeros.size() && same_bytes(bytes.last(kZeros.size()), kZeros)) {
+    bytes = bytes.first(bytes.size() - kZeros.size());
+  }
+  return bytes;
+}
+
+}  // namespace
 
 void LaneRecorder::started(std::uint32_t controller, wire::ScanId from, ByteView image) {
   write_batch(sink_, controller, image.size(), [&](wire::Writer& writer) {
@@ -13,13 +26,14 @@ void LaneRecorder::started(std::uint32_t controller, wire::ScanId from, ByteView
 void LaneRecorder::scanned(const controller::ScanInput& input) {
   const ByteView sampled(reinterpret_cast<const std::uint8_t*>(input.sampled.data()),
                          input.sampled.size_bytes());
+  const ByteView inputs = without_final_zeros(input.inputs);
   const Scanned event{input.scan,      input.previous, input.time,   input.ran,
                       input.refreshed, input.valid,    input.missed, input.due,
-                      input.began,     input.ended,    sampled,      input.inputs};
+                      input.began,     input.ended,    sampled,      inputs};
   std::size_t write_bytes = 0;
   for (const ByteView write : input.writes) write_bytes += sizeof(std::uint32_t) + write.size();
 
-  const std::size_t content = sampled.size() + input.inputs.size() + write_bytes;
+  const std::size_t content = sampled.size() + inputs.size() + write_bytes;
   write_batch(sink_, input.controller, content, [&](wire::Writer& writer) {
     writer(Scanned::kKind);
     Scanned::leading_fields(event, writer);

@@ -20,6 +20,8 @@ struct CheckOptions {
   bool shared_clock = true;
   /// How long after a watchdog expires the field may take to say so. Matters only at the end.
   Duration watchdog_grace = std::chrono::milliseconds(250);
+  /// A gap that lasts this long after a fault has ended is no longer excused by it.
+  Duration recovery = std::chrono::seconds(5);
 };
 
 struct Progress {
@@ -48,19 +50,20 @@ class Checker {
   /// Reads and writes may be told at any time before `finish`.
   void tell(const ClientRead& read);
   void tell(const ClientWrite& write);
-  /// Some batches never reached the checker.
-  void tell_lost(std::uint64_t batches);
 
   [[nodiscard]] Progress progress() const;
   /// Call once. Deadlines are judged up to `end`, and values in all that was fed.
   Report finish(Instant end);
 
  private:
-  ControllerCheck* find(std::uint32_t id);
+  void feed_source_event(ByteView bytes);
+  ControllerCheck* at_index(std::uint32_t index);
 
+  const plant::Plant* plant_ = nullptr;
   std::unique_ptr<Run> run_;
   std::vector<std::unique_ptr<ControllerCheck>> controllers_;
   std::unordered_map<std::uint32_t, ControllerCheck*> by_id_;
+  /// Those with batches from the field that are not yet judged.
   std::vector<ControllerCheck*> waiting_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -153,6 +154,13 @@ struct Counts {
   std::uint64_t events_lost = 0;
 };
 
+/// Each count, with its name in the JSON.
+struct NamedCount {
+  std::string_view name;
+  std::uint64_t Counts::*member;
+};
+std::span<const NamedCount> named_counts();
+
 struct Report {
   std::string plant;
   Duration duration{};
@@ -160,6 +168,8 @@ struct Report {
   std::array<std::uint64_t, kViolations> violations{};
   /// The earliest few.
   std::vector<Finding> findings;
+  /// Where the record is incomplete, for the first few places.
+  std::vector<std::string> holes;
   /// Shortest period first.
   std::vector<PeriodReport> periods;
   std::vector<FaultEntry> faults;
@@ -184,8 +194,12 @@ struct Report {
   /// 0 if held, 1 if broken, 3 if only late.
   [[nodiscard]] int exit_status() const;
 
+  /// The entry for a period, which is added if need be.
+  PeriodReport& of_period(Duration period);
   /// Adds the report on other controllers of the same run.
   void merge(const Report& other);
+  /// Puts the findings and the worst gaps in order, and cuts them to their limits.
+  void trim();
 };
 
 std::string to_json(const Report& report);

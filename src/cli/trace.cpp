@@ -1,0 +1,33 @@
+#include "record/trace.hpp"
+
+#include <system_error>
+
+#include "cli/command.hpp"
+
+namespace vplc::cli {
+namespace {
+
+std::vector<std::string> folders;
+std::string controller;
+
+int run() {
+  const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
+  record::print_trace(record::Recording(paths), controller, stdout);
+  if (std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write the trace");
+  }
+  return kDone;
+}
+
+const Registration kTrace({
+    "trace",
+    "Print what the couplers did in a recording, as CSV",
+    {
+        {"DIR", &folders, "The recording, or one from each machine", true},
+        {"--controller", &controller, "Only this controller's couplers"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli

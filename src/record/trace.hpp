@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdio>
+
+#include "record/recording.hpp"
+
+namespace vplc::record {
+
+/// Prints what the couplers did as CSV, controller by controller, and in order of time for each
+/// coupler. With `only`, just for the controller of that name. Throws InputError.
+void print_trace(const Recording& recording, std::string_view only, std::FILE* output);
+
+}  // namespace vplc::record

@@ -1,0 +1,76 @@
+#include "verify/case.hpp"
+
+#include <algorithm>
+
+namespace vplc::verify {
+namespace {
+
+/// How long after a fault has ended it may still bring about a takeover.
+constexpr int kAftermathPeriods = 20;
+
+bool contains(std::span<const std::uint32_t> indexes, std::uint32_t index) {
+  return std::ranges::find(indexes, index) != indexes.end();
+}
+
+}  // namespace
+
+void Run::hole(std::uint64_t events, const std::string& description) {
+  report.counts.events_lost += events;
+  if (report.holes.size() < kMostFindings) report.holes.push_back(description);
+}
+
+Case::Case(const Subject& about, Run& in)
+    : subject(about),
+      controller(*about.controller),
+      period(controller.period),
+      run(in),
+      counts(in.report.counts),
+      now(in.options.start) {}
+
+bool Case::is_named_by(const Fault& fault) const {
+  return fault.controllers.empty() || contains(fault.controllers, subject.index);
+}
+
+bool Case::excused(Interval time) const {
+  return std::ranges::any_of(run.faults, [&](const Fault& fault) {
+    return fault.excuses_deadlines && time.overlaps(fault.from, fault.until) &&
+           time.until - run.options.recovery <= fault.until && is_named_by(fault);
+  });
+}
+
+bool Case::may_lose_state() const {
+  return std::ranges::any_of(run.faults, [&](const Fault& fault) {
+    return fault.may_lose_state && fault.from <= now && now - run.options.recovery <= fault.until &&
+           is_named_by(fault);
+  });
+}
+
+const Fault* Case::cause_of(Interval time, std::span<const std::uint32_t> hosts) const {
+  time.from -= kAftermathPeriods * period;
+  const Fault* latest = nullptr;
+  for (const Fault& fault : run.faults) {
+    if (!time.overlaps(fault.from, fault.until)) continue;
+    const bool struck = (fault.hosts.empty() && fault.controllers.empty()) ||
+                        contains(fault.controllers, subject.index) ||
+                        std::ranges::find_first_of(fault.hosts, hosts) != fault.hosts.end();
+    if (struck && (latest == nullptr || fault.from > latest->from)) latest = &fault;
+  }
+  return latest;
+}
+
+std::uint32_t Case::host_at(Address lane) const {
+  for (const std::uint32_t host : controller.seats) {
+    if (plant::lane_address(subject.plant->hosts[host], controller) == lane) return host;
+  }
+  return kNoHost;
+}
+
+std::string Case::host_name(std::uint32_t host) const {
+  return host < subject.plant->hosts.size() ? subject.plant->hosts[host].name : "an unknown host";
+}
+
+std::string describe(ScanId scan) {
+  return fmt::format("cycle {} of epoch {}", scan.cycle, wire::number(scan.epoch));
+}
+
+}  // namespace vplc::verify

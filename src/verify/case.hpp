@@ -1,0 +1,81 @@
+// What the checks of one run, and of one controller in it, have in common.
+#pragma once
+
+#include <fmt/core.h>
+
+#include "record/events.hpp"
+#include "verify/checker.hpp"
+
+namespace vplc::verify {
+
+using wire::Cycle;
+using wire::Epoch;
+using wire::ScanId;
+
+inline constexpr std::uint32_t kNoHost = 0xffff'ffff;
+
+struct Interval {
+  Instant from;
+  Instant until;
+
+  [[nodiscard]] bool overlaps(Instant start, Instant end) const {
+    return from <= end && start <= until;
+  }
+};
+
+struct Run {
+  CheckOptions options;
+  std::vector<Fault> faults;
+  std::vector<Interval> stalls;
+  /// Grows as the checks go. Its periods are fixed before they begin.
+  Report report;
+  std::uint64_t misses = 0;
+
+  /// Says that the record is incomplete.
+  void hole(std::uint64_t events, const std::string& description);
+};
+
+class Case {
+ public:
+  Case(const Subject& about, Run& in);
+
+  /// Counts a violation at `now`. Only the first few of a kind are described.
+  template <typename... Arguments>
+  void found(Violation violation, fmt::format_string<Arguments...> detail,
+             Arguments&&... arguments) {
+    if (++run.report.violations.at(static_cast<std::size_t>(violation)) > kDescribed) return;
+    run.report.findings.push_back({violation, controller.name, now - run.options.start,
+                                   fmt::format(detail, std::forward<Arguments>(arguments)...)});
+  }
+
+  /// Whether a fault excuses this controller's deadlines in that time.
+  [[nodiscard]] bool excused(Interval time) const;
+  [[nodiscard]] bool may_lose_state() const;
+  /// The latest fault that struck this controller or one of the hosts, in or just before that time.
+  [[nodiscard]] const Fault* cause_of(Interval time, std::span<const std::uint32_t> hosts) const;
+
+  /// The seat whose lane has this address, as an index of the plant's hosts, or kNoHost.
+  [[nodiscard]] std::uint32_t host_at(Address lane) const;
+  [[nodiscard]] std::string host_name(std::uint32_t host) const;
+  [[nodiscard]] const CouplerMap& coupler(std::size_t index) const {
+    return controller.io.couplers[index];
+  }
+
+  const Subject& subject;
+  const plant::Controller& controller;
+  const Duration period;
+  Run& run;
+  Counts& counts;
+  /// The time of the event being judged, on the field's clock.
+  Instant now;
+
+ private:
+  static constexpr std::uint64_t kDescribed = 5;
+
+  [[nodiscard]] bool is_named_by(const Fault& fault) const;
+};
+
+/// As "cycle 17 of epoch 8".
+std::string describe(ScanId scan);
+
+}  // namespace vplc::verify

@@ -1,0 +1,114 @@
+#include "verify/checker.hpp"
+
+#include <algorithm>
+
+#include "verify/controller_check.hpp"
+
+namespace vplc::verify {
+namespace {
+
+/// Puts the intervals in order, and joins those that overlap.
+std::vector<Interval> joined(std::vector<Interval> intervals) {
+  std::ranges::sort(intervals, {}, &Interval::from);
+  std::vector<Interval> result;
+  for (const Interval& interval : intervals) {
+    if (result.empty() || interval.from > result.back().until) result.push_back(interval);
+    result.back().until = std::max(result.back().until, interval.until);
+  }
+  return result;
+}
+
+}  // namespace
+
+Checker::Checker(std::span<const Subject> subjects, const CheckOptions& options)
+    : run_(std::make_unique<Run>(Run{options})) {
+  for (const Subject& subject : subjects) run_->report.of_period(subject.controller->period);
+  for (const Subject& subject : subjects) {
+    plant_ = subject.plant;
+    controllers_.push_back(std::make_unique<ControllerCheck>(subject, *run_));
+    by_id_[subject.controller->id] = controllers_.back().get();
+  }
+}
+
+Checker::~Checker() = default;
+
+void Checker::feed(const record::Batch& batch) {
+  if (batch.controller == record::kNoController) return feed_source_event(batch.bytes);
+  const auto found = by_id_.find(batch.controller);
+  if (found == by_id_.end()) return;
+  ControllerCheck& controller = *found->second;
+  if (batch.source.role == record::Role::host) return controller.feed_host(batch);
+  const bool was_waiting = controller.is_waiting();
+  controller.feed_field(batch);
+  if (!was_waiting && controller.is_waiting()) waiting_.push_back(&controller);
+}
+
+void Checker::feed_source_event(ByteView bytes) {
+  wire::Reader reader(bytes);
+  record::SourceEvent event;
+  if (!record::read_event(reader, event)) {
+    run_->hole(1, "an event is malformed");
+  } else if (const auto* stall = std::get_if<record::Stalled>(&event)) {
+    run_->stalls.push_back({stall->from, stall->until});
+  } else if (const auto* dropped = std::get_if<record::Dropped>(&event)) {
+    run_->hole(dropped->batches,
+               fmt::format("a ring had no room for {} batches, because its reader fell behind",
+                           dropped->batches));
+  }
+}
+
+void Checker::check() {
+  for (ControllerCheck* controller : waiting_) controller->check();
+  std::erase_if(waiting_, [](ControllerCheck* controller) { return !controller->is_waiting(); });
+}
+
+void Checker::tell(const Fault& fault) {
+  const auto known = std::ranges::find(run_->faults, fault.id, &Fault::id);
+  (known == run_->faults.end() ? run_->faults.emplace_back() : *known) = fault;
+}
+
+ControllerCheck* Checker::at_index(std::uint32_t index) {
+  if (plant_ == nullptr) return nullptr;
+  const auto found = by_id_.find(plant_->controllers.at(index).id);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+void Checker::tell(const ClientRead& read) {
+  if (ControllerCheck* controller = at_index(read.controller)) controller->clients().tell(read);
+}
+
+void Checker::tell(const ClientWrite& write) {
+  if (ControllerCheck* controller = at_index(write.controller)) controller->clients().tell(write);
+}
+
+Progress Checker::progress() const {
+  Progress progress{run_->report.counts.scans_checked, 0, run_->misses};
+  for (const std::uint64_t count : run_->report.violations) progress.violations += count;
+  return progress;
+}
+
+Report Checker::finish(Instant end) {
+  Report& report = run_->report;
+  const Instant start = run_->options.start;
+  run_->stalls = joined(std::move(run_->stalls));
+  for (const Interval& stall : run_->stalls) {
+    report.field_stall_max = std::max(report.field_stall_max, stall.until - stall.from);
+  }
+  report.field_stalls = run_->stalls.size();
+  for (const auto& controller : controllers_) controller->finish(end);
+
+  if (plant_ != nullptr) report.plant = plant_->name;
+  report.duration = end - start;
+  for (const Fault& fault : run_->faults) {
+    report.faults.push_back(
+        {fault.kind, fault.target, fault.from - start, std::min(fault.until, end) - start});
+  }
+  for (PeriodReport& period : report.periods) {
+    const auto steps = static_cast<std::size_t>(report.duration / kTimelineStep + 1);
+    if (period.timeline.size() > steps) period.timeline.resize(steps);
+  }
+  report.trim();
+  return std::move(report);
+}
+
+}  // namespace vplc::verify

@@ -1,0 +1,139 @@
+#include "verify/controller_check.hpp"
+
+#include "base/bits.hpp"
+
+namespace vplc::verify {
+namespace {
+
+/// With this many batches behind a missing one, it is not merely late.
+constexpr std::size_t kMostWaitingBatches = 32'768;
+
+}  // namespace
+
+ControllerCheck::ControllerCheck(const Subject& subject, Run& run)
+    : case_(subject, run),
+      reference_(case_),
+      notes_(case_),
+      order_(case_),
+      protection_(case_, notes_),
+      watchdogs_(case_),
+      deadlines_(case_, notes_) {}
+
+void ControllerCheck::feed_host(const record::Batch& batch) {
+  if (given_up_) return;
+  wire::Reader reader(batch.bytes);
+  record::HostEvent event;
+  if (!record::read_event(reader, event)) return give_up("a host's event is malformed");
+
+  if (const auto* start = std::get_if<record::Started>(&event)) {
+    reference_.started(*start);
+  } else if (const auto* scan = std::get_if<record::Scanned>(&event)) {
+    if (scan->sampled.size() < case_.controller.io.segments.size() * sizeof(Instant)) {
+      return give_up("a host's scan does not fit the plant description");
+    }
+    reference_.scanned(*scan, batch.bytes, batch.source.index);
+  } else if (const auto* milestone = std::get_if<record::Reached>(&event)) {
+    notes_.add(*milestone, batch.source.index);
+    protection_.reached(*milestone, batch.source);
+    if (milestone->is(controller::Milestone::stopped_cleanly)) deadlines_.stopped_cleanly();
+  }
+}
+
+void ControllerCheck::feed_field(const record::Batch& batch) {
+  const Place place{batch.source.life, record::FieldEvents(batch.bytes).sequence()};
+  // A recorder that was killed and started again may have kept a batch twice.
+  if (given_up_ || place < next_) return;
+  if (Bytes* kept = batches_.add(place)) kept->assign(batch.bytes.begin(), batch.bytes.end());
+}
+
+void ControllerCheck::check() {
+  while (is_waiting()) {
+    const auto first = batches_.entries().begin();
+    if (first->first.first > next_.first && first->first.second == 1) {
+      next_ = first->first;
+      watchdogs_.field_restarted();
+    }
+    if (first->first != next_) {
+      if (batches_.entries().size() < kMostWaitingBatches) break;
+      give_up("a batch of the couplers' record is missing");
+    }
+    if (!given_up_) judge_batch(first->second);
+    batches_.remove(first);
+    next_ = given_up_ && is_waiting() ? batches_.entries().begin()->first
+                                      : Place{next_.first, next_.second + 1};
+  }
+  notes_.forget_before(reference_.horizon());
+}
+
+void ControllerCheck::give_up(const std::string& reason) {
+  if (given_up_) return;
+  given_up_ = true;
+  case_.run.hole(
+      1, fmt::format("{}: {}, so it is not checked after {:.3f} s", case_.controller.name, reason,
+                     to_ms(case_.now - case_.run.options.start) / 1000));
+}
+
+void ControllerCheck::judge_batch(ByteView batch) {
+  record::FieldEvents events(batch);
+  for (record::FieldEvent event; events.next(event);) {
+    if (!fits(event)) return give_up("a coupler's event does not fit the plant description");
+    case_.now = record::time_of(event);
+    std::visit([this](const auto& which) { this->judge(which); }, event);
+  }
+  if (!events.complete()) give_up("a coupler's event is malformed");
+}
+
+bool ControllerCheck::fits(const record::FieldEvent& event) const {
+  const IoMap& io = case_.controller.io;
+  if (const auto* frame = std::get_if<record::Applied>(&event)) {
+    if (!frame->scan || frame->couplers == 0 || frame->couplers >> io.couplers.size() != 0) {
+      return false;
+    }
+    std::size_t bytes = 0;
+    for (const std::size_t index : Bits(frame->couplers)) bytes += io.couplers[index].outputs.size;
+    return bytes == frame->outputs.size();
+  }
+  if (const auto* safe = std::get_if<record::WentSafe>(&event)) {
+    return safe->coupler < io.couplers.size();
+  }
+  const auto* sample = std::get_if<record::Sampled>(&event);
+  return sample == nullptr || sample->segment < io.segments.size();
+}
+
+void ControllerCheck::judge(const record::Applied& frame) {
+  PastScan* scan = reference_.compare(frame);
+  if (scan != nullptr && scan->run > run_) {
+    run_ = scan->run;
+    order_.run_began();
+    protection_.run_began();
+  }
+  order_.applied(frame);
+  protection_.applied(frame, scan);
+  watchdogs_.applied(frame);
+  deadlines_.applied(frame, scan, protection_.last_takeover());
+}
+
+void ControllerCheck::judge(const record::WentSafe& event) {
+  watchdogs_.went_safe(event);
+  deadlines_.went_safe(event);
+}
+
+void ControllerCheck::finish(Instant end) {
+  check();
+  if (is_waiting()) {
+    // A hole after the end is only a batch that was still being written.
+    record::FieldEvents events(batches_.entries().begin()->second);
+    record::FieldEvent event;
+    if (!events.next(event) || record::time_of(event) <= end || case_.now <= end - case_.period) {
+      give_up("a batch of the couplers' record is missing");
+    }
+  }
+  case_.now = end;
+  if (given_up_) watchdogs_.field_restarted();
+  reference_.finish();
+  protection_.finish(end);
+  watchdogs_.finish(end);
+  deadlines_.finish(end, !given_up_);
+}
+
+}  // namespace vplc::verify

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "verify/deadline_check.hpp"
+#include "verify/order_check.hpp"
+#include "verify/protection_check.hpp"
+#include "verify/watchdog_check.hpp"
+
+namespace vplc::verify {
+
+/// Puts one controller's events in order, and hands them to the check of each promise.
+class ControllerCheck {
+ public:
+  ControllerCheck(const Subject& subject, Run& run);
+
+  void feed_host(const record::Batch& batch);
+  void feed_field(const record::Batch& batch);
+  /// Judges the field's batches, up to the first that has not come yet.
+  void check();
+  void finish(Instant end);
+
+  [[nodiscard]] bool is_waiting() const { return !batches_.entries().empty(); }
+  ClientCheck& clients() { return reference_.clients(); }
+
+ private:
+  /// A life of the field, and a sequence number in it.
+  using Place = std::pair<std::uint64_t, std::uint64_t>;
+
+  void give_up(const std::string& reason);
+  void judge_batch(ByteView batch);
+  /// Whether the event can be about this controller's couplers.
+  [[nodiscard]] bool fits(const record::FieldEvent& event) const;
+  void judge(const record::Applied& frame);
+  void judge(const record::WentSafe& event);
+  void judge(const record::Powered& /*event*/) {}
+  void judge(const record::Sampled& sample) { reference_.inputs().sent(sample, next_.first); }
+  void judge(const record::Tallied& tally) { reference_.counts().tallied(tally, next_.first); }
+
+  Case case_;
+  Reference reference_;
+  HostNotes notes_;
+  OrderCheck order_;
+  ProtectionCheck protection_;
+  WatchdogCheck watchdogs_;
+  DeadlineCheck deadlines_;
+  RecyclingMap<Place, Bytes> batches_;
+  Place next_{0, 1};
+  std::uint32_t run_ = 0;
+  /// The couplers' record has a hole. Anything said of what follows could be false.
+  bool given_up_ = false;
+};
+
+}  // namespace vplc::verify

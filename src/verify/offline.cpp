@@ -1,0 +1,122 @@
+#include "verify/offline.hpp"
+
+#include <atomic>
+#include <future>
+#include <set>
+#include <thread>
+
+#include "base/error.hpp"
+#include "record/events.hpp"
+
+namespace vplc::verify {
+namespace {
+
+using Entries = std::vector<record::Recording::Entry>;
+
+constexpr Duration kRaggedEnd = std::chrono::milliseconds(250);
+
+struct TimeSpan {
+  Instant first = kNever;
+  Instant last = Instant::min();
+
+  void cover(TimeSpan other) {
+    first = std::min(first, other.first);
+    last = std::max(last, other.last);
+  }
+};
+
+/// The time that a recording covers. Each field has its own clock, and each file its own end.
+class Coverage {
+ public:
+  Coverage(std::span<const Subject> subjects, const record::Recording& recording) {
+    for (const Subject& subject : subjects) {
+      const std::uint32_t field = subject.controller->field;
+      for (const auto& [batch, file] : recording.entries_of(subject.controller->id)) {
+        record::FieldEvent event;
+        if (batch.source.role != record::Role::field ||
+            !record::FieldEvents(batch.bytes).next(event)) {
+          continue;
+        }
+        const Instant time = record::time_of(event);
+        by_field_[field].cover({time, time});
+        by_file_[{field, file}].cover({time, time});
+        files_of_[subject.index].insert(file);
+      }
+    }
+  }
+
+  /// Throws InputError if its field recorded nothing.
+  [[nodiscard]] TimeSpan of(const Subject& subject) const {
+    const std::uint32_t field = subject.controller->field;
+    if (!by_field_.contains(field)) {
+      throw InputError("the recording has no events of " + subject.plant->fields.at(field).name +
+                       ", and the couplers' record is what is checked");
+    }
+    TimeSpan span = by_field_.at(field);
+    if (files_of_.contains(subject.index)) {
+      span.last = span.first;
+      for (const std::uint32_t file : files_of_.at(subject.index))
+        span.cover(by_file_.at({field, file}));
+    }
+    return span;
+  }
+
+ private:
+  std::map<std::uint32_t, TimeSpan> by_field_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, TimeSpan> by_file_;
+  std::map<std::uint32_t, std::set<std::uint32_t>> files_of_;
+};
+
+bool is_stall(const record::Batch& batch) {
+  return !batch.bytes.empty() && batch.bytes[0] == static_cast<std::uint8_t>(record::Kind::stalled);
+}
+
+Report check_controller(const Subject& subject, const record::Recording& recording,
+                        const Entries& source_events, TimeSpan span) {
+  Checker checker({&subject, 1}, {span.first, recording.shared_clock()});
+  for (const auto& [batch, file] : source_events) {
+    // A stall counts for its own field's controllers, and a loss once for the whole plant.
+    if (is_stall(batch) ? batch.source.index == subject.controller->field : subject.index == 0) {
+      checker.feed(batch);
+    }
+  }
+  for (const auto& [batch, file] : recording.entries_of(subject.controller->id)) {
+    checker.feed(batch);
+    checker.check();
+  }
+  return checker.finish(std::max(span.first, span.last - kRaggedEnd));
+}
+
+}  // namespace
+
+Report check_recording(std::span<const Subject> subjects, const record::Recording& recording) {
+  if (subjects.empty() ||
+      record::names_of(*subjects.front().plant).controllers != recording.names().controllers) {
+    throw InputError("the recording is of another plant: its controllers or couplers differ");
+  }
+  if (!recording.whole()) {
+    throw InputError(
+        "the recording holds only windows around faults, and a check needs every scan");
+  }
+  const Coverage coverage(subjects, recording);
+  const Entries source_events = recording.entries_of(record::kNoController);
+
+  std::vector<Report> reports(subjects.size());
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t i = next++; i < subjects.size(); i = next++) {
+      reports[i] =
+          check_controller(subjects[i], recording, source_events, coverage.of(subjects[i]));
+    }
+  };
+  std::vector<std::future<void>> threads(
+      std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, subjects.size()));
+  for (std::future<void>& thread : threads) thread = std::async(std::launch::async, work);
+  for (std::future<void>& thread : threads) thread.get();
+
+  Report sum;
+  for (const Report& report : reports) sum.merge(report);
+  return sum;
+}
+
+}  // namespace vplc::verify

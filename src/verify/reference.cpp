@@ -1,0 +1,252 @@
+#include "verify/reference.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/bits.hpp"
+#include "record/same_bytes.hpp"
+#include "wire/patch.hpp"
+
+namespace vplc::verify {
+namespace {
+
+static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16, "Program::scan needs an aligned image");
+
+/// A coupler refuses a frame whose inputs are older than its watchdog time and a period, so one
+/// segment can lag another by about that much.
+constexpr std::size_t kSpareDepth = 6;
+constexpr std::size_t kMostDepth = 4096;
+
+ByteView part_of(ByteView image, Region region) {
+  return image.subspan(region.offset, region.size);
+}
+
+}  // namespace
+
+Reference::Reference(Case& which)
+    : case_(which),
+      program_(*which.subject.loaded.program),
+      inputs_(which),
+      counts_(which),
+      clients_(which) {
+  for (const CouplerMap& coupler : which.controller.io.couplers) {
+    depth_ = std::max<std::size_t>(depth_, coupler.watchdog / which.period);
+    wired_output_bytes_ = std::max(wired_output_bytes_, coupler.outputs.end());
+  }
+  depth_ = std::min(depth_ + kSpareDepth, kMostDepth);
+  past_.resize(depth_);
+}
+
+void Reference::started(const record::Started& start) {
+  if (start.image.size() != program_.initial_image().size()) {
+    case_.found(Violation::wrong_start, "a run started from an image of another program");
+    return;
+  }
+  std::erase_if(starts_, [&](const Start& other) { return other.from == start.from; });
+  starts_.push_back({start.from, Bytes(start.image.begin(), start.image.end())});
+}
+
+void Reference::scanned(const record::Scanned& scan, ByteView event, std::uint32_t host) {
+  Reported* kept = reported_.add(key_of(scan.scan));
+  if (kept == nullptr) return;
+  kept->host = host;
+  kept->event.assign(event.begin(), event.end());
+  kept->scan = scan;
+  for (ByteView* view : {&kept->scan.sampled, &kept->scan.inputs, &kept->scan.writes}) {
+    *view = ByteView(kept->event).subspan(view->data() - event.data(), view->size());
+  }
+}
+
+PastScan* Reference::compare(const record::Applied& frame) {
+  PastScan* scan = find_past(frame.scan);
+  if (scan == nullptr) {
+    const Link link = trace_back(frame.scan);
+    if (link == Link::forks || link == Link::missing) {
+      lose_track(frame.scan, link);
+      return nullptr;
+    }
+    run_chain(link);
+    scan = find_past(frame.scan);
+  }
+  wire::Reader outputs(frame.outputs);
+  for (const std::size_t index : Bits(frame.couplers)) {
+    const CouplerMap& coupler = case_.coupler(index);
+    const ByteView applied = outputs.raw(coupler.outputs.size);
+    const ByteView expected = part_of(scan->outputs, coupler.outputs);
+    ++case_.counts.outputs_checked;
+    if (record::same_bytes(applied, expected)) continue;
+    case_.found(Violation::wrong_output, "{} applied {:02x} in {}, where the reference has {:02x}",
+                coupler.name, fmt::join(applied, ""), describe(frame.scan),
+                fmt::join(expected, ""));
+  }
+  return scan;
+}
+
+PastScan* Reference::find_past(ScanId scan) {
+  PastScan& past = past_[scan.cycle % depth_];
+  return scan && past.id == scan ? &past : nullptr;
+}
+
+Reference::Link Reference::trace_back(ScanId target) {
+  chain_.clear();
+  for (ScanId scan = target;;) {
+    const Reported* reported = reported_.find(key_of(scan));
+    if (reported == nullptr) {
+      return following_ && scan.cycle <= head_.cycle ? Link::forks : Link::missing;
+    }
+    chain_.push_back(reported);
+    const ScanId previous = reported->scan.previous;
+    if (std::ranges::find(starts_, previous, &Start::from) != starts_.end()) return Link::to_start;
+    if (previous.cycle + 1 != scan.cycle) return Link::forks;
+    if (following_ && previous == head_) return Link::to_head;
+    scan = previous;
+  }
+}
+
+void Reference::run_chain(Link link) {
+  std::size_t used = chain_.size();
+  if (link == Link::to_start) {
+    const std::uint64_t scans_before = case_.counts.scans;
+    begin_run(chain_.back()->scan.previous);
+    used += case_.counts.scans - scans_before;
+  }
+  for (auto scan = chain_.rbegin(); scan != chain_.rend(); ++scan) run_scan(**scan);
+  const std::size_t removed = reported_.remove_below({head_.cycle + 1, Epoch::none});
+  case_.counts.scans_discarded += removed - std::min(removed, used);
+}
+
+void Reference::lose_track(ScanId target, Link link) {
+  if (link == Link::forks) {
+    case_.found(Violation::split_history, "{} was applied, which does not follow from {}",
+                describe(target), describe(head_));
+  } else if (following_ || !ever_lost_) {
+    case_.run.hole(1, fmt::format("{}: no host's record leads to {}", case_.controller.name,
+                                  describe(target)));
+  }
+  if (following_ && target.cycle <= head_.cycle) return;
+  following_ = false;
+  ever_lost_ = true;
+  if (target.cycle > head_.cycle) ++case_.counts.scans;
+  head_ = std::max(head_, target, [](ScanId a, ScanId b) { return a.cycle < b.cycle; });
+  reported_.remove_below({head_.cycle + 1, Epoch::none});
+}
+
+void Reference::begin_run(ScanId from) {
+  const auto start = std::ranges::find(starts_, from, &Start::from);
+  const bool initial = start->image == *case_.subject.loaded.initial_image;
+  if (following_) {
+    judge_restart(*start);
+  } else if (!initial && (!from || from.cycle == 0)) {
+    case_.found(Violation::wrong_start, "the first run did not start from the initial values");
+  }
+  image_ = std::move(start->image);
+  starts_.erase(start);
+  marks_.resize(image_.size() / st::kLineBytes + 1);
+  inputs_.restart(part_of(image_, program_.inputs()));
+  counts_.restart(image_, initial && runs_ == 0);
+  head_ = from;
+  following_ = true;
+  time_.reset();
+  ++runs_;
+}
+
+void Reference::judge_restart(const Start& start) {
+  // The stored state may be of a scan that no coupler applied, such as the last of a clean stop.
+  const st::Tag* difference = first_retained_difference(start.image);
+  const ScanId released = head_;
+  for (auto next = reported_.entries().begin(); next != reported_.entries().end(); ++next) {
+    if (difference == nullptr || head_ == start.from || next->first.first > head_.cycle + 1) break;
+    const auto after = std::next(next);
+    const bool superseded =
+        after != reported_.entries().end() && after->second.scan.previous == head_;
+    if (next->second.scan.previous != head_ || superseded) continue;
+    run_scan(next->second);
+    difference = first_retained_difference(start.image);
+  }
+  if (difference == nullptr) return;
+  if (head_ == start.from) {
+    case_.found(Violation::wrong_start, "a run started from {}, but not with its value of {}",
+                describe(head_), difference->name);
+  } else if (case_.may_lose_state()) {
+    ++case_.counts.rollbacks;
+    clients_.rolled_back();
+  } else {
+    case_.found(Violation::lost_count, "a run started without the value of {} that {} released",
+                difference->name, describe(released));
+  }
+}
+
+const st::Tag* Reference::first_retained_difference(ByteView image) const {
+  for (const st::Tag& tag : case_.subject.retained) {
+    const ByteView ours = part_of(image_, tag.region);
+    const ByteView theirs = part_of(image, tag.region);
+    if (tag.bit ? has_bit(ours[0] ^ theirs[0], *tag.bit) : !record::same_bytes(ours, theirs)) {
+      return &tag;
+    }
+  }
+  return nullptr;
+}
+
+void Reference::run_scan(const Reported& reported) {
+  const record::Scanned& scan = reported.scan;
+  if (time_ && scan.time < *time_) {
+    case_.found(Violation::wrong_time, "the scan time went back by {} in {}",
+                format_duration(*time_ - scan.time), describe(scan.scan));
+  }
+  time_ = scan.time;
+
+  const ByteView inputs = inputs_.take(scan);
+  std::copy_n(inputs.data(), inputs.size(), image_.data() + program_.inputs().offset);
+  for (wire::Reader writes(scan.writes); writes.more();) {
+    std::uint32_t size = 0;
+    writes(size);
+    const ByteView patches = writes.raw(size);
+    wire::apply_patches(patches, image_, [](Region) {});
+    clients_.entered(patches, scan.scan.cycle);
+    counts_.written(image_);
+  }
+  const st::Fault fault =
+      scan.ran ? program_.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
+  if (fault) {
+    case_.found(Violation::wrong_output, "{} ran through, but the reference faults: {}",
+                describe(scan.scan), program_.describe(fault));
+  }
+  head_ = scan.scan;
+  counts_.scanned(scan, image_, inputs_);
+  clients_.scanned(head_, image_);
+  remember(reported);
+  ++case_.counts.scans;
+  ++case_.counts.scans_checked;
+  case_.counts.missed_periods += scan.missed;
+}
+
+void Reference::remember(const Reported& reported) {
+  const record::Scanned& scan = reported.scan;
+  PastScan& past = past_[scan.scan.cycle % depth_];
+  past.id = scan.scan;
+  past.host = reported.host;
+  past.time = scan.time;
+  past.due = scan.due - scan.missed * case_.period;
+  past.began = scan.began;
+  past.ended = scan.ended;
+  past.run = runs_;
+  past.left_flagged = past.left_unflagged = false;
+  past.sampled.assign(inputs_.used().begin(), inputs_.used().end());
+  past.outputs.resize(wired_output_bytes_);
+  const Region area = program_.outputs();
+  std::copy_n(image_.data() + area.offset, std::min(area.size, wired_output_bytes_),
+              past.outputs.data());
+}
+
+void Reference::finish() {
+  const ScanId seen = clients_.newest_seen();
+  if (seen.cycle > head_.cycle) {
+    const Link link = trace_back(seen);
+    if (link == Link::to_head || link == Link::to_start) run_chain(link);
+  }
+  counts_.finish();
+  clients_.finish(following_ && !ever_lost_);
+}
+
+}  // namespace vplc::verify

@@ -1,0 +1,100 @@
+// The reference run: one fault-free copy of a controller, fed the input images that its scans
+// used. The couplers decide which scans are the history. A scan joins it when a coupler applies
+// it, or applies one that builds on it.
+#pragma once
+
+#include "verify/client_check.hpp"
+#include "verify/count_check.hpp"
+
+namespace vplc::verify {
+
+/// A recent scan of the history.
+struct PastScan {
+  ScanId id;
+  /// The host that computed it, and its times there.
+  std::uint32_t host = kNoHost;
+  Duration time{};
+  /// When its period began, or the first that was missed just before it.
+  Instant due;
+  Instant began;
+  Instant ended;
+  /// Counts the runs.
+  std::uint32_t run = 0;
+  /// See InputCheck::used.
+  std::vector<Instant> sampled;
+  /// As much of %Q as is wired.
+  Bytes outputs;
+  /// Whether a coupler has applied it with the degraded flag, and without.
+  bool left_flagged = false;
+  bool left_unflagged = false;
+};
+
+class Reference {
+ public:
+  explicit Reference(Case& which);
+
+  void started(const record::Started& start);
+  /// `event` is the whole of the batch that `scan` was read from.
+  void scanned(const record::Scanned& scan, ByteView event, std::uint32_t host);
+
+  /// Runs up to the frame's scan if need be, and compares the frame's outputs with its own.
+  /// Null if the reference has no such scan. Valid until the next call.
+  PastScan* compare(const record::Applied& frame);
+  void finish();
+
+  /// Scans before this cycle can no longer be applied.
+  [[nodiscard]] Cycle horizon() const { return head_.cycle - std::min<Cycle>(head_.cycle, depth_); }
+  InputCheck& inputs() { return inputs_; }
+  CountCheck& counts() { return counts_; }
+  ClientCheck& clients() { return clients_; }
+
+ private:
+  struct Reported {
+    std::uint32_t host = kNoHost;
+    Bytes event;
+    /// Points into `event`.
+    record::Scanned scan;
+  };
+  struct Start {
+    ScanId from;
+    Bytes image;
+  };
+  enum class Link : std::uint8_t { to_head, to_start, forks, missing };
+  using ScanKey = std::pair<Cycle, Epoch>;
+
+  static ScanKey key_of(ScanId scan) { return {scan.cycle, scan.epoch}; }
+  PastScan* find_past(ScanId scan);
+  /// Fills `chain_` with the scans that lead to `target`, newest first.
+  Link trace_back(ScanId target);
+  void run_chain(Link link);
+  void lose_track(ScanId target, Link link);
+  void begin_run(ScanId from);
+  void judge_restart(const Start& start);
+  [[nodiscard]] const st::Tag* first_retained_difference(ByteView image) const;
+  void run_scan(const Reported& reported);
+  void remember(const Reported& reported);
+
+  Case& case_;
+  const st::Program& program_;
+  InputCheck inputs_;
+  CountCheck counts_;
+  ClientCheck clients_;
+  RecyclingMap<ScanKey, Reported> reported_;
+  std::vector<Start> starts_;
+  std::vector<const Reported*> chain_;
+
+  /// The newest scan of the history. While `following_`, `image_` is the state after it.
+  ScanId head_;
+  bool following_ = false;
+  bool ever_lost_ = false;
+  std::uint32_t runs_ = 0;
+  std::optional<Duration> time_;
+  Bytes image_;
+  Bytes marks_;
+  /// Indexed by cycle modulo `depth_`.
+  std::vector<PastScan> past_;
+  std::size_t depth_ = 0;
+  std::uint32_t wired_output_bytes_ = 0;
+};
+
+}  // namespace vplc::verify

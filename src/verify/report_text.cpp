@@ -1,0 +1,67 @@
+#include <fmt/format.h>
+
+#include "verify/wording.hpp"
+
+namespace vplc::verify {
+namespace {
+
+constexpr std::size_t kGapsPrinted = 3;
+constexpr std::size_t kFindingsPrinted = 10;
+
+std::string aligned(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const auto& row : rows) {
+    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (std::size_t i = 0; i < row.size(); ++i) text += fmt::format("  {:>{}}", row[i], widths[i]);
+    text += '\n';
+  }
+  return text;
+}
+
+std::string worst_gaps(const Report& report) {
+  std::string text;
+  for (const PeriodReport& period : report.periods) {
+    for (std::size_t i = 0; i < std::min(period.worst.size(), kGapsPrinted); ++i) {
+      const Gap& gap = period.worst[i];
+      text += fmt::format("  {:>6}  {:.2f} periods at {:.3f} s, {}: {}\n",
+                          format_duration(period.period), period.in_periods(gap.length),
+                          to_seconds(gap.from), gap.controller, explanation_of(gap));
+    }
+  }
+  return text.empty() ? text : "\nLongest gaps\n" + text;
+}
+
+std::string findings(const Report& report) {
+  std::string text;
+  for (std::size_t i = 0; i < std::min(report.holes.size(), kFindingsPrinted); ++i) {
+    text += fmt::format("  {}\n", report.holes[i]);
+  }
+  for (std::size_t i = 0; i < std::min(report.findings.size(), kFindingsPrinted); ++i) {
+    const Finding& finding = report.findings[i];
+    text += fmt::format("  {} at {:.3f} s, {}: {}\n", name_of(finding.violation),
+                        to_seconds(finding.time), finding.controller, finding.detail);
+  }
+  return text.empty() ? text : "\nFirst findings\n" + text;
+}
+
+}  // namespace
+
+std::string to_text(const Report& report) {
+  std::string text;
+  for (std::size_t i = 0; i < kPromises; ++i) {
+    const auto promise = static_cast<Promise>(i);
+    text += fmt::format("{}. {:<9} {}\n{:13}{}\n", i + 1, outcome_of(report, promise),
+                        statement_of(promise), "", evidence_for(report, promise));
+  }
+  text += "\n" + aligned(period_table(report)) + "\n";
+  for (const auto& [heading, sentence] : figures_of(report)) {
+    text += fmt::format("  {:<14} {}\n", heading, sentence);
+  }
+  return text + worst_gaps(report) + findings(report) +
+         fmt::format("\nVerdict: {}. {}\n", name_of(report.verdict()), summary_of(report));
+}
+
+}  // namespace vplc::verify

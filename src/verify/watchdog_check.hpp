@@ -1,0 +1,36 @@
+#pragma once
+
+#include "verify/case.hpp"
+
+namespace vplc::verify {
+
+/// Checks that no coupler holds an output past its watchdog time or takes a stale one, and counts
+/// the trips.
+class WatchdogCheck {
+ public:
+  explicit WatchdogCheck(Case& which)
+      : case_(which), driving_since_(which.controller.io.couplers.size(), kNever) {}
+
+  void applied(const record::Applied& frame);
+  void went_safe(const record::WentSafe& event);
+  /// A new field process has all its couplers safe.
+  void field_restarted();
+  void finish(Instant end);
+
+ private:
+  struct Trips {
+    /// From the last output to the trip.
+    Interval time;
+    std::uint64_t couplers = 0;
+  };
+
+  /// The coupler kept its last outputs until `time`.
+  void judge_hold(std::size_t index, Instant time);
+
+  Case& case_;
+  /// When each coupler applied the outputs that it holds. kNever while it is safe.
+  std::vector<Instant> driving_since_;
+  std::vector<Trips> trips_;
+};
+
+}  // namespace vplc::verify
