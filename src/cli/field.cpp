@@ -50,6 +50,7 @@ int run_coupler() {
   const plant::Controller& controller = plant.controllers[plant.controller_index(name)];
   const std::uint64_t couplers =
       words.size() == 1 ? field::kAllCouplers : bit(field::coupler_index(controller, words[0]));
+  if (controller.io.couplers.empty()) throw InputError(controller.name + " has no couplers");
   using enum field::Switch;
   const std::map<std::string, std::vector<field::Switch>> actions{
       {"off", {off}}, {"on", {on}}, {"reboot", {off, on}}, {"reset", {reset}}};

@@ -19,6 +19,7 @@ constexpr int kBackgroundNice = 10;
 std::string plant_file;
 std::string host_name;
 std::string record_folder;
+std::string data_folder;
 std::string cpu_list;
 std::string fault_board;
 bool poll = false;
@@ -52,6 +53,7 @@ int run() {
       .fault_board = fault_board};
   plant::Plant plant = plant::load(plant_file);
   const std::uint32_t index = plant.host_index(host_name);
+  if (!data_folder.empty()) plant.hosts[index].data_folder = data_folder;
   host::forget_unseated(plant, index);
 
   const sigset_t stop_signals = block_stop_signals();
@@ -75,6 +77,7 @@ const Registration kHost({
     {
         {"PLANT", &plant_file, "The plant description", true},
         {"NAME", &host_name, "Which host", true},
+        {"--data", &data_folder, "Keep retained state here, not where the description says"},
         {"--record", &record_folder, "Report every scan to a checker that reads this folder"},
         {"--cpus", &cpu_list, "Run only on these CPUs, such as 2-5,8"},
         {"--poll", &poll, "Spin instead of sleeping between the fastest scans; takes a whole CPU"},

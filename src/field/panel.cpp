@@ -65,7 +65,7 @@ bool receive_whole(const os::Descriptor& connection, auto& message) {
 
 std::optional<Outcome> call(const plant::Plant& plant, std::uint32_t field, const Order& order) {
   const std::optional<sockaddr_un> address = address_of(plant, field);
-  if (!address) return Outcome{};
+  if (!address) return std::nullopt;
   const os::Descriptor connection = open_socket(0);
   limit_waits(connection);
   Outcome outcome;
@@ -121,6 +121,10 @@ void operate(const plant::Plant& plant, const plant::Controller& controller, std
   if (outcome->done == 0) {
     throw std::runtime_error(fmt::format("{} has no coupler of {}", field, controller.name));
   }
+}
+
+bool has_couplers(const plant::Plant& plant, std::uint32_t field) {
+  return address_of(plant, field).has_value();
 }
 
 std::optional<Counters> ask_counters(const plant::Plant& plant, std::uint32_t field) {

@@ -30,6 +30,9 @@ std::size_t coupler_index(const plant::Controller& controller, std::string_view 
 void operate(const plant::Plant& plant, const plant::Controller& controller, std::uint64_t couplers,
              Switch position);
 
+/// A field with none has no panel.
+bool has_couplers(const plant::Plant& plant, std::uint32_t field);
+
 /// Nothing if the field is not running on this machine.
 std::optional<Counters> ask_counters(const plant::Plant& plant, std::uint32_t field);
 

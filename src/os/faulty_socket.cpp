@@ -23,6 +23,7 @@ void FaultySocket::read_board() {
     version_ = version;
     faults_ = *faults;
     faulty_ = faults_ != Faults{};
+    working_since_ = now();
   }
 }
 
@@ -40,6 +41,7 @@ std::span<const Received> FaultySocket::receive(ReceiveBuffer& buffer) {
 }
 
 void FaultySocket::send(std::span<const wire::Datagram> datagrams) {
+  read_board();
   if (!faulty_) return socket_.send(datagrams);
   if (faults_.cpu_drag > 0) {
     // It sleeps, since spinning would slow the other hosts on this machine too.

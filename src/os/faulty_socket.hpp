@@ -8,7 +8,7 @@
 
 namespace vplc::os {
 
-/// A host's socket, seen through a fault board. With no fault set it adds one load to a `receive`.
+/// A host's socket, seen through a fault board. With no fault set it adds one load to a call.
 /// It allocates only while a fault is set.
 class FaultySocket {
  public:
@@ -16,8 +16,7 @@ class FaultySocket {
   FaultySocket(UdpSocket& socket, const FaultBoard* board, std::uint64_t seed)
       : socket_(socket), board_(board), random_(seed) {}
 
-  /// As for UdpSocket. This is also where a change on the board is noticed, and where delayed
-  /// datagrams move on.
+  /// As for UdpSocket. This is also where delayed datagrams move on.
   std::span<const Received> receive(ReceiveBuffer& buffer);
   void send(std::span<const wire::Datagram> datagrams);
 

@@ -1,0 +1,94 @@
+#include "drill/drill.hpp"
+
+#include <fmt/core.h>
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "cli/command.hpp"
+#include "drill/up.hpp"
+
+namespace vplc::cli {
+namespace {
+
+std::string plant_file;
+std::string record_folder;
+std::uint32_t record_megabytes = verify::MonitorOptions{}.keep_bytes >> 20;
+bool only_windows = false;
+std::string report_file;
+std::string html_file;
+drill::Options options;
+
+verify::MonitorOptions recording() {
+  if (record_folder.empty()) {
+    if (only_windows) throw InputError("--windows needs --record");
+    return {};
+  }
+  return {.keep = only_windows ? verify::Keep::windows : verify::Keep::everything,
+          .keep_folder = record_folder,
+          .keep_bytes = std::uint64_t{record_megabytes} << 20};
+}
+
+/// Finds out before the run, not after it.
+void require_writable(const std::filesystem::path& file) {
+  if (file.empty()) return;
+  const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
+  if (is_directory(file) || access((exists(file) ? file : folder / "").c_str(), W_OK) != 0) {
+    throw InputError(fmt::format("{}: cannot write a file there", file.string()));
+  }
+}
+
+int run_up() {
+  const os::Descriptor stop = os::catch_stop_signals();
+  // Ctrl-C also ends a reader such as `tee`, and the plant must still stop cleanly.
+  std::signal(SIGPIPE, SIG_IGN);
+  return drill::up(plant::load(plant_file), recording(), stop) ? kDone : kFailed;
+}
+
+int run_drill() {
+  const os::Descriptor stop = os::catch_stop_signals();
+  require_writable(report_file);
+  require_writable(html_file);
+  options.recording = recording();
+  const plant::Plant plant = plant::load(plant_file);
+  const drill::Outcome outcome = drill::run(plant, options, stop);
+  if (!report_file.empty()) write_file(report_file, drill::to_json(plant, outcome));
+  if (!html_file.empty()) write_file(html_file, verify::to_html(outcome.report));
+  fmt::print("\n{}", verify::to_text(outcome.report));
+  for (const std::string& complaint : outcome.complaints) fmt::print("FAILED: {}\n", complaint);
+  return outcome.exit_status();
+}
+
+const Argument kPlant{"PLANT", &plant_file, "The plant description", true};
+const Argument kRecord{"--record", &record_folder, "Keep every coupler event in this folder"};
+const Argument kRecordLimit{"--record-limit", &record_megabytes, "Stop keeping at this many MB"};
+
+const Registration kUp({
+    "up",
+    "Run every host and field of a plant on this machine, until Ctrl-C",
+    {kPlant, kRecord, kRecordLimit},
+    run_up,
+});
+
+const Registration kDrill({
+    "drill",
+    "Start a plant afresh, inject faults, and check every promise",
+    {
+        kPlant,
+        {"--duration", &options.duration, "How long to measure, once all are protected"},
+        {"--kills", &options.kills,
+         "Kill this many hosts silently, one at a time, and restart each"},
+        {"--fault", &options.faults,
+         "TIME:KIND:TARGET[:AMOUNT][:LENGTH], such as 5s:freeze:host01:300ms; may be repeated"},
+        {"--chaos", &options.chaos, "Inject this many random faults of all kinds, one at a time"},
+        {"--seed", &options.seed, "Seed for the random faults and the clients"},
+        {"--report", &report_file, "Write the report to this file, as JSON"},
+        {"--html", &html_file, "Write the report to this file, as a web page"},
+        kRecord,
+        kRecordLimit,
+        {"--windows", &only_windows, "Keep only the events around faults, misses and violations"},
+    },
+    run_drill,
+});
+
+}  // namespace
+}  // namespace vplc::cli

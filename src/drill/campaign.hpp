@@ -1,0 +1,64 @@
+#pragma once
+
+#include "drill/injector.hpp"
+
+namespace vplc::drill {
+
+/// The primaries that a host runs.
+struct Hit {
+  std::uint32_t host = 0;
+  /// Has every period of the plant.
+  std::map<Duration, std::size_t> primaries;
+
+  [[nodiscard]] std::size_t total() const;
+  /// It is as hard as the kill of an average host of the reference plant.
+  [[nodiscard]] bool counts() const;
+};
+
+/// Any host whose kill counts. Failing that any with a primary, or else any at all.
+Hit choose_victim(const plant::Plant& plant, const api::PlantStatus& status, Random& random);
+
+struct Kill {
+  Duration at{};
+  Hit hit;
+};
+
+/// Spreads random kills and other random faults evenly over a run, one at a time.
+class Campaign {
+ public:
+  struct Plan {
+    Instant start;
+    Duration duration{};
+    std::uint32_t kills = 0;
+    std::uint32_t others = 0;
+    std::uint64_t seed = 0;
+  };
+
+  /// The references must outlive it.
+  Campaign(const plant::Plant& plant, Injector& injector, const Watcher& watcher, const Plan& plan);
+
+  /// Strikes if it is time, and says when there may be more to do.
+  Instant advance();
+
+  [[nodiscard]] bool finished() const { return kills_left_ + others_left_ == 0; }
+  [[nodiscard]] const std::vector<Kill>& kills() const { return kills_; }
+
+ private:
+  [[nodiscard]] bool primaries_are_home() const;
+  void strike();
+
+  const plant::Plant& plant_;
+  Injector& injector_;
+  const Watcher& watcher_;
+  Instant start_;
+  Duration slot_;
+  Random random_;
+  std::uint32_t kills_left_;
+  std::uint32_t others_left_;
+  /// When the next fault may come, and when it will, once the plant is ready for it.
+  Instant due_;
+  Instant chosen_ = kNever;
+  std::vector<Kill> kills_;
+};
+
+}  // namespace vplc::drill

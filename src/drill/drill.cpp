@@ -1,0 +1,199 @@
+#include "drill/drill.hpp"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.hpp"
+#include "drill/clients.hpp"
+#include "drill/meter.hpp"
+#include "drill/scratch.hpp"
+#include "os/clock.hpp"
+
+namespace vplc::drill {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLookEvery = 20ms;
+constexpr Duration kTimeToStart = 120s;
+constexpr Duration kTimeToRecover = 30s;
+constexpr int kProgressLines = 30;
+constexpr std::uint32_t kMostRandomFaults = 100'000;
+/// The injector's ids begin at 1.
+constexpr std::uint32_t kStartUpId = 0;
+
+/// The last to strike comes first.
+std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& options) {
+  if (options.duration <= Duration{}) throw InputError("--duration must be more than 0");
+  if (std::max(options.kills, options.chaos) > kMostRandomFaults) {
+    throw InputError(fmt::format("--kills and --chaos are at most {} each", kMostRandomFaults));
+  }
+  if (plant.controllers.empty()) throw InputError("the plant has no controller to drill");
+  std::vector<PlannedFault> script;
+  for (const std::string& text : options.faults) {
+    script.push_back(parse_fault(plant, text));
+    if (script.back().at < options.duration) continue;
+    throw InputError(
+        fmt::format("--fault {}: the drill ends at {}", text, format_duration(options.duration)));
+  }
+  std::ranges::stable_sort(script, {}, &PlannedFault::at);
+  std::ranges::reverse(script);
+  return script;
+}
+
+verify::MonitorOptions monitor_options(const Options& options, const Launch& launch) {
+  verify::MonitorOptions monitor = options.recording;
+  monitor.ring_folder = launch.ring_folder;
+  monitor.cpus = {launch.cpus.checker.begin(), launch.cpus.checker.end()};
+  monitor.threads = std::max<std::size_t>(
+      1, monitor.cpus.empty() ? os::allowed_cpus().size() / 3 : monitor.cpus.size());
+  return monitor;
+}
+
+class Drill {
+ public:
+  Drill(const plant::Plant& plant, const Options& options, const os::Descriptor& stop)
+      : plant_(plant),
+        options_(options),
+        script_(read_script(plant, options)),
+        programs_(prepare(plant)),
+        sandbox_(std::filesystem::temp_directory_path()),
+        rings_(place_for_rings(plant)),
+        launch_{plan_cpus(plant, os::allowed_cpus(), true), sandbox_.path(), rings_.path(),
+                sandbox_.path()},
+        client_(plant, plant::Access::operate),
+        monitor_(plant, monitor_options(options, launch_)),
+        supervisor_(plant, launch_, stop),
+        watcher_(plant, client_, launch_.cpus.spare) {}
+
+  Outcome run();
+
+ private:
+  void await_protection();
+  void show_progress(Duration elapsed) const;
+  /// Returns what cut it short, if anything did.
+  std::string inject(Instant start, Injector& injector, Campaign& campaign);
+
+  const plant::Plant& plant_;
+  const Options& options_;
+  Instant launched_ = os::now();
+  std::vector<PlannedFault> script_;
+  std::vector<plant::Loaded> programs_;
+  Scratch sandbox_;
+  Scratch rings_;
+  Launch launch_;
+  api::Client client_;
+  verify::Monitor monitor_;
+  Supervisor supervisor_;
+  Watcher watcher_;
+};
+
+void Drill::await_protection() {
+  verify::Fault start_up{kStartUpId, "start-up", plant_.name, launched_};
+  start_up.excuses_deadlines = true;
+  monitor_.tell(start_up);
+  const Instant give_up = os::now() + long_enough(plant_, kTimeToStart);
+  while (!watcher_.protected_since(launched_)) {
+    if (!supervisor_.wait_until(os::now() + kLookEvery)) throw std::runtime_error("interrupted");
+    if (supervisor_.deaths() > 0 || os::now() > give_up) {
+      throw std::runtime_error("the plant did not start: " + count_states(watcher_.status()));
+    }
+  }
+  start_up.until = os::now();
+  monitor_.tell(start_up);
+}
+
+void Drill::show_progress(Duration elapsed) const {
+  const api::PlantStatus status = watcher_.status();
+  const verify::MonitorProgress progress = monitor_.progress();
+  const auto hosts_up = std::ranges::count_if(
+      status.hosts, [](const std::optional<api::HostReport>& host) { return host.has_value(); });
+  say(elapsed, fmt::format("{} hosts up, {}; {} scans checked, {} violations", hosts_up,
+                           count_states(status), progress.scans_checked, progress.violations));
+}
+
+std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign) {
+  const Instant end = start + options_.duration;
+  // A fault with no end, such as a dead host of two, may leave the plant no way back.
+  const bool must_recover = std::ranges::all_of(
+      script_, [](const PlannedFault& fault) { return fault.length.has_value(); });
+  const Duration line_every = std::max<Duration>(1s, options_.duration / kProgressLines);
+  for (Instant line_due = start + line_every;;) {
+    if (os::now() >= line_due)
+      show_progress(std::exchange(line_due, line_due + line_every) - start);
+    while (!script_.empty() && start + script_.back().at <= os::now()) {
+      injector.strike(std::move(script_.back()));
+      script_.pop_back();
+    }
+    Instant next = std::min(campaign.advance(), injector.advance());
+    if (!script_.empty()) next = std::min(next, start + script_.back().at);
+    const Instant healed = injector.healed_since();
+    const bool waits = (must_recover || !campaign.finished()) && !watcher_.protected_since(healed);
+    if (os::now() >= end && script_.empty() && campaign.finished() && !waits) return "";
+    if (waits && healed < os::now() - long_enough(plant_, kTimeToRecover)) {
+      return "the plant did not recover: " + count_states(watcher_.status());
+    }
+    if (!supervisor_.wait_until(os::now() < end ? std::min(next, end) : next)) {
+      return "the drill was interrupted";
+    }
+  }
+}
+
+Outcome Drill::run() {
+  await_protection();
+  const Meter first(supervisor_, watcher_);
+  const Instant start = first.time;
+  say(fmt::format("{} controllers are running on {} hosts after {:.1f} s. Measuring for {}",
+                  plant_.controllers.size(), plant_.hosts.size(), to_ms(start - launched_) / 1000,
+                  format_duration(options_.duration)));
+  Clients clients(plant_, programs_, client_, monitor_, options_.seed, launch_.cpus.spare);
+  Injector injector(plant_, supervisor_, client_, watcher_, monitor_, start);
+  Campaign campaign(plant_, injector, watcher_,
+                    {start, options_.duration, options_.kills, options_.chaos, options_.seed});
+  const std::string cut_short = inject(start, injector, campaign);
+
+  const Meter last(supervisor_, watcher_);
+  const Clients::Totals calls = clients.stop();
+  Outcome outcome{monitor_.finish(last.time), campaign.kills(), injector.complaints()};
+  if (!cut_short.empty()) outcome.complaints.push_back(cut_short);
+  if (supervisor_.deaths() > 0) outcome.complaints.emplace_back("a host died unasked");
+  add_costs(plant_, first, last, outcome.report);
+  const auto counted =
+      std::ranges::count_if(outcome.kills, [](const Kill& kill) { return kill.hit.counts(); });
+  outcome.report.extra.insert({
+      {"seconds_to_all_protected", to_ms(start - launched_) / 1000},
+      {"seconds_measured", to_ms(last.time - start) / 1000},
+      {"kills_that_count", static_cast<double>(counted)},
+      {"client_reads", static_cast<double>(calls.reads)},
+      {"client_writes", static_cast<double>(calls.writes)},
+      {"client_calls_failed", static_cast<double>(calls.failed)},
+  });
+  return outcome;
+}
+
+}  // namespace
+
+Outcome run(const plant::Plant& plant, const Options& options, const os::Descriptor& stop) {
+  return Drill(plant, options, stop).run();
+}
+
+std::string to_json(const plant::Plant& plant, const Outcome& outcome) {
+  using Json = nlohmann::ordered_json;
+  Json report = Json::parse(verify::to_json(outcome.report));
+  report["complaints"] = outcome.complaints;
+  report["kills"] = Json::array();
+  for (const Kill& kill : outcome.kills) {
+    Json primaries = Json::array();
+    for (const auto& [period, count] : kill.hit.primaries) {
+      primaries.push_back({{"period_ms", to_ms(period)}, {"count", count}});
+    }
+    report["kills"].push_back({{"time_ms", to_ms(kill.at)},
+                               {"host", plant.hosts[kill.hit.host].name},
+                               {"primaries", primaries},
+                               {"counts", kill.hit.counts()}});
+  }
+  return report.dump(2) + '\n';
+}
+
+}  // namespace vplc::drill

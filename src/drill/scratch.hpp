@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+
+#include "os/descriptor.hpp"
+#include "plant/plant.hpp"
+
+namespace vplc::drill {
+
+/// A private folder that is removed afterwards. If its process is killed, the next one removes it.
+class Scratch {
+ public:
+  explicit Scratch(const std::filesystem::path& parent);
+  Scratch(const Scratch&) = delete;
+  ~Scratch();
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+  /// Locked for as long as the folder is in use.
+  os::Descriptor lock_;
+};
+
+/// Memory, if there is room there for the plant's rings. Containers often have too little.
+std::filesystem::path place_for_rings(const plant::Plant& plant);
+
+}  // namespace vplc::drill

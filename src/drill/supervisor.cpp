@@ -1,0 +1,233 @@
+#include "drill/supervisor.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <fstream>
+#include <numeric>
+
+#include "base/error.hpp"
+#include "field/panel.hpp"
+#include "plant/keys.hpp"
+
+namespace vplc::drill {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLookEvery = 20ms;
+/// A host ends its runs within a few of their periods, and then flushes its disk.
+constexpr Duration kTimeToStop = 30s;
+constexpr int kPeriodsToStop = 20;
+
+void require_loopback(const plant::Plant& plant, Address address, const std::string& name) {
+  if (address.ip >> 24 == IN_LOOPBACKNET) return;
+  throw InputError(fmt::format(
+      "{}: {} has an address outside 127.0.0.0/8, and this command uses loopback only. Start each "
+      "machine with `vplc host` or `vplc field`",
+      plant.file.string(), name));
+}
+
+/// The last few lines of a log, each on a line of its own.
+std::string last_words(const std::filesystem::path& log) {
+  constexpr std::size_t kLines = 5;
+  std::deque<std::string> lines;
+  std::ifstream file(log);
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back("\n  " + line);
+    if (lines.size() > kLines) lines.pop_front();
+  }
+  return fmt::to_string(fmt::join(lines, ""));
+}
+
+std::string obituary(const std::string& name, int status, const std::filesystem::path& log) {
+  const bool by_others = status == 0 || status == W_EXITCODE(0, SIGKILL);
+  return fmt::format("{} {}{}", name, describe_end(status), by_others ? "" : last_words(log));
+}
+
+}  // namespace
+
+void say(const std::string& line) {
+  std::puts(line.c_str());
+  std::fflush(stdout);
+}
+
+void say(Duration elapsed, const std::string& line) {
+  say(fmt::format("{:7.2f} s  {}", to_ms(elapsed) / 1000, line));
+}
+
+std::filesystem::path Launch::data_folder(std::uint32_t host) const {
+  return sandbox / fmt::format("data-{}", host);
+}
+
+std::filesystem::path Launch::fault_board(std::uint32_t host) const {
+  return sandbox / fmt::format("faults-{}", host);
+}
+
+std::vector<plant::Loaded> prepare(const plant::Plant& plant) {
+  for (const plant::Host& host : plant.hosts) require_loopback(plant, host.address, host.name);
+  for (const plant::Controller& controller : plant.controllers) {
+    for (const SegmentMap& segment : controller.io.segments) {
+      require_loopback(plant, segment.address, controller.name);
+    }
+  }
+  for (std::uint32_t index = 0; index < plant.fields.size(); ++index) {
+    if (field::ask_counters(plant, index))
+      throw std::runtime_error("this plant is running already");
+  }
+  plant::create_keys(plant);
+  std::vector<std::uint32_t> all(plant.controllers.size());
+  std::iota(all.begin(), all.end(), 0);
+  return plant::load_programs(plant, all);
+}
+
+Supervisor::Supervisor(const plant::Plant& plant, Launch launch, const os::Descriptor& stop)
+    : plant_(plant),
+      launch_(std::move(launch)),
+      stop_(stop),
+      program_(std::filesystem::read_symlink("/proc/self/exe")) {
+  std::filesystem::create_directories(launch_.log_folder);
+  // A host that found no couplers would begin with witnesses.
+  if (!start_fields()) return;
+  for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
+    hosts_.push_back(new_child("host", plant.hosts[host].name));
+    start_host(host);
+  }
+}
+
+Supervisor::Child Supervisor::new_child(const std::string& role, const std::string& name) const {
+  Child child{name, launch_.log_folder / fmt::format("{}-{}.log", role, name)};
+  std::filesystem::remove(child.log);
+  return child;
+}
+
+bool Supervisor::start_fields() {
+  for (std::uint32_t index = 0; index < plant_.fields.size(); ++index) {
+    Child& child = fields_.emplace_back(new_child("field", plant_.fields[index].name));
+    child.process = std::make_unique<Process>(
+        command("field", child.name, launch_.cpus.fields[index], launch_.cpus.poll_fields),
+        child.log);
+  }
+  for (std::uint32_t index = 0; index < plant_.fields.size(); ++index) {
+    while (field::has_couplers(plant_, index) && !field::ask_counters(plant_, index)) {
+      if (!wait_until(os::now() + kLookEvery)) return false;
+    }
+  }
+  // It names the real-time rights that it lacks, and the hosts lack the same.
+  const std::string shortfalls = fields_.empty() ? "" : last_words(fields_.front().log);
+  if (!shortfalls.empty()) say("Deadlines may suffer:" + shortfalls);
+  return true;
+}
+
+Supervisor::~Supervisor() {
+  // They then die side by side, not each in its turn.
+  for (std::uint32_t host = 0; host < hosts_.size(); ++host) signal(host, SIGKILL);
+}
+
+std::vector<std::string> Supervisor::command(const std::string& role, const std::string& name,
+                                             const os::CpuList& cpus, bool poll) const {
+  std::vector<std::string> words{program_, role, std::filesystem::absolute(plant_.file), name};
+  if (!launch_.ring_folder.empty()) words.insert(words.end(), {"--record", launch_.ring_folder});
+  if (!cpus.empty()) words.insert(words.end(), {"--cpus", fmt::to_string(fmt::join(cpus, ","))});
+  if (poll) words.emplace_back("--poll");
+  return words;
+}
+
+void Supervisor::start_host(std::uint32_t host) {
+  std::vector<std::string> words =
+      command("host", hosts_[host].name, launch_.cpus.hosts[host], launch_.cpus.poll_hosts);
+  if (!launch_.sandbox.empty()) {
+    words.insert(words.end(),
+                 {"--data", launch_.data_folder(host), "--fault-board", launch_.fault_board(host)});
+  }
+  hosts_[host].process = std::make_unique<Process>(std::move(words), hosts_[host].log);
+}
+
+bool Supervisor::wait_until(Instant deadline) {
+  do {
+    pollfd asked{stop_.get(), POLLIN};
+    const timespec wait = os::to_timespec(std::clamp(deadline - os::now(), Duration{}, kLookEvery));
+    if (ppoll(&asked, 1, &wait, nullptr) > 0) return false;
+    notice_deaths();
+  } while (os::now() < deadline);
+  return true;
+}
+
+void Supervisor::notice_deaths() {
+  for (Child& host : hosts_) {
+    const std::optional<int> status = host.process ? host.process->ended() : std::nullopt;
+    if (!status) continue;
+    say(obituary(host.name, *status, host.log));
+    ++deaths_;
+    failures_ += WIFEXITED(*status) && WEXITSTATUS(*status) != 0 ? 1 : 0;
+    host.process.reset();
+  }
+  for (const Child& field : fields_) {
+    if (const std::optional<int> status = field.process->ended()) {
+      throw std::runtime_error(obituary(field.name, *status, field.log));
+    }
+  }
+}
+
+void Supervisor::signal(std::uint32_t host, int number) {
+  if (hosts_[host].process) hosts_[host].process->signal(number);
+}
+
+void Supervisor::restart(std::uint32_t host, bool wipe_disk) {
+  if (hosts_[host].process) former_hosts_.add(hosts_[host].process->usage());
+  hosts_[host].process.reset();
+  if (wipe_disk) {
+    VPLC_INVARIANT(!launch_.sandbox.empty());
+    std::filesystem::remove_all(launch_.data_folder(host));
+  }
+  start_host(host);
+}
+
+bool Supervisor::stop_cleanly() {
+  const bool hosts = stop_all(hosts_, kTimeToStop + kPeriodsToStop * longest_period(plant_));
+  return stop_all(fields_, kTimeToStop) && hosts;
+}
+
+bool Supervisor::stop_all(std::vector<Child>& children, Duration patience) {
+  std::erase_if(children, [](const Child& child) { return !child.process; });
+  for (const Child& child : children) {
+    child.process->signal(SIGTERM);
+    child.process->signal(SIGCONT);
+  }
+  const Instant deadline = os::now() + patience;
+  bool clean = true;
+  for (const Child& child : children) {
+    while (!child.process->ended() && os::now() < deadline) os::sleep_until(os::now() + kLookEvery);
+    const std::optional<int> status = child.process->ended();
+    // One that has only just started dies of the signal, with nothing to lose.
+    if (status == 0 || status == W_EXITCODE(0, SIGTERM)) continue;
+    say(status ? obituary(child.name, *status, child.log) : child.name + " did not stop in time");
+    clean = false;
+  }
+  children.clear();
+  return clean;
+}
+
+Usage Supervisor::usage_of(const std::vector<Child>& children, Usage before) {
+  for (const Child& child : children) {
+    if (child.process) before.add(child.process->usage());
+  }
+  return before;
+}
+
+Usage Supervisor::host_usage() const {
+  return usage_of(hosts_, former_hosts_);
+}
+
+Usage Supervisor::field_usage() const {
+  return usage_of(fields_, {});
+}
+
+Duration longest_period(const plant::Plant& plant) {
+  Duration longest{};
+  for (const plant::Controller& each : plant.controllers) longest = std::max(longest, each.period);
+  return longest;
+}
+
+}  // namespace vplc::drill

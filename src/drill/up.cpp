@@ -1,0 +1,76 @@
+#include "drill/up.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "drill/scratch.hpp"
+#include "drill/supervisor.hpp"
+#include "drill/watcher.hpp"
+#include "os/clock.hpp"
+
+namespace vplc::drill {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLookEvery = 50ms;
+constexpr Duration kReportEvery = 5s;
+
+/// Until every controller is protected, or this process is asked to stop.
+void follow_start(const plant::Plant& plant, Supervisor& supervisor, Instant launched) {
+  const api::Client client(plant, plant::Access::read_only);
+  const Watcher watcher(plant, client, supervisor.launch().cpus.spare);
+  Instant next_report = os::now() + kReportEvery;
+  std::string reported;
+  while (!watcher.protected_since(launched)) {
+    if (!supervisor.wait_until(os::now() + kLookEvery)) return;
+    if (supervisor.failures() > 0) throw std::runtime_error("the plant did not start");
+    if (os::now() < next_report) continue;
+    next_report += kReportEvery;
+    const api::PlantStatus status = watcher.status();
+    const std::string states = count_states(status);
+    if (std::exchange(reported, states) == states) continue;
+    const bool any_lost =
+        std::ranges::count(status.controllers, api::State::lost, &api::ControllerStatus::state) > 0;
+    say(fmt::format("Controllers: {}{}", states,
+                    any_lost ? ". A lost one stays safe until `vplc resume`" : ""));
+  }
+  say(fmt::format("Running after {:.1f} s: {}. Ctrl-C stops the plant",
+                  to_ms(os::now() - launched) / 1000, count_states(watcher.status())));
+}
+
+}  // namespace
+
+bool up(const plant::Plant& plant, verify::MonitorOptions recording, const os::Descriptor& stop) {
+  const Instant launched = os::now();
+  const bool records = recording.keep != verify::Keep::nothing;
+  prepare(plant);
+  Launch launch{plan_cpus(plant, os::allowed_cpus(), records), plant.file.parent_path() / "logs"};
+  std::optional<Scratch> rings;
+  std::optional<verify::Monitor> monitor;
+  if (records) {
+    recording.ring_folder = launch.ring_folder = rings.emplace(place_for_rings(plant)).path();
+    recording.cpus = {launch.cpus.checker.begin(), launch.cpus.checker.end()};
+    recording.check = false;
+    monitor.emplace(plant, recording);
+    say(fmt::format("Recording up to {} MB in {}", recording.keep_bytes >> 20,
+                    recording.keep_folder.string()));
+  }
+  say(fmt::format("Starting {} hosts, with their logs in {}", plant.hosts.size(),
+                  launch.log_folder.string()));
+  Supervisor supervisor(plant, launch, stop);
+  follow_start(plant, supervisor, launched);
+  bool full = false;
+  while (supervisor.wait_until(os::now() + kLookEvery)) {
+    if (monitor && monitor->progress().full && !std::exchange(full, true)) {
+      say("The recording has reached its limit. The plant runs on");
+    }
+  }
+  const bool clean = supervisor.stop_cleanly();
+  if (monitor) monitor->finish(os::now());
+  say(clean ? "Stopped" : "Stopped, but not cleanly");
+  return clean;
+}
+
+}  // namespace vplc::drill

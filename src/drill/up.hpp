@@ -1,0 +1,12 @@
+#pragma once
+
+#include "os/descriptor.hpp"
+#include "verify/monitor.hpp"
+
+namespace vplc::drill {
+
+/// Runs the plant until `stop`, which is from os::catch_stop_signals. Returns whether it then
+/// stopped cleanly. `recording` says what to keep of the couplers' record, and where.
+bool up(const plant::Plant& plant, verify::MonitorOptions recording, const os::Descriptor& stop);
+
+}  // namespace vplc::drill

@@ -1,0 +1,1 @@
+vplc_test(drill vplc_drill)

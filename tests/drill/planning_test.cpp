@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <set>
+
+#include "base/error.hpp"
+#include "drill/campaign.hpp"
+#include "drill/scratch.hpp"
+#include "plant/generate.hpp"
+
+namespace vplc::drill {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+plant::Plant generated(const plant::GenerateOptions& options = {}) {
+  const Scratch folder(std::filesystem::temp_directory_path());
+  return plant::load(plant::generate(folder.path() / "plant", options));
+}
+
+plant::Plant small() {
+  return generated({.hosts = 6, .controllers = "10ms=6", .couplers = 3});
+}
+
+os::CpuList first_cpus(std::size_t count) {
+  os::CpuList cpus(count);
+  std::iota(cpus.begin(), cpus.end(), 0);
+  return cpus;
+}
+
+TEST(CpuPlan, NoPairSharesACpuAndNoHostSharesOneWithTheFieldOrTheChecker) {
+  const plant::Plant plant = generated();
+  for (const std::size_t size : {8, 12, 16, 32, 64}) {
+    const CpuPlan plan = plan_cpus(plant, first_cpus(size), true);
+    EXPECT_GE(plan.fields[0].size(), 2U);
+    std::set<std::uint32_t> others;
+    for (const os::CpuList& cpus : {plan.spare, plan.checker, plan.fields[0]}) {
+      EXPECT_FALSE(cpus.empty());
+      for (const std::uint32_t cpu : cpus) EXPECT_TRUE(others.insert(cpu).second);
+    }
+    for (const plant::Controller& controller : plant.controllers) {
+      const os::CpuList& primary = plan.hosts[controller.seats[0]];
+      ASSERT_EQ(primary.size(), 1U);
+      EXPECT_FALSE(others.contains(primary[0]));
+      EXPECT_NE(primary, plan.hosts[controller.seats[1]]) << size << " CPUs";
+    }
+  }
+}
+
+TEST(CpuPlan, NothingIsPinnedOnTwoCpus) {
+  const CpuPlan plan = plan_cpus(small(), first_cpus(2), true);
+  EXPECT_EQ(plan.hosts, std::vector<os::CpuList>(6));
+  EXPECT_EQ(plan.fields, std::vector<os::CpuList>(1));
+}
+
+TEST(Supervisor, RefusesAnAddressThatIsNotLoopback) {
+  plant::Plant plant = small();
+  plant.hosts[2].address.ip = 0xc0000201;  // 192.0.2.1, which is reserved for examples.
+  EXPECT_THAT([&] { prepare(plant); }, testing::ThrowsMessage<InputError>(HasSubstr("host03")));
+}
+
+TEST(FaultPlan, ReadsTargetsAmountsAndLengths) {
+  const plant::Plant plant = small();
+  const PlannedFault freeze = parse_fault(plant, "1.5s:freeze:host02:30ms");
+  EXPECT_EQ(freeze.at, 1500ms);
+  EXPECT_EQ(freeze.length, 30ms);
+  EXPECT_THAT(freeze.hosts, ElementsAre(1));
+  EXPECT_EQ(parse_fault(plant, "1s:kill:host01").length, std::nullopt);
+  EXPECT_EQ(parse_fault(plant, "1s:wipe:host01").length, kUsualLength);
+  EXPECT_EQ(parse_fault(plant, "1s:rack:rack1").hosts.size(), 2U);
+  EXPECT_EQ(parse_fault(plant, "1s:slow:host01:4x").board.cpu_drag, 3);
+  EXPECT_EQ(parse_fault(plant, "1s:delay:host01:3ms:1s").board.to_field.delay, 3ms);
+  EXPECT_EQ(parse_fault(plant, "1s:block-replication:host01").board,
+            (os::Faults{.to_hosts = os::kCut, .from_hosts = os::kCut}));
+
+  const PlannedFault loss = parse_fault(plant, "0s:loss:all:2.5%");
+  EXPECT_EQ(loss.hosts.size(), 6U);
+  EXPECT_EQ(loss.board.to_hosts.loss_percent + loss.board.from_hosts.loss_percent, 2.5);
+
+  const PlannedFault reboot =
+      parse_fault(plant, "1s:reboot:" + plant.controllers[2].name + "/head");
+  EXPECT_THAT(reboot.controllers, ElementsAre(2));
+  EXPECT_EQ(reboot.couplers, 1U);
+}
+
+TEST(FaultPlan, AMistakeNamesItsCause) {
+  const plant::Plant plant = small();
+  for (const auto& [text, cause] :
+       std::map<std::string, std::string>{{"5s:kill", "TIME:KIND:TARGET"},
+                                          {"5:kill:host01", "'5' is not a time"},
+                                          {"5s:murder:host01", "not one of kill, freeze"},
+                                          {"5s:kill:host1", "did you mean"},
+                                          {"5s:kill:all", "no host 'all'"},
+                                          {"5s:rack:attic", "rack 'attic'"},
+                                          {"5s:loss:all:101", "from 0% to 100%"},
+                                          {"5s:loss:all:nan", "from 0% to 100%"},
+                                          {"5s:kill:host01:1s:2s", "nothing may follow"}}) {
+    const std::string& argument = text;
+    EXPECT_THAT([&] { parse_fault(plant, argument); },
+                testing::ThrowsMessage<InputError>(HasSubstr(cause)));
+  }
+}
+
+TEST(FaultPlan, DrawsEveryKind) {
+  const plant::Plant plant = small();
+  Random random(1);
+  std::set<Kind> kinds;
+  for (int i = 0; i < 500; ++i) kinds.insert(draw_fault(plant, random).kind);
+  EXPECT_EQ(kinds.size(), static_cast<std::size_t>(Kind::drain) + 1);
+}
+
+TEST(Victim, IsOneWhoseKillCountsIfThereIsOne) {
+  const plant::Plant plant = generated({.hosts = 3, .controllers = "2ms=10,10ms=30"});
+  api::PlantStatus status;
+  // The first host has many primaries but only four fast ones, and the third has none.
+  std::map<Duration, std::size_t> room_on_first{{2ms, 4}, {10ms, 20}};
+  for (const plant::Controller& controller : plant.controllers) {
+    std::size_t& room = room_on_first[controller.period];
+    status.controllers.push_back({.primary = room > 0 ? 0 : 1});
+    room -= room > 0 ? 1 : 0;
+  }
+  Random random(1);
+  for (int i = 0; i < 20; ++i) {
+    const Hit hit = choose_victim(plant, status, random);
+    EXPECT_EQ(hit.host, 1U);
+    EXPECT_TRUE(hit.counts());
+    EXPECT_EQ(hit.primaries, (decltype(hit.primaries){{2ms, 6}, {10ms, 10}}));
+  }
+}
+
+TEST(Scratch, RemovesItselfAndWhatAKilledProcessLeftButNothingInUse) {
+  const Scratch parent(std::filesystem::temp_directory_path());
+  const Scratch in_use(parent.path());
+  const std::filesystem::path left = parent.path() / "vplc-scratch-killed";
+  std::filesystem::copy(in_use.path(), left, std::filesystem::copy_options::recursive);
+  const std::filesystem::path brief = Scratch(parent.path()).path();
+  EXPECT_FALSE(exists(brief));
+  EXPECT_FALSE(exists(left));
+  EXPECT_TRUE(exists(in_use.path()));
+}
+
+}  // namespace
+}  // namespace vplc::drill

@@ -1,0 +1,110 @@
+"""A small generated plant in a temporary folder, run by the real program that $VPLC names.
+
+Its periods are long, and no test asserts a deadline, so a busy machine only makes them slower.
+"""
+
+import contextlib
+import csv
+import json
+import os
+import pathlib
+import signal
+import subprocess
+import tempfile
+import time
+import tomllib
+import unittest
+
+VPLC = os.environ.get("VPLC", str(pathlib.Path(__file__).parents[2] / "build" / "vplc"))
+PATIENCE_SECONDS = 120
+HELD, LATE = 0, 3
+
+
+class PlantCase(unittest.TestCase):
+    size = ["--hosts", "4", "--controllers", "40ms=3,100ms=3", "--couplers", "4", "--segment", "3"]
+
+    def setUp(self):
+        self.folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.plant = self.folder / "plant.toml"
+        self.run_vplc("generate", self.folder, *self.size)
+        description = tomllib.loads(self.plant.read_text())
+        self.controllers = [controller["name"] for controller in description["controller"]]
+        self.addCleanup(lambda: self.wait_for(lambda: not self.processes(), "all processes to end"))
+
+    def run_vplc(self, *words, statuses=(0,)):
+        done = subprocess.run(
+            [VPLC, *words], capture_output=True, text=True, timeout=3 * PATIENCE_SECONDS
+        )
+        self.assertIn(done.returncode, statuses, f"{words}\n{done.stdout}\n{done.stderr}")
+        return done
+
+    def start(self, *words):
+        process = subprocess.Popen([VPLC, *words], stdout=subprocess.DEVNULL)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def up(self, *options):
+        process = self.start("up", self.plant, *options)
+        self.wait_for_state("protected")
+        return process
+
+    def interrupt(self, process):
+        process.send_signal(signal.SIGINT)
+        return process.wait(PATIENCE_SECONDS)
+
+    def wait_for(self, condition, what):
+        give_up = time.monotonic() + PATIENCE_SECONDS
+        while not condition():
+            self.assertLess(time.monotonic(), give_up, f"gave up waiting for {what}")
+            time.sleep(0.05)
+
+    def wait_for_state(self, state, names=None):
+        def reached():
+            found = self.status()["controllers"]
+            return all(found[name]["state"] == state for name in names or self.controllers)
+
+        self.wait_for(reached, f"{names or 'all'} to be {state}")
+
+    def status(self):
+        """The lists of `vplc status`, by name."""
+        status = json.loads(self.run_vplc("status", self.plant, "--json", statuses=(0, 1)).stdout)
+        return {key: {each["name"]: each for each in status[key]} for key in ("hosts", "controllers")}
+
+    def signal_host(self, host, number):
+        """Signals the process of this plant that runs that host."""
+        (pid,) = [pid for pid, words in self.processes().items() if words[1:4:2] == ["host", host]]
+        os.kill(pid, number)
+
+    def processes(self):
+        """The command line of every live process that names this plant, by process id."""
+        found = {}
+        for entry in pathlib.Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                words = os.fsdecode((entry / "cmdline").read_bytes()).split("\0")
+                if str(self.plant) in words:
+                    found[int(entry.name)] = words
+        return found
+
+    def read(self, controller, tag):
+        return int(self.run_vplc("read", self.plant, controller, tag).stdout)
+
+    def trace(self, folder):
+        """The events of a recording, by controller and coupler."""
+        couplers = {}
+        for row in csv.DictReader(self.run_vplc("trace", folder).stdout.splitlines()):
+            couplers.setdefault((row["controller"], row["coupler"]), []).append(row)
+        return couplers
+
+    def drill(self, *options):
+        """Runs a drill, requires every promise but the deadlines, and returns its report."""
+        file = self.folder / "report.json"
+        done = self.run_vplc("drill", self.plant, "--report", file, *options, statuses=(HELD, LATE))
+        report = json.loads(file.read_text())
+        self.assertEqual(report["verdict"], "held" if done.returncode == HELD else "late")
+        for count in ("wrong_outputs", "order_violations", "lost_counts"):
+            self.assertEqual(report[count], 0, count)
+        self.assertGreater(report["scans"], 0)
+        self.assertEqual(report["scans_checked"], report["scans"])
+        self.assertEqual(self.processes(), {})
+        return report

@@ -1,0 +1,37 @@
+"""`vplc drill`: its report, and what it leaves behind."""
+
+import signal
+
+from plant_case import PlantCase
+
+
+class DrillTest(PlantCase):
+    def test_kills_lose_nothing_and_leave_the_plants_own_data_alone(self):
+        report = self.drill("--duration", "4s", "--kills", "2")
+        self.assertEqual(len(report["kills"]), 2)
+        self.assertGreater(report["takeovers"], 0)
+        self.assertGreater(report["client_writes"], 0)
+        self.assertGreater(report["replication_bytes"], 0)
+        self.assertEqual([period["period_ms"] for period in report["periods"]], [40, 100])
+        self.assertFalse((self.folder / "data").exists())
+
+    def test_any_signal_leaves_no_process_behind(self):
+        for number in (signal.SIGINT, signal.SIGKILL):
+            with self.subTest(number):
+                drill = self.start("drill", self.plant, "--fault", "0s:kill:host01")
+                self.wait_for(
+                    lambda: sum(host["up"] for host in self.status()["hosts"].values()) == 3
+                    and len(self.processes()) == 6,
+                    "the kill",
+                )
+                drill.send_signal(number)
+                self.assertNotEqual(drill.wait(), 0)
+                self.wait_for(lambda: not self.processes(), "all processes to end")
+
+    def test_bad_input_is_refused_before_anything_starts(self):
+        for options in (
+            ["--fault", "1s:kill:nobody"],
+            ["--duration", "2s", "--fault", "3s:kill:host01"],
+            ["--report", self.folder / "missing" / "report.json"],
+        ):
+            self.run_vplc("drill", self.plant, *options, statuses=(2,))

@@ -1,0 +1,64 @@
+"""`vplc up`, judged from outside: by status, clients and the couplers' own record."""
+
+import signal
+
+from plant_case import PlantCase
+
+
+class UpTest(PlantCase):
+    def assert_production_goes_on(self, controller):
+        before = self.read(controller, "Produced")
+        self.wait_for(lambda: self.read(controller, "Produced") > before, "another unit")
+
+    def assert_cycles_rise_and_end_safe(self, record):
+        couplers = self.trace(record)
+        self.assertEqual({controller for controller, _ in couplers}, set(self.controllers))
+        for coupler, events in couplers.items():
+            cycles = [int(event["cycle"]) for event in events if event["event"] == "applied"]
+            self.assertTrue(cycles, coupler)
+            self.assertEqual(cycles, sorted(set(cycles)), coupler)
+            self.assertEqual(events[-1]["event"], "safe", coupler)
+
+    def test_a_line_outlives_its_host_and_a_clean_restart(self):
+        record = self.folder / "record"
+        up = self.up("--record", record)
+        name = self.controllers[0]
+        self.run_vplc("write", self.plant, name, "BatchTarget", "4242")
+        victim = self.status()["controllers"][name]["primary"]
+        self.signal_host(victim, signal.SIGKILL)
+        self.assert_production_goes_on(name)
+        self.wait_for_state("protected")
+        self.assertFalse(self.status()["hosts"][victim]["up"])
+        self.assertEqual(self.read(name, "BatchTarget"), 4242)
+
+        host = self.start("host", self.plant, victim)
+        self.wait_for(lambda: self.status()["controllers"][name]["primary"] == victim, "its return")
+        self.assertEqual(self.interrupt(host), 0)
+        produced = self.read(name, "Produced")
+        self.assertEqual(self.interrupt(up), 0)
+        self.assertEqual(self.processes(), {})
+        self.assert_cycles_rise_and_end_safe(record)
+
+        self.up()
+        self.assertEqual(self.read(name, "BatchTarget"), 4242)
+        self.assertGreaterEqual(self.read(name, "Produced"), produced)
+
+    def test_a_line_comes_back_after_its_couplers_were_off(self):
+        self.up()
+        name = self.controllers[0]
+        self.run_vplc("coupler", self.plant, name, "off")
+        self.run_vplc("coupler", self.plant, name, "on")
+        self.run_vplc("coupler", self.plant, name, "head", "reboot")
+        self.assert_production_goes_on(name)
+        self.run_vplc("coupler", self.plant, name, "explode", statuses=(2,))
+
+    def test_a_killed_supervisor_leaves_nothing_behind_not_even_a_frozen_host(self):
+        up = self.up()
+        self.signal_host("host01", signal.SIGSTOP)
+        up.kill()
+        self.wait_for(lambda: not self.processes(), "all processes to end")
+
+    def test_a_second_start_is_refused_and_harms_nothing(self):
+        self.up()
+        self.assertIn("running already", self.run_vplc("up", self.plant, statuses=(1,)).stderr)
+        self.assert_production_goes_on(self.controllers[0])
