@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <future>
 
 #include "api/json.hpp"
 #include "base/error.hpp"
@@ -18,6 +19,10 @@ using namespace std::chrono_literals;
 constexpr Duration kHedgeDelay = 50ms;
 /// The least time between two calls to one host.
 constexpr Duration kRetryDelay = 20ms;
+
+/// The handshakes of a large plant's status are shared between threads.
+constexpr std::size_t kHostsPerThread = 48;
+constexpr std::size_t kMostThreads = 8;
 
 /// Offers one call to the hosts that might answer it, until one does. Offering it twice is safe,
 /// because a change carries an id.
@@ -151,21 +156,25 @@ Caller::Caller(const plant::Plant& plant, plant::Access access)
 }
 
 PlantStatus Caller::status(Duration timeout) const {
-  const Instant deadline = Instant::clock::now() + timeout;
-  const Call call{.verb = Verb::report};
-  Transport transport(plant_, credentials_);
-  for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) transport.send(host, call);
-
-  std::vector<std::optional<HostReport>> reports(plant_.hosts.size());
+  const std::size_t hosts = plant_.hosts.size();
+  const std::size_t threads = std::min<std::size_t>(hosts / kHostsPerThread + 1, kMostThreads);
+  std::vector<std::future<std::vector<Answer>>> shares;
+  shares.reserve(threads);
+  for (std::size_t share = 0; share < threads; ++share) {
+    shares.push_back(std::async(threads == 1 ? std::launch::deferred : std::launch::async,
+                                &Caller::survey, this, hosts * share / threads,
+                                hosts * (share + 1) / threads, timeout));
+  }
+  std::vector<std::optional<HostReport>> reports(hosts);
   std::vector<std::string> refusals;
-  while (!transport.idle()) {
-    const std::optional<Answer> answer = transport.wait(deadline);
-    if (!answer) break;
-    std::string refusal = answer->untrusted ? answer->failure : "";
-    if (answer->body && !(reports[answer->host] = decode_report(*answer->body))) {
-      refusal = decode_reply(*answer->body).value_or(Reply{.message = "not vplc"}).message;
+  for (auto& share : shares) {
+    for (const Answer& answer : share.get()) {
+      std::string refusal = answer.untrusted ? answer.failure : "";
+      if (answer.body && !(reports[answer.host] = decode_report(*answer.body))) {
+        refusal = decode_reply(*answer.body).value_or(Reply{.message = "not vplc"}).message;
+      }
+      if (!refusal.empty()) refusals.push_back(plant_.hosts[answer.host].name + ": " + refusal);
     }
-    if (!refusal.empty()) refusals.push_back(plant_.hosts[answer->host].name + ": " + refusal);
   }
   PlantStatus status = merge(plant_, std::move(reports));
   status.refusals = std::move(refusals);
@@ -173,11 +182,27 @@ PlantStatus Caller::status(Duration timeout) const {
 }
 
 std::optional<HostReport> Caller::report(std::uint32_t host, Duration timeout) const {
+  const std::vector<Answer> answers = survey(host, host + 1, timeout);
+  return !answers.empty() && answers[0].body ? decode_report(*answers[0].body) : std::nullopt;
+}
+
+std::vector<Answer> Caller::survey(std::uint32_t first, std::uint32_t end, Duration timeout) const {
+  const Instant deadline = Instant::clock::now() + timeout;
   const Call call{.verb = Verb::report};
   Transport transport(plant_, credentials_);
-  transport.send(host, call);
-  const std::optional<Answer> answer = transport.wait(Instant::clock::now() + timeout);
-  return answer && answer->body ? decode_report(*answer->body) : std::nullopt;
+  for (std::uint32_t host = first; host < end; ++host) transport.send(host, call);
+  std::vector<Answer> answers;
+  while (!transport.idle()) {
+    // A host is not down just because this machine spent the time on handshakes.
+    const Instant until =
+        std::max(deadline, Instant::clock::now() + timeout / 2 - transport.slept());
+    if (std::optional<Answer> answer = transport.wait(until)) {
+      answers.push_back(std::move(*answer));
+    } else if (transport.slept() >= timeout / 2) {
+      break;
+    }
+  }
+  return answers;
 }
 
 Reply Caller::call(const Call& call, Duration timeout) {

@@ -24,6 +24,10 @@ class Caller {
   Reply call(const Call& call, Duration timeout);
 
  private:
+  /// Asks a range of hosts for their reports.
+  [[nodiscard]] std::vector<Answer> survey(std::uint32_t first, std::uint32_t end,
+                                           Duration timeout) const;
+
   const plant::Plant& plant_;
   Credentials credentials_;
   /// By controller, the seat that answered last.

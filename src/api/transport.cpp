@@ -78,6 +78,8 @@ class Exchange {
     set(CURLOPT_SSL_VERIFYHOST, 0L);
     set(CURLOPT_CAINFO, nullptr);
     set(CURLOPT_CAPATH, nullptr);
+    // Every call has its own handshake, and a system may prefer curves that cost far more.
+    set(CURLOPT_SSL_EC_CURVES, "X25519:P-256");
   }
 
   void describe_change(const Call& call) {
@@ -122,6 +124,7 @@ struct Transport::State {
   const Credentials& credentials;
   Handle<CURLM, curl_multi_cleanup> multi{new_multi()};
   std::map<std::uint32_t, Exchange> open;
+  Duration slept{};
 
   std::optional<Answer> take_answer() {
     int left = 0;
@@ -171,10 +174,16 @@ std::optional<Answer> Transport::wait(Instant until) {
     int running = 0;
     curl_multi_perform(state_->multi.get(), &running);
     if (auto answer = state_->take_answer()) return answer;
-    const auto left = std::chrono::ceil<std::chrono::milliseconds>(until - Instant::clock::now());
+    const Instant now = Instant::clock::now();
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(until - now);
     if (left.count() <= 0) return std::nullopt;
     curl_multi_poll(state_->multi.get(), nullptr, 0, static_cast<int>(left.count()), nullptr);
+    state_->slept += Instant::clock::now() - now;
   }
+}
+
+Duration Transport::slept() const {
+  return state_->slept;
 }
 
 }  // namespace vplc::api

@@ -43,6 +43,8 @@ class Transport {
 
   /// The next call to end, or nothing if none does by `until`.
   std::optional<Answer> wait(Instant until);
+  /// How much of all waiting so far was for the hosts, and not work on this thread.
+  [[nodiscard]] Duration slept() const;
 
  private:
   struct State;
