@@ -97,7 +97,7 @@ bool Link::on_ack(const wire::Ack& ack, Instant arrived) {
   }
   const Lineage& lineage = copy_->lineage;
   if (ack.progress == Progress::behind) {
-    if (!paired() && !transfer_.fill && ack.asked > holds_.cycle) {
+    if (!paired() && !transfer_.fill && (!holds_ || ack.asked > holds_.cycle)) {
       const ScanId common = lineage.holds(ack.held) ? ack.held : ack.fallback;
       fill(lineage.holds(common) ? common : ScanId{}, arrived);
     }
