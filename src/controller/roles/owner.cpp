@@ -75,7 +75,7 @@ Turn Owner::scan() {
   }
   const bool paired = partners_.standby() != nullptr;
   Roster roster = copy_.samples.propose(copy_.ledger().roster, partners_.partner().seat);
-  if (!paired && !partners_.sealed()) {
+  if (!partners_.may_change_roster()) {
     if (roster != copy_.ledger().roster) partners_.need_seal(began);
     roster = copy_.ledger().roster;
   }

@@ -1,7 +1,7 @@
 // The copy that scans. It keeps these invariants:
 //  - While any copy is paired, a scan's frames go out only once all such copies hold it, and no
 //    scan starts before that. With none paired, every frame is flagged degraded.
-//  - It changes the roster only while it is paired or sealed.
+//  - It changes the roster only while it is sealed, or paired with exactly one copy.
 //  - Clients see only secure scans.
 #pragma once
 

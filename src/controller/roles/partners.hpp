@@ -33,6 +33,8 @@ class Partners {
   /// Two copies are paired, because one is replacing the other.
   [[nodiscard]] bool replacing() const { return learner_ && learner_->paired(); }
   [[nodiscard]] bool sealed() const { return copy_.rivals.empty(); }
+  /// Two rivals with different rosters could each win their own, and an heir may never hear of it.
+  [[nodiscard]] bool may_change_roster() const { return standby_ ? !replacing() : sealed(); }
   [[nodiscard]] SeatIndex heir() const;
   /// Some paired copy has not confirmed the newest scan.
   [[nodiscard]] bool awaited() const;
