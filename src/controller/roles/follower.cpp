@@ -33,7 +33,8 @@ bool Follower::is_standby() const {
 Turn Follower::on_sync(const wire::Sync& sync, Instant arrived) {
   if (sync.epoch < std::max(copy_.epoch, copy_.base)) return Turn::stay;
   if (sync.epoch > copy_.epoch) follow(sync);
-  if (adopted_ && sync.scan.cycle < copy_.held.cycle) return Turn::stay;
+  const bool same_history = adopted_ || copy_.held.epoch == sync.epoch;
+  if (same_history && sync.scan.cycle < copy_.held.cycle) return Turn::stay;
   expect_next_scan(sync, arrived);
 
   const Standing standing = sync.life == copy_.life ? sync.standing : Standing::learner;
