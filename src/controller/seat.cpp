@@ -69,7 +69,7 @@ void Seat::on(const wire::Vote& vote, Instant arrived) {
 }
 
 void Seat::on(const wire::Sync& sync, Instant arrived) {
-  if (sync.life != 0 && sync.life == dismissed_life_) {
+  if (sync.life != 0 && std::pair(sync.life, sync.owner_life) == dismissal_) {
     return context_.to_seat(wire::seat_of(sync.epoch), wire::Dismissed{sync.life});
   }
   if (!copy_) {
@@ -93,12 +93,12 @@ void Seat::on(const wire::Dismiss& dismiss, Instant /*arrived*/) {
     const auto* claimant = std::get_if<Claimant>(&role_);
     const Epoch own = claimant != nullptr ? claimant->epoch() : copy_->epoch;
     if (std::pair(dismiss.base, dismiss.epoch) < std::pair(copy_->base, own)) return;
-    dismissed_life_ = copy_->life;
+    dismissal_ = {copy_->life, dismiss.sender_life};
     copy_->learn_of(dismiss.epoch);
     copy_->renounce();
     take(Turn::yield);
   }
-  if (dismiss.life == dismissed_life_) {
+  if (std::pair(dismiss.life, dismiss.sender_life) == dismissal_) {
     context_.to_seat(wire::seat_of(dismiss.epoch), wire::Dismissed{dismiss.life});
   }
 }

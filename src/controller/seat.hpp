@@ -58,8 +58,9 @@ class Seat {
   Starter starter_;
   std::unique_ptr<Copy> copy_;
   std::variant<std::monostate, Follower, Claimant, Owner> role_;
-  /// The life that last gave up its rights when asked to.
-  Life dismissed_life_ = 0;
+  /// The life that last gave up its rights when asked to, and the life that asked. To anybody else
+  /// a confirmation would prove nothing: it may have passed the controller on before.
+  std::pair<Life, Life> dismissal_;
 };
 
 }  // namespace vplc::controller
