@@ -180,7 +180,8 @@ void Partners::blame_latecomers() {
     return late;
   };
   blame(learner_);
-  if (blame(standby_)) copy_.rivals.reverse();
+  const bool standby_is_doubtful = blame(standby_) || ask_again_at_ != kNever;
+  if (standby_is_doubtful && replacing() && learner_->confirmed()) copy_.rivals.reverse();
 }
 
 void Partners::survey(Instant now) {
