@@ -167,7 +167,11 @@ Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
 
 Turn Owner::on_answer(const wire::Answer& answer) {
   if (answer.committed > copy_.epoch) return Turn::yield;
-  if (answer.promised > copy_.epoch) return Turn::claim;
+  if (answer.promised > copy_.epoch) {
+    // Claiming at once would fence the other copy before its first frame, and it us, for ever.
+    outbid_at_ = std::min(outbid_at_, copy_.context.now() + copy_.context.timing.claim_retry);
+    return Turn::stay;
+  }
   copy_.releaser.on_answer(answer);
   return secure_ ? Turn::stay : check_secure();
 }
@@ -213,7 +217,7 @@ Turn Owner::on_probed(std::uint32_t couplers_heard) {
 
 Turn Owner::poll(Instant drained) {
   clients_.expire(drained);
-  if (drained >= claim_at_) {
+  if (drained >= std::min(claim_at_, outbid_at_)) {
     partners_.blame_latecomers();
     return Turn::claim;
   }
@@ -234,7 +238,7 @@ Turn Owner::poll(Instant drained) {
 
 Instant Owner::deadline() const {
   return std::min({partners_.awaited() ? claim_at_ : copy_.due, partners_.deadline(),
-                   copy_.releaser.deadline(), review_at_, clients_.deadline()});
+                   copy_.releaser.deadline(), review_at_, outbid_at_, clients_.deadline()});
 }
 
 void Owner::describe(SeatStatus& status) const {

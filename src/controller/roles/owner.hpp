@@ -49,6 +49,8 @@ class Owner {
   /// At the start of a run, the first scan waits until then for a standby.
   Instant first_scan_by_ = Instant::min();
   Instant claim_at_ = kNever;
+  /// When to claim above a promise that a voter has given to another copy.
+  Instant outbid_at_ = kNever;
   /// Since when the standby has been a candidate for taking the controller over.
   Instant paired_since_ = kNever;
   Instant review_at_ = kNever;
