@@ -27,7 +27,8 @@ void Link::ask_to_probe(Instant now) {
 }
 
 void Link::send_record(ByteView record, ScanId from, wire::Duty duty, Instant now) {
-  steady_scans_ = holds_ == copy_->fallback ? steady_scans_ + 1 : 0;
+  steady_scans_ = holds_ == copy_->fallback && punctual_ ? steady_scans_ + 1 : 0;
+  punctual_ = true;
   if (transfer_.fill) return;
   if (peer_.life == 0) return greet(now);
   start({.bytes = record, .from = from, .duty = duty}, now);
@@ -77,13 +78,16 @@ void Link::send_fragment(std::uint16_t index, Instant now) {
 void Link::await_ack(Instant now) {
   const Timing& timing = copy_->context.timing;
   silent_since_ = std::min(silent_since_, now);
-  const Duration unhurried = std::min(timing.suspicion, timing.patience / 2);
+  // A copy that is proving itself gets no second try in time.
+  const Duration unhurried =
+      steady_scans_ > 0 ? timing.suspicion : std::min(timing.suspicion, timing.patience / 2);
   next_at_ = now + (paired() ? timing.record_retry : std::max(unhurried, now - silent_since_));
 }
 
 bool Link::on_ack(const wire::Ack& ack, Instant arrived) {
   if (peer_.life != 0 && peer_.life != ack.life) return false;
   peer_.life = ack.life;
+  if (arrived - copy_->context.timing.suspicion >= silent_since_) punctual_ = false;
   leaving_ = ack.leaving;
   silent_since_ = std::max(silent_since_, arrived);
   if (ack.progress == Progress::partial) {

@@ -33,7 +33,7 @@ class Link {
   [[nodiscard]] bool confirmed() const { return confirmed_; }
   [[nodiscard]] bool leaving() const { return leaving_; }
   [[nodiscard]] Cycle saved_cycle() const { return saved_cycle_; }
-  /// How many scans in a row it has held before the next began.
+  /// How many scans in a row it has acknowledged as promptly as a standby must.
   [[nodiscard]] std::uint32_t steady_scans() const { return steady_scans_; }
   /// Since when it has owed an answer, or kNever.
   [[nodiscard]] Instant silent_since() const { return silent_since_; }
@@ -65,6 +65,7 @@ class Link {
   ScanId holds_;
   bool confirmed_ = false;
   bool leaving_ = false;
+  bool punctual_ = false;
   Cycle saved_cycle_ = 0;
   std::uint32_t steady_scans_ = 0;
   Instant next_at_ = kNever;

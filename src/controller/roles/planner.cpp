@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::uint64_t kStrikesToShun = 4;
 constexpr std::uint64_t kMostDoublings = 6;
+/// So many that a host which is late half of the time does not pass by luck.
+constexpr std::uint32_t kSuspectTrialScans = 20;
 constexpr Duration kFirstShunTime = 2s;
 /// When a whole plant stops, its hosts are told within this time. No copy need move for that.
 constexpr Duration kNoticeTime = 100ms;
@@ -91,6 +93,11 @@ SeatIndex Planner::best_partner(Partner partner) const {
     if (best == wire::kNoSeat || drawbacks(seat) < drawbacks(best)) best = seat;
   }
   return best;
+}
+
+std::uint32_t Planner::trial_scans(SeatIndex seat, Partner partner) const {
+  const bool suspect = strikes_[seat].count > 0 && !partner.leaving && !leaving();
+  return std::max(context_.timing.steady_scans, suspect ? kSuspectTrialScans : 0);
 }
 
 bool Planner::should_hand_over(Partner partner) const {
