@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "api/server.hpp"
 #include "cli/command.hpp"
 #include "host/event_log.hpp"
 #include "host/threads.hpp"
@@ -62,6 +63,7 @@ int run() {
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
   host::EventLog log(plant, index, host, stderr);
+  const api::Server server(plant, index, api::backend_of(plant, host));
 
   const timespec log_every = os::to_timespec(kLogEvery);
   while (sigtimedwait(&stop_signals, nullptr, &log_every) < 0) log.update();
