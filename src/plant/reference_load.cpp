@@ -31,7 +31,7 @@ constexpr double kLeastCostFactor = 0.7;
 constexpr double kCostFactorRange = 0.42;
 
 /// What a scan of these programs changes, besides a trace.
-constexpr std::uint32_t kBytesPerScan = 50;
+constexpr std::uint32_t kBytesPerScan = 62;
 constexpr std::uint32_t kBytesPerCoupler = 3;
 
 struct Duty {

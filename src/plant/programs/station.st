@@ -102,7 +102,7 @@ VAR_OUTPUT Signature : UDINT; END_VAR
 VAR Cursor : DINT; END_VAR
 VAR_TEMP Step, Slot : DINT; Sample : UDINT; END_VAR
     Signature := Mix(Signature + DINT_TO_UDINT(Produced), LREAL_TO_UDINT(ABS(Plan) * 1000.0));
-    FOR Step := 0 TO 7 DO
+    FOR Step := 0 TO 11 DO
         Cursor := (Cursor + 1) MOD RecipeSize;
         Slot := Cursor MOD HistorySize;
         Signature := Mix(Signature + History[Slot], DINT_TO_UDINT(Recipe[Cursor]));
