@@ -25,7 +25,7 @@ struct Route {
 };
 
 /// In the order of Verb.
-constexpr std::array<Route, 10> kRoutes{{
+constexpr std::array<Route, 11> kRoutes{{
     {"status", "GET", "/v1/status", Subject::none, ""},
     {"report", "GET", "/v1/host", Subject::none, ""},
     {"tags", "GET", "/v1/controllers/", Subject::controller, "/tags"},
@@ -34,6 +34,7 @@ constexpr std::array<Route, 10> kRoutes{{
     {"stop", "POST", "/v1/controllers/", Subject::controller, "/stop"},
     {"start", "POST", "/v1/controllers/", Subject::controller, "/start"},
     {"resume", "POST", "/v1/controllers/", Subject::controller, "/resume"},
+    {"restart", "POST", "/v1/controllers/", Subject::controller, "/restart"},
     {"drain", "POST", "/v1/hosts/", Subject::host, "/drain"},
     {"undrain", "POST", "/v1/hosts/", Subject::host, "/undrain"},
 }};

@@ -24,6 +24,8 @@ enum class Verb : std::uint8_t {
   stop,
   start,
   resume,
+  /// What `resume` becomes when no host reports a running copy.
+  restart,
   // On a host.
   drain,
   undrain,

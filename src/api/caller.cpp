@@ -205,8 +205,16 @@ std::vector<Answer> Caller::survey(std::uint32_t first, std::uint32_t end, Durat
   return answers;
 }
 
-Reply Caller::call(const Call& call, Duration timeout) {
+bool Caller::has_no_copy(std::uint32_t controller) const {
+  const ControllerStatus seen = status(kStatusTimeout).controllers[controller];
+  return !seen.primary && seen.state != State::degraded;
+}
+
+Reply Caller::call(Call call, Duration timeout) {
   const Instant deadline = Instant::clock::now() + timeout;
+  // Seats that are cut off from a running copy would take it for lost, so they are not asked to
+  // restart what this machine can see running.
+  if (call.verb == Verb::resume && has_no_copy(call.subject)) call.verb = Verb::restart;
   Reply reply;
   try {
     check(call);

@@ -21,9 +21,10 @@ class Caller {
   [[nodiscard]] PlantStatus status(Duration timeout) const;
   [[nodiscard]] std::optional<HostReport> report(std::uint32_t host, Duration timeout) const;
   /// A call on a controller gets two of its periods more than `timeout`.
-  Reply call(const Call& call, Duration timeout);
+  Reply call(Call call, Duration timeout);
 
  private:
+  [[nodiscard]] bool has_no_copy(std::uint32_t controller) const;
   /// Asks a range of hosts for their reports.
   [[nodiscard]] std::vector<Answer> survey(std::uint32_t first, std::uint32_t end,
                                            Duration timeout) const;

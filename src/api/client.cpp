@@ -59,7 +59,7 @@ Reply Client::write(std::uint32_t controller, const std::string& tag, const std:
   call.tags = {tag};
   call.value = value;
   call.id = id;
-  return caller_->call(call, timeout);
+  return caller_->call(std::move(call), timeout);
 }
 
 Reply Client::stop(std::uint32_t controller, Duration timeout) const {

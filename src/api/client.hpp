@@ -10,7 +10,6 @@
 
 namespace vplc::api {
 
-inline constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
 inline constexpr Duration kCallTimeout = std::chrono::seconds(10);
 
 /// A fresh random id for a change.

@@ -67,13 +67,16 @@ Bytes warm_restart_patches(const plant::Loaded& loaded, const Bytes& image) {
 }
 
 std::string describe_restart(const controller::Request& request) {
+  if (!request.scan) {
+    return "No host that is up has a saved state. All retained values are lost, and it starts "
+           "from its initial values.";
+  }
   const wire::Cycle restored = request.scan.cycle;
   const std::string loss =
       request.last_applied > restored
           ? fmt::format("Couplers had applied cycle {}, so what at least {} scans changed is lost.",
                         request.last_applied, request.last_applied - restored)
           : "No coupler reports a later cycle, but whatever later scans changed is lost.";
-  if (!request.scan) return "No saved state survives, so it starts from its initial values.";
   return fmt::format("Restored cycle {}, saved {:.1f} s ago. {}", restored,
                      to_ms(request.age) / 1000, loss);
 }
@@ -94,7 +97,7 @@ class SeatCall {
     if (call_.verb == Verb::tags) return list_tags();
     if (call_.verb == Verb::read) return read();
     if (call_.verb == Verb::write) return write();
-    if (call_.verb == Verb::resume && seat_.role == Role::lost) return restart();
+    if (call_.verb == Verb::restart && seat_.role != Role::owner) return restart();
     return change_run_state();
   }
 
@@ -150,7 +153,7 @@ class SeatCall {
   Reply change_run_state() {
     if (Reply reply = refresh_seat(); !reply.done()) return reply;
     if (seat_.state == RunState::faulted) {
-      if (call_.verb == Verb::resume) return clear_fault();
+      if (call_.verb == Verb::resume || call_.verb == Verb::restart) return clear_fault();
       return {.result = Result::refused,
               .message = fmt::format("{} is faulted, and only resume restarts it: {}",
                                      controller_.name, program_.describe(seat_.fault))};

@@ -113,7 +113,7 @@ HttpResponse Service::admit(const HttpRequest& request, Door& door) {
   }
   if (call.verb == Verb::status) return {.body = plant_status()};
   if (is_change(call.verb)) add_change_details(request, relayed, call);
-  if (relayed) return respond(door.caller.call(call, kRelayTimeout));
+  if (relayed) return respond(door.caller.call(std::move(call), kRelayTimeout));
 
   check(call);
   // A host that thaws finds requests that were given up long ago, and may have been overtaken.

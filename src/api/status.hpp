@@ -10,6 +10,9 @@
 
 namespace vplc::api {
 
+/// A host that has not reported after this long counts as down.
+inline constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
+
 struct SeatReport {
   controller::SeatStatus status;
   /// "file:line:column: cause", from the owner of a faulted controller.

@@ -8,9 +8,6 @@
 
 namespace vplc::api {
 
-/// Long enough that only a fault runs into it.
-inline constexpr Duration kPatient = std::chrono::seconds(30);
-
 /// Real servers on loopback, in front of fake hosts.
 class ServedPlant : public SmallPlant {
  protected:

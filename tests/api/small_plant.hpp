@@ -8,6 +8,9 @@
 
 namespace vplc::api {
 
+/// Long enough that only a fault runs into it.
+inline constexpr Duration kPatient = std::chrono::seconds(30);
+
 /// Hosts a, b and c, in that order the seats of the controller "mixer". Host d has no seat.
 class SmallPlant : public plant::Scratch {
  protected:

@@ -1,0 +1,128 @@
+// The API in front of real hosts and a real field, all in this process and on wall-clock time.
+#include <thread>
+
+#include "api/client.hpp"
+#include "api/server.hpp"
+#include "api/small_plant.hpp"
+#include "field/field.hpp"
+#include "host/host.hpp"
+
+namespace vplc::api {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class RunningPlant : public SmallPlant {
+ protected:
+  struct Machine {
+    Machine(const plant::Plant& plant, std::uint32_t index)
+        : host(plant, index, {}), server(plant, index, backend_of(plant, host)) {}
+
+    host::Host host;
+    Server server;
+  };
+
+  void SetUp() override {
+    for (std::uint32_t host = 0; host < 3; ++host) start(host);
+    ASSERT_TRUE(becomes(State::protected_));
+  }
+
+  void start(std::uint32_t host) { machines_[host].emplace(plant_, host); }
+  void kill(std::uint32_t host) { machines_[host].reset(); }
+
+  static bool eventually(const std::function<bool()>& holds) {
+    const Instant deadline = Instant::clock::now() + kPatient;
+    while (!holds()) {
+      if (Instant::clock::now() > deadline) return false;
+      std::this_thread::sleep_for(20ms);
+    }
+    return true;
+  }
+
+  bool becomes(State state) {
+    return eventually(
+        [&] { return (seen_ = client_.status().controllers[kMixer]).state == state; });
+  }
+
+  Reply write(const std::string& tag, const std::string& value, const std::string& id = new_id()) {
+    return client_.write(kMixer, tag, value, id, kPatient);
+  }
+
+  std::vector<std::string> read(const std::vector<std::string>& tags) {
+    return client_.read(kMixer, tags, kPatient).values;
+  }
+
+  field::Field field_{plant_, 0, {}};
+  std::array<std::optional<Machine>, 3> machines_;
+  Client client_{plant_, plant::Access::operate};
+  ControllerStatus seen_;
+};
+
+TEST_F(RunningPlant, AWriteRepeatedAcrossATakeoverCountsOnce) {
+  ASSERT_TRUE(write("Order", "5", "first").done());
+  ASSERT_TRUE(becomes(State::protected_));
+  kill(*seen_.primary);
+  ASSERT_TRUE(write("Order", "5", "first").done());
+  ASSERT_TRUE(write("Order", "5", "second").done());
+  EXPECT_THAT(read({"Delivered"}), ElementsAre("10"));
+}
+
+TEST_F(RunningPlant, AWriteSaysWhenOneCopyHoldsIt) {
+  kill(2);
+  kill(1);
+  const Reply reply = write("Recipe", "[16384(77)]");
+  ASSERT_TRUE(reply.done()) << reply.message;
+  EXPECT_EQ(reply.copies, 1);
+  EXPECT_THAT(read({"Recipe[1]", "Recipe[16384]"}), ElementsAre("77", "77"));
+}
+
+TEST_F(RunningPlant, AStoppedControllerStandsStillAndGoesOn) {
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  EXPECT_TRUE(becomes(State::stopped));
+  const std::vector<std::string> scans = read({"Scans"});
+  EXPECT_EQ(read({"Scans"}), scans);
+  EXPECT_THAT(client_.start(kMixer, kPatient).message, HasSubstr("Started"));
+  EXPECT_NE(read({"Scans"}), scans);
+  EXPECT_THAT(client_.resume(kMixer, kPatient).message, HasSubstr("running already"));
+}
+
+TEST_F(RunningPlant, ResumingAFaultedControllerKeepsOnlyRetainedValues) {
+  ASSERT_TRUE(write("Target", "99").done());
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  ASSERT_TRUE(write("Divisor", "0").done());
+  static_cast<void>(client_.start(kMixer, kPatient));
+  ASSERT_TRUE(becomes(State::faulted));
+  EXPECT_THAT(seen_.fault, HasSubstr("mixer.st:17"));
+  EXPECT_EQ(client_.start(kMixer, kPatient).result, Result::refused);
+  EXPECT_THAT(client_.resume(kMixer, kPatient).message, HasSubstr("Restarted after the fault"));
+  EXPECT_TRUE(becomes(State::protected_));
+  EXPECT_THAT(read({"Target", "Divisor"}), ElementsAre("99", "1"));
+}
+
+TEST_F(RunningPlant, ALostControllerResumesWithItsConfirmedWrites) {
+  ASSERT_TRUE(write("Target", "99").done());
+  for (std::uint32_t host = 0; host < 3; ++host) kill(host);
+  for (std::uint32_t host = 0; host < 3; ++host) start(host);
+  ASSERT_TRUE(becomes(State::lost));
+  EXPECT_THAT(client_.read(kMixer, {"Target"}, 2s).message, HasSubstr("is lost"));
+  const Reply reply = client_.resume(kMixer, kPatient);
+  ASSERT_TRUE(reply.done()) << reply.message;
+  EXPECT_THAT(reply.message, HasSubstr(fmt::format("Restored cycle {},", reply.scan.cycle)));
+  EXPECT_THAT(read({"Target"}), ElementsAre("99"));
+}
+
+TEST_F(RunningPlant, ADrainedHostHoldsNoCopyUntilItIsBackInService) {
+  ASSERT_TRUE(client_.drain(0, kPatient).done());
+  ASSERT_TRUE(eventually([&] { return client_.report(0, kPatient)->vacated; }));
+  ASSERT_TRUE(becomes(State::protected_));
+  EXPECT_NE(seen_.primary, 0);
+  EXPECT_NE(seen_.standby, 0);
+  ASSERT_TRUE(client_.undrain(0, kPatient).done());
+  EXPECT_TRUE(eventually(
+      [&] { return becomes(State::protected_) && (seen_.primary == 0 || seen_.standby == 0); }));
+}
+
+}  // namespace
+}  // namespace vplc::api
