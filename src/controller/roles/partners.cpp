@@ -82,9 +82,11 @@ void Partners::find_standby(Instant now) {
   const Planner& planner = copy_.planner;
   const SeatIndex best = planner.best_partner({});
   if (learner_ && learner_->level() && (sealed() || learner_->standing() == Standing::heir)) {
-    // A copy that keeps being late is still better than none, so it gets its turn last.
+    // A copy that keeps being late is still better than none, so it gets its turn last. An owner
+    // that may not scan alone cannot wait: its heir would take it for dead.
     const SeatIndex seat = learner_->peer().seat;
     const bool others_first = planner.shunned(seat) && !sealed() &&
+                              !copy_.context.spec.stop_on_standby_loss &&
                               (now < alone_since_ + copy_.context.timing.patience ||
                                (best != wire::kNoSeat && !planner.shunned(best)));
     if (!others_first) {
