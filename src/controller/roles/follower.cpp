@@ -38,8 +38,10 @@ Turn Follower::on_sync(const wire::Sync& sync, Instant arrived) {
   expect_next_scan(sync, arrived);
 
   const Standing standing = sync.life == copy_.life ? sync.standing : Standing::learner;
+  // It is nobody's rival, and its roster may get voters that know nothing of the epochs since.
+  if (standing == Standing::learner && !paired()) copy_.base = Epoch::none;
   const bool held_before = copy_.held == sync.scan;
-  const Progress progress = held_before ? Progress::holds : receive(sync, standing);
+  const Progress progress = held_before ? Progress::holds : receive(sync);
   if (progress != Progress::holds) {
     if (sync.fragment + 1 >= sync.fragments) acknowledge(progress, sync.scan.cycle);
     return Turn::stay;
@@ -80,7 +82,7 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   }
 }
 
-Progress Follower::receive(const wire::Sync& sync, Standing standing) {
+Progress Follower::receive(const wire::Sync& sync) {
   const bool whole = !sync.from;
   // A deposed owner's last scan was never released if the new owner went on without it.
   const bool undo = !whole && !adopted_ && sync.from == copy_.fallback;
@@ -98,8 +100,6 @@ Progress Follower::receive(const wire::Sync& sync, Standing standing) {
     return Progress::behind;
   }
   if (whole) copy_.lineage = {};
-  // Its roster may now have voters that know nothing of the epochs since its base.
-  if (standing == Standing::learner) copy_.base = Epoch::none;
   copy_.fallback = {};
   copy_.advance(sync.scan);
   if (copy_.agreed != copy_.ledger().roster) copy_.agreed = copy_.ledger().roster;

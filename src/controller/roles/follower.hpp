@@ -28,7 +28,7 @@ class Follower {
   [[nodiscard]] bool paired() const { return copy_.has_base() && copy_.base == copy_.epoch; }
   void follow(const wire::Sync& sync);
   void expect_next_scan(const wire::Sync& sync, Instant arrived);
-  wire::Progress receive(const wire::Sync& sync, wire::Standing standing);
+  wire::Progress receive(const wire::Sync& sync);
   Turn on_holding(const wire::Sync& sync, bool just_applied, Instant arrived);
   void perform(wire::Duty duty, Instant arrived);
   void acknowledge(wire::Progress progress, Cycle asked);
