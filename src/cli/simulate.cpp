@@ -1,0 +1,96 @@
+#include <fmt/core.h>
+
+#include <charconv>
+#include <thread>
+
+#include "base/error.hpp"
+#include "cli/command.hpp"
+#include "sim/campaign.hpp"
+#include "sim/exposure.hpp"
+#include "sim/rehearsal.hpp"
+
+namespace vplc::cli {
+namespace {
+
+std::string seeds = "1..1000";
+std::vector<std::string> family_names;
+std::uint32_t jobs = std::max(1U, std::thread::hardware_concurrency());
+bool trace = false;
+bool exposure = false;
+std::string plant_file;
+std::string link;
+sim::Rehearsal rehearsal;
+
+std::uint64_t parse_seed(std::string_view text) {
+  std::uint64_t seed = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
+  if (error != std::errc() || end != text.end() || seed > UINT32_MAX) {
+    throw InputError(
+        fmt::format("--seeds: '{}' is not a number below 2^32, or two such as 1..500", seeds));
+  }
+  return seed;
+}
+
+sim::Campaign plan_campaign() {
+  const std::size_t dots = seeds.find("..");
+  sim::Campaign campaign{.first_seed = parse_seed(seeds.substr(0, dots)), .jobs = jobs};
+  campaign.last_seed =
+      dots == std::string::npos ? campaign.first_seed : parse_seed(seeds.substr(dots + 2));
+  if (campaign.last_seed < campaign.first_seed) throw InputError("--seeds: the range is empty");
+  if (jobs < 1 || jobs > 1024) throw InputError("--jobs must be from 1 to 1024");
+  for (const std::string& name : family_names)
+    campaign.families.push_back(&sim::family_named(name));
+  if (family_names.empty()) {
+    for (const sim::Family& family : sim::families()) campaign.families.push_back(&family);
+  }
+  if (trace) {
+    campaign.trace = [](Duration time, const std::string& line) {
+      fmt::print("{:12.3f} {}\n", to_ms(time), line);
+    };
+  }
+  return campaign;
+}
+
+int rehearse(const sim::Campaign& campaign) {
+  if (!link.empty() && link != "1G" && link != "10G") throw InputError("--link must be 1G or 10G");
+  sim::Setup setup{.plant = plant::load(plant_file), .seed = campaign.first_seed};
+  if (!link.empty()) {
+    for (plant::Host& host : setup.plant.hosts) {
+      host.link_bits_per_second = link == "1G" ? 1'000'000'000 : 10'000'000'000;
+    }
+  }
+  rehearsal.trace = campaign.trace;
+  const verify::Report report = sim::rehearse(std::move(setup), rehearsal);
+  fmt::print("{}", verify::to_text(report));
+  return report.exit_status();
+}
+
+int run() {
+  const sim::Campaign campaign = plan_campaign();
+  if (!plant_file.empty()) return rehearse(campaign);
+  if (exposure)
+    return sim::print_exposure(campaign.first_seed, campaign.last_seed) ? kDone : kFailed;
+  if (trace && campaign.size() != 1) throw InputError("--trace needs one --family and one seed");
+  return sim::run_campaign(campaign) ? kDone : kFailed;
+}
+
+const Registration kSimulate({
+    "simulate",
+    "Run the protocol through seeded faults on simulated time",
+    {
+        {"--seeds", &seeds, "One seed, or a range such as 1..1000"},
+        {"--family", &family_names, "single, lossy, grey, storm or restart; may be repeated"},
+        {"--jobs", &jobs, "Threads"},
+        {"--trace", &trace, "Print every datagram and event of one history"},
+        {"--exposure", &exposure,
+         "Measure how often a kill during the partner's stall is survived"},
+        {"--plant", &plant_file, "Run this whole plant instead, once, with the first seed"},
+        {"--duration", &rehearsal.duration, "With --plant: simulated time after the start"},
+        {"--kills", &rehearsal.kills, "With --plant: hosts to kill and restart, one at a time"},
+        {"--link", &link, "With --plant: 1G or 10G, in place of each host's described link"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli

@@ -1,0 +1,65 @@
+#include "sim/auditor.hpp"
+
+#include <fmt/core.h>
+
+#include "sim/describe.hpp"
+
+namespace vplc::sim {
+namespace {
+
+constexpr std::array<std::string_view, controller::kMilestones> kMilestoneNames{
+    "held",     "acknowledged", "released",      "resent",      "claimed",
+    "promised", "took over",    "went on alone", "handed over", "sealed",
+    "paired",   "yielded",      "mismatch",      "faulted",     "stopped cleanly"};
+
+}  // namespace
+
+Auditor::Auditor(const Setup& setup, Timeline& timeline)
+    : setup_(setup),
+      timeline_(timeline),
+      subjects_(
+          verify::subjects_of(setup.plant, setup.programs, {"Produced", "BatchTarget", "Digest"})),
+      checker_(subjects_, {.watchdog_grace = std::chrono::microseconds(1)}),
+      released_(subjects_.size()) {}
+
+void Auditor::reached(std::uint32_t host, std::uint32_t controller, controller::Milestone milestone,
+                      wire::ScanId where) {
+  const auto index = static_cast<std::size_t>(milestone);
+  ++milestones_[index];
+  if (milestone == controller::Milestone::stopped_cleanly)
+    endings_.emplace(controller, where.cycle);
+  if (!timeline_.trace) return;
+  timeline_.trace(timeline_.now(),
+                  fmt::format("=== {} #{} {} {}", setup_.plant.hosts[host].name, controller,
+                              kMilestoneNames[index], describe(where)));
+}
+
+void Auditor::read(const verify::ClientRead& answer, wire::Cycle released_before) {
+  require(answer.scan.cycle >= released_before, "a read was older than a released scan");
+  released(answer.controller, answer.scan.cycle);
+  // The checker follows what couplers apply, so it does not know the scan that ends a run.
+  timeline_.after(std::chrono::microseconds(10), [this, answer] {
+    const std::uint32_t id = setup_.plant.controllers[answer.controller].id;
+    if (!endings_.contains({id, answer.scan.cycle})) checker_.tell(answer);
+  });
+}
+
+bool Auditor::require(bool condition, std::string_view failure) {
+  if (!condition)
+    failures_.push_back(fmt::format("{} (at {:.3f} ms)", failure, to_ms(timeline_.now())));
+  return condition;
+}
+
+verify::Report Auditor::finish() {
+  verify::Report report = checker_.finish(Instant(timeline_.now()));
+  require(report.counts.events_lost == 0, "the record has holes");
+  std::vector<std::string> violations;
+  for (const verify::Finding& finding : report.findings) {
+    violations.push_back(fmt::format("{} in {}: {} (at {:.3f} ms)", name_of(finding.violation),
+                                     finding.controller, finding.detail, to_ms(finding.time)));
+  }
+  failures_.insert(failures_.begin(), violations.begin(), violations.end());
+  return report;
+}
+
+}  // namespace vplc::sim

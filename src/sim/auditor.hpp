@@ -1,0 +1,58 @@
+// Hands a run's events to the same checker that judges real runs, and keeps what only a simulation
+// can know or demand.
+#pragma once
+
+#include <set>
+
+#include "controller/observer.hpp"
+#include "sim/setup.hpp"
+#include "sim/timeline.hpp"
+#include "verify/checker.hpp"
+
+namespace vplc::sim {
+
+class Auditor {
+ public:
+  Auditor(const Setup& setup, Timeline& timeline);
+
+  [[nodiscard]] verify::Checker& checker() { return checker_; }
+  /// `controller` is an id.
+  void reached(std::uint32_t host, std::uint32_t controller, controller::Milestone milestone,
+               wire::ScanId where);
+  /// How often any copy has reached a milestone from `claimed` on.
+  [[nodiscard]] std::uint64_t count(controller::Milestone milestone) const {
+    return milestones_[static_cast<std::size_t>(milestone)];
+  }
+
+  /// A coupler applied this cycle of the controller with this index, or a client saw it.
+  void released(std::uint32_t controller, wire::Cycle cycle) {
+    released_[controller] = std::max(released_[controller], cycle);
+  }
+  [[nodiscard]] wire::Cycle last_released(std::uint32_t controller) const {
+    return released_[controller];
+  }
+
+  /// `released_before` is what `last_released` gave when the client asked.
+  void read(const verify::ClientRead& answer, wire::Cycle released_before);
+  /// How often an operator has been allowed to go back to an older state.
+  std::uint32_t resumes = 0;
+
+  /// Notes `failure` unless `condition` holds, and returns the condition.
+  bool require(bool condition, std::string_view failure);
+  /// Ends the check. Its violations join the failures.
+  verify::Report finish();
+  [[nodiscard]] const std::vector<std::string>& failures() const { return failures_; }
+
+ private:
+  const Setup& setup_;
+  Timeline& timeline_;
+  std::vector<verify::Subject> subjects_;
+  verify::Checker checker_;
+  std::array<std::uint64_t, controller::kMilestones> milestones_{};
+  std::vector<wire::Cycle> released_;
+  /// The last scans of runs that ended cleanly, by controller id.
+  std::set<std::pair<std::uint32_t, wire::Cycle>> endings_;
+  std::vector<std::string> failures_;
+};
+
+}  // namespace vplc::sim

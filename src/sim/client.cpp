@@ -1,0 +1,138 @@
+#include "sim/client.hpp"
+
+#include <cstring>
+
+#include "wire/patch.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using controller::Outcome;
+using controller::Request;
+
+Region region_of(const World& world, std::uint32_t controller, std::string_view tag) {
+  return world.setup().programs[controller].program->find_tag(tag).region;
+}
+
+void prepare_read(Request& request, Region region) {
+  request.region = region;
+  request.bytes.resize(region.size);
+}
+
+void prepare_write(Request& request, std::uint64_t id, const Bytes& patches) {
+  request.kind = Request::Kind::write;
+  request.id = id;
+  request.bytes = patches;
+}
+
+}  // namespace
+
+Client::Client(World& world, std::uint32_t controller)
+    : world_(world),
+      controller_(controller),
+      described_(world.setup().plant.controllers[controller]),
+      random_(world.random().next()),
+      digest_(region_of(world, controller, "Digest")),
+      batch_target_(region_of(world, controller, "BatchTarget")),
+      recipe_(region_of(world, controller, "Recipe")) {
+  begin();
+}
+
+void Client::begin() {
+  if (stopping_) return;
+  operation_ = random_.chance(0.5) ? draw_write() : Operation{};
+  resumes_before_ = world_.auditor().resumes;
+  // A deposed copy is only found out by a client that asks it.
+  if (random_.chance(0.3)) seat_ = random_.below(described_.seats.size());
+  attempt();
+}
+
+Client::Operation Client::draw_write() {
+  const Region target = random_.chance(0.1) ? recipe_ : batch_target_;
+  Bytes value(target.size);
+  for (std::uint8_t& byte : value) byte = static_cast<std::uint8_t>(random_.next());
+  Operation write{random_.next() | 1};
+  wire::append_patch(write.patches, {.offset = target.offset, .bytes = value});
+  return write;
+}
+
+void Client::attempt() {
+  if (!operation_) return;
+  const std::uint64_t number = ++attempt_;
+  const Duration patience = between(random_, 2 * described_.period, 10 * described_.period + 50ms);
+  const wire::Cycle released = world_.auditor().last_released(controller_);
+  const auto prepare = [this, &operation = *operation_](Request& request) {
+    if (operation.id == 0) return prepare_read(request, digest_);
+    prepare_write(request, operation.id, operation.patches);
+  };
+  const auto answered = [this, number, released](Outcome outcome, const Request& request) {
+    const bool done = outcome == Outcome::done;
+    if (done && request.kind == Request::Kind::read) {
+      world_.auditor().read({controller_, request.scan, request.region.offset, request.bytes},
+                            released);
+    }
+    if (number != attempt_) return;
+    done ? complete(request) : retry();
+  };
+  world_.host(described_.seats[seat_]).submit({controller_, prepare, patience, answered});
+  // Giving up early leaves the request alive on its host, to race with the retry.
+  world_.timeline().after(between(random_, patience / 2, 2 * patience), [this, number] {
+    if (number == attempt_) retry();
+  });
+}
+
+void Client::retry() {
+  ++attempt_;
+  seat_ = (seat_ + 1) % described_.seats.size();
+  world_.timeline().after(between(random_, {}, described_.period), [this] { attempt(); });
+}
+
+void Client::complete(const Request& request) {
+  ++attempt_;
+  if (request.kind == Request::Kind::write) {
+    // A resume may restore the write with a scan that was never released, which no checker sees.
+    const bool traceable = resumes_before_ == world_.auditor().resumes;
+    world_.auditor().checker().tell(
+        verify::ClientWrite{controller_, request.bytes, traceable ? request.scan : wire::ScanId{}});
+  }
+  operation_.reset();
+  world_.timeline().after(between(random_, {}, 4 * described_.period), [this] { begin(); });
+}
+
+void Client::abandon() {
+  if (operation_ && operation_->id != 0) {
+    world_.auditor().checker().tell(verify::ClientWrite{controller_, operation_->patches});
+  }
+  operation_.reset();
+  ++attempt_;
+}
+
+std::optional<std::uint32_t> read_tag(World& world, std::uint32_t controller,
+                                      std::string_view tag) {
+  const Region region = region_of(world, controller, tag);
+  std::uint32_t value = 0;
+  const Outcome outcome =
+      world.call(world.owner(controller).value_or(0),
+                 {controller, [&](Request& request) { prepare_read(request, region); }, 1s,
+                  [&](Outcome /*outcome*/, const Request& request) {
+                    std::memcpy(&value, request.bytes.data(), std::min(4U, region.size));
+                  }});
+  return outcome == Outcome::done ? std::optional(value) : std::nullopt;
+}
+
+Outcome write_tag(World& world, std::uint32_t controller, std::string_view tag, std::uint32_t value,
+                  controller::RunCommand command) {
+  const Region region = region_of(world, controller, tag);
+  Bytes bytes(std::min(4U, region.size));
+  std::memcpy(bytes.data(), &value, bytes.size());
+  Bytes patches;
+  wire::append_patch(patches, {.offset = region.offset, .bytes = bytes});
+  const auto prepare = [&](Request& request) {
+    prepare_write(request, world.random().next() | 1, patches);
+    request.command = command;
+  };
+  return world.call(world.owner(controller).value_or(0), {controller, prepare, 1s});
+}
+
+}  // namespace vplc::sim

@@ -1,0 +1,54 @@
+// Reads and writes one controller of a small plant without pause. It tries the seats in turn, and
+// repeats a write with the same id until it is confirmed.
+#pragma once
+
+#include "sim/world.hpp"
+
+namespace vplc::sim {
+
+class Client {
+ public:
+  /// Starts at once. The world must not run once the client is gone.
+  Client(World& world, std::uint32_t controller);
+  Client(const Client&) = delete;
+
+  /// Starts no further operation.
+  void stop() { stopping_ = true; }
+  [[nodiscard]] bool idle() const { return !operation_; }
+  /// Tells the checker of a write that is still unconfirmed.
+  void abandon();
+
+ private:
+  struct Operation {
+    /// 0 for a read.
+    std::uint64_t id = 0;
+    Bytes patches;
+  };
+
+  void begin();
+  Operation draw_write();
+  void attempt();
+  void retry();
+  void complete(const controller::Request& request);
+
+  World& world_;
+  std::uint32_t controller_;
+  const plant::Controller& described_;
+  Random random_;
+  Region digest_;
+  Region batch_target_;
+  Region recipe_;
+  std::optional<Operation> operation_;
+  std::size_t seat_ = 0;
+  /// Numbers the attempts, so that the answer to one that was given up starts nothing.
+  std::uint64_t attempt_ = 0;
+  std::uint32_t resumes_before_ = 0;
+  bool stopping_ = false;
+};
+
+/// These ask the owner once, and wait. A tag is a 32-bit number or a BOOL.
+std::optional<std::uint32_t> read_tag(World& world, std::uint32_t controller, std::string_view tag);
+controller::Outcome write_tag(World& world, std::uint32_t controller, std::string_view tag,
+                              std::uint32_t value, controller::RunCommand command = {});
+
+}  // namespace vplc::sim

@@ -1,0 +1,19 @@
+// The families of histories. Each starts from a healthy plant.
+#pragma once
+
+#include "sim/trial.hpp"
+
+namespace vplc::sim {
+
+/// One fault, which must cost no deadline, no cycle and no pulse.
+void run_single_fault(Trial& trial);
+/// Every link loses 1% of its datagrams.
+void run_lossy(Trial& trial);
+/// One host stays slow, lossy or one-way. It must lose its controllers, and not get them back.
+void run_grey_host(Trial& trial);
+/// Faults of every kind overlap, and strike during recovery. Only safety holds until they end.
+void run_storm(Trial& trial);
+/// The plant stops, cleanly or not, and starts again on disks that may have suffered.
+void run_restarts(Trial& trial);
+
+}  // namespace vplc::sim

@@ -1,0 +1,84 @@
+// A simulated server: a clock, a link, a disk, and a Worker for each lane that it uses.
+#pragma once
+
+#include "controller/lane.hpp"
+#include "sim/disk.hpp"
+#include "sim/surroundings.hpp"
+
+namespace vplc::sim {
+
+/// A client's request, and what to do with the answer. A host that crashes never answers.
+struct Call {
+  std::uint32_t controller = 0;
+  std::function<void(controller::Request&)> prepare;
+  Duration patience{};
+  std::function<void(controller::Outcome, const controller::Request&)> answered;
+};
+
+class Worker;
+
+/// Controllers are named by their index in the plant.
+class Host {
+ public:
+  Host(const Surroundings& surroundings, std::uint32_t index, std::uint64_t seed);
+  ~Host();
+
+  /// Does nothing if it is up.
+  void start();
+  /// Stops dead, and tells nobody.
+  void crash();
+  /// Writes out what is waiting for the disk, then ends.
+  void stop();
+  void freeze(Duration length);
+  /// These two strike in the middle of a lane's work, once the host has sent that many more
+  /// datagrams.
+  void crash_after(std::uint32_t datagrams) { strike_ = {datagrams, kForever}; }
+  void freeze_after(std::uint32_t datagrams, Duration length) { strike_ = {datagrams, length}; }
+  /// Every wake-up is up to this much later than usual.
+  void set_sluggishness(Duration delay) { sluggishness_ = delay; }
+  void set_drift(double drift) { clock_.set_drift(around_.timeline.now(), drift); }
+  /// Ends whatever makes it slow, and calls off a strike.
+  void mend();
+  /// Flips one bit of the copy's program image, if there is a copy.
+  void damage(std::uint32_t controller, std::size_t offset);
+
+  void set_presence(controller::Presence presence);
+  void submit(Call call);
+
+  [[nodiscard]] bool up() const { return up_; }
+  [[nodiscard]] bool responsive() const { return up_ && around_.timeline.now() >= frozen_until_; }
+  [[nodiscard]] bool vacated() const;
+  /// Vacant if the host is down, or has no seat.
+  [[nodiscard]] controller::SeatStatus status(std::uint32_t controller) const;
+  [[nodiscard]] const Node& node() const { return node_; }
+  [[nodiscard]] Disk& disk() { return disk_; }
+
+ private:
+  friend class Worker;
+
+  struct Strike {
+    std::uint32_t datagrams;
+    /// For ever: a crash.
+    Duration length;
+  };
+
+  [[nodiscard]] Worker* worker_for(std::uint32_t controller) const;
+  void note(std::string_view event) const;
+
+  Surroundings around_;
+  std::uint32_t index_;
+  Random random_;
+  Clock clock_;
+  Node node_;
+  Disk disk_;
+  bool up_ = false;
+  /// Counts crashes, which cancel whatever was under way.
+  std::uint32_t incarnation_ = 0;
+  Duration frozen_until_{};
+  Duration sluggishness_{};
+  std::optional<Strike> strike_;
+  /// By lane.
+  std::map<std::uint32_t, std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace vplc::sim

@@ -1,0 +1,189 @@
+#include "sim/machine.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/bits.hpp"
+#include "model/catalog.hpp"
+#include "plant/keys.hpp"
+
+namespace vplc::sim {
+namespace {
+
+constexpr Duration kReplyCost = std::chrono::microseconds(5);
+constexpr std::uint64_t kLinkBitsPerSecond = 1'000'000'000;
+
+/// Shared, since it is large and empty between events.
+record::FieldBatch& batch() {
+  thread_local record::FieldBatch shared;
+  return shared;
+}
+
+}  // namespace
+
+class Machine::Cabinet final : Socket, coupler::Terminals {
+ public:
+  Cabinet(Machine& machine, std::size_t index)
+      : machine_(machine),
+        timeline_(machine.around_.timeline),
+        first_(machine.described_.io.segments[index].first_coupler),
+        wiring_(coupler::wiring_of(machine.described_.id, machine.described_.period,
+                                   machine.described_.io, index,
+                                   plant::derive_coupler_key(kHostKey, machine.described_.id))),
+        segment_(wiring_, machine.random_.next()),
+        node_{fmt::format("{}/{}", machine.described_.name, index), kLinkBitsPerSecond} {
+    machine.around_.network.bind(wiring_.address, node_, *this);
+  }
+
+  void set_power(std::size_t coupler, bool on) {
+    if (coupler - first_ >= wiring_.couplers.size()) return;
+    if (on) {
+      segment_.power_on(coupler - first_);
+    } else {
+      segment_.power_off(coupler - first_, now(), *this);
+    }
+    batch().powered(coupler, on, now());
+  }
+
+  void replace() { segment_ = coupler::Segment(wiring_, machine_.random_.next()); }
+
+  void reset_trips() {
+    for (std::size_t i = 0; i < wiring_.couplers.size(); ++i) segment_.reset(i);
+  }
+
+  void notice_switch() {
+    Bytes inputs(wiring_.couplers[0].inputs.size);
+    sense(0, inputs, now());
+    segment_.notice_inputs(wiring_, 0, inputs);
+  }
+
+ private:
+  [[nodiscard]] Instant now() const { return Instant(timeline_.now()); }
+
+  /// A cabinet's link is never busy for long, so it takes a datagram as soon as it begins to come.
+  void deliver(const Packet& packet) override {
+    coupler::Replies replies;
+    const wire::Receipt receipt =
+        segment_.receive(wiring_, packet.datagram.bytes(), now(), now(), *this, replies);
+    machine_.around_.auditor.require(
+        receipt == wire::Receipt::accepted || receipt == wire::Receipt::replayed,
+        "a segment could not read a datagram");
+    if (replies.count > 0) batch().sampled(replies.answer);
+    for (std::size_t i = 0; i < replies.count; ++i) {
+      machine_.around_.network.send(node_, replies.datagrams[i], packet.arrived + kReplyCost);
+    }
+    watch();
+  }
+
+  void watch() {
+    const Duration next = segment_.check_watchdogs(wiring_, now(), *this).time_since_epoch();
+    machine_.record();
+    if (next >= next_check_) return;
+    next_check_ = next;
+    timeline_.at(next, [this] {
+      next_check_ = kForever;
+      watch();
+    });
+  }
+
+  void drive(std::size_t coupler, ByteView outputs, Instant time) {
+    machine_.model_->advance(machine_.state_, time.time_since_epoch(), machine_.outputs_);
+    std::ranges::copy(outputs,
+                      machine_.outputs_.begin() + wiring_.couplers[coupler].outputs.offset);
+  }
+
+  void apply(std::size_t coupler, ByteView outputs, const wire::Frame& frame,
+             Instant arrived) override {
+    drive(coupler, outputs, arrived);
+    machine_.driving_ |= bit(first_ + coupler);
+    machine_.around_.auditor.released(machine_.index_, frame.scan.cycle);
+    batch().applied(first_ + coupler, outputs, frame, arrived);
+    if (first_ + coupler != 0) return;
+    const Duration gap = arrived - std::exchange(machine_.last_output_, arrived);
+    machine_.longest_gap_ = std::max(machine_.longest_gap_, gap);
+  }
+
+  void go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when) override {
+    drive(coupler, wiring_.couplers[coupler].safe_outputs, when);
+    machine_.driving_ &= ~bit(first_ + coupler);
+    batch().went_safe(first_ + coupler, cause, when);
+    if (cause != coupler::SafeCause::watchdog) return;
+    ++machine_.trips_;
+    if (timeline_.trace) {
+      timeline_.trace(timeline_.now(), fmt::format("!!! {} coupler {} trips", node_.name, coupler));
+    }
+  }
+
+  void sense(std::size_t coupler, ByteSpan inputs, Instant time) override {
+    machine_.model_->advance(machine_.state_, time.time_since_epoch(), machine_.outputs_);
+    machine_.model_->sense(machine_.state_, first_ + coupler, inputs);
+    if (first_ + coupler == 0 && machine_.switch_) inputs[0] = *machine_.switch_ ? 1 : 0;
+  }
+
+  Machine& machine_;
+  Timeline& timeline_;
+  std::size_t first_;
+  coupler::Wiring wiring_;
+  coupler::Segment segment_;
+  Node node_;
+  Duration next_check_ = kForever;
+};
+
+Machine::Machine(const Surroundings& surroundings, std::uint32_t controller, std::uint64_t seed)
+    : around_(surroundings),
+      index_(controller),
+      described_(surroundings.setup.plant.controllers[controller]),
+      random_(seed),
+      model_(model::make_model(described_.model.kind, described_.model.seed, described_.io,
+                               described_.period)),
+      state_(model_->initial_state()),
+      outputs_(surroundings.setup.programs[controller].program->outputs().size),
+      powered_(bit(coupler_count()) - 1),
+      sink_(surroundings.auditor.checker(), {record::Role::field, described_.field, 1}) {
+  for (const CouplerMap& map : described_.io.couplers) {
+    std::ranges::copy(map.safe_outputs, outputs_.begin() + map.outputs.offset);
+  }
+  for (std::size_t i = 0; i < described_.io.segments.size(); ++i) {
+    cabinets_.push_back(std::make_unique<Cabinet>(*this, i));
+  }
+}
+
+Machine::~Machine() = default;
+
+void Machine::record() {
+  if (!batch().empty()) batch().write(sink_, described_.id, ++batches_);
+}
+
+void Machine::set_power(std::size_t coupler, bool on) {
+  if (has_bit(powered_, coupler) == on) return;
+  if (const Timeline& timeline = around_.timeline; timeline.trace) {
+    timeline.trace(timeline.now(), fmt::format("*** {} coupler {} is {}", described_.name, coupler,
+                                               on ? "on" : "off"));
+  }
+  powered_ ^= bit(coupler);
+  for (const auto& cabinet : cabinets_) cabinet->set_power(coupler, on);
+  record();
+}
+
+void Machine::reboot() {
+  for (const bool on : {false, true}) {
+    for (std::size_t i = 0; i < coupler_count(); ++i) set_power(i, on);
+  }
+  for (const auto& cabinet : cabinets_) cabinet->replace();
+}
+
+void Machine::reset_trips() {
+  for (const auto& cabinet : cabinets_) cabinet->reset_trips();
+}
+
+void Machine::set_switch(bool closed) {
+  switch_ = closed;
+  cabinets_.front()->notice_switch();
+}
+
+bool Machine::driven() const {
+  return driving_ == powered_;
+}
+
+}  // namespace vplc::sim

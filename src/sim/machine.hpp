@@ -1,0 +1,59 @@
+// One controller's side of the field: its segments, and the machinery that they drive. The field's
+// clock is true time.
+#pragma once
+
+#include <utility>
+
+#include "coupler/segment.hpp"
+#include "model/model.hpp"
+#include "record/field_batch.hpp"
+#include "sim/surroundings.hpp"
+
+namespace vplc::sim {
+
+/// Couplers count from the controller's first.
+class Machine {
+ public:
+  Machine(const Surroundings& surroundings, std::uint32_t controller, std::uint64_t seed);
+  ~Machine();
+
+  void set_power(std::size_t coupler, bool on);
+  /// Every segment forgets everything, its sessions included. All couplers are on afterwards.
+  void reboot();
+  void reset_trips();
+  /// Closes or opens a switch on the first coupler's first input bit, which must be latched.
+  void set_switch(bool closed);
+
+  [[nodiscard]] std::size_t coupler_count() const { return described_.io.couplers.size(); }
+  /// Every coupler that is on follows the controller.
+  [[nodiscard]] bool driven() const;
+  [[nodiscard]] bool safe() const { return driving_ == 0; }
+  [[nodiscard]] std::uint64_t trips() const { return trips_; }
+  /// The longest time between two outputs at the first coupler, since the last call.
+  Duration take_longest_gap() { return std::exchange(longest_gap_, {}); }
+
+ private:
+  class Cabinet;
+
+  void record();
+
+  Surroundings around_;
+  std::uint32_t index_;
+  const plant::Controller& described_;
+  Random random_;
+  std::unique_ptr<model::Model> model_;
+  model::State state_;
+  Bytes outputs_;
+  std::optional<bool> switch_;
+  /// A bit for each coupler.
+  std::uint64_t powered_;
+  std::uint64_t driving_ = 0;
+  std::uint64_t trips_ = 0;
+  Instant last_output_;
+  Duration longest_gap_{};
+  std::uint64_t batches_ = 0;
+  verify::DirectSink sink_;
+  std::vector<std::unique_ptr<Cabinet>> cabinets_;
+};
+
+}  // namespace vplc::sim

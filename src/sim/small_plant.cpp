@@ -1,0 +1,129 @@
+#include "sim/small_plant.hpp"
+
+#include <fmt/core.h>
+
+#include <cstdlib>
+#include <map>
+#include <mutex>
+#include <system_error>
+
+#include "base/file.hpp"
+#include "base/random.hpp"
+
+namespace vplc::sim {
+namespace {
+
+constexpr std::uint32_t kCouplerBytes = 2;
+
+constexpr std::string_view kSource = R"(
+PROGRAM Hasher
+VAR
+    Status AT %IB0 : ARRAY[0..39] OF BYTE;
+    Inputs AT %IW40 : ARRAY[0..39] OF UINT;
+    Outputs AT %QW0 : ARRAY[0..39] OF UINT;
+    Clock : TON;
+    Closed : BOOL;
+    Churn : DINT := 1;
+    Changeover : BOOL;
+    Divisor : UDINT := 1;
+END_VAR
+VAR RETAIN
+    Digest : UDINT;
+    Produced, Trips, BatchTarget : DINT;
+    Recipe : ARRAY[0..{0} - 1] OF UDINT;
+END_VAR
+VAR_TEMP Index, Place : DINT; END_VAR
+    Clock(IN := TRUE, PT := T#1h);
+    Digest := Digest / Divisor + DINT_TO_UDINT(TIME_TO_DINT(Clock.ET) + BatchTarget);
+    IF Inputs[0] MOD 2 = 1 AND NOT Closed THEN Produced := Produced + 1; END_IF;
+    Closed := Inputs[0] MOD 2 = 1;
+    IF (Status[0] AND 4) <> 0 THEN Trips := Trips + 1; END_IF;
+
+    Place := UDINT_TO_DINT(Digest MOD {0});
+    FOR Index := 1 TO SEL(Changeover, Churn, {0}) DO
+        Digest := Digest * 1664525 + Recipe[(Place + Index) MOD {0}];
+        Recipe[(Place + Index) MOD {0}] := Digest;
+    END_FOR;
+    Changeover := FALSE;
+    FOR Index := 0 TO 39 DO
+        Digest := Digest * 69069 + UINT_TO_UDINT(Inputs[Index]) + BYTE_TO_UDINT(Status[Index]) + 1;
+        Outputs[Index] := UDINT_TO_UINT(Digest / 65536);
+    END_FOR;
+END_PROGRAM
+)";
+
+plant::Loaded compile(bool large, bool mark_writes) {
+  std::string name = std::filesystem::temp_directory_path() / "vplc-simulate-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr)
+    throw std::system_error(errno, std::generic_category(), name);
+  const std::filesystem::path folder = name;
+  write_file(folder / "hasher.st", fmt::format(kSource, large ? 16384 : 512));
+  const auto program =
+      st::compile({folder / "hasher.st"}, {.mark_writes = mark_writes, .cache_folder = folder});
+  std::filesystem::remove_all(folder);
+  const ByteView image = program->initial_image();
+  return {program, std::make_shared<Bytes>(image.begin(), image.end())};
+}
+
+plant::Loaded program_for(const Shape& shape) {
+  static std::mutex mutex;
+  static std::map<std::pair<bool, bool>, plant::Loaded> compiled;
+  const bool marks = shape.tuning.changes == plant::ChangeDetection::marks;
+  const std::lock_guard lock(mutex);
+  plant::Loaded& loaded = compiled[{shape.large, marks}];
+  if (!loaded.program) loaded = compile(shape.large, marks);
+  return loaded;
+}
+
+IoMap io_for(const Shape& shape, std::uint32_t controller) {
+  IoMap io;
+  for (std::uint32_t i = 0; i < shape.couplers; ++i) {
+    io.couplers.push_back({.name = fmt::format("io{}", i),
+                           .inputs = {kMostSmallCouplers + i * kCouplerBytes, kCouplerBytes},
+                           .outputs = {i * kCouplerBytes, kCouplerBytes},
+                           .safe_outputs = Bytes(kCouplerBytes),
+                           .substitute = Bytes(shape.substitute && i > 0 ? kCouplerBytes : 0, 0x5a),
+                           .watchdog = 2 * shape.period,
+                           .status_offset = i,
+                           .stay_safe = shape.stay_safe});
+    if (i % shape.segment == 0) {
+      io.segments.push_back({{0x0a010000 + controller, static_cast<std::uint16_t>(5000 + i)}, i});
+    }
+    ++io.segments.back().coupler_count;
+  }
+  io.couplers.front().latched_bits = {0};
+  return io;
+}
+
+}  // namespace
+
+Setup small_plant(const Shape& shape, std::uint64_t seed) {
+  Setup setup{.plant = {.name = "small", .tuning = shape.tuning, .fields = {{"field"}}},
+              .seed = seed};
+  Random random(seed);
+  for (std::uint32_t i = 0; i < shape.hosts; ++i) {
+    setup.plant.hosts.push_back({.name = fmt::format("h{}", i),
+                                 .rack = fmt::format("r{}", i % 3),
+                                 .address = {0x0a000001 + i, 4000},
+                                 .link_bits_per_second = shape.link_bits_per_second});
+  }
+  for (std::uint32_t i = 0; i < shape.controllers; ++i) {
+    plant::Controller controller{.name = fmt::format("c{}", i + 1),
+                                 .id = i + 1,
+                                 .period = shape.period,
+                                 .phase = Duration(random.below(shape.period.count())),
+                                 .standbys = shape.hosts > 1 ? 1U : 0U,
+                                 .stop_on_standby_loss = shape.stop_on_standby_loss,
+                                 .scan_cost = shape.scan_cost,
+                                 .io = io_for(shape, i),
+                                 .model = {"loopback"}};
+    for (std::uint32_t seat = 0; seat < shape.hosts; ++seat) {
+      controller.seats.push_back((i + seat) % shape.hosts);
+    }
+    setup.plant.controllers.push_back(std::move(controller));
+    setup.programs.push_back(program_for(shape));
+  }
+  return setup;
+}
+
+}  // namespace vplc::sim

@@ -1,0 +1,81 @@
+#include "sim/trial.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace vplc::sim {
+
+using namespace std::chrono_literals;
+
+bool Trial::start() {
+  for (std::uint32_t i = 0; i < shape.controllers; ++i) world.machine(i).set_switch(false);
+  world.start_hosts();
+  if (!await([&] { return world.all_at_home(); }, 2s, "the plant did not start")) return false;
+  for (std::uint32_t i = 0; i < 2 * shape.controllers; ++i) clients_.emplace_back(world, i / 2);
+  pulse();
+  world.run_for(between(world.random(), periods(3), periods(12)));
+  return true;
+}
+
+void Trial::pulse() {
+  if (!pulsing_) return;
+  ++pulses_;
+  const auto set_switches = [this](bool closed) {
+    for (std::uint32_t i = 0; i < shape.controllers; ++i) world.machine(i).set_switch(closed);
+  };
+  set_switches(true);
+  world.timeline().after(between(world.random(), {}, shape.period), [=] { set_switches(false); });
+  world.timeline().after(between(world.random(), periods(2), periods(8)), [this] { pulse(); });
+}
+
+void Trial::tell(const std::string& event) {
+  story_ += story_.empty() ? event : fmt::format("; {:.3f} ms: {}", to_ms(world.now()), event);
+  if (world.timeline().trace) world.timeline().trace(world.now(), "### " + event);
+}
+
+Duration Trial::draw_length(double most_periods) {
+  constexpr double kLeast = 0.05;
+  return periods(kLeast * std::pow(most_periods / kLeast, world.random().fraction()));
+}
+
+bool Trial::await(const std::function<bool()>& condition, Duration limit,
+                  std::string_view failure) {
+  return require(world.run_until(condition, limit), failure);
+}
+
+void Trial::drain_clients() {
+  for (Client& client : clients_) client.stop();
+  await([&] { return std::ranges::all_of(clients_, &Client::idle); }, 3s + periods(100),
+        "a client was never served");
+}
+
+void Trial::count_pulses() {
+  pulsing_ = false;
+  for (std::uint32_t i = 0; i < shape.controllers; ++i) {
+    // Edges that queued up while no scan was released pass at one a scan.
+    std::uint32_t counted = 0;
+    for (std::uint32_t tries = 0; tries < 8 + pulses_ && counted < pulses_; ++tries) {
+      run_periods(2);
+      counted = read_tag(world, i, "Produced").value_or(counted);
+    }
+    require(counted == pulses_, fmt::format("{} pulses were counted as {}", pulses_, counted));
+  }
+}
+
+verify::Report Trial::finish() {
+  for (Client& client : clients_) client.abandon();
+  verify::Report report = world.auditor().finish();
+  const verify::PeriodReport& timing = report.periods.at(0);
+  if (deadlines_ && !timing.worst.empty()) {
+    require(
+        timing.misses == 0 && timing.trips == 0,
+        fmt::format("a deadline was missed: {:.2f} periods from {:.3f} ms, {} trips",
+                    timing.in_periods(timing.gap_max), to_ms(timing.worst[0].from), timing.trips));
+  }
+  if (every_cycle_) require(report.counts.skipped_cycles == 0, "a coupler skipped a cycle");
+  return report;
+}
+
+}  // namespace vplc::sim

@@ -1,0 +1,1 @@
+vplc_test(sim vplc_sim)

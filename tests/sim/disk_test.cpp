@@ -1,0 +1,72 @@
+// Starting again from what the disks hold.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+void cut_power(Scenario& plant) {
+  plant.world.excuse_deadlines();
+  for (std::uint32_t i = 0; i < plant.shape.hosts; ++i) plant.host(i).crash();
+}
+
+TEST(Restart, ACleanStopLosesNothing) {
+  Scenario plant;
+  plant.count_pulses();
+  plant.world.excuse_deadlines();
+  ASSERT_TRUE(plant.world.stop_cleanly());
+  plant.machine().reboot();
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.becomes_healthy());
+  plant.count_pulses();
+}
+
+TEST(Restart, AfterAPowerLossTheCouplersStaySafeUntilAResume) {
+  Scenario plant;
+  plant.drain_clients();
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 77), Outcome::done);
+  plant.run_periods(3);
+  cut_power(plant);
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.stays_safe());
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_TRUE(plant.becomes_healthy());
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 77U);
+}
+
+TEST(Restart, AnOldDiskDoesNotBringBackAnOldRun) {
+  Scenario plant;
+  plant.world.excuse_deadlines();
+  ASSERT_TRUE(plant.world.stop_cleanly());
+  const Disk::Contents old = plant.host(0).disk().contents();
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.becomes_healthy());
+  plant.world.run_for(1s);
+  cut_power(plant);
+  plant.machine().reboot();
+  plant.host(0).disk().replace(old);
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.stays_safe());
+}
+
+TEST(Restart, AHostWithAnEmptyDiskCatchesUpBeforeItHoldsACopy) {
+  Scenario plant({.hosts = 2});
+  plant.host(0).crash();
+  plant.host(0).disk().replace({});
+  plant.host(0).start();
+  ASSERT_TRUE(plant.becomes_healthy());
+  plant.host(plant.world.owner(0).value_or(0)).crash();
+  plant.count_pulses();
+}
+
+TEST(Restart, AFullDiskDelaysNoScanAndConfirmsNoWrite) {
+  Scenario plant({.hosts = 2});
+  plant.drain_clients();
+  plant.host(1).disk().fill();
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::not_saved);
+  EXPECT_LT(plant.longest_gap(), 1.2);
+  plant.host(1).mend();
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::done);
+}
+
+}  // namespace
+}  // namespace vplc::sim

@@ -1,0 +1,166 @@
+// One fault at a time, at the moments that cost most.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+TEST(Takeover, AKillStopsNoControllerHoweverFewItsCouplers) {
+  for (const std::uint32_t couplers : {1, 2, 3, 40}) {
+    for (const std::uint32_t victim : {0, 1}) {
+      Scenario plant({.couplers = couplers});
+      plant.host(victim).crash();
+      EXPECT_TRUE(plant.becomes_healthy());
+      plant.count_pulses();
+      plant.demand_every_cycle();
+    }
+  }
+}
+
+TEST(Takeover, AKillBetweenAnyTwoDatagramsOfAScanKeepsTheBound) {
+  for (const auto release : {plant::Release::by_primary, plant::Release::by_standby}) {
+    for (std::uint32_t moment = 0; moment < 12; ++moment) {
+      Scenario plant({.couplers = 4, .tuning = {.release = release}});
+      plant.host(moment % 2).crash_after(moment / 2);
+      plant.run_periods(12);
+      EXPECT_FALSE(plant.host(moment % 2).up());
+      EXPECT_LT(plant.longest_gap(), 1.7) << moment;
+      plant.demand_every_cycle();
+    }
+  }
+}
+
+TEST(Takeover, AStallOfAnyLengthAtAnyPhaseKeepsTheBound) {
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    Scenario plant({}, seed);
+    plant.host(seed % 2).freeze(plant.periods(0.01 * static_cast<double>(seed)));
+    plant.run_periods(4);
+    EXPECT_TRUE(plant.becomes_healthy());
+  }
+}
+
+TEST(Takeover, ACopyThatWakesFromALongStallFencesNobody) {
+  Scenario plant;
+  plant.host(0).freeze(plant.periods(100));
+  plant.run_periods(99);
+  const wire::Epoch epoch = plant.world.status(0).epoch;
+  plant.run_periods(10);
+  EXPECT_EQ(plant.world.status(0).epoch, epoch);
+}
+
+TEST(Takeover, CouplersOffForMaintenanceDoNotTurnAKillIntoAStop) {
+  Scenario plant({.couplers = 5});
+  plant.world.excuse_deadlines();
+  for (const std::size_t coupler : {1, 2, 3, 4}) plant.machine().set_power(coupler, false);
+  plant.world.run_for(1s);
+  plant.host(0).crash();
+  EXPECT_TRUE(plant.becomes_healthy());
+  EXPECT_EQ(plant.machine().trips(), 0U);
+}
+
+TEST(Takeover, LosingARackStopsNoController) {
+  Scenario plant({.hosts = 6, .controllers = 6});
+  plant.host(0).crash();
+  plant.host(3).crash();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Takeover, APrimaryThatLosesItsCouplersHandsOver) {
+  Scenario plant;
+  plant.world.cut(plant.world.between_host_and_field(0), 1h);
+  plant.run_periods(30);
+  EXPECT_EQ(plant.world.owner(0), 1U);
+}
+
+TEST(Takeover, ScanTimeGoesOnAcrossHostsWhoseClocksDisagree) {
+  Scenario plant;
+  plant.host(1).set_drift(-0.01);
+  plant.run_periods(100);
+  plant.host(0).crash();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Takeover, CyclesPass2To32) {
+  auto setup = small_plant({}, 1);
+  setup.first_cycle = (wire::Cycle{1} << 32) - 20;
+  Scenario plant({}, std::move(setup));
+  plant.host(0).crash();
+  plant.run_periods(40);
+  EXPECT_GT(plant.world.auditor().last_released(0), wire::Cycle{1} << 32);
+  plant.demand_every_cycle();
+}
+
+TEST(Takeover, AHostThatDiesWhileItsPartnerIsBrieflyStalledIsRescued) {
+  Scenario plant({.hosts = 2});
+  plant.world.excuse_deadlines();
+  plant.host(1).freeze(plant.periods(3));
+  plant.run_periods(2.5);
+  ASSERT_EQ(plant.count(Milestone::went_on_alone), 1U);
+  plant.host(0).crash();
+  plant.run_periods(10);
+  EXPECT_TRUE(plant.machine().driven());
+}
+
+TEST(Takeover, APartnerThatMissedAReleasedScanLeavesTheCouplersSafe) {
+  Scenario plant({.hosts = 2});
+  plant.world.excuse_deadlines();
+  plant.world.cut(plant.world.around(bit(1)), plant.periods(5));
+  plant.run_periods(4);
+  plant.host(0).crash();
+  EXPECT_TRUE(plant.stays_safe());
+}
+
+TEST(Takeover, AStandbyWithDamagedMemoryIsCopiedAfreshAndNeverTakesOver) {
+  Scenario plant;
+  const std::size_t offset =
+      plant.world.setup().programs[0].program->find_tag("Trips").region.offset;
+  plant.host(1).damage(0, offset);
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.count(Milestone::mismatch) > 0; }, 3s));
+  EXPECT_TRUE(plant.becomes_healthy());
+  plant.host(0).crash();
+  EXPECT_TRUE(plant.becomes_healthy());
+  EXPECT_EQ(read_tag(plant.world, 0, "Trips"), 0U);
+}
+
+TEST(Takeover, AControllerThatMustNotRunUnprotectedWaitsForAStandby) {
+  Scenario plant({.hosts = 2, .stop_on_standby_loss = true});
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  EXPECT_TRUE(plant.stays_safe());
+  plant.host(1).start();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Takeover, AProgramFaultStopsTheControllerAndIsNoReasonToTakeOver) {
+  Scenario plant;
+  plant.world.excuse_deadlines();
+  write_tag(plant.world, 0, "Divisor", 0);
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_EQ(plant.count(Milestone::claimed), 0U);
+  plant.host(0).crash();
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_EQ(plant.world.status(0).state, RunState::faulted);
+  EXPECT_EQ(write_tag(plant.world, 0, "Divisor", 1, controller::RunCommand::run), Outcome::done);
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Takeover, ALongScanIsNotADeadPrimary) {
+  Scenario plant({.period = 10ms, .scan_cost = 5ms});
+  const std::uint64_t claims = plant.count(Milestone::claimed);
+  plant.run_periods(100);
+  EXPECT_EQ(plant.count(Milestone::claimed), claims);
+  plant.host(0).crash();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Takeover, AReturningHostGetsItsControllersBackWithNoDegradedScan) {
+  Scenario plant({.controllers = 3});
+  plant.host(0).crash();
+  ASSERT_TRUE(plant.becomes_healthy());
+  const std::uint64_t claims = plant.count(Milestone::claimed);
+  plant.host(0).start();
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
+  EXPECT_EQ(plant.count(Milestone::claimed), claims);
+}
+
+}  // namespace
+}  // namespace vplc::sim
