@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/bytes.hpp"
+#include "os/descriptor.hpp"
 
 namespace vplc::record {
 
@@ -24,10 +25,9 @@ class Mapping {
   [[nodiscard]] bool try_lock() const;
 
  private:
-  Mapping(const std::filesystem::path& file, int open_flags);
   void map(const std::filesystem::path& file, std::size_t size, int protection, int flags);
 
-  int descriptor_;
+  os::Descriptor descriptor_;
   ByteSpan bytes_;
 };
 

@@ -22,12 +22,13 @@ std::int64_t CountCheck::produced_in(ByteView image) const {
   return place ? number_at<std::int32_t>(image, place->offset) : 0;
 }
 
-void CountCheck::restart(ByteView image, bool initial) {
-  produced_ = produced_in(image);
+void CountCheck::run_began(ByteView image, bool initial) {
+  const std::int64_t before = std::exchange(produced_, produced_in(image));
   counted_.reset();
   if (initial) {
     offset_ = produced_;
-    offset_life_.reset();
+  } else if (produced_ != before) {
+    offset_.reset();
   }
 }
 

@@ -11,7 +11,7 @@ class CountCheck {
   explicit CountCheck(Case& which) : case_(which) {}
 
   /// A run starts from this image, with no earlier one behind it if it is `initial`.
-  void restart(ByteView image, bool initial);
+  void run_began(ByteView image, bool initial);
   /// Call between a scan's writes and its program, since a client may set the count.
   void written(ByteView image);
   void scanned(const record::Scanned& scan, ByteView image, const InputCheck& inputs);

@@ -76,7 +76,11 @@ std::vector<StageTime> HostNotes::explain(Instant since, const record::Applied& 
   Instant reached = std::clamp(scan.due, since, since + case_.period);
   for (const Step& step : steps) {
     if (step.ended <= reached || step.ended > frame.time) continue;
-    stages.push_back({step.stage, case_.host_name(step.host), step.ended - reached});
+    const std::string host = case_.host_name(step.host);
+    if (stages.empty() || stages.back().stage != step.stage || stages.back().host != host) {
+      stages.push_back({step.stage, host});
+    }
+    stages.back().took += step.ended - reached;
     reached = step.ended;
   }
   if (frame.time > reached) stages.push_back({Stage::field, "", frame.time - reached});

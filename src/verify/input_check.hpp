@@ -11,10 +11,10 @@ class InputCheck {
   explicit InputCheck(Case& which);
 
   void sent(const record::Sampled& sample, std::uint64_t field_life);
-  /// A run starts with this %I area.
-  void restart(ByteView inputs);
-  /// Judges the next scan of the history, and returns its whole %I area.
-  ByteView take(const record::Scanned& scan);
+  void run_began();
+  /// Judges the next scan of the history. `area` is the %I area that the scan before it left, and
+  /// becomes the one that this scan used.
+  void take(const record::Scanned& scan, ByteSpan area);
 
   /// For each segment, when it took the newest sample that the history has used.
   [[nodiscard]] std::span<const Instant> used() const { return used_; }
@@ -28,17 +28,14 @@ class InputCheck {
     Bytes entries;
   };
 
-  void expect_refreshed(const record::Scanned& scan, std::size_t segment);
-  void expect_silent(const record::Scanned& scan, std::size_t coupler);
-  void expect(std::uint32_t offset, ByteView bytes);
+  /// False if the segment sent no such sample.
+  bool put_refreshed(const record::Scanned& scan, std::size_t segment, ByteSpan area);
 
   Case& case_;
   /// By segment.
   std::vector<RecyclingMap<Instant, Sample>> samples_;
   std::vector<Instant> used_;
   std::uint64_t field_life_ = 0;
-  /// The %I area as the couplers' record implies it, and as the host reported it.
-  Bytes expected_;
   Bytes reported_;
 };
 

@@ -8,6 +8,8 @@
 #include <numeric>
 #include <thread>
 
+#include "os/clock.hpp"
+#include "os/thread.hpp"
 #include "verify/shard.hpp"
 
 namespace vplc::verify {
@@ -18,10 +20,6 @@ constexpr Duration kPassInterval = std::chrono::milliseconds(20);
 constexpr int kPassesPerSweep = 25;
 /// How long the field gets, after the end of a run, to write what happened before it.
 constexpr Duration kSettling = std::chrono::milliseconds(100);
-
-Instant now() {
-  return std::chrono::steady_clock::now();
-}
 
 /// The share of a core that checking the controller is expected to take.
 double load_of(const plant::Controller& controller) {
@@ -49,13 +47,8 @@ void prepare_thread(const std::vector<int>& cpus) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  pthread_setname_np(pthread_self(), "checker");
-  if (cpus.empty()) return;
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int cpu : cpus) CPU_SET(cpu, &set);
   // If the CPUs are refused the thread runs on any, which costs timing and never a wrong verdict.
-  pthread_setaffinity_np(pthread_self(), sizeof set, &set);
+  os::set_up_thread({"checker", os::CpuList(cpus.begin(), cpus.end())});
 }
 
 MonitorOptions with_a_thread(MonitorOptions options) {
@@ -69,7 +62,7 @@ class Monitor::Workings {
  public:
   Workings(const plant::Plant& plant, const MonitorOptions& options)
       : subjects_(options.check ? subjects_of(plant) : std::vector<Subject>{}),
-        shared_{options, now(), RingFolder(options.ring_folder, options.threads)},
+        shared_{options, os::now(), RingFolder(options.ring_folder, options.threads)},
         shard_of_(share_out(plant, options.threads)) {
     if (options.keep != Keep::nothing)
       record::write_names(options.keep_folder, record::names_of(plant));
@@ -113,7 +106,7 @@ class Monitor::Workings {
   }
 
   Report finish(Instant end) {
-    std::this_thread::sleep_until(std::min(end, now()) + kSettling);
+    std::this_thread::sleep_until(std::min(end, os::now()) + kSettling);
     stopping_ = true;
     for (std::future<void>& thread : threads_) thread.get();
     shared_.rings.remove_spent();
@@ -126,14 +119,14 @@ class Monitor::Workings {
   void follow(Shard& shard) {
     prepare_thread(shared_.options.cpus);
     for (int passes = 1; !stopping_; ++passes) {
-      const Instant began = now();
+      const Instant began = os::now();
       shard.pass(began);
       if (&shard == &shards_.front() && passes % kPassesPerSweep == 0) shared_.rings.remove_spent();
       std::this_thread::sleep_until(began + kPassInterval);
     }
     // A field's ring is read from the pass after the one that finds it.
-    shard.pass(now());
-    shard.pass(now());
+    shard.pass(os::now());
+    shard.pass(os::now());
   }
 
   std::vector<Subject> subjects_;

@@ -43,8 +43,7 @@ void Reference::started(const record::Started& start) {
     case_.found(Violation::wrong_start, "a run started from an image of another program");
     return;
   }
-  std::erase_if(starts_, [&](const Start& other) { return other.from == start.from; });
-  starts_.push_back({start.from, Bytes(start.image.begin(), start.image.end())});
+  starts_[start.from].assign(start.image.begin(), start.image.end());
 }
 
 void Reference::scanned(const record::Scanned& scan, ByteView event, std::uint32_t host) {
@@ -97,7 +96,7 @@ Reference::Link Reference::trace_back(ScanId target) {
     }
     chain_.push_back(reported);
     const ScanId previous = reported->scan.previous;
-    if (std::ranges::find(starts_, previous, &Start::from) != starts_.end()) return Link::to_start;
+    if (starts_.contains(previous)) return Link::to_start;
     if (previous.cycle + 1 != scan.cycle) return Link::forks;
     if (following_ && previous == head_) return Link::to_head;
     scan = previous;
@@ -105,14 +104,11 @@ Reference::Link Reference::trace_back(ScanId target) {
 }
 
 void Reference::run_chain(Link link) {
-  std::size_t used = chain_.size();
-  if (link == Link::to_start) {
-    const std::uint64_t scans_before = case_.counts.scans;
-    begin_run(chain_.back()->scan.previous);
-    used += case_.counts.scans - scans_before;
-  }
+  const std::uint64_t scans_before = case_.counts.scans;
+  if (link == Link::to_start) begin_runs(chain_.back()->scan.previous);
   for (auto scan = chain_.rbegin(); scan != chain_.rend(); ++scan) run_scan(**scan);
   const std::size_t removed = reported_.remove_below({head_.cycle + 1, Epoch::none});
+  const std::size_t used = case_.counts.scans - scans_before;
   case_.counts.scans_discarded += removed - std::min(removed, used);
 }
 
@@ -132,49 +128,66 @@ void Reference::lose_track(ScanId target, Link link) {
   reported_.remove_below({head_.cycle + 1, Epoch::none});
 }
 
-void Reference::begin_run(ScanId from) {
-  const auto start = std::ranges::find(starts_, from, &Start::from);
-  const bool initial = start->image == *case_.subject.loaded.initial_image;
+void Reference::begin_runs(ScanId from) {
+  while (starts_.contains(from)) {
+    auto start = starts_.extract(starts_.begin());
+    if (start.key() == from || start.key().epoch > head_.epoch) {
+      begin_run(start.key(), std::move(start.mapped()));
+    }
+  }
+}
+
+void Reference::begin_run(ScanId from, Bytes image) {
+  const bool initial = image == *case_.subject.loaded.initial_image;
   if (following_) {
-    judge_restart(*start);
-  } else if (!initial && (!from || from.cycle == 0)) {
+    judge_restart(from, image);
+  } else if (!initial && from.cycle == 0) {
     case_.found(Violation::wrong_start, "the first run did not start from the initial values");
   }
-  image_ = std::move(start->image);
-  starts_.erase(start);
+  image_ = std::move(image);
   marks_.resize(image_.size() / st::kLineBytes + 1);
-  inputs_.restart(part_of(image_, program_.inputs()));
-  counts_.restart(image_, initial && runs_ == 0);
+  inputs_.run_began();
+  counts_.run_began(image_, initial && runs_ == 0);
   head_ = from;
   following_ = true;
   time_.reset();
   ++runs_;
 }
 
-void Reference::judge_restart(const Start& start) {
-  // The stored state may be of a scan that no coupler applied, such as the last of a clean stop.
-  const st::Tag* difference = first_retained_difference(start.image);
+void Reference::judge_restart(ScanId from, ByteView image) {
+  // The stored state may be of a scan that no coupler applied. A run that continues a stopped one
+  // names that scan's cycle. A resumed one jumps ahead, so any later scan with its values will do.
   const ScanId released = head_;
-  for (auto next = reported_.entries().begin(); next != reported_.entries().end(); ++next) {
-    if (difference == nullptr || head_ == start.from || next->first.first > head_.cycle + 1) break;
-    const auto after = std::next(next);
-    const bool superseded =
-        after != reported_.entries().end() && after->second.scan.previous == head_;
-    if (next->second.scan.previous != head_ || superseded) continue;
-    run_scan(next->second);
-    difference = first_retained_difference(start.image);
+  const auto named = reported_.entries().lower_bound({from.cycle, Epoch::none});
+  const bool continues = from.cycle == head_.cycle ||
+                         (named != reported_.entries().end() && named->first.first == from.cycle);
+  while (continues ? head_.cycle < from.cycle : first_retained_difference(image) != nullptr) {
+    const Reported* next = next_reported();
+    if (next == nullptr) break;
+    run_scan(*next);
   }
+  const st::Tag* difference = first_retained_difference(image);
   if (difference == nullptr) return;
-  if (head_ == start.from) {
-    case_.found(Violation::wrong_start, "a run started from {}, but not with its value of {}",
-                describe(head_), difference->name);
-  } else if (case_.may_lose_state()) {
+  if (case_.may_lose_state()) {
     ++case_.counts.rollbacks;
     clients_.rolled_back();
+  } else if (continues) {
+    case_.found(Violation::wrong_start, "a run continued from {}, but not with its value of {}",
+                describe(head_), difference->name);
   } else {
     case_.found(Violation::lost_count, "a run started without the value of {} that {} released",
                 difference->name, describe(released));
   }
+}
+
+const Reference::Reported* Reference::next_reported() const {
+  const Reported* next = nullptr;
+  const auto end = reported_.entries().lower_bound({head_.cycle + 2, Epoch::none});
+  for (auto entry = reported_.entries().lower_bound({head_.cycle + 1, Epoch::none}); entry != end;
+       ++entry) {
+    if (entry->second.scan.previous == head_) next = &entry->second;
+  }
+  return next;
 }
 
 const st::Tag* Reference::first_retained_difference(ByteView image) const {
@@ -196,8 +209,8 @@ void Reference::run_scan(const Reported& reported) {
   }
   time_ = scan.time;
 
-  const ByteView inputs = inputs_.take(scan);
-  std::copy_n(inputs.data(), inputs.size(), image_.data() + program_.inputs().offset);
+  const Region inputs = program_.inputs();
+  inputs_.take(scan, ByteSpan(image_).subspan(inputs.offset, inputs.size));
   for (wire::Reader writes(scan.writes); writes.more();) {
     std::uint32_t size = 0;
     writes(size);

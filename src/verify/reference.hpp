@@ -55,10 +55,6 @@ class Reference {
     /// Points into `event`.
     record::Scanned scan;
   };
-  struct Start {
-    ScanId from;
-    Bytes image;
-  };
   enum class Link : std::uint8_t { to_head, to_start, forks, missing };
   using ScanKey = std::pair<Cycle, Epoch>;
 
@@ -68,8 +64,12 @@ class Reference {
   Link trace_back(ScanId target);
   void run_chain(Link link);
   void lose_track(ScanId target, Link link);
-  void begin_run(ScanId from);
-  void judge_restart(const Start& start);
+  /// Follows the runs that no coupler saw, and then the one that starts after `from`.
+  void begin_runs(ScanId from);
+  void begin_run(ScanId from, Bytes image);
+  void judge_restart(ScanId from, ByteView image);
+  /// The reported scan of the highest epoch that follows the head, if any.
+  [[nodiscard]] const Reported* next_reported() const;
   [[nodiscard]] const st::Tag* first_retained_difference(ByteView image) const;
   void run_scan(const Reported& reported);
   void remember(const Reported& reported);
@@ -80,7 +80,8 @@ class Reference {
   CountCheck counts_;
   ClientCheck clients_;
   RecyclingMap<ScanKey, Reported> reported_;
-  std::vector<Start> starts_;
+  /// The images of runs that have not joined the history yet, by the scan that they start after.
+  std::map<ScanId, Bytes> starts_;
   std::vector<const Reported*> chain_;
 
   /// The newest scan of the history. While `following_`, `image_` is the state after it.

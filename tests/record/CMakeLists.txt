@@ -1,0 +1,1 @@
+vplc_test(record vplc_record)

@@ -1,0 +1,295 @@
+// What the checker must accept, and how it measures it.
+#include <utility>
+
+#include "verify/script.hpp"
+
+namespace vplc::verify {
+namespace {
+
+using controller::Milestone;
+using controller::ScanInput;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Running : public Script {
+ protected:
+  Running() {
+    start();
+    beats(5);
+  }
+
+  Report expect(Verdict verdict) {
+    Report report = finish();
+    EXPECT_EQ(name_of(report.verdict()), name_of(verdict)) << to_text(report);
+    EXPECT_THAT(violations_in(report), IsEmpty());
+    return report;
+  }
+
+  /// The owner computes a scan and dies. The standby claims, and computes that cycle again.
+  void take_over() {
+    const Bytes image = image_;
+    const wire::ScanId held = scan_;
+    beat({.held = false, .reaches = {false, false}});
+    image_ = image;
+    scan_ = held;
+    swap_roles();
+    reach(owner_, Milestone::claimed, now_ + 3500us);
+    for (const std::size_t segment : {0, 1}) sample(segment, now_ + 3600us);
+    reach(owner_, Milestone::promised, now_ + 3700us);
+    reach(owner_, Milestone::took_over, now_ + 3950us);
+    now_ -= kPeriod;
+    scan_time_ -= kPeriod;
+    beat({.delay = 4ms, .held = false, .degraded = true});
+  }
+
+  /// No output for `length`, so the couplers trip. They are sampled again just before it ends.
+  void pause(Duration length) {
+    trip();
+    now_ += length;
+    scan_time_ += length;
+    for (const std::size_t segment : {0, 1}) sample(segment, now_ + 1ms);
+  }
+};
+
+/// Holds batches back until told.
+class LateSink final : public record::Sink {
+ public:
+  ByteSpan reserve(std::size_t size) override { return batches.emplace_back(size); }
+  void commit(std::uint32_t /*controller*/, std::size_t size) override {
+    batches.back().resize(size);
+  }
+
+  std::vector<Bytes> batches;
+};
+
+TEST_F(Running, AFaultlessRunHoldsAndEveryOutputIsCompared) {
+  for (int i = 0; i < 195; ++i) {
+    counter_ = i / 20;
+    beat();
+    batch_.tallied({.produced = counter_}, now_ + 2ms);
+    flush();
+  }
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.counts.scans, 200);
+  EXPECT_EQ(report.counts.scans_checked, 200);
+  EXPECT_EQ(report.counts.outputs_checked, 200 * kCouplers);
+  EXPECT_EQ(report.counts.tallies_checked, 195);
+  EXPECT_EQ(report.counts.produced, 9);
+  EXPECT_EQ(report.periods.at(0).gap_max, kPeriod);
+  EXPECT_EQ(report.periods.at(0).input_age_max, kPeriod - 700us);
+  EXPECT_EQ(report.periods.at(0).histogram[kGapBinsPerPeriod - 1], 199 * kCouplers);
+  EXPECT_EQ(report.takeovers(), 0);
+}
+
+TEST_F(Running, ATakeoverIsMeasuredAndExplained) {
+  checker_->tell(Fault{1, "kill", "a", now_ + kPeriod + 50us, kNever, {owner_}});
+  take_over();
+  beats(2, {.held = false, .degraded = true});
+  standby_ = 2;
+  reach(owner_, Milestone::paired, now_ + 1ms);
+  beats(2);
+
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.counts.standby_took_over, 1);
+  EXPECT_EQ(report.counts.unprovoked_takeovers, 0);
+  EXPECT_EQ(report.counts.scans_discarded, 1);
+  EXPECT_EQ(report.counts.degraded_scans, 3);
+  EXPECT_EQ(report.reprotect_max_by_flag, 26ms);
+  EXPECT_EQ(report.reprotect_max_by_hosts, 17050us);
+  ASSERT_EQ(report.periods[0].worst.size(), 1);
+  const Gap& gap = report.periods[0].worst[0];
+  EXPECT_EQ(gap.length, 14ms);
+  EXPECT_TRUE(gap.takeover);
+  EXPECT_EQ(gap.fault, "kill a");
+  EXPECT_THAT(to_text(report), HasSubstr("suspicion 3.50 ms on b, commit 0.25 ms on b"));
+}
+
+TEST_F(Running, ATakeoverIsUnprovokedIfTheFaultStruckElsewhere) {
+  checker_->tell(Fault{1, "kill", "c", now_, kNever, {2}});
+  take_over();
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.counts.unprovoked_takeovers, 1);
+  EXPECT_EQ(report.counts.degraded_at_end, 1);
+}
+
+TEST_F(Running, ANewOwnerMayReleaseTheLastScanToTheSegmentThatLacksIt) {
+  beat({.reaches = {true, false}});
+  swap_roles();
+  release(1, now_ + 4ms, true);
+  sample(1, now_ + 5ms);
+  beat({.held = false, .degraded = true});
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.counts.scans, 7);
+  EXPECT_EQ(report.counts.skipped_cycles, 0);
+}
+
+TEST_F(Running, AGapOfExactlyTwoPeriodsIsNoMiss) {
+  beat({.reaches = {false, true}});
+  beat();
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.periods[0].gap_max, 2 * kPeriod);
+  EXPECT_EQ(report.counts.skipped_cycles, 2);
+}
+
+TEST_F(Running, AnyLongerGapIsLateEvenIfTheFieldStalled) {
+  record::write_stall(*field_, now_ + 5ms, now_ + 6ms);
+  pause(kPeriod + 1ns);
+  beats(2);
+  const Report report = expect(Verdict::late);
+  EXPECT_EQ(report.exit_status(), 3);
+  EXPECT_EQ(report.periods[0].misses, kCouplers);
+  EXPECT_EQ(report.periods[0].misses_in_field_stalls, kCouplers);
+  EXPECT_EQ(report.safe_trips(), kCouplers);
+  EXPECT_TRUE(report.periods[0].worst.at(0).field_stalled);
+}
+
+TEST_F(Running, AnOutputPastTheInputAgeEndsNoGap) {
+  beats(2, {.answered = false});
+  beat();
+  beat();
+  const Report report = expect(Verdict::late);
+  EXPECT_EQ(report.periods[0].old_outputs, kCouplers);
+  EXPECT_EQ(report.periods[0].gap_max, 2 * kPeriod);
+  EXPECT_EQ(report.periods[0].input_age_max, 3 * kPeriod - 700us);
+}
+
+TEST_F(Running, InputsMayBeThreePeriodsOldAcrossATakeover) {
+  beats(2, {.answered = false});
+  swap_roles();
+  beat({.degraded = true});
+  EXPECT_GT(expect(Verdict::held).periods[0].input_age_max, 2 * kPeriod);
+}
+
+TEST_F(Running, TheGapToTheEndOfTheRunCounts) {
+  pause(1s);
+  const Report report = expect(Verdict::late);
+  EXPECT_EQ(report.periods[0].gap_max, 1s + kPeriod / 2 - 300us);
+}
+
+TEST_F(Script, ACouplerThatNeverGetsAnOutputIsAMiss) {
+  start();
+  beats(10, {.reaches = {true, false}});
+  const Report report = finish();
+  EXPECT_EQ(report.verdict(), Verdict::late);
+  EXPECT_EQ(report.periods[0].misses, 1);
+}
+
+TEST_F(Running, ExcusedMissesAreCountedApart) {
+  checker_->tell(
+      Fault{.from = now_ + 1ms, .until = now_ + 1s, .controllers = {0}, .excuses_deadlines = true});
+  pause(1s);
+  beats(2);
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.periods[0].excused_misses, kCouplers);
+  EXPECT_EQ(report.periods[0].excused_trips, kCouplers);
+  EXPECT_EQ(report.periods[0].gap_max, kPeriod);
+}
+
+TEST_F(Running, NoFaultExcusesAControllerThatDoesNotComeBack) {
+  checker_->tell(Fault{.from = now_ + 1ms, .until = now_ + 1s, .excuses_deadlines = true});
+  pause(7s);
+  EXPECT_EQ(expect(Verdict::late).periods[0].misses, kCouplers);
+}
+
+TEST_F(Running, AnInvalidCouplerTakesItsSubstituteAndTheOthersHold) {
+  beat({.answered = false});
+  beat({.before = [](ScanInput& input, ByteSpan inputs) {
+    input.valid = 0;
+    std::ranges::copy(Bytes{9, 0, 0, 0, 0, 0, 0}, &inputs[8]);
+  }});
+  expect(Verdict::held);
+}
+
+TEST_F(Running, ReadsAndWritesThatMatchTheHistoryPass) {
+  const Bytes write = patch_of("BatchTarget", 7);
+  const std::uint32_t offset = region_of("BatchTarget").offset;
+  const ClientRead early{0, scan_, offset, value_of("BatchTarget")};
+  beats(3);
+  checker_->tell(ClientWrite{0, patch_of("BatchTarget", 8)});
+  // A scan that both copies hold is released by a client's seeing it, before any coupler has it.
+  beat({.reaches = {false, false}, .write = write});
+  checker_->tell(ClientWrite{0, write, scan_});
+  checker_->tell(ClientRead{0, scan_, offset, value_of("BatchTarget")});
+  checker_->tell(early);
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.counts.reads_checked, 2);
+  EXPECT_EQ(report.counts.writes_checked, 2);
+}
+
+TEST_F(Running, ARunContinuesFromAStopThatNoCouplerApplied) {
+  checker_->tell(Fault{.from = now_, .excuses_deadlines = true});
+  const Bytes write = patch_of("BatchTarget", 0);
+  beat({.reaches = {false, false}});
+  beat({.reaches = {false, false}, .write = write, .before = [](ScanInput& input, ByteSpan) {
+          input.ran = false;
+        }});
+  checker_->tell(ClientWrite{0, write, scan_});
+  pause(1s);
+  swap_roles();
+  start(scan_.cycle);
+  beats(2);
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.counts.restarts, 1);
+  EXPECT_EQ(report.counts.scans_checked, 9);
+}
+
+TEST_F(Running, AnOperatorMayResumeFromAnOlderState) {
+  const Bytes older = image_;
+  counter_ = 1;
+  beats(3);
+  checker_->tell(Fault{.from = now_, .excuses_deadlines = true, .may_lose_state = true});
+  pause(1s);
+  swap_roles();
+  image_ = older;
+  start(500);
+  beats(2);
+  const Report report = expect(Verdict::held);
+  EXPECT_EQ(report.counts.rollbacks, 1);
+  EXPECT_EQ(report.counts.skipped_cycles, 0);
+}
+
+TEST_F(Running, TheFieldsBatchesMayComeInAnyOrder) {
+  LateSink late;
+  field_ = &late;
+  beats(5);
+  for (auto batch = late.batches.rbegin(); batch != late.batches.rend(); ++batch) {
+    EXPECT_EQ(checker_->progress().scans_checked, 5) << "before the first has come";
+    checker_->feed({{record::Role::field, 0, 1}, plant_.controllers[0].id, *batch});
+    checker_->check();
+  }
+  EXPECT_EQ(expect(Verdict::held).counts.scans_checked, 10);
+}
+
+TEST_F(Running, AMissingBatchFailsTheRunAndBlamesNoPromise) {
+  ++sequence_;
+  beats(5);
+  EXPECT_THAT(to_text(expect(Verdict::broken)), HasSubstr("not shown"));
+}
+
+TEST_F(Running, AScanThatNoHostReportedFailsTheRun) {
+  LateSink nowhere;
+  record::Sink* sink = std::exchange(hosts_[owner_], &nowhere);
+  beat();
+  hosts_[owner_] = sink;
+  beats(4);
+  const Report report = expect(Verdict::broken);
+  EXPECT_THAT(report.holes, ElementsAre(HasSubstr("cycle 6 ")));
+  EXPECT_EQ(report.counts.scans, 10);
+  EXPECT_EQ(report.counts.scans_checked, 5);
+}
+
+TEST_F(Script, HostClocksPlayNoPartWhenTheyAreNotTheFields) {
+  check_with({.start = start_, .shared_clock = false});
+  start();
+  beat();
+  beat({.held = false, .reaches = {false, false}});
+  reach(standby_, Milestone::held, now_ + 1h);
+  for (const std::size_t segment : {0, 1}) release(segment, now_ + 3ms);
+  const Report report = finish();
+  EXPECT_EQ(report.verdict(), Verdict::held);
+  EXPECT_THAT(report.periods[0].worst.at(0).stages, IsEmpty());
+}
+
+}  // namespace
+}  // namespace vplc::verify

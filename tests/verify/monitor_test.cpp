@@ -1,0 +1,200 @@
+// Events through real rings, threads and files. The times in them are still the script's.
+#include "verify/monitor.hpp"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "base/random.hpp"
+#include "os/clock.hpp"
+#include "record/ring.hpp"
+#include "record/trace.hpp"
+#include "verify/offline.hpp"
+#include "verify/script.hpp"
+
+namespace vplc::verify {
+namespace {
+
+using plant::refuses;
+using testing::HasSubstr;
+using testing::StartsWith;
+namespace fs = std::filesystem;
+
+class Recorded : public Script {
+ protected:
+  /// Sends the script's events to rings in these folders.
+  void use_rings(const fs::path& of_hosts, const fs::path& of_field, std::size_t bytes = 1 << 20) {
+    for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
+      hosts_[host] =
+          &rings_.emplace_back(of_hosts, record::Source{record::Role::host, host, 1}, bytes);
+    }
+    field_ = &rings_.emplace_back(of_field, record::Source{record::Role::field, 0, 1}, bytes);
+  }
+
+  MonitorOptions keeping(const std::string& machine, Keep keep = Keep::everything) {
+    return {.ring_folder = folder_ / ("rings-" + machine),
+            .check = false,
+            .threads = 2,
+            .keep = keep,
+            .keep_folder = folder_ / machine};
+  }
+
+  /// Records a second's run, with the hosts and the field on machines of those names.
+  void record_run(const Beat& middle = {}) {
+    const Monitor hosts(plant_, keeping("hosts"));
+    const Monitor field(plant_, keeping("field"));
+    use_rings(folder_ / "rings-hosts", folder_ / "rings-field");
+    start();
+    beats(50);
+    beat(middle);
+    beats(49);
+    trip();
+  }
+
+  Report check(const std::vector<fs::path>& folders) {
+    return check_recording(subjects_, record::Recording(folders));
+  }
+
+  std::string trace(const fs::path& folder, std::string_view only = {}) {
+    const record::Recording recording({&folder, 1});
+    const fs::path path = folder_ / "trace.csv";
+    const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "w"),
+                                                               std::fclose);
+    record::print_trace(recording, only, file.get());
+    std::fflush(file.get());
+    return read_file(path, 1 << 24);
+  }
+
+  static fs::path largest_event_file(const fs::path& folder) {
+    fs::path largest;
+    for (const auto& entry : fs::directory_iterator(folder)) {
+      if (entry.path().extension() != ".events") continue;
+      if (largest.empty() || entry.file_size() > fs::file_size(largest)) largest = entry.path();
+    }
+    return largest;
+  }
+
+  std::deque<record::RingWriter> rings_;
+};
+
+TEST_F(Recorded, AMonitorFollowsRingsThatComeAndGo) {
+  const fs::path rings = folder_ / "rings";
+  Monitor monitor(plant_, {.ring_folder = rings, .threads = 3});
+  now_ = os::now() - 10s;
+  use_rings(rings, rings);
+  start();
+  beats(100);
+  while (monitor.progress().scans_checked < 100) std::this_thread::sleep_for(1ms);
+  rings_.pop_front();
+  hosts_[0] = &rings_.emplace_back(rings, record::Source{record::Role::host, 0, 2}, 1 << 20);
+  beats(100);
+  monitor.tell(ClientRead{0, scan_, region_of("Produced").offset, value_of("Produced")});
+  rings_.clear();
+
+  const Report report = monitor.finish(now_ + kPeriod / 2);
+  EXPECT_EQ(report.verdict(), Verdict::held) << to_text(report);
+  EXPECT_EQ(report.counts.scans_checked, 200);
+  EXPECT_EQ(report.counts.reads_checked, 1);
+  EXPECT_TRUE(fs::is_empty(rings));
+}
+
+TEST_F(Recorded, AnOverflowFailsTheRunLiveAndInItsRecording) {
+  MonitorOptions options = keeping("one");
+  options.check = true;
+  use_rings(options.ring_folder, options.ring_folder, 4096);
+  start();
+  beats(100);
+  Monitor monitor(plant_, options);
+  for (const Report& report : {monitor.finish(now_), check({options.keep_folder})}) {
+    EXPECT_EQ(report.verdict(), Verdict::broken);
+    EXPECT_THAT(to_text(report), HasSubstr("a ring had no room"));
+  }
+}
+
+TEST_F(Recorded, RecordingsOfSeveralMachinesAreCheckedTogether) {
+  record_run();
+  const Report report = check({folder_ / "field", folder_ / "hosts"});
+  EXPECT_EQ(report.verdict(), Verdict::held) << to_text(report);
+  EXPECT_EQ(report.counts.scans_checked, 100);
+
+  EXPECT_THAT(to_text(check({folder_ / "field"})), HasSubstr("no host's record"));
+  EXPECT_THAT([&] { check({folder_ / "hosts"}); }, refuses("no events of field"));
+  EXPECT_THAT([&] { check({folder_}); }, refuses("is not a recording"));
+  plant_.controllers[0].io.couplers.pop_back();
+  EXPECT_THAT([&] { check({folder_ / "field"}); }, refuses("another plant"));
+}
+
+TEST_F(Recorded, AFlippedBitIsFoundInARecording) {
+  record_run({.after = [&](ByteSpan image) { image[region_of("First").offset] ^= 1; }});
+  EXPECT_EQ(check({folder_ / "hosts", folder_ / "field"}).count(Violation::wrong_output), 1);
+}
+
+TEST_F(Recorded, TheTraceNamesEverythingWithoutThePlant) {
+  record_run();
+  const std::string csv = trace(folder_ / "field");
+  EXPECT_THAT(csv, StartsWith("time_ns,controller,coupler,event,epoch,cycle,host,outputs\n"
+                              "100010300000,counter,c0,applied,8,1,a,01000000\n"));
+  EXPECT_THAT(csv, testing::EndsWith("101020300000,counter,c2,safe,8,100,a,ab000000\n"));
+  EXPECT_EQ(std::ranges::count(csv, '\n'), 1 + 101 * kCouplers);
+  EXPECT_THAT([&] { trace(folder_ / "field", "filler"); }, refuses("no controller named 'filler'"));
+}
+
+TEST_F(Recorded, AFileThatACrashCutShortIsReadUpToTheCut) {
+  record_run();
+  const fs::path file = largest_event_file(folder_ / "field");
+  fs::resize_file(file, fs::file_size(file) - 3);
+  EXPECT_EQ(std::ranges::count(trace(folder_ / "field"), '\n'), 1 + 100 * kCouplers);
+}
+
+TEST_F(Recorded, ADamagedRecordingIsRefusedOrJudgedButNeverCrashes) {
+  record_run();
+  Random random(1);
+  int noticed = 0;
+  for (const char* machine : {"field", "hosts"}) {
+    const fs::path file = largest_event_file(folder_ / machine);
+    const std::string intact = read_file(file, 1 << 24);
+    for (int round = 0; round < 100; ++round) {
+      std::string damaged = intact;
+      for (int i = 0; i < 3; ++i)
+        damaged[random.next() % damaged.size()] = static_cast<char>(random.next());
+      write_file(file, damaged);
+      try {
+        noticed += check({folder_ / "field", folder_ / "hosts"}).exit_status() != 0 ? 1 : 0;
+        trace(folder_ / "field");
+      } catch (const InputError&) {
+        ++noticed;
+      }
+    }
+    write_file(file, intact);
+  }
+  EXPECT_GT(noticed, 100);
+}
+
+TEST_F(Recorded, KeepingStopsAtTheStatedSize) {
+  MonitorOptions options = keeping("one");
+  options.keep_bytes = 1000;
+  use_rings(options.ring_folder, options.ring_folder);
+  start();
+  beats(100);
+  Monitor monitor(plant_, options);
+  monitor.finish(now_);
+  EXPECT_TRUE(monitor.progress().full);
+  EXPECT_LE(monitor.progress().kept_bytes, options.keep_bytes);
+}
+
+TEST_F(Recorded, WindowsAreKeptOnlyAroundSomethingNotable) {
+  for (const bool fault : {false, true}) {
+    const MonitorOptions options = keeping(fmt::format("fault-{}", fault), Keep::windows);
+    use_rings(options.ring_folder, options.ring_folder);
+    start();
+    beats(10);
+    Monitor monitor(plant_, options);
+    if (fault) monitor.tell(Fault{1, "kill", "a", now_});
+    monitor.finish(now_);
+    EXPECT_EQ(monitor.progress().kept_bytes > 0, fault);
+    EXPECT_THAT([&] { check({options.keep_folder}); }, refuses("only windows"));
+  }
+}
+
+}  // namespace
+}  // namespace vplc::verify

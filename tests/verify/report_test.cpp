@@ -1,0 +1,75 @@
+#include <nlohmann/json.hpp>
+
+#include "verify/script.hpp"
+
+namespace vplc::verify {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+TEST_F(Script, TheJsonReportHasTheDocumentedFields) {
+  start();
+  beats(4);
+  beat({.delay = 5ms});
+  Report report = finish();
+  report.replication_bytes = 1234;
+  report.extra["kills"] = 2;
+  const auto json = nlohmann::json::parse(to_json(report));
+  EXPECT_EQ(json.at("verdict"), "held");
+  EXPECT_EQ(json.at("scans"), 5);
+  EXPECT_EQ(json.at("scans_checked"), 5);
+  EXPECT_EQ(json.at("replication_bytes"), 1234);
+  EXPECT_EQ(json.at("kills"), 2);
+  for (const char* zero :
+       {"wrong_outputs", "order_violations", "lost_counts", "safe_trips", "takeovers",
+        "unprovoked_takeovers", "degraded_scans", "reprotect_ms_max"}) {
+    EXPECT_EQ(json.at(zero), 0) << zero;
+  }
+  const auto& period = json.at("periods").at(0);
+  EXPECT_EQ(period.at("period_ms"), 10);
+  EXPECT_EQ(period.at("gap_max_periods"), 1.5);
+  EXPECT_DOUBLE_EQ(period.at("input_age_max_periods"), 1.43);
+  EXPECT_EQ(period.at("worst_gaps").at(0).at("stages").at(0),
+            nlohmann::json({{"stage", "wake-up"}, {"host", "a"}, {"ms", 5}}));
+}
+
+TEST_F(Script, ThePageNeedsNoOtherFileAndKeepsNamesAsText) {
+  plant_.name = "<script>alert(1)</script>";
+  checker_->tell(Fault{1, "kill", "'><img src=x>", start_, start_ + 20ms});
+  start();
+  beats(4);
+  beat({.delay = 5ms});
+  const std::string page = to_html(finish());
+  EXPECT_THAT(page, HasSubstr("&#60;script&#62;"));
+  EXPECT_THAT(page, HasSubstr("wake-up 5.00 ms on a"));
+  for (const char* foreign : {"<script", "<img", "<link", "http", "url("}) {
+    EXPECT_THAT(page, Not(HasSubstr(foreign)));
+  }
+}
+
+TEST(Report, MergingAddsCountsAndKeepsTheWorst) {
+  const auto report_with = [](Duration period, Duration gap) {
+    Report report;
+    report.counts.scans = 10;
+    PeriodReport& entry = report.of_period(period);
+    entry.gap_max = gap;
+    entry.misses = gap > 2 * period ? 1 : 0;
+    entry.worst.resize(kWorstGaps, {.length = gap});
+    return report;
+  };
+  Report sum = report_with(10ms, 11ms);
+  sum.merge(report_with(2ms, 3ms));
+  EXPECT_EQ(sum.verdict(), Verdict::held);
+  sum.merge(report_with(10ms, 25ms));
+  EXPECT_EQ(sum.verdict(), Verdict::late);
+  EXPECT_EQ(sum.counts.scans, 30);
+  ASSERT_EQ(sum.periods.size(), 2);
+  EXPECT_EQ(sum.periods[0].gap_max, 3ms);
+  EXPECT_EQ(sum.periods[1].gap_max, 25ms);
+  ASSERT_EQ(sum.periods[1].worst.size(), kWorstGaps);
+  EXPECT_EQ(sum.periods[1].worst.back().length, 25ms);
+}
+
+}  // namespace
+}  // namespace vplc::verify
