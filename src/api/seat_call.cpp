@@ -180,8 +180,11 @@ class SeatCall {
   Reply restart() {
     const auto request = new_request(Kind::restart);
     return audit_.record(call_, [&] {
-      const Reply reply = perform(request);
-      return reply.done() ? saying(reply, describe_restart(*request)) : reply;
+      Reply reply = perform(request);
+      if (!reply.done()) return reply;
+      // Or the caller's next call could still be told that it is lost.
+      await_seat([&] { return seat_.role == Role::owner; });
+      return saying(std::move(reply), describe_restart(*request));
     });
   }
 
@@ -190,13 +193,18 @@ class SeatCall {
   Reply refresh_seat() {
     Bytes nothing;
     Reply reply = fetch({}, nothing);
-    for (const Instant deadline = os::now() + kPatience; reply.done();) {
+    if (!reply.done()) return reply;
+    const bool fresh = await_seat([&] { return seat_.cycle >= reply.scan.cycle; });
+    return fresh && seat_.role == Role::owner ? reply : elsewhere();
+  }
+
+  bool await_seat(const std::function<bool()>& wanted) {
+    for (const Instant deadline = os::now() + kPatience; os::now() < deadline;) {
       seat_ = backend_.seat(controller_.id);
-      if (seat_.role != Role::owner || os::now() > deadline) return elsewhere();
-      if (seat_.cycle >= reply.scan.cycle) break;
+      if (wanted()) return true;
       std::this_thread::sleep_for(2ms);
     }
-    return reply;
+    return false;
   }
 
   Reply fetch(Region region, Bytes& memory) {
