@@ -62,7 +62,6 @@ int run() {
   host::Host host(plant, index, options);
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
-  const api::Server server(plant, index, api::backend_of(plant, host));
   host::EventLog log(plant, index, host, stderr);
   const api::Server server(plant, index, api::backend_of(plant, host));
 
