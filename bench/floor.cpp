@@ -4,7 +4,8 @@
 //   build/floor PLANT [DURATION]
 //
 // For each scan the primary sends a record, the standby sends a frame to each segment and an
-// acknowledgement, and each segment answers. Messages for one address share a datagram.
+// acknowledgement, and each segment answers. Messages for one address share a datagram. A quarter
+// of the CPUs play the field, and the hosts take one of the others each, in turn.
 #include <fmt/core.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
@@ -183,8 +184,8 @@ struct Segment {
   }
 };
 
-void serve_field(const Run& run, std::deque<Segment>& segments) {
-  os::set_up_thread({.name = "field", .realtime_priority = kFieldPriority});
+void serve_field(const Run& run, std::uint32_t cpu, std::deque<Segment>& segments) {
+  os::set_up_thread({"field", {cpu}, kFieldPriority});
   const os::Descriptor epoll(os::checked(epoll_create1(0), "epoll_create1"));
   for (Segment& segment : segments) {
     epoll_event event{EPOLLIN, {&segment}};
@@ -211,12 +212,13 @@ void serve_field(const Run& run, std::deque<Segment>& segments) {
 class Floor {
  public:
   explicit Floor(const std::filesystem::path& file) : run_{plant::load(file)} {
+    std::size_t sockets = 0;
     for (std::size_t index = 0; index < run_.plant.controllers.size(); ++index) {
       const plant::Controller& controller = run_.plant.controllers[index];
       lane(controller, 0).own(index);
       if (controller.seats.size() > 1) lane(controller, 1);
       for (const SegmentMap& segment : controller.io.segments) {
-        fields_[{controller.field, controller.period_class}].push_back(
+        fields_[cpus_[sockets++ % field_cpus_]].push_back(
             {&controller, bytes_of(controller.io, segment, &CouplerMap::inputs),
              os::UdpSocket(segment.address)});
       }
@@ -227,8 +229,8 @@ class Floor {
     run_.measure_from = os::now() + kWarmUp;
     run_.end = run_.measure_from + duration;
     std::vector<std::jthread> threads;
-    for (auto& [key, segments] : fields_) {
-      threads.emplace_back(serve_field, std::cref(run_), std::ref(segments));
+    for (auto& [cpu, segments] : fields_) {
+      threads.emplace_back(serve_field, std::cref(run_), cpu, std::ref(segments));
     }
     for (auto& [address, each] : lanes_) threads.emplace_back(&Lane::serve, &each);
   }
@@ -237,7 +239,7 @@ class Floor {
     std::map<Duration, Gaps> by_period;
     std::uint64_t sent = 0;
     for (const auto& [address, each] : lanes_) sent += each.sent();
-    for (auto& [key, segments] : fields_) {
+    for (auto& [cpu, segments] : fields_) {
       for (Segment& segment : segments) {
         segment.note_frame(run_.end);
         by_period[segment.controller->period].add(segment.gaps);
@@ -259,16 +261,21 @@ class Floor {
   Lane& lane(const plant::Controller& controller, std::size_t seat) {
     const plant::Host& host = run_.plant.hosts[controller.seats[seat]];
     const Address address = run_.lane(controller, seat);
+    const std::size_t host_cpus = std::max<std::size_t>(1, cpus_.size() - field_cpus_);
+    const std::uint32_t cpu = cpus_[cpus_.size() - 1 - controller.seats[seat] % host_cpus];
+    const host::Options options{.cpus = {cpu}};
     return lanes_
         .try_emplace(address, run_, address,
-                     host::lane_thread_setup(plant::lane_of(host, controller), host.cores, {}))
+                     host::lane_thread_setup(plant::lane_of(host, controller), host.cores, options))
         .first->second;
   }
 
   Run run_;
+  os::CpuList cpus_ = os::allowed_cpus();
+  std::size_t field_cpus_ = (cpus_.size() + 3) / 4;
   std::map<Address, Lane> lanes_;
-  /// A thread for each field and period class.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::deque<Segment>> fields_;
+  /// By CPU.
+  std::map<std::uint32_t, std::deque<Segment>> fields_;
 };
 
 void run(int argc, char** argv) {

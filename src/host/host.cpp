@@ -124,7 +124,7 @@ std::map<std::uint32_t, LaneSetup> Host::Parts::take_seats(const plant::Plant& p
 }
 
 void Host::Parts::start() {
-  shortfalls = os::lock_memory();
+  os::merge(shortfalls, os::lock_memory());
   std::vector<store::Slot*> all_slots;
   for (store::Slot& slot : slots) all_slots.push_back(&slot);
   flusher.emplace(log, std::move(all_slots), [this] {
@@ -141,6 +141,10 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
   const Key host_key = plant::read_host_key(plant);
   parts_ = std::make_unique<Parts>(host);
   if (!options.fault_board.empty()) parts_->fault_board.emplace(options.fault_board);
+  const bool realtime = !options.cpus.empty() || !crowded(plant, host_index);
+  if (!realtime) {
+    parts_->shortfalls = {"real-time priority: many hosts share this machine, so give --cpus"};
+  }
   std::random_device entropy;
   for (auto& [lane, setup] : parts_->take_seats(plant, host_index, host_key)) {
     setup.config.host_key = host_key;
@@ -149,6 +153,7 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
     setup.config.fastest = lane % plant::kPeriodClasses == 0;
     setup.config.share_datagrams = plant.tuning.share_datagrams;
     setup.thread = lane_thread_setup(lane, host.cores, options);
+    if (!realtime) setup.thread.realtime_priority = 0;
     setup.socket.offload = plant.tuning.offload;
     setup.poll = options.poll && setup.config.fastest;
     if (parts_->fault_board) setup.fault_board = &*parts_->fault_board;

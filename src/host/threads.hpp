@@ -8,6 +8,10 @@ namespace vplc::host {
 /// For lane `lane` of a host that has `cores` sets of lanes.
 os::ThreadSetup lane_thread_setup(std::uint32_t lane, std::uint32_t cores, const Options& options);
 
+/// Too many hosts share this host's machine for real-time lanes to be left unpinned. The kernel
+/// would spend every CPU on moving them about: journal/threads.md has the figures.
+bool crowded(const plant::Plant& plant, std::uint32_t host_index);
+
 /// The CPUs for everything that does not spin.
 os::CpuList shared_cpus(std::uint32_t cores, const Options& options);
 

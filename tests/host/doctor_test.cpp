@@ -1,6 +1,6 @@
 #include "host/doctor.hpp"
 
-#include "host/threads.hpp"
+#include "os/udp_socket.hpp"
 #include "plant/scratch.hpp"
 
 namespace vplc::host {
@@ -51,24 +51,6 @@ TEST_F(Advice, NamesOnlyWhatIsUntuned) {
   write_file(folder_ / "devices/system/cpu/isolated", "2-3\n");
   write_file(folder_ / "devices/system/cpu/cpu0/cpufreq/scaling_governor", "powersave\n");
   EXPECT_THAT(tuning_advice(folder_), ElementsAre(HasSubstr("from powersave to performance")));
-}
-
-TEST(Threads, FasterClassesRankHigher) {
-  for (std::uint32_t lane = 1; lane < plant::kPeriodClasses; ++lane) {
-    const os::ThreadSetup faster = lane_thread_setup(lane - 1, 1, {});
-    const os::ThreadSetup slower = lane_thread_setup(lane, 1, {});
-    EXPECT_GT(faster.realtime_priority, slower.realtime_priority);
-    EXPECT_LT(faster.nice, slower.nice);
-  }
-}
-
-TEST(Threads, NoRealTimeLaneSharesACpuWithASpinningOne) {
-  const Options roomy{.cpus = {4, 5, 6}, .poll = true};
-  EXPECT_EQ(lane_thread_setup(3, 2, roomy).cpus, os::CpuList{5});
-  EXPECT_EQ(lane_thread_setup(3, 2, roomy).realtime_priority, 0);
-  EXPECT_EQ(lane_thread_setup(1, 2, roomy).cpus, os::CpuList{6});
-  EXPECT_GT(lane_thread_setup(1, 2, roomy).realtime_priority, 0);
-  EXPECT_EQ(lane_thread_setup(1, 1, {.cpus = {4}, .poll = true}).realtime_priority, 0);
 }
 
 }  // namespace

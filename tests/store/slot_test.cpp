@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "os/clock.hpp"
+#include "eventually.hpp"
 #include "plant/scratch.hpp"
 #include "store/flusher.hpp"
 #include "store/memory_disk.hpp"
@@ -30,13 +30,6 @@ struct GatedDisk : MemoryDisk {
   }
   std::mutex gate;
 };
-
-bool eventually(const std::function<bool()>& condition) {
-  for (const Instant limit = os::now() + 30s; os::now() < limit; os::sleep_until(os::now() + 1ms)) {
-    if (condition()) return true;
-  }
-  return false;
-}
 
 class SlotTest : public plant::Scratch {
  protected:

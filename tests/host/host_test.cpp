@@ -1,0 +1,168 @@
+// Real hosts in one process, on loopback. With no field, their seats vote as witnesses.
+#include "host/host.hpp"
+
+#include <thread>
+
+#include "eventually.hpp"
+#include "host/event_log.hpp"
+#include "os/fault_board.hpp"
+#include "plant/scratch.hpp"
+#include "wire/patch.hpp"
+
+namespace vplc::host {
+namespace {
+
+using namespace std::chrono_literals;
+using controller::Outcome;
+using controller::Role;
+using controller::RunState;
+using testing::HasSubstr;
+
+constexpr std::uint32_t kHosts = 3;
+
+class HostTest : public plant::Scratch {
+ protected:
+  HostTest() { start_all(); }
+
+  void start(std::uint32_t index) {
+    hosts_[index] = std::make_unique<Host>(plant_, index, Options{.fault_board = board(index)});
+  }
+
+  void start_all() {
+    for (std::uint32_t index = 0; index < kHosts; ++index) start(index);
+  }
+
+  [[nodiscard]] std::filesystem::path board(std::uint32_t index) const {
+    return folder_ / ("board" + std::to_string(index));
+  }
+
+  [[nodiscard]] std::optional<controller::SeatStatus> seat_on(std::uint32_t index) const {
+    if (!hosts_[index]) return std::nullopt;
+    return hosts_[index]->snapshot().seats.at(0);
+  }
+
+  /// The host that owns the controller with a standby in step, once there is one but `other_than`.
+  std::uint32_t protected_owner(std::uint32_t other_than = kHosts) {
+    std::uint32_t index = 0;
+    EXPECT_TRUE(eventually([&] {
+      index = (index + 1) % kHosts;
+      const auto seat = seat_on(index);
+      return index != other_than && seat && seat->role == Role::owner &&
+             seat->state == RunState::protected_;
+    }));
+    return index;
+  }
+
+  /// Tries the hosts in turn, as a client does.
+  std::shared_ptr<Call> call(const std::function<void(Call&, const st::Program&)>& fill) {
+    std::shared_ptr<Call> attempt;
+    std::uint32_t turn = 0;
+    EXPECT_TRUE(eventually([&] {
+      Host* const host = hosts_[turn++ % kHosts].get();
+      if (host == nullptr) return false;
+      attempt = std::make_shared<Call>();
+      attempt->deadline = os::now() + 5s;
+      fill(*attempt, *host->loaded(id_)->program);
+      return host->submit_and_wait(id_, attempt) == Outcome::done;
+    }));
+    return attempt;
+  }
+
+  void write_target(const Bytes& value) {
+    call([&](Call& write, const st::Program& program) {
+      write.kind = Call::Kind::write;
+      write.id = 1;
+      wire::append_patch(write.bytes,
+                         {.offset = program.find_tag("BatchTarget").region.offset, .bytes = value});
+    });
+  }
+
+  Bytes read_target() {
+    const auto fill = [](Call& read, const st::Program& program) {
+      read.region = program.find_tag("BatchTarget").region;
+      read.bytes.resize(read.region.size);
+    };
+    return call(fill)->bytes;
+  }
+
+  const Bytes target_{1, 2, 3, 0};
+  plant::Plant plant_ = generated({.hosts = kHosts, .controllers = "100ms=1"});
+  std::uint32_t id_ = plant_.controllers[0].id;
+  std::array<std::unique_ptr<Host>, kHosts> hosts_;
+};
+
+TEST_F(HostTest, ACleanStopAndStartLosesNothing) {
+  write_target(target_);
+  const wire::Cycle before = seat_on(protected_owner())->cycle;
+  for (const auto& host : hosts_) host->set_presence(controller::Presence::shutting_down);
+  for (auto& host : hosts_) ASSERT_TRUE(eventually([&] { return host->vacated(); }));
+  hosts_ = {};
+  start_all();
+  EXPECT_EQ(read_target(), target_);
+  EXPECT_GT(seat_on(protected_owner())->cycle, before);
+}
+
+TEST_F(HostTest, AConfirmedWriteSurvivesTheDeathOfEveryHost) {
+  write_target(target_);
+  hosts_ = {};
+  start_all();
+  call([](Call& restart, const st::Program&) { restart.kind = Call::Kind::restart; });
+  EXPECT_EQ(read_target(), target_);
+}
+
+TEST_F(HostTest, AHostThatReturnsWithADamagedDiskRaisesAnAlarmAndServes) {
+  write_target(target_);
+  const std::uint32_t owner = protected_owner();
+  hosts_[owner].reset();
+  protected_owner(owner);
+  write_file(plant_.hosts[owner].data_folder / "retained.log", "not a log at all, but text");
+  start(owner);
+  EXPECT_TRUE(hosts_[owner]->snapshot().alarms.damaged);
+  EXPECT_TRUE(eventually([&] { return seat_on(owner)->role == Role::owner; }));
+  EXPECT_EQ(read_target(), target_);
+}
+
+TEST_F(HostTest, TheFaultBoardIsolatesAHost) {
+  const std::uint32_t owner = protected_owner();
+  os::FaultBoard(board(owner)).set({os::kCut, os::kCut, os::kCut, os::kCut});
+  EXPECT_NE(protected_owner(owner), owner);
+}
+
+TEST_F(HostTest, AnswersEveryCallOfManyThreads) {
+  Host& host = *hosts_[protected_owner()];
+  std::vector<std::shared_ptr<Call>> calls(2000);
+  for (std::shared_ptr<Call>& each : calls) {
+    each = std::make_shared<Call>();
+    each->deadline = os::now() + 1s;
+  }
+  {
+    const auto submit_from = [&](std::size_t first) {
+      for (std::size_t i = first; i < calls.size(); i += 2) host.submit(id_ + (i == 0), calls[i]);
+    };
+    const std::jthread even(submit_from, 0);
+    const std::jthread odd(submit_from, 1);
+  }
+  EXPECT_EQ(calls[0]->wait(), Outcome::not_owner);
+  EXPECT_TRUE(eventually([&] { return std::ranges::all_of(calls, &Call::released); }));
+}
+
+TEST_F(HostTest, RefusesADataFolderThatIsInUse) {
+  EXPECT_THAT([&] { Host second(plant_, 0, {}); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("another process")));
+}
+
+TEST_F(HostTest, LogsAChangeOfRole) {
+  const std::uint32_t owner = protected_owner();
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
+      std::fopen((folder_ / "log").c_str(), "w"), std::fclose);
+  EventLog log(plant_, owner, *hosts_[owner], file.get());
+  const std::string line =
+      "event=role controller=\"" + plant_.controllers[0].name + "\" role=owner";
+  EXPECT_TRUE(eventually([&] {
+    log.update();
+    return read_file(folder_ / "log", 1 << 20).find(line) != std::string::npos;
+  }));
+}
+
+}  // namespace
+}  // namespace vplc::host

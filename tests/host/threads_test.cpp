@@ -1,0 +1,46 @@
+#include "host/threads.hpp"
+
+#include <gtest/gtest.h>
+
+namespace vplc::host {
+namespace {
+
+TEST(Threads, EachLaneGetsOneOfTheChosenCpus) {
+  const Options options{.cpus = {4, 5}};
+  EXPECT_EQ(lane_thread_setup(0, 1, options).cpus, os::CpuList{4});
+  EXPECT_EQ(lane_thread_setup(1, 1, options).cpus, os::CpuList{5});
+  EXPECT_EQ(lane_thread_setup(1, 2, options).cpus, os::CpuList{4});
+  EXPECT_EQ(lane_thread_setup(3, 2, options).cpus, os::CpuList{5});
+  EXPECT_EQ(lane_thread_setup(0, 1, {}).cpus, os::CpuList{});
+}
+
+TEST(Threads, AllLoopbackAddressesAreOneMachine) {
+  plant::Plant plant;
+  for (std::uint32_t i = 0; i < 10; ++i) {
+    plant.hosts.push_back({.address = {INADDR_LOOPBACK + i}});
+    plant.hosts.push_back({.address = {0x0a000001 + i}});
+  }
+  EXPECT_TRUE(crowded(plant, 0));
+  EXPECT_FALSE(crowded(plant, 1));
+}
+
+TEST(Threads, FasterClassesRankHigher) {
+  for (std::uint32_t lane = 1; lane < plant::kPeriodClasses; ++lane) {
+    const os::ThreadSetup faster = lane_thread_setup(lane - 1, 1, {});
+    const os::ThreadSetup slower = lane_thread_setup(lane, 1, {});
+    EXPECT_GT(faster.realtime_priority, slower.realtime_priority);
+    EXPECT_LT(faster.nice, slower.nice);
+  }
+}
+
+TEST(Threads, NoRealTimeLaneSharesACpuWithASpinningOne) {
+  const Options roomy{.cpus = {4, 5, 6}, .poll = true};
+  EXPECT_EQ(lane_thread_setup(3, 2, roomy).cpus, os::CpuList{5});
+  EXPECT_EQ(lane_thread_setup(3, 2, roomy).realtime_priority, 0);
+  EXPECT_EQ(lane_thread_setup(1, 2, roomy).cpus, os::CpuList{6});
+  EXPECT_GT(lane_thread_setup(1, 2, roomy).realtime_priority, 0);
+  EXPECT_EQ(lane_thread_setup(1, 1, {.cpus = {4}, .poll = true}).realtime_priority, 0);
+}
+
+}  // namespace
+}  // namespace vplc::host
