@@ -1,1 +1,1 @@
-vplc_test(host vplc_host)
+vplc_test(host vplc_field vplc_host)

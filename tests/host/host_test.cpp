@@ -1,9 +1,10 @@
-// Real hosts in one process, on loopback. With no field, their seats vote as witnesses.
+// Real hosts and a real field in one process, on loopback.
 #include "host/host.hpp"
 
 #include <thread>
 
 #include "eventually.hpp"
+#include "field/field.hpp"
 #include "host/event_log.hpp"
 #include "os/fault_board.hpp"
 #include "plant/scratch.hpp"
@@ -88,6 +89,8 @@ class HostTest : public plant::Scratch {
   const Bytes target_{1, 2, 3, 0};
   plant::Plant plant_ = generated({.hosts = kHosts, .controllers = "100ms=1"});
   std::uint32_t id_ = plant_.controllers[0].id;
+  std::unique_ptr<field::Field> field_ =
+      std::make_unique<field::Field>(plant_, 0, field::Options{});
   std::array<std::unique_ptr<Host>, kHosts> hosts_;
 };
 
@@ -120,6 +123,15 @@ TEST_F(HostTest, AHostThatReturnsWithADamagedDiskRaisesAnAlarmAndServes) {
   EXPECT_TRUE(hosts_[owner]->snapshot().alarms.damaged);
   EXPECT_TRUE(eventually([&] { return seat_on(owner)->role == Role::owner; }));
   EXPECT_EQ(read_target(), target_);
+}
+
+// A known fault. With no coupler answering, a run shows as protected for its first two scans,
+// before any witness is a voter. If the owner dies then, the controller is lost.
+TEST_F(HostTest, DISABLED_ARunWithNoCouplersSurvivesItsOwnerAsSoonAsItIsProtected) {
+  field_.reset();
+  const std::uint32_t owner = protected_owner();
+  hosts_[owner].reset();
+  EXPECT_NE(protected_owner(owner), owner);
 }
 
 TEST_F(HostTest, TheFaultBoardIsolatesAHost) {
