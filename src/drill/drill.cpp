@@ -85,6 +85,8 @@ class Drill {
   Launch launch_;
   api::Client client_;
   verify::Monitor monitor_;
+  /// What the report's times count from.
+  Instant origin_ = os::now();
   Supervisor supervisor_;
   Watcher watcher_;
 };
@@ -156,6 +158,7 @@ Outcome Drill::run() {
   const Meter last(supervisor_, watcher_);
   const Clients::Totals calls = clients.stop();
   Outcome outcome{monitor_.finish(last.time), campaign.kills(), injector.complaints()};
+  for (Kill& kill : outcome.kills) kill.at += start - origin_;
   if (!cut_short.empty()) outcome.complaints.push_back(cut_short);
   if (supervisor_.deaths() > 0) outcome.complaints.emplace_back("a host died unasked");
   add_costs(plant_, first, last, outcome.report);

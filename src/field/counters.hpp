@@ -11,10 +11,10 @@ struct Counters {
   /// Datagrams, by wire::Receipt.
   std::array<std::uint64_t, wire::kReceiptKinds> received{};
   std::uint64_t send_errors = 0;
-  /// Times that one thread was away for so long that the others took on its sockets.
+  /// Times that one thread was away for clearly longer than it ever sleeps.
   std::uint64_t thread_stalls = 0;
   Duration longest_thread_stall{};
-  /// Datagrams that a thread served for a stalled one.
+  /// Datagrams that a thread served for one that was stalled, or not yet awake.
   std::uint64_t covered = 0;
   /// From a datagram's arrival to its answer.
   Duration longest_wait{};

@@ -7,7 +7,7 @@ namespace vplc::field {
 namespace {
 
 constexpr std::size_t kEventsAtOnce = 32;
-/// However slow the plant, a trip is acted on within a couple of milliseconds.
+/// However slow the plant, a trip is acted on within a few milliseconds.
 constexpr Duration kSlowestPace = std::chrono::milliseconds(32);
 
 void watch(const os::Descriptor& epoll, int descriptor, Port* port) {
@@ -17,18 +17,21 @@ void watch(const os::Descriptor& epoll, int descriptor, Port* port) {
 
 /// A timer that runs on by itself is cheaper than a timeout for each sleep, above all in a virtual
 /// machine.
-os::Descriptor start_ticking(Duration tick) {
+os::Descriptor start_ticking(const Pace& pace) {
   os::Descriptor timer(
       os::checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create"));
-  const itimerspec setting{os::to_timespec(tick), os::to_timespec(tick)};
-  os::checked(timerfd_settime(timer.get(), 0, &setting, nullptr), "timerfd_settime");
+  const itimerspec setting{os::to_timespec(pace.tick), os::to_timespec(pace.tick + pace.offset)};
+  os::checked(timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr), "timerfd_settime");
   return timer;
 }
 
 }  // namespace
 
-Pace::Pace(Duration period)
-    : tick(std::min(period, kSlowestPace) / 16), patience(2 * tick), slow_answer(period / 4) {}
+Pace::Pace(Duration period, std::size_t place, std::size_t crew_size)
+    : patience(std::min(period, kSlowestPace) / 10),
+      tick(patience * std::max<std::size_t>(crew_size - 1, 1)),
+      offset(tick * place / crew_size),
+      slow_answer(period / 4) {}
 
 Worker::Worker(Rigs& rigs, record::Sink* sink, Pace pace)
     : rigs_(rigs),
@@ -48,37 +51,43 @@ void Worker::adopt(std::size_t rig, const std::vector<Port*>& ports) {
 void Worker::run(const std::stop_token& stop, const std::deque<Worker>& crew, bool spin) {
   for (const Worker& other : crew) sweep_.reserve(other.ports_.size());
   // Started here, so that it fires on this thread's CPU and no other CPU's stall holds it up.
-  const os::Descriptor timer = start_ticking(pace_.tick);
+  const os::Descriptor timer = start_ticking(pace_);
   watch(epoll_, timer.get(), nullptr);
   std::array<epoll_event, kEventsAtOnce> events;
   bool covering = false;
-  while (!stop.stop_requested()) {
+  for (Instant next_look; !stop.stop_requested();) {
     const int ready =
         epoll_wait(epoll_.get(), events.data(), kEventsAtOnce, spin || covering ? 0 : -1);
-    bool ticked = false;
     for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
-      if (event.data.ptr == nullptr) {
-        std::uint64_t ticks = 0;
-        ticked = read(timer.get(), &ticks, sizeof ticks) > 0;
-      } else {
+      std::uint64_t ticks = 0;
+      if (event.data.ptr != nullptr) {
         serve(*static_cast<Port*>(event.data.ptr));
+      } else if (read(timer.get(), &ticks, sizeof ticks) > 0) {
+        next_look = {};
       }
     }
-    if (!ticked && !covering) continue;
-    covering = false;
-    const Instant overdue = beat() - pace_.patience;
-    for (const Worker& other : crew) {
-      if (other.heartbeat_.load(std::memory_order_relaxed) < overdue) covering |= cover(other);
-    }
-    check_watchdogs(*this);
-    published_.store(counters_);
+    const Instant now = beat();
+    if (now < next_look && !covering) continue;
+    next_look = now + pace_.patience;
+    covering = look_around(crew);
   }
+}
+
+bool Worker::look_around(const std::deque<Worker>& crew) {
+  bool covered = false;
+  const Instant overdue = beat() - pace_.patience;
+  for (const Worker& other : crew) {
+    if (other.heartbeat_.load(std::memory_order_relaxed) < overdue) covered |= cover(other);
+  }
+  check_watchdogs(*this);
+  published_.store(counters_);
+  return covered;
 }
 
 Instant Worker::beat() {
   const Instant now = os::now();
   const Instant last = heartbeat_.load(std::memory_order_relaxed);
-  if (last < now - pace_.patience) {
+  if (last < now - pace_.tick - pace_.patience) {
     ++counters_.thread_stalls;
     counters_.longest_thread_stall = std::max(counters_.longest_thread_stall, now - last);
   }

@@ -11,14 +11,18 @@
 
 namespace vplc::field {
 
-/// The times that the workers go by, all from the field's shortest period.
+/// The times that one worker goes by, all from the field's shortest period.
 struct Pace {
-  explicit Pace(Duration period);
+  /// For the worker at `place` in a crew of `crew_size`.
+  Pace(Duration period, std::size_t place, std::size_t crew_size);
 
-  /// How often a worker looks at the watchdogs and at the other workers.
-  Duration tick;
-  /// A worker that has not been seen for this long is stalled.
+  /// A worker that has not been seen for this long is asleep or stalled. Either way, the others
+  /// look at its sockets.
   Duration patience;
+  /// An idle worker wakes this often, and this long after each multiple of it. Waking is dear, so
+  /// the workers take turns at it.
+  Duration tick;
+  Duration offset;
   /// An answer that takes longer is recorded as a stall of the field.
   Duration slow_answer;
 };
@@ -44,6 +48,8 @@ class Worker {
     std::vector<Port*> ports;
   };
 
+  /// Looks at the other workers and at the watchdogs. Returns whether to look again at once.
+  bool look_around(const std::deque<Worker>& crew);
   /// Reads the clock, and shows the others that this worker is running.
   Instant beat();
   /// The arrival time of the datagram that it served, or kNever if there was none. Nothing if it
