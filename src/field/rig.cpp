@@ -137,8 +137,10 @@ void Draft::check_watchdogs(std::size_t rig, std::size_t post, Instant drained) 
 
 void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask couplers, Switch position,
                     Instant now) {
-  publish(rig, post, [&](const coupler::Wiring& /*wiring*/, Rigs::Post& state) {
-    const Instant time = std::max(state.time, now);
+  publish(rig, post, [&](const coupler::Wiring& wiring, Rigs::Post& state) {
+    const Instant time = state.time = std::max(state.time, now);
+    // The workers may be behind, and a watchdog that has expired must not seem to have held.
+    segment_->check_watchdogs(wiring, time, *this);
     for (const std::size_t i : Bits(couplers)) {
       if (position == Switch::reset) {
         segment_->reset(i);

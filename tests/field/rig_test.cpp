@@ -78,6 +78,12 @@ TEST_F(RigTest, ARebootedCouplerIgnoresFramesForItsFormerLife) {
   EXPECT_EQ(log_.events<record::Applied>().at(0).couplers, 0b01U);
 }
 
+TEST_F(RigTest, SwitchingOffDoesNotHideATripThatNoThreadHasNoticed) {
+  send(draft_, 0, look(0), 1, kStart + 1ms);
+  draft_.operate(0, 0, 0b01, Switch::off, kStart + 1s);
+  EXPECT_EQ(log_.events<record::WentSafe>().at(0).time, kStart + 21ms);
+}
+
 TEST_F(RigTest, RacingThreadsApplyEachCycleOnceAndInOrder) {
   constexpr wire::Cycle kCycles = 5'000;
   const std::array couplers{look(0), look(1)};

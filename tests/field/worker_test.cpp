@@ -68,7 +68,7 @@ TEST_F(WorkerTest, AnotherWorkerAnswersAndTripsForOneThatHasStalled) {
   post(couplers, 1);
   ASSERT_TRUE(has_tripped());
   EXPECT_EQ(log_.events<record::WentSafe>()[0].time,
-            log_.events<record::Applied>().at(0).arrived + kWatchdog);
+            log_.events<record::Applied>().at(0).time + kWatchdog);
   EXPECT_EQ(crew_[1].counters().covered, 1U);
 }
 
@@ -95,7 +95,7 @@ TEST_F(WorkerTest, AFrameCountsFromWhenTheKernelReceivedIt) {
   const Instant resumed = os::now();
   home = run(0);
   ASSERT_TRUE(has_tripped());
-  EXPECT_LT(log_.events<record::Applied>().at(0).arrived, resumed);
+  EXPECT_LT(log_.events<record::Applied>().at(0).time, resumed);
 }
 
 TEST_F(WorkerTest, DatagramsThatAreNoFramesAreCounted) {
