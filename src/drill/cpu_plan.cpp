@@ -14,6 +14,9 @@ constexpr std::size_t kCheckerShare = 6;
 /// A field needs two CPUs to ride through a stall of one.
 constexpr std::size_t kFewestFieldCpus = 2;
 
+/// Longer than the stalls of a CPU.
+constexpr Duration kUndemandingPeriod = std::chrono::milliseconds(20);
+
 /// Hands out a set of CPUs in turn, and starts again when they run out.
 class Dealer {
  public:
@@ -29,6 +32,14 @@ class Dealer {
   os::CpuList cpus_;
   std::size_t dealt_ = 0;
 };
+
+/// Such a plant gains nothing from pinning, and could not get away from a busy CPU.
+bool is_undemanding(const plant::Plant& plant, const os::CpuList& available) {
+  return plant.hosts.size() <= available.size() &&
+         std::ranges::all_of(plant.controllers, [](const plant::Controller& controller) {
+           return controller.period >= kUndemandingPeriod;
+         });
+}
 
 std::vector<os::CpuList> plan_hosts(const plant::Plant& plant, const os::CpuList& cpus) {
   struct Rack {
@@ -62,7 +73,7 @@ std::vector<os::CpuList> plan_hosts(const plant::Plant& plant, const os::CpuList
 CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool with_checker) {
   CpuPlan plan{std::vector<os::CpuList>(plant.hosts.size()),
                std::vector<os::CpuList>(plant.fields.size())};
-  if (available.size() < kFewestCpusToPin || plant.hosts.empty()) return plan;
+  if (available.size() < kFewestCpusToPin || is_undemanding(plant, available)) return plan;
 
   auto next = available.begin();
   const auto take = [&](std::size_t share, std::size_t fewest) {

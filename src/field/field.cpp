@@ -78,7 +78,8 @@ Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& opti
   const std::size_t threads = options.cpus.empty() ? threads_for(load) : options.cpus.size();
   const double bytes_per_second = load.recorded_bytes_per_second / static_cast<double>(threads);
   for (std::size_t i = 0; i < threads; ++i) {
-    workers_.emplace_back(rigs_, add_ring(options, bytes_per_second), Pace(load.shortest_period, i, threads));
+    workers_.emplace_back(rigs_, add_ring(options, bytes_per_second),
+                          Pace(load.shortest_period, i, threads));
   }
   open_ports();
   os::merge(shortfalls_, os::lock_memory());

@@ -21,7 +21,8 @@ os::Descriptor start_ticking(const Pace& pace) {
   os::Descriptor timer(
       os::checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create"));
   const itimerspec setting{os::to_timespec(pace.tick), os::to_timespec(pace.tick + pace.offset)};
-  os::checked(timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr), "timerfd_settime");
+  os::checked(timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr),
+              "timerfd_settime");
   return timer;
 }
 

@@ -39,7 +39,8 @@ class PlantCase(unittest.TestCase):
         return done
 
     def start(self, *words):
-        process = subprocess.Popen([VPLC, *words], stdout=subprocess.DEVNULL)
+        with open(self.folder / "errors.log", "a") as log:
+            process = subprocess.Popen([VPLC, *words], stdout=subprocess.DEVNULL, stderr=log)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         return process
