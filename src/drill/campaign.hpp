@@ -1,6 +1,7 @@
 #pragma once
 
 #include "drill/injector.hpp"
+#include "drill/watcher.hpp"
 
 namespace vplc::drill {
 

@@ -150,7 +150,7 @@ Outcome Drill::run() {
                   plant_.controllers.size(), plant_.hosts.size(), to_ms(start - launched_) / 1000,
                   format_duration(options_.duration)));
   Clients clients(plant_, programs_, client_, monitor_, options_.seed, launch_.cpus.spare);
-  Injector injector(plant_, supervisor_, client_, watcher_, monitor_, start);
+  Injector injector(plant_, supervisor_, client_, monitor_, start);
   Campaign campaign(plant_, injector, watcher_,
                     {start, options_.duration, options_.kills, options_.chaos, options_.seed});
   const std::string cut_short = inject(start, injector, campaign);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "field/panel.hpp"
 
@@ -64,11 +65,10 @@ std::future<std::string> set_draining(const api::Client& client, const PlannedFa
 }  // namespace
 
 Injector::Injector(const plant::Plant& plant, Supervisor& supervisor, const api::Client& client,
-                   const Watcher& watcher, verify::Monitor& monitor, Instant start)
+                   verify::Monitor& monitor, Instant start)
     : plant_(plant),
       supervisor_(supervisor),
       client_(client),
-      watcher_(watcher),
       monitor_(monitor),
       start_(start),
       hosts_(plant.hosts.size()),
@@ -106,7 +106,8 @@ void Injector::strike(PlannedFault fault, const std::string& remark) {
 }
 
 void Injector::aim_at_both_copies(PlannedFault& fault) const {
-  const api::PlantStatus status = watcher_.status();
+  // Asked afresh, since the copies may have moved a moment ago.
+  const api::PlantStatus status = client_.status();
   const auto copies_of = [&](std::uint32_t index) {
     const api::ControllerStatus& seen = status.controllers[index];
     const std::uint32_t primary = seen.primary.value_or(plant_.controllers[index].seats.front());

@@ -4,9 +4,9 @@
 #include <future>
 #include <map>
 
+#include "api/client.hpp"
 #include "drill/fault_plan.hpp"
 #include "drill/supervisor.hpp"
-#include "drill/watcher.hpp"
 #include "verify/monitor.hpp"
 
 namespace vplc::drill {
@@ -17,7 +17,7 @@ class Injector {
  public:
   /// The references must outlive it. The times that it prints count from `start`.
   Injector(const plant::Plant& plant, Supervisor& supervisor, const api::Client& client,
-           const Watcher& watcher, verify::Monitor& monitor, Instant start);
+           verify::Monitor& monitor, Instant start);
 
   /// `remark` ends the line that it prints.
   void strike(PlannedFault fault, const std::string& remark = "");
@@ -57,7 +57,6 @@ class Injector {
   const plant::Plant& plant_;
   Supervisor& supervisor_;
   const api::Client& client_;
-  const Watcher& watcher_;
   verify::Monitor& monitor_;
   Instant start_;
   std::deque<os::FaultBoard> boards_;
