@@ -41,7 +41,7 @@ class Client {
   [[nodiscard]] Reply stop(std::uint32_t controller, Duration timeout = kCallTimeout) const;
   /// For a stopped controller.
   [[nodiscard]] Reply start(std::uint32_t controller, Duration timeout = kCallTimeout) const;
-  /// For a lost, faulted or stopped controller. Done, with no scan, if it is running already.
+  /// For a lost, faulted or stopped controller. Also done if it is running already.
   [[nodiscard]] Reply resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
 
   /// Returns once the host has begun. Its `report` says when it is vacated.

@@ -164,7 +164,8 @@ class SeatCall {
     if (seat_.state == RunState::stopped) {
       return saying(change({}, RunCommand::run), "Started where it had stopped. Nothing is lost.");
     }
-    return {.result = Result::done, .message = controller_.name + " is running already."};
+    // An earlier attempt of this call may have started it, and that is not done until it is saved.
+    return saying(change({}, RunCommand::none), controller_.name + " is running already.");
   }
 
   Reply clear_fault() {

@@ -83,7 +83,7 @@ TEST_F(RunningPlant, AStoppedControllerStandsStillAndGoesOn) {
   EXPECT_TRUE(becomes(State::stopped));
   const std::vector<std::string> scans = read({"Scans"});
   EXPECT_EQ(read({"Scans"}), scans);
-  EXPECT_THAT(client_.start(kMixer, kPatient).message, HasSubstr("Started"));
+  EXPECT_TRUE(client_.start(kMixer, kPatient).done());
   EXPECT_NE(read({"Scans"}), scans);
   EXPECT_THAT(client_.resume(kMixer, kPatient).message, HasSubstr("running already"));
 }
