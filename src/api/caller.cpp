@@ -58,13 +58,15 @@ class Search {
   [[nodiscard]] std::size_t answered() const { return answered_; }
 
  private:
+  /// How much a failure tells the user.
+  enum class Weight : std::uint8_t { none, unreachable, no_copy, not_now, busy };
+
   struct Place {
     Instant not_before;
     bool settled = false;
+    Weight weight = Weight::none;
+    Reply failure;
   };
-
-  /// How much a failure tells the user.
-  enum class Weight : std::uint8_t { unreachable, not_here, cause };
 
   /// A refusal says that nothing was changed, which it cannot know of an earlier attempt.
   [[nodiscard]] bool is_final(Result result) const {
@@ -78,7 +80,8 @@ class Search {
       const std::size_t place = (next_ + step) % hosts_.size();
       if (transport_.awaits(hosts_[place]) || now < places_[place].not_before) continue;
       transport_.send(hosts_[place], call_);
-      places_[place] = {.not_before = now + kRetryDelay};
+      places_[place].not_before = now + kRetryDelay;
+      places_[place].settled = false;
       next_ = place + 1;
       return now + kHedgeDelay;
     }
@@ -100,16 +103,15 @@ class Search {
   }
 
   void remember(Reply reply, bool from_host) {
-    places_[answered_].settled = reply.settled || reply.result == Result::refused;
     if (reply.ask && *reply.ask < hosts_.size() && !asked_lately(*reply.ask)) next_ = *reply.ask;
-    Weight weight = from_host ? Weight::not_here : Weight::unreachable;
-    if (from_host && (reply.settled || reply.result == Result::busy)) weight = Weight::cause;
-    if (reply.result == Result::unknown) {
-      doubt_ = std::move(reply.message);
-    } else if (weight >= weight_) {
-      weight_ = weight;
-      reason_ = std::move(reply);
-    }
+    if (reply.result == Result::unknown) doubt_ = reply.message;
+    Place& place = places_[answered_];
+    place.settled = reply.settled || reply.result == Result::refused;
+    place.weight = !from_host                     ? Weight::unreachable
+                   : reply.result == Result::busy ? Weight::busy
+                   : reply.settled                ? Weight::no_copy
+                                                  : Weight::not_now;
+    place.failure = std::move(reply);
   }
 
   /// Two hosts that point at each other must not keep the rest from being asked.
@@ -120,8 +122,9 @@ class Search {
   Reply give_up() {
     if (!doubt_ && is_change(call_.verb) && transport_.any_sent()) doubt_ = silent_host();
     if (doubt_) return {.result = Result::unknown, .message = *doubt_};
-    if (reason_.message.empty()) reason_.message = silent_host();
-    return {.result = reason_.result, .message = reason_.message};
+    const Place& best = *std::ranges::max_element(places_, {}, &Place::weight);
+    if (best.weight == Weight::none) return {.message = silent_host()};
+    return {.result = best.failure.result, .message = best.failure.message};
   }
 
   [[nodiscard]] std::string silent_host() const {
@@ -140,8 +143,6 @@ class Search {
   std::size_t answered_ = 0;
   /// Why the change may have been made although no host has confirmed it.
   std::optional<std::string> doubt_;
-  Reply reason_;
-  Weight weight_ = Weight::unreachable;
 };
 
 }  // namespace

@@ -35,6 +35,7 @@ class LimitedStream final : public httplib::Stream {
     std::copy_n(unread_.begin(), size, into);
     unread_ = unread_.subspan(size);
     allowance_ -= size;
+    if (size == 1 && ends_long_range(*into)) return -1;
     return static_cast<ssize_t>(size);
   }
 
@@ -50,7 +51,18 @@ class LimitedStream final : public httplib::Stream {
   [[nodiscard]] socket_t socket() const override { return 0; }
 
  private:
+  /// The library reads a head byte by byte, and parses Range by recursion: 8 KB of it take 4 MB of
+  /// stack, which a host then keeps. The API serves no ranges.
+  bool ends_long_range(char byte) {
+    constexpr std::string_view kName = "range:";
+    constexpr std::size_t kLongest = 128;
+    if (byte == '\n') line_.clear();
+    if (byte != '\n' && line_.size() < kLongest) line_ += byte;
+    return line_.size() == kLongest && strncasecmp(line_.data(), kName.data(), kName.size()) == 0;
+  }
+
   Connection& connection_;
+  std::string line_;
   std::array<char, 4096> buffer_{};
   std::span<char> unread_;
   std::size_t allowance_ = 0;

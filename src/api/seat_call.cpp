@@ -270,8 +270,10 @@ class SeatCall {
   }
 
   [[nodiscard]] Reply elsewhere() const {
-    if (seat_.role == Role::lost) {
-      return {.message = controller_.name + " is lost. `vplc resume` restarts it", .settled = true};
+    if (seat_.role == Role::lost || seat_.role == Role::vacant) {
+      return {.message = controller_.name +
+                         " is lost: no host that answers has a running copy. See `vplc resume`",
+              .settled = true};
     }
     Reply reply{.message = controller_.name + " has no primary that answers"};
     if (seat_.owner != wire::kNoSeat) reply.ask = seat_.owner;

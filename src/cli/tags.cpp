@@ -8,6 +8,7 @@
 #include "base/file.hpp"
 #include "cli/session.hpp"
 #include "cli/table.hpp"
+#include "st/syntax/unicode.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -71,7 +72,10 @@ int watch() {
 }
 
 int write() {
-  if (value.starts_with('@')) value = read_file(value.substr(1), api::kMaxValueBytes);
+  if (value.starts_with('@')) {
+    const std::string file = value.substr(1);
+    value = st::plain_text(read_file(file, api::kMaxValueBytes), file);
+  }
   const Session session(plant_file, plant::Access::operate);
   api::Reply reply = session.client.write(session.plant.controller_index(controller_name), tag,
                                           value, id.empty() ? api::new_id() : id);

@@ -77,6 +77,8 @@ TEST_F(HttpTest, EveryCallNeedsTheWholeToken) {
 TEST_F(HttpTest, RefusalsNameTheirCause) {
   EXPECT_THAT(ask(request("GET /v1/controllers/mixr/tags")), answers(400, "'mixer'"));
   EXPECT_THAT(ask(request("GET /v1/controllers/mixer/stop")), answers(400, "no call GET"));
+  EXPECT_THAT(ask(request("GET /v1/host", "range: bytes=0-" + std::string(8000, '1') + "\r\n")),
+              answers(400, "not an HTTP request"));
   EXPECT_THAT(ask("hello\r\n\r\n"), answers(400, "not an HTTP request"));
   EXPECT_THAT(ask(put_target("Content-Length: 2097153\r\n", "")), answers(400, "at most 2097152"));
   EXPECT_THAT(ask(put_target("Content-Length: 3\r\n", "12")), answers(400, "shorter"));
