@@ -64,7 +64,11 @@ os::Shortfalls LaneThread::prepare() {
   for (std::size_t seat = 0; seat < setup_.specs.size(); ++seat) {
     lane_->add(std::move(setup_.specs[seat]), setup_.slots[seat]->on_disk());
   }
-  os::prefault(heap_bytes);
+  // A slower lane has time for the page faults of a new copy, and takes memory only as needed.
+  if (setup_.config.fastest) {
+    for (store::Slot* slot : setup_.slots) slot->prefault();
+    os::prefault(heap_bytes);
+  }
   publish();
   os::Shortfalls shortfalls = os::set_up_thread(setup_.thread);
   os::merge(shortfalls, socket_.shortfalls());

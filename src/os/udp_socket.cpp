@@ -69,12 +69,14 @@ sockaddr_in to_sockaddr(Address address) {
   return {AF_INET, htons(address.port), {htonl(address.ip)}};
 }
 
-ReceiveBuffer::ReceiveBuffer() : slots_(kSlots), received_(kSlots * kMaxRunReceived) {
+ReceiveBuffer::ReceiveBuffer()
+    : slots_(std::make_unique_for_overwrite<std::array<Slot, kSlots>>()),
+      received_(kSlots * kMaxRunReceived) {
   for (std::size_t slot = 0; slot < kSlots; ++slot) prepare(slot);
 }
 
 void ReceiveBuffer::prepare(std::size_t slot) {
-  Slot& room = slots_[slot];
+  Slot& room = (*slots_)[slot];
   room.data = {room.bytes.data(), room.bytes.size()};
   headers_[slot].msg_hdr = {&room.source,        sizeof room.source, &room.data, 1,
                             room.control.data(), room.control.size()};

@@ -5,6 +5,8 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <memory>
+
 #include "os/clock.hpp"
 #include "os/descriptor.hpp"
 #include "os/thread.hpp"
@@ -37,7 +39,7 @@ struct SocketCounters {
   std::uint64_t overflows = 0;
 };
 
-/// Room for what one `receive` returns: 1 MB. A thread can share one between its sockets.
+/// Room for what one `receive` returns: up to 1 MB. A thread can share one between its sockets.
 class ReceiveBuffer {
  public:
   ReceiveBuffer();
@@ -57,7 +59,8 @@ class ReceiveBuffer {
 
   void prepare(std::size_t slot);
 
-  std::vector<Slot> slots_;
+  /// Left untouched, since few slots ever hold a long run.
+  std::unique_ptr<std::array<Slot, kSlots>> slots_;
   std::array<mmsghdr, kSlots> headers_{};
   std::vector<Received> received_;
   CalendarOffset calendar_;

@@ -15,15 +15,15 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
            std::shared_ptr<const Bytes> initial_image, const Log& log)
     : controller_(controller),
       program_(std::move(program)),
-      initial_image_(std::move(initial_image)),
-      state_(kLedgerBytes + initial_image_->size()) {
+      initial_image_(std::move(initial_image)) {
+  state_.reserve(state_bytes());
   const Entry* const entry = log.find(controller);
   if (entry == nullptr) return;
   on_disk_.started = entry->on_disk.started;
   if (entry->state.size() < kLedgerBytes) return;
   on_disk_ = entry->on_disk;
   saved_at_ = entry->saved_at;
-  if (entry->layout == program_->layout() && entry->state.size() == state_.size()) {
+  if (entry->layout == program_->layout() && entry->state.size() == state_bytes()) {
     state_ = entry->state;
   } else {
     state_ = warm(entry->layout, entry->state, losses_);
@@ -32,7 +32,7 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
 
 Bytes Slot::warm(const std::string& layout, ByteView state,
                  std::vector<std::string>& losses) const {
-  Bytes result(state_.size());
+  Bytes result(state_bytes());
   const ByteSpan image = ByteSpan(result).subspan(kLedgerBytes);
   std::ranges::copy(state.first(kLedgerBytes), result.begin());
   std::ranges::copy(*initial_image_, image.begin());
@@ -42,10 +42,10 @@ Bytes Slot::warm(const std::string& layout, ByteView state,
 }
 
 bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
-  VPLC_INVARIANT(state.size() == state_.size());
+  VPLC_INVARIANT(state.size() == state_bytes());
   Turn turn = turn_;
   if (turn == Turn::collecting || !turn_.compare_exchange_strong(turn, Turn::filling)) return false;
-  std::ranges::copy(state, state_.begin());
+  state_.assign(state.begin(), state.end());
   checkpoint_ = checkpoint;
   saved_at_ = time;
   turn_ = Turn::waiting;

@@ -20,6 +20,9 @@ class Slot {
   /// A sentence for each stored value that the present program cannot take as it is.
   [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }
 
+  /// Touches the buffer now, so that the first `save` takes no page faults.
+  void prefault() { state_.resize(state_bytes()); }
+
   // For the lane. The first three are as in controller::Platform.
   bool save(const controller::Checkpoint& checkpoint, ByteView state, Duration time);
   void save_start(wire::Epoch epoch) { start_waiting_ = epoch; }
@@ -37,6 +40,9 @@ class Slot {
  private:
   enum class Turn : std::uint8_t { idle, filling, waiting, collecting };
 
+  [[nodiscard]] std::size_t state_bytes() const {
+    return controller::kLedgerBytes + initial_image_->size();
+  }
   /// The state after a warm restart of the present program.
   Bytes warm(const std::string& layout, ByteView state, std::vector<std::string>& losses) const;
 
