@@ -14,8 +14,8 @@ bool contains(std::span<const std::uint32_t> indexes, std::uint32_t index) {
 
 }  // namespace
 
-void Run::hole(std::uint64_t events, const std::string& description) {
-  report.counts.events_lost += events;
+void Run::hole(const std::string& description) {
+  ++report.counts.events_lost;
   if (report.holes.size() < kMostFindings) report.holes.push_back(description);
 }
 

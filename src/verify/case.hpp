@@ -32,7 +32,7 @@ struct Run {
   std::uint64_t misses = 0;
 
   /// Says that the record is incomplete.
-  void hole(std::uint64_t events, const std::string& description);
+  void hole(const std::string& description);
 };
 
 class Case {

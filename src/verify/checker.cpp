@@ -47,13 +47,11 @@ void Checker::feed_source_event(ByteView bytes) {
   wire::Reader reader(bytes);
   record::SourceEvent event;
   if (!record::read_event(reader, event)) {
-    run_->hole(1, "an event is malformed");
+    run_->hole("an event is malformed");
   } else if (const auto* stall = std::get_if<record::Stalled>(&event)) {
     run_->stalls.push_back({stall->from, stall->until});
   } else if (const auto* dropped = std::get_if<record::Dropped>(&event)) {
-    run_->hole(dropped->batches,
-               fmt::format("a ring had no room for {} batches, because its reader fell behind",
-                           dropped->batches));
+    dropped_ += dropped->batches;
   }
 }
 
@@ -90,6 +88,13 @@ Progress Checker::progress() const {
 Report Checker::finish(Instant end) {
   Report& report = run_->report;
   const Instant start = run_->options.start;
+  if (dropped_ != 0) {
+    report.counts.events_lost += dropped_;
+    report.holes.insert(
+        report.holes.begin(),
+        fmt::format("the rings had no room for {} batches, because their reader fell behind",
+                    dropped_));
+  }
   run_->stalls = joined(std::move(run_->stalls));
   for (const Interval& stall : run_->stalls) {
     report.field_stall_max = std::max(report.field_stall_max, stall.until - stall.from);

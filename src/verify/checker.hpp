@@ -65,6 +65,7 @@ class Checker {
   std::unordered_map<std::uint32_t, ControllerCheck*> by_id_;
   /// Those with batches from the field that are not yet judged.
   std::vector<ControllerCheck*> waiting_;
+  std::uint64_t dropped_ = 0;
 };
 
 /// Has each batch judged as it is written, for a simulation in one thread.

@@ -19,12 +19,17 @@ std::size_t hash_of(ByteView patches) {
 
 }  // namespace
 
+void ClientCheck::tell(const ClientRead& read) {
+  see(read.scan);
+  reads_.emplace(read.scan.cycle, read);
+}
+
 void ClientCheck::tell(const ClientWrite& write) {
+  see(write.confirmed);
   if (write.patches.empty()) return;
   Write& known = writes_[hash_of(write.patches)];
   ++known.attempts;
   if (write.confirmed) known.confirmed.push_back(write.confirmed);
-  if (write.confirmed.cycle > newest_confirmed_.cycle) newest_confirmed_ = write.confirmed;
 }
 
 void ClientCheck::entered(ByteView patches, Cycle cycle) {
@@ -50,9 +55,11 @@ void ClientCheck::rolled_back() {
   for (auto& [hash, write] : writes_) write.maybe_undone = write.entered.size();
 }
 
-ScanId ClientCheck::newest_seen() const {
-  const ScanId read = reads_.empty() ? ScanId{} : reads_.rbegin()->second.scan;
-  return read.cycle > newest_confirmed_.cycle ? read : newest_confirmed_;
+ScanId ClientCheck::newest_seen(Epoch epoch) const {
+  auto seen = seen_.lower_bound(epoch);
+  if (seen == seen_.begin()) return {};
+  --seen;
+  return {seen->first, seen->second};
 }
 
 bool ClientCheck::in_history(ScanId scan) const {

@@ -12,7 +12,7 @@ class ClientCheck {
  public:
   explicit ClientCheck(Case& which) : case_(which), values_(which.subject.watched.size()) {}
 
-  void tell(const ClientRead& read) { reads_.emplace(read.scan.cycle, read); }
+  void tell(const ClientRead& read);
   void tell(const ClientWrite& write);
 
   /// The history's next scan holds this write.
@@ -22,8 +22,8 @@ class ClientCheck {
   /// A run began from an older state, which may lack any write so far.
   void rolled_back();
 
-  /// The newest scan that any client has seen. It counts as released.
-  [[nodiscard]] ScanId newest_seen() const;
+  /// The newest scan of an epoch below `epoch` that a client has seen. It counts as released.
+  [[nodiscard]] ScanId newest_seen(Epoch epoch) const;
   /// `whole`: the reference run followed the history to its end.
   void finish(bool whole);
 
@@ -36,6 +36,7 @@ class ClientCheck {
     std::vector<ScanId> confirmed;
   };
 
+  void see(ScanId scan) { seen_[scan.epoch] = std::max(seen_[scan.epoch], scan.cycle); }
   [[nodiscard]] bool in_history(ScanId scan) const;
   void judge(const ClientRead& read);
   void judge(Write& write);
@@ -49,7 +50,8 @@ class ClientCheck {
   std::multimap<Cycle, ClientRead> reads_;
   /// By a hash of their patches.
   std::map<std::size_t, Write> writes_;
-  ScanId newest_confirmed_;
+  /// The highest cycle of each epoch that a client has seen.
+  std::map<Epoch, Cycle> seen_;
 };
 
 }  // namespace vplc::verify

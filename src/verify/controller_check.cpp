@@ -68,9 +68,8 @@ void ControllerCheck::check() {
 void ControllerCheck::give_up(const std::string& reason) {
   if (given_up_) return;
   given_up_ = true;
-  case_.run.hole(
-      1, fmt::format("{}: {}, so it is not checked after {:.3f} s", case_.controller.name, reason,
-                     to_ms(case_.now - case_.run.options.start) / 1000));
+  case_.run.hole(fmt::format("{}: {}, so it is not checked after {:.3f} s", case_.controller.name,
+                             reason, to_ms(case_.now - case_.run.options.start) / 1000));
 }
 
 void ControllerCheck::judge_batch(ByteView batch) {

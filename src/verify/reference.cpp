@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/bits.hpp"
 #include "record/same_bytes.hpp"
@@ -117,8 +118,8 @@ void Reference::lose_track(ScanId target, Link link) {
     case_.found(Violation::split_history, "{} was applied, which does not follow from {}",
                 describe(target), describe(head_));
   } else if (following_ || !ever_lost_) {
-    case_.run.hole(1, fmt::format("{}: no host's record leads to {}", case_.controller.name,
-                                  describe(target)));
+    case_.run.hole(
+        fmt::format("{}: no host's record leads to {}", case_.controller.name, describe(target)));
   }
   if (following_ && target.cycle <= head_.cycle) return;
   following_ = false;
@@ -157,11 +158,12 @@ void Reference::begin_run(ScanId from, Bytes image) {
 void Reference::judge_restart(ScanId from, ByteView image) {
   // The stored state may be of a scan that no coupler applied. A run that continues a stopped one
   // names that scan's cycle. A resumed one jumps ahead, so any later scan with its values will do.
-  const ScanId released = head_;
+  const Cycle released = std::max(head_.cycle, clients_.newest_seen(from.epoch).cycle);
   const auto named = reported_.entries().lower_bound({from.cycle, Epoch::none});
   const bool continues = from.cycle == head_.cycle ||
                          (named != reported_.entries().end() && named->first.first == from.cycle);
-  while (continues ? head_.cycle < from.cycle : first_retained_difference(image) != nullptr) {
+  while (head_.cycle < released ||
+         (continues ? head_.cycle < from.cycle : first_retained_difference(image) != nullptr)) {
     const Reported* next = next_reported();
     if (next == nullptr) break;
     run_scan(*next);
@@ -175,8 +177,9 @@ void Reference::judge_restart(ScanId from, ByteView image) {
     case_.found(Violation::wrong_start, "a run continued from {}, but not with its value of {}",
                 describe(head_), difference->name);
   } else {
-    case_.found(Violation::lost_count, "a run started without the value of {} that {} released",
-                difference->name, describe(released));
+    case_.found(Violation::lost_count,
+                "a run started without the value of {} that cycle {} released", difference->name,
+                released);
   }
 }
 
@@ -253,7 +256,7 @@ void Reference::remember(const Reported& reported) {
 }
 
 void Reference::finish() {
-  const ScanId seen = clients_.newest_seen();
+  const ScanId seen = clients_.newest_seen(Epoch{std::numeric_limits<std::uint64_t>::max()});
   if (seen.cycle > head_.cycle) {
     const Link link = trace_back(seen);
     if (link == Link::to_head || link == Link::to_start) run_chain(link);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace vplc::verify {
 namespace {
@@ -151,7 +152,10 @@ std::vector<std::pair<std::string, std::string>> figures_of(const Report& report
                                                         std::max<std::uint64_t>(counts.scans, 1)));
   }
   for (const auto& [name, value] : report.extra) {
-    figures.emplace_back(name, fmt::format("{:.10g}", value));
+    std::string heading = name;
+    std::ranges::replace(heading, '_', ' ');
+    figures.emplace_back(heading,
+                         fmt::format("{:.{}f}", value, value == std::floor(value) ? 0 : 2));
   }
   return figures;
 }

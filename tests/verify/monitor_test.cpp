@@ -107,7 +107,7 @@ TEST_F(Recorded, AnOverflowFailsTheRunLiveAndInItsRecording) {
   Monitor monitor(plant_, options);
   for (const Report& report : {monitor.finish(now_), check({options.keep_folder})}) {
     EXPECT_EQ(report.verdict(), Verdict::broken);
-    EXPECT_THAT(to_text(report), HasSubstr("a ring had no room"));
+    EXPECT_THAT(to_text(report), HasSubstr("rings had no room"));
   }
 }
 

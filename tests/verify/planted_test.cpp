@@ -148,6 +148,17 @@ TEST_F(Planted, ARestartFromAnOlderStateThatNobodyAskedFor) {
   expect_only("lost_count");
 }
 
+TEST_F(Planted, ARestartWithoutAScanThatOnlyAClientSaw) {
+  const Bytes applied = image_;
+  beat({.reaches = {false, false}});
+  checker_->tell(ClientRead{0, scan_, region_of("Produced").offset, value_of("Produced")});
+  lose_controller();
+  image_ = applied;
+  start(500);
+  beat();
+  expect_only("lost_count");
+}
+
 TEST_F(Planted, ACleanRestartWithAnotherRetainedValue) {
   lose_controller();
   image_[region_of("BatchTarget").offset] = 1;
