@@ -18,7 +18,7 @@ class CompiledProgram final : public Program {
         module_(std::move(translation.module)),
         plan_(translation.plan),
         sites_(std::move(translation.emitted.fault_sites)),
-        code_(translation.emitted.c_source, options.cache_folder),
+        code_(translation.emitted.code, options.cache_folder),
         image_(st::initial_image(*module_, translation.emitted.image_size)),
         tags_(list_tags(*module_)),
         layout_(describe_layout(tags_)),

@@ -190,7 +190,7 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
   return result;
 }
 
-Expression Checker::size_of(const syntax::Expression& source) {
+Expression Checker::byte_count(const syntax::Expression& source) {
   const Variable* variable = source.form == Form::name ? find_variable(source.text) : nullptr;
   const Type& type = source.form == Form::name && variable == nullptr
                          ? find_type({source.text, source.position})
@@ -206,7 +206,7 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
   const Position position = function.position;
   if (key == "SIZEOF" || key == "ADR" || key == "REF") {
     if (arguments.list.size() != 1) fail(position, "{} takes one argument", key);
-    if (key == "SIZEOF") return size_of(value_of(*arguments.list[0]));
+    if (key == "SIZEOF") return byte_count(value_of(*arguments.list[0]));
     Expression target = place(value_of(*arguments.list[0]));
     take_address(target);
     if (const Variable* root = root_variable(target)) ++root->writes;

@@ -92,7 +92,7 @@ class Checker {
   Expression bind(const Variable& parameter, const syntax::Expression& argument);
   Expression call_standard(const syntax::Expression& function, const Arguments& arguments,
                            const Type* hint);
-  Expression size_of(const syntax::Expression& source);
+  Expression byte_count(const syntax::Expression& source);
   static Arguments split_arguments(const std::vector<syntax::Expression>& list, std::size_t first,
                                    const Pou* callee);
 

@@ -74,6 +74,7 @@ std::optional<Constant> fold(std::string_view name, const Type& type,
 
 Expression make_node(Op op, const Type& type, Position position, std::vector<Expression> operands) {
   Expression node{op, &type, position, std::move(operands)};
+  for (const Expression& operand : node.operands) node.size += operand.size;
   node.has_call = op == Op::call || op == Op::enabled || op == Op::output ||
                   std::ranges::any_of(node.operands, &Expression::has_call);
   node.can_fault = op == Op::checked || op == Op::dereference ||

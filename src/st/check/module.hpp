@@ -39,6 +39,7 @@ struct Expression {
   /// Set where the value is carried in a wider `type` than the language gives it: INT + INT is
   /// an INT that is worked out in 32 bits.
   const Type* narrow_type = nullptr;
+  std::uint32_t size = 1;  ///< Nodes in this tree.
   bool has_call = false;
   bool can_fault = false;
 
@@ -65,10 +66,17 @@ struct Statement {
   std::vector<Expression> operands;
   std::vector<Branch> branches;
   Block body;
+  std::uint32_t size = 1;        ///< Nodes in this tree.
   bool assigns_counter = false;  ///< The body of this FOR changes the counter.
   bool exits = false;            ///< Holds an EXIT or CONTINUE of an enclosing loop.
   bool returns = false;          ///< Holds a RETURN.
 };
+
+inline std::uint32_t size_of(const Block& body) {
+  std::uint32_t size = 0;
+  for (const Statement& statement : body) size += statement.size;
+  return size;
+}
 
 /// A program organisation unit: a PROGRAM, FUNCTION or FUNCTION_BLOCK.
 struct Pou {

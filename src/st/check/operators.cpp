@@ -46,8 +46,9 @@ Expression divide_or_apply(std::string_view name, const Type& type,
 std::optional<Expression> time_arithmetic(std::string_view name,
                                           std::vector<Expression>& operands) {
   const bool commutes = name == "ADD" || name == "MUL";
-  if (commutes && (operands[0].type->is_number() || (operands[0].type->is(Kind::duration) &&
-                                                     operands[1].type->kind > Kind::duration))) {
+  if (commutes && (operands[0].type->is_number() ||
+                   (operands[0].type->is(Kind::duration) && operands[1].type->is_time() &&
+                    !operands[1].type->is(Kind::duration)))) {
     std::swap(operands[0], operands[1]);
   }
   const Type& left = operands[0].type->root();
@@ -157,8 +158,9 @@ const Type& working_type(const Type& common, const std::vector<Expression>& oper
   if (!common.is_integer() || common.is_untyped()) return common;
   if (common.size < 4) return elementary("DINT");
   const bool mixed = common.low == 0 && std::ranges::any_of(operands, may_be_negative);
-  const bool carried = std::ranges::any_of(
-      operands, [](const Expression& operand) { return operand.type->size == 8; });
+  const bool carried = std::ranges::any_of(operands, [](const Expression& operand) {
+    return operand.type->size == 8 && !operand.type->is_untyped();
+  });
   return common.size == 4 && (mixed || carried) ? elementary("LINT") : common;
 }
 

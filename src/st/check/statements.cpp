@@ -53,6 +53,11 @@ Statement Checker::statement(const syntax::Statement& source) {
       result.returns = true;
       break;
   }
+  for (const Expression& operand : result.operands) result.size += operand.size;
+  for (const Branch& branch : result.branches) {
+    result.size += (branch.condition ? branch.condition->size : 1) + size_of(branch.body);
+  }
+  result.size += size_of(result.body);
   return result;
 }
 

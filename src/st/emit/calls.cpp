@@ -42,7 +42,7 @@ std::string Emitter::call(const Expression& source) {
     }
   }
   if (instance) mark_parts(*instance, routine.instance_writes);
-  line("{}(c, m, k{});", routine.name, list);
+  line("{}{});", call_of(routine.function), list);
   for (const Expression& output : arguments) {
     if (output.op != Op::output) continue;
     const Variable& variable = *output.variable;

@@ -19,32 +19,45 @@ EmittedProgram Emitter::emit() {
   if (size > kMaxImageBytes) {
     fail(module_.scan.position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
   }
-  const std::string entry = entry_point();
-  return {fmt::format(
-              "#define IMAGE_BYTES {}\n#define SCRATCH {}\n#define STEP_BUDGET {}\n{}{}{}{}{}{}{}",
-              size, plan_.scratch, options_.step_budget, embedded::abi_h, embedded::prelude_h,
-              embedded::text_h, embedded::calendar_h, types_.definitions(), code_, entry),
-          size, std::move(sites_)};
+  emit_entry();
+  std::string header =
+      fmt::format("#define IMAGE_BYTES {}\n#define SCRATCH {}\n#define STEP_BUDGET {}\n{}{}{}{}{}",
+                  size, plan_.scratch, options_.step_budget, embedded::abi_h, embedded::prelude_h,
+                  embedded::text_h, embedded::calendar_h, types_.definitions());
+  CProgram code{std::move(header), divide_into_units(functions_)};
+  code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
+  return {std::move(code), size, std::move(sites_)};
 }
 
-std::string Emitter::entry_point() {
-  return capture([&] {
-    line("static void run_scan(ENVIRONMENT) {{");
-    if (module_.counts_scans) image_writes_.add({0, 8});
-    if (options_.mark_writes) {
-      for (const Region& region : image_writes_.regions()) {
-        line("MARK(m + {}, {});", region.offset, region.size);
-      }
+void Emitter::emit_entry() {
+  if (module_.counts_scans) image_writes_.add({0, 8});
+  if (options_.mark_writes) {
+    for (const Region& region : image_writes_.regions()) {
+      line("MARK(m + {}, {});", region.offset, region.size);
     }
-    line("{}(c, m, k);", routine_.name);
-    if (module_.counts_scans) line("++SCAN_COUNT;");
-    line("}}");
-  });
+  }
+  line("{});", call_of(routine_.function));
+  if (module_.counts_scans) line("++SCAN_COUNT;");
+  add_function("APART void", "", std::move(code_));
+}
+
+std::size_t Emitter::add_function(std::string_view result, std::string_view parameters,
+                                  std::string body) {
+  functions_.push_back(
+      {fmt::format("{} code{}(ENVIRONMENT{})", result, functions_.size(), parameters),
+       std::move(body), std::exchange(callees_, {})});
+  return functions_.size() - 1;
+}
+
+std::string Emitter::call_of(std::size_t function) {
+  callees_.insert(function);
+  return fmt::format("code{}(c, m, k", function);
 }
 
 void Emitter::emit_pou(const Pou& pou) {
   pou_ = &pou;
-  routine_ = {fmt::format("pou{}", routines_.size()), {}, plan_.scratch};
+  routine_ = {.frame_end = plan_.scratch};
+  outlining_ = size_of(pou.body) > kLargestBody;
   for (const auto& [name, callee] : pou.calls) {
     routine_.frame_end = std::max(routine_.frame_end, routines_.at(callee.first).frame_end);
   }
@@ -54,6 +67,8 @@ void Emitter::emit_pou(const Pou& pou) {
   std::string parameters;
   if (pou.instance_type != nullptr)
     parameters = fmt::format(", {} *s", types_.stored(*pou.instance_type));
+  part_parameters_ = parameters;
+  part_arguments_ = parameters.empty() ? "" : ", s";
   std::string closing;
   const std::string body = capture([&] {
     for (const Variable& variable : pou.variables)
@@ -64,8 +79,7 @@ void Emitter::emit_pou(const Pou& pou) {
     fail(pou.position, "one call takes over the limit of {} operations, even without its loops",
          kMaxOperations);
   }
-  line("static void {}(ENVIRONMENT{}) {{\n{}done:;\n{}}}", routine_.name, parameters, body,
-       closing);
+  routine_.function = add_function("void", parameters, body + "done:;\n" + closing);
   routines_[&pou] = routine_;
 }
 
@@ -75,16 +89,17 @@ std::string Emitter::declare_variable(const Variable& variable, std::string& clo
   const Type& type = *variable.type;
   const std::string& c_type = types_.stored(type);
   const std::string parameter = fresh('p');
-  if (type.is(Kind::open_array)) {
-    locals_[&variable] = {parameter, &type};
-    return ", open_array " + parameter;
-  }
   if (variable.storage == Storage::reference) {
+    const bool is_open = type.is(Kind::open_array);
+    // The caller marks a small variable.
     const Marking marking = type.size <= kSmallBytes ? Marking::not_needed : Marking::at_run_time;
-    locals_[&variable] = {fmt::format("(*{})", parameter), &type, marking};  // Or the caller marks.
-    return fmt::format(", {} *{}", c_type, parameter);
+    locals_[&variable] = {is_open ? parameter : fmt::format("(*{})", parameter), &type, marking};
+    std::string declaration = fmt::format(", {} {}{}", c_type, is_open ? "" : "*", parameter);
+    part_parameters_ += declaration;
+    part_arguments_ += ", " + parameter;
+    return declaration;
   }
-  const bool in_register = type.is_scalar() && !variable.address_taken;
+  const bool in_register = type.is_scalar() && !outlining_ && !variable.address_taken;
   const Place& local = locals_[&variable] =
       in_register ? Place{temporary(c_type, "0"), &type} : scratch(type);
   if (variable.section == Section::input) {

@@ -10,12 +10,13 @@
 #include "st/check/module.hpp"
 #include "st/emit/c_types.hpp"
 #include "st/emit/image_plan.hpp"
+#include "st/emit/units.hpp"
 #include "st/emit/write_set.hpp"
 
 namespace vplc::st {
 
 struct EmittedProgram {
-  std::string c_source;
+  CProgram code;
   std::uint32_t image_size = 0;
   std::vector<Position> fault_sites;
 };
@@ -32,6 +33,10 @@ class Emitter {
   /// A write of up to this size is marked once a scan, whether it happens or not. So is a write to
   /// any element of an array of up to this size.
   static constexpr std::uint32_t kSmallBytes = 256;
+
+  /// The C compiler's time grows faster than the length of a function, so a body with more nodes
+  /// than this is divided.
+  static constexpr std::uint32_t kLargestBody = 1200;
 
   /// How a write to a place gets marked.
   enum class Marking : std::uint8_t { not_needed, in_instance, in_image, at_run_time };
@@ -53,7 +58,7 @@ class Emitter {
 
   /// What callers need to know of a POU that has been written.
   struct Routine {
-    std::string name;
+    std::size_t function = 0;
     WriteSet instance_writes;
     std::uint32_t frame_end = 0;  ///< A caller's scratch space lies above that of its callees.
     std::uint64_t cost = 0;       ///< Operations in one call, apart from those in loops.
@@ -62,7 +67,11 @@ class Emitter {
   // emitter.cpp
   void emit_pou(const Pou& pou);
   std::string declare_variable(const Variable& variable, std::string& closing);
-  std::string entry_point();
+  void emit_entry();
+  /// Adds a function that calls those in `callees_`, and returns its index.
+  std::size_t add_function(std::string_view result, std::string_view parameters, std::string body);
+  /// The start of a call, up to its own arguments.
+  std::string call_of(std::size_t function);
   template <typename... Arguments>
   void line(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     fmt::format_to(std::back_inserter(code_), format, std::forward<Arguments>(arguments)...);
@@ -110,6 +119,8 @@ class Emitter {
 
   // statements.cpp
   void block(const Block& body);
+  void statements(std::span<const Statement> list);
+  void outline(std::span<const Statement> list);
   void statement(const Statement& source);
   void if_then(const Statement& source);
   void case_of(const Statement& source);
@@ -123,6 +134,7 @@ class Emitter {
   const ImagePlan& plan_;
   const CompileOptions& options_;
   CTypes types_;
+  std::vector<CFunction> functions_;
   std::string code_;
   std::vector<Position> sites_;
   std::map<const Pou*, Routine> routines_;
@@ -132,6 +144,11 @@ class Emitter {
   // Of the POU being written.
   const Pou* pou_ = nullptr;
   Routine routine_;
+  std::set<std::size_t> callees_;
+  /// Whether its statements are being divided among functions, and what each of those is passed.
+  bool outlining_ = false;
+  std::string part_parameters_;
+  std::string part_arguments_;
   std::map<const Variable*, Place> locals_;
   std::map<const Variable*, std::string> counters_;
   std::vector<std::string> loop_labels_;

@@ -9,7 +9,38 @@ constexpr std::uint64_t kOperationsPerStep = 256;
 }  // namespace
 
 void Emitter::block(const Block& body) {
-  for (const Statement& item : body) {
+  if (!outlining_) return statements(body);
+  constexpr std::uint32_t kWorthACall = 12;
+  for (std::span<const Statement> rest = body; !rest.empty();) {
+    std::size_t count = 0;
+    std::uint32_t size = 0;
+    while (count < rest.size() && !rest[count].exits &&
+           size + rest[count].size <= kLargestBody / 2) {
+      size += rest[count++].size;
+    }
+    const std::span<const Statement> run = rest.first(std::max<std::size_t>(count, 1));
+    size >= kWorthACall ? outline(run) : statements(run);
+    rest = rest.subspan(run.size());
+  }
+}
+
+/// Writes statements as a function of their own, which returns whether they met a RETURN.
+void Emitter::outline(std::span<const Statement> list) {
+  auto outer_counters = std::exchange(counters_, {});
+  auto outer_callees = std::exchange(callees_, {});
+  outlining_ = false;
+  const std::string body = capture([&] { statements(list); });
+  outlining_ = true;
+  const std::size_t part =
+      add_function("APART int", part_parameters_, body + "return 0;\ndone: return 1;\n");
+  counters_ = std::move(outer_counters);
+  callees_ = std::move(outer_callees);
+  const bool returns = std::ranges::any_of(list, &Statement::returns);
+  line("if ({}{})) {};", call_of(part), part_arguments_, returns ? "goto done" : "");
+}
+
+void Emitter::statements(std::span<const Statement> list) {
+  for (const Statement& item : list) {
     const std::uint32_t frame_top = frame_top_;
     line("{{");
     statement(item);

@@ -6,9 +6,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
-#include <csignal>
-#include <cstring>
+#include <atomic>
+#include <future>
+#include <thread>
 #include <vector>
 
 #include "base/file.hpp"
@@ -19,7 +21,7 @@ namespace {
 // There is no -march, so the code runs on any processor of its family. Fused multiplication and
 // addition would change results.
 const std::vector<std::string> kOptions{
-    "-O2",
+
     "-std=gnu11",
     "-fPIC",
     "-fwrapv",
@@ -29,6 +31,9 @@ const std::vector<std::string> kOptions{
     "-fno-trapping-math",
     "-fno-stack-protector",
     "-fno-plt",
+    "-fvisibility=hidden",
+    "-ftrack-macro-expansion=0",
+    "-fno-asynchronous-unwind-tables",
     "-w",
     "-pipe",
 #ifdef VPLC_PROGRAM_SANITIZERS
@@ -36,6 +41,9 @@ const std::vector<std::string> kOptions{
     "-fno-sanitize-recover=all",
 #endif
 };
+
+/// A program of more units than this is optimised less, which about halves the time to build it.
+constexpr std::size_t kUnitsAtFullEffort = 12;
 
 /// Returns what it printed.
 std::string run_gcc(std::vector<std::string> arguments) {
@@ -81,13 +89,29 @@ const std::string& c_compiler_identity() {
   return identity;
 }
 
-std::filesystem::path build_library(const std::string& c_source,
-                                    const std::filesystem::path& folder) {
-  const std::filesystem::path source = folder / "program.c";
+std::filesystem::path build_library(const CProgram& program, const std::filesystem::path& folder) {
+  const auto object = [&](std::size_t unit) { return folder / fmt::format("{}.o", unit); };
+  std::atomic<std::size_t> next = 0;
+  const auto compile_units = [&] {
+    for (std::size_t unit = next++; unit < program.units.size(); unit = next++) {
+      const std::filesystem::path source = object(unit).replace_extension("c");
+      write_file(source, program.header + program.units[unit]);
+      std::vector<std::string> arguments = kOptions;
+      arguments.insert(arguments.end(), {program.units.size() > kUnitsAtFullEffort ? "-O1" : "-O2",
+                                         "-c", source, "-o", object(unit)});
+      run_gcc(arguments);
+    }
+  };
+  std::vector<std::future<void>> helpers(
+      std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, program.units.size()) - 1);
+  for (std::future<void>& helper : helpers) helper = std::async(std::launch::async, compile_units);
+  compile_units();
+  for (std::future<void>& helper : helpers) helper.get();
+
   std::filesystem::path library = folder / "program.so";
-  write_file(source, c_source);
-  std::vector<std::string> arguments = kOptions;
-  arguments.insert(arguments.end(), {"-shared", "-nostdlib", source, "-lgcc", "-o", library});
+  std::vector<std::string> arguments{"-shared", "-nostdlib", "-o", library};
+  for (std::size_t unit = 0; unit < program.units.size(); ++unit) arguments.push_back(object(unit));
+  arguments.emplace_back("-lgcc");
   run_gcc(arguments);
   return library;
 }

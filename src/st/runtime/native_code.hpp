@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "st/emit/units.hpp"
 #include "st/runtime/services.hpp"
 
 namespace vplc::st {
@@ -13,7 +14,7 @@ namespace vplc::st {
 class NativeCode {
  public:
   /// An empty `cache_folder` means a private, temporary one. Throws std::runtime_error.
-  NativeCode(const std::string& c_source, const std::filesystem::path& cache_folder);
+  NativeCode(const CProgram& program, const std::filesystem::path& cache_folder);
 
   /// Returns a fault's site above its kind, which is the low byte.
   std::uint64_t scan(std::uint8_t* image, std::int64_t now_ns, std::uint8_t* marks) const {

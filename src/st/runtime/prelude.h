@@ -18,6 +18,7 @@ SCALAR(f32, float);
 SCALAR(f64, double);
 typedef __int128 i128;
 #define PACKED __attribute__((packed))
+#define APART __attribute__((noinline))
 #define INLINE static inline __attribute__((always_inline))
 
 typedef struct {
@@ -42,18 +43,17 @@ static __attribute__((noreturn, noinline, cold)) void fault(context* c, u32 kind
   __builtin_longjmp(c->escape, 1);
 }
 
-static __attribute__((noinline)) void run_scan(ENVIRONMENT);
-
-// Returns the fault's site and kind, or 0.
-u64 vplc_scan(u8* m, i64 now, u8* k, const struct vplc_services* services) {
-  context c;
-  c.steps = STEP_BUDGET;
-  c.now = now;
-  c.services = services;
-  c.fault = 0;
-  if (!__builtin_setjmp(c.escape)) run_scan(&c, m, k);
-  __builtin_memset(m + SCRATCH, 0, IMAGE_BYTES - SCRATCH);
-  return c.fault;
+// The function that the host calls. It returns the fault's site and kind, or 0.
+#define ENTRY(scan) __attribute__((visibility("default"))) \
+u64 vplc_scan(u8* m, i64 now, u8* k, const struct vplc_services* services) { \
+  context c; \
+  c.steps = STEP_BUDGET; \
+  c.now = now; \
+  c.services = services; \
+  c.fault = 0; \
+  if (!__builtin_setjmp(c.escape)) scan(&c, m, k); \
+  __builtin_memset(m + SCRATCH, 0, IMAGE_BYTES - SCRATCH); \
+  return c.fault; \
 }
 
 // Memory and its checks.

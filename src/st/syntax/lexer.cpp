@@ -171,7 +171,7 @@ class Lexer {
     if (is_word(first)) return scan_word();
     if (first == '\'' || first == '"') return scan_string();
     if (accept("%")) {
-      while (is_word(peek()) || (peek() == '.' && is_digit(peek(1)))) advance();
+      while (is_word(peek()) || (!after_dot && peek() == '.' && is_digit(peek(1)))) advance();
       return TokenKind::address;
     }
     advance(kPairs.contains(rest_.substr(0, 2)) ? 2 : 1);

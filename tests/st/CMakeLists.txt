@@ -1,0 +1,1 @@
+vplc_test(st vplc_st)
