@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include "base/bits.hpp"
 #include "record/same_bytes.hpp"
@@ -61,7 +62,7 @@ void Reference::scanned(const record::Scanned& scan, ByteView event, std::uint32
 PastScan* Reference::compare(const record::Applied& frame) {
   PastScan* scan = find_past(frame.scan);
   if (scan == nullptr) {
-    const Link link = trace_back(frame.scan);
+    const Link link = trace_back(frame.scan, chain_);
     if (link == Link::forks || link == Link::missing) {
       lose_track(frame.scan, link);
       return nullptr;
@@ -88,14 +89,14 @@ PastScan* Reference::find_past(ScanId scan) {
   return scan && past.id == scan ? &past : nullptr;
 }
 
-Reference::Link Reference::trace_back(ScanId target) {
-  chain_.clear();
+Reference::Link Reference::trace_back(ScanId target, Chain& chain) const {
+  chain.clear();
   for (ScanId scan = target;;) {
     const Reported* reported = reported_.find(key_of(scan));
     if (reported == nullptr) {
       return following_ && scan.cycle <= head_.cycle ? Link::forks : Link::missing;
     }
-    chain_.push_back(reported);
+    chain.push_back(reported);
     const ScanId previous = reported->scan.previous;
     if (starts_.contains(previous)) return Link::to_start;
     if (previous.cycle + 1 != scan.cycle) return Link::forks;
@@ -158,15 +159,17 @@ void Reference::begin_run(ScanId from, Bytes image) {
 void Reference::judge_restart(ScanId from, ByteView image) {
   // The stored state may be of a scan that no coupler applied. A run that continues a stopped one
   // names that scan's cycle. A resumed one jumps ahead, so any later scan with its values will do.
-  const Cycle released = std::max(head_.cycle, clients_.newest_seen(from.epoch).cycle);
-  const auto named = reported_.entries().lower_bound({from.cycle, Epoch::none});
-  const bool continues = from.cycle == head_.cycle ||
-                         (named != reported_.entries().end() && named->first.first == from.cycle);
-  while (head_.cycle < released ||
-         (continues ? head_.cycle < from.cycle : first_retained_difference(image) != nullptr)) {
-    const Reported* next = next_reported();
-    if (next == nullptr) break;
-    run_scan(*next);
+  Chain chain;
+  const ScanId seen = clients_.newest_seen(from.epoch);
+  if (seen.cycle > head_.cycle && trace_back(seen, chain) == Link::to_head) {
+    for (; !chain.empty(); chain.pop_back()) run_scan(*chain.back());
+  }
+  const ScanId released = head_;
+  chain = last_scans_before(from);
+  const bool continues = from.cycle == (chain.empty() ? head_ : chain.front()->scan.scan).cycle;
+  for (; !chain.empty(); chain.pop_back()) {
+    if (!continues && first_retained_difference(image) == nullptr) break;
+    run_scan(*chain.back());
   }
   const st::Tag* difference = first_retained_difference(image);
   if (difference == nullptr) return;
@@ -177,20 +180,25 @@ void Reference::judge_restart(ScanId from, ByteView image) {
     case_.found(Violation::wrong_start, "a run continued from {}, but not with its value of {}",
                 describe(head_), difference->name);
   } else {
-    case_.found(Violation::lost_count,
-                "a run started without the value of {} that cycle {} released", difference->name,
-                released);
+    case_.found(Violation::lost_count, "a run started without the value of {} that {} released",
+                difference->name, describe(released));
   }
 }
 
-const Reference::Reported* Reference::next_reported() const {
-  const Reported* next = nullptr;
-  const auto end = reported_.entries().lower_bound({head_.cycle + 2, Epoch::none});
-  for (auto entry = reported_.entries().lower_bound({head_.cycle + 1, Epoch::none}); entry != end;
-       ++entry) {
-    if (entry->second.scan.previous == head_) next = &entry->second;
+Reference::Chain Reference::last_scans_before(ScanId from) const {
+  // The ends of all branches. The one of the highest epoch is tried first.
+  std::set<ScanId> ends;
+  for (const auto& [key, reported] : reported_.entries()) {
+    if (key.first > from.cycle) break;
+    if (key.first <= head_.cycle || key.second >= from.epoch) continue;
+    ends.erase(reported.scan.previous);
+    ends.insert(reported.scan.scan);
   }
-  return next;
+  Chain chain;
+  for (auto end = ends.rbegin(); end != ends.rend(); ++end) {
+    if (trace_back(*end, chain) == Link::to_head) return chain;
+  }
+  return {};
 }
 
 const st::Tag* Reference::first_retained_difference(ByteView image) const {
@@ -258,7 +266,7 @@ void Reference::remember(const Reported& reported) {
 void Reference::finish() {
   const ScanId seen = clients_.newest_seen(Epoch{std::numeric_limits<std::uint64_t>::max()});
   if (seen.cycle > head_.cycle) {
-    const Link link = trace_back(seen);
+    const Link link = trace_back(seen, chain_);
     if (link == Link::to_head || link == Link::to_start) run_chain(link);
   }
   counts_.finish();

@@ -56,20 +56,21 @@ class Reference {
     record::Scanned scan;
   };
   enum class Link : std::uint8_t { to_head, to_start, forks, missing };
+  using Chain = std::vector<const Reported*>;
   using ScanKey = std::pair<Cycle, Epoch>;
 
   static ScanKey key_of(ScanId scan) { return {scan.cycle, scan.epoch}; }
   PastScan* find_past(ScanId scan);
-  /// Fills `chain_` with the scans that lead to `target`, newest first.
-  Link trace_back(ScanId target);
+  /// Fills `chain` with the scans that lead to `target`, newest first.
+  Link trace_back(ScanId target, Chain& chain) const;
   void run_chain(Link link);
   void lose_track(ScanId target, Link link);
   /// Follows the runs that no coupler saw, and then the one that starts after `from`.
   void begin_runs(ScanId from);
   void begin_run(ScanId from, Bytes image);
   void judge_restart(ScanId from, ByteView image);
-  /// The reported scan of the highest epoch that follows the head, if any.
-  [[nodiscard]] const Reported* next_reported() const;
+  /// The scans after the head that the run before `from` most likely ended with, newest first.
+  [[nodiscard]] Chain last_scans_before(ScanId from) const;
   [[nodiscard]] const st::Tag* first_retained_difference(ByteView image) const;
   void run_scan(const Reported& reported);
   void remember(const Reported& reported);
@@ -82,7 +83,7 @@ class Reference {
   RecyclingMap<ScanKey, Reported> reported_;
   /// The images of runs that have not joined the history yet, by the scan that they start after.
   std::map<ScanId, Bytes> starts_;
-  std::vector<const Reported*> chain_;
+  Chain chain_;
 
   /// The newest scan of the history. While `following_`, `image_` is the state after it.
   ScanId head_;
