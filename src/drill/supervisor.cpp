@@ -201,7 +201,7 @@ bool Supervisor::stop_all(std::vector<Child>& children, Duration patience) {
     while (!child.process->ended() && os::now() < deadline) os::sleep_until(os::now() + kLookEvery);
     const std::optional<int> status = child.process->ended();
     // One that has only just started dies of the signal, with nothing to lose.
-    if (status == 0 || status == W_EXITCODE(0, SIGTERM)) continue;
+    if (status && (*status == 0 || *status == W_EXITCODE(0, SIGTERM))) continue;
     say(status ? obituary(child.name, *status, child.log) : child.name + " did not stop in time");
     clean = false;
   }

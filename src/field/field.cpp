@@ -18,7 +18,8 @@ constexpr int kPriority = 70;
 /// Leaves a thread room to cover for another.
 constexpr double kFramesPerThread = 40'000;
 constexpr std::size_t kFewestThreads = 2;
-constexpr double kRingSeconds = 2;
+/// On a small machine the checker runs only when the plant leaves it time.
+constexpr double kRingSeconds = 10;
 constexpr std::size_t kSmallestRingBytes = 1 << 20;
 constexpr std::size_t kRecordedBytesPerFrame = 160;
 constexpr rlim_t kSpareDescriptors = 256;
@@ -79,7 +80,7 @@ Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& opti
   const double bytes_per_second = load.recorded_bytes_per_second / static_cast<double>(threads);
   for (std::size_t i = 0; i < threads; ++i) {
     workers_.emplace_back(rigs_, add_ring(options, bytes_per_second),
-                          Pace(load.shortest_period, i, threads));
+                          Pace(load.shortest_period, i, threads, !options.cpus.empty()));
   }
   open_ports();
   os::merge(shortfalls_, os::lock_memory());

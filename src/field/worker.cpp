@@ -7,7 +7,7 @@ namespace vplc::field {
 namespace {
 
 constexpr std::size_t kEventsAtOnce = 32;
-/// However slow the plant, a trip is acted on within a few milliseconds.
+/// However slow the plant, the workers look around as often as for this period.
 constexpr Duration kSlowestPace = std::chrono::milliseconds(32);
 
 void watch(const os::Descriptor& epoll, int descriptor, Port* port) {
@@ -28,9 +28,10 @@ os::Descriptor start_ticking(const Pace& pace) {
 
 }  // namespace
 
-Pace::Pace(Duration period, std::size_t place, std::size_t crew_size)
+Pace::Pace(Duration period, std::size_t place, std::size_t crew_size, bool own_cpus)
     : patience(std::min(period, kSlowestPace) / 10),
-      tick(patience * std::max<std::size_t>(crew_size - 1, 1)),
+      tick(own_cpus ? patience * std::max<std::size_t>(crew_size - 1, 1)
+                    : std::min(period, kSlowestPace)),
       offset(tick * place / crew_size),
       slow_answer(period / 4) {}
 

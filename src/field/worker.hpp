@@ -13,8 +13,9 @@ namespace vplc::field {
 
 /// The times that one worker goes by, all from the field's shortest period.
 struct Pace {
-  /// For the worker at `place` in a crew of `crew_size`.
-  Pace(Duration period, std::size_t place, std::size_t crew_size);
+  /// For the worker at `place` in a crew of `crew_size`. A crew that has no CPUs of its own wakes
+  /// seldom, since it takes that time from the hosts.
+  Pace(Duration period, std::size_t place, std::size_t crew_size, bool own_cpus);
 
   /// A worker that has not been seen for this long is asleep or stalled. Either way, the others
   /// look at its sockets.

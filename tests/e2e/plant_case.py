@@ -70,7 +70,8 @@ class PlantCase(unittest.TestCase):
     def status(self):
         """The lists of `vplc status`, by name."""
         status = json.loads(self.run_vplc("status", self.plant, "--json", statuses=(0, 1)).stdout)
-        return {key: {each["name"]: each for each in status[key]} for key in ("hosts", "controllers")}
+        lists = ("hosts", "controllers")
+        return {key: {each["name"]: each for each in status[key]} for key in lists}
 
     def signal_host(self, host, number):
         """Signals the process of this plant that runs that host."""

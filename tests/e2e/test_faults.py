@@ -11,7 +11,9 @@ class FaultTest(PlantCase):
         return self.drill(*options)
 
     def test_hosts_that_stop(self):
-        report = self.one_after_another("freeze:host01", "wipe:host02", "rack:rack3", "drain:host04")
+        report = self.one_after_another(
+            "freeze:host01", "wipe:host02", "rack:rack3", "drain:host04"
+        )
         self.assertGreater(report["takeovers"], 0)
 
     def test_cut_links(self):
