@@ -134,13 +134,14 @@ void Partners::need_seal(Instant now) {
     return;
   }
   sealing_since_ = now;
+  old_roster_sealed_ = new_roster_sealed_ = false;
   seal_ticket_ = copy_.context.services.draw();
   ask_for_seal(now);
 }
 
 void Partners::ask_for_seal(Instant now) {
   Context& context = copy_.context;
-  context.to_posts(context.posts_of(copy_.agreed.shared_with(copy_.ledger().roster)),
+  context.to_posts(context.posts_of(copy_.agreed.members | copy_.ledger().roster.members),
                    wire::Claim{wire::Step::commit, copy_.epoch, copy_.base, copy_.held,
                                wire::kNoSeat, seal_ticket_, context.address()});
   ask_again_at_ =
@@ -149,14 +150,16 @@ void Partners::ask_for_seal(Instant now) {
 
 void Partners::on_vote(const wire::Vote& vote, Instant arrived) {
   if (sealing_since_ == kNever || vote.ticket != seal_ticket_) return;
-  bool granted = false;
   for_each_ballot(copy_.context, vote, [&](std::size_t voter, const wire::Ballot& ballot) {
     copy_.learn_of(ballot.promised);
-    granted = granted ||
-              (ballot.verdict == wire::Verdict::granted && copy_.agreed.has(voter, ballot.life) &&
-               copy_.ledger().roster.has(voter, ballot.life));
+    if (ballot.verdict != wire::Verdict::granted) return;
+    old_roster_sealed_ = old_roster_sealed_ || copy_.agreed.has(voter, ballot.life);
+    new_roster_sealed_ = new_roster_sealed_ || copy_.ledger().roster.has(voter, ballot.life);
   });
-  if (!granted) return;
+  if (old_roster_sealed_ && new_roster_sealed_) seal(arrived);
+}
+
+void Partners::seal(Instant now) {
   copy_.rivals.clear();
   copy_.note(Milestone::sealed);
   sealing_since_ = ask_again_at_ = kNever;
@@ -165,7 +168,7 @@ void Partners::on_vote(const wire::Vote& vote, Instant arrived) {
   } else {
     learner_.reset();
   }
-  reconsider(arrived);
+  reconsider(now);
 }
 
 void Partners::on_dismissed(Life life) {

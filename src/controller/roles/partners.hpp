@@ -47,6 +47,7 @@ class Partners {
   void find_better_standby(Instant now);
   void recruit(SeatIndex seat, Instant now);
   void ask_for_seal(Instant now);
+  void seal(Instant now);
   void survey(Instant now);
 
   Copy& copy_;
@@ -56,6 +57,9 @@ class Partners {
   /// Since when the owner has been without a standby.
   Instant alone_since_;
   std::uint32_t seal_ticket_ = 0;
+  /// The heir may hold either roster, and a rescue needs all of it.
+  bool old_roster_sealed_ = false;
+  bool new_roster_sealed_ = false;
   Instant sealing_since_ = kNever;
   /// When to repeat the request for a seal or a dismissal.
   Instant ask_again_at_ = kNever;
