@@ -81,7 +81,8 @@ void Link::await_ack(Instant now) {
   // A copy that is proving itself gets no second try in time.
   const Duration unhurried =
       steady_scans_ > 0 ? timing.suspicion : std::min(timing.suspicion, timing.patience / 2);
-  next_at_ = now + (paired() ? timing.record_retry : std::max(unhurried, now - silent_since_));
+  const Duration backed_off = std::clamp(now - silent_since_, unhurried, timing.abandonment);
+  next_at_ = now + (paired() ? timing.record_retry : backed_off);
 }
 
 bool Link::on_ack(const wire::Ack& ack, Instant arrived) {

@@ -172,6 +172,10 @@ void Partners::seal(Instant now) {
 }
 
 void Partners::on_dismissed(Life life) {
+  if (!standby_ && copy_.rivals.only(life)) {
+    learner_.reset();
+    return seal(copy_.context.now());
+  }
   if (!replacing() || standby_->peer().life != life) return;
   copy_.rivals.remove(life);
   standby_ = std::exchange(learner_, std::nullopt);
