@@ -48,7 +48,11 @@ void Samples::on_answer(const wire::Answer& answer, Cycle cycle, Instant arrived
     return entries(witness.life);
   }
   Sample& sample = segments_[answer.post];
-  if (answer.clock == sample.clock && answer.sampled <= sample.sampled) return;
+  // Readings of two clocks have no order. While one is heard, the other is from before a reboot.
+  if (answer.clock == sample.clock ? answer.sampled <= sample.sampled
+                                   : is_recent(sample, arrived)) {
+    return;
+  }
 
   const std::uint32_t first = context_.voters_at(answer.post).offset;
   std::array<Life, kMaxCouplersPerSegment> lives{};
@@ -64,6 +68,10 @@ void Samples::on_answer(const wire::Answer& answer, Cycle cycle, Instant arrived
   sample.present = answer.present;
   sample.lives = lives;
   sample.entries.assign(answer.entries.begin(), answer.entries.end());
+}
+
+bool Samples::is_recent(const Sample& sample, Instant now) const {
+  return sample.arrived > now - context_.timing.period * std::int64_t{kOldestAnswerCycles};
 }
 
 void Samples::forgive() {
@@ -128,8 +136,7 @@ Samples::Taken Samples::take(Image& image, Instant now) const {
     const Sample& sample = segments_[post];
     const bool unused =
         sample.clock != ledger.clocks[post] || sample.sampled > ledger.sampled[post];
-    const bool recent = sample.arrived > now - context_.timing.period * kOldestAnswerCycles;
-    if (unused && recent) taken.refreshed |= take_sample(image, post);
+    if (unused && is_recent(sample, now)) taken.refreshed |= take_sample(image, post);
   }
   taken.valid = taken.refreshed;
   for (const std::size_t coupler : Bits((bit(validity_.size()) - 1) & ~taken.refreshed)) {

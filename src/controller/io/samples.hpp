@@ -45,6 +45,7 @@ class Samples {
     std::uint32_t unanswered = 0;
   };
 
+  [[nodiscard]] bool is_recent(const Sample& sample, Instant now) const;
   [[nodiscard]] std::uint64_t take_sample(Image& image, wire::PostIndex post) const;
   void age(Image& image, std::size_t coupler) const;
   [[nodiscard]] SeatIndex best_witness(SeatIndex partner) const;
