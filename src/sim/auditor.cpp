@@ -20,7 +20,8 @@ Auditor::Auditor(const Setup& setup, Timeline& timeline)
       subjects_(
           verify::subjects_of(setup.plant, setup.programs, {"Produced", "BatchTarget", "Digest"})),
       checker_(subjects_, {.watchdog_grace = std::chrono::microseconds(1)}),
-      released_(subjects_.size()) {}
+      released_(subjects_.size()),
+      confirmed_(subjects_.size()) {}
 
 void Auditor::reached(std::uint32_t host, std::uint32_t controller, controller::Milestone milestone,
                       wire::ScanId where) {
@@ -42,6 +43,11 @@ void Auditor::read(const verify::ClientRead& answer, wire::Cycle released_before
     const std::uint32_t id = setup_.plant.controllers[answer.controller].id;
     if (!endings_.contains({id, answer.scan.cycle})) checker_.tell(answer);
   });
+}
+
+void Auditor::resumed(std::uint32_t controller, wire::Cycle cycle) {
+  ++resumes_;
+  require(!disks_sound_ || cycle >= confirmed_[controller], "a resume lost a confirmed write");
 }
 
 bool Auditor::require(bool condition, std::string_view failure) {

@@ -34,8 +34,15 @@ class Auditor {
 
   /// `released_before` is what `last_released` gave when the client asked.
   void read(const verify::ClientRead& answer, wire::Cycle released_before);
-  /// How often an operator has been allowed to go back to an older state.
-  std::uint32_t resumes = 0;
+  /// A write was confirmed as being on disk, in this cycle.
+  void confirmed(std::uint32_t controller, wire::Cycle cycle) {
+    confirmed_[controller] = std::max(confirmed_[controller], cycle);
+  }
+  /// A disk has lost what it had confirmed.
+  void excuse_lost_writes() { disks_sound_ = false; }
+  /// An operator restarted the controller from this cycle's state.
+  void resumed(std::uint32_t controller, wire::Cycle cycle);
+  [[nodiscard]] std::uint32_t resumes() const { return resumes_; }
 
   /// Notes `failure` unless `condition` holds, and returns the condition.
   bool require(bool condition, std::string_view failure);
@@ -50,6 +57,9 @@ class Auditor {
   verify::Checker checker_;
   std::array<std::uint64_t, controller::kMilestones> milestones_{};
   std::vector<wire::Cycle> released_;
+  std::vector<wire::Cycle> confirmed_;
+  bool disks_sound_ = true;
+  std::uint32_t resumes_ = 0;
   /// The last scans of runs that ended cleanly, by controller id.
   std::set<std::pair<std::uint32_t, wire::Cycle>> endings_;
   std::vector<std::string> failures_;

@@ -42,7 +42,6 @@ Client::Client(World& world, std::uint32_t controller)
 void Client::begin() {
   if (stopping_) return;
   operation_ = random_.chance(0.5) ? draw_write() : Operation{};
-  resumes_before_ = world_.auditor().resumes;
   // A deposed copy is only found out by a client that asks it.
   if (random_.chance(0.3)) seat_ = random_.below(described_.seats.size());
   attempt();
@@ -54,6 +53,7 @@ Client::Operation Client::draw_write() {
   for (std::uint8_t& byte : value) byte = static_cast<std::uint8_t>(random_.next());
   Operation write{random_.next() | 1};
   wire::append_patch(write.patches, {.offset = target.offset, .bytes = value});
+  writes_.push_back({{controller_, write.patches}, world_.auditor().resumes()});
   return write;
 }
 
@@ -91,21 +91,20 @@ void Client::retry() {
 void Client::complete(const Request& request) {
   ++attempt_;
   if (request.kind == Request::Kind::write) {
-    // A resume may restore the write with a scan that was never released, which no checker sees.
-    const bool traceable = resumes_before_ == world_.auditor().resumes;
-    world_.auditor().checker().tell(
-        verify::ClientWrite{controller_, request.bytes, traceable ? request.scan : wire::ScanId{}});
+    writes_.back().told.confirmed = request.scan;
+    world_.auditor().confirmed(controller_, request.scan.cycle);
   }
   operation_.reset();
   world_.timeline().after(between(random_, {}, 4 * described_.period), [this] { begin(); });
 }
 
-void Client::abandon() {
-  if (operation_ && operation_->id != 0) {
-    world_.auditor().checker().tell(verify::ClientWrite{controller_, operation_->patches});
+void Client::report() {
+  // A resume may restore writes with scans that no coupler applied, which the checker cannot trace.
+  const std::uint32_t resumes = world_.auditor().resumes();
+  for (Write& write : writes_) {
+    if (write.resumes_before != resumes) write.told.confirmed = {};
+    world_.auditor().checker().tell(write.told);
   }
-  operation_.reset();
-  ++attempt_;
 }
 
 std::optional<std::uint32_t> read_tag(World& world, std::uint32_t controller,

@@ -15,14 +15,19 @@ class Client {
   /// Starts no further operation.
   void stop() { stopping_ = true; }
   [[nodiscard]] bool idle() const { return !operation_; }
-  /// Tells the checker of a write that is still unconfirmed.
-  void abandon();
+  /// Tells the checker of its writes. Call once, at the end.
+  void report();
 
  private:
   struct Operation {
     /// 0 for a read.
     std::uint64_t id = 0;
     Bytes patches;
+  };
+
+  struct Write {
+    verify::ClientWrite told;
+    std::uint32_t resumes_before = 0;
   };
 
   void begin();
@@ -42,7 +47,7 @@ class Client {
   std::size_t seat_ = 0;
   /// Numbers the attempts, so that the answer to one that was given up starts nothing.
   std::uint64_t attempt_ = 0;
-  std::uint32_t resumes_before_ = 0;
+  std::vector<Write> writes_;
   bool stopping_ = false;
 };
 

@@ -67,7 +67,7 @@ class Storm {
   Disk::Contents backup_;
   /// Copies that were destroyed, or that are about to be.
   std::uint32_t losses_ = 0;
-  bool only_clean_stops_ = true;
+  bool disks_sound_ = true;
   bool raging_ = true;
 };
 
@@ -90,7 +90,8 @@ void Storm::revive(std::uint32_t host) {
     } else {
       target.disk().replace(fate == 0 ? Disk::Contents() : backup_);
     }
-    only_clean_stops_ = false;
+    disks_sound_ = false;
+    world_.auditor().excuse_lost_writes();
   }
   target.start();
 }
@@ -163,7 +164,7 @@ void Storm::reboot_cabinets(std::uint32_t /*host*/) {
 void Storm::spoil_disk(std::uint32_t host) {
   Disk& disk = world_.host(host).disk();
   random_.chance(0.5) ? disk.fill() : disk.set_delay(500ms);
-  only_clean_stops_ = false;
+  disks_sound_ = false;
 }
 
 void Storm::skew_clock(std::uint32_t host) {
@@ -238,7 +239,7 @@ void Storm::stop_plant() {
     for (std::uint32_t i = 0; i < world_.controller_count(); ++i) world_.machine(i).reboot();
   }
   if (random_.chance(0.5)) backup_ = world_.host(frail_).disk().contents();
-  if (!only_clean_stops_) losses_ += 2;
+  if (!disks_sound_) losses_ += 2;
 }
 
 void Storm::calm() {

@@ -65,7 +65,7 @@ void Trial::count_pulses() {
 }
 
 verify::Report Trial::finish() {
-  for (Client& client : clients_) client.abandon();
+  for (Client& client : clients_) client.report();
   verify::Report report = world.auditor().finish();
   const verify::PeriodReport& timing = report.periods.at(0);
   if (deadlines_ && !timing.worst.empty()) {

@@ -145,9 +145,12 @@ bool World::resume(std::uint32_t controller) {
                            .controllers = {controller},
                            .may_lose_state = true};
   auditor_.checker().tell(permission);
-  ++auditor_.resumes;
   const Call restart{controller,
-                     [](auto& request) { request.kind = controller::Request::Kind::restart; }, 3s};
+                     [](auto& request) { request.kind = controller::Request::Kind::restart; }, 3s,
+                     [&](Outcome outcome, const controller::Request& request) {
+                       if (outcome == Outcome::done)
+                         auditor_.resumed(controller, request.scan.cycle);
+                     }};
   const auto starts_at = [&](std::uint32_t seat_host) {
     return hosts_[seat_host]->up() && call(seat_host, restart) == Outcome::done;
   };
