@@ -30,7 +30,7 @@ os::Descriptor start_ticking(const Pace& pace) {
 
 Pace::Pace(Duration period, std::size_t place, std::size_t crew_size, bool own_cpus)
     : patience(std::min(period, kSlowestPace) / 10),
-      tick(own_cpus ? patience * std::max<std::size_t>(crew_size - 1, 1)
+      tick(own_cpus ? patience * std::max<Duration::rep>(crew_size - 1, 1)
                     : std::min(period, kSlowestPace)),
       offset(tick * place / crew_size),
       slow_answer(period / 4) {}
