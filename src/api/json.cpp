@@ -105,8 +105,13 @@ Reply read_reply(const Json& json) {
 
 template <typename Value>
 std::optional<Value> decode(std::string_view text, auto&& read) {
+  // The library would cast a fraction or a huge number to an integer unchecked. No answer has one.
+  const auto blank_floats = [](int /*depth*/, Json::parse_event_t /*event*/, Json& parsed) {
+    if (parsed.is_number_float()) parsed = nullptr;
+    return true;
+  };
   try {
-    return read(Json::parse(text));
+    return read(Json::parse(text, blank_floats));
   } catch (const Json::exception&) {
     return std::nullopt;
   }

@@ -147,7 +147,7 @@ TEST(RateLimit, AdmitsASecondsWorthAtOnceAndThenItsRate) {
 }
 
 TEST(Json, AnswersOfAnotherShapeAreNotTaken) {
-  for (const char* text : {"", "[]", "<html>", R"({"result":"done","cycle":"x"})"}) {
+  for (const char* text : {"", "[]", "<html>", R"({"result":"done","cycle":1e30})"}) {
     EXPECT_FALSE(decode_reply(text) || decode_report(text)) << text;
   }
   EXPECT_EQ(decode_reply(R"({"result":"new"})")->result, Result::unknown);
