@@ -18,9 +18,10 @@
 //
 //     Produced == Tally::produced when that scan's sample was taken
 //
-// plus, if the model has been started afresh, the last value seen from each earlier one. A machine
-// makes at most one unit in kPeriodsPerUnit periods and none at its safe values, so the tally is
-// never behind `Produced`, and at most 1 ahead of it.
+// plus, if the model has been started afresh, the last value seen from each earlier one. A sample
+// older than one already counted changes nothing. A machine makes at most one unit in
+// kPeriodsPerUnit periods and none at its safe values, so the tally is never behind `Produced`, and
+// at most 1 ahead of it.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,3 @@
-#include <regex>
-
 #include "plant/scratch.hpp"
 
 namespace vplc::plant {
@@ -78,7 +76,8 @@ TEST_F(Load, ReadsPinnedHostsAndTuning) {
 }
 
 TEST_F(Load, ReadsAFileSavedOnWindows) {
-  const std::string text = std::regex_replace(kDescription, std::regex("\n"), "\r\n");
+  std::string text;
+  for (const char each : kDescription) text += each == '\n' ? "\r\n" : std::string(1, each);
   EXPECT_EQ(described("\xEF\xBB\xBF" + text).controllers[0].io.couplers.size(), 3U);
 }
 

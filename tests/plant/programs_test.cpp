@@ -119,6 +119,21 @@ TEST_P(Machine, KeepsItsCountThroughAWarmRestartAndAFieldRestart) {
   expect_all_counted_and_unharmed(earlier);
 }
 
+TEST_P(Machine, DoesNotTakeALateSampleForARestartedCounter) {
+  for (std::uint64_t units = 0; units < 12; ++units) {
+    model::State before;
+    while (trial_->machine.tally.produced == units) {
+      before = trial_->machine;
+      run(1);
+    }
+    scan();
+    std::swap(before, trial_->machine);
+    for (int late = 0; late < 3; ++late) scan();
+    std::swap(before, trial_->machine);
+  }
+  expect_all_counted_and_unharmed();
+}
+
 TEST_P(Machine, IsDamagedByStuckOrWrongOutputs) {
   run(500);
   Bytes outputs = scan();

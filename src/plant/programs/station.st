@@ -59,7 +59,10 @@ VAR_OUTPUT
     Measurement : DINT;
     Ready : BOOL;
 END_VAR
-VAR Clock : TON; END_VAR
+VAR
+    Clock : TON;
+    ScansBehind : DINT;
+END_VAR
 VAR_TEMP
     Counter, Entry : UDINT;
     Index : DINT;
@@ -84,10 +87,15 @@ END_VAR
     Measurement := UINT_TO_DINT(Inputs[2]);
     Ready := Inputs[3] <> 0;
 
-    (* A counter that went back belongs to a coupler that has started again from zero. *)
+    (* A counter that went back is a sample that arrived late or, if it stays back, a coupler that
+       has started again from zero. The machine waits until it is clear which. *)
     Counter := UINT_TO_UDINT(Inputs[0]) + UINT_TO_UDINT(Inputs[1]) * 65536;
-    IF Counter < LastCounter THEN
+    ScansBehind := SEL(Counter < LastCounter, 0, ScansBehind + 1);
+    IF ScansBehind > 8 THEN
         LastCounter := 0;
+    ELSIF ScansBehind > 0 THEN
+        Online := FALSE;
+        RETURN;
     END_IF;
     Produced := LINT_TO_DINT(MIN(DINT_TO_LINT(Produced) + UDINT_TO_LINT(Counter - LastCounter),
                                  2147483647));

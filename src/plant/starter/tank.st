@@ -8,6 +8,8 @@ VAR
     PumpFlow AT %QW0 : INT;         (* 0 to 300. *)
     Enable AT %QX2.0 : BOOL;
     Outlet AT %QX2.1 : BOOL;
+
+    Restarted : TON;
 END_VAR
 VAR RETAIN
     Setpoint : INT := 16000;
@@ -18,11 +20,12 @@ END_VAR
     PumpFlow := DINT_TO_INT(LIMIT(0, (INT_TO_DINT(Setpoint) - INT_TO_DINT(Level)) / 16, 300));
     Outlet := Level > 8000;
 
-    IF Online THEN
-        (* A counter that went back has started again from zero. *)
-        IF Batches < LastBatches THEN
-            LastBatches := 0;
-        END_IF;
+    (* A counter that goes back and stays there has started again from zero. *)
+    Restarted(IN := Online AND Batches < LastBatches, PT := T#400ms);
+    IF Restarted.Q THEN
+        LastBatches := 0;
+    END_IF;
+    IF Online AND Batches >= LastBatches THEN
         Produced := Produced + UDINT_TO_DINT(Batches - LastBatches);
         LastBatches := Batches;
     END_IF;
