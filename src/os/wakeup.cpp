@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
@@ -10,17 +11,25 @@
 
 namespace vplc::os {
 
-Wakeup::Wakeup() : event_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {}
+Wakeup::Wakeup()
+    : event_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      timer_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")) {}
 
 void Wakeup::ring() const {
   eventfd_write(event_.get(), 1);
 }
 
 bool Wakeup::wait(Instant deadline, int watched) const {
-  std::array<pollfd, 2> sources{{{watched, POLLIN, 0}, {event_.get(), POLLIN, 0}}};
-  const Instant present = now();
-  const timespec timeout = to_timespec(std::max(deadline, present) - present);
-  ppoll(sources.data(), sources.size(), deadline == kNever ? nullptr : &timeout, nullptr);
+  if (deadline != armed_) {
+    // Zero disarms the timer. Setting it also forgets that it has expired.
+    const Duration expiry = std::max(deadline.time_since_epoch(), Duration(1));
+    const itimerspec setting{.it_value = deadline == kNever ? timespec{} : to_timespec(expiry)};
+    timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+    armed_ = deadline;
+  }
+  std::array<pollfd, 3> sources{
+      {{watched, POLLIN, 0}, {event_.get(), POLLIN, 0}, {timer_.get(), POLLIN, 0}}};
+  poll(sources.data(), sources.size(), -1);
   eventfd_t rings = 0;
   if (sources[1].revents != 0) eventfd_read(event_.get(), &rings);
   return sources[0].revents != 0;

@@ -13,11 +13,14 @@ class Wakeup {
   /// Ends the present or next `wait`. Never blocks. Safe in any thread and in a signal handler.
   void ring() const;
 
-  /// One system call, unless it was rung. Returns whether `watched` is readable. May return early.
+  /// For one thread. Returns whether `watched` is readable. May return early.
   bool wait(Instant deadline, int watched = -1) const;
 
  private:
   Descriptor event_;
+  /// It stays armed between waits, because setting a timer is dear in a virtual machine.
+  Descriptor timer_;
+  mutable Instant armed_ = kNever;
 };
 
 }  // namespace vplc::os
