@@ -15,9 +15,9 @@
 namespace vplc::verify {
 namespace {
 
-/// Ten scans of a 2 ms controller then run while its image is in cache.
-constexpr Duration kPassInterval = std::chrono::milliseconds(20);
-constexpr int kPassesPerSweep = 25;
+/// Twenty-five scans of a 2 ms controller then run while its image is in cache.
+constexpr Duration kPassInterval = std::chrono::milliseconds(50);
+constexpr int kPassesPerSweep = 10;
 /// How long the field gets, after the end of a run, to write what happened before it.
 constexpr Duration kSettling = std::chrono::milliseconds(100);
 
@@ -67,14 +67,14 @@ class Monitor::Workings {
     if (options.keep != Keep::nothing)
       record::write_names(options.keep_folder, record::names_of(plant));
     for (std::size_t shard = 0; shard < options.threads; ++shard) {
-      std::unordered_set<std::uint32_t> ids;
+      std::vector<std::uint32_t> ids;
       std::vector<Subject> subjects;
       for (std::size_t index = 0; index < shard_of_.size(); ++index) {
         if (shard_of_[index] != shard) continue;
-        ids.insert(plant.controllers[index].id);
+        ids.push_back(plant.controllers[index].id);
         if (options.check) subjects.push_back(subjects_[index]);
       }
-      shards_.emplace_back(shared_, shard, std::move(ids), std::move(subjects));
+      shards_.emplace_back(shared_, shard, ids, std::move(subjects));
     }
     for (Shard& shard : shards_) {
       threads_.push_back(std::async(std::launch::async, [this, &shard] { follow(shard); }));

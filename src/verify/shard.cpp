@@ -6,15 +6,16 @@
 
 namespace vplc::verify {
 
-Shard::Shard(Shared& shared, std::size_t index, std::unordered_set<std::uint32_t> controllers,
+Shard::Shard(Shared& shared, std::size_t index, std::span<const std::uint32_t> controllers,
              std::vector<Subject> subjects)
     : shared_(shared),
       index_(index),
-      controllers_(std::move(controllers)),
       subjects_(std::move(subjects)),
       checker_(subjects_, {shared.start}),
       keeper_(shared.options, shared.offered_bytes),
-      rings_(shared.rings.list()) {}
+      rings_(shared.rings.list()) {
+  for (const std::uint32_t id : controllers) batches_.try_emplace(id);
+}
 
 void Shard::pass(Instant now) {
   // A host reports a scan before it sends it. So if the field's rings are measured first, and the
@@ -25,9 +26,13 @@ void Shard::pass(Instant now) {
   add_readings(record::Role::host, readings);
 
   const bool fault = deliver_messages();
-  for (const Reading& reading : readings) read(reading);
   const Progress before = checker_.progress();
-  checker_.check();
+  for (const Reading& reading : readings) read(reading);
+  // One controller at a time, so that its events, its records and its image stay in cache.
+  for (auto& [id, batches] : batches_) {
+    judge(batches);
+    batches.clear();
+  }
   const Progress after = checker_.progress();
   keeper_.end_pass(now,
                    fault || after.misses > before.misses || after.violations > before.violations);
@@ -53,8 +58,8 @@ void Shard::read(const Reading& reading) {
       const record::Batch batch{source, controller, ring.bytes_of(number)};
       checker_.feed(batch);
       if (index_ == 0) keeper_.add(batch);
-    } else if (controllers_.contains(controller)) {
-      take({source, controller, ring.bytes_of(number)});
+    } else if (const auto own = batches_.find(controller); own != batches_.end()) {
+      own->second.push_back({source, controller, ring.bytes_of(number)});
     }
   }
   if (const std::uint64_t dropped = reading.ring->take_dropped()) {
@@ -64,6 +69,17 @@ void Shard::read(const Reading& reading) {
     take({source, record::kNoController, writer.written()});
     events_lost_ += dropped;
   }
+}
+
+void Shard::judge(std::span<const record::Batch> batches) {
+  // Other cores wrote these bytes. Asking for all of them at once overlaps the waits.
+  constexpr std::size_t kCacheLine = 64;
+  for (const record::Batch& batch : batches) {
+    for (std::size_t at = 0; at < batch.bytes.size(); at += kCacheLine)
+      __builtin_prefetch(&batch.bytes[at]);
+  }
+  for (const record::Batch& batch : batches) take(batch);
+  checker_.check();
 }
 
 void Shard::take(const record::Batch& batch) {

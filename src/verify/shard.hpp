@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_set>
+#include <unordered_map>
 #include <variant>
 
 #include "verify/keeper.hpp"
@@ -21,7 +21,7 @@ class Shard {
   };
 
   /// `subjects` is empty if the controllers' events are only to be kept.
-  Shard(Shared& shared, std::size_t index, std::unordered_set<std::uint32_t> controllers,
+  Shard(Shared& shared, std::size_t index, std::span<const std::uint32_t> controllers,
         std::vector<Subject> subjects);
 
   /// Reads what the rings hold now, and judges and keeps it.
@@ -40,13 +40,15 @@ class Shard {
 
   void add_readings(record::Role role, std::vector<Reading>& readings);
   void read(const Reading& reading);
+  void judge(std::span<const record::Batch> batches);
   void take(const record::Batch& batch);
   /// Returns whether one of them was a fault.
   bool deliver_messages();
 
   Shared& shared_;
   std::size_t index_;
-  std::unordered_set<std::uint32_t> controllers_;
+  /// For each of its controllers, by id, the batches of this pass. They point into the rings.
+  std::unordered_map<std::uint32_t, std::vector<record::Batch>> batches_;
   std::vector<Subject> subjects_;
   Checker checker_;
   Keeper keeper_;

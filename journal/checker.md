@@ -1,0 +1,74 @@
+# The checker
+
+## The problem
+
+The promises are about what couplers apply, at 126,500 scans and 1.9 million coupler-cycles a second.
+Sampling would miss the one wrong output that a takeover can cause. The hosts are the thing under
+test, and get killed in mid-write, so their account cannot be the record. The same rules have to
+judge a live drill, a recording from several machines and a simulated history, or the three would
+drift apart.
+
+## Whose word counts
+
+A coupler's record says what was applied, and which samples were sent. It cannot say which sample a
+scan used, since two copies may compute one cycle from different ones. So hosts report each scan's
+input image and its predecessor, and the checker holds that report against the samples.
+
+The reference could run each scan as it is reported, but would then need a copy of the image at every
+takeover, to undo the scans that lose. It runs a scan only when a coupler applies it or a descendant.
+A discarded scan costs nothing, and one image for each controller is enough. A segment may lag the
+others, so the outputs of the last few scans are kept.
+
+A wrong input is reported once, and the reference then goes on from the host's image. Otherwise it
+would also show as a wrong output in every later scan. The planted faults hold the checker to this:
+each must give its own violation and no other.
+
+## Getting events out of a process that may be killed
+
+These were weighed, and only the last was built.
+
+| Way | Why not |
+|---|---|
+| A pipe or socket | A system call on the scan path, and it blocks or loses when the reader lags |
+| A buffer in the process, with a thread that drains it | A kill loses the newest scans, which are the ones that matter |
+| A shared ring for each pair of writer and checker thread | Writers would have to know how the checker shares out its work |
+| A shared ring for each writer, with an index apart from the bytes | Chosen. A checker thread reads 16 bytes of each batch that is not its own |
+
+Rings have no common order, and a frame must not be judged before its scan is known. No timestamp is
+needed: a host reports a scan before it sends it. A pass notes how far the field's rings reach, then
+lists and measures the hosts', and only then reads.
+
+A full ring drops the batch and counts it, and the verdict is then `broken` with each promise "not
+shown". That happened in a drill on 32 cores with a load average near 200. The checker reported the
+loss, and no false violation.
+
+## What it costs
+
+Measured with `perf` on the checker's six threads, in live drills of a tenth of the reference load
+(60 controllers, 12,650 scans a second), on a 32-core VM whose load average was 40 to 65. The reference
+programs took 31 to 40 µs a scan. The table has everything else.
+
+| Version | µs a scan, in each run |
+|---|---|
+| Batches fed in ring order, a pass every 20 ms | 17.8, 17.6 |
+| Batches gathered by controller and prefetched | 16.2, 14.8, 19.9, 20.0, 13.7, 11.8 |
+| The same, a pass every 50 ms | 11.8, 10.8 |
+
+The guess beforehand was 2 µs. The profile is flat: no function outside the programs has more than 3%.
+Gathering by controller gained less than the noise. The longer pass was better in both pairs of runs,
+which suggests that the cost is caches gone cold between passes, and waking up. A shorter pass buys
+nothing, since no one waits for the verdict, so 50 ms was kept.
+
+## Wrong guesses
+
+- **Held inputs.** The first version compared a silent coupler's inputs with the previous input
+  image. A program may write to its own `%I`, so they are now compared with the reference's image.
+- **Released means applied.** Couplers that are set to stay safe apply nothing, while clients go on
+  writing. The simulator (storm, seed 418) reported a confirmed write as lost because the reference
+  had never run its scan. Scans that clients saw now join the history, which also made the check of a
+  restart stricter.
+- **The highest epoch wins.** The same seed then failed again. Walking forward to a restart, the
+  checker took the child of the highest epoch, which was a deposed copy's dead end: a rescue can
+  continue a scan of an older epoch. It now walks back from the end of each branch.
+- **A fault excuses what overlaps it.** That would excuse a controller that never comes back. An
+  excuse now runs out 5 s after the fault.
