@@ -95,7 +95,7 @@ std::string explanation_of(const Gap& gap) {
   std::vector<std::string> parts;
   if (gap.cycle == 0) parts.emplace_back("no output until the end");
   if (gap.takeover) parts.emplace_back("takeover");
-  if (!gap.fault.empty()) parts.push_back("during " + gap.fault);
+  if (!gap.fault.empty()) parts.push_back("near the fault " + gap.fault);
   if (gap.field_stalled) parts.emplace_back("the field stalled");
 
   std::vector<StageTime> stages = gap.stages;
