@@ -1,0 +1,116 @@
+/* What a copy does for another: as standby, heir or learner, and when asked to give up. */
+
+hidden byte standing, is_newest
+
+inline acknowledge(c, owner) {
+  if
+  :: OWNS(owner, EPOCH(message)) && copy[owner].held == copy[c].held &&
+     (!HAS(copy[owner].paired, copy[c].life) || copy[c].base == EPOCH(message)) ->
+     copy[owner].acknowledged = copy[owner].acknowledged | BIT(copy[c].life)
+  :: else
+  fi
+}
+
+inline note_protection(c, owner) {
+  is_newest = OWNS(owner, EPOCH(message)) && WITHIN(ROSTER(owner) | ROSTER(c), powered) &&
+              WITHIN(copy[owner].old_roster, powered) && !SEVERAL(copy[owner].rivals);
+  for (i : 0 .. SEATS - 1) { is_newest = is_newest && copy[i].base <= EPOCH(message) };
+  protected = protected || is_newest
+}
+
+/* A copy follows the owner in `message` even if it cannot apply the changes. */
+#define MAY_BE_BEHIND(c) (SUBJECT(message) != copy[c].held)
+
+inline follow(c) {
+  printf("seat %d follows epoch %d\n", c, EPOCH(message));
+  enter(c, FOLLOWING);
+  copy[c].adopted = copy[c].adopted && copy[c].followed == EPOCH(message);
+  copy[c].followed = EPOCH(message);
+  copy[c].epoch = MAX(copy[c].epoch, EPOCH(message));
+  copy[c].rivals = BIT(FROM(message))
+}
+
+inline take_scan(c) {
+  printf("seat %d takes scan %d, with standing %d for life %d\n",
+         c, SUBJECT(message), DETAIL(message), TO(message));
+  copy[c].adopted = true;
+  copy[c].old_roster = 0;
+  standing = (TO(message) == copy[c].life || !KEEPS(standing_for_life) -> DETAIL(message) : LEARNER);
+  if
+  :: standing == LEARNER && copy[c].held != SUBJECT(message) && KEEPS(learner_loses_base) ->
+     copy[c].base = 0
+  :: else
+  fi;
+  copy[c].held = SUBJECT(message);
+  scan[copy[c].held].shared = true;
+  peer = SEAT_OF_LIFE(FROM(message));
+  if
+  :: standing >= PAIRED && copy[c].base != EPOCH(message) ->
+     copy[c].base = EPOCH(message);
+     note_protection(c, peer)
+  :: else
+  fi;
+  acknowledge(c, peer);
+  if
+  :: standing == PAIRED_TO_RELEASE -> SEND(FRAME_OF(EPOCH(message), copy[c].held, ROSTER(c), NO_SEAT))
+  :: else
+  fi
+}
+
+/* Takes the handover in `message`. */
+inline take_over(c) {
+  printf("seat %d is offered epoch %d\n", c, DETAIL(message));
+  if
+  :: copy[c].role == FOLLOWING && copy[c].base == EPOCH(message) && copy[c].held == SUBJECT(message) ->
+     own_epoch(c, DETAIL(message));
+     copy[c].paired = copy[c].rivals;
+     copy[c].acknowledged = (KEEPS(wait_after_swap) -> 0 : copy[c].rivals)
+  :: else
+  fi
+}
+
+/* The lives that gave up, which only a broken variant looks back on. */
+short gave_up;
+
+inline start_afresh(c) {
+  enter(c, FOLLOWING);
+  copy[c].life = copy[c].life + 3;
+  copy[c].held = 0;
+  copy[c].adopted = false;
+  copy[c].base = 0;
+  copy[c].followed = 0;
+  copy[c].epoch = 0;
+  copy[c].rivals = 0;
+  copy[c].old_roster = 0
+}
+
+inline restart(c) {
+  printf("seat %d restarts\n", c);
+  start_afresh(c);
+  used.restarts++;
+  protected = false
+}
+
+#define RANK(base, epoch) ((base) * 8 + (epoch))
+#define OUTRANKS(m, c) \
+  (RANK(SUBJECT(m), EPOCH(m)) >= \
+   RANK(copy[c].base, (IS_CLAIMING(c) -> copy[c].epoch : copy[c].followed)))
+
+/* Answers the request in `message`. Its confirmation stays in the network, so it is never repeated. */
+inline answer_dismissal(c) {
+  printf("life %d is asked by life %d, of base %d and epoch %d, to give up\n",
+         TO(message), FROM(message), SUBJECT(message), EPOCH(message));
+  if
+  :: TO(message) == copy[c].life && used.dismissals < DISMISSALS &&
+     (copy[c].rivals == BIT(FROM(message)) || !KEEPS(only_rival)) &&
+     (OUTRANKS(message, c) || !KEEPS(dismissal_rank)) ->
+     start_afresh(c);
+     used.dismissals++;
+     gave_up = (KEEPS(dismissed_by_asker) -> 0 : gave_up | BIT(TO(message)));
+     protected = protected && DETAIL(message);
+     SEND(DISMISSED_OF(FROM(message), TO(message)))
+  :: HAS(gave_up, TO(message)) || (TO(message) != copy[c].life && !KEEPS(dismissed_by_life)) ->
+     SEND(DISMISSED_OF(FROM(message), TO(message)))
+  :: else
+  fi
+}

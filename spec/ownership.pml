@@ -1,0 +1,119 @@
+/* Who owns one controller: the rules of docs/protocol.md, for Spin. docs/model.md says what the
+ * model leaves out, and scripts/model-check runs it.
+ *
+ * There are no timers. Whatever a timer would start may start at any moment, so the search covers
+ * every timing. A frozen or dead host is one that takes no more steps. */
+
+#include "parameters.pml"
+#include "state.pml"
+#include "promises.pml"
+#include "network.pml"
+#include "voter.pml"
+#include "follower.pml"
+#include "claimant.pml"
+#include "owner.pml"
+
+/* Runs after each step of a host. A copy repeats its messages until they are answered, so what it
+ * sends follows from its state. */
+inline send_all() {
+  for (sender : 0 .. SEATS - 1) {
+    if
+    :: copy[sender].role == OWNING -> send_as_owner(sender)
+    :: IS_CLAIMING(sender) -> send_as_claimant(sender)
+    :: else
+    fi
+  }
+}
+
+proctype host(byte c) {
+  do
+  :: atomic {
+       if
+       RECEIVE_ANY(MATTERS_TO_COPY, c)
+          if
+          :: d_step { KIND(message) == SYNC -> follow(c); take_scan(c) }
+          :: d_step { KIND(message) == SYNC && MAY_BE_BEHIND(c) -> follow(c) }
+          :: d_step { KIND(message) == HANDOVER -> take_over(c) }
+          :: d_step { KIND(message) == DISMISS -> answer_dismissal(c) }
+          :: d_step { KIND(message) == DISMISSED -> forget_rival(c) }
+          fi
+       :: d_step { used.restarts < RESTARTS -> restart(c) }
+
+       :: MAY_CLAIM(c) -> pick_epoch(c, c); d_step { claim(c) }
+       :: d_step { MAY_GIVE_UP_CLAIM(c) -> give_up_claim(c) }
+       :: MAY_COMMIT(c) -> pick_rival(c); d_step { begin_commit(c) }
+       :: d_step { HAS_WON(c) -> own(c) }
+
+       :: MAY_SCAN(c) -> pick_roster(c); d_step { run_scan(c) }
+       :: d_step { MAY_LEAVE_OLD_ROSTER(c) -> copy[c].old_roster = 0 }
+       :: d_step { MAY_SEAL(c) -> copy[c].heir = NO_SEAT }
+       :: d_step { HAS_SEALED(c) -> become_sealed(c) }
+       :: d_step { MAY_PAIR(c, NEXT_SEAT(c)) -> pair(c, NEXT_SEAT(c)) }
+       :: d_step { MAY_PAIR(c, PREVIOUS_SEAT(c)) -> pair(c, PREVIOUS_SEAT(c)) }
+       :: MAY_RETIRE_STANDBY(c) -> pick_rival(c); d_step { retire_standby(c) }
+       :: MAY_SWAP(c) -> pick_epoch(c, STANDBY_SEAT(c)); d_step { offer(c) }
+       fi;
+       d_step { send_all() };
+       d_step { end_step() }
+     }
+  od
+}
+
+proctype coupler(byte v) {
+  do
+  :: atomic {
+       if
+       RECEIVE_ANY(MATTERS_TO_VOTER, v)
+          d_step { take(v) }
+       :: d_step { MAY_PROMISE(v, 0) -> promise(v, 0) }
+       :: d_step { MAY_PROMISE(v, 1) -> promise(v, 1) }
+#if SEATS > 2
+       :: d_step { MAY_PROMISE(v, 2) -> promise(v, 2) }
+#endif
+       :: d_step { MAY_REBOOT(v) -> reboot(v) }
+       fi;
+       d_step { sort_voters(); end_step() }
+     }
+  od
+}
+
+/* Seat 0 owns epoch 1 and is paired with seat 1. Both hold scan 1, which every voter has applied. */
+init {
+  byte n;
+  atomic {
+    d_step {
+      used.scans = 1;
+      scan[1].cycle = 1;
+      scan[1].history = BIT(1);
+      scan[1].roster = ALL_OF(VOTERS);
+      scan[1].shared = true;
+      powered = ALL_OF(VOTERS + SPARE_VOTERS);
+      for (i : 0 .. LAST_EPOCH) { seat_of[i] = (i == 1 -> 0 : NO_SEAT) };
+      for (i : 0 .. VOTER_LIVES - 1) { voter[i].heir = NO_SEAT };
+      for (i : 0 .. VOTERS - 1) {
+        voter[i].promised = 1;
+        voter[i].committed = 1;
+        voter[i].applied = 1
+      };
+      for (i : 0 .. SEATS - 1) {
+        copy[i].life = i;
+        copy[i].heir = NO_SEAT
+      };
+      for (i : 0 .. 1) {
+        copy[i].base = 1;
+        copy[i].epoch = 1;
+        copy[i].followed = 1;
+        copy[i].held = 1;
+        copy[i].adopted = true;
+        copy[i].rivals = BIT(1 - i)
+      };
+      copy[0].role = OWNING;
+      copy[0].paired = BIT(1);
+      copy[0].acknowledged = BIT(1);
+      protected = true;
+      send_all()
+    };
+    for (n : 0 .. SEATS - 1) { run host(n) };
+    for (n : 0 .. VOTER_LIVES - 1) { run coupler(n) }
+  }
+}

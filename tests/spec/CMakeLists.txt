@@ -1,0 +1,13 @@
+# One test for each exhaustive search and each broken variant of the Spin model. They run none of
+# the C++, so a sanitizer build leaves them out.
+if(VPLC_SANITIZE)
+  return()
+endif()
+
+set(table ${PROJECT_SOURCE_DIR}/spec/configurations.txt)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${table})
+file(STRINGS ${table} rows REGEX "^[a-z0-9-]+ +(holds|broken) ")
+foreach(row ${rows})
+  string(REGEX MATCH "^[^ ]+" name ${row})
+  add_test(NAME spec.${name} COMMAND ${PROJECT_SOURCE_DIR}/scripts/model-check ${name})
+endforeach()
