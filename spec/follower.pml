@@ -27,7 +27,14 @@ inline follow(c) {
   copy[c].adopted = copy[c].adopted && copy[c].followed == EPOCH(message);
   copy[c].followed = EPOCH(message);
   copy[c].epoch = MAX(copy[c].epoch, EPOCH(message));
-  copy[c].rivals = BIT(FROM(message))
+  copy[c].rivals = BIT(FROM(message));
+  standing = (TO(message) == copy[c].life || !KEEPS(standing_for_life) ->
+              DETAIL(message) : LEARNER);
+  if
+  :: standing == LEARNER && copy[c].base != EPOCH(message) && KEEPS(learner_loses_base) ->
+     copy[c].base = 0
+  :: else
+  fi
 }
 
 inline take_scan(c) {
@@ -35,12 +42,6 @@ inline take_scan(c) {
          c, SUBJECT(message), DETAIL(message), TO(message));
   copy[c].adopted = true;
   copy[c].old_roster = 0;
-  standing = (TO(message) == copy[c].life || !KEEPS(standing_for_life) -> DETAIL(message) : LEARNER);
-  if
-  :: standing == LEARNER && copy[c].held != SUBJECT(message) && KEEPS(learner_loses_base) ->
-     copy[c].base = 0
-  :: else
-  fi;
   copy[c].held = SUBJECT(message);
   scan[copy[c].held].shared = true;
   peer = SEAT_OF_LIFE(FROM(message));
@@ -52,7 +53,8 @@ inline take_scan(c) {
   fi;
   acknowledge(c, peer);
   if
-  :: standing == PAIRED_TO_RELEASE -> SEND(FRAME_OF(EPOCH(message), copy[c].held, ROSTER(c), NO_SEAT))
+  :: standing == PAIRED_TO_RELEASE ->
+     SEND(FRAME_OF(EPOCH(message), copy[c].held, ROSTER(c), NO_SEAT))
   :: else
   fi
 }
@@ -61,7 +63,8 @@ inline take_scan(c) {
 inline take_over(c) {
   printf("seat %d is offered epoch %d\n", c, DETAIL(message));
   if
-  :: copy[c].role == FOLLOWING && copy[c].base == EPOCH(message) && copy[c].held == SUBJECT(message) ->
+  :: copy[c].role == FOLLOWING && copy[c].base == EPOCH(message) &&
+     copy[c].held == SUBJECT(message) ->
      own_epoch(c, DETAIL(message));
      copy[c].paired = copy[c].rivals;
      copy[c].acknowledged = (KEEPS(wait_after_swap) -> 0 : copy[c].rivals)
@@ -96,7 +99,7 @@ inline restart(c) {
   (RANK(SUBJECT(m), EPOCH(m)) >= \
    RANK(copy[c].base, (IS_CLAIMING(c) -> copy[c].epoch : copy[c].followed)))
 
-/* Answers the request in `message`. Its confirmation stays in the network, so it is never repeated. */
+/* Answers the request in `message`. The confirmation stays in the network, so needs no repeat. */
 inline answer_dismissal(c) {
   printf("life %d is asked by life %d, of base %d and epoch %d, to give up\n",
          TO(message), FROM(message), SUBJECT(message), EPOCH(message));

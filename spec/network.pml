@@ -62,7 +62,8 @@ inline add_outgoing() {
 }
 
 /* An option of an `if` that picks any message for which `matters` holds. */
-#define FROM_SLOT(n, matters, who) :: network[n] != 0 && matters(network[n], who) -> message = network[n]
+#define FROM_SLOT(n, matters, who) \
+  :: network[n] != 0 && matters(network[n], who) -> message = network[n]
 #define FROM_FOUR(n, matters, who) \
   FROM_SLOT(n, matters, who) FROM_SLOT(n + 1, matters, who) \
   FROM_SLOT(n + 2, matters, who) FROM_SLOT(n + 3, matters, who)
@@ -107,11 +108,9 @@ inline judge_alive(m) {
   peer = ADDRESSEE(m);
   if
   :: IS_FOR_VOTERS(m) ->
-     /* Voters that have yet to boot count too. */
      is_alive = !KEEPS(final_seal);
      for (j : 0 .. VOTER_LIVES - 1) {
-       is_alive = is_alive ||
-                  ((HAS(powered, j) || j >= VOTER_LIVES - REBOOTS + used.reboots) && VOTER_TAKES(m, j))
+       is_alive = is_alive || ((HAS(powered, j) || j >= NEXT_VOTER_LIFE) && VOTER_TAKES(m, j))
      }
   :: KIND(m) == SYNC -> is_alive = IS_NEWS(m, peer) || !KEEPS(standing_for_life)
   :: KIND(m) == HANDOVER ->

@@ -42,7 +42,8 @@ inline run_scan(c) {
 }
 
 #define MAY_LEAVE_OLD_ROSTER(c) \
-  (copy[c].role == OWNING && copy[c].old_roster != 0 && WITHIN(copy[c].rivals, copy[c].acknowledged))
+  (copy[c].role == OWNING && copy[c].old_roster != 0 && \
+   WITHIN(copy[c].rivals, copy[c].acknowledged))
 
 #define MAY_SEAL(c) (copy[c].role == OWNING && copy[c].heir != NO_SEAT && copy[c].paired == 0)
 #define HAS_SEALED(c) \
@@ -58,7 +59,7 @@ inline become_sealed(c) {
 #define WANTS_LEARNER(c) \
   (IS_SEALED(c) || (MOVES && copy[c].paired != 0 && !SEVERAL(copy[c].rivals)))
 
-/* The newest life at `seat` that has acknowledged. Others there belong to a host since restarted. */
+/* The lives at `seat` that hold the newest scan. */
 #define CANDIDATE(c, seat) (copy[c].acknowledged & LIVES_AT(seat))
 #define MAY_PAIR(c, seat) \
   (copy[c].role == OWNING && used.pairings < PAIRINGS && CANDIDATE(c, seat) != 0 && \
@@ -81,7 +82,8 @@ inline pair(c, seat) {
 }
 
 #define MAY_RETIRE_STANDBY(c) \
-  (IS_IN_STEP(c) && SEVERAL(copy[c].rivals) && copy[c].retiring == 0 && used.dismissals < DISMISSALS)
+  (IS_IN_STEP(c) && SEVERAL(copy[c].rivals) && copy[c].retiring == 0 && \
+   used.dismissals < DISMISSALS)
 
 inline retire_standby(c) {
   printf("seat %d asks seat %d to make way\n", c, choice);

@@ -77,7 +77,7 @@ proctype coupler(byte v) {
   od
 }
 
-/* Seat 0 owns epoch 1 and is paired with seat 1. Both hold scan 1, which every voter has applied. */
+/* Seat 0 owns epoch 1 and is paired with seat 1. Both hold scan 1, as do the voters. */
 init {
   byte n;
   atomic {

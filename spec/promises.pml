@@ -2,7 +2,7 @@
 
 hidden byte one_history, nothing_lost, flagged_if_alone, someone_can_win, survives_a_crash;
 
-/* The newest scan that a coupler applied or a client could read, and the highest epoch that did so. */
+/* The newest scan that a coupler applied or a client could read, and the highest such epoch. */
 byte released;
 byte released_in;
 
@@ -31,13 +31,16 @@ inline check_unflagged(s) {
    ((KEEPS(heir_check) && voter[v].heir != c) || (KEEPS(newest_scan) && !MAY_HOLD_APPLIED(v, c))))
 
 /* The two ways through the promise step. Each must hold in the old roster too, if there is one. */
-#define OLD_ROSTER(c) (copy[c].old_roster != 0 && KEEPS(joint_quorum) -> copy[c].old_roster : ROSTER(c))
+#define OLD_ROSTER(c) \
+  (copy[c].old_roster != 0 && KEEPS(joint_quorum) -> copy[c].old_roster : ROSTER(c))
 #define MAJORITY_IN_BOTH(c, set) (MAJORITY(set, ROSTER(c)) && MAJORITY(set, OLD_ROSTER(c)))
 #define MAY_RESCUE(c, granted, unmatched) \
-  ((KEEPS(every_voter) -> WITHIN(ROSTER(c) | OLD_ROSTER(c), granted) : MAJORITY_IN_BOTH(c, granted)) && \
+  ((KEEPS(every_voter) -> WITHIN(ROSTER(c) | OLD_ROSTER(c), granted) : \
+                          MAJORITY_IN_BOTH(c, granted)) && \
    (!KEEPS(newest_scan) || (unmatched & (ROSTER(c) | OLD_ROSTER(c))) == 0))
 #define MAY_PROCEED(c, granted, ahead, unmatched) \
-  (MAJORITY_IN_BOTH(c, granted & ~(KEEPS(base_check) -> ahead : 0)) || MAY_RESCUE(c, granted, unmatched))
+  (MAJORITY_IN_BOTH(c, granted & ~(KEEPS(base_check) -> ahead : 0)) || \
+   MAY_RESCUE(c, granted, unmatched))
 
 /* The seats that would win if they claimed now, unopposed, and every powered voter answered. */
 hidden byte able, would_grant, would_be_ahead, would_be_unmatched

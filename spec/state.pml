@@ -65,6 +65,7 @@ Copy copy[SEATS];
 
 /* Each life of a coupler is a voter of its own: a reboot ends one and powers the next. */
 #define VOTER_LIVES (VOTERS + SPARE_VOTERS + REBOOTS) /* up to 5 */
+#define NEXT_VOTER_LIFE (VOTERS + SPARE_VOTERS + used.reboots)
 typedef Voter {
   byte promised;
   byte committed;

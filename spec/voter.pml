@@ -49,7 +49,7 @@ inline reboot(v) {
   voter[v].heir = NO_SEAT;
   voter[v].applied = 0;
   if
-  :: KEEPS(voter_lives) -> powered = powered & ~BIT(v) | BIT(VOTER_LIVES - REBOOTS + used.reboots)
+  :: KEEPS(voter_lives) -> powered = powered & ~BIT(v) | BIT(NEXT_VOTER_LIFE)
   :: else
   fi;
   used.reboots++;
