@@ -4,7 +4,7 @@
 #define ALL_ACKNOWLEDGED(c) WITHIN(copy[c].paired, copy[c].acknowledged)
 #define IS_IN_STEP(c) (copy[c].role == OWNING && copy[c].paired != 0 && ALL_ACKNOWLEDGED(c))
 
-/* The voters that its frames and its seal may use. */
+/* The voters that its frames may name. */
 #define KNOWN_VOTERS(c) \
   (copy[c].old_roster != 0 && KEEPS(joint_frames) -> ROSTER(c) & copy[c].old_roster : ROSTER(c))
 
@@ -47,7 +47,8 @@ inline run_scan(c) {
 
 #define MAY_SEAL(c) (copy[c].role == OWNING && copy[c].heir != NO_SEAT && copy[c].paired == 0)
 #define HAS_SEALED(c) \
-  (IS_SEALING(c) && ((copy[c].granted & KNOWN_VOTERS(c)) != 0 || !KEEPS(seal_grant)))
+  (IS_SEALING(c) && ((copy[c].granted & ROSTER(c)) != 0 || !KEEPS(seal_grant)) && \
+   (copy[c].old_roster == 0 || (copy[c].granted & copy[c].old_roster) != 0 || !KEEPS(joint_seal)))
 
 inline become_sealed(c) {
   printf("seat %d is sealed\n", c);

@@ -53,7 +53,7 @@ mtype = {
   wait_for_ack, base_check, every_voter, newest_scan, commit_majority,
   name_heir, seal_grant, learner_loses_base, newest_owner, rising_cycles, standing_for_life,
   dismissal_rank, only_rival, dismissed_by_asker, dismissed_by_life,
-  joint_quorum, joint_frames, one_change_at_a_time,
+  joint_quorum, joint_frames, joint_seal, one_change_at_a_time,
   owner_releases_for_two, wait_after_swap
 };
 #ifndef WITHOUT
