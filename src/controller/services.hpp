@@ -15,7 +15,7 @@ struct Services {
         random(config.seed),
         outbox(platform, counters, config.share_datagrams),
         record_pacer(config.link_bits_per_second, config.fastest ? 0.7 : 0.2),
-        fill_pacer(config.link_bits_per_second, 0.15) {}
+        fill_pacer(config.link_bits_per_second, config.fastest ? 0.08 : 0.04) {}
 
   /// Never 0.
   std::uint32_t draw() { return static_cast<std::uint32_t>(random.next()) | 1; }
@@ -26,7 +26,8 @@ struct Services {
   Counters counters;
   Random random;
   Outbox outbox;
-  /// For records of several datagrams, and for bringing a copy up to date.
+  /// For records of several datagrams, and for bringing a copy up to date. Three lanes of each of
+  /// four partners may fill one host at once, and together must leave it room for scans.
   Pacer record_pacer;
   Pacer fill_pacer;
   Presence presence = Presence::serving;
