@@ -156,6 +156,7 @@ void Owner::confirm_writes() {
 
 Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
   if (ack.epoch != copy_.epoch) return Turn::stay;
+  deaf_at_ = kNever;
   partners_.on_ack(ack, arrived);
   const Turn turn = proceed(arrived);
   const Link* standby = partners_.standby();
@@ -172,6 +173,7 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     outbid_at_ = std::min(outbid_at_, copy_.context.now() + copy_.context.timing.claim_retry);
     return Turn::stay;
   }
+  deaf_at_ = kNever;
   copy_.releaser.on_answer(answer);
   return secure_ ? Turn::stay : check_secure();
 }
@@ -205,6 +207,7 @@ void Owner::review(Instant now) {
   if (standby == nullptr || probing_ || (hears_all && !due_to_move)) return;
   probing_ = true;
   standby->ask_to_probe(now);
+  if (copy_.releaser.heard() == 0) deaf_at_ = now + copy_.context.timing.suspicion;
 }
 
 Turn Owner::on_probed(std::uint32_t couplers_heard) {
@@ -217,7 +220,7 @@ Turn Owner::on_probed(std::uint32_t couplers_heard) {
 
 Turn Owner::poll(Instant drained) {
   clients_.expire(drained);
-  if (drained >= std::min(claim_at_, outbid_at_)) {
+  if (drained >= std::min({claim_at_, outbid_at_, deaf_at_})) {
     partners_.blame_latecomers();
     return Turn::claim;
   }
@@ -238,7 +241,8 @@ Turn Owner::poll(Instant drained) {
 
 Instant Owner::deadline() const {
   return std::min({partners_.awaited() ? claim_at_ : copy_.due, partners_.deadline(),
-                   copy_.releaser.deadline(), review_at_, outbid_at_, clients_.deadline()});
+                   copy_.releaser.deadline(), review_at_, outbid_at_, deaf_at_,
+                   clients_.deadline()});
 }
 
 void Owner::describe(SeatStatus& status) const {

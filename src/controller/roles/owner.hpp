@@ -51,6 +51,8 @@ class Owner {
   Instant claim_at_ = kNever;
   /// When to claim above a promise that a voter has given to another copy.
   Instant outbid_at_ = kNever;
+  /// If it has heard neither the field nor the standby by then, another scan would use old inputs.
+  Instant deaf_at_ = kNever;
   /// Since when the standby has been a candidate for taking the controller over.
   Instant paired_since_ = kNever;
   Instant review_at_ = kNever;
