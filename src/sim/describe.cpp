@@ -91,6 +91,8 @@ std::string text_of(const wire::Parcel& parcel) {
   return "unknown";
 }
 
+}  // namespace
+
 std::vector<wire::Parcel> parcels_of(const wire::Datagram& datagram) {
   std::vector<wire::Parcel> parcels;
   for (wire::Reader reader(wire::payload_of(datagram.bytes())); reader.more();) {
@@ -98,8 +100,6 @@ std::vector<wire::Parcel> parcels_of(const wire::Datagram& datagram) {
   }
   return parcels;
 }
-
-}  // namespace
 
 std::string describe(wire::ScanId scan) {
   return fmt::format("{}:{}", number(scan.epoch), scan.cycle);
@@ -114,13 +114,6 @@ std::string describe(const wire::Datagram& datagram) {
         text_of<Frame, Answer, Claim, Vote, Sync, Ack, Dismiss, Dismissed, Survey, Report>(parcel));
   }
   return result;
-}
-
-bool carries(const wire::Datagram& datagram, wire::Kind kind) {
-  for (const wire::Parcel& parcel : parcels_of(datagram)) {
-    if (parcel.kind == kind) return true;
-  }
-  return false;
 }
 
 }  // namespace vplc::sim

@@ -1,4 +1,4 @@
-// Datagrams as text, for traces.
+// Looks inside datagrams, for traces and for faults that aim at one message.
 #pragma once
 
 #include <string>
@@ -13,6 +13,6 @@ std::string describe(wire::ScanId scan);
 /// Every message in it. Nothing is authenticated.
 std::string describe(const wire::Datagram& datagram);
 
-bool carries(const wire::Datagram& datagram, wire::Kind kind);
+std::vector<wire::Parcel> parcels_of(const wire::Datagram& datagram);
 
 }  // namespace vplc::sim

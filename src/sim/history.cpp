@@ -13,6 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kTakeoverCostPerSegment = 20us;
+
 void any_plant(Shape& /*shape*/) {}
 
 void with_standby(Shape& shape) {
@@ -40,6 +42,8 @@ Shape draw_shape(Random& random) {
   shape.period = one_of<Duration>(random, {2ms, 2ms, 10ms, 10ms, 100ms});
   shape.scan_cost = between(random, 5us, shape.period / 20);
   shape.link_bits_per_second = random.chance(0.3) ? 1'000'000'000 : 10'000'000'000;
+  shape.latency = between(random, 5us, random.chance(0.5) ? 40us : shape.period / 50);
+  shape.clients = one_of(random, {0, 1, 2});
   shape.large = random.chance(0.1);
   shape.stop_on_standby_loss = shape.hosts > 1 && random.chance(0.1);
   shape.stay_safe = random.chance(0.1);
@@ -47,6 +51,10 @@ Shape draw_shape(Random& random) {
   shape.tuning.release = one_of(random, {plant::Release::by_standby, plant::Release::by_primary});
   if (random.chance(0.2)) shape.tuning.changes = plant::ChangeDetection::compare;
   shape.tuning.share_datagrams = random.chance(0.8);
+  // One core must be able to send a takeover's datagrams, for all its segments, in half a period.
+  const std::uint32_t segments = (shape.couplers + shape.segment - 1) / shape.segment;
+  if (shape.controllers * segments * kTakeoverCostPerSegment > shape.period / 2)
+    shape.controllers = 1;
   return shape;
 }
 
@@ -80,7 +88,6 @@ History run_history(const Family& family, std::uint64_t seed, const Trace& trace
   Shape shape = draw_shape(random);
   family.restrict(shape);
   Setup setup = small_plant(shape, random.next());
-  setup.latency = between(random, 5us, 40us);
   setup.wake_delay = between(random, {}, 40us);
   if (random.chance(0.2)) setup.first_cycle = (wire::Cycle{1} << 32) - random.below(60);
 

@@ -99,6 +99,10 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
     machine_.driving_ |= bit(first_ + coupler);
     machine_.around_.auditor.released(machine_.index_, frame.scan.cycle);
     batch().applied(first_ + coupler, outputs, frame, arrived);
+    if (timeline_.trace && coupler == 0 && arrived - frame.sampled > 2 * wiring_.period) {
+      timeline_.trace(timeline_.now(), fmt::format("!!! {} applies inputs {} old", node_.name,
+                                                   format_duration(arrived - frame.sampled)));
+    }
     if (first_ + coupler != 0) return;
     const Duration gap = arrived - std::exchange(machine_.last_output_, arrived);
     machine_.longest_gap_ = std::max(machine_.longest_gap_, gap);

@@ -99,7 +99,8 @@ IoMap io_for(const Shape& shape, std::uint32_t controller) {
 
 Setup small_plant(const Shape& shape, std::uint64_t seed) {
   Setup setup{.plant = {.name = "small", .tuning = shape.tuning, .fields = {{"field"}}},
-              .seed = seed};
+              .seed = seed,
+              .latency = shape.latency};
   Random random(seed);
   for (std::uint32_t i = 0; i < shape.hosts; ++i) {
     setup.plant.hosts.push_back({.name = fmt::format("h{}", i),

@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "base/bits.hpp"
-#include "sim/describe.hpp"
 #include "sim/families.hpp"
+#include "wire/host_messages.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -14,6 +14,15 @@ using namespace std::chrono_literals;
 using controller::Milestone;
 using controller::Presence;
 using controller::Role;
+
+/// It pairs a copy, dismisses one, or leads to a handover.
+bool is_step_of_move(const wire::Datagram& datagram) {
+  return std::ranges::any_of(parcels_of(datagram), [](const wire::Parcel& parcel) {
+    if (parcel.kind != wire::Kind::sync) return parcel.kind == wire::Kind::dismiss;
+    const auto sync = wire::decode<wire::Sync>(parcel.body);
+    return sync && sync->fragments == 0 && sync->standing == wire::Standing::paired;
+  });
+}
 
 class Storm {
  public:
@@ -42,8 +51,9 @@ class Storm {
 
   std::uint32_t draw_host();
   Machine& draw_machine() { return world_.machine(random_.below(world_.controller_count())); }
-  Duration draw_length() { return trial_.draw_length(random_.chance(0.7) ? 6 : 100); }
+  Duration draw_length() { return trial_.draw_length(random_.chance(0.7) ? 6 : 300); }
   void await_movement();
+  void await_planned_move();
   void calm();
 
   void crash(std::uint32_t host);
@@ -90,6 +100,7 @@ void Storm::revive(std::uint32_t host) {
     } else {
       target.disk().replace(fate == 0 ? Disk::Contents() : backup_);
     }
+    ++losses_;
     disks_sound_ = false;
     world_.auditor().excuse_lost_writes();
   }
@@ -130,10 +141,9 @@ void Storm::partition(std::uint32_t /*host*/) {
 
 void Storm::lose_one_kind(std::uint32_t /*host*/) {
   const auto kind = static_cast<wire::Kind>(random_.below(static_cast<int>(wire::Kind::last) + 1));
-  world_.network().impair(
-      {.affects = [kind](const Packet& packet) { return carries(packet.datagram, kind); },
-       .until = world_.now() + draw_length(),
-       .loss = one_of(random_, {0.5, 1.0})});
+  world_.network().impair({.affects = carrying(kind),
+                           .until = world_.now() + draw_length(),
+                           .loss = one_of(random_, {0.5, 1.0})});
 }
 
 void Storm::disturb(std::uint32_t host) {
@@ -197,6 +207,20 @@ void Storm::await_movement() {
   while (moves() == before && world_.now() < end) trial_.run_periods(0.02);
 }
 
+void Storm::await_planned_move() {
+  // The impairment outlives this call, and harms nothing.
+  const auto steps_left = std::make_shared<int>(1 + random_.below(3));
+  const Duration end = world_.now() + 500ms + trial_.periods(30);
+  world_.network().impair({.affects =
+                               [steps_left](const Packet& packet) {
+                                 if (*steps_left > 0 && is_step_of_move(packet.datagram))
+                                   --*steps_left;
+                                 return false;
+                               },
+                           .until = end});
+  while (*steps_left > 0 && world_.now() < end) trial_.run_periods(0.02);
+}
+
 void Storm::rage(std::uint64_t blows) {
   std::array kinds{
       Blow{"crash", &Storm::crash, 4},
@@ -220,7 +244,13 @@ void Storm::rage(std::uint64_t blows) {
     const std::uint32_t host = draw_host();
     trial_.tell(fmt::format("{} h{}", blow.name, host));
     (this->*blow.strike)(host);
-    random_.chance(0.5) ? await_movement() : world_.run_for(trial_.draw_length(30));
+    if (random_.chance(blow.strike == &Storm::drain ? 0.7 : 0.1)) {
+      await_planned_move();
+    } else if (random_.chance(0.5)) {
+      await_movement();
+    } else {
+      world_.run_for(trial_.draw_length(30));
+    }
   }
 }
 

@@ -13,7 +13,9 @@ bool Trial::start() {
   for (std::uint32_t i = 0; i < shape.controllers; ++i) world.machine(i).set_switch(false);
   world.start_hosts();
   if (!await([&] { return world.all_at_home(); }, 2s, "the plant did not start")) return false;
-  for (std::uint32_t i = 0; i < 2 * shape.controllers; ++i) clients_.emplace_back(world, i / 2);
+  for (std::uint32_t i = 0; i < shape.clients * shape.controllers; ++i) {
+    clients_.emplace_back(world, i % shape.controllers);
+  }
   pulse();
   world.run_for(between(world.random(), periods(3), periods(12)));
   return true;
@@ -74,6 +76,7 @@ verify::Report Trial::finish() {
         fmt::format("a deadline was missed: {:.2f} periods from {:.3f} ms, {} trips",
                     timing.in_periods(timing.gap_max), to_ms(timing.worst[0].from), timing.trips));
   }
+  if (deadlines_) require(timing.old_outputs == 0, "an output was past the input age");
   if (every_cycle_) require(report.counts.skipped_cycles == 0, "a coupler skipped a cycle");
   return report;
 }

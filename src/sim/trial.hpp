@@ -1,4 +1,4 @@
-// A small plant at work, with two clients and a train of pulses on each controller, and the
+// A small plant at work, with clients and a train of pulses on each controller, and the
 // demands that histories and scenarios make of it.
 #pragma once
 

@@ -10,6 +10,12 @@ using namespace std::chrono_literals;
 using controller::Outcome;
 using controller::Role;
 
+Path carrying(wire::Kind kind) {
+  return [kind](const Packet& packet) {
+    return std::ranges::count(parcels_of(packet.datagram), kind, &wire::Parcel::kind) > 0;
+  };
+}
+
 World::World(Setup setup)
     : setup_(std::move(setup)),
       random_(setup_.seed),

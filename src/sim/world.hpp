@@ -1,6 +1,7 @@
 // A whole plant on simulated time. Hosts and controllers are named by their index in the plant.
 #pragma once
 
+#include "sim/describe.hpp"
 #include "sim/host.hpp"
 #include "sim/machine.hpp"
 
@@ -8,6 +9,8 @@ namespace vplc::sim {
 
 /// Which datagrams an impairment affects.
 using Path = std::function<bool(const Packet&)>;
+
+Path carrying(wire::Kind kind);
 
 class World {
  public:

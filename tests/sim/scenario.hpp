@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "base/bits.hpp"
-#include "sim/describe.hpp"
 #include "sim/trial.hpp"
 
 namespace vplc::sim {

@@ -1,0 +1,170 @@
+// Histories that once failed, cut down to scripts. A script outlives changes that would make a
+// seed draw another history.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using controller::Role;
+using wire::Kind;
+
+constexpr plant::Tuning kPrimaryReleases{.release = plant::Release::by_primary};
+
+Path from_to(std::string_view from, std::string_view to) {
+  return [=](const Packet& packet) { return packet.from->name == from && packet.to->name == to; };
+}
+
+/// Stops within a few microseconds of the moment that such a datagram leaves.
+void run_until_sent(Scenario& plant, Path path) {
+  const auto seen = std::make_shared<bool>(false);
+  plant.world.network().impair({.affects = [seen, path = std::move(path)](const Packet& packet) {
+    *seen = *seen || path(packet);
+    return false;
+  }});
+  for (const Duration end = plant.world.now() + 2s; !*seen && plant.world.now() < end;) {
+    plant.world.run_for(2us);
+  }
+  ASSERT_TRUE(*seen);
+}
+
+TEST(Regression, AFirstStartIsProtectedFromItsFirstScan) {
+  World world(small_plant({}, 1));
+  world.start_hosts();
+  EXPECT_TRUE(world.run_until([&] { return world.all_healthy(); }, 200ms));
+  EXPECT_EQ(world.auditor().finish().counts.degraded_scans, 0U);
+}
+
+TEST(Regression, CopiesThatCannotReachEachOtherDoNotWinInTurnForEver) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Scenario plant({.latency = 5us + 1us * (seed % 30), .clients = 0, .tuning = kPrimaryReleases},
+                   seed);
+    plant.world.cut(plant.world.between_hosts(0, 1), 1h);
+    plant.run_periods(6);
+  }
+}
+
+TEST(Regression, AStandbyDoesNotWaitForADeafPrimaryThatHasFencedTheScan) {
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    Scenario plant({.clients = 0, .tuning = kPrimaryReleases}, seed);
+    plant.world.cut(plant.world.to(0), 1h);
+    plant.run_periods(6);
+  }
+}
+
+TEST(Regression, APrimaryThatGoesDeafAfterAnAcknowledgementUsesNoOldInputs) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Scenario plant({.clients = 0}, seed);
+    run_until_sent(plant, carrying(Kind::ack));
+    plant.world.cut(plant.world.to(0), 1h);
+    plant.run_periods(6);
+  }
+}
+
+TEST(Regression, ALaggingHostDoesNotGetItsControllerBack) {
+  Scenario plant({.period = 10ms, .clients = 0});
+  plant.world.network().impair({.affects = plant.world.around(bit(1)), .most_delay = 5ms});
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.standby(0) == 2U; }, 5s));
+  EXPECT_FALSE(plant.world.run_until([&] { return plant.world.standby(0) != 2U; }, 20s));
+}
+
+TEST(Regression, ACopyThatIsBeingFilledMakesNoClaim) {
+  Scenario plant({.hosts = 2, .link_bits_per_second = 1'000'000'000, .large = true});
+  plant.world.cut(plant.world.around(bit(1)), 1s);
+  plant.run_periods(5);
+  write_tag(plant.world, 0, "Changeover", 1);
+  ASSERT_TRUE(
+      plant.world.run_until([&] { return plant.host(1).status(0).role == Role::learner; }, 2s));
+  const std::uint64_t claims = plant.count(Milestone::claimed);
+  plant.world.cut(plant.world.to(1), plant.periods(4));
+  EXPECT_TRUE(plant.becomes_healthy());
+  EXPECT_EQ(plant.count(Milestone::claimed), claims);
+}
+
+TEST(Regression, AControllerThatMayNotRunAlonePairsEvenAShunnedCopy) {
+  Scenario plant({.hosts = 2, .clients = 0, .stop_on_standby_loss = true});
+  plant.world.excuse_deadlines();
+  for (int stalls = 0; stalls < 16; ++stalls) {
+    plant.host(stalls % 2).freeze(plant.periods(1.5));
+    plant.run_periods(8);
+  }
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Regression, TheOnlyCouplerComesBackAsTheStandbyDies) {
+  for (int tenths = 0; tenths < 60; tenths += 3) {
+    Scenario plant({.couplers = 1, .clients = 0});
+    plant.world.excuse_deadlines();
+    plant.machine().set_power(0, false);
+    plant.world.run_for(200ms);
+    plant.machine().set_power(0, true);
+    plant.run_periods(tenths / 10.0);
+    plant.host(1).crash();
+    plant.world.run_for(100ms);
+    plant.host(1).start();
+    EXPECT_TRUE(plant.becomes_healthy()) << tenths;
+  }
+}
+
+TEST(Regression, AnOwnerDoesNotWaitForAnHeirThatHasGivenUp) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.cut(carrying(Kind::ack), plant.periods(2));
+  plant.world.cut(carrying(Kind::claim), plant.periods(12));
+  plant.world.cut(carrying(Kind::dismissed), plant.periods(20));
+  plant.run_periods(20);
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Regression, AnAnswerFromBeforeARebootDoesNotTakeTheInputsBack) {
+  Scenario plant({.couplers = 1, .clients = 0, .stop_on_standby_loss = true});
+  plant.world.excuse_deadlines();
+  plant.world.network().impair({.affects = carrying(Kind::answer),
+                                .until = plant.world.now() + plant.periods(1),
+                                .repeat = 1,
+                                .least_delay = plant.periods(2.5),
+                                .most_delay = plant.periods(2.5)});
+  plant.run_periods(1);
+  plant.machine().reboot();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Regression, TwoStandbysNeverHoldDifferentRosters) {
+  Scenario plant({.clients = 0});
+  World& world = plant.world;
+  world.excuse_deadlines();
+  for (const std::size_t coupler : {1, 2}) plant.machine().set_power(coupler, false);
+  world.cut(carrying(Kind::dismiss), 1h);
+  plant.host(1).set_presence(controller::Presence::draining);
+  ASSERT_TRUE(world.run_until([&] { return plant.host(2).status(0).role == Role::standby; }, 2s));
+  for (const std::size_t coupler : {1, 2}) plant.machine().set_power(coupler, true);
+  run_until_sent(plant, from_to("c1/2", "h0"));
+  // Only one standby gets the scan that could admit the two, and each then reaches its own voters.
+  world.cut(from_to("h0", "h2"), 1h);
+  run_until_sent(plant, [](const Packet& packet) {
+    return packet.from->name == "h1" && carrying(Kind::ack)(packet);
+  });
+  plant.host(0).crash();
+  world.cut(world.between_hosts(1, 2), 1h);
+  for (const Path& path : {from_to("h1", "c1/0"), from_to("h2", "c1/1"), from_to("h2", "c1/2")}) {
+    world.cut(path, 1h);
+  }
+  plant.run_periods(10);
+  EXPECT_NE(plant.host(1).status(0).role, Role::owner);
+  EXPECT_EQ(plant.host(2).status(0).role, Role::owner);
+}
+
+TEST(Regression, ADismissalIsNotConfirmedToALongDeposedOwner) {
+  Scenario plant({.hosts = 4, .clients = 0});
+  World& world = plant.world;
+  world.cut(world.around(bit(0)), 3s);
+  world.cut(world.between_host_and_field(0), 1h);
+  for (const std::uint32_t other : {2, 3}) world.cut(world.between_hosts(0, other), 1h);
+  ASSERT_TRUE(plant.becomes_healthy());
+  plant.host(1).set_presence(controller::Presence::draining);
+  plant.run_periods(1);
+  ASSERT_TRUE(world.run_until([&] { return plant.host(1).vacated(); }, 2s));
+  EXPECT_FALSE(world.run_until([&] { return plant.host(0).status(0).role == Role::owner; }, 4s));
+}
+
+}  // namespace
+}  // namespace vplc::sim
