@@ -9,10 +9,14 @@ namespace vplc::st {
 inline constexpr std::size_t kMaxSourceBytes = 8U << 20;  ///< All files of a program together.
 inline constexpr std::size_t kMaxNameLength = 255;
 inline constexpr std::size_t kMaxErrors = 25;
-/// Of brackets, of statements, of types and of calls, each counted apart.
+/// Of brackets, statements, types and calls, each counted apart. Also the most arguments of a
+/// standard function.
 inline constexpr int kMaxNesting = 100;
-/// Operators in a row, as in `a + b + c`, and arguments of one standard function.
+/// Operators in a row, as in `a + b + c`.
 inline constexpr std::uint32_t kMaxExpressionDepth = 500;
+inline constexpr std::uint32_t kMaxExpressionSize = 10'000;
+/// Of the C that a program becomes.
+inline constexpr std::size_t kMaxEmittedBytes = 128U << 20;
 inline constexpr std::size_t kMaxOpenDimensions = 4;  ///< Of ARRAY[*].
 inline constexpr std::uint32_t kMaxStringLength = 32767;
 inline constexpr std::uint32_t kDefaultStringLength = 80;

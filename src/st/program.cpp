@@ -10,6 +10,11 @@
 namespace vplc::st {
 namespace {
 
+/// Applied last, because the other members of a structure that holds a reference stay writable.
+void protect_references(Tag& tag) {
+  tag.writable = tag.writable && !tag.type->holds_pointers;
+}
+
 class CompiledProgram final : public Program {
  public:
   CompiledProgram(std::vector<std::filesystem::path> files, Translation translation,
@@ -39,7 +44,11 @@ class CompiledProgram final : public Program {
   [[nodiscard]] Region outputs() const override { return plan_.outputs; }
   [[nodiscard]] bool marks_writes() const override { return marks_writes_; }
   [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
-  [[nodiscard]] std::vector<Tag> tags() const override { return tags_; }
+  [[nodiscard]] std::vector<Tag> tags() const override {
+    std::vector<Tag> tags = tags_;
+    std::ranges::for_each(tags, protect_references);
+    return tags;
+  }
   [[nodiscard]] const std::string& layout() const override { return layout_; }
 
   [[nodiscard]] std::string describe(Fault fault) const override {
@@ -51,7 +60,9 @@ class CompiledProgram final : public Program {
   }
 
   [[nodiscard]] Tag find_tag(std::string_view path) const override {
-    return st::find_tag(tags_, path);
+    Tag tag = st::find_tag(tags_, path);
+    protect_references(tag);
+    return tag;
   }
   [[nodiscard]] std::string format(const Tag& tag, ByteView value) const override {
     return format_tag(tag, value);

@@ -112,7 +112,7 @@ TEST(Block, EdgeInputsAreTrueForOneCall) {
       "INT; END_VAR "
       "IF up THEN n := n + 10; END_IF; IF down THEN n := n + 1; END_IF; END_FUNCTION_BLOCK " +
       program_of("c : Count; x : BOOL;", "c(up := x, down := x);"));
-  EXPECT_EQ(machine.trace("x", "0 1 1 0 0 1", "c.n"), "0 10 10 11 11 21");
+  EXPECT_EQ(machine.trace("x", "0 1 1 0 0 1", "c.n"), "1 11 11 12 12 22");
 }
 
 TEST(Block, Timers) {
@@ -128,7 +128,8 @@ TEST(Block, Timers) {
 TEST(Block, CountersGoPastTheirPresetAndStopAtTheLimitOfTheirType) {
   Machine machine(program_of(
       "x, load : BOOL; up : CTU; down : CTD_UDINT; both : CTUD; full : CTU := (CV := 32766);",
-      "up(CU := x, PV := 2); down(CD := x, LD := load, PV := 1); both(CU := x, CD := NOT x, PV := "
+      "up(CU := x, PV := 2); down(CD := x, LOAD := load, PV := 1); both(CU := x, CD := NOT x, PV "
+      ":= "
       "1); full(CU := x);"));
   EXPECT_EQ(machine.trace("x", "1 1 0 1 0 1", "up.Q"), "0 0 0 1 1 1");
   EXPECT_EQ(machine.get_all("up.CV full.CV down.CV both.CV both.QU"), "3 32767 0 1 TRUE");
@@ -140,7 +141,7 @@ TEST(Block, EdgesAndBistables) {
   Machine machine(program_of(
       "n : BYTE; rise : R_TRIG; fall : F_TRIG; set : SR; reset : RS;",
       "rise(CLK := n.0); fall(CLK := n.0); set(S1 := n.0, R := n.1); reset(S := n.0, R1 := n.1);"));
-  EXPECT_EQ(machine.trace("n", "0 1 0 0", "fall.Q"), "0 0 1 0");
+  EXPECT_EQ(machine.trace("n", "0 1 0 0", "fall.Q"), "1 0 1 0");
   EXPECT_EQ(machine.trace("n", "1 1 0 1", "rise.Q"), "1 0 0 1");
   EXPECT_EQ(machine.trace("n", "2 1 0 3 2", "set.Q1"), "0 1 1 1 0");
   EXPECT_EQ(machine.trace("n", "2 1 0 3 0", "reset.Q1"), "0 1 1 0 0");
@@ -165,6 +166,15 @@ TEST(Reference, PointersAreOffsetsThatSurviveAMove) {
     total := Sum(ADR(table), SIZEOF(table)) + Local();)"));
   EXPECT_EQ(machine.scan(21), "");
   EXPECT_EQ(machine.get_all("b.value total"), "20 90");
+}
+
+TEST(Reference, MayBeAnInitialValue) {
+  Machine machine(
+      program_of("a, b : INT; p : REF_TO INT := REF(a); END_VAR VAR_TEMP q : REF_TO INT := REF(a);",
+                 "p^ := p^ + 1; q^ := q^ + 10; p := REF(b); q := p;"));
+  EXPECT_EQ(machine.scan(3), "");
+  EXPECT_EQ(machine.get_all("a b"), "31 2");
+  EXPECT_FALSE(machine.program().find_tag("p").writable);
 }
 
 TEST(Reference, NoOffsetReachesOutsideTheImage) {

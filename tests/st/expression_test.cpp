@@ -96,7 +96,7 @@ TEST(Expression, BitsShiftAndRotateWithinTheirType) {
                             {"BYTE", "ROL(b, 1)", "3"},
                             {"BYTE", "ROR(IN := b, N := 9)", "192"},
                             {"BYTE", "ROL(b, zero)", "129"},
-                            {"INT", "SHR(minus, 8)", "255"},
+                            {"INT", "SHR(minus, 8)", "-1"},
                             {"ULINT", "SHL(ulbig, 64)", "0"},
                             {"WORD", "NOT w", "60875"},
                             {"WORD", "w AND NOT 16#FF", "4608"},

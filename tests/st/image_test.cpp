@@ -34,6 +34,14 @@ TEST(Image, InitialValuesNestAndRepeat) {
   EXPECT_EQ(machine.get_all("m o"), "Drain Busy");
 }
 
+TEST(Image, ConstantTablesServeAsInitialValues) {
+  Machine machine(
+      program_of("copy : ARRAY[1..2] OF INT := Sizes; n : DINT := Sizes[2]; END_VAR VAR CONSTANT "
+                 "Sizes : ARRAY[1..2] OF INT := 3, 4;",
+                 ""));
+  EXPECT_EQ(machine.get_all("copy n"), "[3, 4] 4");
+}
+
 TEST(Image, LocatedVariablesLieAtTheirByteOffsets) {
   Machine machine(kDeclarations);
   const Region inputs = machine.program().inputs();
@@ -41,7 +49,7 @@ TEST(Image, LocatedVariablesLieAtTheirByteOffsets) {
   EXPECT_EQ(inputs.size, 2);
   machine.image()[inputs.offset + 1] = 4;
   machine.scan();
-  EXPECT_EQ(machine.get_all("in word0"), "TRUE 384");
+  EXPECT_EQ(machine.get_all("in word0 %QX1.0"), "TRUE 384 TRUE");
   EXPECT_THAT(
       Bytes(machine.image().begin() + outputs.offset, machine.image().begin() + outputs.end()),
       ElementsAre(128, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 63, 1, 0, 7, 0, 7, 0, 'c', 'o', 'l', 'a', 0,

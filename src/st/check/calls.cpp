@@ -23,15 +23,23 @@ bool is_parameter(const Variable& variable) {
          variable.section == Section::output;
 }
 
+/// Some vendors spell out the inputs of the standard counters and bistables.
+std::string_view standard_name(const Pou& callee, std::string_view name) {
+  static const std::map<std::string, std::string_view> names{
+      {"RESET", "R"}, {"RESET1", "R1"}, {"SET", "S"}, {"SET1", "S1"}, {"LOAD", "LD"}};
+  const auto entry = callee.standard ? names.find(upper(name)) : names.end();
+  return entry == names.end() ? name : entry->second;
+}
+
 /// The parameter that an argument is for. Unnamed ones take inputs in order, and then outputs.
 const Variable& find_parameter(const Pou& callee, const syntax::Expression& argument,
                                std::size_t index) {
+  if (is_named(argument)) {
+    const Variable* named = callee.variables.find(standard_name(callee, argument.text));
+    if (named != nullptr && is_parameter(*named)) return *named;
+  }
   std::vector<const Variable*> parameters;
   std::vector<std::string> names;
-  if (const Variable* named = is_named(argument) ? callee.variables.find(argument.text) : nullptr;
-      named != nullptr && is_parameter(*named)) {
-    return *named;
-  }
   for (const Variable& variable : callee.variables) {
     if (!is_parameter(variable)) continue;
     parameters.push_back(&variable);
@@ -42,8 +50,9 @@ const Variable& find_parameter(const Pou& callee, const syntax::Expression& argu
          suggestion(argument.text, names));
   }
   if (index >= parameters.size()) fail(argument.position, "too many arguments for {}", callee.name);
-  std::ranges::stable_partition(
-      parameters, [](const Variable* parameter) { return parameter->section != Section::output; });
+  std::stable_partition(parameters.begin(), parameters.end(), [](const Variable* parameter) {
+    return parameter->section != Section::output;
+  });
   return *parameters[index];
 }
 

@@ -122,6 +122,11 @@ class Checker {
   std::size_t initial_bytes_ = 0;
 };
 
+/// The name of a variable that the compiler adds beside `name`.
+inline std::string hidden_name(std::string_view name, std::string_view role) {
+  return fmt::format("__{}_{}", name, role);
+}
+
 /// The variable that a place is a part of, or null if it is reached through a pointer.
 const Variable* root_variable(const Expression& place);
 

@@ -51,7 +51,7 @@ bool converts_implicitly(const Expression& value, const Type& to) {
   }
   if (to.is_time()) return from.kind == to.kind;
   if (to.is_text() && from.is_text()) {
-    const bool one_character = value.is_constant() && value.value.bytes.size() == to.size;
+    const bool one_character = value.is_constant() && value.value.bytes.size() <= to.size;
     return from.character_size() == to.character_size() &&
            (to.is(Kind::string) || from.is(Kind::character) || one_character);
   }

@@ -45,20 +45,45 @@ Statement assign(const Variable& target, Expression value) {
           list_of(make_variable(target, target.position), std::move(value))};
 }
 
-/// The body reads an R_EDGE or F_EDGE input through a hidden variable that holds its edge.
-void detect_edge(const Pou& pou, syntax::Name name, syntax::Edge edge, Block& body) {
-  const auto declared = [&](const std::string& wanted) -> const Variable& {
-    const Variable* variable = pou.variables.find(wanted);
-    if (variable == nullptr || variable->type == nullptr) throw CompileError{};
-    return *variable;
-  };
-  const Variable& input = declared(std::string(name.text));
-  const Variable& last = declared(fmt::format("__{}_last", name.text));
-  const Variable& seen = declared(fmt::format("__{}_edge", name.text));
-  Expression now = convert(make_variable(input, name.position), elementary("BOOL"));
-  body.push_back(assign(seen, apply_binary(edge == syntax::Edge::rising ? ">" : "<", name.position,
-                                           now, make_variable(last, name.position), nullptr)));
-  body.push_back(assign(last, std::move(now)));
+/// A variable that the compiler added for `name`, or with no `role` that variable itself.
+const Variable& companion(const Pou& pou, syntax::Name name, std::string_view role = "") {
+  const Variable* variable =
+      pou.variables.find(role.empty() ? std::string(name.text) : hidden_name(name.text, role));
+  if (variable == nullptr || variable->type == nullptr) throw CompileError{};
+  return *variable;
+}
+
+/// The body reads an R_EDGE or F_EDGE input through a hidden variable, as R_TRIG or F_TRIG gives
+/// it.
+void detect_edge(Pou& pou, syntax::Name name, syntax::Edge edge) {
+  const Variable& last = companion(pou, name, "last");
+  Expression now = convert(make_variable(companion(pou, name), name.position), elementary("BOOL"));
+  if (edge == syntax::Edge::falling) now = apply_unary("NOT", std::move(now), nullptr);
+  pou.body.push_back(
+      assign(companion(pou, name, "edge"),
+             apply_binary(">", name.position, now, make_variable(last, name.position), nullptr)));
+  pou.body.push_back(assign(last, std::move(now)));
+}
+
+/// Whether a POU's variable starts as REF(x). Its body sets that, since only then is `x` placed.
+bool starts_as_reference(const syntax::Declaration& declaration, const Pou* scope) {
+  if (scope == nullptr || !declaration.initial || declaration.initial->form != syntax::Form::call)
+    return false;
+  const std::string function = upper(declaration.initial->text);
+  return (function == "REF" || function == "ADR") && !declaration.constant &&
+         (declaration.section == Section::plain || declaration.section == Section::temporary);
+}
+
+/// Makes the assignment in the first call only.
+void start_reference(Pou& pou, syntax::Name name, Expression value) {
+  const Variable& variable = companion(pou, name);
+  const Variable& started = companion(pou, name, "set");
+  Statement once{StatementKind::if_then, name.position};
+  Branch& branch = once.branches.emplace_back();
+  branch.condition = apply_unary("NOT", make_variable(started, name.position), nullptr);
+  branch.body.push_back(assign(variable, convert(std::move(value), *variable.type)));
+  branch.body.push_back(assign(started, make_constant(*started.type, {1}, name.position)));
+  pou.body.push_back(std::move(once));
 }
 
 }  // namespace
@@ -75,7 +100,9 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
   }
   for (const syntax::Pou& pou : user.pous) diagnostics_.attempt([&] { declare_pou(pou); });
   for (const syntax::Pou& pou : library.pous) {
-    if (!definitions_.contains(upper(pou.name.text))) declare_pou(pou);
+    if (definitions_.contains(upper(pou.name.text))) continue;
+    declare_pou(pou);
+    module_.pous.back().standard = true;
   }
   for (const bool pous : {false, true}) {
     for (auto& entry : definitions_) {
@@ -139,17 +166,22 @@ void Checker::declare_variables(const syntax::Declaration& declaration, Variable
       variable.constant = declaration.constant && declaration.section != Section::input;
       variable.retained = declaration.retained;
       pending_[&variable] = {&variable, &declaration, scope};
+      const auto add_flag = [&](std::string_view role, Storage storage) {
+        into.add({hidden_name(variable.name, role),
+                  variable.position,
+                  &elementary("BOOL"),
+                  {},
+                  storage});
+      };
+      if (starts_as_reference(declaration, scope)) {
+        add_flag("set", variable.storage == Storage::local ? Storage::local : Storage::member);
+      }
       if (declaration.edge == syntax::Edge::none) return;
       if (variable.storage != Storage::member || variable.section != Section::input) {
         fail(variable.position, "R_EDGE and F_EDGE are for the inputs of a function block");
       }
-      const Type* boolean = &elementary("BOOL");
-      into.add({fmt::format("__{}_last", variable.name), variable.position, boolean});
-      into.add({fmt::format("__{}_edge", variable.name),
-                variable.position,
-                boolean,
-                {},
-                Storage::local});
+      add_flag("last", Storage::member);
+      add_flag("edge", Storage::local);
     });
   }
 }
@@ -198,7 +230,11 @@ void Checker::resolve_variable(Variable& variable, const syntax::Declaration& de
     fail(variable.position, "'{}' is the caller's variable, so it has no initial value",
          variable.name);
   }
-  if (declaration.initial) variable.initial = make_initial(type, *declaration.initial);
+  const bool set_by_body = scope_ != nullptr &&
+                           scope_->variables.find(variable.name) == &variable &&
+                           starts_as_reference(declaration, scope_);
+  if (declaration.initial && !set_by_body)
+    variable.initial = make_initial(type, *declaration.initial);
   variable.type = &type;
 }
 
@@ -222,9 +258,12 @@ void Checker::check_body(const Definition& definition) {
   for (const syntax::Declaration& declaration : definition.source->variables) {
     diagnostics_.attempt([&] {
       if (declaration.section == Section::external) return check_externals(declaration);
-      if (declaration.edge == syntax::Edge::none) return;
-      for (const syntax::Name& input : declaration.names) {
-        detect_edge(*scope_, input, declaration.edge, scope_->body);
+      for (const syntax::Name& variable : declaration.names) {
+        if (declaration.edge != syntax::Edge::none)
+          detect_edge(*scope_, variable, declaration.edge);
+        if (declaration.initial && starts_as_reference(declaration, scope_)) {
+          start_reference(*scope_, variable, expression(*declaration.initial, nullptr));
+        }
       }
     });
   }

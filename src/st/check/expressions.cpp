@@ -177,7 +177,7 @@ Expression Checker::writable_place(const syntax::Expression& source) {
 const Variable* Checker::find_variable(std::string_view name) {
   const Variable* variable = nullptr;
   if (scope_ != nullptr) {
-    variable = scope_->variables.find(fmt::format("__{}_edge", name));
+    variable = scope_->variables.find(hidden_name(name, "edge"));
     if (variable == nullptr) variable = scope_->variables.find(name);
   }
   if (variable == nullptr) variable = module_.globals.find(name);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "st/check/operations.hpp"
+#include "st/limits.hpp"
 
 namespace vplc::st {
 namespace {
@@ -74,7 +75,15 @@ std::optional<Constant> fold(std::string_view name, const Type& type,
 
 Expression make_node(Op op, const Type& type, Position position, std::vector<Expression> operands) {
   Expression node{op, &type, position, std::move(operands)};
-  for (const Expression& operand : node.operands) node.size += operand.size;
+  for (const Expression& operand : node.operands) {
+    node.size += operand.size;
+    node.depth = std::max(node.depth, operand.depth + 1);
+  }
+  // Conversions, and functions of many arguments, make the tree deeper than the text.
+  if (node.size > kMaxExpressionSize || node.depth > 2 * kMaxExpressionDepth + kMaxNesting) {
+    fail(position, "this expression is beyond the limit of {} operations, {} of them in a row",
+         kMaxExpressionSize, kMaxExpressionDepth);
+  }
   node.has_call = op == Op::call || op == Op::enabled || op == Op::output ||
                   std::ranges::any_of(node.operands, &Expression::has_call);
   node.can_fault = op == Op::checked || op == Op::dereference ||

@@ -6,10 +6,39 @@
 
 namespace vplc::st {
 
+namespace {
+
 using syntax::Form;
 
+/// The bytes of a CONSTANT array or structure, or of a fixed part of one.
+std::optional<Bytes> constant_bytes(const Expression& value) {
+  if (value.op == Op::variable) {
+    const bool known = value.variable->constant && value.variable->storage != Storage::reference;
+    return known ? std::optional(initial_bytes(*value.variable)) : std::nullopt;
+  }
+  if (value.op != Op::member && !(value.op == Op::index && value.operands[1].is_constant()))
+    return {};
+  const Expression& whole = value.operands[0];
+  const std::optional<Bytes> bytes = constant_bytes(whole);
+  if (!bytes) return {};
+  const auto offset = static_cast<std::ptrdiff_t>(
+      value.op == Op::member
+          ? value.variable->offset
+          : (value.operands[1].value.integer - whole.type->low) * value.type->size);
+  return Bytes(bytes->begin() + offset, bytes->begin() + offset + value.type->size);
+}
+
+}  // namespace
+
 Constant Checker::constant_of(const syntax::Expression& source, const Type& type) {
-  Expression value = expression_as(source, type);
+  Expression value = expression(source, &type);
+  if (const std::optional<Bytes> bytes = constant_bytes(value)) {
+    value = make_constant(*value.type, load(*value.type, *bytes), source.position);
+  }
+  value = convert(std::move(value), type);
+  if (value.op == Op::address)
+    fail(source.position,
+         "REF as an initial value is not supported here; it is in VAR and VAR_TEMP");
   if (!value.is_constant()) fail(source.position, "this must be a constant");
   return std::move(value.value);
 }

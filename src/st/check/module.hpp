@@ -40,6 +40,7 @@ struct Expression {
   /// an INT that is worked out in 32 bits.
   const Type* narrow_type = nullptr;
   std::uint32_t size = 1;  ///< Nodes in this tree.
+  std::uint32_t depth = 1;
   bool has_call = false;
   bool can_fault = false;
 
@@ -83,6 +84,7 @@ struct Pou {
   PouKind kind = PouKind::program;
   std::string name;
   Position position;
+  bool standard = false;  ///< From the standard library.
   Variables variables;
   const Variable* result = nullptr;
   const Type* instance_type = nullptr;  ///< Null for a FUNCTION.

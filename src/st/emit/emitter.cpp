@@ -75,10 +75,7 @@ void Emitter::emit_pou(const Pou& pou) {
       parameters += declare_variable(variable, closing);
     block(pou.body);
   });
-  if (routine_.cost > kMaxOperations) {
-    fail(pou.position, "one call takes over the limit of {} operations, even without its loops",
-         kMaxOperations);
-  }
+  check_cost(routine_.cost, pou.position);
   routine_.function = add_function("void", parameters, body + "done:;\n" + closing);
   routines_[&pou] = routine_;
 }
@@ -115,6 +112,20 @@ std::string Emitter::declare_variable(const Variable& variable, std::string& clo
   if (!is_returned(*pou_, variable)) return "";
   closing += fmt::format("*{} = {};\n", parameter, local.lvalue);
   return fmt::format(", {} *{}", c_type, parameter);
+}
+
+void Emitter::check_cost(std::uint64_t cost, Position position) {
+  if (cost > kMaxOperations) {
+    fail(position, "one pass through this takes over the limit of {} operations", kMaxOperations);
+  }
+}
+
+void Emitter::add_line(std::string_view text) {
+  emitted_bytes_ += text.size();
+  if (emitted_bytes_ > kMaxEmittedBytes) {
+    fail(pou_->position, "the program needs over the limit of {} bytes of code", kMaxEmittedBytes);
+  }
+  code_.append(text) += '\n';
 }
 
 std::string Emitter::temporary(std::string_view c_type, std::string_view value) {

@@ -68,15 +68,16 @@ class Emitter {
   void emit_pou(const Pou& pou);
   std::string declare_variable(const Variable& variable, std::string& closing);
   void emit_entry();
+  static void check_cost(std::uint64_t cost, Position position);
   /// Adds a function that calls those in `callees_`, and returns its index.
   std::size_t add_function(std::string_view result, std::string_view parameters, std::string body);
   /// The start of a call, up to its own arguments.
   std::string call_of(std::size_t function);
   template <typename... Arguments>
   void line(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    fmt::format_to(std::back_inserter(code_), format, std::forward<Arguments>(arguments)...);
-    code_ += '\n';
+    add_line(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
+  void add_line(std::string_view text);
   /// Returns the code that `write` emits, instead of keeping it.
   template <typename Write>
   std::string capture(const Write& write) {
@@ -136,6 +137,7 @@ class Emitter {
   CTypes types_;
   std::vector<CFunction> functions_;
   std::string code_;
+  std::size_t emitted_bytes_ = 0;
   std::vector<Position> sites_;
   std::map<const Pou*, Routine> routines_;
   WriteSet image_writes_;

@@ -64,6 +64,10 @@ std::string Emitter::intrinsic(const Expression& source) {
     arguments += ", " + (may_change ? hold(text, *operand->type) : text);
     if (operand->type->is(Kind::string)) routine_.cost += operand->type->size;
   }
+  if (source.name == "FIND") {
+    routine_.cost +=
+        source.operands[0].type->count() * source.operands[1].type->count() / kLineBytes;
+  }
   if (source.op == Op::intrinsic) return fmt::format("{}({}{})", source.name, c_type, arguments);
   const std::string first = source.op == Op::checked
                                 ? fmt::to_string(site(source.position))

@@ -117,7 +117,9 @@ std::pair<std::string, std::uint64_t> Emitter::loop_round(const Statement& sourc
     if (source.kind == StatementKind::repeat_loop)
       line("if ({}) break;", value(source.operands[0]));
   });
-  return {std::move(code), 1 + std::exchange(routine_.cost, outer_cost) / kOperationsPerStep};
+  const std::uint64_t cost = std::exchange(routine_.cost, outer_cost);
+  check_cost(cost, source.position);
+  return {std::move(code), 1 + cost / kOperationsPerStep};
 }
 
 void Emitter::conditional_loop(const Statement& source) {

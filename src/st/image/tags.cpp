@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 
 #include "base/error.hpp"
 #include "st/check/checker.hpp"
@@ -147,29 +148,38 @@ std::optional<Constant> plain_value(const Type& type, std::string_view text) {
 }  // namespace
 
 std::vector<Tag> list_tags(const Module& module) {
-  std::vector<Tag> tags;
+  std::multimap<Position, Tag> by_position;
   const bool several = std::distance(module.instances.begin(), module.instances.end()) > 1;
   for (const Variable& instance : module.instances) {
     const Tag owner = make_tag(instance, {}, instance.name);
     for (const Variable& variable : *instance.type->fields) {
       if (variable.storage != Storage::member && variable.storage != Storage::located) continue;
       const bool qualified = several || module.globals.find(variable.name) != nullptr;
-      tags.push_back(
+      by_position.emplace(
+          several ? instance.position : variable.position,
           make_tag(variable, owner, (qualified ? instance.name + "." : "") + variable.name));
     }
   }
-  for (const Variable& global : module.globals) tags.push_back(make_tag(global, {}, global.name));
-  for (Tag& tag : tags) tag.writable = tag.writable && !tag.type->is(Kind::pointer);
+  for (const Variable& global : module.globals)
+    by_position.emplace(global.position, make_tag(global, {}, global.name));
+  std::set<std::string> addresses;
+  for (const Pou* pou : module.call_order) {
+    for (const Variable& direct : pou->direct_variables) {
+      if (addresses.insert(direct.name).second)
+        by_position.emplace(direct.position, make_tag(direct, {}, direct.name));
+    }
+  }
+  std::vector<Tag> tags;
+  tags.reserve(by_position.size());
+  for (auto& [position, tag] : by_position) tags.push_back(std::move(tag));
   return tags;
 }
 
 Tag find_tag(const std::vector<Tag>& roots, std::string_view path) {
-  Tag tag = with_parsed(path, fmt::format("{:.100}", path),
-                        [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
-                          return PathFinder(roots, diagnostics).find(parsed);
-                        });
-  tag.writable = tag.writable && !tag.type->holds_pointers;
-  return tag;
+  return with_parsed(path, fmt::format("{:.100}", path),
+                     [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
+                       return PathFinder(roots, diagnostics).find(parsed);
+                     });
 }
 
 std::string format_tag(const Tag& tag, ByteView value) {
@@ -184,8 +194,14 @@ Bytes parse_tag(const Tag& tag, std::string_view text) {
   std::optional<Constant> value = plain_value(type, text);
   if (!value) {
     with_parsed(text, tag.name, [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
-      Module no_names;
-      Checker checker(no_names, diagnostics);
+      Module names;
+      for (const double special : {HUGE_VAL, std::nan("")}) {
+        Variable& variable = names.globals.add({fmt::to_string(special), {}, &elementary("LREAL")});
+        variable.constant = true;
+        variable.initial.resize(sizeof special);
+        store(*variable.type, {.real = special}, variable.initial);
+      }
+      Checker checker(names, diagnostics);
       if (!type.is(Kind::string)) return checker.write_value(type, parsed, bytes);
       value = checker.constant_of(parsed, type);
     });

@@ -8,13 +8,13 @@ FUNCTION_BLOCK R_TRIG
   M := CLK;
 END_FUNCTION_BLOCK
 
-// An input that is FALSE from the start has not fallen.
+// As the standard defines it, an input that is FALSE in the first call counts as having fallen.
 FUNCTION_BLOCK F_TRIG
   VAR_INPUT CLK : BOOL; END_VAR
   VAR_OUTPUT Q : BOOL; END_VAR
   VAR M : BOOL; END_VAR
-  Q := NOT CLK AND M;
-  M := CLK;
+  Q := NOT CLK AND NOT M;
+  M := NOT CLK;
 END_FUNCTION_BLOCK
 
 FUNCTION_BLOCK SR

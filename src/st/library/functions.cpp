@@ -54,9 +54,10 @@ std::vector<std::string> parameter_names(const StandardFunction& function, std::
 
 std::string standard_blocks() {
   std::string text(embedded::blocks_st);
-  for (const std::string_view timer : {"TIME", "LTIME"}) {
-    text += fmt::format(fmt::runtime(embedded::timers_st), fmt::arg("type", timer),
-                        fmt::arg("suffix", timer == "TIME" ? "" : "_LTIME"));
+  for (const std::string name : {"", "TIME", "LTIME"}) {
+    text += fmt::format(fmt::runtime(embedded::timers_st),
+                        fmt::arg("type", name.empty() ? "TIME" : name),
+                        fmt::arg("suffix", name.empty() ? "" : "_" + name));
   }
   for (const std::string name : {"", "INT", "DINT", "LINT", "UINT", "UDINT", "ULINT"}) {
     const Type& type = elementary(name.empty() ? "INT" : name);

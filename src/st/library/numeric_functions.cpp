@@ -28,9 +28,8 @@ Expression check_comparison(StandardCall& call) {
   Expression result = make_constant(elementary("BOOL"), {1}, call.position);
   for (std::size_t at = 1; at < call.operands.size(); ++at) {
     const Expression& right = call.operands[at];
-    if (at + 1 < call.operands.size() && (right.has_call || right.type->is(Kind::boolean))) {
-      fail(right.position,
-           "a call or a BOOL in the middle of a chain of comparisons is not supported");
+    if (at + 1 < call.operands.size() && right.has_call) {
+      fail(right.position, "a call in the middle of a chain of comparisons is not supported");
     }
     result = apply_binary(
         "AND", call.position, std::move(result),

@@ -134,7 +134,8 @@ INLINE void mark(u8* k, u64 offset, u64 size) {
   (T)(IS_SIGNED(T) && b_ == (T)-1 ? 0 : a_ % b_); })
 
 #define SHL(T, a, n) ({ u64 a_ = (a), n_ = (n); (T)(n_ < BITS(T) ? a_ << n_ : 0); })
-#define SHR(T, a, n) ({ u64 a_ = (u64)(a) & ONES(T), n_ = (n); (T)(n_ < BITS(T) ? a_ >> n_ : 0); })
+// A negative integer keeps its sign.
+#define SHR(T, a, n) ({ T a_ = (a); u64 n_ = (n); (T)(n_ < BITS(T) ? a_ >> n_ : -(a_ < 0)); })
 #define ROL(T, a, n) ({ u64 a_ = (u64)(a) & ONES(T), n_ = (n); \
   (T)(a_ << (n_ % BITS(T)) | a_ >> (-n_ % BITS(T))); })
 #define ROR(T, a, n) ROL(T, a, -(u64)(n))

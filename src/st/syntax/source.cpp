@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "st/limits.hpp"
+#include "st/syntax/unicode.hpp"
 
 namespace vplc::st {
 namespace {
@@ -20,11 +21,14 @@ std::string excerpt(const Source& source, Position position) {
   std::string shown;
   std::string indent;
   std::uint32_t column = 0;
-  for (const char byte : line_of(source.text, position.line)) {
+  const std::string_view line = line_of(source.text, position.line);
+  const bool is_utf8 = to_utf16(line).has_value();
+  for (const char byte : line) {
     if (!is_continuation(byte)) ++column;
     if (column + kReach < position.column || column > position.column + kReach) continue;
-    const bool control = static_cast<unsigned char>(byte) < ' ' && byte != '\t';
-    shown += control ? '?' : byte;
+    const auto code = static_cast<unsigned char>(byte);
+    const bool printable = code >= 0x80 ? is_utf8 : code >= ' ' || byte == '\t';
+    if (printable || !is_continuation(byte)) shown += printable ? byte : '?';
     if (column < position.column && !is_continuation(byte)) indent += byte == '\t' ? '\t' : ' ';
   }
   return fmt::format("  {}\n  {}^", shown, indent);
