@@ -170,7 +170,9 @@ void Follower::acknowledge(Progress progress, Cycle asked) {
 
 Turn Follower::on_answer(const wire::Answer& answer) {
   // Its owner has fenced the scan that this copy passed on, and may be unable to hear the votes.
-  if (is_standby() && answer.promised > copy_.epoch && answer.applied < copy_.held.cycle) {
+  const bool owner_claims =
+      answer.promised > copy_.epoch && wire::seat_of(answer.promised) == wire::seat_of(copy_.epoch);
+  if (is_standby() && owner_claims && answer.applied < copy_.held.cycle) {
     claim_at_ = std::min(claim_at_, copy_.context.now() + copy_.context.timing.record_retry);
   }
   copy_.releaser.on_answer(answer);
