@@ -89,8 +89,9 @@ void Seat::on(const wire::Ack& ack, Instant arrived) {
 }
 
 void Seat::on(const wire::Dismiss& dismiss, Instant /*arrived*/) {
+  auto* const claimant = std::get_if<Claimant>(&role_);
+  if (claimant != nullptr) claimant->mediate(dismiss);
   if (copy_ && dismiss.life == copy_->life && copy_->rivals.only(dismiss.sender_life)) {
-    const auto* claimant = std::get_if<Claimant>(&role_);
     const Epoch own = claimant != nullptr ? claimant->epoch() : copy_->epoch;
     if (std::pair(dismiss.base, dismiss.epoch) < std::pair(copy_->base, own)) return;
     dismissal_ = {copy_->life, dismiss.sender_life};

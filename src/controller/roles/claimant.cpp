@@ -104,6 +104,19 @@ Turn Claimant::judge_promises() {
   return !may_be_current && (turned_away_ || unanimous) ? Turn::give_up : Turn::stay;
 }
 
+void Claimant::mediate(const wire::Dismiss& dismiss) {
+  const std::span<const Rival> rivals = copy_.rivals.all();
+  if (rivals.size() < 2 || std::ranges::count(rivals, dismiss.sender_life, &Rival::life) == 0)
+    return;
+  if (dismiss.base > copy_.base) {
+    const Rival other = rivals[rivals[0].life == dismiss.sender_life ? 1 : 0];
+    copy_.context.to_seat(other.seat, wire::Dismiss{dismiss.base, epoch_, copy_.life, other.life});
+  } else if (dismiss.base == copy_.base && dismiss.epoch > epoch_) {
+    copy_.learn_of(dismiss.epoch);
+    start_round(Step::promise);
+  }
+}
+
 Turn Claimant::on_dismissed(Life life) {
   if (!copy_.rivals.remove(life) || !copy_.rivals.empty()) return Turn::stay;
   return copy_.audit(true) ? win() : Turn::give_up;

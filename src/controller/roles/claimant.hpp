@@ -14,6 +14,9 @@ class Claimant {
   explicit Claimant(Copy& copy);
 
   Turn on_vote(const wire::Vote& vote, Instant arrived);
+  /// With two rivals it can give up to neither, as they know nothing of each other. It outbids an
+  /// asker with its own base. For one with a newer base, it asks the other rival to give up.
+  void mediate(const wire::Dismiss& dismiss);
   Turn on_dismissed(Life life);
   Turn poll(Instant drained);
 
