@@ -27,6 +27,13 @@ void run_until_sent(Scenario& plant, Path path) {
   ASSERT_TRUE(*seen);
 }
 
+/// Begins to replace the standby with host 2, and keeps the move from ending.
+bool pair_a_second_standby(Scenario& plant) {
+  plant.world.cut(carrying(Kind::dismiss), 1h);
+  plant.host(1).set_presence(controller::Presence::draining);
+  return plant.world.run_until([&] { return plant.host(2).status(0).role == Role::standby; }, 2s);
+}
+
 TEST(Regression, AFirstStartIsProtectedFromItsFirstScan) {
   World world(small_plant({}, 1));
   world.start_hosts();
@@ -116,16 +123,22 @@ TEST(Regression, AnOwnerDoesNotWaitForAnHeirThatHasGivenUp) {
 }
 
 TEST(Regression, AnAnswerFromBeforeARebootDoesNotTakeTheInputsBack) {
-  Scenario plant({.couplers = 1, .clients = 0, .stop_on_standby_loss = true});
-  plant.world.excuse_deadlines();
-  plant.world.network().impair({.affects = carrying(Kind::answer),
-                                .until = plant.world.now() + plant.periods(1),
-                                .repeat = 1,
-                                .least_delay = plant.periods(2.5),
-                                .most_delay = plant.periods(2.5)});
-  plant.run_periods(1);
-  plant.machine().reboot();
-  EXPECT_TRUE(plant.becomes_healthy());
+  for (int tenths = 50; tenths < 70; ++tenths) {
+    Scenario plant({.hosts = 2, .couplers = 1, .clients = 0, .stop_on_standby_loss = true});
+    World& world = plant.world;
+    world.excuse_deadlines();
+    // With no standby no cycle passes, so a late answer does not show its age.
+    plant.host(1).freeze(plant.periods(30));
+    plant.run_periods(5);
+    world.network().impair({.affects = carrying(Kind::answer),
+                            .until = world.now() + plant.periods(1),
+                            .least_delay = plant.periods(20 + tenths / 10.0),
+                            .most_delay = plant.periods(20 + tenths / 10.0)});
+    plant.run_periods(1);
+    plant.machine().reboot();
+    plant.run_periods(30);
+    EXPECT_TRUE(plant.becomes_healthy());
+  }
 }
 
 TEST(Regression, TwoStandbysNeverHoldDifferentRosters) {
@@ -133,9 +146,7 @@ TEST(Regression, TwoStandbysNeverHoldDifferentRosters) {
   World& world = plant.world;
   world.excuse_deadlines();
   for (const std::size_t coupler : {1, 2}) plant.machine().set_power(coupler, false);
-  world.cut(carrying(Kind::dismiss), 1h);
-  plant.host(1).set_presence(controller::Presence::draining);
-  ASSERT_TRUE(world.run_until([&] { return plant.host(2).status(0).role == Role::standby; }, 2s));
+  ASSERT_TRUE(pair_a_second_standby(plant));
   for (const std::size_t coupler : {1, 2}) plant.machine().set_power(coupler, true);
   run_until_sent(plant, from_to("c1/2", "h0"));
   // Only one standby gets the scan that could admit the two, and each then reaches its own voters.
@@ -151,6 +162,31 @@ TEST(Regression, TwoStandbysNeverHoldDifferentRosters) {
   plant.run_periods(10);
   EXPECT_NE(plant.host(1).status(0).role, Role::owner);
   EXPECT_EQ(plant.host(2).status(0).role, Role::owner);
+}
+
+TEST(Regression, ThreeCopiesSettleWhoGoesOnWhenEveryVoterHasRebooted) {
+  Scenario plant({.clients = 0});
+  plant.world.excuse_deadlines();
+  ASSERT_TRUE(pair_a_second_standby(plant));
+  plant.machine().reboot();
+  plant.world.cut([](const Packet&) { return true; }, plant.periods(10));
+  plant.run_periods(10);
+  plant.world.network().mend();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Regression, ALeftoverPromiseCausesNoClaimInEveryScan) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Scenario plant(
+        {.period = 100ms, .latency = 600us + 2us * seed, .clients = 0, .tuning = kPrimaryReleases},
+        seed);
+    plant.world.cut(carrying(Kind::sync),
+                    plant.periods(0.5 + 0.01 * static_cast<double>(seed % 100)));
+    plant.run_periods(10);
+    const std::uint64_t claims = plant.count(Milestone::claimed);
+    plant.run_periods(3);
+    EXPECT_EQ(plant.count(Milestone::claimed), claims) << seed;
+  }
 }
 
 TEST(Regression, ADismissalIsNotConfirmedToALongDeposedOwner) {
