@@ -197,19 +197,21 @@ void Seat::poll(Instant drained) {
   if (auto* owner = std::get_if<Owner>(&role_)) return take(owner->poll(drained));
   if (auto* claimant = std::get_if<Claimant>(&role_)) return take(claimant->poll(drained));
   auto& follower = std::get<Follower>(role_);
-  if (!follower.is_standby() &&
-      drained >= follower.heard_at() + kIdleCopyTime + context_.timing.abandonment) {
-    return drop_copy();
-  }
+  if (drained >= idle_until(follower)) return drop_copy();
   take(follower.poll(drained));
+}
+
+Instant Seat::idle_until(const Follower& follower) const {
+  // With a base it may be a rival, and only its own life can give that up.
+  if (copy_->has_base()) return kNever;
+  return follower.heard_at() + kIdleCopyTime + context_.timing.abandonment;
 }
 
 Instant Seat::deadline() const {
   const Instant own = std::min(starter_.deadline(), storage_.retry_at());
   if (const auto* owner = std::get_if<Owner>(&role_)) return std::min(own, owner->deadline());
   if (const auto* follower = std::get_if<Follower>(&role_)) {
-    return std::min({own, follower->deadline(),
-                     follower->heard_at() + kIdleCopyTime + context_.timing.abandonment});
+    return std::min({own, follower->deadline(), idle_until(*follower)});
   }
   const auto* claimant = std::get_if<Claimant>(&role_);
   return claimant != nullptr ? std::min(own, claimant->deadline()) : own;

@@ -36,6 +36,8 @@ class Seat {
   [[nodiscard]] bool is_other_seat(SeatIndex seat) const;
   [[nodiscard]] bool is_post(wire::PostIndex post, wire::CouplerMask present, bool in_field) const;
   [[nodiscard]] bool live() const;
+  /// When to drop a copy that no owner speaks to.
+  [[nodiscard]] Instant idle_until(const Follower& follower) const;
 
   void on(const wire::Frame& frame, Instant arrived) { witness_.on_frame(frame, arrived); }
   void on(const wire::Claim& claim, Instant /*arrived*/) { witness_.on_claim(claim); }
