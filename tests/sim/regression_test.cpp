@@ -175,6 +175,17 @@ TEST(Regression, ThreeCopiesSettleWhoGoesOnWhenEveryVoterHasRebooted) {
   EXPECT_TRUE(plant.becomes_healthy());
 }
 
+TEST(Regression, AnHeirThatWaitedLongCanStillGiveUp) {
+  Scenario plant({.hosts = 2, .period = 100ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.cut(plant.world.between_hosts(0, 1), 20s);
+  plant.host(1).freeze(plant.periods(3));
+  plant.run_periods(10);
+  plant.machine().reboot();
+  plant.world.run_for(20s);
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
 TEST(Regression, ALeftoverPromiseCausesNoClaimInEveryScan) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     Scenario plant(
