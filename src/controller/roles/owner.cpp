@@ -81,6 +81,8 @@ Turn Owner::scan() {
   }
   const std::optional<Record> record = run_scan(copy_, clients_, {roster, final}, began);
   if (!record) return Turn::give_up;
+  // A rival that has no voters yet can win none, so only the first roster counts.
+  if (copy_.agreed.members == 0) copy_.agreed = roster;
 
   const Instant now = context.now();
   const bool delegate = paired && context.spec.standby_releases && !partners_.replacing();
