@@ -41,6 +41,15 @@ TEST(Regression, AFirstStartIsProtectedFromItsFirstScan) {
   EXPECT_EQ(world.auditor().finish().counts.degraded_scans, 0U);
 }
 
+TEST(Regression, AStandbyThatDiesInTheFirstScanStopsNothing) {
+  World world(small_plant({}, 1));
+  world.start_hosts();
+  while (world.status(0).standby == wire::kNoSeat && world.now() < 1s) world.run_for(2us);
+  ASSERT_EQ(world.status(0).cycle, 0U);
+  world.host(1).crash();
+  EXPECT_TRUE(world.run_until([&] { return world.all_healthy(); }, 200ms));
+}
+
 TEST(Regression, CopiesThatCannotReachEachOtherDoNotWinInTurnForEver) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     Scenario plant({.latency = 5us + 1us * (seed % 30), .clients = 0, .tuning = kPrimaryReleases},
