@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 
+#include "base/error.hpp"
 #include "base/file.hpp"
 #include "cli/command.hpp"
+#include "drill/fault_plan.hpp"
 #include "verify/offline.hpp"
 
 namespace vplc::cli {
@@ -11,12 +13,36 @@ std::string plant_file;
 std::vector<std::string> folders;
 std::string report_file;
 std::string html_file;
+double from_seconds = 0;
+std::vector<std::string> faults;
+
+verify::Fault read_fault(const plant::Plant& plant, const std::string& text) {
+  const drill::PlannedFault plan = drill::parse_fault(plant, text);
+  const Instant from(plan.at);
+  return drill::to_tell(plan, from, plan.length ? from + *plan.length : kNever);
+}
+
+verify::Circumstances read_circumstances(const plant::Plant& plant) {
+  constexpr double kLatestSeconds = 4e9;
+  if (!(from_seconds >= 0 && from_seconds < kLatestSeconds)) {
+    throw InputError("--from takes seconds since 1970, as `date +%s.%N` prints them");
+  }
+  verify::Circumstances circumstances;
+  if (from_seconds > 0) {
+    circumstances.measured_from = round<Duration>(std::chrono::duration<double>(from_seconds));
+  }
+  for (const std::string& text : faults) circumstances.faults.push_back(read_fault(plant, text));
+  return circumstances;
+}
 
 int run() {
   const plant::Plant plant = plant::load(plant_file);
   const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
+  verify::Circumstances circumstances = read_circumstances(plant);
   const record::Recording recording(paths);
-  const verify::Report report = verify::check_recording(verify::subjects_of(plant), recording);
+  circumstances.calls = verify::read_calls(paths);
+  const verify::Report report =
+      verify::check_recording(verify::subjects_of(plant), recording, circumstances);
   fmt::print("{}", verify::to_text(report));
   if (!report_file.empty()) write_file(report_file, verify::to_json(report));
   if (!html_file.empty()) write_file(html_file, verify::to_html(report));
@@ -29,6 +55,9 @@ const Registration kVerify({
     {
         {"PLANT", &plant_file, "The plant description", true},
         {"DIR", &folders, "The recording, or one from each machine", true},
+        {"--from", &from_seconds,
+         "When measuring began, in seconds since 1970; excuses the start-up"},
+        {"--fault", &faults, "A fault that struck, written as for a drill; may be repeated"},
         {"--report", &report_file, "Write the report to this file as JSON"},
         {"--html", &html_file, "Write the report to this file as a web page"},
     },

@@ -172,6 +172,17 @@ PlannedFault parse_fault(const plant::Plant& plant, const std::string& text) {
   }
 }
 
+verify::Fault to_tell(const PlannedFault& plan, Instant from, Instant until) {
+  return {.kind = std::string(name_of(plan.kind)),
+          .target = plan.target,
+          .from = from,
+          .until = until,
+          .hosts = plan.hosts,
+          .controllers = plan.controllers,
+          .excuses_deadlines = plan.kind == Kind::both || plan.kind == Kind::reboot,
+          .may_lose_state = plan.kind == Kind::both};
+}
+
 PlannedFault draw_fault(const plant::Plant& plant, Random& random) {
   const auto pick = [&](const auto& list) -> const auto& {
     return list[random.below(list.size())];

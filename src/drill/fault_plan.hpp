@@ -4,6 +4,7 @@
 #include "base/random.hpp"
 #include "os/fault_board.hpp"
 #include "plant/plant.hpp"
+#include "verify/fault.hpp"
 
 namespace vplc::drill {
 
@@ -46,6 +47,9 @@ struct PlannedFault {
 
 /// Reads TIME:KIND:TARGET[:AMOUNT][:LENGTH], as docs/drill.md describes it. Throws InputError.
 PlannedFault parse_fault(const plant::Plant& plant, const std::string& text);
+
+/// What the checker is told of a fault, but for its id and `blocks_replication`.
+verify::Fault to_tell(const PlannedFault& plan, Instant from, Instant until);
 
 /// A fault of any kind that this plant should come through. It has no time or length yet.
 PlannedFault draw_fault(const plant::Plant& plant, Random& random);

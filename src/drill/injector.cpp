@@ -85,15 +85,9 @@ void Injector::strike(PlannedFault fault, const std::string& remark) {
   const PlannedFault& plan = active.plan;
   // A lane sees the board before it next sends, so nothing computed after `from` gets past a cut.
   write_boards(plan.hosts);
-  active.told = {.id = last_id_,
-                 .kind = std::string(name_of(plan.kind)),
-                 .target = plan.target,
-                 .from = os::now(),
-                 .hosts = plan.hosts,
-                 .controllers = plan.controllers,
-                 .excuses_deadlines = plan.kind == Kind::both || plan.kind == Kind::reboot,
-                 .may_lose_state = plan.kind == Kind::both,
-                 .blocks_replication = plan.board.to_hosts == os::kCut};
+  active.told = to_tell(plan, os::now(), kNever);
+  active.told.id = last_id_;
+  active.told.blocks_replication = plan.board.to_hosts == os::kCut;
   if (plan.length) active.heal_at = active.told.from + *plan.length;
   if (active.told.blocks_replication) active.told.until = active.heal_at;
   monitor_.tell(active.told);

@@ -15,19 +15,20 @@ namespace vplc::record {
 namespace {
 
 constexpr std::string_view kEventsExtension = ".events";
-constexpr wire::Digest kFormat{0x3174'7665'636c'7076};  // "vplcevt1"
+constexpr wire::Digest kFormat{0x3274'7665'636c'7076};  // "vplcevt2"
 
 struct FileHeader {
   wire::Digest format;
   bool whole = false;
   /// The kernel's boot id, which names the monotonic clock behind the file's times.
   ByteView boot;
+  Duration calendar_offset{};
 
-  static void fields(auto& m, auto& io) { io(m.format, m.whole, m.boot); }
+  static void fields(auto& m, auto& io) { io(m.format, m.whole, m.boot, m.calendar_offset); }
 };
 
 void append(Bytes& chunk, const auto& value, std::size_t content_bytes) {
-  constexpr std::size_t kMostHeaderBytes = 32;
+  constexpr std::size_t kMostHeaderBytes = 48;
   const std::size_t start = chunk.size();
   chunk.resize(start + kMostHeaderBytes + content_bytes);
   wire::Writer writer(ByteSpan(chunk).subspan(start));
@@ -56,7 +57,9 @@ EventFile::EventFile(const std::filesystem::path& folder, bool whole)
   std::ifstream boot_file("/proc/sys/kernel/random/boot_id");
   const Bytes boot(std::istreambuf_iterator<char>(boot_file), {});
   Bytes header;
-  append(header, FileHeader{kFormat, whole, boot}, boot.size());
+  const Duration calendar_offset = std::chrono::system_clock::now().time_since_epoch() -
+                                   Instant::clock::now().time_since_epoch();
+  append(header, FileHeader{kFormat, whole, boot, calendar_offset}, boot.size());
   write(header);
 }
 
@@ -95,6 +98,7 @@ void Recording::index_file(const std::filesystem::path& path) {
   if (file == 0) first_boot_.assign(header.boot.begin(), header.boot.end());
   shared_clock_ = shared_clock_ && !header.boot.empty() && same_bytes(header.boot, first_boot_);
   whole_ = whole_ && header.whole;
+  calendar_offsets_.push_back(header.calendar_offset);
 
   while (reader.more()) {
     const auto offset = static_cast<std::size_t>(reader.raw(0).data() - bytes.data());

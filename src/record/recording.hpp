@@ -45,6 +45,10 @@ class Recording {
   [[nodiscard]] bool whole() const { return whole_; }
   /// All files were written during one boot of one machine.
   [[nodiscard]] bool shared_clock() const { return shared_clock_; }
+  /// Added to a time in that file, it gives the time since 1970 as its machine then had it.
+  [[nodiscard]] Duration calendar_offset(std::uint32_t file) const {
+    return calendar_offsets_[file];
+  }
   /// The hosts' batches about a controller, and then the field's in their true order, each once.
   /// With kNoController, the batches about none.
   [[nodiscard]] std::vector<Entry> entries_of(std::uint32_t controller) const;
@@ -62,6 +66,7 @@ class Recording {
   bool shared_clock_ = true;
   Bytes first_boot_;
   std::deque<Mapping> files_;
+  std::vector<Duration> calendar_offsets_;
   std::map<std::uint32_t, std::vector<Place>> places_;
 };
 

@@ -10,6 +10,7 @@
 
 #include "os/clock.hpp"
 #include "os/thread.hpp"
+#include "verify/call_log.hpp"
 #include "verify/shard.hpp"
 
 namespace vplc::verify {
@@ -66,6 +67,7 @@ class Monitor::Workings {
         shard_of_(share_out(plant, options.threads)) {
     if (options.keep != Keep::nothing)
       record::write_names(options.keep_folder, record::names_of(plant));
+    if (options.keep == Keep::everything) calls_.emplace(options.keep_folder);
     for (std::size_t shard = 0; shard < options.threads; ++shard) {
       std::vector<std::uint32_t> ids;
       std::vector<Subject> subjects;
@@ -87,8 +89,9 @@ class Monitor::Workings {
     for (Shard& shard : shards_) shard.post(fault);
   }
 
-  void post(std::uint32_t controller, Shard::Message message) {
-    shards_[shard_of_.at(controller)].post(std::move(message));
+  void post_call(const auto& call) {
+    if (calls_) calls_->add({os::calendar_now(), call});
+    shards_[shard_of_.at(call.controller)].post(call);
   }
 
   [[nodiscard]] MonitorProgress progress() const {
@@ -132,6 +135,7 @@ class Monitor::Workings {
   std::vector<Subject> subjects_;
   Shard::Shared shared_;
   std::vector<std::size_t> shard_of_;
+  std::optional<CallLog> calls_;
   std::deque<Shard> shards_;
   std::atomic<bool> stopping_ = false;
   /// Last, so that the threads have ended before anything else is destroyed.
@@ -148,11 +152,11 @@ void Monitor::tell(const Fault& fault) {
 }
 
 void Monitor::tell(const ClientRead& read) {
-  workings_->post(read.controller, read);
+  workings_->post_call(read);
 }
 
 void Monitor::tell(const ClientWrite& write) {
-  workings_->post(write.controller, write);
+  workings_->post_call(write);
 }
 
 MonitorProgress Monitor::progress() const {

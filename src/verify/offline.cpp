@@ -41,8 +41,18 @@ class Coverage {
         by_field_[field].cover({time, time});
         by_file_[{field, file}].cover({time, time});
         files_of_[subject.index].insert(file);
+        const Duration offset =
+            calendar_offsets_.try_emplace(field, recording.calendar_offset(file)).first->second;
+        calendar_.cover({time + offset, time + offset});
       }
     }
+  }
+
+  /// What all fields cover between them, as times since 1970.
+  [[nodiscard]] TimeSpan calendar() const { return calendar_; }
+  /// A time since 1970, on the clock of a field that recorded something.
+  [[nodiscard]] Instant on_clock_of(const Subject& subject, Duration calendar) const {
+    return Instant(calendar - calendar_offsets_.at(subject.controller->field));
   }
 
   /// Throws InputError if its field recorded nothing.
@@ -65,15 +75,53 @@ class Coverage {
   std::map<std::uint32_t, TimeSpan> by_field_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, TimeSpan> by_file_;
   std::map<std::uint32_t, std::set<std::uint32_t>> files_of_;
+  std::map<std::uint32_t, Duration> calendar_offsets_;
+  TimeSpan calendar_;
 };
 
 bool is_stall(const record::Batch& batch) {
   return !batch.bytes.empty() && batch.bytes[0] == static_cast<std::uint8_t>(record::Kind::stalled);
 }
 
+void tell_faults(Checker& checker, const Subject& subject, const Circumstances& circumstances,
+                 Instant start, Instant measured_from) {
+  std::uint32_t id = 0;
+  if (circumstances.measured_from) {
+    checker.tell(Fault{.id = id++,
+                       .kind = "start-up",
+                       .target = subject.plant->name,
+                       .from = start,
+                       .until = measured_from,
+                       .excuses_deadlines = true});
+  }
+  for (Fault fault : circumstances.faults) {
+    fault.id = id++;
+    fault.from += measured_from.time_since_epoch();
+    if (fault.until != kNever) fault.until += measured_from.time_since_epoch();
+    checker.tell(fault);
+  }
+}
+
 Report check_controller(const Subject& subject, const record::Recording& recording,
-                        const Entries& source_events, TimeSpan span) {
-  Checker checker({&subject, 1}, {span.first, recording.shared_clock()});
+                        const Entries& source_events, const Coverage& coverage,
+                        const Circumstances& circumstances) {
+  const TimeSpan span = coverage.of(subject);
+  const Instant end = std::max(span.first, span.last - kRaggedEnd);
+  const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());
+  Checker checker({&subject, 1}, {start, recording.shared_clock()});
+  const std::optional<Duration> from = circumstances.measured_from;
+  tell_faults(checker, subject, circumstances, start,
+              from ? coverage.on_clock_of(subject, *from) : start);
+  for (const ClientCall& call : circumstances.calls) {
+    // A call from outside the recording names a scan that cannot be in it.
+    const Instant ended = coverage.on_clock_of(subject, call.ended);
+    if (ended < start || ended > end) continue;
+    std::visit(
+        [&](const auto& which) {
+          if (which.controller == subject.index) checker.tell(which);
+        },
+        call.call);
+  }
   for (const auto& [batch, file] : source_events) {
     // A stall counts for its own field's controllers, and a loss once for the whole plant.
     if (is_stall(batch) ? batch.source.index == subject.controller->field : subject.index == 0) {
@@ -84,12 +132,13 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
     checker.feed(batch);
     checker.check();
   }
-  return checker.finish(std::max(span.first, span.last - kRaggedEnd));
+  return checker.finish(end);
 }
 
 }  // namespace
 
-Report check_recording(std::span<const Subject> subjects, const record::Recording& recording) {
+Report check_recording(std::span<const Subject> subjects, const record::Recording& recording,
+                       const Circumstances& circumstances) {
   if (subjects.empty() ||
       record::names_of(*subjects.front().plant).controllers != recording.names().controllers) {
     throw InputError("the recording is of another plant: its controllers or couplers differ");
@@ -99,14 +148,18 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
         "the recording holds only windows around faults, and a check needs every scan");
   }
   const Coverage coverage(subjects, recording);
+  if (const std::optional<Duration> from = circumstances.measured_from;
+      from &&
+      (Instant(*from) < coverage.calendar().first || Instant(*from) > coverage.calendar().last)) {
+    throw InputError("the couplers' record does not cover the time at which measuring began");
+  }
   const Entries source_events = recording.entries_of(record::kNoController);
 
   std::vector<Report> reports(subjects.size());
   std::atomic<std::size_t> next = 0;
   const auto work = [&] {
     for (std::size_t i = next++; i < subjects.size(); i = next++) {
-      reports[i] =
-          check_controller(subjects[i], recording, source_events, coverage.of(subjects[i]));
+      reports[i] = check_controller(subjects[i], recording, source_events, coverage, circumstances);
     }
   };
   std::vector<std::future<void>> threads(

@@ -1,0 +1,70 @@
+#include <fmt/core.h>
+#include <poll.h>
+
+#include <numeric>
+
+#include "cli/session.hpp"
+#include "drill/clients.hpp"
+#include "os/clock.hpp"
+#include "os/stop_signals.hpp"
+
+namespace vplc::cli {
+namespace {
+
+constexpr int kLookEveryMs = 200;
+
+std::string plant_file;
+std::string ring_folder;
+std::string keep_folder;
+std::uint32_t megabytes = verify::MonitorOptions{}.keep_bytes >> 20;
+bool with_clients = false;
+
+void wait_for_stop(const os::Descriptor& stop, const verify::Monitor& monitor) {
+  pollfd signal{stop.get(), POLLIN};
+  while (poll(&signal, 1, kLookEveryMs) <= 0) {
+    if (monitor.progress().full) throw std::runtime_error("the recording has reached its limit");
+  }
+}
+
+void run_clients(const plant::Plant& plant, const os::Descriptor& stop, verify::Monitor& monitor) {
+  std::vector<std::uint32_t> all(plant.controllers.size());
+  std::iota(all.begin(), all.end(), 0);
+  const std::vector<plant::Loaded> programs = plant::load_programs(plant, all);
+  const api::Client client(plant, plant::Access::operate);
+  drill::Clients clients(plant, programs, client, monitor, 1, {});
+  wait_for_stop(stop, monitor);
+  const drill::Clients::Totals calls = clients.stop();
+  fmt::print("{} reads and {} writes were done, and {} calls failed\n", calls.reads, calls.writes,
+             calls.failed);
+}
+
+int run() {
+  const os::Descriptor stop = os::catch_stop_signals();
+  const plant::Plant plant = plant::load(plant_file);
+  verify::Monitor monitor(plant, {.ring_folder = ring_folder,
+                                  .check = false,
+                                  .keep = verify::Keep::everything,
+                                  .keep_folder = keep_folder,
+                                  .keep_bytes = std::uint64_t{megabytes} << 20});
+  with_clients ? run_clients(plant, stop, monitor) : wait_for_stop(stop, monitor);
+  monitor.finish(os::now());
+  if (monitor.progress().events_lost == 0) return kDone;
+  throw std::runtime_error("the recorder fell behind, so the recording has holes");
+}
+
+const Registration kRecord({
+    "record",
+    "Keep what this machine's hosts and fields report, until Ctrl-C",
+    {
+        plant_argument(plant_file),
+        {"RINGS", &ring_folder, "The folder that they were given with --record", true},
+        {"DIR", &keep_folder, "Keep the recording here", true},
+        {"--record-limit", &megabytes, "Fail at this many MB"},
+        {"--test-clients", &with_clients,
+         "Also keep reading and WRITING tags as a drill does, and record that"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli
