@@ -127,7 +127,7 @@ TEST_F(HostTest, AHostThatReturnsWithADamagedDiskRaisesAnAlarmAndServes) {
 
 // A known fault. With no coupler answering, a run shows as protected for its first two scans,
 // before any witness is a voter. If the owner dies then, the controller is lost.
-TEST_F(HostTest, DISABLED_ARunWithNoCouplersSurvivesItsOwnerAsSoonAsItIsProtected) {
+TEST_F(HostTest, ARunWithNoCouplersSurvivesItsOwnerAsSoonAsItIsProtected) {
   field_.reset();
   const std::uint32_t owner = protected_owner();
   hosts_[owner].reset();

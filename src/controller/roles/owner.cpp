@@ -114,6 +114,7 @@ Turn Owner::proceed(Instant now) {
   if ((paired || partners_.sealed()) && copy_.agreed != copy_.ledger().roster) {
     copy_.agreed = copy_.ledger().roster;
   }
+  has_voters_ = copy_.ledger().roster.members != 0;
   const bool may_release = paired || !copy_.context.spec.stop_on_standby_loss;
   if (frames_ != Frames::sent && may_release) {
     if (paired) copy_.note(Milestone::acknowledged);
@@ -259,7 +260,7 @@ void Owner::describe(SeatStatus& status) const {
   }
   if (ledger.fault()) {
     status.state = RunState::faulted;
-  } else if (first_scan_by_ != Instant::min()) {
+  } else if (first_scan_by_ != Instant::min() || (in_sync && !has_voters_)) {
     status.state = RunState::starting;
   } else if (ledger.halted() || (!in_sync && copy_.context.spec.stop_on_standby_loss)) {
     status.state = RunState::stopped;

@@ -46,6 +46,8 @@ class Owner {
   Clients clients_;
   Frames frames_ = Frames::withheld;
   bool secure_ = false;
+  /// The standby holds a roster that could elect it.
+  bool has_voters_ = copy_.ledger().roster.members != 0;
   /// At the start of a run, the first scan waits until then for a standby.
   Instant first_scan_by_ = Instant::min();
   Instant claim_at_ = kNever;
