@@ -25,7 +25,7 @@ struct Route {
 };
 
 /// In the order of Verb.
-constexpr std::array<Route, 11> kRoutes{{
+constexpr std::array<Route, 12> kRoutes{{
     {"status", "GET", "/v1/status", Subject::none, ""},
     {"report", "GET", "/v1/host", Subject::none, ""},
     {"tags", "GET", "/v1/controllers/", Subject::controller, "/tags"},
@@ -35,6 +35,7 @@ constexpr std::array<Route, 11> kRoutes{{
     {"start", "POST", "/v1/controllers/", Subject::controller, "/start"},
     {"resume", "POST", "/v1/controllers/", Subject::controller, "/resume"},
     {"restart", "POST", "/v1/controllers/", Subject::controller, "/restart"},
+    {"force-restart", "POST", "/v1/controllers/", Subject::controller, "/force-restart"},
     {"drain", "POST", "/v1/hosts/", Subject::host, "/drain"},
     {"undrain", "POST", "/v1/hosts/", Subject::host, "/undrain"},
 }};

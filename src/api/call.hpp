@@ -26,6 +26,8 @@ enum class Verb : std::uint8_t {
   resume,
   /// What `resume` becomes when no host reports a running copy.
   restart,
+  /// A restart that does not wait for a silent host which may have a newer state.
+  force_restart,
   // On a host.
   drain,
   undrain,

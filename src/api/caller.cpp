@@ -216,6 +216,7 @@ Reply Caller::call(Call call, Duration timeout) {
   // Seats that are cut off from a running copy would take it for lost, so they are not asked to
   // restart what this machine can see running.
   if (call.verb == Verb::resume && has_no_copy(call.subject)) call.verb = Verb::restart;
+  if (call.verb == Verb::force_restart && !has_no_copy(call.subject)) call.verb = Verb::resume;
   Reply reply;
   try {
     check(call);

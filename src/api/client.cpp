@@ -74,6 +74,10 @@ Reply Client::resume(std::uint32_t controller, Duration timeout) const {
   return caller_->call(change(Verb::resume, controller), timeout);
 }
 
+Reply Client::force_resume(std::uint32_t controller, Duration timeout) const {
+  return caller_->call(change(Verb::force_restart, controller), timeout);
+}
+
 Reply Client::drain(std::uint32_t host, Duration timeout) const {
   return caller_->call(change(Verb::drain, host), timeout);
 }

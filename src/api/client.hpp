@@ -43,6 +43,8 @@ class Client {
   [[nodiscard]] Reply start(std::uint32_t controller, Duration timeout = kCallTimeout) const;
   /// For a lost, faulted or stopped controller. Also done if it is running already.
   [[nodiscard]] Reply resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
+  /// The same, even from an old state or none while a host that may have a newer one is down.
+  [[nodiscard]] Reply force_resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
 
   /// Returns once the host has begun. Its `report` says when it is vacated.
   [[nodiscard]] Reply drain(std::uint32_t host, Duration timeout = kCallTimeout) const;

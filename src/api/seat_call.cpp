@@ -97,7 +97,7 @@ class SeatCall {
     if (call_.verb == Verb::tags) return list_tags();
     if (call_.verb == Verb::read) return read();
     if (call_.verb == Verb::write) return write();
-    if (call_.verb == Verb::restart && seat_.role != Role::owner) return restart();
+    if (is_restart() && seat_.role != Role::owner) return restart();
     return change_run_state();
   }
 
@@ -153,7 +153,7 @@ class SeatCall {
   Reply change_run_state() {
     if (Reply reply = refresh_seat(); !reply.done()) return reply;
     if (seat_.state == RunState::faulted) {
-      if (call_.verb == Verb::resume || call_.verb == Verb::restart) return clear_fault();
+      if (call_.verb == Verb::resume || is_restart()) return clear_fault();
       return {.result = Result::refused,
               .message = fmt::format("{} is faulted, and only resume restarts it: {}",
                                      controller_.name, program_.describe(seat_.fault))};
@@ -178,8 +178,13 @@ class SeatCall {
                               program_.describe(seat_.fault)));
   }
 
+  [[nodiscard]] bool is_restart() const {
+    return call_.verb == Verb::restart || call_.verb == Verb::force_restart;
+  }
+
   Reply restart() {
     const auto request = new_request(Kind::restart);
+    request->force = call_.verb == Verb::force_restart;
     return audit_.record(call_, [&] {
       Reply reply = perform(request);
       if (!reply.done()) return reply;
@@ -258,6 +263,12 @@ class SeatCall {
         break;
       case Outcome::too_few_hosts:
         reply = failure(Result::unavailable, "cannot restart until most of its hosts are up");
+        reply.settled = true;
+        break;
+      case Outcome::state_on_silent_host:
+        reply = failure(Result::unavailable,
+                        "has no recent state on the hosts that are up. Bring back one that held a "
+                        "copy, or give up its retained values with `vplc resume --force`");
         reply.settled = true;
         break;
     }

@@ -26,6 +26,8 @@ enum class Outcome : std::uint8_t {
   newer_elsewhere,
   /// For `restart`: no majority of the controller's hosts answered.
   too_few_hosts,
+  /// For `restart`: those that answered have no recent state, and a silent one may. See `force`.
+  state_on_silent_host,
 };
 
 enum class RunCommand : std::uint8_t { none, run, stop };
@@ -53,6 +55,9 @@ class Request {
   std::uint64_t id = 0;
   /// Write: `run` also clears a fault.
   RunCommand command = RunCommand::none;
+
+  /// Restart: take an old state, or none, rather than wait for a silent host.
+  bool force = false;
 
   /// Result: the scan that was read, that holds the write, or that was restored.
   ScanId scan;

@@ -116,6 +116,12 @@ bool Starter::provably_last(const wire::Report& newest) const {
   return true;
 }
 
+bool Starter::misses_a_disk(const wire::Report& newest) const {
+  const Cycle recent = context_.timing.scans_in(kRestartMargin, 2);
+  return reported_ != context_.all_seats() &&
+         (!newest.stored || last_applied_ > newest.stored.cycle + recent);
+}
+
 void Starter::conclude(Instant now, Storage& storage) {
   for (const SeatIndex seat : Bits(reported_)) {
     if (!reports_[seat].live) continue;
@@ -129,6 +135,9 @@ void Starter::conclude(Instant now, Storage& storage) {
   }
   const SeatIndex newest = newest_seat();
   lost_ = !provably_last(reports_[newest]);
+  if (lost_ && request_ != nullptr && !request_->force && misses_a_disk(reports_[newest])) {
+    return pause(now + kLostPause, Outcome::state_on_silent_host);
+  }
   if (newest == context_.spec.seat &&
       (request_ != nullptr || (!lost_ && reports_[newest].starting))) {
     return begin_recording(now);

@@ -42,6 +42,8 @@ class Starter {
   [[nodiscard]] bool heard_everyone() const;
   [[nodiscard]] SeatIndex newest_seat() const;
   [[nodiscard]] bool provably_last(const wire::Report& newest) const;
+  /// A seat is silent, and the newest state of the others is none, or far behind the couplers.
+  [[nodiscard]] bool misses_a_disk(const wire::Report& newest) const;
   void ask();
   void survey(Instant now);
   void conclude(Instant now, Storage& storage);
