@@ -16,7 +16,8 @@ namespace {
 static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16, "Program::scan needs an aligned image");
 
 /// A coupler refuses a frame whose inputs are older than its watchdog time and a period, so one
-/// segment can lag another by about that much.
+/// segment can lag another by about that much. A field that is behind with a segment's socket adds
+/// any amount, so the depth grows with the slowest segment's lag.
 constexpr std::size_t kSpareDepth = 6;
 constexpr std::size_t kMostDepth = 4096;
 
@@ -38,6 +39,7 @@ Reference::Reference(Case& which)
   }
   depth_ = std::min(depth_ + kSpareDepth, kMostDepth);
   past_.resize(depth_);
+  applied_.resize(which.controller.io.segments.size());
 }
 
 void Reference::started(const record::Started& start) {
@@ -70,6 +72,11 @@ PastScan* Reference::compare(const record::Applied& frame) {
     run_chain(link);
     scan = find_past(frame.scan);
   }
+  const std::vector<SegmentMap>& segments = case_.controller.io.segments;
+  const auto after = std::ranges::upper_bound(segments, std::uint32_t{*Bits(frame.couplers)}, {},
+                                              &SegmentMap::first_coupler);
+  applied_[after - segments.begin() - 1] = frame.scan.cycle;
+
   wire::Reader outputs(frame.outputs);
   for (const std::size_t index : Bits(frame.couplers)) {
     const CouplerMap& coupler = case_.coupler(index);
@@ -151,6 +158,7 @@ void Reference::begin_run(ScanId from, Bytes image) {
   inputs_.run_began();
   counts_.run_began(image_, initial && runs_ == 0);
   head_ = from;
+  std::ranges::fill(applied_, from.cycle);
   following_ = true;
   time_.reset();
   ++runs_;
@@ -245,8 +253,19 @@ void Reference::run_scan(const Reported& reported) {
   case_.counts.missed_periods += scan.missed;
 }
 
+void Reference::deepen() {
+  depth_ = std::min(2 * depth_, kMostDepth);
+  std::vector<PastScan> deeper(depth_);
+  for (PastScan& past : past_) {
+    PastScan& place = deeper[past.id.cycle % depth_];
+    if (past.id.cycle > place.id.cycle) place = std::move(past);
+  }
+  past_ = std::move(deeper);
+}
+
 void Reference::remember(const Reported& reported) {
   const record::Scanned& scan = reported.scan;
+  if (depth_ < kMostDepth && scan.scan.cycle >= std::ranges::min(applied_) + depth_) deepen();
   PastScan& past = past_[scan.scan.cycle % depth_];
   past.id = scan.scan;
   past.host = reported.host;

@@ -73,6 +73,7 @@ class Reference {
   [[nodiscard]] Chain last_scans_before(ScanId from) const;
   [[nodiscard]] const st::Tag* first_retained_difference(ByteView image) const;
   void run_scan(const Reported& reported);
+  void deepen();
   void remember(const Reported& reported);
 
   Case& case_;
@@ -96,6 +97,8 @@ class Reference {
   /// Indexed by cycle modulo `depth_`.
   std::vector<PastScan> past_;
   std::size_t depth_ = 0;
+  /// The last cycle that each segment applied.
+  std::vector<Cycle> applied_;
   std::uint32_t wired_output_bytes_ = 0;
 };
 
