@@ -35,6 +35,8 @@ void Link::send_record(ByteView record, ScanId from, wire::Duty duty, Instant no
 }
 
 void Link::fill(ScanId from, Instant now) {
+  // No answer is owed until the last fragment has left, which may take many periods.
+  silent_since_ = kNever;
   const std::optional<Cycle> since = from ? std::optional(from.cycle) : std::nullopt;
   start({.bytes = copy_->image.encode_since(since, copy_->bulk_buffer), .from = from, .fill = true},
         now);
@@ -98,6 +100,7 @@ bool Link::on_ack(const wire::Ack& ack, Instant arrived) {
       missing(index);
       if (index < transfer_.sent) send_fragment(index, arrived);
     }
+    if (transfer_.fill && transfer_.sent == transfer_.fragments) await_ack(arrived);
     return true;
   }
   const Lineage& lineage = copy_->lineage;
