@@ -34,7 +34,7 @@ class Link {
   [[nodiscard]] bool leaving() const { return leaving_; }
   [[nodiscard]] Cycle saved_cycle() const { return saved_cycle_; }
   /// How many scans in a row it has acknowledged as promptly as a standby must.
-  [[nodiscard]] std::uint32_t steady_scans() const { return steady_scans_; }
+  [[nodiscard]] std::uint32_t steady_scans() const { return punctual_ ? steady_scans_ : 0; }
   /// Since when it has owed an answer, or kNever.
   [[nodiscard]] Instant silent_since() const { return silent_since_; }
 

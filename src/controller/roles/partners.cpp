@@ -116,7 +116,7 @@ void Partners::find_better_standby(Instant now) {
   } else if (!learner_ || learner_->peer().seat != best) {
     recruit(best, now);
   } else if (learner_->level() && !awaited() &&
-             learner_->steady_scans() >= copy_.planner.trial_scans(best, partner())) {
+             learner_->steady_scans() >= copy_.planner.trial_scans(partner())) {
     copy_.rivals.add(learner_->peer());
     learner_->pair(now);
   }

@@ -8,7 +8,7 @@ namespace {
 constexpr std::uint64_t kStrikesToShun = 4;
 constexpr std::uint64_t kMostDoublings = 6;
 /// So many that a host which is late half of the time does not pass by luck.
-constexpr std::uint32_t kSuspectTrialScans = 20;
+constexpr std::uint32_t kTrialScans = 20;
 constexpr Duration kFirstShunTime = 2s;
 /// When a whole plant stops, its hosts are told within this time. No copy need move for that.
 constexpr Duration kNoticeTime = 100ms;
@@ -95,9 +95,9 @@ SeatIndex Planner::best_partner(Partner partner) const {
   return best;
 }
 
-std::uint32_t Planner::trial_scans(SeatIndex seat, Partner partner) const {
-  const bool suspect = strikes_[seat].count > 0 && !partner.leaving && !leaving();
-  return std::max(context_.timing.steady_scans, suspect ? kSuspectTrialScans : 0);
+std::uint32_t Planner::trial_scans(Partner partner) const {
+  const bool urgent = partner.leaving || leaving();
+  return std::max(context_.timing.steady_scans, urgent ? 0 : kTrialScans);
 }
 
 bool Planner::should_hand_over(Partner partner) const {

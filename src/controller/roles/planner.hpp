@@ -37,8 +37,8 @@ class Planner {
   [[nodiscard]] bool content(Partner partner) const;
   /// The seat that should be the standby now. It may be the present one, or none.
   [[nodiscard]] SeatIndex best_partner(Partner partner) const;
-  /// How many scans the seat must keep pace with before it replaces a working standby.
-  [[nodiscard]] std::uint32_t trial_scans(SeatIndex seat, Partner partner) const;
+  /// How many scans a learner must keep pace with before it replaces a working standby.
+  [[nodiscard]] std::uint32_t trial_scans(Partner partner) const;
   [[nodiscard]] bool should_hand_over(Partner partner) const;
 
  private:
