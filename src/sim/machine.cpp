@@ -38,6 +38,7 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
 
   void set_power(std::size_t coupler, bool on) {
     if (coupler - first_ >= wiring_.couplers.size()) return;
+    while (!backlog_.empty()) take_oldest();
     if (on) {
       segment_.power_on(coupler - first_);
     } else {
@@ -47,6 +48,11 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
   }
 
   void replace() { segment_ = coupler::Segment(wiring_, machine_.random_.next()); }
+
+  void set_lag(Duration lag, Duration until) {
+    lag_ = lag;
+    lag_until_ = until;
+  }
 
   void reset_trips() {
     for (std::size_t i = 0; i < wiring_.couplers.size(); ++i) segment_.reset(i);
@@ -63,23 +69,39 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
 
   /// A cabinet's link is never busy for long, so it takes a datagram as soon as it begins to come.
   void deliver(const Packet& packet) override {
+    const bool lagging = timeline_.now() < lag_until_;
+    if (!lagging && backlog_.empty()) return take(packet, now());
+    backlog_.emplace_back(packet, now());
+    timeline_.at(std::min(timeline_.now(), lag_until_) + lag_, [this] { take_oldest(); });
+  }
+
+  void take_oldest() {
+    if (backlog_.empty()) return;
+    const auto [packet, arrived] = backlog_.front();
+    backlog_.pop_front();
+    take(packet, arrived);
+  }
+
+  void take(const Packet& packet, Instant arrived) {
     coupler::Replies replies;
     const wire::Receipt receipt =
-        segment_.receive(wiring_, packet.datagram.bytes(), now(), now(), *this, replies);
+        segment_.receive(wiring_, packet.datagram.bytes(), arrived, now(), *this, replies);
     machine_.around_.auditor.require(
         receipt == wire::Receipt::accepted || receipt == wire::Receipt::replayed,
         "a segment could not read a datagram");
     if (replies.count > 0) batch().sampled(replies.answer);
     for (std::size_t i = 0; i < replies.count; ++i) {
-      machine_.around_.network.send(node_, replies.datagrams[i], packet.arrived + kReplyCost);
+      machine_.around_.network.send(node_, replies.datagrams[i],
+                                    std::max(packet.arrived, timeline_.now()) + kReplyCost);
     }
     watch();
   }
 
   void watch() {
-    const Duration next = segment_.check_watchdogs(wiring_, now(), *this).time_since_epoch();
+    const Instant drained = backlog_.empty() ? now() : backlog_.front().second;
+    const Duration next = segment_.check_watchdogs(wiring_, drained, *this).time_since_epoch();
     machine_.record();
-    if (next >= next_check_) return;
+    if (next >= next_check_ || !backlog_.empty()) return;
     next_check_ = next;
     timeline_.at(next, [this] {
       next_check_ = kForever;
@@ -132,6 +154,10 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
   coupler::Segment segment_;
   Node node_;
   Duration next_check_ = kForever;
+  Duration lag_{};
+  Duration lag_until_{};
+  /// With the time of arrival.
+  std::deque<std::pair<Packet, Instant>> backlog_;
 };
 
 Machine::Machine(const Surroundings& surroundings, std::uint32_t controller, std::uint64_t seed)
@@ -179,6 +205,12 @@ void Machine::reboot() {
 
 void Machine::reset_trips() {
   for (const auto& cabinet : cabinets_) cabinet->reset_trips();
+}
+
+void Machine::set_lag(std::size_t segment, Duration lag, Duration length) {
+  const Duration until = around_.timeline.now() + length;
+  cabinets_[segment % cabinets_.size()]->set_lag(lag, until);
+  prompt_at_ = std::max(prompt_at_, until + lag);
 }
 
 void Machine::set_switch(bool closed) {

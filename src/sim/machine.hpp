@@ -21,6 +21,13 @@ class Machine {
   /// Every segment forgets everything, its sessions included. All couplers are on afterwards.
   void reboot();
   void reset_trips();
+  /// For `length`, one segment takes each datagram `lag` after it arrived, as an overloaded field
+  /// process does.
+  void set_lag(std::size_t segment, Duration lag, Duration length);
+  /// How long until every segment is prompt again.
+  [[nodiscard]] Duration lag_left() const {
+    return std::max(Duration(), prompt_at_ - around_.timeline.now());
+  }
   /// Closes or opens a switch on the first coupler's first input bit, which must be latched.
   void set_switch(bool closed);
 
@@ -49,6 +56,7 @@ class Machine {
   std::uint64_t powered_;
   std::uint64_t driving_ = 0;
   std::uint64_t trips_ = 0;
+  Duration prompt_at_{};
   Instant last_output_;
   Duration longest_gap_{};
   std::uint64_t batches_ = 0;

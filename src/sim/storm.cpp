@@ -64,6 +64,7 @@ class Storm {
   void disturb(std::uint32_t host);
   void reboot_coupler(std::uint32_t host);
   void reboot_cabinets(std::uint32_t host);
+  void overload_field(std::uint32_t host);
   void spoil_disk(std::uint32_t host);
   void skew_clock(std::uint32_t host);
   void damage(std::uint32_t host);
@@ -171,6 +172,13 @@ void Storm::reboot_cabinets(std::uint32_t /*host*/) {
   draw_machine().reboot();
 }
 
+void Storm::overload_field(std::uint32_t /*host*/) {
+  Machine& machine = draw_machine();
+  for (std::uint64_t segments = 1 + random_.below(3); segments > 0; --segments) {
+    machine.set_lag(random_.next(), trial_.draw_length(500), trial_.draw_length(500));
+  }
+}
+
 void Storm::spoil_disk(std::uint32_t host) {
   Disk& disk = world_.host(host).disk();
   random_.chance(0.5) ? disk.fill() : disk.set_delay(500ms);
@@ -231,6 +239,7 @@ void Storm::rage(std::uint64_t blows) {
       Blow{"disturb", &Storm::disturb, 4},
       Blow{"reboot couplers", &Storm::reboot_coupler, 3},
       Blow{"reboot cabinets", &Storm::reboot_cabinets, 1},
+      Blow{"overload the field", &Storm::overload_field, 3},
       Blow{"spoil the disk", &Storm::spoil_disk, 1},
       Blow{"skew the clock", &Storm::skew_clock, 1},
       Blow{"damage", &Storm::damage, 1},
@@ -276,6 +285,8 @@ void Storm::calm() {
   trial_.tell("calm");
   world_.network().mend();
   for (std::uint32_t i = 0; i < world_.host_count(); ++i) world_.host(i).mend();
+  for (std::uint32_t i = 0; i < world_.controller_count(); ++i)
+    world_.run_for(world_.machine(i).lag_left());
   // A strike that has fallen takes effect within its pass.
   world_.run_for(trial_.periods(1));
   raging_ = false;

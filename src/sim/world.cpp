@@ -144,7 +144,7 @@ Outcome World::call(std::uint32_t host, Call request) {
   return outcome->value_or(Outcome::timed_out);
 }
 
-bool World::resume(std::uint32_t controller) {
+bool World::resume(std::uint32_t controller, bool force) {
   verify::Fault permission{.id = ++faults_told_,
                            .kind = "resume",
                            .from = Instant(now()),
@@ -152,7 +152,11 @@ bool World::resume(std::uint32_t controller) {
                            .may_lose_state = true};
   auditor_.checker().tell(permission);
   const Call restart{controller,
-                     [](auto& request) { request.kind = controller::Request::Kind::restart; }, 3s,
+                     [&](controller::Request& request) {
+                       request.kind = controller::Request::Kind::restart;
+                       request.force = force;
+                     },
+                     3s,
                      [&](Outcome outcome, const controller::Request& request) {
                        if (outcome == Outcome::done)
                          auditor_.resumed(controller, request.scan.cycle);

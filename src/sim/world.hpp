@@ -45,7 +45,7 @@ class World {
   void excuse_deadlines();
   void hold_deadlines();
   /// Does what `vplc resume` does, and says whether the controller started.
-  bool resume(std::uint32_t controller);
+  bool resume(std::uint32_t controller, bool force = false);
   /// Submits one request, and waits for it. Times out if the host does not answer.
   controller::Outcome call(std::uint32_t host, Call request);
   /// Shuts every host down in good order. False if some did not finish in time.

@@ -33,6 +33,17 @@ TEST(Restart, AfterAPowerLossTheCouplersStaySafeUntilAResume) {
   EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 77U);
 }
 
+TEST(Restart, AResumeWaitsForAHostWithTheStateUnlessForced) {
+  Scenario plant({.hosts = 6, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(0).crash();
+  plant.host(1).crash();
+  plant.run_periods(5);
+  EXPECT_FALSE(plant.world.resume(0));
+  EXPECT_TRUE(plant.world.resume(0, true));
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
 TEST(Restart, AnOldDiskDoesNotBringBackAnOldRun) {
   Scenario plant;
   plant.world.excuse_deadlines();

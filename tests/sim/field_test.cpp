@@ -27,6 +27,17 @@ TEST(Couplers, FollowNoDeposedCopyAfterAReboot) {
   EXPECT_TRUE(plant.stays_safe());
 }
 
+TEST(Couplers, InAFieldThatIsASecondBehindSplitNoHistoryAndLoseNoController) {
+  Scenario plant;
+  plant.world.excuse_deadlines();
+  plant.machine().set_lag(0, 1s, 2s);
+  plant.machine().set_lag(1, 300ms, 2s);
+  plant.world.run_for(100ms);
+  plant.host(0).freeze(plant.periods(5));
+  plant.world.run_for(3s);
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
 TEST(Couplers, ShowTheProgramThatTheyTripped) {
   Scenario plant;
   plant.world.excuse_deadlines();

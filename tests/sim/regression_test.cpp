@@ -96,6 +96,13 @@ TEST(Regression, ACopyThatIsBeingFilledMakesNoClaim) {
   EXPECT_EQ(plant.count(Milestone::claimed), claims);
 }
 
+TEST(Regression, AFillThatTakesLongIsNotGivenUp) {
+  Scenario plant({.link_bits_per_second = 200'000'000, .clients = 0, .large = true});
+  plant.host(1).crash();
+  plant.run_periods(2);
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_healthy(); }, 70ms));
+}
+
 TEST(Regression, AControllerThatMayNotRunAlonePairsEvenAShunnedCopy) {
   Scenario plant({.hosts = 2, .clients = 0, .stop_on_standby_loss = true});
   plant.world.excuse_deadlines();
