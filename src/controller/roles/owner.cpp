@@ -210,7 +210,7 @@ void Owner::review(Instant now) {
   if (standby == nullptr || probing_ || (hears_all && !due_to_move)) return;
   probing_ = true;
   standby->ask_to_probe(now);
-  if (copy_.releaser.heard() == 0) deaf_at_ = now + copy_.context.timing.suspicion;
+  if (copy_.releaser.newly_silent() != 0) deaf_at_ = now + copy_.context.timing.suspicion;
 }
 
 Turn Owner::on_probed(std::uint32_t couplers_heard) {
