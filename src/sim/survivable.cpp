@@ -53,6 +53,8 @@ void kill_hosts(Trial& trial, std::uint64_t victims) {
   for (const std::uint32_t victim : Bits(victims)) {
     Host& host = world.host(victim);
     host.mend();
+    // A strike that has fallen takes effect within its pass.
+    if (host.up()) trial.run_periods(1);
     if (!host.up() && world.random().chance(0.3)) host.disk().replace({});
     host.start();
   }

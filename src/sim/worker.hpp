@@ -33,6 +33,8 @@ class Worker final : Socket, controller::Platform, controller::Observer {
 
   /// Only while the host is up.
   [[nodiscard]] controller::Lane& lane() { return *lane_; }
+  /// The lane says so, and has sent what it had to.
+  [[nodiscard]] bool vacated() const { return time_ < timeline_.now() && lane_->vacated(); }
   [[nodiscard]] controller::SeatStatus status(std::uint32_t controller) const;
 
  private:

@@ -70,7 +70,7 @@ TEST(Regression, AStandbyDoesNotWaitForADeafPrimaryThatHasFencedTheScan) {
 TEST(Regression, APrimaryThatGoesDeafAfterAnAcknowledgementUsesNoOldInputs) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Scenario plant({.clients = 0}, seed);
-    run_until_sent(plant, carrying(Kind::ack));
+    run_until_sent(plant, carrying(seed % 2 == 0 ? Kind::ack : Kind::answer));
     plant.world.cut(plant.world.to(0), 1h);
     plant.run_periods(6);
   }
