@@ -12,7 +12,7 @@ namespace vplc::st {
 
 Translation translate(std::vector<Source> sources, const CompileOptions& options) {
   if (sources.empty()) throw InputError("a program needs at least one file");
-  sources.push_back({"standard library", standard_blocks()});
+  sources.push_back({"standard library", standard_blocks(sources)});
   Diagnostics diagnostics(sources);
   syntax::Tree user;
   syntax::Tree library;
