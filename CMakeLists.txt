@@ -22,7 +22,7 @@ if(VPLC_FUZZ)
 endif()
 if(VPLC_SANITIZE)
   add_compile_options(-O1 -fsanitize=${VPLC_SANITIZE} -fno-sanitize-recover=all)
-  add_compile_options(-Wno-maybe-uninitialized) # g++ 12 wrongly reports it in <regex> under ASan.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>) # g++ 12 wrongly reports it in <regex> under ASan.
   add_link_options(-fsanitize=${VPLC_SANITIZE})
 endif()
 

@@ -109,6 +109,15 @@ TEST(Marks, AWriteToALargeTableMarksOnlyItsLine) {
   EXPECT_EQ(machine.marked_lines(), 2);
 }
 
+TEST(Marks, ALoopThatSweepsATableMarksItOnlyWhenItRuns) {
+  Machine machine(program_of("go : BOOL; i, j : INT; table : ARRAY[0..9, 0..99] OF DINT;",
+                             "IF go THEN FOR i := 0 TO 9 DO FOR j := 0 TO 99 DO table[i, j] := i + "
+                             "j; END_FOR; END_FOR; END_IF;"));
+  machine.scan();
+  EXPECT_EQ(machine.marked_lines(), 1);
+  EXPECT_EQ(machine.trace("go", "1", "table[9,99]"), "108");
+}
+
 TEST(Marks, CoverWritesThatStraddleLines) {
   Machine machine(
       R"(

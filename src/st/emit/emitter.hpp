@@ -34,12 +34,15 @@ class Emitter {
   /// any element of an array of up to this size.
   static constexpr std::uint32_t kSmallBytes = 256;
 
+  /// An array of up to this size is marked whole, before a loop that writes to it and has a round
+  /// for each of its lines.
+  static constexpr std::uint32_t kSweptBytes = 4096;
   /// The C compiler's time grows faster than the length of a function, so a body with more nodes
   /// than this is divided.
   static constexpr std::uint32_t kLargestBody = 1200;
 
   /// How a write to a place gets marked.
-  enum class Marking : std::uint8_t { not_needed, in_instance, in_image, at_run_time };
+  enum class Marking : std::uint8_t { not_needed, in_instance, in_image, before_loop, at_run_time };
 
   struct Place {
     std::string lvalue;
@@ -48,6 +51,7 @@ class Emitter {
     /// Holds the place, relative to the instance or the image. If `exact`, it is the place.
     Region extent;
     bool exact = true;
+    std::string swept;  ///< The array to mark, for `before_loop`.
     bool aligned = false;
     /// Set while a place that a pointer led to has not been checked against the image.
     std::optional<Position> unchecked;
@@ -154,6 +158,9 @@ class Emitter {
   std::map<const Variable*, Place> locals_;
   std::map<const Variable*, std::string> counters_;
   std::vector<std::string> loop_labels_;
+  /// Rounds of the enclosing loops whose counts are known, or 0 if there is none.
+  std::uint64_t known_rounds_ = 0;
+  std::set<std::string> swept_arrays_;
   std::string produced_;
   std::uint32_t frame_top_ = 0;
   std::uint32_t names_used_ = 0;

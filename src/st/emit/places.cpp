@@ -90,8 +90,13 @@ Emitter::Place Emitter::element_place(const Expression& source) {
   const Type& array = *source.operands[0].type;
   const Expression& index = source.operands[1];
   result.type = source.type;
-  if (array.size > kSmallBytes && result.marking != Marking::not_needed) {
-    result.marking = Marking::at_run_time;
+  const bool is_fixed =
+      result.marking == Marking::in_instance || result.marking == Marking::in_image;
+  if (is_fixed && array.size > kSmallBytes) {
+    const bool swept =
+        array.size <= std::min<std::uint64_t>(kSweptBytes, known_rounds_ * kLineBytes);
+    result.marking = swept ? Marking::before_loop : Marking::at_run_time;
+    result.swept = result.lvalue;
   }
   if (index.is_constant()) {
     const auto number = static_cast<std::uint32_t>(index.value.integer - array.low);
@@ -174,6 +179,10 @@ void Emitter::mark(const Place& place) {
 
 void Emitter::mark_parts(const Place& place, const WriteSet& parts) {
   if (!options_.mark_writes || place.marking == Marking::not_needed) return;
+  if (place.marking == Marking::before_loop) {
+    swept_arrays_.insert(place.swept);
+    return;
+  }
   if (place.marking == Marking::at_run_time) {
     for (const Region& part : parts.regions()) {
       line("MARK((u8 *)&{} + {}, {});", place.lvalue, part.offset, part.size);

@@ -6,6 +6,15 @@ namespace {
 /// A round of a loop costs one step, and one more for each so many operations in it.
 constexpr std::uint64_t kOperationsPerStep = 256;
 
+/// Of a FOR whose start, end and step are constants. Otherwise 0.
+std::uint64_t count_rounds(const Statement& loop) {
+  const auto limits = std::span(loop.operands).subspan(1);
+  if (!std::ranges::all_of(limits, &Expression::is_constant)) return 0;
+  const Integer rounds =
+      (limits[1].value.integer - limits[0].value.integer) / limits[2].value.integer + 1;
+  return static_cast<std::uint64_t>(std::clamp<Integer>(rounds, 0, UINT32_MAX));
+}
+
 }  // namespace
 
 void Emitter::block(const Block& body) {
@@ -148,8 +157,18 @@ void Emitter::for_loop(const Statement& source) {
       (counter.variable->storage == Storage::member || counter.variable->storage == Storage::local);
   if (is_private) counters_[counter.variable] = current;
   const std::string label = fresh('l');
+  const std::uint64_t outer_rounds = known_rounds_;
+  if (const std::uint64_t rounds = count_rounds(source); rounds > 0) {
+    known_rounds_ =
+        std::min<std::uint64_t>(std::max<std::uint64_t>(outer_rounds, 1) * rounds, kSweptBytes);
+  }
   const auto [round, steps] = loop_round(source, label);
   counters_.erase(counter.variable);
+  known_rounds_ = outer_rounds;
+  if (outer_rounds == 0) {
+    for (const std::string& array : std::exchange(swept_arrays_, {}))
+      line("MARK((u8 *)&{0}, sizeof {0});", array);
+  }
   const bool runs_to_end = is_private && source.operands[3].is_constant() && !source.returns &&
                            !std::ranges::any_of(source.body, &Statement::exits);
   const std::string goes_on = fmt::format("({0} < 0 ? {1} >= {2} : {1} <= {2})", step, count, last);

@@ -61,14 +61,18 @@ std::string standard_blocks(const std::vector<Source>& sources) {
                        const std::vector<std::string>& types) {
     for (const std::string& name : types) {
       const std::string suffix = &name == &types.front() ? "" : "_" + name;
-      const auto is_used = [&](const std::string& block) { return mentioned.find(block + suffix) != std::string::npos; };
+      const auto is_used = [&](const std::string& block) {
+        return mentioned.find(block + suffix) != std::string::npos;
+      };
       if (!suffix.empty() && std::ranges::none_of(blocks, is_used)) continue;
       text += fmt::format(fmt::runtime(pattern), fmt::arg("type", name), fmt::arg("suffix", suffix),
-                          fmt::arg("low", elementary(name).low), fmt::arg("high", elementary(name).high));
+                          fmt::arg("low", elementary(name).low),
+                          fmt::arg("high", elementary(name).high));
     }
   };
   add(embedded::timers_st, {"TON", "TOF", "TP"}, {"TIME", "TIME", "LTIME"});
-  add(embedded::counters_st, {"CTU", "CTD", "CTUD"}, {"INT", "INT", "DINT", "LINT", "UINT", "UDINT", "ULINT"});
+  add(embedded::counters_st, {"CTU", "CTD", "CTUD"},
+      {"INT", "INT", "DINT", "LINT", "UINT", "UDINT", "ULINT"});
   return text;
 }
 

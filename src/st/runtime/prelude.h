@@ -172,4 +172,14 @@ INLINE u64 change_base(u64 value, u64 from, u64 to) {
 #define LN(T, a) ((T)c->services->ln(a))
 #define LOG(T, a) ((T)c->services->log(a))
 #define EXP(T, a) ((T)c->services->exp(a))
-#define EXPT(T, a, b) ({ f64 a_ = (a), b_ = (b); (T)(b_ == 2 ? a_ * a_ : c->services->pow(a_, b_)); })
+
+// pow is slow because it keeps every digit of an LREAL. A REAL has 29 bits to spare.
+INLINE double power(context* c, double base, double exponent, int single) {
+  if (exponent == 2) return base * base;
+  if (single && exponent == 3) return base * base * base;
+  if (single && base > 0 && __builtin_isfinite(base + exponent)) {
+    return c->services->exp(exponent * c->services->ln(base));
+  }
+  return c->services->pow(base, exponent);
+}
+#define EXPT(T, a, b) ((T)power(c, a, b, sizeof(T) == 4))

@@ -10,6 +10,9 @@
 namespace vplc::st {
 namespace {
 
+/// Raise this whenever a result of any service changes.
+constexpr int kVersion = 2;
+
 static_assert(FAULT_INDEX == static_cast<int>(FaultKind::index_out_of_range) &&
               FAULT_DIVISION == static_cast<int>(FaultKind::division_by_zero) &&
               FAULT_STEPS == static_cast<int>(FaultKind::step_budget) &&
@@ -57,15 +60,16 @@ long long text_to_time(const char* text, int length, int kind) {
 
 }  // namespace
 
-// SLEEF's "cinz" routines give the same bits on every processor, within one unit in the last place.
-const vplc_services kServices{plain<Sleef_cinz_sind1_u10purec>,
-                              plain<Sleef_cinz_cosd1_u10purec>,
-                              plain<Sleef_cinz_tand1_u10purec>,
-                              plain<Sleef_cinz_asind1_u10purec>,
-                              plain<Sleef_cinz_acosd1_u10purec>,
-                              plain<Sleef_cinz_atand1_u10purec>,
-                              plain<Sleef_cinz_atan2d1_u10purec>,
-                              plain<Sleef_cinz_logd1_u10purec>,
+// SLEEF's "cinz" routines give the same bits on every processor. Those named u35 are within 3.5
+// units in the last place of an LREAL, and those named u10 within 1.
+const vplc_services kServices{plain<Sleef_cinz_sind1_u35purec>,
+                              plain<Sleef_cinz_cosd1_u35purec>,
+                              plain<Sleef_cinz_tand1_u35purec>,
+                              plain<Sleef_cinz_asind1_u35purec>,
+                              plain<Sleef_cinz_acosd1_u35purec>,
+                              plain<Sleef_cinz_atand1_u35purec>,
+                              plain<Sleef_cinz_atan2d1_u35purec>,
+                              plain<Sleef_cinz_logd1_u35purec>,
                               plain<Sleef_cinz_log10d1_u10purec>,
                               plain<Sleef_cinz_expd1_u10purec>,
                               plain<Sleef_cinz_powd1_u10purec>,
@@ -75,8 +79,8 @@ const vplc_services kServices{plain<Sleef_cinz_sind1_u10purec>,
                               text_to_time};
 
 std::string services_identity() {
-  return fmt::format("sleef {}.{}.{}", SLEEF_VERSION_MAJOR, SLEEF_VERSION_MINOR,
-                     SLEEF_VERSION_PATCHLEVEL);
+  return fmt::format("sleef {}.{}.{}, services {}", SLEEF_VERSION_MAJOR, SLEEF_VERSION_MINOR,
+                     SLEEF_VERSION_PATCHLEVEL, kVersion);
 }
 
 }  // namespace vplc::st
