@@ -12,7 +12,9 @@ using namespace std::chrono_literals;
 bool Trial::start() {
   for (std::uint32_t i = 0; i < shape.controllers; ++i) world.machine(i).set_switch(false);
   world.start_hosts();
-  if (!await([&] { return world.all_at_home(); }, 2s, "the plant did not start")) return false;
+  // If a spare answers first, the usual standby has to prove itself before it takes its place.
+  const Duration limit = 2s + periods(40);
+  if (!await([&] { return world.all_at_home(); }, limit, "the plant did not start")) return false;
   for (std::uint32_t i = 0; i < shape.clients * shape.controllers; ++i) {
     clients_.emplace_back(world, i % shape.controllers);
   }
