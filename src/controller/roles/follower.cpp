@@ -142,7 +142,7 @@ void Follower::perform(Duty duty, Instant arrived) {
     return;
   }
   terms.listener = copy_.context.address();
-  if (duty == Duty::watch) releaser.watch(terms, arrived + copy_.context.timing.suspicion);
+  if (duty == Duty::watch) releaser.watch(terms, arrived + copy_.context.timing.frame_retry);
   if (duty == Duty::probe) {
     probing_ = true;
     releaser.begin(copy_.held);
