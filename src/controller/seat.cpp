@@ -78,6 +78,8 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   }
   if (!std::holds_alternative<Follower>(role_)) {
     if (sync.epoch <= copy_->base || sync.epoch < copy_->epoch) return;
+    const auto* claimant = std::get_if<Claimant>(&role_);
+    if (claimant != nullptr && claimant->is_overtaking(sync.epoch)) return;
     take(Turn::yield);
   }
   take(std::get<Follower>(role_).on_sync(sync, arrived));

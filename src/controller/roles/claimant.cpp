@@ -36,7 +36,8 @@ void Claimant::start_round(Step step) {
   newest_applied_ = {};
   turned_away_ = false;
   rebid_at_ = kNever;
-  ask(context.now());
+  round_began_ = context.now();
+  ask(round_began_);
 }
 
 void Claimant::ask(Instant now) {
@@ -102,6 +103,12 @@ Turn Claimant::judge_promises() {
   const bool may_be_current = in_both(
       [](const Roster& voters, const Tally& tally) { return voters.is_majority(~tally.ahead); });
   return !may_be_current && (turned_away_ || unanimous) ? Turn::give_up : Turn::stay;
+}
+
+bool Claimant::is_overtaking(Epoch owner) const {
+  const Context& context = copy_.context;
+  return owner < epoch_ && tallies_[0].granted != 0 && !turned_away_ &&
+         context.now() < round_began_ + context.timing.frame_retry;
 }
 
 void Claimant::mediate(const wire::Dismiss& dismiss) {

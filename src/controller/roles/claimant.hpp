@@ -23,6 +23,9 @@ class Claimant {
   [[nodiscard]] Instant deadline() const { return std::min(retry_at_, rebid_at_); }
   [[nodiscard]] Instant began() const { return began_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
+  /// Voters have just fenced that owner for it, and it may yet win. Yielding now would leave the
+  /// owner to find the fence and claim again.
+  [[nodiscard]] bool is_overtaking(Epoch owner) const;
 
  private:
   /// One roster's ballots in the present round, as sets of voters.
@@ -50,6 +53,7 @@ class Claimant {
   std::uint64_t voted_posts_ = 0;
   ScanId newest_applied_;
   bool turned_away_ = false;
+  Instant round_began_;
   Instant asked_at_;
   Instant retry_at_ = kNever;
   Instant rebid_at_ = kNever;
