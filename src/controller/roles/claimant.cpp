@@ -81,8 +81,9 @@ void Claimant::count(std::size_t voter, const wire::Ballot& ballot, Instant arri
     if (ballot.promised <= epoch_ || rebid_at_ != kNever) continue;
     // Bidding again at once would undo the other claim between its two steps, and it ours.
     const Timing& timing = copy_.context.timing;
-    const Duration wait =
-        std::max({timing.claim_retry, (arrived - asked_at_) * 5 / 2, (arrived - began_) / 2});
+    // With many segments, sending a round takes far longer than its first reply.
+    const Duration round = copy_.context.now() - asked_at_;
+    const Duration wait = std::max({timing.claim_retry, round * 5 / 2, (arrived - began_) / 2});
     rebid_at_ = arrived + std::min(wait, timing.slow_retry);
   }
 }
@@ -107,7 +108,7 @@ Turn Claimant::judge_promises() {
 
 bool Claimant::is_overtaking(Epoch owner) const {
   const Context& context = copy_.context;
-  return owner < epoch_ && tallies_[0].granted != 0 && !turned_away_ &&
+  return owner < epoch_ && !turned_away_ &&
          context.now() < round_began_ + context.timing.frame_retry;
 }
 

@@ -23,8 +23,8 @@ class Claimant {
   [[nodiscard]] Instant deadline() const { return std::min(retry_at_, rebid_at_); }
   [[nodiscard]] Instant began() const { return began_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
-  /// Voters have just fenced that owner for it, and it may yet win. Yielding now would leave the
-  /// owner to find the fence and claim again.
+  /// It has just asked the voters to fence that owner, and it may yet win. Yielding now would leave
+  /// the owner to find the fence and claim again.
   [[nodiscard]] bool is_overtaking(Epoch owner) const;
 
  private:
