@@ -58,7 +58,7 @@ void Seat::on(const wire::Answer& answer, Instant arrived) {
   starter_.on_answer(answer);
   if (!copy_) return;
   copy_->learn_of(answer.promised);
-  copy_->samples.on_answer(answer, copy_->held.cycle, arrived);
+  copy_->samples.on_answer(answer, copy_->ledger(), copy_->held.cycle, arrived);
   if (auto* owner = std::get_if<Owner>(&role_)) return take(owner->on_answer(answer));
   if (auto* follower = std::get_if<Follower>(&role_)) take(follower->on_answer(answer));
 }

@@ -39,7 +39,8 @@ Samples::Samples(Context& context) : context_(context), segments_(context.spec.i
   }
 }
 
-void Samples::on_answer(const wire::Answer& answer, Cycle cycle, Instant arrived) {
+void Samples::on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle cycle,
+                        Instant arrived) {
   if (answer.asked + kOldestAnswerCycles < cycle) return;
   wire::Reader entries(answer.entries);
   if (answer.post >= wire::kFirstWitness) {
@@ -48,11 +49,9 @@ void Samples::on_answer(const wire::Answer& answer, Cycle cycle, Instant arrived
     return entries(witness.life);
   }
   Sample& sample = segments_[answer.post];
-  // Readings of two clocks have no order. While one is heard, the other is from before a reboot.
-  if (answer.clock == sample.clock ? answer.sampled <= sample.sampled
-                                   : is_recent(sample, arrived)) {
-    return;
-  }
+  // Readings of two clocks have no order. The one that the scans use wins while it is heard.
+  const bool outranked = is_recent(sample, arrived) && answer.clock != ledger.clocks[answer.post];
+  if (answer.clock == sample.clock ? answer.sampled <= sample.sampled : outranked) return;
 
   const std::uint32_t first = context_.voters_at(answer.post).offset;
   std::array<Life, kMaxCouplersPerSegment> lives{};

@@ -10,8 +10,8 @@ class Samples {
  public:
   explicit Samples(Context& context);
 
-  /// Keeps the answer if it is well-formed, and the newest. `cycle` is the copy's own.
-  void on_answer(const wire::Answer& answer, Cycle cycle, Instant arrived);
+  /// Keeps the answer if it is well-formed, and the newest. The rest is the copy's own.
+  void on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle cycle, Instant arrived);
 
   /// Forgets who has been silent, as a copy that was not asking must.
   void forgive();
