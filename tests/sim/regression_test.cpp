@@ -76,6 +76,31 @@ TEST(Regression, APrimaryThatGoesDeafAfterAnAcknowledgementUsesNoOldInputs) {
   }
 }
 
+TEST(Regression, APrimaryThatGoesDeafInAChangeoverKeepsTheBound) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Scenario plant({.link_bits_per_second = 1'000'000'000,
+                    .latency = 40us,
+                    .clients = 0,
+                    .large = true,
+                    .tuning = kPrimaryReleases},
+                   seed);
+    World& world = plant.world;
+    run_until_sent(plant, carrying(Kind::answer));
+    plant.run_periods(0.2);
+    world.cut(world.to(0), 1h);
+    write_tag(world, 0, "Changeover", 1);
+  }
+}
+
+TEST(Regression, ADuelOverManySegmentsEndsInTime) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Scenario plant({.hosts = 2, .couplers = 35, .clients = 0, .tuning = kPrimaryReleases}, seed);
+    run_until_sent(plant, carrying(Kind::ack));
+    plant.world.cut(plant.world.to(1), plant.periods(1.3) + 2us * seed);
+    plant.run_periods(5);
+  }
+}
+
 TEST(Regression, ALaggingHostDoesNotGetItsControllerBack) {
   Scenario plant({.period = 10ms, .clients = 0});
   plant.world.network().impair({.affects = plant.world.around(bit(1)), .most_delay = 5ms});
