@@ -1,0 +1,108 @@
+"""Clients that read and write over HTTP through random hosts, and note what they were told."""
+
+import collections
+import contextlib
+import http.client
+import json
+import random
+import threading
+import time
+import urllib.parse
+
+import ledger
+import record
+
+# Shorter than a host keeps trying, so that many writes are abandoned and repeated elsewhere.
+TIMEOUTS_SECONDS = (0.05, 0.3, 2, 2)
+REPEATED_SHARE = 0.2
+PAUSE_SECONDS = 0.1
+TRANSIENT = (409, 429, 500, 503, 504)
+
+
+class Clients(contextlib.AbstractContextManager):
+    def __init__(self, plant, histories, seed):
+        self.addresses = list(plant.addresses.values())
+        self.token = (plant.folder / "keys" / "operate.token").read_text().strip()
+        self.histories = histories
+        self.random = random.Random(seed)
+        self.finished = threading.Event()
+        self.answers = collections.Counter()
+        self.findings = []
+        self.threads = []
+        for name, history in histories.items():
+            is_ledger = history.controller.is_ledger
+            self.launch(self.keep_reading, name)
+            for tag in ("Mail[0]", "Mail[1]", "Recipe") if is_ledger else ("BatchTarget",):
+                self.launch(self.keep_writing, name, tag)
+
+    def __exit__(self, *error):
+        self.finished.set()
+        for thread in self.threads:
+            thread.join()
+
+    def launch(self, work, *arguments):
+        self.threads.append(threading.Thread(target=work, args=arguments))
+        self.threads[-1].start()
+
+    def call(self, method, name, tags, body=None, key=None):
+        """The answer of one attempt, or None if it did not succeed."""
+        headers = {"Authorization": f"Bearer {self.token}"}
+        if key:
+            headers["Idempotency-Key"] = key
+        path = f"/v1/controllers/{name}/tags/{urllib.parse.quote(tags, safe=';')}"
+        timeout = self.random.choice(TIMEOUTS_SECONDS)
+        connection = http.client.HTTPConnection(self.random.choice(self.addresses), timeout=timeout)
+        try:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            text = response.read()
+        except (OSError, http.client.HTTPException):
+            self.answers["none"] += 1
+            return None
+        finally:
+            connection.close()
+        self.answers[response.status] += 1
+        if response.status == 200:
+            return json.loads(text)
+        if response.status not in TRANSIENT:
+            complaint = f"{method} {path}: {response.status} {text}"
+            self.findings.append(record.Finding("wrong_refusal", complaint))
+        return None
+
+    def pause(self):
+        """Waits a little, and says whether to go on."""
+        return not self.finished.wait(self.random.uniform(0, 2 * PAUSE_SECONDS))
+
+    def keep_reading(self, name):
+        history = self.histories[name]
+        tags = "Produced;BatchTarget"
+        if history.controller.is_ledger:
+            tags = ";".join(f"Shown[{index}]" for index in range(len(ledger.Shown._fields)))
+        while self.pause():
+            sent = time.monotonic_ns()
+            if answer := self.call("GET", name, tags):
+                answered, values = time.monotonic_ns(), tuple(map(int, answer["values"]))
+                history.reads.append(record.Read(sent, answered, answer["cycle"], values))
+
+    def keep_writing(self, name, tag):
+        number = 0
+        while self.pause():
+            number += 1
+            sent = time.monotonic_ns()
+            answer = self.put(name, tag, number)
+            while not answer and self.pause():
+                answer = self.put(name, tag, number)
+            outcome = (None, None, None)
+            if answer:
+                outcome = (time.monotonic_ns(), answer["cycle"], answer["copies"])
+            self.histories[name].writes.append(record.Write(tag, number, sent, *outcome))
+            if self.random.random() < REPEATED_SHARE:
+                self.put(name, tag, self.random.randint(max(1, number - 3), number))
+
+    def put(self, name, tag, number):
+        value = number
+        if tag == "Recipe":
+            value = ledger.recipe(number)
+        elif tag == "BatchTarget":
+            value = record.BATCH_BASE + number
+        return self.call("PUT", name, tag, str(value), f"{tag}-{number}")

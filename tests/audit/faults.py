@@ -1,0 +1,271 @@
+"""Faults made from outside the product: by signals, files, commands and the kernel's firewall."""
+
+import contextlib
+import random
+import re
+import resource
+import signal
+import subprocess
+import time
+
+import record
+from plant import LEDGERS, Stuck, wait_for
+from record import Finding
+
+# Each of these hits one host or rack, so no controller may stop.
+SINGLE = ("kill", "freeze", "old_disk", "empty_disk", "damaged_disk", "full_disk", "terminate",
+          "drain", "rack")
+SEVERE = ("both", "power_loss", "clean_restart", "alone", "all_disks_full", "reboot", "pause",
+          "flurry")
+SINGLE_NETWORK = ("isolate", "one_way", "split")
+SEVERE_NETWORK = ("lossy", "shatter")
+
+
+class Faults:
+    """Each public method named above injects one fault and ends it."""
+
+    def __init__(self, plant, histories, seed):
+        self.plant = plant
+        self.histories = histories
+        self.random = random.Random(seed)
+        self.hosts = list(plant.addresses)
+        self.findings = []
+        self.log = []
+        self.old_disks = {}
+
+    def inject(self, kind):
+        start = time.monotonic_ns()
+        self.controller = self.random.choice(list(self.histories))
+        self.copies = self.settle()[self.controller]
+        self.host = self.random.choice([self.copies["primary"]] * 2 + [self.copies["standby"]])
+        self.old_disks.setdefault(self.host, self.plant.disk(self.host).read_bytes())
+        print(f"{start} {kind}: {self.host}, {self.controller}", flush=True)
+        getattr(self, kind)()
+        self.settle(kind)
+        self.log.append(record.Window(kind, start, time.monotonic_ns()))
+        self.linger()
+
+    def linger(self):
+        time.sleep(self.random.uniform(0.3, 1.2))
+
+    def note(self, kind, start, names=None):
+        for name in self.histories.keys() & (names or self.histories):
+            self.histories[name].windows.append(record.Window(kind, start, time.monotonic_ns()))
+
+    @contextlib.contextmanager
+    def window(self, kind, names=None):
+        start = time.monotonic_ns()
+        try:
+            yield
+        finally:
+            self.note(kind, start, names)
+
+    def status(self):
+        """The controllers by name, from a status that must not speak well of an ended host."""
+        for host in filter(self.plant.has_ended, self.plant.handles):
+            raise Stuck(f"{host} ended unasked")
+        status = self.plant.status()
+        running = self.plant.handles
+        for host in status["hosts"]:
+            if host["up"] and (host["name"] not in running):
+                self.findings.append(Finding("wrong_status", f"{host} has ended"))
+        for each in status["controllers"]:
+            ghost = each["primary"] is not None and each["primary"] not in running
+            alone = each["state"] == "protected" and each["standby"] in (None, each["primary"])
+            if ghost or alone:
+                self.findings.append(Finding("wrong_status", f"{each} with only {list(running)}"))
+        return {each["name"]: each for each in status["controllers"]}
+
+    def settle(self, after=None):
+        """Waits until all are protected. Like an operator, it resumes those that stay lost."""
+        found, lost_since = {}, {}
+
+        def protected():
+            found.update(self.status())
+            for name, each in found.items():
+                if each["state"] != "lost":
+                    lost_since.pop(name, None)
+                elif time.monotonic() - lost_since.setdefault(name, time.monotonic()) > 2:
+                    self.resume(name, after)
+            return all(each["state"] == "protected" for each in found.values())
+
+        try:
+            wait_for(protected, f"protection after {after}")
+        except Stuck as error:
+            troubled = [each for each in found.values() if each["state"] != "protected"]
+            raise Stuck(f"{error}: {troubled[:3]}") from None
+        return found
+
+    def resume(self, name, after):
+        sent = time.monotonic_ns()
+        done = self.plant.command("resume", name)
+        self.note(record.RESUME, sent, [name])
+        if cycles := re.findall(r"cycle (\d+)", done.stdout):
+            self.histories[name].resumes.append(record.Resume(sent, max(map(int, cycles))))
+        print(f"  {name}: {(done.stdout + done.stderr).strip()}", flush=True)
+        # A stalled partner, or a stop that takes over 3 s, loses a controller on a slow machine.
+        if after not in ("both", "power_loss", "flurry", "alone", "shatter"):
+            self.findings.append(Finding("needed_resume", f"{name} after {after}", late=True))
+
+    @contextlib.contextmanager
+    def dead(self, hosts):
+        """A silent kill: the sockets stay open for a while, so nobody is told."""
+        self.plant.send(hosts, signal.SIGSTOP)
+        self.linger()
+        self.plant.end(hosts, signal.SIGKILL)
+        self.status()
+        yield
+        self.plant.start(hosts)
+
+    def operate(self, *words):
+        done = self.plant.command(*words)
+        if done.returncode != 0:
+            raise Stuck(f"vplc {words}: {done.stdout}{done.stderr}")
+
+    def kill(self):
+        with self.dead([self.host]):
+            pass
+
+    def freeze(self):
+        period = self.histories[self.controller].controller.period / 1e9
+        self.plant.send([self.host], signal.SIGSTOP)
+        time.sleep(period * self.random.choice([0.3, 0.6, 1, 2, 5, 20]))
+        self.plant.send([self.host], signal.SIGCONT)
+
+    def old_disk(self):
+        with self.dead([self.host]):
+            self.plant.disk(self.host).write_bytes(self.old_disks[self.host])
+
+    def empty_disk(self):
+        with self.dead([self.host]):
+            self.plant.disk(self.host).unlink()
+            if self.random.random() < 0.5:
+                self.plant.disk(self.host).touch()
+
+    def damaged_disk(self):
+        with self.dead([self.host]):
+            content = bytearray(self.plant.disk(self.host).read_bytes())
+            # A damaged preamble would be another format, which a host refuses to start from.
+            for at in self.random.sample(range(len(content)), min(20, len(content))):
+                content[at] ^= 0x10 if at >= 16 else 0
+            self.plant.disk(self.host).write_bytes(content)
+
+    @contextlib.contextmanager
+    def full(self, hosts):
+        self.plant.limit_files(hosts, 0)
+        yield
+        self.plant.limit_files(hosts, resource.RLIM_INFINITY)
+
+    def full_disk(self):
+        self.kill()
+        with self.full([self.host]):
+            self.settle("full_disk")
+            self.linger()
+
+    def all_disks_full(self):
+        self.clean_restart()
+        with self.full(self.hosts), self.window(record.DISKS_FULL):
+            time.sleep(1.5)
+
+    def terminate(self):
+        self.plant.end([self.host], signal.SIGTERM)
+        self.linger()
+        self.plant.start([self.host])
+
+    def drain(self):
+        self.operate("drain", self.host, "--timeout", "90s")
+        for each in self.status().values():
+            if self.host in (each["primary"], each["standby"]):
+                self.findings.append(Finding("not_drained", f"{each} after draining {self.host}"))
+        self.operate("drain", self.host, "--undo")
+
+    def rack(self):
+        racks = self.plant.racks
+        with self.dead([host for host in self.hosts if racks[host] == racks[self.host]]):
+            pass
+
+    def both(self):
+        with self.dead([self.copies["primary"], self.copies["standby"]]):
+            self.linger()
+
+    def power_loss(self):
+        with self.dead(self.hosts), self.window(record.NO_HOST):
+            self.linger()
+
+    def clean_restart(self):
+        with self.window(record.RESTART):
+            self.plant.end(self.hosts, signal.SIGTERM)
+            with self.window(record.NO_HOST):
+                self.linger()
+            for host in self.random.sample(self.hosts, len(self.hosts)):
+                self.plant.start([host])
+                time.sleep(self.random.choice([0, 1.5 / len(self.hosts)]))
+            self.settle("clean_restart")
+
+    def alone(self):
+        others = [host for host in self.hosts if host != self.host]
+        with self.dead(others), self.window(record.ONE_HOST):
+            time.sleep(1.5)
+
+    def reboot(self):
+        couplers = list(self.histories[self.controller].controller.couplers)
+        target = [self.controller, *self.random.choice([[], [self.random.choice(couplers)]])]
+        self.operate("coupler", *target, "off")
+        time.sleep(1.5)  # For maintenance. `flurry` has couplers and hosts fail together.
+        self.random.choice([self.kill, self.freeze])()
+        self.operate("coupler", *target, "on")
+
+    def pause(self):
+        """Spares the ledgers: while a program stands still, one mail would replace another."""
+        for name in sorted(self.histories.keys() - LEDGERS)[:1]:
+            self.host = self.status()[name]["primary"] or self.host
+            self.operate("stop", name)
+            with self.window(record.PAUSED, [name]):
+                self.linger()
+                self.plant.end([self.host], signal.SIGKILL)
+                self.linger()
+                self.plant.start([self.host])
+            self.operate("start", name)
+
+    def flurry(self):
+        """Faults during recovery: none waits for the plant to get over the last."""
+        for _ in range(6):
+            self.host = self.random.choice(self.hosts)
+            self.random.choice([self.freeze, self.freeze, self.kill])()
+            if self.random.random() < 0.3:
+                self.operate("coupler", self.controller, "reboot")
+            time.sleep(self.random.uniform(0, 0.2))
+
+    def ip(self, host):
+        return self.plant.addresses[host].split(":")[0]
+
+    def drop(self, *matches):
+        """Drops datagrams for a while, in the network namespace that run.py has made."""
+        rules = "".join(f"meta l4proto udp {match} drop\n" for match in matches)
+        chain = f"chain input {{\ntype filter hook input priority 0\n{rules}}}"
+        table = f"table ip audit {{\n{chain}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+        self.linger()
+        self.linger()
+        subprocess.run(["nft", "delete table ip audit"], check=True)
+
+    def isolate(self):
+        self.drop(f"ip saddr {self.ip(self.host)}", f"ip daddr {self.ip(self.host)}")
+
+    def one_way(self):
+        self.drop(f"ip {self.random.choice(['saddr', 'daddr'])} {self.ip(self.host)}")
+
+    def split(self):
+        """Both copies keep their couplers, and lose each other."""
+        one, other = self.ip(self.copies["primary"]), self.ip(self.copies["standby"])
+        self.drop(f"ip saddr {one} ip daddr {other}", f"ip saddr {other} ip daddr {one}")
+
+    def lossy(self):
+        self.drop(f"numgen random mod 100 < {self.random.choice([1, 10, 40])}")
+
+    def shatter(self):
+        """Cuts random one-way links among the hosts and the ledgers' segments, again and again."""
+        ends = [self.ip(host) for host in self.hosts] + self.plant.ledger_ips
+        for _ in range(3):
+            links = [self.random.sample(ends, 2) for _ in range(2 * len(ends))]
+            self.drop(*(f"ip saddr {source} ip daddr {target}" for source, target in links))

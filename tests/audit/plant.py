@@ -1,0 +1,195 @@
+"""Writes a plant, and runs it with the commands that a user has."""
+
+import contextlib
+import csv
+import json
+import os
+import pathlib
+import random
+import re
+import resource
+import select
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+
+import record
+
+HERE = pathlib.Path(__file__).parent
+VPLC = os.environ.get("VPLC", str(HERE.parents[1] / "build" / "vplc"))
+PATIENCE_SECONDS = 90
+NANOSECONDS = {"us": 10**3, "ms": 10**6, "s": 10**9}
+LEDGERS = {"ledger-a": "continue", "ledger-b": "continue", "ledger-strict": "stop"}
+
+HOST = """
+[[host]]
+name = "{name}"
+address = "{network}.{number}:4100"
+"""
+
+LEDGER = """
+[[controller]]
+name = "{name}"
+period = "{period}"
+program = "ledger.st"
+on_standby_loss = "{on_standby_loss}"
+[[controller.segment]]
+address = "{network}.250:{port}"
+couplers = [{{ name = "left", inputs = 4, outputs = 36, safe = [0xde, 0xad] }}]
+[[controller.segment]]
+address = "{network}.251:{port}"
+couplers = [{{ name = "right", inputs = 4, outputs = 36, safe = [1], watchdog = "1s" }}]
+"""
+
+
+class Stuck(Exception):
+    """The plant did not do something that it must do sooner or later."""
+
+
+def write_description(folder, generate, ledger_period):
+    """The ledgers, beside what `vplc generate` makes of those options, or alone on three hosts."""
+    network = f"127.{random.randint(2, 250)}.{random.randint(2, 250)}"
+    if generate is None:
+        hosts = enumerate(("a", "b", "c"), 1)
+        text = "".join(HOST.format(name=name, network=network, number=n) for n, name in hosts)
+    else:
+        subprocess.run([VPLC, "generate", folder, *generate], check=True, capture_output=True)
+        text = (folder / "plant.toml").read_text()
+    for port, (name, policy) in enumerate(LEDGERS.items(), 20000):
+        text += LEDGER.format(
+            name=name, period=ledger_period, on_standby_loss=policy, network=network, port=port
+        )
+    (folder / "plant.toml").write_text(text)
+    shutil.copy(HERE / "ledger.st", folder)
+
+
+def nanoseconds(text):
+    amount, unit = re.fullmatch(r"([\d.]+)(\w+)", text).groups()
+    return round(float(amount) * NANOSECONDS[unit])
+
+
+def describe_controller(table):
+    period = nanoseconds(table["period"])
+    couplers = {}
+    for entry in (entry for segment in table["segment"] for entry in segment["couplers"]):
+        if isinstance(entry, str):
+            entry = {"outputs": int(entry.split("/")[1])}
+        safe = bytes(entry.get("safe", [])).ljust(entry["outputs"], b"\0")
+        watchdog = nanoseconds(entry["watchdog"]) if "watchdog" in entry else 2 * period
+        couplers[entry.get("name", f"c{len(couplers)}")] = record.Coupler(safe.hex(), watchdog)
+    needs_standby = table.get("on_standby_loss") == "stop"
+    return record.Controller(period, couplers, table["name"] in LEDGERS, needs_standby)
+
+
+def wait_for(condition, what):
+    give_up = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        if time.monotonic() > give_up:
+            raise Stuck(f"gave up waiting for {what}")
+        time.sleep(0.1)
+
+
+class Plant(contextlib.AbstractContextManager):
+    def __init__(self, folder):
+        self.folder = folder
+        self.file = folder / "plant.toml"
+        description = tomllib.loads(self.file.read_text())
+        self.addresses = {host["name"]: host["address"] for host in description["host"]}
+        self.racks = {host["name"]: host.get("rack", host["name"]) for host in description["host"]}
+        tables = description["controller"]
+        self.controllers = {table["name"]: describe_controller(table) for table in tables}
+        self.ledger_ips = [segment["address"].split(":")[0] for segment in tables[-1]["segment"]]
+        self.children = []
+        self.pids = {}
+        self.handles = {}  # Process descriptors, which never name a stranger as a reused id can.
+        self.pinning = {}
+
+    def __exit__(self, *error):
+        for child in self.children:
+            child.kill()
+            child.wait()
+        for handle in self.handles.values():
+            os.close(handle)
+
+    def command(self, verb, *words):
+        line = [VPLC, verb, self.file, *words]
+        return subprocess.run(line, capture_output=True, text=True, timeout=5 * PATIENCE_SECONDS)
+
+    def status(self):
+        done = self.command("status", "--json")
+        if done.returncode != 0:
+            raise Stuck(f"vplc status failed: {done.stderr}")
+        return json.loads(done.stdout)
+
+    def spawn(self, log_name, verb, *words):
+        # The child keeps Python's disregard of SIGXFSZ, so a file size limit acts as a full disk.
+        with open(self.folder / f"{log_name}.log", "a") as log:
+            child = subprocess.Popen(
+                [VPLC, verb, self.file, *words], stdout=log, stderr=log, restore_signals=False
+            )
+        self.children.append(child)
+        return child
+
+    def adopt(self, host, pid):
+        self.pids[host] = pid
+        self.handles[host] = os.pidfd_open(pid)
+
+    def up(self, record_limit_mb):
+        options = ["--record", self.folder / "record", "--record-limit", str(record_limit_mb)]
+        supervisor = self.spawn("up", "up", *options)
+        log = self.folder / "up.log"
+        wait_for(lambda: "protected" in log.read_text() or supervisor.poll(), "vplc up")
+        if supervisor.poll():
+            raise Stuck(log.read_text())
+        children = pathlib.Path(f"/proc/{supervisor.pid}/task").glob("*/children")
+        for pid in (int(pid) for file in children for pid in file.read_text().split()):
+            words = pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+            if words[1] == "host":
+                self.adopt(words[3], pid)
+                at = words.index("--cpus") if "--cpus" in words else len(words)
+                self.pinning[words[3]] = words[at:at + 2]
+
+    def down(self):
+        self.end(list(self.handles), signal.SIGTERM)
+        self.children[0].send_signal(signal.SIGINT)
+        self.children[0].wait(PATIENCE_SECONDS)
+
+    def send(self, hosts, number):
+        for host in hosts:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self.handles[host], number)
+
+    def has_ended(self, host):
+        return bool(select.select([self.handles[host]], [], [], 0)[0])
+
+    def end(self, hosts, number):
+        self.send(hosts, number)
+        wait_for(lambda: all(map(self.has_ended, hosts)), f"{hosts} to end")
+        for host in hosts:
+            os.close(self.handles.pop(host))
+
+    def start(self, hosts):
+        for host in hosts:
+            self.adopt(host, self.spawn(host, "host", host, *self.pinning[host]).pid)
+
+    def limit_files(self, hosts, size):
+        for host in hosts:
+            resource.prlimit(self.pids[host], resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def disk(self, host):
+        return self.folder / "data" / host / "retained.log"
+
+    def trace(self, controller):
+        line = [VPLC, "trace", self.folder / "record", "--controller", controller]
+        with subprocess.Popen(line, stdout=subprocess.PIPE, text=True) as process:
+            rows = csv.reader(process.stdout)
+            next(rows)
+            events = [
+                record.Event(int(at), coupler, kind, int(epoch), int(cycle), host, outputs)
+                for at, _, coupler, kind, epoch, cycle, host, outputs in rows
+            ]
+        if process.returncode != 0:
+            raise Stuck(f"vplc trace failed for {controller}")
+        return events

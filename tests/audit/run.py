@@ -1,0 +1,140 @@
+"""Runs a plant under faults and clients, and judges it from outside. See docs/promises.md.
+
+Exit status: 0 nothing found, 3 only findings that a slow machine can cause, 1 a broken promise.
+"""
+
+import argparse
+import collections
+import os
+import pathlib
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+
+import checks
+import faults
+import record
+from clients import Clients
+from plant import LEDGERS, Plant, Stuck, wait_for, write_description
+
+SMALL = ["--hosts", "5", "--controllers", "2ms=4,10ms=2", "--couplers", "4", "--segment", "3",
+         "--stretch", "25"]
+PLANTS = {"ledgers": (None, "100ms"), "small": (SMALL, "50ms"), "full": ([], "10ms")}
+
+Audit = collections.namedtuple("Audit", "histories findings faults answers")
+
+
+def await_clients(histories):
+    """Every controller must still serve its clients, and so show what it kept."""
+    counts = [(each, len(each.reads), len(each.writes)) for each in histories.values()]
+    wait_for(
+        lambda: all(len(h.reads) > reads and len(h.writes) > writes for h, reads, writes in counts),
+        "a read and a write of every controller",
+    )
+
+
+def audit(folder, size, kinds, seed, watched=12, record_limit_mb=8192):
+    write_description(folder, *PLANTS[size])
+    with Plant(folder) as plant:
+        others = [name for name in plant.controllers if name not in LEDGERS]
+        names = [*LEDGERS, *random.Random(seed).sample(others, min(watched, len(others)))]
+        histories = {name: record.History(plant.controllers[name]) for name in names}
+        injector = faults.Faults(plant, histories, seed)
+        plant.up(record_limit_mb)
+        with Clients(plant, histories, seed) as clients:
+            try:
+                for kind in kinds:
+                    await_clients(histories)
+                    injector.inject(kind)
+                await_clients(histories)
+            except Stuck as error:
+                injector.findings.append(record.Finding("stuck", str(error)))
+        plant.down()
+        kept = sum(file.stat().st_size for file in (folder / "record").glob("*.events"))
+        findings = injector.findings + clients.findings
+        for name, history in histories.items():
+            history.events = plant.trace(name)
+            history.events_complete = kept < 0.9 * record_limit_mb * 10**6
+            if not (checks.applied(history) and history.reads and history.writes):
+                findings.append(record.Finding("no_evidence", name))
+            findings += [f._replace(text=f"{name}: {f.text}") for f in checks.check(history)]
+    return Audit(histories, findings, injector.log, clients.answers)
+
+
+def late_outputs(result):
+    """Gaps over two periods that one fault caused. Only a quiet machine can be held to this."""
+    for fault in result.faults:
+        if fault.kind in faults.SINGLE + faults.SINGLE_NETWORK:
+            for name, history in result.histories.items():
+                gap = checks.longest_gap(history, fault.start, fault.end)
+                if gap > 2 and not history.controller.needs_standby:
+                    yield record.Finding("gap", f"{name}: {gap:.2f} periods in {fault}", late=True)
+
+
+def report(result, findings):
+    histories = result.histories.values()
+    print(
+        f"{len(result.faults)} faults. Checked on {len(histories)} controllers: "
+        f"{sum(len(each.events) for each in histories)} coupler events, "
+        f"{sum(len(each.reads) for each in histories)} reads, "
+        f"{sum(len(each.writes) for each in histories)} writes. HTTP: {dict(result.answers)}"
+    )
+    if not all(each.events_complete for each in histories):
+        end = max(event.time for each in histories for event in each.events)
+        covered = sum(fault.end < end for fault in result.faults)
+        print(f"The recording filled after {covered} faults. Then only clients were judged.")
+    for kind, count in collections.Counter(finding.kind for finding in findings).items():
+        print(f"FOUND {kind}, {count} times")
+        for finding in [finding for finding in findings if finding.kind == kind][:4]:
+            print(f"  {finding.text}")
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.set_defaults(size="small")
+    for size, text in (("ledgers", "only the hand-written plant"), ("full", "the reference load")):
+        parser.add_argument(f"--{size}", dest="size", action="store_const", const=size, help=text)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", type=int, default=20, help="how many to inject")
+    parser.add_argument("--kinds", help="draw only from these, such as kill,freeze")
+    parser.add_argument("--network", action="store_true", help="also cut links: needs root and nft")
+    parser.add_argument("--watched", type=int, default=12, help="generated controllers to judge")
+    parser.add_argument("--record-limit", type=int, default=8192, metavar="MB")
+    parser.add_argument("--inside-namespace", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    known = faults.SINGLE + faults.SEVERE
+    if options.network:
+        known += faults.SINGLE_NETWORK + faults.SEVERE_NETWORK
+    options.kinds = options.kinds.split(",") if options.kinds else known
+    if not set(options.kinds) <= set(known):
+        parser.error(f"the kinds are {', '.join(known)}, and more with --network")
+    return options
+
+
+def main():
+    options = parse_options()
+    if options.network and not options.inside_namespace:
+        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--inside-namespace"])
+    if options.network:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    draw, kinds = random.Random(options.seed), []
+    while len(kinds) < options.faults:
+        kinds += draw.sample(options.kinds, len(options.kinds))
+    folder = pathlib.Path(tempfile.mkdtemp(prefix="vplc-audit-"))
+    print(f"The plant, its logs and its recording are in {folder}, and stay if anything is found.")
+    result = audit(
+        folder, options.size, kinds[:options.faults], options.seed, options.watched,
+        options.record_limit,
+    )
+    findings = [*result.findings, *late_outputs(result)]
+    report(result, findings)
+    if not findings:
+        shutil.rmtree(folder)
+        return 0
+    return 3 if all(finding.late for finding in findings) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
