@@ -16,9 +16,12 @@ from record import Finding
 SINGLE = ("kill", "freeze", "old_disk", "empty_disk", "damaged_disk", "full_disk", "terminate",
           "drain", "rack")
 SEVERE = ("both", "power_loss", "clean_restart", "alone", "all_disks_full", "reboot", "pause",
-          "flurry")
+          "flurry", "blackout")
 SINGLE_NETWORK = ("isolate", "one_way", "split")
 SEVERE_NETWORK = ("lossy", "shatter")
+
+# Damage there would make another format, which a host refuses to start from.
+PREAMBLE_BYTES = 16
 
 
 class Faults:
@@ -100,11 +103,12 @@ class Faults:
         sent = time.monotonic_ns()
         done = self.plant.command("resume", name)
         self.note(record.RESUME, sent, [name])
-        if cycles := re.findall(r"cycle (\d+)", done.stdout):
+        cycles = re.findall(r"cycle (\d+)", done.stdout)
+        if cycles and name in self.histories:
             self.histories[name].resumes.append(record.Resume(sent, max(map(int, cycles))))
         print(f"  {name}: {(done.stdout + done.stderr).strip()}", flush=True)
         # A stalled partner, or a stop that takes over 3 s, loses a controller on a slow machine.
-        if after not in ("both", "power_loss", "flurry", "alone", "shatter"):
+        if after not in ("both", "power_loss", "flurry", "alone", "shatter", "blackout"):
             self.findings.append(Finding("needed_resume", f"{name} after {after}", late=True))
 
     @contextlib.contextmanager
@@ -132,23 +136,32 @@ class Faults:
         time.sleep(period * self.random.choice([0.3, 0.6, 1, 2, 5, 20]))
         self.plant.send([self.host], signal.SIGCONT)
 
+    def age_disk(self):
+        self.plant.disk(self.host).write_bytes(self.old_disks[self.host])
+
+    def wipe_disk(self):
+        self.plant.disk(self.host).unlink()
+        if self.random.random() < 0.5:
+            self.plant.disk(self.host).touch()
+
+    def damage_disk(self):
+        content = bytearray(self.plant.disk(self.host).read_bytes())
+        places = range(PREAMBLE_BYTES, len(content))
+        for at in self.random.sample(places, min(20, len(places))):
+            content[at] ^= 0x10
+        self.plant.disk(self.host).write_bytes(content)
+
     def old_disk(self):
         with self.dead([self.host]):
-            self.plant.disk(self.host).write_bytes(self.old_disks[self.host])
+            self.age_disk()
 
     def empty_disk(self):
         with self.dead([self.host]):
-            self.plant.disk(self.host).unlink()
-            if self.random.random() < 0.5:
-                self.plant.disk(self.host).touch()
+            self.wipe_disk()
 
     def damaged_disk(self):
         with self.dead([self.host]):
-            content = bytearray(self.plant.disk(self.host).read_bytes())
-            # A damaged preamble would be another format, which a host refuses to start from.
-            for at in self.random.sample(range(len(content)), min(20, len(content))):
-                content[at] ^= 0x10 if at >= 16 else 0
-            self.plant.disk(self.host).write_bytes(content)
+            self.damage_disk()
 
     @contextlib.contextmanager
     def full(self, hosts):
@@ -197,10 +210,25 @@ class Faults:
             self.plant.end(self.hosts, signal.SIGTERM)
             with self.window(record.NO_HOST):
                 self.linger()
-            for host in self.random.sample(self.hosts, len(self.hosts)):
-                self.plant.start([host])
-                time.sleep(self.random.choice([0, 1.5 / len(self.hosts)]))
+            # A disk that says "this run has ended" is the most tempting one to bring back later.
+            self.old_disks = {host: self.plant.disk(host).read_bytes() for host in self.hosts}
+            self.start_unevenly()
             self.settle("clean_restart")
+
+    def start_unevenly(self):
+        for host in self.random.sample(self.hosts, len(self.hosts)):
+            self.plant.start([host])
+            time.sleep(self.random.choice([0, 4.5 / len(self.hosts)]))
+
+    def blackout(self):
+        """Hosts and couplers all lose power, and one disk does not survive it."""
+        with self.window(record.RESTART):
+            self.plant.end(self.hosts, self.random.choice([signal.SIGKILL, signal.SIGTERM]))
+            for name in self.histories:
+                self.operate("coupler", name, "reboot")
+            self.random.choice([self.age_disk, self.wipe_disk, self.damage_disk])()
+            self.start_unevenly()
+            self.settle("blackout")
 
     def alone(self):
         others = [host for host in self.hosts if host != self.host]
