@@ -72,6 +72,7 @@ TEST(Expression, DivisionTruncatesTowardsZero) {
   expect_values(kIntegers, {{"INT", "-seven / 2", "-3"},
                             {"INT", "-seven MOD 2", "-1"},
                             {"INT", "seven MOD -2", "1"},
+                            {"INT", "seven MOD zero", "0"},
                             {"INT", "seven / (one + one)", "3"},
                             {"REAL", "seven / 2", "3.0"},
                             {"REAL", "seven / 2.0", "3.5"}});

@@ -122,7 +122,9 @@ TEST_F(Files, TablesGiveOneResultHoweverTheyAreSaved) {
 
 TEST_F(Files, AMistakeInATableNamesItsLine) {
   for (const auto& entry : std::map<std::string, std::string>{
-           {"Go,Levl\n", "in.csv:1: Levl: there is no variable 'Levl'; did you mean 'Level'?"},
+           {"Go,Levl\n",
+            "in.csv:1: the header must name only variables. Levl: there is no variable 'Levl'; did "
+            "you mean 'Level'?"},
            {"Go,go\n", "two columns"},
            {"Go,Count\n1,1\n1,\n", "in.csv:3: Count has no value"},
            {"Count\n1\n40000\n", "in.csv:3: Count: 40000 is outside"},
@@ -130,6 +132,8 @@ TEST_F(Files, AMistakeInATableNamesItsLine) {
            {"Level\n1,5\n", "no name in the header"},
            {"Count\n1.000\n", "expected INT"},
            {"Count\n\"1\n", "not closed"},
+           {"Level\n(5)\n", "not a single value"},
+           {"Count\n2024-01-05\n", "not a single value"},
            {"", "empty"}}) {
     EXPECT_THAT([&] { run(entry.first); }, ThrowsMessage<InputError>(HasSubstr(entry.second)));
   }

@@ -42,6 +42,15 @@ TEST(Image, ConstantTablesServeAsInitialValues) {
   EXPECT_EQ(machine.get_all("copy n"), "[3, 4] 4");
 }
 
+TEST(Image, AStructureMayHaveVeryManyMembers) {
+  std::string members;
+  for (int at = 0; at < 600; ++at) members += "m" + std::to_string(at) + " : INT := 7; ";
+  Machine machine(program_of(members + "s : STRUCT " + members + "END_STRUCT;",
+                             "m599 := s.m1 + 1; s.m599 := m599 + m0;"));
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("m598 m599 s.m599"), "7 8 15");
+}
+
 TEST(Image, LocatedVariablesLieAtTheirByteOffsets) {
   Machine machine(kDeclarations);
   const Region inputs = machine.program().inputs();
@@ -171,6 +180,18 @@ TEST_F(CarryOver, CopiesRetainedValuesByNameAndSaysWhatWasLost) {
 TEST_F(CarryOver, CanCopyEverythingButConstants) {
   carry(Carry::everything);
   EXPECT_EQ(new_.get_all("plain meter.last Limit"), "3 9 2");
+}
+
+TEST_F(CarryOver, ReferencesFollowTheirVariables) {
+  const std::string both =
+      "table : ARRAY[1..3] OF INT; p : REF_TO INT := REF(table[2]); q : REF_TO INT;";
+  old_ = Machine(program_of("gone : INT; " + both, "p^ := 5; q := REF(gone);"));
+  new_ = Machine(program_of("added : ARRAY[1..9] OF DINT; " + both, "p^ := p^ + 1;"));
+  old_.scan();
+  EXPECT_THAT(carry(Carry::everything),
+              ElementsAre("q is now NULL: what it pointed to could not be followed"));
+  EXPECT_EQ(new_.scan(), "");
+  EXPECT_EQ(new_.get_all("table q"), "[0, 6, 0] 0");
 }
 
 TEST_F(CarryOver, RefusesADamagedLayoutOrImage) {

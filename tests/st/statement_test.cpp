@@ -85,7 +85,7 @@ TEST(Fault, NamesItsLineAndKeepsEarlierWrites) {
                  "INT(0..9); big : ULINT := 18446744073709551615; d : DATE;",
                  R"(done := which; CASE which OF
 1: n := 1 / zero;
-2: n := 1 MOD zero;
+2: n := 1 / (5 MOD zero);
 3: a[which - 1] := 1;
 4: n := a[big];
 5: n := p^;

@@ -87,7 +87,8 @@ Expression part(Expression whole, const syntax::Expression& source) {
     fail(source.position, "{} has only bits 0 to {}", whole.type->name, 8 * whole.type->size - 1);
   }
   const Type& type = width == 1 ? elementary("BOOL") : integer_type(Kind::bits, width / 8);
-  Expression result = make_node(Op::part, type, whole.position, list_of(whole));
+  const Position position = whole.position;
+  Expression result = make_node(Op::part, type, position, list_of(std::move(whole)));
   result.value.integer = first;
   return result;
 }

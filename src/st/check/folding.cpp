@@ -30,7 +30,7 @@ std::optional<Integer> fold_integers(std::string_view name, Integer left, Intege
     return static_cast<std::uint64_t>(product);
   }
   if (name == "DIV" && right != 0) return left / right;
-  if (name == "MOD" && right != 0) return left % right;
+  if (name == "MOD") return right == 0 ? 0 : left % right;
   if (name == "NEG") return -left;
   if (name == "CAST") return left;
   if (name == "ABS") return left < 0 ? -left : left;

@@ -35,12 +35,13 @@ Expression divide_or_apply(std::string_view name, const Type& type,
   }
   if (name != "DIV" && name != "MOD") return make_intrinsic(name, type, std::move(operands));
   const Expression& divisor = operands[1];
-  if (divisor.is_constant() && divisor.value.integer == 0)
+  if (name == "DIV" && divisor.is_constant() && divisor.value.integer == 0)
     fail(divisor.position, "division by zero");
   if (divisor.is_constant() && divisor.value.integer > 0 && !operands[0].is_constant()) {
     return make_intrinsic(name == "DIV" ? "QUOTIENT" : "REMAINDER", type, std::move(operands));
   }
-  return make_intrinsic(name, type, std::move(operands), Op::checked);
+  return make_intrinsic(name, type, std::move(operands),
+                        name == "DIV" ? Op::checked : Op::intrinsic);
 }
 
 std::optional<Expression> time_arithmetic(std::string_view name,

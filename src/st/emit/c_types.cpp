@@ -10,6 +10,12 @@ std::string scalar_name(const Type& type) {
   return fmt::format("{}{}", letter, 8 * type.size);
 }
 
+/// Every unit of a program repeats its types, so one with very many members becomes plain bytes.
+bool is_opaque(const Type& type) {
+  constexpr std::ptrdiff_t kMostMembers = 500;
+  return std::distance(type.fields->begin(), type.fields->end()) > kMostMembers;
+}
+
 }  // namespace
 
 const std::string& CTypes::stored(const Type& type) {
@@ -35,17 +41,18 @@ std::string CTypes::members(const Type& type) {
     if (offset > end) text += fmt::format(" u8 pad{}[{}];", end, offset - end);
   };
   for (const Variable& field : *type.fields) {
-    if (field.storage != Storage::member) continue;
+    if (field.storage != Storage::member || is_opaque(type)) continue;
     pad_to(field.offset);
-    text += fmt::format(" {} {};", stored(*field.type), member_name(field));
+    text += fmt::format(" {} m{};", stored(*field.type), field.offset);
     end = field.offset + field.type->size;
   }
   pad_to(type.size);
   return text;
 }
 
-std::string member_name(const Variable& member) {
-  return fmt::format("m{}", member.offset);
+std::string CTypes::member(std::string_view owner, const Type& type, const Variable& field) {
+  if (!is_opaque(type)) return fmt::format("{}.m{}", owner, field.offset);
+  return fmt::format("(*({} *)((u8 *)&{} + {}))", stored(*field.type), owner, field.offset);
 }
 
 std::string c_bytes(std::string_view bytes) {

@@ -14,6 +14,8 @@ class CTypes {
   const std::string& stored(const Type& type);
   /// The C type of a value. It differs for strings, whose values are views.
   std::string value(const Type& type) { return type.is(Kind::string) ? "text" : stored(type); }
+  /// The C lvalue of a member of `owner`, which is a C lvalue of `type`.
+  std::string member(std::string_view owner, const Type& type, const Variable& field);
   [[nodiscard]] const std::string& definitions() const { return definitions_; }
 
  private:
@@ -24,7 +26,6 @@ class CTypes {
   std::string definitions_;
 };
 
-std::string member_name(const Variable& member);
 std::string c_bytes(std::string_view bytes);
 /// Of a scalar or a string.
 std::string c_constant(const Type& type, const Constant& value);

@@ -99,7 +99,7 @@ class Emitter {
   Place variable_place(const Variable& variable);
   Place element_place(const Expression& source);
   Place open_element_place(const Expression& source);
-  static Place member_place(Place owner, const Variable& member);
+  Place member_place(Place owner, const Variable& member);
   /// A place that is known to lie in the image.
   Place checked_place(const Expression& source);
   std::string read(const Place& place);

@@ -64,7 +64,7 @@ Emitter::Place Emitter::variable_place(const Variable& variable) {
   }
   Place result{"", &type, Marking::in_image, {variable.offset, type.size}};
   if (variable.storage == Storage::member) {
-    result.lvalue = "s->" + member_name(variable);
+    result.lvalue = types_.member("(*s)", *pou_->instance_type, variable);
     result.marking = Marking::in_instance;
     result.aligned = pou_->kind == PouKind::program;
     return result;
@@ -79,7 +79,7 @@ Emitter::Place Emitter::variable_place(const Variable& variable) {
 }
 
 Emitter::Place Emitter::member_place(Place owner, const Variable& member) {
-  owner.lvalue += "." + member_name(member);
+  owner.lvalue = types_.member(owner.lvalue, *owner.type, member);
   owner.type = member.type;
   if (owner.exact) owner.extent = {owner.extent.offset + member.offset, member.type->size};
   return owner;

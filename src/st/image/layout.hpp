@@ -4,6 +4,8 @@
 
 namespace vplc::st {
 
+inline constexpr int kLayoutVersion = 1;
+
 /// The text behind `Program::layout`, which `carry_over` reads.
 std::string describe_layout(const std::vector<Tag>& tags);
 

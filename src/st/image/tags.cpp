@@ -38,7 +38,7 @@ auto with_parsed(std::string_view text, std::string_view subject, const Use& use
   Diagnostics diagnostics(sources);
   try {
     syntax::Parser parser(sources[0].text, 0, diagnostics);
-    diagnostics.throw_if_any();
+    diagnostics.throw_first();
     return use(parser.parse_value(), diagnostics);
   } catch (const CompileError& error) {
     throw InputError(fmt::format("{}: {}", subject, error.message));
@@ -194,6 +194,11 @@ Bytes parse_tag(const Tag& tag, std::string_view text) {
   std::optional<Constant> value = plain_value(type, text);
   if (!value) {
     with_parsed(text, tag.name, [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
+      // A spreadsheet's (5) or 2024-01-05 must not pass as arithmetic.
+      const bool bracketed = text.find('(') != std::string_view::npos && type.is_number();
+      if (bracketed || parsed.form == Form::binary || parsed.form == Form::call) {
+        fail({}, "'{:.40}' is not a single value of type {}", text, type.name);
+      }
       Module names;
       for (const double special : {HUGE_VAL, std::nan("")}) {
         Variable& variable = names.globals.add({fmt::to_string(special), {}, &elementary("LREAL")});

@@ -61,7 +61,12 @@ class InputTable {
     // A table may number its rows as the output does.
     if (upper(name) == "CYCLE" && std::ranges::none_of(program_.tags(), is_named))
       return {{}, true};
-    const Tag tag = program_.find_tag(name);
+    Tag tag;
+    try {
+      tag = program_.find_tag(name);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("the header must name only variables. {}", error.what()));
+    }
     if (tag.constant) throw InputError(tag.name + " is a constant");
     for (const Column& other : columns_) {
       if (other.tag && other.tag->name == tag.name) throw InputError(tag.name + " has two columns");
@@ -78,7 +83,7 @@ class InputTable {
     }
     const Tag& tag = *column.tag;
     if (cell.empty() && !tag.type->is(Kind::string)) throw InputError(tag.name + " has no value");
-    if (tag.type->is_number()) cell = plain_number(tag, cell);
+    if (tag.type->is_number() || tag.type->is(Kind::boolean)) cell = plain_number(tag, cell);
     const Bytes value = program_.parse(tag, cell);
     std::uint8_t* const target = &image[tag.region.offset];
     if (tag.bit) {
@@ -90,6 +95,8 @@ class InputTable {
 
   /// Spreadsheets that separate cells by semicolons write 1,5. Any may write 12.00 for 12.
   [[nodiscard]] std::string plain_number(const Tag& tag, std::string cell) const {
+    constexpr std::string_view kMinusSign = "\u2212";
+    if (cell.starts_with(kMinusSign)) cell.replace(0, kMinusSign.size(), "-");
     const std::size_t comma = cell.find(',');
     if (comma != std::string::npos) {
       if (reader_.separator() != ';' || cell.find('.') != std::string::npos) {
@@ -104,7 +111,7 @@ class InputTable {
     const bool is_whole =
         point != std::string::npos && cell.find_first_not_of('0', point + 1) == std::string::npos;
     // 1.000 may be a thousand.
-    if (tag.type->is_integer() && is_whole && cell.size() - point != 4) cell.erase(point);
+    if (!tag.type->is_real() && is_whole && cell.size() - point != 4) cell.erase(point);
     return cell;
   }
 

@@ -130,8 +130,8 @@ INLINE void mark(u8* k, u64 offset, u64 size) {
 // The processor would trap on the lowest value divided by -1.
 #define DIV(T, site, a, b) ({ T a_ = (a), b_ = (b); REQUIRE(b_ != 0, FAULT_DIVISION, site); \
   (T)(IS_SIGNED(T) && b_ == (T)-1 ? -a_ : a_ / b_); })
-#define MOD(T, site, a, b) ({ T a_ = (a), b_ = (b); REQUIRE(b_ != 0, FAULT_DIVISION, site); \
-  (T)(IS_SIGNED(T) && b_ == (T)-1 ? 0 : a_ % b_); })
+// The standard defines the remainder of a division by zero as zero.
+#define MOD(T, a, b) ({ T a_ = (a), b_ = (b); (T)(b_ == 0 || (IS_SIGNED(T) && b_ == (T)-1) ? 0 : a_ % b_); })
 
 #define SHL(T, a, n) ({ u64 a_ = (a), n_ = (n); (T)(n_ < BITS(T) ? a_ << n_ : 0); })
 // A negative integer keeps its sign.

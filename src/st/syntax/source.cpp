@@ -59,7 +59,7 @@ void Diagnostics::report(const CompileError& error) {
 
 void Diagnostics::throw_if_any() {
   if (errors_.empty()) return;
-  std::ranges::stable_sort(errors_, {}, &CompileError::position);
+  std::ranges::stable_sort(errors_, std::less(), &CompileError::position);
   std::vector<std::string> lines;
   for (const auto& [position, message] : errors_) {
     const Source& source = sources_.at(position.file);

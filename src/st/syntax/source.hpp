@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 namespace vplc::st {
@@ -20,7 +21,10 @@ struct Position {
   std::uint32_t line = 1;
   std::uint32_t column = 1;  ///< In characters, from 1.
 
-  auto operator<=>(const Position&) const = default;
+  bool operator==(const Position&) const = default;
+  bool operator<(const Position& other) const {
+    return std::tie(file, line, column) < std::tie(other.file, other.line, other.column);
+  }
 };
 
 /// Abandons one declaration or statement. With no message, the cause has been reported already.
@@ -57,6 +61,10 @@ class Diagnostics {
 
   /// Throws InputError with each error, its line and a caret.
   void throw_if_any();
+  /// Throws the first CompileError again, if there is one.
+  void throw_first() const {
+    if (!errors_.empty()) throw CompileError(errors_.front());
+  }
 
  private:
   const std::vector<Source>& sources_;
