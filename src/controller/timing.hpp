@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 struct Timing {
   explicit Timing(const Spec& spec)
       : period(spec.period),
-        suspicion(std::chrono::duration_cast<Duration>(period * spec.suspicion)) {}
+        suspicion(std::chrono::duration_cast<Duration>(period * spec.suspicion)),
+        two_rounds(std::min<Duration>(10us * std::ssize(spec.io.segments), period / 5)) {}
 
   /// How many scans take at least `time`, and at least `fewest`.
   [[nodiscard]] std::uint32_t scans_in(Duration time, std::uint32_t fewest) const {
@@ -22,6 +23,8 @@ struct Timing {
   Duration period;
   /// How late a record or an acknowledgement may be.
   Duration suspicion;
+  /// About what it takes to send to every segment twice, which a rival needs to finish a claim.
+  Duration two_rounds;
   /// The most that a large record adds to that.
   Duration bulk_allowance = period * 3 / 10;
   /// Two more tries of a record fit within the suspicion.

@@ -23,7 +23,7 @@ std::uint64_t Releaser::posts() const {
 
 void Releaser::release(const Terms& terms, Instant now) {
   watch(terms, now + context_.timing.frame_retry);
-  for (const wire::PostIndex post : Bits(posts())) send(post);
+  for (const wire::PostIndex post : Bits(posts() & ~terms.served)) send(post);
   context_.note(Milestone::released, terms.epoch, scan_.cycle);
 }
 

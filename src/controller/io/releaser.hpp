@@ -15,6 +15,8 @@ class Releaser {
     Address listener;
     /// The roster's members that may be given outputs.
     std::uint64_t voters = UINT64_MAX;
+    /// Posts that have the scan already. They are asked only if no newer one follows soon.
+    std::uint64_t served = 0;
   };
 
   Releaser(Context& context, Image& image) : context_(context), image_(image) {}

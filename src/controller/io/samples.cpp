@@ -63,6 +63,7 @@ void Samples::on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle 
   sample.clock = answer.clock;
   sample.sampled = answer.sampled;
   sample.arrived = arrived;
+  sample.applied = answer.applied;
   sample.silent_scans = 0;
   sample.present = answer.present;
   sample.lives = lives;
@@ -71,6 +72,14 @@ void Samples::on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle 
 
 bool Samples::is_recent(const Sample& sample, Instant now) const {
   return sample.arrived > now - context_.timing.period * std::int64_t{kOldestAnswerCycles};
+}
+
+std::uint64_t Samples::posts_at(Cycle cycle) const {
+  std::uint64_t posts = 0;
+  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
+    if (cycle != 0 && segments_[post].applied == cycle) posts |= bit(post);
+  }
+  return posts;
 }
 
 void Samples::forgive() {

@@ -20,6 +20,9 @@ class Samples {
   /// no segment does.
   void count_scan(Cycle cycle, Instant now);
 
+  /// The segments that have said that they applied this cycle.
+  [[nodiscard]] std::uint64_t posts_at(Cycle cycle) const;
+
   /// `roster` with the silent dropped and the new admitted.
   [[nodiscard]] Roster propose(Roster roster, SeatIndex partner) const;
 
@@ -35,6 +38,7 @@ class Samples {
     Life clock = 0;
     Instant sampled;
     Instant arrived = Instant::min();
+    Cycle applied = 0;
     std::uint32_t silent_scans = 0;
     wire::CouplerMask present = 0;
     std::array<Life, kMaxCouplersPerSegment> lives{};

@@ -173,7 +173,9 @@ Turn Follower::on_answer(const wire::Answer& answer) {
   const bool owner_claims =
       answer.promised > copy_.epoch && wire::seat_of(answer.promised) == wire::seat_of(copy_.epoch);
   if (is_standby() && owner_claims && answer.applied < copy_.held.cycle) {
-    claim_at_ = std::min(claim_at_, copy_.context.now() + copy_.context.timing.record_retry);
+    const Timing& timing = copy_.context.timing;
+    claim_at_ =
+        std::min(claim_at_, copy_.context.now() + timing.record_retry + timing.two_rounds / 2);
   }
   copy_.releaser.on_answer(answer);
   if (probing_ && answer.asked == copy_.held.cycle) acknowledge(Progress::probed, answer.asked);

@@ -58,6 +58,7 @@ Releaser::Terms Owner::terms() const {
     if (!context.spec.standby_releases) terms.listener = context.address_of(standby->peer().seat);
   } else {
     terms.degraded = true;
+    terms.served = copy_.samples.posts_at(copy_.held.cycle);
     if (!partners_.sealed()) terms.voters = copy_.agreed.shared_with(copy_.ledger().roster);
   }
   return terms;
@@ -173,7 +174,8 @@ Turn Owner::on_answer(const wire::Answer& answer) {
   if (answer.committed > copy_.epoch) return Turn::yield;
   if (answer.promised > copy_.epoch) {
     // Claiming at once would fence the other copy before its first frame, and it us, for ever.
-    outbid_at_ = std::min(outbid_at_, copy_.context.now() + copy_.context.timing.claim_retry);
+    const Timing& timing = copy_.context.timing;
+    outbid_at_ = std::min(outbid_at_, copy_.context.now() + timing.claim_retry + timing.two_rounds);
     return Turn::stay;
   }
   deaf_at_ = kNever;
