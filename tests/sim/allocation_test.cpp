@@ -10,9 +10,13 @@ std::size_t lane_allocations = 0;
 
 }  // namespace
 
-[[gnu::noinline]] void* operator new(std::size_t size) {
+[[gnu::noinline]] void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
   if (vplc::sim::inside_lane()) ++lane_allocations;
-  void* const memory = std::malloc(size);
+  return std::malloc(size);
+}
+
+[[gnu::noinline]] void* operator new(std::size_t size) {
+  void* const memory = operator new(size, std::nothrow);
   if (memory == nullptr) throw std::bad_alloc();
   return memory;
 }

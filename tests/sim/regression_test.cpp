@@ -96,7 +96,10 @@ TEST(Regression, ADuelOverManySegmentsEndsInTime) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     Scenario plant({.hosts = 2, .couplers = 35, .clients = 0, .tuning = kPrimaryReleases}, seed);
     run_until_sent(plant, carrying(Kind::ack));
-    plant.world.cut(plant.world.to(1), plant.periods(1.3) + 2us * seed);
+    const Duration length = plant.periods(1.3) + 2us * seed;
+    if (seed % 3 == 0) plant.host(1).freeze(length);
+    if (seed % 3 == 1) plant.world.cut(plant.world.to(1), length);
+    if (seed % 3 == 2) plant.world.cut(plant.world.between_hosts(0, 1), 1h);
     plant.run_periods(5);
   }
 }
