@@ -7,6 +7,7 @@ import resource
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import record
 from plant import LEDGERS, Stuck, wait_for
@@ -85,11 +86,14 @@ class Faults:
 
         def protected():
             found.update(self.status())
+            overdue = []
             for name, each in found.items():
                 if each["state"] != "lost":
                     lost_since.pop(name, None)
                 elif time.monotonic() - lost_since.setdefault(name, time.monotonic()) > 2:
-                    self.resume(name, after)
+                    overdue.append(name)
+            with ThreadPoolExecutor(8) as operators:
+                list(operators.map(lambda name: self.resume(name, after), overdue))
             return all(each["state"] == "protected" for each in found.values())
 
         try:
@@ -239,7 +243,8 @@ class Faults:
         couplers = list(self.histories[self.controller].controller.couplers)
         target = [self.controller, *self.random.choice([[], [self.random.choice(couplers)]])]
         self.operate("coupler", *target, "off")
-        time.sleep(1.5)  # For maintenance. `flurry` has couplers and hosts fail together.
+        # Long enough to leave the roster. `flurry` has couplers and hosts fail together.
+        time.sleep(max(1, 10 * self.histories[self.controller].controller.period / 1e9))
         self.random.choice([self.kill, self.freeze])()
         self.operate("coupler", *target, "on")
 
