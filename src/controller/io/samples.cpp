@@ -50,7 +50,8 @@ void Samples::on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle 
   }
   Sample& sample = segments_[answer.post];
   // Readings of two clocks have no order. The one that the scans use wins while it is heard.
-  const bool outranked = is_recent(sample, arrived) && answer.clock != ledger.clocks[answer.post];
+  const bool outranked =
+      is_recent(sample, cycle, arrived) && answer.clock != ledger.clocks[answer.post];
   if (answer.clock == sample.clock ? answer.sampled <= sample.sampled : outranked) return;
 
   const std::uint32_t first = context_.voters_at(answer.post).offset;
@@ -63,6 +64,7 @@ void Samples::on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle 
   sample.clock = answer.clock;
   sample.sampled = answer.sampled;
   sample.arrived = arrived;
+  sample.asked = answer.asked;
   sample.applied = answer.applied;
   sample.silent_scans = 0;
   sample.present = answer.present;
@@ -70,8 +72,9 @@ void Samples::on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle 
   sample.entries.assign(answer.entries.begin(), answer.entries.end());
 }
 
-bool Samples::is_recent(const Sample& sample, Instant now) const {
-  return sample.arrived > now - context_.timing.period * std::int64_t{kOldestAnswerCycles};
+bool Samples::is_recent(const Sample& sample, Cycle cycle, Instant now) const {
+  return sample.asked + kOldestAnswerCycles >= cycle &&
+         sample.arrived > now - context_.timing.period * std::int64_t{kOldestAnswerCycles};
 }
 
 std::uint64_t Samples::posts_at(Cycle cycle) const {
@@ -137,14 +140,14 @@ SeatIndex Samples::best_witness(SeatIndex partner) const {
   return best;
 }
 
-Samples::Taken Samples::take(Image& image, Instant now) const {
+Samples::Taken Samples::take(Image& image, Cycle cycle, Instant now) const {
   const Ledger& ledger = image.ledger();
   Taken taken;
   for (const wire::PostIndex post : Bits(context_.segment_posts())) {
     const Sample& sample = segments_[post];
     const bool unused =
         sample.clock != ledger.clocks[post] || sample.sampled > ledger.sampled[post];
-    if (unused && is_recent(sample, now)) taken.refreshed |= take_sample(image, post);
+    if (unused && is_recent(sample, cycle, now)) taken.refreshed |= take_sample(image, post);
   }
   taken.valid = taken.refreshed;
   for (const std::size_t coupler : Bits((bit(validity_.size()) - 1) & ~taken.refreshed)) {

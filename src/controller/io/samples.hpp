@@ -31,13 +31,14 @@ class Samples {
     std::uint64_t valid = 0;
   };
   /// Writes the unused samples of the roster's couplers into %I, with their status bytes.
-  Taken take(Image& image, Instant now) const;
+  Taken take(Image& image, Cycle cycle, Instant now) const;
 
  private:
   struct Sample {
     Life clock = 0;
     Instant sampled;
     Instant arrived = Instant::min();
+    Cycle asked = 0;
     Cycle applied = 0;
     std::uint32_t silent_scans = 0;
     wire::CouplerMask present = 0;
@@ -49,7 +50,7 @@ class Samples {
     std::uint32_t unanswered = 0;
   };
 
-  [[nodiscard]] bool is_recent(const Sample& sample, Instant now) const;
+  [[nodiscard]] bool is_recent(const Sample& sample, Cycle cycle, Instant now) const;
   [[nodiscard]] std::uint64_t take_sample(Image& image, wire::PostIndex post) const;
   void age(Image& image, std::size_t coupler) const;
   [[nodiscard]] SeatIndex best_witness(SeatIndex partner) const;

@@ -11,7 +11,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   image.set(ledger.roster, orders.roster);
   image.set(ledger.strikes, copy.planner.strikes());
   if (orders.final) image.set(ledger.final, 1);
-  const Samples::Taken taken = copy.samples.take(image, input.began);
+  const Samples::Taken taken = copy.samples.take(image, copy.held.cycle, input.began);
   input.refreshed = taken.refreshed;
   input.valid = taken.valid;
   input.writes = clients.apply_writes(image);
