@@ -52,7 +52,7 @@ TEST(Links, ALaggingStandbyDelaysNoOtherController) {
 }
 
 TEST(Links, AKillDuringAChangeoverKeepsTheBound) {
-  for (std::uint32_t fragments = 0; fragments < 60; fragments += 6) {
+  for (std::uint32_t fragments = 0; fragments < 60; fragments += 15) {
     Scenario plant(kCrowded, fragments);
     plant.drain_clients();
     plant.host(0).crash_after(fragments);

@@ -1,0 +1,82 @@
+# The simulator, and what it found
+
+## The problem
+
+The Spin model checks rules, and the drill checks faults in real time. Neither would have shown a
+livelock that needs two round trips to line up within 100 µs, in the code that ships. Most of the bugs
+below are of that kind, and few are about safety.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| A crash in the middle of a send | A thread or coroutine for each lane; or a pass that runs ahead on its own time | The second. A lane reads nothing during a pass, so running it early and scheduling its effects is exact. A crash cancels the effects still to come |
+| The program | A C++ stand-in; a real ST program | ST, compiled once for each process. It needs no stubs, and uses the real write marks and warm restart |
+| The checker | One of its own; the drill's | The drill's. That found three false alarms in the checker, one of which had been taken for a split history |
+| The disk | Atomic blobs; the real log on a memory disk | The real log, so that torn writes mean something |
+| Regression tests | Seeds; scripts | Scripts. Every change to a family reshuffles all of its seeds |
+
+Three things aim the storms. Each storm leaves out about half of the kinds of fault, so the
+rest meet more often. Blows wait for a claim or a step of a planned move. And a third of the plants have
+no clients: a client's call makes an owner seal at once, which hides the heir's paths.
+
+## Bugs found
+
+Counts are failing histories when the bug was first seen.
+
+| Bug | Seen in | Fix |
+|---|---|---|
+| The first standby was never filled at cycle 0. A first start waited 1 s, and with `on_standby_loss = "stop"` never ran | 126 of 2,000 storms | Fill a copy that holds nothing |
+| With the link between them cut, two heirs won in turn without end, each fenced between commit and frame | 1 of 5,000 single faults | A refused owner waits before it outbids |
+| A deaf primary that sends its own frames fenced its scan, and the standby waited for the next record | 6 of 5,000 | The standby claims when it sees the owner's fence |
+| That fix made a standby claim on its own leftover promise, in every scan | 1 of 60,000 storms | Only the owner's fence counts |
+| A slow or lossy host got its controllers back again and again | 644 of 2,000 grey | A trial of 20 scans, each as prompt as a standby must be. At first only hosts with strikes took it, and about 1 in 25,000 got through |
+| Two copies that may not run alone each waited for a better partner, and deposed each other | 1 of 2,000 storms | Such an owner pairs at once |
+| A learner with an old base kept claiming, and lost its fragments each time | 2 of 2,000 grey | It drops its base when addressed |
+| No seal was possible when the old and new rosters shared no voter | 3 of 20,000 storms and restarts | One voter of each |
+| An owner waited for ever for an heir that had given up | 1 of 10,000 restarts | Its word seals the owner |
+| A late answer from before a reboot took the inputs back in time | 1 of 10,000 storms | The clock that the scans use wins. Preferring the first one heard was wrong, in 1 storm of about 50,000 |
+| Fills from four hosts overflowed a 1 Gbit/s link: 338 datagrams lost, a gap of 3.51 periods | The reference load | 8% and 4% of the link for each lane, not 15%. None lost, 1.64 periods |
+| A fill's own duration counted as the copy's silence | 1 of about 25,000 grey | Count from the last fragment |
+| An owner gone deaf had one more scan released, from inputs over two periods old | 1 of 6,000 single faults | It claims if a probe goes unanswered |
+| Three copies could not settle a dismissal when every voter had rebooted | 7 of 60,000 storms | The copy with two rivals mediates |
+| A rival was dropped as idle, and could then never give up | 2 of 60,000 storms | Keep a copy that has a base |
+| A claim in a run's first scan needed a majority of the empty roster | The reference load's trace | The first roster has no old one |
+| With 35 segments a second bid fenced the winner just before its frames | 1 of about 120,000 single faults | Time the bid by the whole round, and finish a claim that has already fenced |
+| After a 64 KB record to a deaf primary, the standby stepped in too late | 1 of about 120,000 | It waits a fifth of a period |
+| With 35 to 40 segments a winner spent a round repeating a scan that all had, and was fenced before the new one | 3 of 450,000 | Skip those segments, and let the loser's waits grow with their number |
+| A copy that was far behind kept a late answer, caught up, and scanned with it after a handover | 1 storm of about 30,000 | A sample ages by cycles as well as by time |
+
+## What it did not find
+
+The three bugs that could split or lose a history came from the Spin model: a roster change with two
+standbys, a dismissal confirmed to the wrong copy, and a late whole image. Planted again, the second was caught at
+storm 5,159, and the first survived 20,000 storms. The third was not planted.
+Random search is strong on timing and on getting
+stuck, and weak on five-step coincidences.
+
+## Wrong guesses
+
+- Two single kills missed the deadline with over 100 one-coupler segments on one 2 ms lane. We looked for a
+  duel, and found 2.3 ms of sending. That is a limit of capacity, and the manual states it.
+- A planted bug was once "caught" by a seed that may have failed without it. `scripts/mutants` now runs each
+  catching seed on the sound source too.
+- A full-size drill reported a split history in overload. A segment that is late with its socket
+  reproduced it in 282 of 3,000 storms, some within a single epoch. The checker had kept only eight past scans.
+
+## Left open
+
+At 1 Gbit/s the reference load's start is rough, because all 600 first scans write 64 KB while standbys are
+being filled. One trace showed 33 unprovoked takeovers, all in the first 125 ms. The last run had 78, which we did
+not trace. Staggering the first scans should help, and was not tried.
+
+Late answers from before a reboot took three fixes, because nothing orders a segment's two clocks. An answer
+that echoed the asker's own clock would settle it for good.
+
+The rule for a dismissal among three copies is in the simulator only, and not in the Spin model.
+
+## The long run
+
+Every long run but the last found something, so it was started several times. The first 500,000 `single` seeds
+in the manual ran before the last fix in the table, and all the rest after it. The mix leans to `single`
+because a storm costs about six times as much.
