@@ -178,8 +178,23 @@ TEST(Expression, MathsGivesFixedBits) {
                  {"LREAL", "(one + 1e-10) * (one - 1e-10) - one", "0.0"}});
 }
 
+TEST(Expression, MathsOfARealIsThatOfAnLrealRounded) {
+  Machine machine(program_of("i, wrong : DINT; x : REAL; wide : LREAL;", R"(
+    FOR i := -20000 TO 20000 DO
+      x := DINT_TO_REAL(i) * ABS(i) / 3000.0;
+      wide := x;
+      IF SIN(x) <> LREAL_TO_REAL(SIN(wide)) OR COS(x) <> LREAL_TO_REAL(COS(wide))
+         OR EXP(x) <> LREAL_TO_REAL(EXP(wide)) OR LN(ABS(x)) <> LREAL_TO_REAL(LN(ABS(wide))) THEN
+        wrong := wrong + 1;
+      END_IF;
+    END_FOR;)"));
+  EXPECT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get("wrong"), "0");
+}
+
 TEST(Expression, PowersOfARealAreExactWhereTheyCanBe) {
-  expect_values("ten : REAL := 10.0; none : REAL;", {{"REAL", "ten ** 7", "10000000.0"},
+  expect_values("ten : REAL := 10.0; none : REAL;", {{"REAL", "LOG(ten * 100)", "3.0"},
+                                                     {"REAL", "ten ** 7", "10000000.0"},
                                                      {"REAL", "ten ** -2", "0.01"},
                                                      {"REAL", "(-ten) ** 5", "-100000.0"},
                                                      {"REAL", "(ten - 1) ** 0.5", "3.0"},

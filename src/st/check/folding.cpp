@@ -1,5 +1,5 @@
 // Builds expression nodes, and works out those that declarations need as constants.
-// The results here must be those of runtime/prelude.h.
+// The results here must be those of runtime/*.h.
 #include <algorithm>
 #include <cmath>
 

@@ -20,7 +20,7 @@ Expression make_node(Op op, const Type& type, Position position,
                      std::vector<Expression> operands = {});
 Expression make_constant(const Type& type, Constant value, Position position);
 Expression make_variable(const Variable& variable, Position position);
-/// `name` is a macro of runtime/prelude.h. The position is that of the first operand.
+/// `name` is a macro of runtime/*.h. The position is that of the first operand.
 Expression make_intrinsic(std::string_view name, const Type& type, std::vector<Expression> operands,
                           Op op = Op::intrinsic);
 Expression make_select(Expression selector, std::vector<Expression> choices);

@@ -20,10 +20,10 @@ EmittedProgram Emitter::emit() {
     fail(module_.scan.position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
   }
   emit_entry();
-  std::string header =
-      fmt::format("#define IMAGE_BYTES {}\n#define SCRATCH {}\n#define STEP_BUDGET {}\n{}{}{}{}{}",
-                  size, plan_.scratch, options_.step_budget, embedded::abi_h, embedded::prelude_h,
-                  embedded::text_h, embedded::calendar_h, types_.definitions());
+  std::string header = fmt::format(
+      "#define IMAGE_BYTES {}\n#define SCRATCH {}\n#define STEP_BUDGET {}\n{}{}{}{}{}{}", size,
+      plan_.scratch, options_.step_budget, embedded::abi_h, embedded::prelude_h, embedded::maths_h,
+      embedded::text_h, embedded::calendar_h, types_.definitions());
   CProgram code{std::move(header), divide_into_units(functions_)};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
   return {std::move(code), size, std::move(sites_)};

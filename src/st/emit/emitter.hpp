@@ -1,4 +1,4 @@
-// Writes a checked module as C, for the macros of runtime/prelude.h.
+// Writes a checked module as C, for the macros of runtime/*.h.
 //
 // In the C text `m` is the image, `k` the marks, `c` the scan's context and `s` the instance.
 // Whatever can fault or has an effect becomes a statement of its own, so the order is fixed here

@@ -151,35 +151,3 @@ INLINE u64 change_base(u64 value, u64 from, u64 to) {
 #define TO_BCD(T, a) ((T)change_base(UNSIGNED(a), 10, 16))
 #define FROM_BCD(T, a) ((T)change_base(UNSIGNED(a), 16, 10))
 #define IS_VALID_BCD(T, a) ({ u64 v_ = UNSIGNED(a); (T)(change_base(change_base(v_, 16, 10), 10, 16) == v_); })
-
-// Reals. A value beyond an integer type gives its nearest limit, and not-a-number gives 0.
-
-#define SATURATE(T, a, inside) ({ f64 r_ = (a); \
-  (T)(__builtin_expect(r_ > (f64)LOWEST(T) && r_ < (f64)HIGHEST(T), 1) ? (T)(inside) \
-      : r_ > 0 ? HIGHEST(T) : r_ < 0 ? LOWEST(T) : 0); })
-#define TRUNC(T, a) SATURATE(T, a, r_)
-#define ROUND(T, a) SATURATE(T, a, HIGHEST(T) == ~0ULL && r_ >= 0x1p62 ? (T)r_ : (T)__builtin_llrint(r_))
-#define IS_VALID(T, a) ((T)__builtin_isfinite(a))
-#define FABS(T, a) ((T)__builtin_fabs(a))
-#define SQRT(T, a) ((T)__builtin_sqrt(a))
-#define SIN(T, a) ((T)c->services->sin(a))
-#define COS(T, a) ((T)c->services->cos(a))
-#define TAN(T, a) ((T)c->services->tan(a))
-#define ASIN(T, a) ((T)c->services->asin(a))
-#define ACOS(T, a) ((T)c->services->acos(a))
-#define ATAN(T, a) ((T)c->services->atan(a))
-#define ATAN2(T, y, x) ((T)c->services->atan2(y, x))
-#define LN(T, a) ((T)c->services->ln(a))
-#define LOG(T, a) ((T)c->services->log(a))
-#define EXP(T, a) ((T)c->services->exp(a))
-
-// pow is slow because it keeps every digit of an LREAL. A REAL has 29 bits to spare.
-INLINE double power(context* c, double base, double exponent, int single) {
-  if (exponent == 2) return base * base;
-  if (single && exponent == 3) return base * base * base;
-  if (single && base > 0 && __builtin_isfinite(base + exponent)) {
-    return c->services->exp(exponent * c->services->ln(base));
-  }
-  return c->services->pow(base, exponent);
-}
-#define EXPT(T, a, b) ((T)power(c, a, b, sizeof(T) == 4))
