@@ -7,6 +7,7 @@
 #include "drill/clients.hpp"
 #include "os/clock.hpp"
 #include "os/stop_signals.hpp"
+#include "record/ring.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -31,7 +32,7 @@ void run_clients(const plant::Plant& plant, const os::Descriptor& stop, verify::
   std::iota(all.begin(), all.end(), 0);
   const std::vector<plant::Loaded> programs = plant::load_programs(plant, all);
   const api::Client client(plant, plant::Access::operate);
-  drill::Clients clients(plant, programs, client, monitor, 1, {});
+  drill::Clients clients(plant, programs, client, monitor, record::process_life(), {});
   wait_for_stop(stop, monitor);
   const drill::Clients::Totals calls = clients.stop();
   fmt::print("{} reads and {} writes were done, and {} calls failed\n", calls.reads, calls.writes,
