@@ -13,6 +13,9 @@ namespace vplc {
 std::string read_file(const std::filesystem::path& path, std::size_t max_bytes) {
   std::ifstream file(path, std::ios::binary);
   std::string content;
+  std::error_code unknown;
+  const std::uintmax_t size = std::filesystem::file_size(path, unknown);
+  if (!unknown && size <= max_bytes) content.reserve(size);
   std::array<char, 65536> chunk;
   while (file && content.size() <= max_bytes) {
     file.read(chunk.data(), chunk.size());

@@ -52,10 +52,9 @@ int run() {
       .cpus = cpu_list.empty() ? os::CpuList{} : os::parse_cpu_list(cpu_list),
       .poll = poll,
       .fault_board = fault_board};
-  plant::Plant plant = plant::load(plant_file);
+  plant::Plant plant = plant::load_outline(plant_file, host_name);
   const std::uint32_t index = plant.host_index(host_name);
   if (!data_folder.empty()) plant.hosts[index].data_folder = data_folder;
-  host::forget_unseated(plant, index);
 
   const sigset_t stop_signals = block_stop_signals();
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});

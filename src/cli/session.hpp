@@ -16,7 +16,7 @@ inline Argument controller_argument(std::string& name) {
 
 struct Session {
   Session(const std::string& plant_file, plant::Access access)
-      : plant(plant::load(plant_file)), client(plant, access) {}
+      : plant(plant::load_outline(plant_file)), client(plant, access) {}
 
   const plant::Plant plant;
   const api::Client client;

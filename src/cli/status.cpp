@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <algorithm>
 #include <map>
@@ -79,8 +78,6 @@ void print_summary(const api::PlantStatus& status) {
 
 int run() {
   const Instant deadline = Instant::clock::now() + kLongestWait;
-  // Small blocks are otherwise kept apart and merged later, which is slow for a large description.
-  mallopt(M_MXFAST, 0);
   const Session session(plant_file, plant::Access::read_only);
   const api::PlantStatus status = session.client.status(
       std::clamp(deadline - Instant::clock::now(), kShortestTimeout, api::kStatusTimeout));

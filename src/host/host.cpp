@@ -49,19 +49,6 @@ void add(Snapshot& sum, const LaneReport& lane) {
 
 }  // namespace
 
-void forget_unseated(plant::Plant& plant, std::uint32_t host_index) {
-  for (plant::Controller& controller : plant.controllers) {
-    if (seat_on(controller, host_index)) continue;
-    CouplerMap total;
-    for (const CouplerMap& coupler : controller.io.couplers) {
-      total.inputs.size += coupler.inputs.size;
-      total.outputs.size += coupler.outputs.size;
-    }
-    controller.io.couplers = std::vector{total};
-    controller.initial_values = std::vector<plant::InitialValue>{};
-  }
-}
-
 struct Host::Parts {
   struct Seated {
     plant::Loaded loaded;

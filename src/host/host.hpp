@@ -34,10 +34,6 @@ struct Snapshot {
   std::error_code disk_error;
 };
 
-/// Frees the wiring and initial values of the controllers that have no seat on this host. It
-/// keeps their segments and the total size of their couplers, which a forecast of load needs.
-void forget_unseated(plant::Plant& plant, std::uint32_t host_index);
-
 /// Every call is safe from any thread, and none can delay a lane. Controllers are named by id.
 class Host {
  public:

@@ -1,254 +1,59 @@
-#include <fmt/format.h>
 #include <malloc.h>
 
 #include <algorithm>
-#include <map>
 
-#include "base/error.hpp"
 #include "base/file.hpp"
-#include "model/catalog.hpp"
 #include "plant/placement.hpp"
-#include "plant/read_io.hpp"
+#include "plant/plant_cache.hpp"
+#include "plant/read_description.hpp"
 
 namespace vplc::plant {
 namespace {
 
 constexpr std::size_t kMaxDescriptionBytes = 32U << 20;
+/// A shorter description is read in about 10 ms.
+constexpr std::size_t kLeastBytesToCache = 128U << 10;
 
-Tuning read_tuning(const Value& value) {
-  const Table table =
-      value.table({"release", "changes", "suspicion", "share_datagrams", "offload"});
-  Tuning tuning;
-  if (const auto release = table.find("release")) {
-    tuning.release = static_cast<Release>(release->choice({"by_primary", "by_standby"}));
+Plant find_or_read(const std::filesystem::path& file, const Resolver& resolve,
+                   const Wanted& wanted) {
+  const std::string text = read_file(file, kMaxDescriptionBytes);
+  std::filesystem::path folder;
+  std::optional<PlantCache> cache;
+  if (text.size() >= kLeastBytesToCache) {
+    folder = guess_cache_folder(file, text);
+    cache.emplace(folder, full_path(file), text);
+    if (std::optional<Plant> cached = cache->find(resolve, wanted)) return std::move(*cached);
   }
-  if (const auto changes = table.find("changes")) {
-    tuning.changes =
-        static_cast<ChangeDetection>(changes->choice({"marks", "compare", "whole_image"}));
+  std::vector<LookUp> look_ups;
+  Plant plant = read_description(file, text, [&](const std::string& name) {
+    const std::optional<std::uint32_t> ip = resolve(name);
+    if (ip) look_ups.emplace_back(name, *ip);
+    return ip;
+  });
+  place(plant);
+  if (cache && plant.cache_folder == folder) cache->store(plant, look_ups);
+  for (Controller& controller : plant.controllers) {
+    if (!wanted(plant, controller)) controller = outline_of(controller);
   }
-  if (const auto share = table.find("suspicion")) tuning.suspicion = share->number(0.01, 10);
-  if (const auto flag = table.find("share_datagrams")) tuning.share_datagrams = flag->boolean();
-  if (const auto flag = table.find("offload")) tuning.offload = flag->boolean();
-  return tuning;
-}
-
-/// The value as a Structured Text initial value. Text is taken to be one already.
-std::string to_literal(const Value& value) {
-  const toml::node& node = value.node();
-  if (node.is_string()) return value.text();
-  if (node.is_boolean()) return value.boolean() ? "TRUE" : "FALSE";
-  if (node.is_integer()) return std::to_string(node.as_integer()->get());
-  if (node.is_floating_point()) return fmt::format("{:#}", node.as_floating_point()->get());
-  if (!node.is_array()) value.expected("a number, true, false, an array, or a literal in quotes");
-  std::vector<std::string> elements;
-  for (const Value& element : value.list()) elements.push_back(to_literal(element));
-  return fmt::format("[{}]", fmt::join(elements, ", "));
-}
-
-/// TOML reads `Recipe.Volume = 5` as a table in a table, so nested keys join into one tag.
-void read_initial_values(const Value& value, const std::string& prefix,
-                         std::vector<InitialValue>& values) {
-  if (!value.node().is_table()) value.expected("a table of variables and their values");
-  for (const auto& [key, node] : *value.node().as_table()) {
-    const std::string tag = prefix + std::string(key.str());
-    if (node.is_table()) {
-      read_initial_values(Value(node, tag), tag + '.', values);
-    } else {
-      values.push_back({tag, to_literal(Value(node, tag))});
-    }
-  }
-}
-
-void read_model(const Table& table, Controller& controller) {
-  controller.model.seed = controller.id;
-  if (const auto seed = table.find("model_seed")) {
-    controller.model.seed = seed->integer(0, INT64_MAX);
-  }
-  const std::optional<Value> kind = table.find("model");
-  if (!kind) return;
-  controller.model.kind = kind->text();
-  try {
-    model::check_wiring(controller.model.kind, controller.io);
-  } catch (const InputError& error) {
-    kind->refuse(error.what());
-  }
-}
-
-/// Refuses a second use of the same thing.
-template <typename Thing>
-class Unique {
- public:
-  void add(const Thing& thing, const Value& where, std::string_view cause) {
-    const auto [entry, fresh] = lines_.emplace(thing, where.line());
-    if (!fresh) where.refuse(fmt::format("{} on line {}", cause, entry->second));
-  }
-
- private:
-  std::map<Thing, std::uint32_t> lines_;
-};
-
-class Reader {
- public:
-  Reader(const std::filesystem::path& file, const Resolver& resolve)
-      : folder_(std::filesystem::absolute(file).lexically_normal().parent_path()),
-        addresses_(resolve) {
-    plant_.file = folder_ / file.filename();
-  }
-
-  Plant read(const Value& document) && {
-    const Table table =
-        document.table({"name", "keys", "cache", "tuning", "host", "field", "controller"});
-    const std::optional<Value> name = table.find("name");
-    plant_.name = name ? name->text() : folder_.filename().string();
-    plant_.keys_folder = read_path(table.find("keys"), "keys");
-    plant_.cache_folder = read_path(table.find("cache"), "cache");
-    if (const auto tuning = table.find("tuning")) plant_.tuning = read_tuning(*tuning);
-    for (const Value& host : sections(table.require("host"), kMaxHosts)) read_host(host);
-    for (const Value& field : table.list("field")) {
-      plant_.fields.push_back({read_process_name(field.table({"name"}))});
-    }
-    if (plant_.fields.empty()) plant_.fields.push_back({"field"});
-    const std::vector<Value> controllers = sections(table.require("controller"), kMaxControllers);
-    plant_.controllers.reserve(controllers.size());
-    for (const Value& controller : controllers) read_controller(controller);
-    return std::move(plant_);
-  }
-
- private:
-  static std::vector<Value> sections(const Value& value, std::size_t most) {
-    std::vector<Value> list = value.list();
-    if (list.empty() || list.size() > most) value.expected(fmt::format("1 to {} tables", most));
-    return list;
-  }
-
-  [[nodiscard]] std::filesystem::path read_path(const std::optional<Value>& value,
-                                                const std::string& otherwise = {}) const {
-    return (folder_ / (value ? value->text() : otherwise)).lexically_normal();
-  }
-
-  std::string read_process_name(const Table& table) {
-    const Value name = table.require("name");
-    process_names_.add(name.name(), name, fmt::format("'{}' is already named", name.name()));
-    return name.name();
-  }
-
-  void read_host(const Value& value) {
-    const Table table = value.table({"name", "address", "rack", "cores", "link_gbit", "data"});
-    Host host{.name = read_process_name(table)};
-    const std::optional<Value> rack = table.find("rack");
-    host.rack = rack ? rack->text() : host.name;
-    if (const auto cores = table.find("cores")) host.cores = cores->integer(1, kMaxCores);
-    host.address = addresses_.claim(table.require("address"), host.cores * kPeriodClasses);
-    if (const auto link = table.find("link_gbit")) {
-      host.link_bits_per_second = static_cast<std::uint64_t>(link->number(0.01, 1000) * 1e9);
-    }
-    host.data_folder = read_path(table.find("data"), "data/" + host.name);
-    plant_.hosts.push_back(std::move(host));
-  }
-
-  void read_controller(const Value& value) {
-    const Table table =
-        value.table({"name", "line", "period", "program", "program_name", "step_budget", "initial",
-                     "standbys", "on_standby_loss", "scan_cost", "scan_bytes", "hosts", "field",
-                     "model", "model_seed", "watchdog", "status_at", "segment"});
-    const Value name = table.require("name");
-    Controller controller{.name = name.name(), .id = controller_id(name.name())};
-    controller.source_line = value.line();
-    controller_names_.add(name.name(), name, fmt::format("'{}' is already named", name.name()));
-    controller_ids_.add(controller.id, name,
-                        "change this name: it has the same 32-bit hash as the one");
-    if (const auto line = table.find("line")) controller.line = line->text();
-    controller.period = table.require("period").duration(kShortestPeriod, kLongestPeriod);
-    read_program(table, controller);
-    read_redundancy(table, controller);
-    controller.io = read_io(table, controller.period, addresses_);
-    if (const auto field = table.find("field")) {
-      controller.field = look_up(*field, &Plant::field_index);
-    }
-    read_model(table, controller);
-    plant_.controllers.push_back(std::move(controller));
-  }
-
-  void read_program(const Table& table, Controller& controller) const {
-    const Value files = table.require("program");
-    for (const Value& file : files.list()) controller.program_files.push_back(read_path(file));
-    if (controller.program_files.empty()) files.expected("one or more files");
-    if (const auto name = table.find("program_name")) controller.program_name = name->text();
-    if (const auto steps = table.find("step_budget")) {
-      controller.step_budget = steps->integer(1, INT32_MAX);
-    }
-    if (const auto cost = table.find("scan_cost")) {
-      controller.scan_cost = cost->duration(Duration(1), kLongestPeriod);
-    }
-    if (const auto bytes = table.find("scan_bytes")) {
-      controller.scan_bytes = bytes->integer(1, st::kMaxImageBytes);
-    }
-    if (const auto values = table.find("initial")) {
-      read_initial_values(*values, "", controller.initial_values);
-    }
-  }
-
-  void read_redundancy(const Table& table, Controller& controller) const {
-    if (const auto count = table.find("standbys")) controller.standbys = count->integer(0, 1);
-    for (const Value& host : table.list("hosts")) {
-      const std::uint32_t index = look_up(host, &Plant::host_index);
-      if (std::ranges::count(controller.seats, index) > 0 || controller.seats.size() == kMaxSeats) {
-        host.expected(fmt::format("at most {} different hosts", kMaxSeats));
-      }
-      controller.seats.push_back(index);
-    }
-    if (const auto hosts = table.find("hosts")) {
-      if (controller.standbys == 0 && controller.seats.size() != 1) {
-        hosts->expected("one host, since standbys is 0");
-      }
-      if (controller.standbys > 0 && controller.seats.size() < 2) {
-        hosts->expected("at least two hosts, unless standbys is 0");
-      }
-    }
-    if (const auto loss = table.find("on_standby_loss")) {
-      controller.stop_on_standby_loss = loss->choice({"continue", "stop"}) == 1;
-      if (controller.stop_on_standby_loss &&
-          (controller.standbys == 0 || plant_.hosts.size() < 2)) {
-        loss->refuse("this controller can have no standby, so it would never run");
-      }
-    }
-  }
-
-  [[nodiscard]] std::uint32_t look_up(const Value& name,
-                                      std::uint32_t (Plant::*index)(std::string_view) const) const {
-    const std::string& text = name.text();
-    try {
-      return (plant_.*index)(text);
-    } catch (const InputError& error) {
-      name.refuse(error.what());
-    }
-  }
-
-  std::filesystem::path folder_;
-  AddressBook addresses_;
-  Unique<std::string> process_names_;
-  Unique<std::string> controller_names_;
-  Unique<std::uint32_t> controller_ids_;
-  Plant plant_;
-};
-
-toml::table parse(const std::filesystem::path& file) {
-  try {
-    return toml::parse(read_file(file, kMaxDescriptionBytes), file.string());
-  } catch (const toml::parse_error& error) {
-    throw InputError(
-        fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
-  }
+  return plant;
 }
 
 }  // namespace
 
 Plant load(const std::filesystem::path& file, const Resolver& resolve) {
-  Plant plant = Reader(file, resolve).read(Value(parse(file), "the description"));
-  place(plant);
-  // The parsed document is larger than the plant, and a host may go on to lock its memory.
+  return find_or_read(file, resolve, [](const Plant&, const Controller&) { return true; });
+}
+
+Plant load_outline(const std::filesystem::path& file, std::string_view host_name) {
+  Plant outline =
+      find_or_read(file, resolve_by_system, [&](const Plant& plant, const Controller& controller) {
+        return std::ranges::any_of(controller.seats, [&](std::uint32_t host) {
+          return plant.hosts[host].name == host_name;
+        });
+      });
+  // What was freed is more than what is left, and a host goes on to lock its memory.
   malloc_trim(0);
-  return plant;
+  return outline;
 }
 
 }  // namespace vplc::plant

@@ -1,9 +1,12 @@
 #include "verify/offline.hpp"
 
+#include <fmt/core.h>
+
 #include <atomic>
 #include <future>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "base/error.hpp"
 #include "record/events.hpp"
@@ -32,6 +35,7 @@ class Coverage {
     for (const Subject& subject : subjects) {
       const std::uint32_t field = subject.controller->field;
       for (const auto& [batch, file] : recording.entries_of(subject.controller->id)) {
+        if (batch.source.role == record::Role::host) hosts_.insert(batch.source.index);
         record::FieldEvent event;
         if (batch.source.role != record::Role::field ||
             !record::FieldEvents(batch.bytes).next(event)) {
@@ -48,6 +52,7 @@ class Coverage {
     }
   }
 
+  [[nodiscard]] bool has_host(std::uint32_t host) const { return hosts_.contains(host); }
   /// What all fields cover between them, as times since 1970.
   [[nodiscard]] TimeSpan calendar() const { return calendar_; }
   /// A time since 1970, on the clock of a field that recorded something.
@@ -77,6 +82,7 @@ class Coverage {
   std::map<std::uint32_t, std::set<std::uint32_t>> files_of_;
   std::map<std::uint32_t, Duration> calendar_offsets_;
   TimeSpan calendar_;
+  std::set<std::uint32_t> hosts_;
 };
 
 bool is_stall(const record::Batch& batch) {
@@ -135,6 +141,26 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
   return checker.finish(end);
 }
 
+/// A scan looks released too early if only the record of its standby is lost. That is no evidence,
+/// so where hosts' events are known to be missing, it is one more hole.
+void allow_for_lost_hosts(const plant::Plant& plant, const Coverage& coverage, Report& report) {
+  std::uint64_t& early = report.violations.at(static_cast<std::size_t>(Violation::early_release));
+  std::vector<std::string> holes;
+  for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
+    if (coverage.has_host(host)) continue;
+    holes.push_back("the recording has no events of " + plant.hosts[host].name);
+  }
+  // A spare host, or one that was down throughout, has nothing to report.
+  if (report.counts.events_lost == 0) return;
+  if (early > 0) holes.push_back(fmt::format("no standby's record shows {} scans held", early));
+  report.counts.events_lost += std::exchange(early, 0);
+  std::erase_if(report.findings, [](const Finding& finding) {
+    return finding.violation == Violation::early_release;
+  });
+  report.holes.insert(report.holes.begin(), holes.begin(), holes.end());
+  report.trim();
+}
+
 }  // namespace
 
 Report check_recording(std::span<const Subject> subjects, const record::Recording& recording,
@@ -169,6 +195,7 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
 
   Report sum;
   for (const Report& report : reports) sum.merge(report);
+  allow_for_lost_hosts(*subjects.front().plant, coverage, sum);
   return sum;
 }
 

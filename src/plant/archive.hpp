@@ -1,0 +1,110 @@
+// Turns the parts of a Plant into bytes and back. The bytes are only for the program that wrote
+// them, and must be known to be intact before they are read.
+#pragma once
+
+#include <type_traits>
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+
+/// The bindings stop compiling when a type gains a member, so none can be left out unnoticed.
+template <typename Part>
+void visit_members(Part& part, auto& io) {
+  using Type = std::remove_const_t<Part>;
+  if constexpr (std::is_same_v<Type, Host>) {
+    auto& [name, rack, address, cores, link, data] = part;
+    io(name, rack, address, cores, link, data);
+  } else if constexpr (std::is_same_v<Type, Field>) {
+    auto& [name] = part;
+    io(name);
+  } else if constexpr (std::is_same_v<Type, CouplerMap>) {
+    auto& [name, inputs, outputs, safe, substitute, watchdog, status, latched, stay_safe] = part;
+    io(name, inputs, outputs, safe, substitute, watchdog, status, latched, stay_safe);
+  } else if constexpr (std::is_same_v<Type, Controller>) {
+    auto& [name, id, line, period, phase, period_class, files, program, steps, values, standbys,
+           stop, cost, bytes, wiring, field, model, seats, source_line] = part;
+    io(name, id, line, period, phase, period_class, files, program, steps, values, standbys, stop,
+       cost, bytes, wiring, field, model, seats, source_line);
+  } else if constexpr (std::is_same_v<Type, Plant>) {
+    auto& [name, file, keys, cache, tuning, hosts, fields, controllers] = part;
+    io(name, file, keys, cache, tuning, hosts, fields, controllers);
+  } else {
+    auto& [first, second] = part;
+    io(first, second);
+  }
+}
+
+template <typename Part>
+concept Sequence = requires(Part part) {
+  part.resize(0);
+};
+
+class ArchiveWriter {
+ public:
+  void operator()(const auto&... parts) { (put(parts), ...); }
+
+  std::string bytes;
+
+ private:
+  template <typename Part>
+  void put(const Part& part) {
+    if constexpr (std::is_trivially_copyable_v<Part>) {
+      bytes.append(reinterpret_cast<const char*>(&part), sizeof part);
+    } else if constexpr (std::is_same_v<Part, std::filesystem::path>) {
+      put(part.native());
+    } else if constexpr (!Sequence<Part>) {
+      visit_members(part, *this);
+    } else {
+      put(static_cast<std::uint32_t>(part.size()));
+      if constexpr (std::is_arithmetic_v<typename Part::value_type>) {
+        bytes.append(reinterpret_cast<const char*>(part.data()), part.size() * sizeof part[0]);
+      } else {
+        for (const auto& element : part) put(element);
+      }
+    }
+  }
+};
+
+class ArchiveReader {
+ public:
+  explicit ArchiveReader(std::string_view bytes) : rest_(bytes) {}
+
+  void operator()(auto&... parts) { (get(parts), ...); }
+
+ private:
+  template <typename Part>
+  void get(Part& part) {
+    if constexpr (std::is_trivially_copyable_v<Part>) {
+      take(sizeof part).copy(reinterpret_cast<char*>(&part), sizeof part);
+    } else if constexpr (std::is_same_v<Part, std::filesystem::path>) {
+      part = take(size());
+    } else if constexpr (!Sequence<Part>) {
+      visit_members(part, *this);
+    } else {
+      part.resize(size());
+      if constexpr (std::is_arithmetic_v<typename Part::value_type>) {
+        const std::string_view bytes = take(part.size() * sizeof part[0]);
+        bytes.copy(reinterpret_cast<char*>(part.data()), bytes.size());
+      } else {
+        for (auto& element : part) get(element);
+      }
+    }
+  }
+
+  std::uint32_t size() {
+    std::uint32_t count = 0;
+    get(count);
+    return count;
+  }
+
+  std::string_view take(std::size_t count) {
+    const std::string_view bytes = rest_.substr(0, count);
+    rest_ = rest_.substr(count);
+    return bytes;
+  }
+
+  std::string_view rest_;
+};
+
+}  // namespace vplc::plant

@@ -1,0 +1,33 @@
+// A loaded description, kept in the plant's cache folder so that a large one is parsed only once.
+#pragma once
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+
+/// A machine's name, and the address that it had.
+using LookUp = std::pair<std::string, std::uint32_t>;
+/// Given the hosts and a controller's outline, whether the rest of it is wanted.
+using Wanted = std::function<bool(const Plant&, const Controller&)>;
+
+/// What `load_outline` keeps of a controller that runs elsewhere.
+Controller outline_of(const Controller& controller);
+
+/// An entry serves only the same text, at the same path, read by the same file of this program,
+/// while each name still has the same address. One that cannot be read or written is no error.
+class PlantCache {
+ public:
+  /// `file` is the description's absolute path, and `text` its content.
+  PlantCache(const std::filesystem::path& folder, const std::filesystem::path& file,
+             std::string_view text);
+
+  [[nodiscard]] std::optional<Plant> find(const Resolver& resolve, const Wanted& wanted) const;
+  void store(const Plant& plant, const std::vector<LookUp>& look_ups) const;
+
+ private:
+  std::filesystem::path entry_;
+  /// Empty if this program's own file cannot be identified.
+  std::string key_;
+};
+
+}  // namespace vplc::plant

@@ -1,0 +1,19 @@
+// From a description's text to a Plant that is checked, but not yet placed.
+#pragma once
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+
+/// `file` is the path as the user gave it. Throws InputError naming file, line and cause.
+Plant read_description(const std::filesystem::path& file, std::string_view text,
+                       const Resolver& resolve);
+
+/// The cache folder, from the lines before the first table alone. It can be wrong where a line in
+/// a text value looks like a table.
+std::filesystem::path guess_cache_folder(const std::filesystem::path& file, std::string_view text);
+
+/// Plant::file, for a description at this path.
+std::filesystem::path full_path(const std::filesystem::path& file);
+
+}  // namespace vplc::plant
