@@ -22,6 +22,7 @@ struct TimeSpan {
   Instant first = kNever;
   Instant last = Instant::min();
 
+  [[nodiscard]] bool contains(Instant time) const { return first <= time && time <= last; }
   void cover(TimeSpan other) {
     first = std::min(first, other.first);
     last = std::max(last, other.last);
@@ -116,6 +117,9 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
   const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());
   Checker checker({&subject, 1}, {start, recording.shared_clock()});
   const std::optional<Duration> from = circumstances.measured_from;
+  if (from && !coverage.calendar().contains(Instant(*from))) {
+    throw InputError("the couplers' record does not cover the time at which measuring began");
+  }
   tell_faults(checker, subject, circumstances, start,
               from ? coverage.on_clock_of(subject, *from) : start);
   for (const ClientCall& call : circumstances.calls) {
@@ -174,11 +178,6 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
         "the recording holds only windows around faults, and a check needs every scan");
   }
   const Coverage coverage(subjects, recording);
-  if (const std::optional<Duration> from = circumstances.measured_from;
-      from &&
-      (Instant(*from) < coverage.calendar().first || Instant(*from) > coverage.calendar().last)) {
-    throw InputError("the couplers' record does not cover the time at which measuring began");
-  }
   const Entries source_events = recording.entries_of(record::kNoController);
 
   std::vector<Report> reports(subjects.size());

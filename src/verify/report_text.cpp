@@ -26,9 +26,10 @@ std::string worst_gaps(const Report& report) {
   for (const PeriodReport& period : report.periods) {
     for (std::size_t i = 0; i < std::min(period.worst.size(), kGapsPrinted); ++i) {
       const Gap& gap = period.worst[i];
-      text += fmt::format("  {:>6}  {:.2f} periods at {:.3f} s, {}: {}\n",
+      const std::string cause = explanation_of(gap);
+      text += fmt::format("  {:>6}  {:.2f} periods at {:.3f} s, {}{}{}\n",
                           format_duration(period.period), period.in_periods(gap.length),
-                          to_seconds(gap.from), gap.controller, explanation_of(gap));
+                          to_seconds(gap.from), gap.controller, cause.empty() ? "" : ": ", cause);
     }
   }
   return text.empty() ? text : "\nLongest gaps\n" + text;

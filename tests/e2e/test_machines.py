@@ -1,0 +1,62 @@
+"""A plant run as on several machines: each process started by hand, with a recorder of its own."""
+
+import json
+import signal
+import time
+
+from plant_case import HELD, LATE, PlantCase
+
+BROKEN, BAD_INPUT = 1, 2
+HOSTS = ["host01", "host02", "host03", "host04"]
+
+
+class MachinesTest(PlantCase):
+    def record(self, machine, *options):
+        rings, kept = self.folder / f"rings-{machine}", self.folder / machine
+        recorder = self.start("record", self.plant, rings, kept, *options)
+        self.wait_for(lambda: any(kept.glob("*.events")), f"the recorder of {machine}")
+        return recorder
+
+    def start_process(self, role, name):
+        return self.start(role, self.plant, name, "--record", self.folder / f"rings-{name}")
+
+    def run_for(self, cycles):
+        def cycle():
+            return self.status()["controllers"][self.controllers[0]]["cycle"]
+
+        goal = cycle() + cycles
+        self.wait_for(lambda: cycle() >= goal, f"cycle {goal}")
+
+    def verify(self, machines, *options, statuses=(HELD, LATE)):
+        file = self.folder / "report.json"
+        folders = [self.folder / machine for machine in machines]
+        self.run_vplc("verify", self.plant, *folders, "--report", file, *options, statuses=statuses)
+        return json.loads(file.read_text())
+
+    def test_recordings_are_checked_together_with_their_faults_and_clients(self):
+        recorders = [self.record(machine) for machine in ["field1", *HOSTS]]
+        self.start_process("field", "field1")
+        hosts = [self.start_process("host", name) for name in HOSTS]
+        self.wait_for_state("protected")
+        began = time.time()
+        clients = self.record("desk", "--test-clients")
+        self.run_for(25)
+        fault = f"{time.time() - began:.3f}s:kill:host01"
+        hosts[0].send_signal(signal.SIGSTOP)
+        self.wait_for_state("protected")
+        self.run_for(25)
+        for recorder in [clients, *recorders]:
+            self.assertEqual(self.interrupt(recorder), 0)
+
+        everything = ["field1", "desk", *HOSTS]
+        report = self.verify(everything, "--from", str(began), "--fault", fault)
+        self.assertEqual(report["scans_checked"], report["scans"])
+        self.assertGreater(report["reads_checked"], 0)
+        self.assertGreater(report["writes_checked"], 0)
+        self.assertEqual([each["kind"] for each in report["faults"]], ["start-up", "kill"])
+        self.assertLess(report["unprovoked_takeovers"], report["takeovers"])
+
+        partial = self.verify(everything[:-1], statuses=(BROKEN,))
+        self.assertIn("the recording has no events of host04", partial["holes"])
+        self.assertEqual(partial["violations"].get("early_release", 0), 0)
+        self.verify(everything, "--from", str(began - 3600), statuses=(BAD_INPUT,))
