@@ -66,6 +66,11 @@ stuck, and weak on five-step coincidences.
 
 ## Left open
 
+A returning heir's promise can land between the owner's commit and its frames. The owner then waits for a rival
+that has already given up, and with 33 segments its next claim ends too late. Claiming at once on the rival's
+acknowledgement cut the trips of an aimed sweep from 283 of 450 to 125, and is not in the code. Not waiting when
+some segment has applied the scan is untried.
+
 At 1 Gbit/s the reference load's start is rough, because all 600 first scans write 64 KB while standbys are
 being filled. One trace showed 33 unprovoked takeovers, all in the first 125 ms. The last run had 78, which we did
 not trace. Staggering the first scans should help, and was not tried.
@@ -77,6 +82,6 @@ The rule for a dismissal among three copies is in the simulator only, and not in
 
 ## The long run
 
-Every long run but the last found something, so it was started several times. The first 500,000 `single` seeds
+Every long run found something, so it was started several times. The first 500,000 `single` seeds
 in the manual ran before the last fix in the table, and all the rest after it. The mix leans to `single`
 because a storm costs about six times as much.
