@@ -23,7 +23,7 @@ std::string record_folder;
 std::string data_folder;
 std::string cpu_list;
 std::string fault_board;
-bool poll = false;
+std::uint32_t polled_classes = 0;
 
 /// Threads inherit the mask, so call this before starting any.
 sigset_t block_stop_signals() {
@@ -50,7 +50,7 @@ int run() {
   const host::Options options{
       .record_folder = record_folder,
       .cpus = cpu_list.empty() ? os::CpuList{} : os::parse_cpu_list(cpu_list),
-      .poll = poll,
+      .polled_classes = polled_classes,
       .fault_board = fault_board};
   plant::Plant plant = plant::load_outline(plant_file, host_name);
   const std::uint32_t index = plant.host_index(host_name);
@@ -81,7 +81,8 @@ const Registration kHost({
         {"--data", &data_folder, "Keep retained state here, not where the description says"},
         {"--record", &record_folder, "Report every scan to a checker that reads this folder"},
         {"--cpus", &cpu_list, "Run only on these CPUs, such as 2-5,8"},
-        {"--poll", &poll, "Spin instead of sleeping between the fastest scans; takes a whole CPU"},
+        {"--poll", &polled_classes,
+         "Spin instead of sleeping in this many of the fastest period classes; each takes a CPU"},
         {"--fault-board", &fault_board, "Let a drill inject faults through this file"},
     },
     run,

@@ -2,6 +2,7 @@
 
 #include "controller/io/outbox.hpp"
 #include "controller/io/pacer.hpp"
+#include "controller/io/spare_effort.hpp"
 #include "controller/lane.hpp"
 
 namespace vplc::controller {
@@ -30,6 +31,7 @@ struct Services {
   /// four partners may fill one host at once, and together must leave it room for scans.
   Pacer record_pacer;
   Pacer fill_pacer;
+  SpareEffort spare_effort;
   Presence presence = Presence::serving;
   Instant presence_since;
 };

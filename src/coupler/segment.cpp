@@ -41,6 +41,8 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
   if (parcel.kind == wire::Kind::frame) {
     const auto frame = wire::decode<wire::Frame>(parcel.body);
     if (!frame || !take(wiring, *frame, arrived, terminals)) return wire::Receipt::malformed;
+    const Question question{frame->scan.cycle, 0, frame->owner, frame->listener};
+    if (!will_answer(wiring, question, arrived, now)) return receipt;
     replies.answer = sample(wiring, frame->scan.cycle, now, terminals, replies.entries);
     reply(wiring, frame->owner, replies.answer, replies);
     if (frame->listener.port != 0) reply(wiring, frame->listener, replies.answer, replies);
@@ -48,6 +50,8 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
   }
   const auto claim = wire::decode<wire::Claim>(parcel.body);
   if (parcel.kind != wire::Kind::claim || !claim) return wire::Receipt::malformed;
+  const Question question{claim->held.cycle, claim->ticket, claim->claimant};
+  if (!will_answer(wiring, question, arrived, now)) return receipt;
   std::array<std::uint8_t, wire::kMaxPayloadBytes> ballots;
   const wire::Vote vote = judge(wiring, *claim, ballots);
   // The inputs go first, so that the winner has them for its first scan.
@@ -55,6 +59,16 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
   reply(wiring, claim->claimant, replies.answer, replies);
   reply(wiring, claim->claimant, vote, replies);
   return receipt;
+}
+
+/// A segment that is behind must not spend its time on answers that nobody can use, or the
+/// repeats that its lateness draws would keep it behind for good.
+bool Segment::will_answer(const Wiring& wiring, const Question& question, Instant arrived,
+                          Instant now) {
+  const bool crossed_its_answer = arrived < last_sample_ && question == last_question_;
+  if (crossed_its_answer || now - arrived > 2 * wiring.period) return false;
+  last_question_ = question;
+  return true;
 }
 
 template <typename Message>

@@ -89,6 +89,16 @@ class Segment {
     EdgeLatch latch;
   };
 
+  struct Question {
+    wire::Cycle cycle = 0;
+    std::uint32_t ticket = 0;
+    Address asker;
+    Address listener;
+
+    bool operator==(const Question&) const = default;
+  };
+
+  bool will_answer(const Wiring& wiring, const Question& question, Instant arrived, Instant now);
   wire::Life new_life();
   void expire(const Wiring& wiring, std::size_t index, Instant time, Terminals& terminals);
   void drive(const Wiring& wiring, std::size_t index, ByteView outputs, const wire::Frame& frame,
@@ -103,6 +113,7 @@ class Segment {
   wire::Life clock_;
   wire::CouplerMask powered_ = 0;
   Instant last_sample_;
+  Question last_question_;
   std::array<Coupler, kMaxCouplersPerSegment> couplers_{};
 };
 

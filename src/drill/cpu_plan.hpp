@@ -10,19 +10,18 @@ namespace vplc::drill {
 struct CpuPlan {
   std::vector<os::CpuList> hosts;
   std::vector<os::CpuList> fields;
-  os::CpuList checker;
-  /// For the supervisor and its clients, and whatever else the machine runs.
+  /// For all that does not spin: slow lanes, disks, the checker, the supervisor and its clients.
   os::CpuList spare;
-  /// Whether they spin instead of sleeping.
-  bool poll_hosts = false;
+  /// What spins instead of sleeping: so many of the hosts' period classes, and the fields.
+  std::uint32_t polled_classes = 0;
   bool poll_fields = false;
 };
 
 /// With fewer than this, nothing is pinned.
 inline constexpr std::size_t kFewestCpusToPin = 8;
 
-/// CPUs stall independently, so the two copies of a controller must not share one. They are in
-/// different racks, so a CPU serves the hosts of one rack only, if there are enough.
+/// Waking a CPU costs more than a scan, so fast lanes and the field spin, several hosts' lanes
+/// taking turns on one CPU. CPUs stall independently, so a controller's copies do not share one.
 CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool with_checker);
 
 }  // namespace vplc::drill

@@ -45,7 +45,7 @@ std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& 
 verify::MonitorOptions monitor_options(const Options& options, const Launch& launch) {
   verify::MonitorOptions monitor = options.recording;
   monitor.ring_folder = launch.ring_folder;
-  monitor.cpus = {launch.cpus.checker.begin(), launch.cpus.checker.end()};
+  monitor.cpus = {launch.cpus.spare.begin(), launch.cpus.spare.end()};
   monitor.threads = std::max<std::size_t>(
       1, monitor.cpus.empty() ? os::allowed_cpus().size() / 3 : monitor.cpus.size());
   return monitor;

@@ -88,6 +88,8 @@ Supervisor::Supervisor(const plant::Plant& plant, Launch launch, const os::Descr
       stop_(stop),
       program_(std::filesystem::read_symlink("/proc/self/exe")) {
   std::filesystem::create_directories(launch_.log_folder);
+  // Children inherit this, so that one that is starting disturbs none that is running.
+  os::set_up_thread({.name = "vplc", .cpus = launch_.cpus.spare});
   // A host that found no couplers would begin with witnesses.
   if (!start_fields()) return;
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
@@ -105,9 +107,9 @@ Supervisor::Child Supervisor::new_child(const std::string& role, const std::stri
 bool Supervisor::start_fields() {
   for (std::uint32_t index = 0; index < plant_.fields.size(); ++index) {
     Child& child = fields_.emplace_back(new_child("field", plant_.fields[index].name));
-    child.process = std::make_unique<Process>(
-        command("field", child.name, launch_.cpus.fields[index], launch_.cpus.poll_fields),
-        child.log);
+    std::vector<std::string> words = command("field", child.name, launch_.cpus.fields[index]);
+    if (launch_.cpus.poll_fields) words.emplace_back("--poll");
+    child.process = std::make_unique<Process>(std::move(words), child.log);
   }
   for (std::uint32_t index = 0; index < plant_.fields.size(); ++index) {
     while (field::has_couplers(plant_, index) && !field::ask_counters(plant_, index)) {
@@ -126,17 +128,16 @@ Supervisor::~Supervisor() {
 }
 
 std::vector<std::string> Supervisor::command(const std::string& role, const std::string& name,
-                                             const os::CpuList& cpus, bool poll) const {
+                                             const os::CpuList& cpus) const {
   std::vector<std::string> words{program_, role, std::filesystem::absolute(plant_.file), name};
   if (!launch_.ring_folder.empty()) words.insert(words.end(), {"--record", launch_.ring_folder});
   if (!cpus.empty()) words.insert(words.end(), {"--cpus", fmt::to_string(fmt::join(cpus, ","))});
-  if (poll) words.emplace_back("--poll");
   return words;
 }
 
 void Supervisor::start_host(std::uint32_t host) {
-  std::vector<std::string> words =
-      command("host", hosts_[host].name, launch_.cpus.hosts[host], launch_.cpus.poll_hosts);
+  std::vector<std::string> words = command("host", hosts_[host].name, launch_.cpus.hosts[host]);
+  words.insert(words.end(), {"--poll", std::to_string(launch_.cpus.polled_classes)});
   if (!launch_.sandbox.empty()) {
     words.insert(words.end(),
                  {"--data", launch_.data_folder(host), "--fault-board", launch_.fault_board(host)});

@@ -62,7 +62,7 @@ class Supervisor {
   };
 
   [[nodiscard]] std::vector<std::string> command(const std::string& role, const std::string& name,
-                                                 const os::CpuList& cpus, bool poll) const;
+                                                 const os::CpuList& cpus) const;
   [[nodiscard]] Child new_child(const std::string& role, const std::string& name) const;
   /// False if this process has been asked to stop.
   bool start_fields();

@@ -51,7 +51,7 @@ bool up(const plant::Plant& plant, verify::MonitorOptions recording, const os::D
   std::optional<verify::Monitor> monitor;
   if (records) {
     recording.ring_folder = launch.ring_folder = rings.emplace(place_for_rings(plant)).path();
-    recording.cpus = {launch.cpus.checker.begin(), launch.cpus.checker.end()};
+    recording.cpus = {launch.cpus.spare.begin(), launch.cpus.spare.end()};
     recording.check = false;
     monitor.emplace(plant, recording);
     say(fmt::format("Recording up to {} MB in {}", recording.keep_bytes >> 20,

@@ -78,9 +78,10 @@ Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& opti
   allow_sockets(load.segments);
   const std::size_t threads = options.cpus.empty() ? threads_for(load) : options.cpus.size();
   const double bytes_per_second = load.recorded_bytes_per_second / static_cast<double>(threads);
+  const std::uint32_t ip = rigs_.size() > 0 ? rigs_.spec(0).wirings[0].address.ip : INADDR_LOOPBACK;
   for (std::size_t i = 0; i < threads; ++i) {
     workers_.emplace_back(rigs_, add_ring(options, bytes_per_second),
-                          Pace(load.shortest_period, i, threads, !options.cpus.empty()));
+                          Pace(load.shortest_period, i, threads, !options.cpus.empty()), ip);
   }
   open_ports();
   os::merge(shortfalls_, os::lock_memory());
@@ -118,7 +119,10 @@ void Field::open_ports() {
 
 void Field::start_threads(const Options& options) {
   for (std::size_t i = 0; i < workers_.size(); ++i) {
-    os::ThreadSetup setup{fmt::format("field-{}", i), {}, options.poll ? 0 : kPriority};
+    os::ThreadSetup setup{fmt::format("field-{}", i),
+                          {},
+                          options.poll ? 0 : kPriority,
+                          options.poll ? os::kSpinningNice : 0};
     if (!options.cpus.empty()) setup.cpus = {options.cpus[i]};
     std::promise<os::Shortfalls> refused;
     std::future<os::Shortfalls> outcome = refused.get_future();

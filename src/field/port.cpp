@@ -3,14 +3,11 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/error.hpp"
-
 namespace vplc::field {
 namespace {
 
 /// About a hundred frames, and within the limit that Linux sets by default.
 constexpr int kBufferBytes = 128 << 10;
-constexpr std::size_t kMostReplies = 2;
 
 }  // namespace
 
@@ -46,26 +43,6 @@ bool Port::receive(Arrival& arrival) const {
   std::memcpy(&stamp, CMSG_DATA(first), sizeof stamp);
   arrival.stamp = std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec);
   return true;
-}
-
-std::size_t Port::send(std::span<const wire::Datagram> datagrams) const {
-  VPLC_INVARIANT(datagrams.size() <= kMostReplies);
-  std::array<sockaddr_in, kMostReplies> destinations;
-  std::array<iovec, kMostReplies> data;
-  std::array<mmsghdr, kMostReplies> headers;
-  for (std::size_t i = 0; i < datagrams.size(); ++i) {
-    destinations[i] = os::to_sockaddr(datagrams[i].destination);
-    data[i] = {const_cast<std::uint8_t*>(datagrams[i].buffer.data()), datagrams[i].size};
-    headers[i].msg_hdr = {&destinations[i], sizeof(sockaddr_in), &data[i], 1};
-  }
-  std::size_t sent = 0;
-  // The kernel stops at a datagram that it cannot route. The other copy must still get its own.
-  for (std::size_t next = 0; next < datagrams.size();) {
-    const int taken = sendmmsg(socket_.descriptor(), &headers[next], datagrams.size() - next, 0);
-    sent += std::max(taken, 0);
-    next += std::max(taken, 1);
-  }
-  return sent;
 }
 
 }  // namespace vplc::field

@@ -30,8 +30,6 @@ class alignas(64) Port {
 
   /// Takes only one datagram, since a stalled thread withholds what it has taken.
   [[nodiscard]] bool receive(Arrival& arrival) const;
-  /// At most two. Returns how many the kernel took.
-  [[nodiscard]] std::size_t send(std::span<const wire::Datagram> datagrams) const;
 
   [[nodiscard]] const os::UdpSocket& socket() const { return socket_; }
   [[nodiscard]] std::size_t rig() const { return rig_; }

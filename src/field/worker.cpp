@@ -35,44 +35,47 @@ Pace::Pace(Duration period, std::size_t place, std::size_t crew_size, bool own_c
       offset(tick * place / crew_size),
       slow_answer(period / 4) {}
 
-Worker::Worker(Rigs& rigs, record::Sink* sink, Pace pace)
+Worker::Worker(Rigs& rigs, record::Sink* sink, Pace pace, std::uint32_t ip)
     : rigs_(rigs),
       sink_(sink),
       pace_(pace),
-      epoll_(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      sender_(Address{ip, 0}, {.offload = false}),
       draft_(rigs, sink) {}
 
 void Worker::adopt(std::size_t rig, const std::vector<Port*>& ports) {
   homes_.push_back({rig, ports});
-  for (Port* port : ports) {
-    ports_.push_back(port);
-    watch(epoll_, port->socket().descriptor(), port);
-  }
+  ports_.insert(ports_.end(), ports.begin(), ports.end());
 }
 
 void Worker::run(const std::stop_token& stop, const std::deque<Worker>& crew, bool spin) {
   for (const Worker& other : crew) sweep_.reserve(other.ports_.size());
+  const os::Descriptor epoll(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
+  for (Port* port : ports_) watch(epoll, port->socket().descriptor(), port);
   // Started here, so that it fires on this thread's CPU and no other CPU's stall holds it up.
-  const os::Descriptor timer = start_ticking(pace_);
-  watch(epoll_, timer.get(), nullptr);
-  std::array<epoll_event, kEventsAtOnce> events;
+  const os::Descriptor timer = spin ? os::Descriptor() : start_ticking(pace_);
+  if (!spin) watch(epoll, timer.get(), nullptr);
   bool covering = false;
   for (Instant next_look; !stop.stop_requested();) {
-    const int ready =
-        epoll_wait(epoll_.get(), events.data(), kEventsAtOnce, spin || covering ? 0 : -1);
-    for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
-      std::uint64_t ticks = 0;
-      if (event.data.ptr != nullptr) {
-        serve(*static_cast<Port*>(event.data.ptr));
-      } else if (read(timer.get(), &ticks, sizeof ticks) > 0) {
-        next_look = {};
-      }
-    }
+    if (serve_ready(epoll, timer, !spin && !covering)) next_look = {};
     const Instant now = beat();
     if (now < next_look && !covering) continue;
     next_look = now + pace_.patience;
     covering = look_around(crew);
   }
+}
+
+bool Worker::serve_ready(const os::Descriptor& epoll, const os::Descriptor& timer, bool wait) {
+  std::array<epoll_event, kEventsAtOnce> events;
+  const int ready = epoll_wait(epoll.get(), events.data(), kEventsAtOnce, wait ? -1 : 0);
+  std::uint64_t ticks = 0;
+  for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
+    if (event.data.ptr != nullptr) {
+      serve(*static_cast<Port*>(event.data.ptr));
+    } else if (read(timer.get(), &ticks, sizeof ticks) < 0) {
+      ticks = 0;
+    }
+  }
+  return ticks > 0;
 }
 
 bool Worker::look_around(const std::deque<Worker>& crew) {
@@ -110,7 +113,8 @@ std::optional<Instant> Worker::serve(Port& port) {
       port.rig(), port.post(), ByteView(arrival_.buffer).first(arrival_.size), arrived, now);
   port.end_turn(began);
   ++counters_.received.at(static_cast<std::size_t>(receipt));
-  counters_.send_errors += draft_.replies().size() - port.send(draft_.replies());
+  sender_.send(draft_.replies());
+  counters_.send_errors = sender_.counters().send_errors;
   note_wait(arrived);
   return arrived;
 }

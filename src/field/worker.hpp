@@ -31,8 +31,8 @@ struct Pace {
 /// One thread of the field. It serves its own rigs, and those of any worker that has stalled.
 class Worker {
  public:
-  /// `sink` may be null.
-  Worker(Rigs& rigs, record::Sink* sink, Pace pace);
+  /// `sink` may be null. Its answers leave from `ip`.
+  Worker(Rigs& rigs, record::Sink* sink, Pace pace, std::uint32_t ip);
 
   /// Call before any worker runs. `ports` are the rig's.
   void adopt(std::size_t rig, const std::vector<Port*>& ports);
@@ -56,6 +56,8 @@ class Worker {
   /// The arrival time of the datagram that it served, or kNever if there was none. Nothing if it
   /// is another thread's turn.
   std::optional<Instant> serve(Port& port);
+  /// Whether the timer has ticked.
+  bool serve_ready(const os::Descriptor& epoll, const os::Descriptor& timer, bool wait);
   void note_wait(Instant arrived);
   void check_watchdogs(const Worker& owner);
   /// Whether there was anything to serve.
@@ -64,7 +66,8 @@ class Worker {
   const Rigs& rigs_;
   record::Sink* sink_;
   Pace pace_;
-  os::Descriptor epoll_;
+  /// Its own, so that no other CPU ever touches it.
+  os::UdpSocket sender_;
   std::vector<Home> homes_;
   std::vector<Port*> ports_;
 

@@ -142,7 +142,8 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
     setup.thread = lane_thread_setup(lane, host.cores, options);
     if (!realtime) setup.thread.realtime_priority = 0;
     setup.socket.offload = plant.tuning.offload;
-    setup.poll = options.poll && setup.config.fastest;
+    setup.socket.send_apart = true;
+    setup.poll = spins(lane, options);
     if (parts_->fault_board) setup.fault_board = &*parts_->fault_board;
     if (!options.record_folder.empty()) {
       setup.record = std::make_unique<record::RingWriter>(

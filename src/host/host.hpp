@@ -16,8 +16,8 @@ struct Options {
   std::filesystem::path record_folder;
   /// Empty: any.
   os::CpuList cpus;
-  /// The fastest lanes spin instead of sleeping.
-  bool poll = false;
+  /// The lanes of this many period classes, from the fastest, spin instead of sleeping.
+  std::uint32_t polled_classes = 0;
   /// Empty: none.
   std::filesystem::path fault_board;
 };

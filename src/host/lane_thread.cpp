@@ -83,11 +83,16 @@ void LaneThread::run() {
     const Instant lane_due = lane_->poll(drained);
     const Instant next = std::min(lane_due, network_.next_due());
     // Publishing before a sleep that would pass the limit saves waking up for it.
-    if (std::max(next, drained) >= publish_by) {
+    if ((setup_.poll ? drained : std::max(next, drained)) >= publish_by) {
       publish();
       publish_by = drained + kPublishEvery;
     }
-    if (!setup_.poll && next > drained) wakeup_.wait(next, socket_.descriptor());
+    if (next <= drained) continue;
+    if (setup_.poll) {
+      std::this_thread::yield();  // The spinning lanes of several hosts may share a CPU.
+    } else {
+      wakeup_.wait(next, socket_.descriptor());
+    }
   }
 }
 

@@ -13,9 +13,11 @@ constexpr int kPriorityStep = 10;
 constexpr int kNiceStep = 4;
 constexpr std::ptrdiff_t kMostRoamingHosts = 8;
 
-/// Each spinning lane has a CPU to itself, and there is one to spare.
-bool spins_apart(std::uint32_t cores, const Options& options) {
-  return options.poll && options.cpus.size() > cores;
+/// How many of the first CPUs are for spinning lanes alone: none, unless each can have one and
+/// there is one to spare.
+std::size_t spinning_cpus(std::uint32_t cores, const Options& options) {
+  const std::size_t spinning = options.polled_classes * cores;
+  return options.cpus.size() > spinning ? spinning : 0;
 }
 
 }  // namespace
@@ -30,23 +32,28 @@ bool crowded(const plant::Plant& plant, std::uint32_t host_index) {
 }
 
 os::CpuList shared_cpus(std::uint32_t cores, const Options& options) {
-  return {options.cpus.begin() + (spins_apart(cores, options) ? cores : 0), options.cpus.end()};
+  return {options.cpus.begin() + static_cast<std::ptrdiff_t>(spinning_cpus(cores, options)),
+          options.cpus.end()};
+}
+
+bool spins(std::uint32_t lane, const Options& options) {
+  return lane % plant::kPeriodClasses < options.polled_classes;
 }
 
 os::ThreadSetup lane_thread_setup(std::uint32_t lane, std::uint32_t cores, const Options& options) {
   const auto period_class = static_cast<int>(lane % plant::kPeriodClasses);
-  const bool apart = spins_apart(cores, options);
-  const bool spins = options.poll && period_class == 0;
+  const std::size_t reserved = spinning_cpus(cores, options);
   // A real-time lane would take the CPU from a faster lane that spins there.
-  const bool realtime = !options.poll || (apart && !spins);
-  os::CpuList cpus = spins ? options.cpus : shared_cpus(cores, options);
+  const bool realtime = options.polled_classes == 0 || (reserved > 0 && !spins(lane, options));
   // The fastest lanes pick first. Each gets one CPU, so the kernel never tries to move it.
   const std::size_t turn = period_class * cores + lane / plant::kPeriodClasses;
-  if (!cpus.empty()) cpus = {cpus[turn % cpus.size()]};
-  return {.name = fmt::format("lane-{}", lane),
-          .cpus = cpus,
-          .realtime_priority = realtime ? kFastestPriority - kPriorityStep * period_class : 0,
-          .nice = kNiceStep * period_class};
+  os::CpuList cpus = turn < reserved ? options.cpus : shared_cpus(cores, options);
+  if (!cpus.empty()) cpus = {cpus[(turn < reserved ? turn : turn - reserved) % cpus.size()]};
+  return {
+      .name = fmt::format("lane-{}", lane),
+      .cpus = cpus,
+      .realtime_priority = realtime ? kFastestPriority - kPriorityStep * period_class : 0,
+      .nice = spins(lane, options) && reserved > 0 ? os::kSpinningNice : kNiceStep * period_class};
 }
 
 }  // namespace vplc::host

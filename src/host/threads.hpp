@@ -5,6 +5,8 @@
 
 namespace vplc::host {
 
+bool spins(std::uint32_t lane, const Options& options);
+
 /// For lane `lane` of a host that has `cores` sets of lanes.
 os::ThreadSetup lane_thread_setup(std::uint32_t lane, std::uint32_t cores, const Options& options);
 

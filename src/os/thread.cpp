@@ -8,6 +8,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <array>
@@ -44,8 +45,9 @@ bool schedule(const SchedulingAttributes& attributes) {
 /// From Linux 6.12, a thread with a shorter slice takes the CPU from others as it wakes.
 void schedule_ordinarily(int nice) {
   constexpr std::uint64_t kShortestSliceNs = 100'000;
-  schedule({.nice = std::max(nice, getpriority(PRIO_PROCESS, 0)),
-            .slice_ns = kShortestSliceNs * (1 + 2 * nice)});
+  const std::uint64_t slice_ns = kShortestSliceNs * (1 + 2 * std::max(nice, 0));
+  if (nice < 0 && schedule({.nice = nice, .slice_ns = slice_ns})) return;
+  schedule({.nice = std::max(nice, getpriority(PRIO_PROCESS, 0)), .slice_ns = slice_ns});
 }
 
 bool pin(const CpuList& cpus) {
@@ -78,7 +80,7 @@ void merge(Shortfalls& shortfalls, const Shortfalls& more) {
 }
 
 CpuList parse_cpu_list(std::string_view text) {
-  const CpuList allowed = allowed_cpus();
+  const auto present = static_cast<std::uint32_t>(std::min(get_nprocs_conf(), CPU_SETSIZE));
   const char* next = text.data();
   const char* const end = next + text.size();
   const auto malformed = [&] {
@@ -98,9 +100,7 @@ CpuList parse_cpu_list(std::string_view text) {
     const std::uint32_t last = skip('-') ? number() : first;
     if (last < first) throw malformed();
     for (std::uint32_t cpu = first; cpu <= last; ++cpu) {
-      if (!std::ranges::binary_search(allowed, cpu)) {
-        throw InputError(fmt::format("CPU {} does not exist, or this process may not use it", cpu));
-      }
+      if (cpu >= present) throw InputError(fmt::format("CPU {} does not exist", cpu));
       cpus.push_back(cpu);
     }
   } while (skip(','));

@@ -22,6 +22,9 @@ CpuList parse_cpu_list(std::string_view text);
 /// The CPUs that the calling thread may use.
 CpuList allowed_cpus();
 
+/// For a thread that spins. It keeps other work off the CPU, where it is allowed.
+inline constexpr int kSpinningNice = -20;
+
 struct ThreadSetup {
   /// Cut to 15 bytes.
   std::string name;
@@ -30,7 +33,7 @@ struct ThreadSetup {
   /// For SCHED_FIFO, from 1 to 99. 0: ordinary scheduling, which a thread that spins must use,
   /// because the kernel pauses a real-time thread that never sleeps for 50 ms in each second.
   int realtime_priority = 0;
-  /// From 0 to 19. Applies under ordinary scheduling, whether chosen or fallen back on.
+  /// From -20 to 19. Applies under ordinary scheduling, whether chosen or fallen back on.
   int nice = 0;
 };
 

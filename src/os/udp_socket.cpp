@@ -103,6 +103,15 @@ UdpSocket::UdpSocket(Address address, const SocketOptions& options)
   checked(bind(descriptor(), reinterpret_cast<sockaddr*>(&bound), size), what);
   checked(getsockname(descriptor(), reinterpret_cast<sockaddr*>(&bound), &size), what);
   address_ = to_address(bound);
+  // Loopback never fragments. Saying so spares each send a packet id from a counter that all share.
+  if (address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
+    set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  }
+  if (options.send_apart) {
+    sender_ = std::make_unique<UdpSocket>(
+        Address{address.ip, 0},
+        SocketOptions{.offload = options.offload, .buffer_bytes = options.buffer_bytes});
+  }
 }
 
 bool UdpSocket::set_option(int level, int name, int value) {
@@ -181,7 +190,7 @@ std::size_t UdpSocket::send_some(std::span<const wire::Datagram> datagrams) {
         describe_run(datagrams.subspan(next, length), &pieces[next], addressing[runs]);
     next += length;
   }
-  const int accepted = sendmmsg(descriptor(), headers.data(), runs, 0);
+  const int accepted = sendmmsg((sender_ ? *sender_ : *this).descriptor(), headers.data(), runs, 0);
   if (accepted > 0) {
     std::size_t sent = 0;
     for (int run = 0; run < accepted; ++run) sent += headers[run].msg_hdr.msg_iovlen;

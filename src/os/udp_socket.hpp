@@ -26,6 +26,9 @@ struct Received {
 struct SocketOptions {
   /// Send and receive runs of datagrams in one piece (GSO and GRO), where the kernel can.
   bool offload = true;
+  /// Send from a second socket, on any free port of the same address. Other CPUs write to the
+  /// first with every arrival, and a send would have to fetch those cache lines back.
+  bool send_apart = false;
   /// For each direction.
   int buffer_bytes = 4 << 20;
 };
@@ -95,6 +98,7 @@ class UdpSocket {
   std::size_t send_some(std::span<const wire::Datagram> datagrams);
 
   Descriptor descriptor_;
+  std::unique_ptr<UdpSocket> sender_;
   Address address_;
   bool segment_ = false;
   bool drained_ = true;

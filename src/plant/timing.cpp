@@ -39,12 +39,13 @@ std::uint32_t standby_of(const Controller& controller) {
   return controller.seats[std::min<std::size_t>(1, controller.seats.size() - 1)];
 }
 
-/// Those that start together. In the fastest class, that is all on the same pair of hosts, whose
+/// Those that start together. In the faster classes, that is all on the same pair of hosts, whose
 /// records can then share a datagram.
 std::vector<Controllers> group_by_phase(const Plant& plant, const Controllers& controllers) {
   std::map<std::tuple<std::string_view, std::string_view, std::uint32_t>, Controllers> groups;
   for (Controller* controller : controllers) {
-    const bool shares = controller->period_class == 0 && controller->seats.size() > 1;
+    const bool shares =
+        controller->period_class + 1 < kPeriodClasses && controller->seats.size() > 1;
     groups[{plant.hosts[controller->seats[0]].name, plant.hosts[standby_of(*controller)].name,
             shares ? 0 : controller->id}]
         .push_back(controller);

@@ -11,7 +11,7 @@
 namespace vplc::record {
 
 /// About two seconds of the reference load's fastest lane, and of one busy field thread.
-inline constexpr std::size_t kLaneRingBytes = std::size_t{8} << 20;
+inline constexpr std::size_t kLaneRingBytes = std::size_t{16} << 20;
 inline constexpr std::size_t kFieldRingBytes = std::size_t{64} << 20;
 inline constexpr std::string_view kRingExtension = ".ring";
 

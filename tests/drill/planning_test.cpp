@@ -30,21 +30,23 @@ os::CpuList first_cpus(std::size_t count) {
   return cpus;
 }
 
-TEST(CpuPlan, NoPairSharesACpuAndNoHostSharesOneWithTheFieldOrTheChecker) {
+TEST(CpuPlan, NoPairSpinsOnOneCpuAndNothingElseRunsWhereAThreadSpins) {
   const plant::Plant plant = generated();
   for (const std::size_t size : {8, 12, 16, 32, 64}) {
     const CpuPlan plan = plan_cpus(plant, first_cpus(size), true);
     EXPECT_GE(plan.fields[0].size(), 2U);
     std::set<std::uint32_t> others;
-    for (const os::CpuList& cpus : {plan.spare, plan.checker, plan.fields[0]}) {
+    for (const os::CpuList& cpus : {plan.spare, plan.fields[0]}) {
       EXPECT_FALSE(cpus.empty());
       for (const std::uint32_t cpu : cpus) EXPECT_TRUE(others.insert(cpu).second);
     }
     for (const plant::Controller& controller : plant.controllers) {
       const os::CpuList& primary = plan.hosts[controller.seats[0]];
-      ASSERT_EQ(primary.size(), 1U);
-      EXPECT_FALSE(others.contains(primary[0]));
-      EXPECT_NE(primary, plan.hosts[controller.seats[1]]) << size << " CPUs";
+      ASSERT_GE(plan.polled_classes, 1U);
+      for (std::uint32_t lane = 0; lane < plan.polled_classes; ++lane) {
+        EXPECT_FALSE(others.contains(primary[lane]));
+        EXPECT_NE(primary[lane], plan.hosts[controller.seats[1]][lane]) << size << " CPUs";
+      }
     }
   }
 }

@@ -14,6 +14,7 @@ class RigTest : public testing::Test {
     const Address address = plant_.controllers[0].io.segments[post].address;
     const wire::Datagram frame = frame_for(address, couplers, cycle, time);
     EXPECT_EQ(draft.receive(0, post, frame.bytes(), time, time), wire::Receipt::accepted);
+    if (draft.replies().empty()) return {};  // A repeat that crossed its answer.
     return read_answer(draft.replies().front().bytes());
   }
   std::vector<Seen> look(std::size_t post, Instant time = kStart) {

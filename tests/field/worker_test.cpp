@@ -22,7 +22,7 @@ class WorkerTest : public testing::Test {
     plant_.controllers[0].io.segments[0].address = port_.socket().address();
     rigs_.emplace(plant_, 0, std::vector{kKey}, 1, os::now());
     for (Log::Writer& writer : writers_)
-      crew_.emplace_back(*rigs_, &writer, Pace(kPeriod, crew_.size(), 2, true));
+      crew_.emplace_back(*rigs_, &writer, Pace(kPeriod, crew_.size(), 2, true), kLoopback);
     crew_[0].adopt(0, {&port_});
   }
 

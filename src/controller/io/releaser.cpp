@@ -44,8 +44,10 @@ void Releaser::on_answer(const wire::Answer& answer) {
 
 void Releaser::poll(Instant now) {
   if (now < retry_at_) return;
-  for (const wire::PostIndex post : Bits(pending())) send(post);
-  context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
+  if (context_.services.spare_effort.spend(std::popcount(pending()))) {
+    for (const wire::PostIndex post : Bits(pending())) send(post);
+    context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
+  }
   retry_at_ = ++retries_ < kMostRetries ? now + context_.timing.frame_retry : kNever;
 }
 

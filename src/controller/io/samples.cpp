@@ -93,7 +93,7 @@ void Samples::forgive() {
 void Samples::count_scan(Cycle cycle, Instant now) {
   bool answered = false;
   for (Sample& sample : segments_) {
-    answered = answered || sample.silent_scans == 0;
+    answered = answered || sample.silent_scans < context_.timing.silent_scans / 2;
     if (sample.silent_scans <= context_.timing.silent_scans) ++sample.silent_scans;
   }
   if (answered || context_.other_seats() == 0 || now < next_witness_probe_) return;

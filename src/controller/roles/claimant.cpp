@@ -141,7 +141,12 @@ Turn Claimant::poll(Instant drained) {
   if (drained >= rebid_at_) {
     start_round(Step::promise);
   } else if (drained >= retry_at_) {
-    ask(copy_.context.now());
+    const Timing& timing = copy_.context.timing;
+    // A repeat draws two datagrams from each post.
+    const bool affordable =
+        drained - asked_at_ >= timing.period || copy_.context.services.spare_effort.spend(2);
+    retry_at_ = asked_at_ + timing.period;
+    if (affordable) ask(copy_.context.now());
   }
   return Turn::stay;
 }

@@ -18,6 +18,7 @@ Cycle Copy::saved_cycle() const {
 }
 
 void Copy::advance(ScanId scan) {
+  context.services.spare_effort.earn(1 + context.spec.io.segments.size());
   held = scan;
   lineage.add(scan);
   releaser.begin(scan);

@@ -135,8 +135,11 @@ void Link::poll(Instant drained) {
   const Instant now = copy_->context.now();
   if (transfer_.sent < transfer_.fragments) return pump(now);
   // The last fragment draws an Ack that says what else is missing.
-  send_fragment(std::max<int>(transfer_.fragments, 1) - 1, now);
-  copy_->note(Milestone::resent);
+  const bool is_record = transfer_.fragments > 0 && !transfer_.fill;
+  if (!is_record || copy_->context.services.spare_effort.spend(1)) {
+    send_fragment(std::max<int>(transfer_.fragments, 1) - 1, now);
+    copy_->note(Milestone::resent);
+  }
   await_ack(now);
 }
 

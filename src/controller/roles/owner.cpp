@@ -210,6 +210,7 @@ void Owner::review(Instant now) {
   review_at_ = kNever;
   next_review_ = now + kReviewInterval;
   if (standby == nullptr || probing_ || (hears_all && !due_to_move)) return;
+  if (!copy_.context.services.spare_effort.spend(std::popcount(segments))) return;
   probing_ = true;
   standby->ask_to_probe(now);
   if (copy_.releaser.newly_silent() != 0) deaf_at_ = now + copy_.context.timing.suspicion;

@@ -114,7 +114,9 @@ void Partners::find_better_standby(Instant now) {
   if (best == standby_->peer().seat || copy_.ledger().final != 0) {
     learner_.reset();
   } else if (!learner_ || learner_->peer().seat != best) {
-    recruit(best, now);
+    // A host that is being emptied cannot wait for better times.
+    const Services& services = copy_.context.services;
+    if (services.spare_effort.ample() || standby_->leaving()) recruit(best, now);
   } else if (learner_->level() && !awaited() &&
              learner_->steady_scans() >= copy_.planner.trial_scans(partner())) {
     copy_.rivals.add(learner_->peer());
