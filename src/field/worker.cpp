@@ -6,7 +6,7 @@
 namespace vplc::field {
 namespace {
 
-constexpr std::size_t kEventsAtOnce = 32;
+constexpr int kEventsAtOnce = 16;
 /// However slow the plant, the workers look around as often as for this period.
 constexpr Duration kSlowestPace = std::chrono::milliseconds(32);
 
@@ -33,7 +33,8 @@ Pace::Pace(Duration period, std::size_t place, std::size_t crew_size, bool own_c
       tick(own_cpus ? patience * std::max<Duration::rep>(crew_size - 1, 1)
                     : std::min(period, kSlowestPace)),
       offset(tick * place / crew_size),
-      slow_answer(period / 4) {}
+      slow_answer(period / 4),
+      longest_neglect(patience * 10) {}
 
 Worker::Worker(Rigs& rigs, record::Sink* sink, Pace pace, std::uint32_t ip)
     : rigs_(rigs),
@@ -56,26 +57,31 @@ void Worker::run(const std::stop_token& stop, const std::deque<Worker>& crew, bo
   if (!spin) watch(epoll, timer.get(), nullptr);
   bool covering = false;
   for (Instant next_look; !stop.stop_requested();) {
-    if (serve_ready(epoll, timer, !spin && !covering)) next_look = {};
+    const Round round = serve_ready(epoll, timer, !spin && !covering);
     const Instant now = beat();
-    if (now < next_look && !covering) continue;
-    next_look = now + pace_.patience;
+    // A look drains the ports whose watchdogs are near. In a backlog that would starve the rest.
+    const bool due = round.busy ? now >= next_look + pace_.longest_neglect
+                                : now >= next_look || covering || round.ticked;
+    if (!due) continue;
     covering = look_around(crew);
+    next_look = beat() + pace_.patience;
   }
 }
 
-bool Worker::serve_ready(const os::Descriptor& epoll, const os::Descriptor& timer, bool wait) {
+Worker::Round Worker::serve_ready(const os::Descriptor& epoll, const os::Descriptor& timer,
+                                  bool wait) {
   std::array<epoll_event, kEventsAtOnce> events;
   const int ready = epoll_wait(epoll.get(), events.data(), kEventsAtOnce, wait ? -1 : 0);
-  std::uint64_t ticks = 0;
+  Round round{.busy = ready == kEventsAtOnce};
   for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
+    std::uint64_t ticks = 0;
     if (event.data.ptr != nullptr) {
       serve(*static_cast<Port*>(event.data.ptr));
-    } else if (read(timer.get(), &ticks, sizeof ticks) < 0) {
-      ticks = 0;
+    } else {
+      round.ticked = read(timer.get(), &ticks, sizeof ticks) > 0;
     }
   }
-  return ticks > 0;
+  return round;
 }
 
 bool Worker::look_around(const std::deque<Worker>& crew) {

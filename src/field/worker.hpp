@@ -26,6 +26,8 @@ struct Pace {
   Duration offset;
   /// An answer that takes longer is recorded as a stall of the field.
   Duration slow_answer;
+  /// How long a worker with a backlog puts off its look at the watchdogs and the others.
+  Duration longest_neglect;
 };
 
 /// One thread of the field. It serves its own rigs, and those of any worker that has stalled.
@@ -51,13 +53,18 @@ class Worker {
 
   /// Looks at the other workers and at the watchdogs. Returns whether to look again at once.
   bool look_around(const std::deque<Worker>& crew);
+  struct Round {
+    /// More ports may be waiting.
+    bool busy = false;
+    bool ticked = false;
+  };
+
   /// Reads the clock, and shows the others that this worker is running.
   Instant beat();
   /// The arrival time of the datagram that it served, or kNever if there was none. Nothing if it
   /// is another thread's turn.
   std::optional<Instant> serve(Port& port);
-  /// Whether the timer has ticked.
-  bool serve_ready(const os::Descriptor& epoll, const os::Descriptor& timer, bool wait);
+  Round serve_ready(const os::Descriptor& epoll, const os::Descriptor& timer, bool wait);
   void note_wait(Instant arrived);
   void check_watchdogs(const Worker& owner);
   /// Whether there was anything to serve.

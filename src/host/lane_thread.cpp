@@ -65,7 +65,7 @@ os::Shortfalls LaneThread::prepare() {
     lane_->add(std::move(setup_.specs[seat]), setup_.slots[seat]->on_disk());
   }
   // A slower lane has time for the page faults of a new copy, and takes memory only as needed.
-  if (setup_.config.fastest) {
+  if (setup_.config.fastest || setup_.poll) {
     for (store::Slot* slot : setup_.slots) slot->prefault();
     os::prefault(heap_bytes);
   }
