@@ -20,8 +20,8 @@ constexpr Duration kCheckerCostPerScan = 12us;
 constexpr double kBackgroundCpus = 1;
 
 /// How busy a spinning CPU should be. Much above this, scans queue for longer than a partner waits.
-constexpr std::array<double, 2> kLaneLoad{0.5, 0.6};
-constexpr double kFieldLoad = 0.5;
+/// Much below, so many CPUs spin that a virtual machine's host stalls them more.
+constexpr double kSpinningLoad = 0.63;
 /// A lighter class is not worth CPUs of its own, unless it is the fastest.
 constexpr double kLightClass = 0.5;
 constexpr std::size_t kFewestCpusForTwoClasses = 16;
@@ -117,12 +117,15 @@ CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool 
       demand.lanes[1] > kLightClass && available.size() >= kFewestCpusForTwoClasses;
   if (polled) plan.polled_classes = two_classes ? 2 : 1;
 
+  // When one of the field's CPUs stalls, the others must carry its share as well.
+  const std::size_t fewest_field_cpus =
+      std::max(available.size() / 8, polled ? kFewestCpus * plant.fields.size() : 0);
   std::vector<double> wishes{
       std::reduce(demand.lanes.begin() + plan.polled_classes, demand.lanes.end()) +
           kBackgroundCpus + (with_checker ? demand.checker : 0),
-      std::max<double>(demand.field / kFieldLoad, polled ? kFewestCpus * plant.fields.size() : 0)};
+      std::max(demand.field / kSpinningLoad, static_cast<double>(fewest_field_cpus))};
   for (std::uint32_t period_class = 0; period_class < plan.polled_classes; ++period_class) {
-    wishes.push_back(demand.lanes.at(period_class) / kLaneLoad.at(period_class));
+    wishes.push_back(demand.lanes.at(period_class) / kSpinningLoad);
   }
   // With a CPU each, a small plant's hosts stay apart wherever their copies move.
   const auto one_each = static_cast<double>(std::min(plant.hosts.size(), available.size() / 4));
