@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLookEvery = 20ms;
-constexpr Duration kTimeToStart = 120s;
+constexpr Duration kTimeToStart = 30s;
 constexpr Duration kTimeToRecover = 30s;
 constexpr int kProgressLines = 30;
 constexpr std::uint32_t kMostRandomFaults = 100'000;
@@ -46,8 +46,8 @@ verify::MonitorOptions monitor_options(const Options& options, const Launch& lau
   verify::MonitorOptions monitor = options.recording;
   monitor.ring_folder = launch.ring_folder;
   monitor.cpus = {launch.cpus.spare.begin(), launch.cpus.spare.end()};
-  monitor.threads = std::max<std::size_t>(
-      1, monitor.cpus.empty() ? os::allowed_cpus().size() / 3 : monitor.cpus.size());
+  // With few spare CPUs, the further threads serve to work off the backlog at the end.
+  monitor.threads = std::max(os::allowed_cpus().size() / 3, monitor.cpus.size());
   return monitor;
 }
 
@@ -157,16 +157,23 @@ Outcome Drill::run() {
 
   const Meter last(supervisor_, watcher_);
   const Clients::Totals calls = clients.stop();
+  monitor_.stop_reading(last.time);
+  verify::Report costs;
+  add_costs(plant_, first, last, costs);
+  supervisor_.kill_all();
   Outcome outcome{monitor_.finish(last.time), campaign.kills(), injector.complaints()};
   for (Kill& kill : outcome.kills) kill.at += start - origin_;
   if (!cut_short.empty()) outcome.complaints.push_back(cut_short);
   if (supervisor_.deaths() > 0) outcome.complaints.emplace_back("a host died unasked");
-  add_costs(plant_, first, last, outcome.report);
+  outcome.report.replication_bytes = costs.replication_bytes;
+  outcome.report.extra = costs.extra;
   const auto counted =
       std::ranges::count_if(outcome.kills, [](const Kill& kill) { return kill.hit.counts(); });
   outcome.report.extra.insert({
       {"seconds_to_all_protected", to_ms(start - launched_) / 1000},
       {"seconds_measured", to_ms(last.time - start) / 1000},
+      {"checker_backlog_peak_mb",
+       static_cast<double>(monitor_.progress().peak_backlog_bytes >> 20)},
       {"kills_that_count", static_cast<double>(counted)},
       {"client_reads", static_cast<double>(calls.reads)},
       {"client_writes", static_cast<double>(calls.writes)},

@@ -123,8 +123,14 @@ bool Supervisor::start_fields() {
 }
 
 Supervisor::~Supervisor() {
+  kill_all();
+}
+
+void Supervisor::kill_all() {
   // They then die side by side, not each in its turn.
   for (std::uint32_t host = 0; host < hosts_.size(); ++host) signal(host, SIGKILL);
+  hosts_.clear();
+  fields_.clear();
 }
 
 std::vector<std::string> Supervisor::command(const std::string& role, const std::string& name,

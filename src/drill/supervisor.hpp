@@ -48,6 +48,8 @@ class Supervisor {
   /// The hosts first, so that the couplers get their last frames. False if any had to be killed, or
   /// reported an error.
   bool stop_cleanly();
+  /// Ends every process at once.
+  void kill_all();
 
   /// Over all lives of all hosts.
   [[nodiscard]] Usage host_usage() const;

@@ -193,6 +193,11 @@ class FieldEvents {
   std::uint64_t sequence_ = 0;
 };
 
+/// For a batch with kNoController.
+inline bool is_stall(const Batch& batch) {
+  return !batch.bytes.empty() && batch.bytes[0] == static_cast<std::uint8_t>(Kind::stalled);
+}
+
 inline Instant time_of(const FieldEvent& event) {
   return std::visit([](const auto& which) { return which.time; }, event);
 }

@@ -30,6 +30,9 @@ struct Run {
   /// Grows as the checks go. Its periods are fixed before they begin.
   Report report;
   std::uint64_t misses = 0;
+  /// See Checker::allow_for_loss.
+  bool hosts_lost_events = false;
+  bool field_lost_events = false;
 
   /// Says that the record is incomplete.
   void hole(const std::string& description);
@@ -39,10 +42,15 @@ class Case {
  public:
   Case(const Subject& about, Run& in);
 
-  /// Counts a violation at `now`. Only the first few of a kind are described.
+  /// Counts a violation at `now`. Only the first few of a kind are described. If the record is
+  /// known to be incomplete, and that could explain it, it is only a doubt.
   template <typename... Arguments>
   void found(Violation violation, fmt::format_string<Arguments...> detail,
              Arguments&&... arguments) {
+    if ((has_hole || run.hosts_lost_events) && a_hole_can_explain(violation)) {
+      ++counts.doubts;
+      return;
+    }
     if (++run.report.violations.at(static_cast<std::size_t>(violation)) > kDescribed) return;
     run.report.findings.push_back({violation, controller.name, now - run.options.start,
                                    fmt::format(detail, std::forward<Arguments>(arguments)...)});
@@ -68,6 +76,8 @@ class Case {
   Counts& counts;
   /// The time of the event being judged, on the field's clock.
   Instant now;
+  /// Something is missing from this controller's record.
+  bool has_hole = false;
 
  private:
   static constexpr std::uint64_t kDescribed = 5;

@@ -33,7 +33,7 @@ Checker::Checker(std::span<const Subject> subjects, const CheckOptions& options)
 Checker::~Checker() = default;
 
 void Checker::feed(const record::Batch& batch) {
-  if (batch.controller == record::kNoController) return feed_source_event(batch.bytes);
+  if (batch.controller == record::kNoController) return feed_source_event(batch);
   const auto found = by_id_.find(batch.controller);
   if (found == by_id_.end()) return;
   ControllerCheck& controller = *found->second;
@@ -43,8 +43,8 @@ void Checker::feed(const record::Batch& batch) {
   if (!was_waiting && controller.is_waiting()) waiting_.push_back(&controller);
 }
 
-void Checker::feed_source_event(ByteView bytes) {
-  wire::Reader reader(bytes);
+void Checker::feed_source_event(const record::Batch& batch) {
+  wire::Reader reader(batch.bytes);
   record::SourceEvent event;
   if (!record::read_event(reader, event)) {
     run_->hole("an event is malformed");
@@ -52,7 +52,12 @@ void Checker::feed_source_event(ByteView bytes) {
     run_->stalls.push_back({stall->from, stall->until});
   } else if (const auto* dropped = std::get_if<record::Dropped>(&event)) {
     dropped_ += dropped->batches;
+    allow_for_loss(batch.source.role);
   }
+}
+
+void Checker::allow_for_loss(record::Role role) {
+  (role == record::Role::host ? run_->hosts_lost_events : run_->field_lost_events) = true;
 }
 
 void Checker::check() {

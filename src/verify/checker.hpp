@@ -46,6 +46,10 @@ class Checker {
   /// have been fed. Calling it seldom keeps each controller's image in cache for several scans.
   void check();
 
+  /// Some batches of such writers, about any controller, are lost. From now on, nothing that their
+  /// absence could explain is a violation. Feeding a record::Dropped implies this.
+  void allow_for_loss(record::Role role);
+
   void tell(const Fault& fault);
   /// Reads and writes may be told at any time before `finish`.
   void tell(const ClientRead& read);
@@ -56,7 +60,7 @@ class Checker {
   Report finish(Instant end);
 
  private:
-  void feed_source_event(ByteView bytes);
+  void feed_source_event(const record::Batch& batch);
   ControllerCheck* at_index(std::uint32_t index);
 
   const plant::Plant* plant_ = nullptr;

@@ -7,6 +7,8 @@ namespace {
 
 /// With this many batches behind a missing one, it is not merely late.
 constexpr std::size_t kMostWaitingBatches = 32'768;
+/// The same, once the field is known to have lost some.
+constexpr std::size_t kMostWaitingAfterLoss = 1024;
 
 }  // namespace
 
@@ -41,8 +43,9 @@ void ControllerCheck::feed_host(const record::Batch& batch) {
 
 void ControllerCheck::feed_field(const record::Batch& batch) {
   const Place place{batch.source.life, record::FieldEvents(batch.bytes).sequence()};
+  if (given_up_) return count_unchecked(batch.bytes);
   // A recorder that was killed and started again may have kept a batch twice.
-  if (given_up_ || place < next_) return;
+  if (place < next_) return;
   if (Bytes* kept = batches_.add(place)) kept->assign(batch.bytes.begin(), batch.bytes.end());
 }
 
@@ -54,20 +57,21 @@ void ControllerCheck::check() {
       watchdogs_.field_restarted();
     }
     if (first->first != next_) {
-      if (batches_.entries().size() < kMostWaitingBatches) break;
+      const std::size_t most =
+          case_.run.field_lost_events ? kMostWaitingAfterLoss : kMostWaitingBatches;
+      if (!given_up_ && batches_.entries().size() < most) break;
       give_up("a batch of the couplers' record is missing");
     }
-    if (!given_up_) judge_batch(first->second);
+    given_up_ ? count_unchecked(first->second) : judge_batch(first->second);
     batches_.remove(first);
-    next_ = given_up_ && is_waiting() ? batches_.entries().begin()->first
-                                      : Place{next_.first, next_.second + 1};
+    ++next_.second;
   }
   notes_.forget_before(reference_.horizon());
 }
 
 void ControllerCheck::give_up(const std::string& reason) {
   if (given_up_) return;
-  given_up_ = true;
+  given_up_ = case_.has_hole = true;
   case_.run.hole(fmt::format("{}: {}, so it is not checked after {:.3f} s", case_.controller.name,
                              reason, to_ms(case_.now - case_.run.options.start) / 1000));
 }
@@ -80,6 +84,18 @@ void ControllerCheck::judge_batch(ByteView batch) {
     std::visit([this](const auto& which) { this->judge(which); }, event);
   }
   if (!events.complete()) give_up("a coupler's event is malformed");
+}
+
+void ControllerCheck::count_unchecked(ByteView batch) {
+  record::FieldEvents events(batch);
+  for (record::FieldEvent event; events.next(event);) {
+    const auto* frame = std::get_if<record::Applied>(&event);
+    if (frame == nullptr || frame->scan.cycle <= newest_.cycle) continue;
+    // Cycles may jump only where the epoch changes.
+    const bool follows = frame->scan.epoch == newest_.epoch;
+    case_.counts.scans += follows ? frame->scan.cycle - newest_.cycle : 1;
+    newest_ = frame->scan;
+  }
 }
 
 bool ControllerCheck::fits(const record::FieldEvent& event) const {
@@ -106,6 +122,7 @@ void ControllerCheck::judge(const record::Applied& frame) {
     order_.run_began();
     protection_.run_began();
   }
+  if (frame.scan.cycle > newest_.cycle) newest_ = frame.scan;
   order_.applied(frame);
   protection_.applied(frame, scan);
   watchdogs_.applied(frame);
@@ -125,14 +142,17 @@ void ControllerCheck::finish(Instant end) {
     record::FieldEvent event;
     if (!events.next(event) || record::time_of(event) <= end || case_.now <= end - case_.period) {
       give_up("a batch of the couplers' record is missing");
+      check();
     }
   }
+  // If the field's last batches were dropped, no later one shows that they are missing.
+  const bool whole = !given_up_ && !case_.run.field_lost_events;
   case_.now = end;
-  if (given_up_) watchdogs_.field_restarted();
-  reference_.finish();
-  protection_.finish(end);
+  if (!whole) watchdogs_.field_restarted();
+  reference_.finish(whole);
+  protection_.finish(end, whole);
   watchdogs_.finish(end);
-  deadlines_.finish(end, !given_up_);
+  deadlines_.finish(end, whole);
 }
 
 }  // namespace vplc::verify

@@ -27,6 +27,8 @@ class ControllerCheck {
 
   void give_up(const std::string& reason);
   void judge_batch(ByteView batch);
+  /// Counts the scans that couplers applied after the check was given up.
+  void count_unchecked(ByteView batch);
   /// Whether the event can be about this controller's couplers.
   [[nodiscard]] bool fits(const record::FieldEvent& event) const;
   void judge(const record::Applied& frame);
@@ -45,6 +47,8 @@ class ControllerCheck {
   RecyclingMap<Place, Bytes> batches_;
   Place next_{0, 1};
   std::uint32_t run_ = 0;
+  /// The highest cycle that a coupler has applied.
+  ScanId newest_;
   /// The couplers' record has a hole. Anything said of what follows could be false.
   bool given_up_ = false;
 };

@@ -40,6 +40,10 @@ void InputCheck::run_began() {
   std::ranges::fill(used_, kNever);
 }
 
+void InputCheck::forget_old_samples() {
+  for (auto& samples : samples_) samples.remove_below(case_.now - kKeptPeriods * case_.period);
+}
+
 void InputCheck::take(const record::Scanned& scan, ByteSpan area) {
   reported_.assign(scan.inputs.begin(), scan.inputs.end());
   reported_.resize(area.size());

@@ -12,6 +12,8 @@ class InputCheck {
 
   void sent(const record::Sampled& sample, std::uint64_t field_life);
   void run_began();
+  /// For when the history cannot be followed, and so uses up no sample.
+  void forget_old_samples();
   /// Judges the next scan of the history. `area` is the %I area that the scan before it left, and
   /// becomes the one that this scan used.
   void take(const record::Scanned& scan, ByteSpan area);

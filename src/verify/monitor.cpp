@@ -7,6 +7,7 @@
 #include <future>
 #include <numeric>
 #include <thread>
+#include <utility>
 
 #include "os/clock.hpp"
 #include "os/thread.hpp"
@@ -19,6 +20,8 @@ namespace {
 /// Twenty-five scans of a 2 ms controller then run while its image is in cache.
 constexpr Duration kPassInterval = std::chrono::milliseconds(50);
 constexpr int kPassesPerSweep = 10;
+/// Judging can wait, and shares its CPUs with the hosts' disk and API threads. Reading cannot.
+constexpr int kJudgeNice = 10;
 /// How long the field gets, after the end of a run, to write what happened before it.
 constexpr Duration kSettling = std::chrono::milliseconds(100);
 
@@ -44,12 +47,12 @@ std::vector<std::size_t> share_out(const plant::Plant& plant, std::size_t shards
   return shard_of;
 }
 
-void prepare_thread(const std::vector<int>& cpus) {
+void prepare_thread(const os::ThreadSetup& setup) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   // If the CPUs are refused the thread runs on any, which costs timing and never a wrong verdict.
-  os::set_up_thread({"checker", os::CpuList(cpus.begin(), cpus.end())});
+  os::set_up_thread(setup);
 }
 
 MonitorOptions with_a_thread(MonitorOptions options) {
@@ -64,7 +67,8 @@ class Monitor::Workings {
   Workings(const plant::Plant& plant, const MonitorOptions& options)
       : subjects_(options.check ? subjects_of(plant) : std::vector<Subject>{}),
         shared_{options, os::now(), RingFolder(options.ring_folder, options.threads)},
-        shard_of_(share_out(plant, options.threads)) {
+        shard_of_(share_out(plant, options.threads)),
+        cpus_(options.cpus.begin(), options.cpus.end()) {
     if (options.keep != Keep::nothing)
       record::write_names(options.keep_folder, record::names_of(plant));
     if (options.keep == Keep::everything) calls_.emplace(options.keep_folder);
@@ -79,11 +83,15 @@ class Monitor::Workings {
       shards_.emplace_back(shared_, shard, ids, std::move(subjects));
     }
     for (Shard& shard : shards_) {
-      threads_.push_back(std::async(std::launch::async, [this, &shard] { follow(shard); }));
+      readers_.push_back(std::async(std::launch::async, [this, &shard] { follow(shard); }));
+      judges_.push_back(std::async(std::launch::async, [this, &shard] { judge(shard); }));
     }
   }
 
-  ~Workings() { stopping_ = true; }
+  ~Workings() {
+    abandoned_ = true;
+    close_backlogs();
+  }
 
   void post_to_all(const Fault& fault) {
     for (Shard& shard : shards_) shard.post(fault);
@@ -103,43 +111,73 @@ class Monitor::Workings {
       sum.misses += part.misses;
       sum.events_lost += part.events_lost;
       sum.kept_bytes += part.kept_bytes;
+      sum.peak_backlog_bytes += part.peak_backlog_bytes;
     }
     sum.full = shared_.offered_bytes > shared_.options.keep_bytes;
     return sum;
   }
 
-  Report finish(Instant end) {
+  void stop_reading(Instant end) {
+    if (stopping_) return;
     std::this_thread::sleep_until(std::min(end, os::now()) + kSettling);
-    stopping_ = true;
-    for (std::future<void>& thread : threads_) thread.get();
+    close_backlogs();
+    for (std::future<void>& reader : std::exchange(readers_, {})) reader.get();
     shared_.rings.remove_spent();
+  }
+
+  Report finish(Instant end) {
+    stop_reading(end);
+    for (std::future<void>& thread : judges_) thread.get();
     Report report;
     for (Shard& shard : shards_) report.merge(shard.finish(end));
     return report;
   }
 
  private:
+  void close_backlogs() {
+    stopping_ = true;
+    for (const std::future<void>& reader : readers_) reader.wait();
+    closed_ = true;
+    for (Shard& shard : shards_) shard.backlog().close();
+  }
+
   void follow(Shard& shard) {
-    prepare_thread(shared_.options.cpus);
+    prepare_thread({"checker-read", cpus_});
     for (int passes = 1; !stopping_; ++passes) {
       const Instant began = os::now();
-      shard.pass(began);
+      if (!shard.backlog().is_full()) shard.read(began);
       if (&shard == &shards_.front() && passes % kPassesPerSweep == 0) shared_.rings.remove_spent();
       std::this_thread::sleep_until(began + kPassInterval);
     }
     // A field's ring is read from the pass after the one that finds it.
-    shard.pass(os::now());
-    shard.pass(os::now());
+    shard.read(os::now());
+    shard.read(os::now());
+  }
+
+  void judge(Shard& shard) {
+    prepare_thread({.name = "checker", .cpus = cpus_, .nice = kJudgeNice});
+    while (!closed_ && shard.judge_next()) {
+    }
+    prepare_thread({.name = "checker", .cpus = all_cpus_, .nice = kJudgeNice});
+    while (!abandoned_ && shard.judge_next()) {
+    }
   }
 
   std::vector<Subject> subjects_;
   Shard::Shared shared_;
   std::vector<std::size_t> shard_of_;
+  os::CpuList cpus_;
+  os::CpuList all_cpus_ = os::allowed_cpus();
   std::optional<CallLog> calls_;
   std::deque<Shard> shards_;
   std::atomic<bool> stopping_ = false;
+  /// The readers have ended, so the plant's timing no longer matters.
+  std::atomic<bool> closed_ = false;
+  /// Nobody will ask for the report.
+  std::atomic<bool> abandoned_ = false;
   /// Last, so that the threads have ended before anything else is destroyed.
-  std::vector<std::future<void>> threads_;
+  std::vector<std::future<void>> readers_;
+  std::vector<std::future<void>> judges_;
 };
 
 Monitor::Monitor(const plant::Plant& plant, const MonitorOptions& options)
@@ -161,6 +199,10 @@ void Monitor::tell(const ClientWrite& write) {
 
 MonitorProgress Monitor::progress() const {
   return workings_->progress();
+}
+
+void Monitor::stop_reading(Instant end) {
+  workings_->stop_reading(end);
 }
 
 Report Monitor::finish(Instant end) {

@@ -1,6 +1,7 @@
 // Follows the rings in a folder while a plant runs, to check their events, keep them, or both.
 #pragma once
 
+#include "os/memory.hpp"
 #include "verify/checker.hpp"
 
 namespace vplc::verify {
@@ -18,9 +19,12 @@ struct MonitorOptions {
   std::filesystem::path ring_folder;
   /// False: only keep. No program is compiled, and the report is empty.
   bool check = true;
+  /// That many threads judge, at a low priority. Each has another that reads for it.
   std::uint32_t threads = 1;
-  /// The CPUs that the threads share. Empty: any.
+  /// The CPUs that the threads share until reading stops. Empty: any.
   std::vector<int> cpus;
+  /// Events wait in memory to be judged, up to about this size. Past it they wait in the rings.
+  std::uint64_t backlog_bytes = os::available_memory() / 2;
 
   Keep keep = Keep::nothing;
   /// For `vplc trace` and `vplc verify`. Several monitors may keep events in one folder.
@@ -32,11 +36,13 @@ struct MonitorOptions {
 struct MonitorProgress : Progress {
   std::uint64_t events_lost = 0;
   std::uint64_t kept_bytes = 0;
+  /// The sum of each thread's largest backlog.
+  std::uint64_t peak_backlog_bytes = 0;
   /// `keep_bytes` has been reached.
   bool full = false;
 };
 
-/// All methods are thread-safe, and only `finish` waits.
+/// `tell` and `progress` are thread-safe, and do not wait.
 class Monitor {
  public:
   /// Compiles the programs and starts its threads, which block all signals. The run starts now.
@@ -50,8 +56,10 @@ class Monitor {
   void tell(const ClientWrite& write);
 
   [[nodiscard]] MonitorProgress progress() const;
-  /// Reads what is left, and judges deadlines up to `end`. Call once, preferably while the plant
-  /// still runs. Throws if a thread failed, as when the recording could not be written.
+  /// Reads the rings for the last time, shortly after `end`, so the plant may then be stopped.
+  /// Throws if a thread failed, as when the recording could not be written.
+  void stop_reading(Instant end);
+  /// Stops reading if need be, works off the backlog, and judges deadlines up to `end`. Call once.
   Report finish(Instant end);
 
  private:

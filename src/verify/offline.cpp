@@ -86,10 +86,6 @@ class Coverage {
   std::set<std::uint32_t> hosts_;
 };
 
-bool is_stall(const record::Batch& batch) {
-  return !batch.bytes.empty() && batch.bytes[0] == static_cast<std::uint8_t>(record::Kind::stalled);
-}
-
 void tell_faults(Checker& checker, const Subject& subject, const Circumstances& circumstances,
                  Instant start, Instant measured_from) {
   std::uint32_t id = 0;
@@ -133,6 +129,7 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
         call.call);
   }
   for (const auto& [batch, file] : source_events) {
+    if (!is_stall(batch)) checker.allow_for_loss(batch.source.role);
     // A stall counts for its own field's controllers, and a loss once for the whole plant.
     if (is_stall(batch) ? batch.source.index == subject.controller->field : subject.index == 0) {
       checker.feed(batch);

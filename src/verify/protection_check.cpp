@@ -96,7 +96,7 @@ std::uint64_t ProtectionCheck::measure(std::span<const Interval> spells, Duratio
   return count;
 }
 
-void ProtectionCheck::finish(Instant end) {
+void ProtectionCheck::finish(Instant end, bool whole) {
   for (const Takeover& takeover : takeovers_) {
     if (takeover.time > end) continue;
     ++(case_.counts.*takeover.kind);
@@ -107,7 +107,8 @@ void ProtectionCheck::finish(Instant end) {
   }
   Report& report = case_.run.report;
   case_.counts.reprotections += measure(flagged_, report.reprotect_max_by_flag);
-  measure(alone_, report.reprotect_max_by_hosts);
+  if (!case_.run.hosts_lost_events) measure(alone_, report.reprotect_max_by_hosts);
+  if (!whole) return;
   if (flagged_since_ && *flagged_since_ < end) {
     const Interval open{*flagged_since_, end};
     case_.counts.degraded_at_end += measure({&open, 1}, report.reprotect_max_by_flag);

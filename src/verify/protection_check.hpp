@@ -15,7 +15,8 @@ class ProtectionCheck {
   void applied(const record::Applied& frame, PastScan* scan);
   /// The next frame is the first of a new run.
   void run_began();
-  void finish(Instant end);
+  /// `whole`: the couplers' record reaches the end of the run.
+  void finish(Instant end, bool whole);
 
   /// When couplers first followed the newest epoch, unless it was the first.
   [[nodiscard]] Instant last_takeover() const {

@@ -126,12 +126,14 @@ void Reference::lose_track(ScanId target, Link link) {
     case_.found(Violation::split_history, "{} was applied, which does not follow from {}",
                 describe(target), describe(head_));
   } else if (following_ || !ever_lost_) {
+    case_.has_hole = true;
     case_.run.hole(
         fmt::format("{}: no host's record leads to {}", case_.controller.name, describe(target)));
   }
   if (following_ && target.cycle <= head_.cycle) return;
   following_ = false;
   ever_lost_ = true;
+  inputs_.forget_old_samples();
   if (target.cycle > head_.cycle) ++case_.counts.scans;
   head_ = std::max(head_, target, [](ScanId a, ScanId b) { return a.cycle < b.cycle; });
   reported_.remove_below({head_.cycle + 1, Epoch::none});
@@ -282,14 +284,14 @@ void Reference::remember(const Reported& reported) {
               past.outputs.data());
 }
 
-void Reference::finish() {
+void Reference::finish(bool whole) {
   const ScanId seen = clients_.newest_seen(Epoch{std::numeric_limits<std::uint64_t>::max()});
-  if (seen.cycle > head_.cycle) {
+  if (whole && seen.cycle > head_.cycle) {
     const Link link = trace_back(seen, chain_);
     if (link == Link::to_head || link == Link::to_start) run_chain(link);
   }
   counts_.finish();
-  clients_.finish(following_ && !ever_lost_);
+  clients_.finish(whole && following_ && !ever_lost_);
 }
 
 }  // namespace vplc::verify

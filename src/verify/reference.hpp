@@ -40,7 +40,8 @@ class Reference {
   /// Runs up to the frame's scan if need be, and compares the frame's outputs with its own.
   /// Null if the reference has no such scan. Valid until the next call.
   PastScan* compare(const record::Applied& frame);
-  void finish();
+  /// `whole`: the couplers' record reaches the end of the run.
+  void finish(bool whole);
 
   /// Scans before this cycle can no longer be applied.
   [[nodiscard]] Cycle horizon() const { return head_.cycle - std::min<Cycle>(head_.cycle, depth_); }

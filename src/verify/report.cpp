@@ -55,6 +55,7 @@ constexpr auto kNamedCounts = std::to_array<NamedCount>({
     {"checksum_mismatches", &Counts::checksum_mismatches},
     {"program_faults", &Counts::program_faults},
     {"events_lost", &Counts::events_lost},
+    {"doubts", &Counts::doubts},
 });
 static_assert(kNamedCounts.size() * sizeof(std::uint64_t) == sizeof(Counts));
 
@@ -88,7 +89,7 @@ void merge_period(PeriodReport& sum, const PeriodReport& other) {
 }  // namespace
 
 std::string_view name_of(Verdict verdict) {
-  constexpr auto kNames = std::to_array<std::string_view>({"held", "late", "broken"});
+  constexpr auto kNames = std::to_array<std::string_view>({"held", "late", "not shown", "broken"});
   return kNames.at(static_cast<std::size_t>(verdict));
 }
 
@@ -98,6 +99,12 @@ std::string_view name_of(Violation violation) {
 
 Promise promise_of(Violation violation) {
   return kViolationKinds.at(static_cast<std::size_t>(violation)).promise;
+}
+
+bool a_hole_can_explain(Violation violation) {
+  // The others rest on the couplers' record up to its first hole, or on an unbroken chain of scans.
+  return promise_of(violation) == Promise::held_first || violation == Violation::split_history ||
+         violation == Violation::forged_input || violation == Violation::wrong_start;
 }
 
 std::string_view name_of(Stage stage) {
@@ -135,11 +142,12 @@ Verdict Report::verdict(Promise promise) const {
   const bool late = std::ranges::any_of(periods, [](const PeriodReport& period) {
     return period.misses + period.old_outputs + period.trips != 0;
   });
-  return late && promise == Promise::fresh_or_safe ? Verdict::late : Verdict::held;
+  if (late && promise == Promise::fresh_or_safe) return Verdict::late;
+  return counts.events_lost == 0 ? Verdict::held : Verdict::not_shown;
 }
 
 Verdict Report::verdict() const {
-  Verdict worst = counts.events_lost == 0 ? Verdict::held : Verdict::broken;
+  Verdict worst = Verdict::held;
   for (std::size_t i = 0; i < kPromises; ++i) {
     worst = std::max(worst, verdict(static_cast<Promise>(i)));
   }
@@ -147,7 +155,7 @@ Verdict Report::verdict() const {
 }
 
 int Report::exit_status() const {
-  constexpr std::array kStatuses = {0, 3, 1};
+  constexpr std::array kStatuses = {0, 3, 1, 1};
   return kStatuses.at(static_cast<std::size_t>(verdict()));
 }
 

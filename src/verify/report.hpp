@@ -12,7 +12,7 @@
 
 namespace vplc::verify {
 
-enum class Verdict : std::uint8_t { held, late, broken };
+enum class Verdict : std::uint8_t { held, late, not_shown, broken };
 std::string_view name_of(Verdict verdict);
 
 enum class Promise : std::uint8_t { held_first, ordered, fresh_or_safe, like_reference, flagged };
@@ -39,6 +39,8 @@ enum class Violation : std::uint8_t {
 inline constexpr std::size_t kViolations = 16;
 std::string_view name_of(Violation violation);
 Promise promise_of(Violation violation);
+/// Whether a faultless run could seem to have it, if some of its events were missing.
+bool a_hole_can_explain(Violation violation);
 
 struct Finding {
   Violation violation{};
@@ -150,8 +152,10 @@ struct Counts {
   std::uint64_t degraded_at_end = 0;
   std::uint64_t checksum_mismatches = 0;
   std::uint64_t program_faults = 0;
-  /// Holes in the record. Any makes the verdict `broken`, since nothing is shown without it.
+  /// Holes in the record. With any, the verdict is at best `not_shown`.
   std::uint64_t events_lost = 0;
+  /// What would have been violations, had the record been whole.
+  std::uint64_t doubts = 0;
 };
 
 /// Each count, with its name in the JSON.
@@ -191,7 +195,7 @@ struct Report {
   [[nodiscard]] std::uint64_t safe_trips() const;
   [[nodiscard]] Verdict verdict(Promise promise) const;
   [[nodiscard]] Verdict verdict() const;
-  /// 0 if held, 1 if broken, 3 if only late.
+  /// 0 if held, 1 if broken or not shown, 3 if only late.
   [[nodiscard]] int exit_status() const;
 
   /// The entry for a period, which is added if need be.

@@ -155,7 +155,7 @@ std::string promises(const Report& report) {
   std::string html = "<table>\n";
   for (std::size_t i = 0; i < kPromises; ++i) {
     const auto promise = static_cast<Promise>(i);
-    const std::string_view outcome = outcome_of(report, promise);
+    const std::string_view outcome = name_of(report.verdict(promise));
     html += fmt::format("<tr><th class='{0}'>{0}</th><td>{1}<br><small>{2}</small></td></tr>\n",
                         outcome, statement_of(promise), escaped(evidence_for(report, promise)));
   }
@@ -180,6 +180,7 @@ std::string to_html(const Report& report) {
   }
   Rows figures = {{"Subject", "Result"}};
   for (const auto& [heading, sentence] : figures_of(report)) figures.push_back({heading, sentence});
+  for (const auto& [heading, number] : extras_of(report)) figures.push_back({heading, number});
   Rows faults = {{"Fault", "Target", "From", "Until"}};
   for (const FaultEntry& fault : report.faults) {
     faults.push_back({fault.kind, fault.target, fmt::format("{:.3f}s", to_seconds(fault.from)),

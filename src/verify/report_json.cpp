@@ -50,7 +50,10 @@ Json headline_of(const Report& report) {
   const Duration reprotect = std::max(report.reprotect_max_by_flag, report.reprotect_max_by_hosts);
   const std::uint64_t lost =
       report.count(Promise::held_first) - report.count(Violation::early_release);
-  return {{"verdict", name_of(report.verdict())},
+  // Scripts know three verdicts, and must not take a run that shows nothing for a pass.
+  const Verdict verdict =
+      report.verdict() == Verdict::not_shown ? Verdict::broken : report.verdict();
+  return {{"verdict", name_of(verdict)},
           {"summary", summary_of(report)},
           {"plant", report.plant},
           {"duration_s", to_seconds(report.duration)},
@@ -78,7 +81,7 @@ std::string to_json(const Report& report) {
   for (std::size_t i = 0; i < kPromises; ++i) {
     const auto promise = static_cast<Promise>(i);
     json["promises"].push_back({{"promise", statement_of(promise)},
-                                {"verdict", outcome_of(report, promise)},
+                                {"verdict", name_of(report.verdict(promise))},
                                 {"evidence", evidence_for(report, promise)}});
   }
   for (std::size_t i = 0; i < kViolations; ++i) {

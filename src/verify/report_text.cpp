@@ -21,6 +21,27 @@ std::string aligned(const std::vector<std::vector<std::string>>& rows) {
   return text;
 }
 
+/// Two to a line.
+std::string extras(const Report& report) {
+  const auto figures = extras_of(report);
+  std::size_t name_width = 0;
+  std::size_t value_width = 0;
+  for (const auto& [name, value] : figures) {
+    name_width = std::max(name_width, name.size());
+    value_width = std::max(value_width, value.size());
+  }
+  const std::size_t lines = (figures.size() + 1) / 2;
+  std::string text = lines == 0 ? "" : "\nOther figures\n";
+  for (std::size_t line = 0; line < lines; ++line) {
+    for (std::size_t i = line; i < figures.size(); i += lines) {
+      text += fmt::format("{}{:<{}} {:>{}}", i == line ? "  " : "    ", figures[i].first,
+                          name_width, figures[i].second, value_width);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
 std::string worst_gaps(const Report& report) {
   std::string text;
   for (const PeriodReport& period : report.periods) {
@@ -54,14 +75,14 @@ std::string to_text(const Report& report) {
   std::string text;
   for (std::size_t i = 0; i < kPromises; ++i) {
     const auto promise = static_cast<Promise>(i);
-    text += fmt::format("{}. {:<9} {}\n{:13}{}\n", i + 1, outcome_of(report, promise),
+    text += fmt::format("{}. {:<9} {}\n{:13}{}\n", i + 1, name_of(report.verdict(promise)),
                         statement_of(promise), "", evidence_for(report, promise));
   }
   text += "\n" + aligned(period_table(report)) + "\n";
   for (const auto& [heading, sentence] : figures_of(report)) {
     text += fmt::format("  {:<14} {}\n", heading, sentence);
   }
-  return text + worst_gaps(report) + findings(report) +
+  return text + extras(report) + worst_gaps(report) + findings(report) +
          fmt::format("\nVerdict: {}. {}\n", name_of(report.verdict()), summary_of(report));
 }
 

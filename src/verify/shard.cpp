@@ -10,14 +10,15 @@ Shard::Shard(Shared& shared, std::size_t index, std::span<const std::uint32_t> c
              std::vector<Subject> subjects)
     : shared_(shared),
       index_(index),
-      subjects_(std::move(subjects)),
-      checker_(subjects_, {shared.start}),
+      backlog_(shared.options.backlog_bytes / shared.options.threads),
       keeper_(shared.options, shared.offered_bytes),
-      rings_(shared.rings.list()) {
+      rings_(shared.rings.list()),
+      subjects_(std::move(subjects)),
+      checker_(subjects_, {shared.start}) {
   for (const std::uint32_t id : controllers) batches_.try_emplace(id);
 }
 
-void Shard::pass(Instant now) {
+void Shard::read(Instant now) {
   // A host reports a scan before it sends it. So if the field's rings are measured first, and the
   // hosts' are listed and measured afterwards, no frame is judged before its scan is known.
   std::vector<Reading> readings;
@@ -25,22 +26,28 @@ void Shard::pass(Instant now) {
   rings_ = shared_.rings.list();
   add_readings(record::Role::host, readings);
 
-  const bool fault = deliver_messages();
-  const Progress before = checker_.progress();
-  for (const Reading& reading : readings) read(reading);
-  // One controller at a time, so that its events, its records and its image stay in cache.
+  Pass pass = backlog_.blank();
+  pass.time = now;
+  {
+    const std::scoped_lock lock(mutex_);
+    pass.messages.swap(messages_);
+  }
+  for (Reading& reading : readings) {
+    gather(reading, pass);
+    note_loss(reading, pass);
+  }
+  for (const record::Role role : {record::Role::host, record::Role::field}) {
+    if (shared_.overflowed.at(static_cast<std::size_t>(role))) pass.overflowed.push_back(role);
+  }
   for (auto& [id, batches] : batches_) {
-    judge(batches);
+    pass.batches.insert(pass.batches.end(), batches.begin(), batches.end());
     batches.clear();
   }
-  const Progress after = checker_.progress();
-  keeper_.end_pass(now,
-                   fault || after.misses > before.misses || after.violations > before.violations);
+  pass.copy_bytes();
+  if (shared_.options.keep == Keep::everything) keep(pass, false);
   // Only now, so that a monitor started after this one is killed finds all that was not kept.
   for (const Reading& reading : readings) reading.ring->advance(index_, reading.end);
-
-  const std::scoped_lock lock(mutex_);
-  progress_ = {after, events_lost_, keeper_.kept_bytes()};
+  backlog_.push(std::move(pass));
 }
 
 void Shard::add_readings(record::Role role, std::vector<Reading>& readings) {
@@ -49,56 +56,70 @@ void Shard::add_readings(record::Role role, std::vector<Reading>& readings) {
   }
 }
 
-void Shard::read(const Reading& reading) {
+void Shard::gather(const Reading& reading, Pass& pass) {
   const record::RingReader& ring = reading.ring->reader();
   const record::Source source = ring.source();
   for (std::uint64_t number = reading.ring->cursor(index_); number < reading.end; ++number) {
     const std::uint32_t controller = ring.controller_of(number);
     if (controller == record::kNoController) {
-      const record::Batch batch{source, controller, ring.bytes_of(number)};
-      checker_.feed(batch);
-      if (index_ == 0) keeper_.add(batch);
+      pass.batches.push_back({source, controller, ring.bytes_of(number)});
     } else if (const auto own = batches_.find(controller); own != batches_.end()) {
       own->second.push_back({source, controller, ring.bytes_of(number)});
     }
   }
-  if (const std::uint64_t dropped = reading.ring->take_dropped()) {
-    std::array<std::uint8_t, record::kEventHeaderBytes> room{};
-    wire::Writer writer(room);
-    writer(record::Dropped::kKind, record::Dropped{dropped});
-    take({source, record::kNoController, writer.written()});
-    events_lost_ += dropped;
-  }
 }
 
-void Shard::judge(std::span<const record::Batch> batches) {
-  // Other cores wrote these bytes. Asking for all of them at once overlaps the waits.
-  constexpr std::size_t kCacheLine = 64;
-  for (const record::Batch& batch : batches) {
-    for (std::size_t at = 0; at < batch.bytes.size(); at += kCacheLine)
-      __builtin_prefetch(&batch.bytes[at]);
-  }
-  for (const record::Batch& batch : batches) take(batch);
-  checker_.check();
+void Shard::note_loss(Reading& reading, Pass& pass) {
+  const record::RingReader& ring = reading.ring->reader();
+  if (ring.dropped() == 0) return;
+  // Every shard must know of a loss, and only one may count it.
+  shared_.overflowed.at(static_cast<std::size_t>(ring.source().role)) = true;
+  const std::uint64_t dropped = reading.ring->take_dropped();
+  if (dropped == 0) return;
+  wire::Writer writer(reading.loss);
+  writer(record::Dropped::kKind, record::Dropped{dropped});
+  pass.batches.push_back({ring.source(), record::kNoController, writer.written()});
+  const std::scoped_lock lock(mutex_);
+  progress_.events_lost += dropped;
 }
 
-void Shard::take(const record::Batch& batch) {
-  checker_.feed(batch);
-  keeper_.add(batch);
-}
-
-bool Shard::deliver_messages() {
-  std::vector<Message> messages;
-  {
-    const std::scoped_lock lock(mutex_);
-    messages.swap(messages_);
-  }
+bool Shard::judge_next() {
+  std::optional<Pass> pass = backlog_.pop();
+  if (!pass) return false;
+  const Progress before = checker_.progress();
   bool fault = false;
-  for (const Message& message : messages) {
+  for (const Message& message : pass->messages) {
     fault = fault || std::holds_alternative<Fault>(message);
     std::visit([this](const auto& which) { checker_.tell(which); }, message);
   }
-  return fault;
+  for (const record::Role role : pass->overflowed) checker_.allow_for_loss(role);
+  // One controller at a time, so that its events, its records and its image stay in cache.
+  std::uint32_t controller = record::kNoController;
+  for (const record::Batch& batch : pass->batches) {
+    if (std::exchange(controller, batch.controller) != batch.controller) checker_.check();
+    checker_.feed(batch);
+  }
+  checker_.check();
+
+  const Progress after = checker_.progress();
+  if (shared_.options.keep == Keep::windows) {
+    keep(*pass, fault || after.misses > before.misses || after.violations > before.violations);
+  }
+  backlog_.recycle(std::move(*pass));
+  const std::scoped_lock lock(mutex_);
+  static_cast<Progress&>(progress_) = after;
+  return true;
+}
+
+void Shard::keep(const Pass& pass, bool notable) {
+  for (const record::Batch& batch : pass.batches) {
+    // Every shard reads each stall, so the first keeps it for all.
+    const bool stall = batch.controller == record::kNoController && record::is_stall(batch);
+    if (!stall || index_ == 0) keeper_.add(batch);
+  }
+  keeper_.end_pass(pass.time, notable);
+  const std::scoped_lock lock(mutex_);
+  progress_.kept_bytes = keeper_.kept_bytes();
 }
 
 void Shard::post(Message message) {
@@ -108,7 +129,9 @@ void Shard::post(Message message) {
 
 MonitorProgress Shard::progress() const {
   const std::scoped_lock lock(mutex_);
-  return progress_;
+  MonitorProgress progress = progress_;
+  progress.peak_backlog_bytes = backlog_.peak_bytes();
+  return progress;
 }
 
 }  // namespace vplc::verify

@@ -1,34 +1,38 @@
 #pragma once
 
 #include <unordered_map>
-#include <variant>
 
+#include "verify/backlog.hpp"
 #include "verify/keeper.hpp"
 #include "verify/ring_folder.hpp"
 
 namespace vplc::verify {
 
-/// One thread's share of a Monitor: some controllers, and their batches in every ring.
+/// A share of a Monitor: some controllers, and their batches in every ring. One thread reads and
+/// another judges, so slow judging does not leave the rings to overflow.
 class Shard {
  public:
-  using Message = std::variant<Fault, ClientRead, ClientWrite>;
-
   struct Shared {
     MonitorOptions options;
     Instant start;
     RingFolder rings;
     std::atomic<std::uint64_t> offered_bytes = 0;
+    /// By record::Role: a ring of such a writer has dropped a batch.
+    std::array<std::atomic<bool>, 2> overflowed{};
   };
 
   /// `subjects` is empty if the controllers' events are only to be kept.
   Shard(Shared& shared, std::size_t index, std::span<const std::uint32_t> controllers,
         std::vector<Subject> subjects);
 
-  /// Reads what the rings hold now, and judges and keeps it.
-  void pass(Instant now);
+  /// Moves what the rings hold now, and the messages so far, to the backlog.
+  void read(Instant now);
+  /// Waits for the oldest pass of the backlog, and judges it. False once there will be no more.
+  bool judge_next();
   Report finish(Instant end) { return checker_.finish(end); }
 
-  /// These two may be called from any thread.
+  /// These three may be called from any thread.
+  Backlog& backlog() { return backlog_; }
   void post(Message message);
   [[nodiscard]] MonitorProgress progress() const;
 
@@ -36,25 +40,30 @@ class Shard {
   struct Reading {
     std::shared_ptr<SharedRing> ring;
     std::uint64_t end = 0;
+    /// Room for a record::Dropped.
+    std::array<std::uint8_t, 16> loss{};
   };
 
   void add_readings(record::Role role, std::vector<Reading>& readings);
-  void read(const Reading& reading);
-  void judge(std::span<const record::Batch> batches);
-  void take(const record::Batch& batch);
-  /// Returns whether one of them was a fault.
-  bool deliver_messages();
+  void gather(const Reading& reading, Pass& pass);
+  void note_loss(Reading& reading, Pass& pass);
+  void keep(const Pass& pass, bool notable);
 
   Shared& shared_;
   std::size_t index_;
+  Backlog backlog_;
+  /// The reader's if everything is kept, or else the judge's.
+  Keeper keeper_;
+
+  // The reader's.
   /// For each of its controllers, by id, the batches of this pass. They point into the rings.
   std::unordered_map<std::uint32_t, std::vector<record::Batch>> batches_;
-  std::vector<Subject> subjects_;
-  Checker checker_;
-  Keeper keeper_;
   /// The rings as the last pass listed them.
   RingFolder::Rings rings_;
-  std::uint64_t events_lost_ = 0;
+
+  // The judge's.
+  std::vector<Subject> subjects_;
+  Checker checker_;
 
   mutable std::mutex mutex_;
   std::vector<Message> messages_;

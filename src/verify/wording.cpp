@@ -41,12 +41,6 @@ std::string_view statement_of(Promise promise) {
   return kStatements.at(static_cast<std::size_t>(promise));
 }
 
-std::string_view outcome_of(const Report& report, Promise promise) {
-  const Verdict verdict = report.verdict(promise);
-  return verdict == Verdict::held && report.counts.events_lost != 0 ? "not shown"
-                                                                    : name_of(verdict);
-}
-
 std::string evidence_for(const Report& report, Promise promise) {
   std::vector<std::string> found;
   for (std::size_t i = 0; i < kViolations; ++i) {
@@ -81,11 +75,10 @@ std::string evidence_for(const Report& report, Promise promise) {
 std::string summary_of(const Report& report) {
   const bool violated =
       std::ranges::any_of(report.violations, [](auto count) { return count != 0; });
-  if (report.counts.events_lost != 0) {
-    return violated ? "The record is incomplete, which may also explain the violations."
-                    : "The record is incomplete, so the promises are not shown to hold.";
-  }
   if (violated) return "A promise on values, order or safe state broke.";
+  if (report.counts.events_lost != 0) {
+    return "The record is incomplete, so the promises are not shown to hold.";
+  }
   return report.verdict() == Verdict::late
              ? "Deadlines were missed. No value, order or safe state was wrong."
              : "Every promise held.";
@@ -151,13 +144,17 @@ std::vector<std::pair<std::string, std::string>> figures_of(const Report& report
                                                     report.replication_bytes /
                                                         std::max<std::uint64_t>(counts.scans, 1)));
   }
+  return figures;
+}
+
+std::vector<std::pair<std::string, std::string>> extras_of(const Report& report) {
+  std::vector<std::pair<std::string, std::string>> extras;
   for (const auto& [name, value] : report.extra) {
     std::string heading = name;
     std::ranges::replace(heading, '_', ' ');
-    figures.emplace_back(heading,
-                         fmt::format("{:.{}f}", value, value == std::floor(value) ? 0 : 2));
+    extras.emplace_back(heading, fmt::format("{:.{}f}", value, value == std::floor(value) ? 0 : 2));
   }
-  return figures;
+  return extras;
 }
 
 }  // namespace vplc::verify

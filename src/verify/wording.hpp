@@ -6,8 +6,6 @@
 namespace vplc::verify {
 
 std::string_view statement_of(Promise promise);
-/// "held", "late" or "broken", or "not shown" if the record has holes.
-std::string_view outcome_of(const Report& report, Promise promise);
 /// What was found against the promise, or what was checked for it.
 std::string evidence_for(const Report& report, Promise promise);
 /// One sentence on the whole run.
@@ -18,6 +16,8 @@ std::string explanation_of(const Gap& gap);
 std::vector<std::vector<std::string>> period_table(const Report& report);
 /// A heading and a sentence for each further group of figures.
 std::vector<std::pair<std::string, std::string>> figures_of(const Report& report);
+/// Report::extra, as a heading and a number each.
+std::vector<std::pair<std::string, std::string>> extras_of(const Report& report);
 
 inline double to_seconds(Duration time) {
   return to_ms(time) / 1000;

@@ -264,7 +264,7 @@ TEST_F(Running, TheFieldsBatchesMayComeInAnyOrder) {
 TEST_F(Running, AMissingBatchFailsTheRunAndBlamesNoPromise) {
   ++sequence_;
   beats(5);
-  EXPECT_THAT(to_text(expect(Verdict::broken)), HasSubstr("not shown"));
+  EXPECT_THAT(to_text(expect(Verdict::not_shown)), HasSubstr("not shown"));
 }
 
 TEST_F(Running, AScanThatNoHostReportedFailsTheRun) {
@@ -273,7 +273,7 @@ TEST_F(Running, AScanThatNoHostReportedFailsTheRun) {
   beat();
   hosts_[owner_] = sink;
   beats(4);
-  const Report report = expect(Verdict::broken);
+  const Report report = expect(Verdict::not_shown);
   EXPECT_THAT(report.holes, ElementsAre(HasSubstr("cycle 6 ")));
   EXPECT_EQ(report.counts.scans, 10);
   EXPECT_EQ(report.counts.scans_checked, 5);

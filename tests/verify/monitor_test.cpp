@@ -11,6 +11,7 @@
 #include "record/trace.hpp"
 #include "verify/offline.hpp"
 #include "verify/script.hpp"
+#include "verify/shard.hpp"
 
 namespace vplc::verify {
 namespace {
@@ -106,9 +107,45 @@ TEST_F(Recorded, AnOverflowFailsTheRunLiveAndInItsRecording) {
   beats(100);
   Monitor monitor(plant_, options);
   for (const Report& report : {monitor.finish(now_), check({options.keep_folder})}) {
-    EXPECT_EQ(report.verdict(), Verdict::broken);
+    EXPECT_EQ(report.verdict(), Verdict::not_shown) << to_text(report);
+    EXPECT_EQ(report.exit_status(), 1);
     EXPECT_THAT(to_text(report), HasSubstr("rings had no room"));
   }
+}
+
+TEST_F(Recorded, RingsAreEmptiedWhileNothingIsJudged) {
+  const fs::path rings = folder_ / "rings";
+  use_rings(rings, rings, 16 << 10);
+  Shard::Shared shared{{.ring_folder = rings}, start_, RingFolder(rings, 1)};
+  Shard shard(shared, 0, {&plant_.controllers[0].id, 1}, subjects_);
+  start();
+  for (int pass = 0; pass < 500; ++pass) {
+    ++counter_;
+    beats(3);
+    shard.post(ClientRead{0, scan_, region_of("Produced").offset, value_of("Produced")});
+    shard.read(now_);
+  }
+  EXPECT_EQ(shard.progress().scans_checked, 0);
+  EXPECT_GT(shard.progress().peak_backlog_bytes, 20 * (16 << 10));
+
+  shard.backlog().close();
+  while (shard.judge_next()) {
+  }
+  const Report report = shard.finish(now_ + kPeriod / 2);
+  EXPECT_EQ(report.verdict(), Verdict::held) << to_text(report);
+  EXPECT_EQ(report.counts.scans_checked, 1500);
+  EXPECT_EQ(report.counts.reads_checked, 500);
+}
+
+TEST(Backlog, IsFullOnlyWhileItHoldsMoreThanItsLimit) {
+  Backlog backlog(1500);
+  for (const bool full : {false, true}) {
+    backlog.push({.storage = Bytes(1000)});
+    EXPECT_EQ(backlog.is_full(), full);
+  }
+  backlog.recycle(backlog.pop().value_or(Pass{}));
+  EXPECT_FALSE(backlog.is_full());
+  EXPECT_EQ(backlog.blank().storage.capacity(), 1000);
 }
 
 TEST_F(Recorded, RecordingsOfSeveralMachinesAreCheckedTogether) {
