@@ -40,6 +40,7 @@ get_property(libraries GLOBAL PROPERTY VPLC_LIBRARIES)
 target_link_libraries(vplc PRIVATE ${libraries})
 
 add_subdirectory(bench)
+add_subdirectory(packaging)
 
 if(VPLC_TESTS)
   enable_testing()
