@@ -14,10 +14,17 @@ import tempfile
 import time
 import tomllib
 import unittest
+import zlib
 
 VPLC = os.environ.get("VPLC", str(pathlib.Path(__file__).parents[2] / "build" / "vplc"))
 PATIENCE_SECONDS = 120
 HELD, LATE = 0, 3
+
+
+def own_network(folder):
+    """The first three bytes of loopback addresses that a test in another folder will not use."""
+    number = zlib.crc32(bytes(folder))
+    return f"127.{1 + number % 254}.{number >> 24}."
 
 
 class PlantCase(unittest.TestCase):
