@@ -47,6 +47,13 @@ void add(Snapshot& sum, const LaneReport& lane) {
   sum.sockets.overflows += lane.socket.overflows;
 }
 
+/// All of a lane's controllers may start at once, and each start reports a whole image.
+std::size_t ring_bytes(const LaneSetup& lane) {
+  std::size_t images = 0;
+  for (const controller::Spec& spec : lane.specs) images += spec.initial_image->size();
+  return std::max(record::kLaneRingBytes, images + record::kLaneRingBytes / 4);
+}
+
 }  // namespace
 
 struct Host::Parts {
@@ -149,7 +156,7 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
       setup.record = std::make_unique<record::RingWriter>(
           options.record_folder,
           record::Source{record::Role::host, host_index, record::process_life()},
-          record::kLaneRingBytes);
+          ring_bytes(setup));
     }
     parts_->lanes.try_emplace(lane, std::move(setup));
   }
