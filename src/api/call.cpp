@@ -25,7 +25,7 @@ struct Route {
 };
 
 /// In the order of Verb.
-constexpr std::array<Route, 12> kRoutes{{
+constexpr std::array<Route, 16> kRoutes{{
     {"status", "GET", "/v1/status", Subject::none, ""},
     {"report", "GET", "/v1/host", Subject::none, ""},
     {"tags", "GET", "/v1/controllers/", Subject::controller, "/tags"},
@@ -36,6 +36,10 @@ constexpr std::array<Route, 12> kRoutes{{
     {"resume", "POST", "/v1/controllers/", Subject::controller, "/resume"},
     {"restart", "POST", "/v1/controllers/", Subject::controller, "/restart"},
     {"force-restart", "POST", "/v1/controllers/", Subject::controller, "/force-restart"},
+    {"forces", "GET", "/v1/controllers/", Subject::controller, "/forces"},
+    {"force", "PUT", "/v1/controllers/", Subject::controller, "/forces/"},
+    {"release", "DELETE", "/v1/controllers/", Subject::controller, "/forces/"},
+    {"release-all", "DELETE", "/v1/controllers/", Subject::controller, "/forces"},
     {"drain", "POST", "/v1/hosts/", Subject::host, "/drain"},
     {"undrain", "POST", "/v1/hosts/", Subject::host, "/undrain"},
 }};
@@ -78,6 +82,10 @@ bool is_change(Verb verb) {
   return method_of(verb) != "GET";
 }
 
+bool takes_value(Verb verb) {
+  return method_of(verb) == "PUT";
+}
+
 void check_value_size(std::size_t bytes) {
   if (bytes > kMaxValueBytes) {
     throw InputError(fmt::format("a value may be at most {} bytes of text", kMaxValueBytes));
@@ -87,6 +95,9 @@ void check_value_size(std::size_t bytes) {
 void check(const Call& call) {
   if (call.verb == Verb::write && call.tags.size() != 1) {
     throw InputError("a write takes one tag, which may be a whole array or structure");
+  }
+  if ((call.verb == Verb::force || call.verb == Verb::release) && call.tags.size() != 1) {
+    throw InputError("a force has one tag");
   }
   if (call.verb == Verb::read && (call.tags.empty() || call.tags.size() > kMaxTagsPerRead)) {
     throw InputError(fmt::format("a read takes 1 to {} tags", kMaxTagsPerRead));

@@ -28,6 +28,10 @@ enum class Verb : std::uint8_t {
   restart,
   /// A restart that does not wait for a silent host which may have a newer state.
   force_restart,
+  forces,
+  force,
+  release,
+  release_all,
   // On a host.
   drain,
   undrain,
@@ -50,6 +54,7 @@ std::string_view name_of(Verb verb);
 std::string_view method_of(Verb verb);
 Subject subject_of(Verb verb);
 bool is_change(Verb verb);
+bool takes_value(Verb verb);
 
 /// Throws InputError if a part of the call is malformed or too large.
 void check(const Call& call);

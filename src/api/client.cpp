@@ -19,9 +19,15 @@ std::string login_name() {
   return found != nullptr ? found->pw_name : std::to_string(getuid());
 }
 
-Call change(Verb verb, std::uint32_t subject) {
+Call change(Verb verb, std::uint32_t subject, std::vector<std::string> tags = {},
+            std::string value = {}) {
   static const std::string user = login_name();
-  return {.verb = verb, .subject = subject, .id = new_id(), .user = user};
+  return {.verb = verb,
+          .subject = subject,
+          .tags = std::move(tags),
+          .value = std::move(value),
+          .id = new_id(),
+          .user = user};
 }
 
 }  // namespace
@@ -55,11 +61,26 @@ Reply Client::read(std::uint32_t controller, const std::vector<std::string>& tag
 
 Reply Client::write(std::uint32_t controller, const std::string& tag, const std::string& value,
                     const std::string& id, Duration timeout) const {
-  Call call = change(Verb::write, controller);
-  call.tags = {tag};
-  call.value = value;
+  Call call = change(Verb::write, controller, {tag}, value);
   call.id = id;
   return caller_->call(std::move(call), timeout);
+}
+
+Reply Client::forces(std::uint32_t controller) const {
+  return caller_->call({.verb = Verb::forces, .subject = controller}, kCallTimeout);
+}
+
+Reply Client::force(std::uint32_t controller, const std::string& tag,
+                    const std::string& value) const {
+  return caller_->call(change(Verb::force, controller, {tag}, value), kCallTimeout);
+}
+
+Reply Client::release(std::uint32_t controller, const std::string& tag) const {
+  return caller_->call(change(Verb::release, controller, {tag}), kCallTimeout);
+}
+
+Reply Client::release_all(std::uint32_t controller) const {
+  return caller_->call(change(Verb::release_all, controller), kCallTimeout);
 }
 
 Reply Client::stop(std::uint32_t controller, Duration timeout) const {

@@ -38,6 +38,13 @@ class Client {
                             const std::string& value, const std::string& id,
                             Duration timeout = kCallTimeout) const;
 
+  /// Gives `tags`, and their forced `values`.
+  [[nodiscard]] Reply forces(std::uint32_t controller) const;
+  [[nodiscard]] Reply force(std::uint32_t controller, const std::string& tag,
+                            const std::string& value) const;
+  [[nodiscard]] Reply release(std::uint32_t controller, const std::string& tag) const;
+  [[nodiscard]] Reply release_all(std::uint32_t controller) const;
+
   [[nodiscard]] Reply stop(std::uint32_t controller, Duration timeout = kCallTimeout) const;
   /// For a stopped controller.
   [[nodiscard]] Reply start(std::uint32_t controller, Duration timeout = kCallTimeout) const;

@@ -19,7 +19,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunState, {{RunState::starting, "starting"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, scans, degraded_scans, missed_periods, datagrams_sent,
                                    replication_bytes, received, milestones)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeatStatus, controller, role, epoch, cycle, owner, state,
-                                   standby)
+                                   standby, forces)
 
 }  // namespace vplc::controller
 
@@ -143,6 +143,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   json["standby"] = host_name(status.standby);
   json["epoch"] = status.epoch;
   json["cycle"] = status.cycle;
+  if (status.forces > 0) json["forces"] = status.forces;
   put_unless_empty(json, "fault", status.fault);
   put_unless_empty(json, "silent_couplers", status.silent_couplers);
   return json;
@@ -178,8 +179,8 @@ std::string encode_audit(const plant::Plant& plant, std::string_view time, const
   } else {
     json["controller"] = plant.controllers[call.subject].name;
   }
-  if (call.verb == Verb::write) {
-    json["tag"] = call.tags.front();
+  if (!call.tags.empty()) json["tag"] = call.tags.front();
+  if (takes_value(call.verb)) {
     json["value"] = call.value.substr(0, kAuditedValueBytes);
     if (call.value.size() > kAuditedValueBytes) json["value_bytes"] = call.value.size();
   }

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <thread>
 
+#include "api/forces.hpp"
 #include "api/limits.hpp"
 #include "base/error.hpp"
 #include "os/clock.hpp"
@@ -16,6 +17,7 @@ namespace vplc::api {
 namespace {
 
 using namespace std::chrono_literals;
+using controller::ForceCommand;
 using controller::Outcome;
 using controller::Role;
 using controller::RunCommand;
@@ -97,6 +99,11 @@ class SeatCall {
     if (call_.verb == Verb::tags) return list_tags();
     if (call_.verb == Verb::read) return read();
     if (call_.verb == Verb::write) return write();
+    if (call_.verb == Verb::forces) return list_forces();
+    if (call_.verb == Verb::force || call_.verb == Verb::release) return force_or_release();
+    if (call_.verb == Verb::release_all) {
+      return saying(change_forces(ForceCommand::release_all, {}, ""), "Nothing is forced any more");
+    }
     if (is_restart() && seat_.role != Role::owner) return restart();
     return change_run_state();
   }
@@ -148,6 +155,43 @@ class SeatCall {
     Bytes patches;
     wire::append_patch(patches, patch);
     return change(std::move(patches), RunCommand::none);
+  }
+
+  Reply list_forces() {
+    if (seat_.role != Role::owner) return elsewhere();
+    const auto request = new_request(Kind::read);
+    request->forces.resize(controller::kMaxForces);
+    Reply reply = perform(request);
+    if (!reply.done()) return reply;
+    for (const controller::Force& force : request->forces) add_force(program_, force, reply);
+    return reply;
+  }
+
+  Reply force_or_release() {
+    const st::Tag tag = program_.find_tag(call_.tags.front());
+    if (call_.verb == Verb::release) {
+      return saying(
+          change_forces(ForceCommand::release, force_on(tag), tag.name + " is not forced"),
+          tag.name + " is released");
+    }
+    const controller::Force force = force_on(program_, tag, call_.value);
+    const std::string full = fmt::format("{} has {} forces, which is the limit. Release one first",
+                                         controller_.name, controller::kMaxForces);
+    return saying(change_forces(ForceCommand::set, force, full),
+                  fmt::format("{} is forced to {}", tag.name, program_.format(tag, force.value)));
+  }
+
+  Reply change_forces(ForceCommand command, const controller::Force& force, std::string refusal) {
+    if (seat_.role != Role::owner) return elsewhere();
+    const auto request = new_request(Kind::write);
+    request->force_command = command;
+    request->force_entry = force;
+    request->id = fingerprint(call_);
+    return audit_.record(call_, [&] {
+      Reply reply = perform(request);
+      if (!reply.done() || !request->force_refused) return reply;
+      return Reply{.result = Result::refused, .message = std::move(refusal)};
+    });
   }
 
   Reply change_run_state() {

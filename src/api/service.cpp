@@ -57,7 +57,7 @@ void add_change_details(const HttpRequest& request, bool relayed, Call& call) {
   // A name that has come through a relay has had an address added, which must not be cut off.
   const std::string user = request.header(kUserHeader).substr(0, (relayed ? 1 : 2) * kMaxUserBytes);
   call.user = fmt::format("{} from {}", user.empty() ? "unnamed" : user, request.connection.peer());
-  if (call.verb == Verb::write) call.value = request.read_body();
+  if (takes_value(call.verb)) call.value = request.read_body();
 }
 
 }  // namespace
@@ -124,7 +124,7 @@ HttpResponse Service::admit(const HttpRequest& request, Door& door) {
 Reply Service::answer_here(const Call& call) {
   if (subject_of(call.verb) == Subject::host) return drain(call);
   std::unique_lock lock(run_state_locks_[call.subject], std::defer_lock);
-  if (is_change(call.verb) && call.verb != Verb::write && !lock.try_lock()) {
+  if (method_of(call.verb) == "POST" && !lock.try_lock()) {
     return {.result = Result::busy, .message = "it is being stopped or started by another call"};
   }
   return call_seat(backend_, audit_, plant_.controllers[call.subject], call);

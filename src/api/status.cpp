@@ -36,6 +36,7 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
                           .primary = owner.host,
                           .epoch = seat.epoch,
                           .cycle = seat.cycle,
+                          .forces = seat.forces,
                           .fault = owner.seat->fault,
                           .silent_couplers = owner.seat->silent_couplers};
   if (seat.standby < controller.seats.size()) status.standby = controller.seats[seat.standby];

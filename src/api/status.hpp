@@ -43,6 +43,7 @@ struct ControllerStatus {
   std::optional<std::uint32_t> standby;
   wire::Epoch epoch{};
   wire::Cycle cycle = 0;
+  std::uint8_t forces = 0;
   std::string fault;
   std::vector<std::string> silent_couplers;
 };

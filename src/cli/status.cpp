@@ -51,6 +51,7 @@ void print_controllers(const plant::Plant& plant, const api::PlantStatus& status
       notes.push_back(silent.size() == 1 ? fmt::format("coupler {} is silent", silent.front())
                                          : fmt::format("{} couplers are silent", silent.size()));
     }
+    if (now.forces > 0) notes.push_back(fmt::format("{} forced", now.forces));
     if (!now.fault.empty()) notes.push_back(now.fault);
     rows.push_back({controller.name, controller.line, format_duration(controller.period),
                     std::string(name_of(now.state)), host_name(now.primary), host_name(now.standby),

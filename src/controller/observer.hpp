@@ -17,6 +17,8 @@ struct ScanInput {
   ByteView inputs;
   /// Each a run of wire::Patch. They were applied next, in order.
   std::span<const ByteView> writes;
+  /// A run of Force. They were applied next, and again at the end of the scan.
+  ByteView forces;
   /// Then the program ran, unless it is faulted or stopped. A run that faults is undone, and is
   /// reported as not having run.
   bool ran = true;

@@ -9,7 +9,7 @@
 namespace vplc::controller {
 
 /// A stored state is this many bytes of the runtime's own, then the program's image.
-inline constexpr std::uint32_t kLedgerBytes = 5120;
+inline constexpr std::uint32_t kLedgerBytes = 7168;
 
 /// Describes a stored state.
 struct Checkpoint {

@@ -2,6 +2,7 @@
 // at the latest, and does not touch the request afterwards.
 #pragma once
 
+#include "controller/force.hpp"
 #include "controller/spec.hpp"
 
 namespace vplc::controller {
@@ -55,6 +56,11 @@ class Request {
   std::uint64_t id = 0;
   /// Write: `run` also clears a fault.
   RunCommand command = RunCommand::none;
+  /// Write: what to do with `force_entry`.
+  ForceCommand force_command = ForceCommand::none;
+  Force force_entry;
+  /// Read: gets as many of the forces as it has room for, and shrinks to their number.
+  std::vector<Force> forces;
 
   /// Restart: take an old state, or none, rather than wait for a silent host.
   bool force = false;
@@ -63,6 +69,8 @@ class Request {
   ScanId scan;
   /// Result: how many copies hold that scan.
   std::uint8_t copies = 0;
+  /// Result of a `force_command`: the table was full, or had no such force to release.
+  bool force_refused = false;
   /// Result of `restart`: the highest cycle that any coupler reports as applied.
   Cycle last_applied = 0;
   /// Result of `restart`: time since the restored state was saved.

@@ -38,6 +38,7 @@ struct SeatStatus {
   st::Fault fault;
   /// Couplers whose inputs are valid.
   std::uint64_t valid_couplers = 0;
+  std::uint8_t forces = 0;
 };
 
 /// Totals of one lane since it started.

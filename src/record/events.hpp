@@ -54,11 +54,12 @@ struct Scanned {
   ByteView inputs;
   /// Each write with its 32-bit length before it.
   ByteView writes;
+  ByteView forces;
 
   /// The fields before `writes`, which a lane holds in pieces.
   static void leading_fields(auto& m, auto& io) {
     io(m.scan, m.previous, m.time, m.ran, m.refreshed, m.valid, m.missed, m.due, m.began, m.ended,
-       m.sampled, m.inputs);
+       m.sampled, m.inputs, m.forces);
   }
   static void fields(auto& m, auto& io) {
     leading_fields(m, io);

@@ -27,13 +27,13 @@ void LaneRecorder::scanned(const controller::ScanInput& input) {
   const ByteView sampled(reinterpret_cast<const std::uint8_t*>(input.sampled.data()),
                          input.sampled.size_bytes());
   const ByteView inputs = without_final_zeros(input.inputs);
-  const Scanned event{input.scan,      input.previous, input.time,   input.ran,
-                      input.refreshed, input.valid,    input.missed, input.due,
-                      input.began,     input.ended,    sampled,      inputs};
+  const Scanned event{input.scan,  input.previous, input.time, input.ran,   input.refreshed,
+                      input.valid, input.missed,   input.due,  input.began, input.ended,
+                      sampled,     inputs,         {},         input.forces};
   std::size_t write_bytes = 0;
   for (const ByteView write : input.writes) write_bytes += sizeof(std::uint32_t) + write.size();
 
-  const std::size_t content = sampled.size() + inputs.size() + write_bytes;
+  const std::size_t content = sampled.size() + inputs.size() + input.forces.size() + write_bytes;
   write_batch(sink_, input.controller, content, [&](wire::Writer& writer) {
     writer(Scanned::kKind);
     Scanned::leading_fields(event, writer);

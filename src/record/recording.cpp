@@ -15,7 +15,7 @@ namespace vplc::record {
 namespace {
 
 constexpr std::string_view kEventsExtension = ".events";
-constexpr wire::Digest kFormat{0x3274'7665'636c'7076};  // "vplcevt2"
+constexpr wire::Digest kFormat{0x3374'7665'636c'7076};  // "vplcevt3"
 
 struct FileHeader {
   wire::Digest format;

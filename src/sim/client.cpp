@@ -8,11 +8,18 @@ namespace vplc::sim {
 namespace {
 
 using namespace std::chrono_literals;
+using controller::ForceCommand;
 using controller::Outcome;
 using controller::Request;
 
 Region region_of(const World& world, std::uint32_t controller, std::string_view tag) {
   return world.setup().programs[controller].program->find_tag(tag).region;
+}
+
+controller::Force force_on(Region region, std::uint32_t value) {
+  controller::Force force{.offset = region.offset, .size = static_cast<std::uint8_t>(region.size)};
+  std::memcpy(force.value.data(), &value, sizeof value);
+  return force;
 }
 
 void prepare_read(Request& request, Region region) {
@@ -41,7 +48,9 @@ Client::Client(World& world, std::uint32_t controller)
 
 void Client::begin() {
   if (stopping_) return;
-  operation_ = random_.chance(0.5) ? draw_write() : Operation{};
+  operation_ = random_.chance(0.5)   ? Operation{}
+               : random_.chance(0.2) ? draw_force()
+                                     : draw_write();
   // A deposed copy is only found out by a client that asks it.
   if (random_.chance(0.3)) seat_ = random_.below(described_.seats.size());
   attempt();
@@ -57,6 +66,17 @@ Client::Operation Client::draw_write() {
   return write;
 }
 
+Client::Operation Client::draw_force() {
+  // Not the first input, whose pulses are counted.
+  constexpr std::array kTags{"Inputs[1]", "Outputs[0]", "Recipe[0]"};
+  constexpr std::array kCommands{ForceCommand::set, ForceCommand::set, ForceCommand::release,
+                                 ForceCommand::release_all};
+  const Region region = region_of(world_, controller_, kTags[random_.below(kTags.size())]);
+  return {.id = random_.next() | 1,
+          .force_command = kCommands[random_.below(kCommands.size())],
+          .force = force_on(region, static_cast<std::uint32_t>(random_.next()))};
+}
+
 void Client::attempt() {
   if (!operation_) return;
   const std::uint64_t number = ++attempt_;
@@ -65,6 +85,8 @@ void Client::attempt() {
   const auto prepare = [this, &operation = *operation_](Request& request) {
     if (operation.id == 0) return prepare_read(request, digest_);
     prepare_write(request, operation.id, operation.patches);
+    request.force_command = operation.force_command;
+    request.force_entry = operation.force;
   };
   const auto answered = [this, number, released](Outcome outcome, const Request& request) {
     const bool done = outcome == Outcome::done;
@@ -91,7 +113,7 @@ void Client::retry() {
 void Client::complete(const Request& request) {
   ++attempt_;
   if (request.kind == Request::Kind::write) {
-    writes_.back().told.confirmed = request.scan;
+    if (!request.bytes.empty()) writes_.back().told.confirmed = request.scan;
     world_.auditor().confirmed(controller_, request.scan.cycle);
   }
   operation_.reset();
@@ -132,6 +154,22 @@ Outcome write_tag(World& world, std::uint32_t controller, std::string_view tag, 
     request.command = command;
   };
   return world.call(world.owner(controller).value_or(0), {controller, prepare, 1s});
+}
+
+bool force_tag(World& world, std::uint32_t controller, ForceCommand command, std::string_view tag,
+               std::uint32_t value) {
+  const auto prepare = [&](Request& request) {
+    prepare_write(request, world.random().next() | 1, {});
+    request.force_command = command;
+    request.force_entry = force_on(region_of(world, controller, tag), value);
+  };
+  bool refused = false;
+  const auto answered = [&](Outcome /*outcome*/, const Request& request) {
+    refused = request.force_refused;
+  };
+  return world.call(world.owner(controller).value_or(0), {controller, prepare, 1s, answered}) ==
+             Outcome::done &&
+         !refused;
 }
 
 }  // namespace vplc::sim

@@ -1,5 +1,5 @@
-// Reads and writes one controller of a small plant without pause. It tries the seats in turn, and
-// repeats a write with the same id until it is confirmed.
+// Reads, writes and forces one controller of a small plant without pause. It tries the seats in
+// turn, and repeats a write with the same id until it is confirmed.
 #pragma once
 
 #include "sim/world.hpp"
@@ -23,6 +23,8 @@ class Client {
     /// 0 for a read.
     std::uint64_t id = 0;
     Bytes patches;
+    controller::ForceCommand force_command{};
+    controller::Force force;
   };
 
   struct Write {
@@ -32,6 +34,7 @@ class Client {
 
   void begin();
   Operation draw_write();
+  Operation draw_force();
   void attempt();
   void retry();
   void complete(const controller::Request& request);
@@ -55,5 +58,8 @@ class Client {
 std::optional<std::uint32_t> read_tag(World& world, std::uint32_t controller, std::string_view tag);
 controller::Outcome write_tag(World& world, std::uint32_t controller, std::string_view tag,
                               std::uint32_t value, controller::RunCommand command = {});
+/// True if it was confirmed and not refused.
+bool force_tag(World& world, std::uint32_t controller, controller::ForceCommand command,
+               std::string_view tag, std::uint32_t value = 0);
 
 }  // namespace vplc::sim

@@ -40,6 +40,11 @@ void CountCheck::written(ByteView image) {
 
 void CountCheck::scanned(const record::Scanned& scan, ByteView image, const InputCheck& inputs) {
   const std::int64_t before = std::exchange(produced_, produced_in(image));
+  if (!scan.forces.empty()) {
+    // A force may hold the count, or the machine's counter.
+    offset_.reset();
+    return;
+  }
   if (produced_ < before) {
     case_.found(Violation::lost_count, "Produced fell from {} to {} in {}", before, produced_,
                 describe(scan.scan));

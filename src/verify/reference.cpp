@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/bits.hpp"
+#include "controller/force.hpp"
 #include "record/same_bytes.hpp"
 #include "wire/patch.hpp"
 
@@ -56,7 +57,8 @@ void Reference::scanned(const record::Scanned& scan, ByteView event, std::uint32
   kept->host = host;
   kept->event.assign(event.begin(), event.end());
   kept->scan = scan;
-  for (ByteView* view : {&kept->scan.sampled, &kept->scan.inputs, &kept->scan.writes}) {
+  for (ByteView* view :
+       {&kept->scan.sampled, &kept->scan.inputs, &kept->scan.writes, &kept->scan.forces}) {
     *view = ByteView(kept->event).subspan(view->data() - event.data(), view->size());
   }
 }
@@ -240,12 +242,14 @@ void Reference::run_scan(const Reported& reported) {
     clients_.entered(patches, scan.scan.cycle);
     counts_.written(image_);
   }
+  controller::apply_forces(scan.forces, image_, [](Region) {});
   const st::Fault fault =
       scan.ran ? program_.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
   if (fault) {
     case_.found(Violation::wrong_output, "{} ran through, but the reference faults: {}",
                 describe(scan.scan), program_.describe(fault));
   }
+  controller::apply_forces(scan.forces, image_, [](Region) {});
   head_ = scan.scan;
   counts_.scanned(scan, image_, inputs_);
   clients_.scanned(head_, image_);

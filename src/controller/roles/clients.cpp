@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/state/force_table.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::controller {
@@ -33,11 +34,15 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
   for (const Entry& entry : entries()) {
-    const Request& request = *entry.request;
+    Request& request = *entry.request;
     if (entry.stage != Stage::waiting || request.kind != Request::Kind::write) continue;
     // Counting a retry too makes every copy save this scan at once.
     image.set(ledger.write_count, ledger.write_count + 1);
     if (std::ranges::find(ledger.writes, request.id) != ledger.writes.end()) continue;
+    if (request.force_command != ForceCommand::none) {
+      request.force_refused = !change_forces(image, request.force_command, request.force_entry);
+      if (request.force_refused) continue;
+    }
     image.set(ledger.writes[ledger.write_count % ledger.writes.size()], request.id);
     wire::apply_patches(request.bytes, image.program(), [&](Region region) { image.mark(region); });
     applied_[applied++] = request.bytes;
@@ -66,6 +71,8 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
     request.copies = copies;
     std::ranges::copy(image.program().subspan(request.region.offset, request.region.size),
                       request.bytes.begin());
+    request.forces.resize(std::min<std::size_t>(request.forces.size(), image.ledger().force_count));
+    std::copy_n(image.ledger().forces.begin(), request.forces.size(), request.forces.begin());
     return Outcome::done;
   });
 }

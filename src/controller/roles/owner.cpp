@@ -257,6 +257,7 @@ void Owner::describe(SeatStatus& status) const {
   const bool in_sync = standby != nullptr && standby->confirmed();
   status.role = Role::owner;
   status.fault = ledger.fault();
+  status.forces = ledger.force_count;
   if (in_sync) status.standby = standby->peer().seat;
   for (std::size_t coupler = 0; coupler < copy_.context.spec.io.couplers.size(); ++coupler) {
     if (ledger.valid_for[coupler] > 0) status.valid_couplers |= bit(coupler);

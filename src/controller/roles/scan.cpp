@@ -1,5 +1,7 @@
 #include "controller/roles/scan.hpp"
 
+#include "controller/state/force_table.hpp"
+
 namespace vplc::controller {
 namespace {
 
@@ -15,6 +17,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   input.refreshed = taken.refreshed;
   input.valid = taken.valid;
   input.writes = clients.apply_writes(image);
+  input.forces = force_bytes(ledger);
   input.ran = !ledger.halted();
 }
 
@@ -65,6 +68,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     input.inputs = {copy.record_buffer.data(), inputs.size()};
   }
 
+  hold_forces(image);
   const st::Fault fault =
       input.ran ? program.scan(image.program().data(), input.time, image.program_marks())
                 : st::Fault{};
@@ -78,6 +82,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     input.ran = false;
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
+  hold_forces(image);
   input.ended = context.now();
   update_allowance(copy, input.ended - now);
   if (context.services.observer != nullptr) context.services.observer->scanned(input);

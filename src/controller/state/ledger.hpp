@@ -26,7 +26,7 @@ struct Ledger {
   std::uint8_t stopped = 0;
   /// This scan ends the run.
   std::uint8_t final = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t force_count = 0;
   /// For each segment, the newest sample used, and the clock that it was read from.
   std::array<Instant, kMaxCouplersPerController> sampled{};
   std::array<Life, kMaxCouplersPerController> clocks{};
@@ -36,7 +36,12 @@ struct Ledger {
   std::array<Strikes, kMaxSeats> strikes{};
   /// Ids of the latest writes, as a ring.
   std::array<std::uint64_t, kRememberedWrites> writes{};
+  /// The first `force_count` are in effect.
+  std::array<Force, kMaxForces> forces{};
 
+  [[nodiscard]] std::span<const Force> active_forces() const {
+    return {forces.data(), force_count};
+  }
   [[nodiscard]] st::Fault fault() const { return {fault_kind, fault_site}; }
   [[nodiscard]] bool halted() const { return fault() || stopped != 0 || final != 0; }
 };

@@ -1,0 +1,47 @@
+#include "api/forces.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "st/types/type.hpp"
+
+namespace vplc::api {
+
+using controller::Force;
+
+Force force_on(const st::Tag& tag) {
+  const auto refuse = [&](std::string_view why) {
+    throw InputError(fmt::format("{} cannot be forced: {}", tag.name, why));
+  };
+  Force force{.offset = tag.region.offset, .size = static_cast<std::uint8_t>(tag.region.size)};
+  if (tag.constant || tag.type->is(st::Kind::pointer)) refuse("it is a constant or a reference");
+  if (!tag.type->is_scalar()) {
+    refuse(fmt::format("it is {}, and a force holds one number, bit, time or enumeration",
+                       tag.type_name));
+  }
+  if (tag.name.size() > force.name.size()) {
+    refuse(fmt::format("its name is longer than {} characters", force.name.size()));
+  }
+  std::ranges::copy(tag.name, force.name.begin());
+  if (tag.bit) force.mask = static_cast<std::uint8_t>(1U << *tag.bit);
+  return force;
+}
+
+Force force_on(const st::Program& program, const st::Tag& tag, std::string_view value) {
+  Force force = force_on(tag);
+  const Bytes bytes = program.parse(tag, value);
+  std::memcpy(force.value.data(), bytes.data(), force.size);
+  force.value[0] = static_cast<std::uint8_t>(force.value[0] << tag.bit.value_or(0));
+  return force;
+}
+
+void add_force(const st::Program& program, const Force& force, Reply& reply) {
+  const st::Tag tag =
+      program.find_tag({force.name.data(), strnlen(force.name.data(), force.name.size())});
+  reply.tags.push_back({tag.name, tag.type_name, tag.retained, tag.writable});
+  reply.values.push_back(program.format(tag, force.value));
+}
+
+}  // namespace vplc::api
