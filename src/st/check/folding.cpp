@@ -75,6 +75,8 @@ std::optional<Constant> fold(std::string_view name, const Type& type,
 
 Expression make_node(Op op, const Type& type, Position position, std::vector<Expression> operands) {
   Expression node{op, &type, position, std::move(operands)};
+  constexpr std::uint32_t kCallSize = 15;  // The C compiler may inline it.
+  if (op == Op::call) node.size = kCallSize;
   for (const Expression& operand : node.operands) {
     node.size += operand.size;
     node.depth = std::max(node.depth, operand.depth + 1);
