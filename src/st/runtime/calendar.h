@@ -36,7 +36,8 @@ static inline i64 make_date(context* c, u32 site, u64 year, u64 month, u64 day) 
   return days * DAY;
 }
 
-static inline i64 make_clock(context* c, u32 site, u64 hour, u64 minute, u64 second, u64 millisecond) {
+static inline i64 make_clock(context* c, u32 site, u64 hour, u64 minute, u64 second,
+                             u64 millisecond) {
   REQUIRE(hour < 24 && minute < 60 && second < 60 && millisecond < 1000, FAULT_RANGE, site);
   return ((hour * 60 + minute) * 60 + second) * SECOND + millisecond * MILLISECOND;
 }

@@ -2,11 +2,17 @@
 
 // A value beyond an integer type gives its nearest limit, and not-a-number gives 0.
 
-#define SATURATE(T, a, inside) ({ f64 r_ = (a); \
-  (T)(__builtin_expect(r_ > (f64)LOWEST(T) && r_ < (f64)HIGHEST(T), 1) ? (T)(inside) \
-      : r_ > 0 ? HIGHEST(T) : r_ < 0 ? LOWEST(T) : 0); })
+#define SATURATE(T, a, inside)                                                         \
+  ({                                                                                   \
+    f64 r_ = (a);                                                                      \
+    (T)(__builtin_expect(r_ > (f64)LOWEST(T) && r_ < (f64)HIGHEST(T), 1) ? (T)(inside) \
+        : r_ > 0                                                         ? HIGHEST(T)  \
+        : r_ < 0                                                         ? LOWEST(T)   \
+                                                                         : 0);                                                                 \
+  })
 #define TRUNC(T, a) SATURATE(T, a, r_)
-#define ROUND(T, a) SATURATE(T, a, HIGHEST(T) == ~0ULL && r_ >= 0x1p62 ? (T)r_ : (T)__builtin_llrint(r_))
+#define ROUND(T, a) \
+  SATURATE(T, a, HIGHEST(T) == ~0ULL && r_ >= 0x1p62 ? (T)r_ : (T)__builtin_llrint(r_))
 #define IS_VALID(T, a) ((T)__builtin_isfinite(a))
 #define FABS(T, a) ((T)__builtin_fabs(a))
 #define SQRT(T, a) ((T)__builtin_sqrt(a))
@@ -15,7 +21,6 @@
 #define ACOS(T, a) ((T)c->services->acos(a))
 #define ATAN(T, a) ((T)c->services->atan(a))
 #define ATAN2(T, y, x) ((T)c->services->atan2(y, x))
-
 
 // The host's routines keep every digit of an LREAL, which makes them slow. For a REAL, a short
 // series in double precision is right to 12 digits, and is then rounded to 7.
@@ -39,8 +44,9 @@ static inline double short_exp(context* c, double x) {
   const real_bits twos = {x * (1 / LN_2) + ROUNDER};
   const double r = x - (twos.real - ROUNDER) * LN_2, r4 = (r * r) * (r * r);
   const real_bits scale = {.bits = (twos.bits + 1023) << 52};
-  return scale.real * (cubic(r, 1, 1, 1. / 2, 1. / 6) + r4 * cubic(r, 1. / 24, 1. / 120, 1. / 720, 1. / 5040) +
-                       r4 * r4 * cubic(r, 1. / 40320, 1. / 362880, 1. / 3628800, 1. / 39916800));
+  return scale.real *
+         (cubic(r, 1, 1, 1. / 2, 1. / 6) + r4 * cubic(r, 1. / 24, 1. / 120, 1. / 720, 1. / 5040) +
+          r4 * r4 * cubic(r, 1. / 40320, 1. / 362880, 1. / 3628800, 1. / 39916800));
 }
 
 static inline double short_ln(context* c, double x) {
@@ -49,20 +55,24 @@ static inline double short_ln(context* c, double x) {
   const i64 twos = (i64)(rest.bits - 0x3FE6A09E667F3BCD) >> 52;  // Leaves 0.71 to 1.41.
   rest.bits -= (u64)twos << 52;
   const double s = (rest.real - 1) / (rest.real + 1), z = s * s, z4 = (z * z) * (z * z);
-  return twos * LN_2 + s * (cubic(z, 2, 2. / 3, 2. / 5, 2. / 7) + z4 * cubic(z, 2. / 9, 2. / 11, 2. / 13, 2. / 15));
+  return twos * LN_2 + s * (cubic(z, 2, 2. / 3, 2. / 5, 2. / 7) +
+                            z4 * cubic(z, 2. / 9, 2. / 11, 2. / 13, 2. / 15));
 }
 
 // The sine of x plus so many quarter turns.
 static inline double short_sin(context* c, double x, int quarters) {
-  if (!(__builtin_fabs(x) < 1e5 && x != 0)) return quarters ? c->services->cos(x) : c->services->sin(x);
+  if (!(__builtin_fabs(x) < 1e5 && x != 0))
+    return quarters ? c->services->cos(x) : c->services->sin(x);
   const real_bits turns = {x * 0x1.45f306dc9c883p-1 + ROUNDER};
   // A quarter turn is in two parts, of which the first multiplies exactly.
   const double n = turns.real - ROUNDER, r = (x - n * 0x1.921fb544p0) - n * 0x1.0b4611a626331p-34;
   const double z = r * r, z4 = (z * z) * (z * z);
   const u64 quadrant = turns.bits + quarters;
-  const double y = quadrant & 1
-      ? cubic(z, 1, -1. / 2, 1. / 24, -1. / 720) + z4 * cubic(z, 1. / 40320, -1. / 3628800, 1. / 479001600, -1. / 87178291200)
-      : r * (cubic(z, 1, -1. / 6, 1. / 120, -1. / 5040) + z4 * cubic(z, 1. / 362880, -1. / 39916800, 1. / 6227020800, 0));
+  const double y =
+      quadrant & 1 ? cubic(z, 1, -1. / 2, 1. / 24, -1. / 720) +
+                         z4 * cubic(z, 1. / 40320, -1. / 3628800, 1. / 479001600, -1. / 87178291200)
+                   : r * (cubic(z, 1, -1. / 6, 1. / 120, -1. / 5040) +
+                          z4 * cubic(z, 1. / 362880, -1. / 39916800, 1. / 6227020800, 0));
   return quadrant & 2 ? -y : y;
 }
 
@@ -75,9 +85,29 @@ INLINE double power(context* c, double base, double exponent, int single) {
   return c->services->pow(base, exponent);
 }
 
-#define SIN(T, a) ({ f64 x_ = (a); (T)(sizeof(T) == 4 ? short_sin(c, x_, 0) : c->services->sin(x_)); })
-#define COS(T, a) ({ f64 x_ = (a); (T)(sizeof(T) == 4 ? short_sin(c, x_, 1) : c->services->cos(x_)); })
-#define LN(T, a) ({ f64 x_ = (a); (T)(sizeof(T) == 4 ? short_ln(c, x_) : c->services->ln(x_)); })
-#define LOG(T, a) ({ f64 x_ = (a); (T)(sizeof(T) == 4 ? short_ln(c, x_) * 0x1.bcb7b1526e50ep-2 : c->services->log(x_)); })
-#define EXP(T, a) ({ f64 x_ = (a); (T)(sizeof(T) == 4 ? short_exp(c, x_) : c->services->exp(x_)); })
+#define SIN(T, a)                                                     \
+  ({                                                                  \
+    f64 x_ = (a);                                                     \
+    (T)(sizeof(T) == 4 ? short_sin(c, x_, 0) : c->services->sin(x_)); \
+  })
+#define COS(T, a)                                                     \
+  ({                                                                  \
+    f64 x_ = (a);                                                     \
+    (T)(sizeof(T) == 4 ? short_sin(c, x_, 1) : c->services->cos(x_)); \
+  })
+#define LN(T, a)                                                 \
+  ({                                                             \
+    f64 x_ = (a);                                                \
+    (T)(sizeof(T) == 4 ? short_ln(c, x_) : c->services->ln(x_)); \
+  })
+#define LOG(T, a)                                                                        \
+  ({                                                                                     \
+    f64 x_ = (a);                                                                        \
+    (T)(sizeof(T) == 4 ? short_ln(c, x_) * 0x1.bcb7b1526e50ep-2 : c->services->log(x_)); \
+  })
+#define EXP(T, a)                                                  \
+  ({                                                               \
+    f64 x_ = (a);                                                  \
+    (T)(sizeof(T) == 4 ? short_exp(c, x_) : c->services->exp(x_)); \
+  })
 #define EXPT(T, a, b) ((T)power(c, a, b, sizeof(T) == 4))

@@ -55,7 +55,8 @@ INLINE text join(text room, const text* parts, int count) {
 }
 
 static inline text splice(text room, text whole, text insert, i64 first, i64 removed) {
-  const text parts[] = {slice(whole, 0, first), insert, slice(whole, first + MAX(i64, removed, 0), whole.length)};
+  const text parts[] = {slice(whole, 0, first), insert,
+                        slice(whole, first + MAX(i64, removed, 0), whole.length)};
   return join(room, parts, 3);
 }
 
@@ -63,7 +64,8 @@ static inline int find(text whole, text wanted) {
   if (wanted.length == 0) return 0;
   for (int at = 0; at + wanted.length <= whole.length; ++at) {
     if (character(whole, at) == character(wanted, 0) &&
-        __builtin_memcmp(whole.start + at * whole.width, wanted.start, wanted.length * wanted.width) == 0) {
+        __builtin_memcmp(whole.start + at * whole.width, wanted.start,
+                         wanted.length * wanted.width) == 0) {
       return at + 1;
     }
   }
@@ -83,15 +85,35 @@ INLINE int order(text left, text right) {
 #define LEN(T, a) ((T)(a).length)
 #define FIND(T, a, b) ((T)find(a, b))
 #define LEFT(T, a, n) slice(a, 0, COUNT(n))
-#define RIGHT(T, a, n) ({ text s_ = (a); slice(s_, s_.length - COUNT(n), s_.length); })
-#define MID(T, a, n, p) ({ i64 p_ = COUNT(p) - 1; slice(a, p_, p_ + COUNT(n)); })
-#define CONCAT(T, room, ...) ({ const text parts_[] = {__VA_ARGS__}; join(room, parts_, sizeof parts_ / sizeof(text)); })
+#define RIGHT(T, a, n)                          \
+  ({                                            \
+    text s_ = (a);                              \
+    slice(s_, s_.length - COUNT(n), s_.length); \
+  })
+#define MID(T, a, n, p)          \
+  ({                             \
+    i64 p_ = COUNT(p) - 1;       \
+    slice(a, p_, p_ + COUNT(n)); \
+  })
+#define CONCAT(T, room, ...)                          \
+  ({                                                  \
+    const text parts_[] = {__VA_ARGS__};              \
+    join(room, parts_, sizeof parts_ / sizeof(text)); \
+  })
 #define INSERT(T, room, a, b, p) splice(room, a, b, COUNT(p), 0)
 #define DELETE(T, room, a, n, p) splice(room, a, view("", 0, 1), COUNT(p) - 1, COUNT(n))
 #define REPLACE(T, room, a, b, n, p) splice(room, a, b, COUNT(p) - 1, COUNT(n))
 #define TEXT_ORDER(T, a, b) order(a, b)
-#define TEXT_MIN(T, a, b) ({ text x_ = (a), y_ = (b); order(y_, x_) < 0 ? y_ : x_; })
-#define TEXT_MAX(T, a, b) ({ text x_ = (a), y_ = (b); order(y_, x_) > 0 ? y_ : x_; })
+#define TEXT_MIN(T, a, b)        \
+  ({                             \
+    text x_ = (a), y_ = (b);     \
+    order(y_, x_) < 0 ? y_ : x_; \
+  })
+#define TEXT_MAX(T, a, b)        \
+  ({                             \
+    text x_ = (a), y_ = (b);     \
+    order(y_, x_) > 0 ? y_ : x_; \
+  })
 
 // Conversions.
 
@@ -125,7 +147,9 @@ static inline u64 text_integer(text from) {
   u64 value = 0;
   for (u32 base = 10; at < from.length; ++at) {
     const u32 code = from.start[at];
-    const u32 digit = code - '0' < 10 ? code - '0' : (code | 32) >= 'a' ? (code | 32) - 'a' + 10 : 16;
+    const u32 digit = code - '0' < 10      ? code - '0'
+                      : (code | 32) >= 'a' ? (code | 32) - 'a' + 10
+                                           : 16;
     if (code == '#' && (value == 2 || value == 8 || value == 16)) {
       base = value;
       value = 0;
@@ -139,19 +163,49 @@ static inline u64 text_integer(text from) {
 }
 
 static inline int text_bool(text from) {
-  return (from.length == 4 && (*(u32*)from.start | 0x20202020) == *(u32*)"true") || text_integer(from) != 0;
+  return (from.length == 4 && (*(u32*)from.start | 0x20202020) == *(u32*)"true") ||
+         text_integer(from) != 0;
 }
 
 #define RECODE(T, room, a) recode(room, a)
-#define CHARACTER_TEXT(T, room, a) ({ text r_ = (room); u32 c_ = (a); set_character(r_, 0, c_); slice(r_, 0, c_ != 0); })
-#define FIRST_CHARACTER(T, a) ({ text s_ = (a); (T)(s_.length > 0 ? character(s_, 0) : 0); })
+#define CHARACTER_TEXT(T, room, a) \
+  ({                               \
+    text r_ = (room);              \
+    u32 c_ = (a);                  \
+    set_character(r_, 0, c_);      \
+    slice(r_, 0, c_ != 0);         \
+  })
+#define FIRST_CHARACTER(T, a)                  \
+  ({                                           \
+    text s_ = (a);                             \
+    (T)(s_.length > 0 ? character(s_, 0) : 0); \
+  })
 #define BOOL_TEXT(T, room, a) ((a) ? view("TRUE", 4, 1) : view("FALSE", 5, 1))
-#define INTEGER_TEXT(T, room, a) ({ __auto_type v_ = (a); integer_text(room, v_, v_ < 0); })
-#define REAL_TEXT(T, room, a) ({ text r_ = (room); __auto_type v_ = (a); \
-  view(r_.start, c->services->write_real((char*)r_.start, v_, sizeof v_ == 4), 1); })
-#define TIME_TEXT(T, room, a, kind, long_form) ({ text r_ = (room); \
-  view(r_.start, c->services->write_time((char*)r_.start, a, kind, long_form), 1); })
+#define INTEGER_TEXT(T, room, a)    \
+  ({                                \
+    __auto_type v_ = (a);           \
+    integer_text(room, v_, v_ < 0); \
+  })
+#define REAL_TEXT(T, room, a)                                                        \
+  ({                                                                                 \
+    text r_ = (room);                                                                \
+    __auto_type v_ = (a);                                                            \
+    view(r_.start, c->services->write_real((char*)r_.start, v_, sizeof v_ == 4), 1); \
+  })
+#define TIME_TEXT(T, room, a, kind, long_form)                                       \
+  ({                                                                                 \
+    text r_ = (room);                                                                \
+    view(r_.start, c->services->write_time((char*)r_.start, a, kind, long_form), 1); \
+  })
 #define TEXT_BOOL(T, a) ((T)text_bool(a))
 #define TEXT_INTEGER(T, a) ((T)text_integer(a))
-#define TEXT_REAL(T, a) ({ text s_ = (a); (T)c->services->read_real((char*)s_.start, s_.length, sizeof(T) == 4); })
-#define TEXT_TIME(T, a, kind) ({ text s_ = (a); (T)c->services->read_time((char*)s_.start, s_.length, kind); })
+#define TEXT_REAL(T, a)                                                     \
+  ({                                                                        \
+    text s_ = (a);                                                          \
+    (T) c->services->read_real((char*)s_.start, s_.length, sizeof(T) == 4); \
+  })
+#define TEXT_TIME(T, a, kind)                                     \
+  ({                                                              \
+    text s_ = (a);                                                \
+    (T) c->services->read_time((char*)s_.start, s_.length, kind); \
+  })
