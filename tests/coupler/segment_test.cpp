@@ -42,14 +42,16 @@ class OneCoupler : public testing::Test, Terminals {
                                entries});
   }
 
-  wire::Receipt deliver(const wire::Frame& frame) {
+  /// The message arrived `waited` before the segment gets to it.
+  template <typename Message = wire::Frame>
+  wire::Receipt deliver(const Message& message) {
     wire::Datagram datagram{};
     wire::Writer writer(datagram.payload_room());
-    wire::write_parcel(writer, wiring.controller, frame);
+    wire::write_parcel(writer, wiring.controller, message);
     envelope_.advance();
     wire::seal(datagram, writer.written().size(), envelope_, wiring.key);
     now += 1us;
-    return segment.receive(wiring, datagram.bytes(), now, now, *this, replies);
+    return segment.receive(wiring, datagram.bytes(), now - waited, now, *this, replies);
   }
 
   void wait(Duration duration) { segment.check_watchdogs(wiring, now += duration, *this); }
@@ -60,6 +62,7 @@ class OneCoupler : public testing::Test, Terminals {
   Segment segment{wiring, 1};
   Replies replies;
   Instant now{1s};
+  Duration waited{};
   Instant sampled;
   wire::Life life = 0;
   std::uint8_t status = 0;
@@ -167,6 +170,71 @@ TEST_F(OneCoupler, ShowsEachLatchedEdgeUntilAReleasedScanHasUsedIt) {
     release(cycle);
   }
   EXPECT_THAT(levels, ElementsAre(1, 0, 1, 0, 0));
+}
+
+TEST_F(OneCoupler, AppliesAFrameThatWaitedOverTwoPeriodsButDoesNotAnswerIt) {
+  wait(5ms);
+  waited = 2 * wiring.period;
+  release(1);
+  EXPECT_EQ(replies.count, 2);
+  waited += 1ns;
+  EXPECT_EQ(release(2), wire::Receipt::accepted);
+  EXPECT_EQ(replies.count, 0);
+  EXPECT_THAT(applied, ElementsAre(1, 2));
+
+  // It was never answered, so its repeat has crossed nothing.
+  waited = 1ms;
+  release(2);
+  EXPECT_EQ(replies.count, 2);
+}
+
+TEST_F(OneCoupler, AnswersARepeatOnlyIfItArrivedAfterTheAnswerLeft) {
+  release(1);
+  waited = 2us;
+  EXPECT_EQ(release(1), wire::Receipt::accepted);
+  EXPECT_EQ(replies.count, 0);
+  waited = 0us;
+  release(1);
+  EXPECT_EQ(replies.count, 2);
+  EXPECT_THAT(applied, ElementsAre(1));
+}
+
+TEST_F(OneCoupler, AnswersAnotherCycleAskerOrListenerThoughItCrossedAnAnswer) {
+  waited = 100us;
+  wire::Frame frame{.scan = {kEpoch, 1}, .owner = kOwner};
+  deliver(frame);
+  EXPECT_EQ(replies.count, 1);
+  frame.owner = {3, 1};
+  deliver(frame);
+  EXPECT_EQ(replies.count, 1);
+  frame.listener = kListener;
+  deliver(frame);
+  EXPECT_EQ(replies.count, 2);
+  deliver(frame);
+  EXPECT_EQ(replies.count, 0);
+}
+
+TEST_F(OneCoupler, VotesOnceOnARoundOfAClaimAndAgainOnTheNext) {
+  waited = 100us;
+  wire::Claim claim{.epoch = kEpoch, .ticket = 1, .claimant = kListener};
+  deliver(claim);
+  EXPECT_EQ(replies.count, 2);
+  deliver(claim);
+  EXPECT_EQ(replies.count, 0);
+  claim.step = wire::Step::commit;
+  claim.ticket = 2;
+  deliver(claim);
+  EXPECT_EQ(replies.count, 2);
+}
+
+TEST_F(OneCoupler, PromisesNothingToAClaimThatWaitedOverTwoPeriods) {
+  wait(5ms);
+  waited = 2 * wiring.period + 1ns;
+  deliver(wire::Claim{.epoch = wire::Epoch{16}, .ticket = 1, .claimant = kListener});
+  EXPECT_EQ(replies.count, 0);
+  waited = 0us;
+  release(1);
+  EXPECT_THAT(applied, ElementsAre(1));
 }
 
 }  // namespace

@@ -40,12 +40,23 @@ TEST(CpuPlan, NoPairSpinsOnOneCpuAndNothingElseRunsWhereAThreadSpins) {
       EXPECT_FALSE(cpus.empty());
       for (const std::uint32_t cpu : cpus) EXPECT_TRUE(others.insert(cpu).second);
     }
+    ASSERT_GE(plan.polled_classes, 1U);
+    std::map<std::uint32_t, std::size_t> spinning_class;
+    for (const os::CpuList& cpus : plan.hosts) {
+      ASSERT_GT(cpus.size(), plant::kPeriodClasses);
+      for (std::size_t i = 0; i < cpus.size(); ++i) {
+        if (i < plan.polled_classes) {
+          EXPECT_FALSE(others.contains(cpus[i]));
+          EXPECT_EQ(spinning_class.try_emplace(cpus[i], i).first->second, i);
+        } else {
+          EXPECT_THAT(plan.spare, testing::Contains(cpus[i]));
+        }
+      }
+    }
     for (const plant::Controller& controller : plant.controllers) {
-      const os::CpuList& primary = plan.hosts[controller.seats[0]];
-      ASSERT_GE(plan.polled_classes, 1U);
       for (std::uint32_t lane = 0; lane < plan.polled_classes; ++lane) {
-        EXPECT_FALSE(others.contains(primary[lane]));
-        EXPECT_NE(primary[lane], plan.hosts[controller.seats[1]][lane]) << size << " CPUs";
+        EXPECT_NE(plan.hosts[controller.seats[0]][lane], plan.hosts[controller.seats[1]][lane])
+            << size << " CPUs";
       }
     }
   }

@@ -9,12 +9,17 @@ constexpr Instant kStart{1h};
 
 class RigTest : public testing::Test {
  protected:
-  std::vector<Seen> send(Draft& draft, std::size_t post, const std::vector<Seen>& couplers,
-                         wire::Cycle cycle, Instant time) {
+  void deliver(Draft& draft, std::size_t post, const std::vector<Seen>& couplers, wire::Cycle cycle,
+               Instant time) {
     const Address address = plant_.controllers[0].io.segments[post].address;
     const wire::Datagram frame = frame_for(address, couplers, cycle, time);
     EXPECT_EQ(draft.receive(0, post, frame.bytes(), time, time), wire::Receipt::accepted);
-    if (draft.replies().empty()) return {};  // A repeat that crossed its answer.
+  }
+  /// Delivers a frame that must be answered.
+  std::vector<Seen> send(Draft& draft, std::size_t post, const std::vector<Seen>& couplers,
+                         wire::Cycle cycle, Instant time) {
+    deliver(draft, post, couplers, cycle, time);
+    if (draft.replies().empty()) throw std::runtime_error("the frame got no answer");
     return read_answer(draft.replies().front().bytes());
   }
   std::vector<Seen> look(std::size_t post, Instant time = kStart) {
@@ -98,7 +103,8 @@ TEST_F(RigTest, RacingThreadsApplyEachCycleOnceAndInOrder) {
       threads.emplace_back([&] {
         for (wire::Cycle cycle = 1; cycle <= kCycles; ++cycle) {
           for (const std::size_t post : {0, 1}) {
-            send(draft, post, couplers.at(post), cycle, kStart + cycle * 1us);
+            // Another thread may have answered the same question already.
+            deliver(draft, post, couplers.at(post), cycle, kStart + cycle * 1us);
           }
         }
       });
