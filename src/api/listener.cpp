@@ -6,13 +6,13 @@
 #include <openssl/ssl.h>
 #include <poll.h>
 
-#include <csignal>
 #include <mutex>
 #include <thread>
 
 #include "api/limits.hpp"
 #include "base/error.hpp"
 #include "base/handle.hpp"
+#include "os/stop_signals.hpp"
 #include "os/udp_socket.hpp"
 #include "plant/certificate.hpp"
 #include "plant/keys.hpp"
@@ -149,10 +149,8 @@ class Listener::Workers {
   }
 
   void work() {
-    // The process's signals are for its main thread, and a closed peer is an error to return.
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    // With SIGPIPE blocked, a closed peer is an error to return.
+    os::block_all_signals();
     os::set_up_thread({.name = "api", .nice = kNice});
     while (!stopping_) {
       sockaddr_in peer{};

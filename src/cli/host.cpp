@@ -6,6 +6,7 @@
 #include "cli/command.hpp"
 #include "host/event_log.hpp"
 #include "host/threads.hpp"
+#include "os/stop_signals.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -25,19 +26,6 @@ std::string cpu_list;
 std::string fault_board;
 std::uint32_t polled_classes = 0;
 
-/// Threads inherit the mask, so call this before starting any.
-sigset_t block_stop_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  // A closed log or a file size limit must not end the process.
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
-  return signals;
-}
-
 /// Returns whether every copy was handed over or ended in time.
 bool shut_down(host::Host& host) {
   host.set_presence(controller::Presence::shutting_down);
@@ -56,7 +44,10 @@ int run() {
   const std::uint32_t index = plant.host_index(host_name);
   if (!data_folder.empty()) plant.hosts[index].data_folder = data_folder;
 
-  const sigset_t stop_signals = block_stop_signals();
+  const os::Descriptor stop = os::catch_stop_signals();
+  // A closed log or a file size limit must not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
   host::Host host(plant, index, options);
   // Only now, since lanes would inherit it and might not be allowed to undo it.
@@ -64,8 +55,7 @@ int run() {
   host::EventLog log(plant, index, host, stderr);
   const api::Server server(plant, index, api::backend_of(plant, host));
 
-  const timespec log_every = os::to_timespec(kLogEvery);
-  while (sigtimedwait(&stop_signals, nullptr, &log_every) < 0) log.update();
+  while (!os::asked_to_stop(stop, kLogEvery)) log.update();
   const bool vacated = shut_down(host);
   log.update();
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");

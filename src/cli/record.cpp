@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <poll.h>
 
 #include <numeric>
 
@@ -12,7 +11,7 @@
 namespace vplc::cli {
 namespace {
 
-constexpr int kLookEveryMs = 200;
+constexpr Duration kLookEvery = std::chrono::milliseconds(200);
 
 std::string plant_file;
 std::string ring_folder;
@@ -21,8 +20,7 @@ std::uint32_t megabytes = verify::MonitorOptions{}.keep_bytes >> 20;
 bool with_clients = false;
 
 void wait_for_stop(const os::Descriptor& stop, const verify::Monitor& monitor) {
-  pollfd signal{stop.get(), POLLIN};
-  while (poll(&signal, 1, kLookEveryMs) <= 0) {
+  while (!os::asked_to_stop(stop, kLookEvery)) {
     if (monitor.progress().full) throw std::runtime_error("the recording has reached its limit");
   }
 }

@@ -1,7 +1,6 @@
 #include "drill/supervisor.hpp"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -153,9 +152,8 @@ void Supervisor::start_host(std::uint32_t host) {
 
 bool Supervisor::wait_until(Instant deadline) {
   do {
-    pollfd asked{stop_.get(), POLLIN};
-    const timespec wait = os::to_timespec(std::clamp(deadline - os::now(), Duration{}, kLookEvery));
-    if (ppoll(&asked, 1, &wait, nullptr) > 0) return false;
+    if (os::asked_to_stop(stop_, std::clamp(deadline - os::now(), Duration{}, kLookEvery)))
+      return false;
     notice_deaths();
   } while (os::now() < deadline);
   return true;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <poll.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
 
+#include "os/clock.hpp"
 #include "os/descriptor.hpp"
 
 namespace vplc::os {
@@ -20,6 +22,20 @@ inline Descriptor catch_stop_signals() {
   if (hang_up.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);  // Unless under nohup.
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return Descriptor(checked(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
+}
+
+/// Whether the process has been asked to stop, after waiting up to that long for it.
+inline bool asked_to_stop(const Descriptor& stop, Duration wait) {
+  pollfd asked{stop.get(), POLLIN};
+  const timespec limit = to_timespec(wait);
+  return ppoll(&asked, 1, &limit, nullptr) > 0;
+}
+
+/// For a helper thread, since the process's signals are for its main thread.
+inline void block_all_signals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
 }  // namespace vplc::os

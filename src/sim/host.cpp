@@ -103,8 +103,8 @@ void Host::submit(Call call) {
 }
 
 bool Host::vacated() const {
-  return !up_ || std::ranges::all_of(
-                     workers_, [](const auto& entry) { return entry.second->vacated(); });
+  return !up_ ||
+         std::ranges::all_of(workers_, [](const auto& entry) { return entry.second->vacated(); });
 }
 
 controller::SeatStatus Host::status(std::uint32_t controller) const {

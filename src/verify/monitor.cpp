@@ -1,15 +1,13 @@
 #include "verify/monitor.hpp"
 
-#include <pthread.h>
-
 #include <algorithm>
-#include <csignal>
 #include <future>
 #include <numeric>
 #include <thread>
 #include <utility>
 
 #include "os/clock.hpp"
+#include "os/stop_signals.hpp"
 #include "os/thread.hpp"
 #include "verify/call_log.hpp"
 #include "verify/shard.hpp"
@@ -48,9 +46,7 @@ std::vector<std::size_t> share_out(const plant::Plant& plant, std::size_t shards
 }
 
 void prepare_thread(const os::ThreadSetup& setup) {
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  os::block_all_signals();
   // If the CPUs are refused the thread runs on any, which costs timing and never a wrong verdict.
   os::set_up_thread(setup);
 }

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
 #include "st/limits.hpp"

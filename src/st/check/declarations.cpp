@@ -1,6 +1,7 @@
 // Declares every name, and completes variables on demand.
 #include <utility>
 
+#include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
 #include "st/limits.hpp"

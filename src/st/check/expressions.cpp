@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
 

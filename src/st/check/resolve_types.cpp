@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
 #include "st/limits.hpp"

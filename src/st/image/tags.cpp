@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/syntax/parser.hpp"
 

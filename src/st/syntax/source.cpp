@@ -1,7 +1,6 @@
 #include "st/syntax/source.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/error.hpp"
 #include "st/limits.hpp"
@@ -34,20 +33,6 @@ std::string excerpt(const Source& source, Position position) {
   return fmt::format("  {}\n  {}^", shown, indent);
 }
 
-std::size_t edit_distance(std::string_view from, std::string_view to) {
-  std::vector<std::size_t> row(to.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char letter : from) {
-    std::size_t diagonal = row[0]++;
-    for (std::size_t i = 1; i < row.size(); ++i) {
-      const std::size_t replaced = diagonal + (letter == to[i - 1] ? 0 : 1);
-      diagonal = row[i];
-      row[i] = std::min({replaced, row[i] + 1, row[i - 1] + 1});
-    }
-  }
-  return row.back();
-}
-
 }  // namespace
 
 void Diagnostics::report(const CompileError& error) {
@@ -74,20 +59,6 @@ void Diagnostics::throw_if_any() {
 std::string upper(std::string_view text) {
   std::string result(text);
   for (char& letter : result) letter = upper(letter);
-  return result;
-}
-
-std::string suggestion(std::string_view wanted, const std::vector<std::string>& names) {
-  const std::string key = upper(wanted);
-  std::size_t best = std::min<std::size_t>((key.size() + 2) / 3, 3) + 1;
-  std::string result;
-  for (const std::string& name : names) {
-    const std::size_t distance = edit_distance(key, upper(name));
-    if (distance < best && distance < key.size()) {
-      best = distance;
-      result = fmt::format("; did you mean '{}'?", name);
-    }
-  }
   return result;
 }
 

@@ -92,9 +92,6 @@ inline char upper(char letter) {
   return letter >= 'a' && letter <= 'z' ? static_cast<char>(letter - 'a' + 'A') : letter;
 }
 
-/// "; did you mean 'X'?" for the nearest of `names`, or nothing if none is near.
-std::string suggestion(std::string_view wanted, const std::vector<std::string>& names);
-
 /// Whether this byte continues a UTF-8 character.
 inline bool is_continuation(char byte) {
   return (static_cast<unsigned char>(byte) & 0xC0U) == 0x80U;
