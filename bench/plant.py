@@ -13,7 +13,7 @@ BUILD = Path(__file__).resolve().parent.parent / "build"
 CONTROLLERS = {"2ms": 200, "10ms": 250, "100ms": 150}
 FLOOR = "floor"
 # What each variant adds to `vplc generate`.
-VARIANTS = {
+VARIANTS: dict[str, list[str]] = {
     "default": [],
     "no-standby": ["--standbys", "0"],
     "segment-1": ["--segment", "1"],

@@ -14,7 +14,7 @@ install_packages() {
   echo "Installing ${missing[*]}"
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
-    apt-get install -qq --no-install-recommends "${missing[@]}"
+    apt-get -o DPkg::Lock::Timeout=300 install -qq --no-install-recommends "${missing[@]}"
 }
 
 # How many compilers may run at once: one for each core, if each can have a gigabyte.
