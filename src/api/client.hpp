@@ -30,7 +30,7 @@ class Client {
                                                  Duration timeout = kStatusTimeout) const;
 
   [[nodiscard]] Reply tags(std::uint32_t controller, Duration timeout = kCallTimeout) const;
-  /// All values come from one scan, which can no longer be lost.
+  /// All values come from one scan, which survives the loss of a standby or its primary.
   [[nodiscard]] Reply read(std::uint32_t controller, const std::vector<std::string>& tags,
                            Duration timeout = kCallTimeout) const;
   /// Takes effect once, however often it is repeated with the same `id`.

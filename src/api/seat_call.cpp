@@ -76,9 +76,10 @@ std::string describe_restart(const controller::Request& request) {
   const wire::Cycle restored = request.scan.cycle;
   const std::string loss =
       request.last_applied > restored
-          ? fmt::format("Couplers had applied cycle {}, so what at least {} scans changed is lost.",
-                        request.last_applied, request.last_applied - restored)
-          : "No coupler reports a later cycle, but whatever later scans changed is lost.";
+          ? fmt::format(
+                "Couplers had applied cycle {}. The changes of every scan after {} are lost.",
+                request.last_applied, restored)
+          : "No coupler reports a later cycle. If there were later scans, their changes are lost.";
   return fmt::format("Restored cycle {}, saved {:.1f} s ago. {}", restored,
                      to_ms(request.age) / 1000, loss);
 }

@@ -115,8 +115,9 @@ void operate(const plant::Plant& plant, const plant::Controller& controller, std
   const std::optional<Outcome> outcome = call(
       plant, controller.field, {couplers, controller.id, static_cast<std::uint32_t>(position)});
   if (!outcome) {
-    throw std::runtime_error(
-        fmt::format("{} is not running on this machine, or belongs to another user", field));
+    throw std::runtime_error(fmt::format(
+        "{} is not running on this machine, belongs to another user, or did not answer in time",
+        field));
   }
   if (outcome->done == 0) {
     throw std::runtime_error(fmt::format("{} has no coupler of {}", field, controller.name));
