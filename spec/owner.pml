@@ -112,7 +112,7 @@ inline offer(c) {
   copy[c].epoch = choice
 }
 
-/* This covers both settings of `release`. With "primary" the standby steps in when it hears no
+/* This covers both settings of `release`. With "by_primary" the standby steps in when it hears no
  * answer, which may be at any time, and a frame that it holds back is the same as a lost one. */
 #define STANDBY_MAY_RELEASE(c) (!SEVERAL(copy[c].paired) || !KEEPS(owner_releases_for_two))
 #define STANDING(c, life) \

@@ -29,8 +29,11 @@ std::uint32_t polled_classes = 0;
 /// Returns whether every copy was handed over or ended in time.
 bool shut_down(host::Host& host) {
   host.set_presence(controller::Presence::shutting_down);
-  const Instant limit = os::now() + kLongestShutdown;
-  while (!host.vacated() && os::now() < limit) os::sleep_until(os::now() + 5ms);
+  // Counted in steps, so that a stall of this host does not use up the time for its handovers.
+  constexpr Duration kStep = 5ms;
+  for (Duration waited{}; !host.vacated() && waited < kLongestShutdown; waited += kStep) {
+    os::sleep_until(os::now() + kStep);
+  }
   return host.vacated();
 }
 

@@ -42,8 +42,10 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
     const auto frame = wire::decode<wire::Frame>(parcel.body);
     if (!frame || !take(wiring, *frame, arrived, terminals)) return wire::Receipt::malformed;
     const Question question{frame->scan.cycle, 0, frame->owner, frame->listener};
+    const bool is_news = question.cycle > last_question_.cycle;
     if (!will_answer(wiring, question, arrived, now)) return receipt;
     replies.answer = sample(wiring, frame->scan.cycle, now, terminals, replies.entries);
+    replies.answer.needed_repeat = frame->repeat && is_news;
     reply(wiring, frame->owner, replies.answer, replies);
     if (frame->listener.port != 0) reply(wiring, frame->listener, replies.answer, replies);
     return receipt;

@@ -31,10 +31,12 @@ struct Frame {
   CouplerMask named = 0;
   /// For each named coupler: its life, then its outputs.
   ByteView entries;
+  /// Sent because no answer came in time.
+  bool repeat = false;
 
   static void fields(auto& m, auto& io) {
-    io(m.epoch, m.scan, m.heir, m.degraded, m.halted, m.sampled, m.owner, m.listener, m.named,
-       m.entries);
+    io(m.epoch, m.scan, m.heir, m.degraded, m.halted, m.repeat, m.sampled, m.owner, m.listener,
+       m.named, m.entries);
   }
 };
 
@@ -54,10 +56,12 @@ struct Answer {
   CouplerMask present = 0;
   /// For each present coupler: its life, its status byte, then its inputs.
   ByteView entries;
+  /// This answers a repeat whose original had not arrived.
+  bool needed_repeat = false;
 
   static void fields(auto& m, auto& io) {
-    io(m.post, m.clock, m.sampled, m.asked, m.promised, m.committed, m.applied, m.present,
-       m.entries);
+    io(m.post, m.clock, m.sampled, m.asked, m.promised, m.committed, m.applied, m.needed_repeat,
+       m.present, m.entries);
   }
 };
 

@@ -104,6 +104,62 @@ TEST(Regression, ADuelOverManySegmentsEndsInTime) {
   }
 }
 
+TEST(Regression, AStandbyThatComesBackInTheMiddleOfAClaimCostsNoDeadline) {
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    Scenario plant({.hosts = 2, .couplers = 33, .clients = 0}, seed);
+    run_until_sent(plant, carrying(Kind::ack));
+    plant.world.cut(plant.world.around(bit(1)), plant.periods(1.3) + 3us * seed);
+    plant.run_periods(5);
+  }
+}
+
+TEST(Regression, APrimaryThatLosesTheFieldInAChangeoverUsesNoOldInputs) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Scenario plant(
+        {.link_bits_per_second = 1'000'000'000, .latency = 40us, .clients = 0, .large = true},
+        seed);
+    run_until_sent(plant, carrying(Kind::answer));
+    plant.run_periods(0.2);
+    plant.world.cut(plant.world.between_host_and_field(0), 1h);
+    write_tag(plant.world, 0, "Changeover", 1);
+  }
+}
+
+TEST(Regression, AHostThatStopsDuringAStallOfThePlantEndsNoRun) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Scenario plant({.period = 50ms, .clients = 0}, seed);
+    plant.world.excuse_deadlines();
+    Host& leaver = plant.host(seed % 2);
+    leaver.set_presence(controller::Presence::shutting_down);
+    plant.world.run_for(3ms * seed);
+    for (const std::uint32_t host : {0, 1, 2}) {
+      plant.host(host).freeze(3300ms + between(plant.world.random(), {}, 50ms));
+    }
+    plant.world.run_for(3350ms);
+    EXPECT_TRUE(plant.world.run_until([&] { return leaver.vacated(); }, 2s)) << seed;
+    leaver.stop();
+    EXPECT_TRUE(plant.becomes_healthy()) << seed;
+    EXPECT_EQ(plant.count(Milestone::stopped_cleanly), 0U) << seed;
+  }
+}
+
+TEST(Regression, AHostThatStaysCutFromTheFieldDoesNotUseUpTheRepeats) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    Scenario plant({.controllers = 3, .couplers = 40, .period = 100ms, .clients = 0}, seed);
+    plant.world.cut(plant.world.between_host_and_field(seed % 2), 1h);
+    plant.run_periods(100);
+  }
+}
+
+TEST(Regression, ACouplerThatStaysOffDoesNotUseUpTheRepeats) {
+  Scenario plant({.couplers = 20, .period = 100ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.machine().set_power(0, false);
+  plant.world.network().impair({.affects = [](const Packet&) { return true; }, .loss = 0.01});
+  plant.run_periods(300);
+  EXPECT_EQ(plant.machine().trips(), 0U);
+}
+
 TEST(Regression, ALaggingHostDoesNotGetItsControllerBack) {
   Scenario plant({.period = 10ms, .clients = 0});
   plant.world.network().impair({.affects = plant.world.around(bit(1)), .most_delay = 5ms});

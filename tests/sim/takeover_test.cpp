@@ -57,6 +57,23 @@ TEST(Takeover, CouplersOffForMaintenanceDoNotTurnAKillIntoAStop) {
   EXPECT_EQ(plant.machine().trips(), 0U);
 }
 
+TEST(Takeover, AKillTwoPeriodsAfterCouplersGoOffStopsNothing) {
+  for (const Duration period : {2ms, 100ms}) {
+    for (std::uint64_t seed = 0; seed < 48; ++seed) {
+      Scenario plant({.couplers = 2, .period = period, .clients = 0}, seed);
+      plant.world.excuse_deadlines();
+      const std::uint64_t off = 1 + seed % 3;
+      for (const std::size_t coupler : Bits(off)) plant.machine().set_power(coupler, false);
+      plant.run_periods(seed < 24 ? 2.1 : 2.1 + 20 * plant.world.random().fraction());
+      plant.host(seed % 2).crash();
+      plant.run_periods(10);
+      for (const std::size_t coupler : Bits(off)) plant.machine().set_power(coupler, true);
+      EXPECT_TRUE(plant.becomes_healthy()) << seed;
+      EXPECT_EQ(plant.machine().trips(), 0U) << seed;
+    }
+  }
+}
+
 TEST(Takeover, LosingARackStopsNoController) {
   Scenario plant({.hosts = 6, .controllers = 6});
   plant.host(0).crash();

@@ -23,7 +23,7 @@ std::uint64_t Releaser::posts() const {
 
 void Releaser::release(const Terms& terms, Instant now) {
   watch(terms, now + context_.timing.frame_retry);
-  for (const wire::PostIndex post : Bits(posts() & ~terms.served)) send(post);
+  for (const wire::PostIndex post : Bits(posts() & ~terms.served)) send(post, false);
   context_.note(Milestone::released, terms.epoch, scan_.cycle);
 }
 
@@ -37,6 +37,7 @@ void Releaser::on_answer(const wire::Answer& answer) {
   if (!has_bit(heard_, answer.post) && answer.post < wire::kFirstWitness) {
     couplers_heard_ += std::popcount(answer.present);
   }
+  if (answer.needed_repeat && retries_ > 0) context_.services.spare_effort.refund();
   heard_ |= bit(answer.post);
   if (answer.applied >= scan_.cycle) applied_ |= bit(answer.post);
   if (pending() == 0) retry_at_ = kNever;
@@ -45,13 +46,13 @@ void Releaser::on_answer(const wire::Answer& answer) {
 void Releaser::poll(Instant now) {
   if (now < retry_at_) return;
   if (context_.services.spare_effort.spend(std::popcount(pending()))) {
-    for (const wire::PostIndex post : Bits(pending())) send(post);
+    for (const wire::PostIndex post : Bits(pending())) send(post, true);
     context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
   }
   retry_at_ = ++retries_ < kMostRetries ? now + context_.timing.frame_retry : kNever;
 }
 
-void Releaser::send(wire::PostIndex post) {
+void Releaser::send(wire::PostIndex post, bool repeat) {
   const Ledger& ledger = image_.ledger();
   const Region area = context_.spec.program->outputs();
   const ByteView outputs = image_.program().subspan(area.offset, area.size);
@@ -82,7 +83,8 @@ void Releaser::send(wire::PostIndex post) {
                                 .owner = context_.address_of(wire::seat_of(terms_.epoch)),
                                 .listener = terms_.listener,
                                 .named = named,
-                                .entries = entries.written()});
+                                .entries = entries.written(),
+                                .repeat = repeat});
 }
 
 }  // namespace vplc::controller

@@ -34,6 +34,7 @@ class Releaser {
   /// Posts that have answered a frame of this scan, and the couplers in those answers.
   [[nodiscard]] std::uint64_t heard() const { return heard_; }
   [[nodiscard]] std::uint32_t couplers_heard() const { return couplers_heard_; }
+  [[nodiscard]] std::uint64_t applied() const { return applied_; }
   /// Posts that answered lately, but not for this scan.
   [[nodiscard]] std::uint64_t newly_silent() const { return posts() & ~heard_ & lively(); }
 
@@ -41,7 +42,7 @@ class Releaser {
   [[nodiscard]] std::uint64_t posts() const;
   [[nodiscard]] std::uint64_t lively() const { return heard_ | heard_last_ | heard_earlier_; }
   [[nodiscard]] std::uint64_t pending() const { return posts() & ~applied_ & lively(); }
-  void send(wire::PostIndex post);
+  void send(wire::PostIndex post, bool repeat);
 
   Context& context_;
   Image& image_;

@@ -46,6 +46,7 @@ void Samples::on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle 
   if (answer.post >= wire::kFirstWitness) {
     Witness& witness = witnesses_[answer.post - wire::kFirstWitness];
     witness.unanswered = 0;
+    witness.asked = answer.asked;
     return entries(witness.life);
   }
   Sample& sample = segments_[answer.post];
@@ -96,7 +97,11 @@ void Samples::count_scan(Cycle cycle, Instant now) {
     answered = answered || sample.silent_scans < context_.timing.silent_scans / 2;
     if (sample.silent_scans <= context_.timing.silent_scans) ++sample.silent_scans;
   }
-  if (answered || context_.other_seats() == 0 || now < next_witness_probe_) return;
+  if (!answered) probe_witnesses(cycle, now);
+}
+
+void Samples::probe_witnesses(Cycle cycle, Instant now) {
+  if (context_.other_seats() == 0 || now < next_witness_probe_) return;
   next_witness_probe_ = now + kWitnessProbeInterval;
   for (Witness& witness : witnesses_) {
     if (++witness.unanswered > kSilentWitnessProbes) witness.life = 0;
@@ -104,23 +109,50 @@ void Samples::count_scan(Cycle cycle, Instant now) {
   context_.probe(context_.witness_posts(), cycle);
 }
 
-Roster Samples::propose(Roster roster, SeatIndex partner) const {
+Roster Samples::propose(Roster roster, Cycle cycle, SeatIndex partner) const {
   for (const wire::PostIndex post : Bits(context_.segment_posts())) {
     const Sample& sample = segments_[post];
     const bool silent = sample.silent_scans > context_.timing.silent_scans;
     // Only an answer since the last scan says what is there now.
-    if (!silent && (sample.silent_scans > 0 || sample.present == 0)) continue;
+    const bool recent = sample.silent_scans == 0 && sample.asked + kOldestAnswerCycles >= cycle;
+    if (!silent && (!recent || sample.present == 0)) continue;
     const Region voters = context_.voters_at(post);
     for (std::size_t i = 0; i < voters.size; ++i) {
       roster.set(voters.offset + i, silent ? 0 : sample.lives[i]);
     }
   }
+  roster.abstaining = 0;
   const bool has_couplers = (roster.members & kCouplerVoters) != 0;
   const SeatIndex witness = has_couplers ? wire::kNoSeat : best_witness(partner);
   if (!has_couplers && witness == wire::kNoSeat) return roster;
   for (const std::size_t voter : Bits(roster.members & ~kCouplerVoters)) roster.set(voter, 0);
-  if (!has_couplers) roster.set(wire::kFirstWitness + witness, witnesses_[witness].life);
+  if (has_couplers) {
+    keep_a_majority(roster, cycle, partner);
+  } else {
+    roster.set(wire::kFirstWitness + witness, witnesses_[witness].life);
+  }
   return roster;
+}
+
+/// Dropping a coupler that is only late would cost it its outputs, so that takes several scans.
+/// Meanwhile no host could be replaced, unless the silent ones abstain.
+void Samples::keep_a_majority(Roster& roster, Cycle cycle, SeatIndex partner) const {
+  std::uint64_t heard = 0;
+  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
+    const Sample& sample = segments_[post];
+    if (sample.asked < cycle) continue;
+    heard |= std::uint64_t{sample.present} << context_.voters_at(post).offset;
+  }
+  if (roster.is_majority(heard)) return;
+  if ((heard & roster.members) == 0) {
+    // A witness that would die with a copy is worse than couplers that may only be late.
+    const SeatIndex witness = best_witness(partner);
+    if (witness == wire::kNoSeat || witness == context_.spec.seat || witness == partner) return;
+    if (witnesses_[witness].asked < cycle) return;
+    roster.set(wire::kFirstWitness + witness, witnesses_[witness].life);
+    heard = bit(wire::kFirstWitness + witness);
+  }
+  roster.abstaining = roster.members & ~heard;
 }
 
 SeatIndex Samples::best_witness(SeatIndex partner) const {

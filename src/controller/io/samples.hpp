@@ -20,11 +20,14 @@ class Samples {
   /// no segment does.
   void count_scan(Cycle cycle, Instant now);
 
+  /// Asks the witnesses to answer for this cycle, unless they have just been asked.
+  void probe_witnesses(Cycle cycle, Instant now);
+
   /// The segments that have said that they applied this cycle.
   [[nodiscard]] std::uint64_t posts_at(Cycle cycle) const;
 
-  /// `roster` with the silent dropped and the new admitted.
-  [[nodiscard]] Roster propose(Roster roster, SeatIndex partner) const;
+  /// `roster` with the silent dropped and the new admitted, for the scan after `cycle`.
+  [[nodiscard]] Roster propose(Roster roster, Cycle cycle, SeatIndex partner) const;
 
   struct Taken {
     std::uint64_t refreshed = 0;
@@ -48,11 +51,13 @@ class Samples {
   struct Witness {
     Life life = 0;
     std::uint32_t unanswered = 0;
+    Cycle asked = 0;
   };
 
   [[nodiscard]] bool is_recent(const Sample& sample, Cycle cycle, Instant now) const;
   [[nodiscard]] std::uint64_t take_sample(Image& image, wire::PostIndex post) const;
   void age(Image& image, std::size_t coupler) const;
+  void keep_a_majority(Roster& roster, Cycle cycle, SeatIndex partner) const;
   [[nodiscard]] SeatIndex best_witness(SeatIndex partner) const;
 
   Context& context_;

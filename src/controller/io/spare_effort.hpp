@@ -9,9 +9,19 @@ namespace vplc::controller {
 /// it, an overload that makes scans late draws repeats and copies enough to keep itself going.
 class SpareEffort {
  public:
-  void earn(std::uint32_t needed_datagrams) {
-    credit_ = std::min(kMostCredit, credit_ + needed_datagrams);
+  /// One fault can silence every segment of a lane at once, and each then needs several datagrams.
+  void allow_for(std::uint32_t segments) {
+    segments_ += segments;
+    credit_ = most_credit_ = std::max(kLeastReserve, segments_ * kReservePerSegment) * kPrice;
   }
+
+  void earn(std::uint32_t needed_datagrams) {
+    credit_ = std::min(most_credit_, credit_ + needed_datagrams);
+  }
+
+  /// A repeat made up for a loss, not for lateness. A path that loses everything needs one in
+  /// every scan.
+  void refund() { earn(kPrice); }
 
   /// True if these datagrams may go, which uses up their share.
   bool spend(std::uint32_t datagrams) {
@@ -21,13 +31,18 @@ class SpareEffort {
   }
 
   /// Nothing much has gone wrong lately, so there is room for work that could wait.
-  [[nodiscard]] bool ample() const { return credit_ >= kMostCredit * 3 / 4; }
+  [[nodiscard]] bool ample(std::uint32_t datagrams = 0) const {
+    return credit_ >= most_credit_ * 3 / 4 + datagrams * kPrice;
+  }
 
  private:
   static constexpr std::uint32_t kPrice = 6;
-  static constexpr std::uint32_t kMostCredit = 256 * kPrice;
+  static constexpr std::uint32_t kLeastReserve = 256;
+  static constexpr std::uint32_t kReservePerSegment = 8;
 
-  std::uint32_t credit_ = kMostCredit;
+  std::uint32_t segments_ = 0;
+  std::uint32_t most_credit_ = 0;
+  std::uint32_t credit_ = 0;
 };
 
 }  // namespace vplc::controller

@@ -108,8 +108,10 @@ Turn Claimant::judge_promises() {
 
 bool Claimant::is_overtaking(Epoch owner) const {
   const Context& context = copy_.context;
-  return owner < epoch_ && !turned_away_ &&
-         context.now() < round_began_ + context.timing.frame_retry;
+  const Instant now = context.now();
+  // Until the owner's first frames, even a repeat of a lost request can fence it.
+  const Instant fenced = now < began_ + context.timing.period ? asked_at_ : round_began_;
+  return owner < epoch_ && !turned_away_ && now < fenced + context.timing.frame_retry;
 }
 
 void Claimant::mediate(const wire::Dismiss& dismiss) {

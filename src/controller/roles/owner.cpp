@@ -7,8 +7,10 @@ using wire::Duty;
 
 constexpr Duration kFirstStandbyWait = 1s;
 constexpr Duration kReviewInterval = 50ms;
-/// Long enough for a survey to show whether any other host would take the controller.
+/// When a whole plant stops, its hosts have all been told by then.
 constexpr Duration kShutdownWait = 300ms;
+/// Long enough for surveys to show whether any other host would take the controller.
+constexpr Duration kLongestSearch = 200ms;
 
 Copy& enter_epoch(Copy& copy, Turn turn) {
   const bool was_owner = wire::seat_of(copy.epoch) == copy.context.spec.seat;
@@ -47,8 +49,9 @@ bool Owner::should_end_run(Instant now) const {
   const Services& services = copy_.context.services;
   if (services.presence != Presence::shutting_down || copy_.ledger().final != 0) return false;
   const Link* standby = partners_.standby();
-  return now - services.presence_since >= kShutdownWait && !copy_.planner.any_willing() &&
-         !partners_.replacing() && (standby == nullptr || standby->leaving());
+  return now - services.presence_since >= kShutdownWait &&
+         copy_.planner.unwanted_for() >= kLongestSearch && !partners_.replacing() &&
+         (standby == nullptr || standby->leaving());
 }
 
 Releaser::Terms Owner::terms() const {
@@ -75,9 +78,10 @@ Turn Owner::scan() {
     return Turn::stay;
   }
   const bool paired = partners_.standby() != nullptr;
-  Roster roster = copy_.samples.propose(copy_.ledger().roster, partners_.partner().seat);
+  Roster roster =
+      copy_.samples.propose(copy_.ledger().roster, copy_.held.cycle, partners_.partner().seat);
   if (!partners_.may_change_roster()) {
-    if (roster != copy_.ledger().roster) partners_.need_seal(began);
+    if (roster.lives != copy_.ledger().roster.lives) partners_.need_seal(began);
     roster = copy_.ledger().roster;
   }
   const std::optional<Record> record = run_scan(copy_, clients_, {roster, final}, began);
@@ -161,6 +165,8 @@ void Owner::confirm_writes() {
 Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
   if (ack.epoch != copy_.epoch) return Turn::stay;
   deaf_at_ = kNever;
+  // A copy that acknowledges has given up its claim, so there is nobody to wait for.
+  if (outbid_at_ != kNever) outbid_at_ = arrived;
   partners_.on_ack(ack, arrived);
   const Turn turn = proceed(arrived);
   const Link* standby = partners_.standby();
@@ -176,10 +182,14 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     // Claiming at once would fence the other copy before its first frame, and it us, for ever.
     const Timing& timing = copy_.context.timing;
     outbid_at_ = std::min(outbid_at_, copy_.context.now() + timing.claim_retry + timing.two_rounds);
-    return Turn::stay;
+  } else {
+    if (answer.post < wire::kFirstWitness) deaf_at_ = kNever;
+    copy_.releaser.on_answer(answer);
   }
-  deaf_at_ = kNever;
-  copy_.releaser.on_answer(answer);
+  // A voter that applied this scan turns away an heir that lacks it, so that heir cannot finish.
+  if (outbid_at_ != kNever && partners_.standby() == nullptr && copy_.releaser.applied() != 0) {
+    outbid_at_ = std::min(outbid_at_, copy_.context.now());
+  }
   return secure_ ? Turn::stay : check_secure();
 }
 
@@ -200,6 +210,23 @@ void Owner::on_report(const wire::Report& report, Instant arrived) {
   partners_.on_report(report, arrived);
 }
 
+/// If segments stay silent, looks for a better owner and for a witness before the next scan.
+void Owner::repeat_frames(Instant now) {
+  Releaser& releaser = copy_.releaser;
+  Context& context = copy_.context;
+  const std::uint32_t before = releaser.retries();
+  releaser.poll(now);
+  if (releaser.retries() == before || releaser.newly_silent() == 0) return;
+  // After a long record there is no time to wait for a second repeat.
+  const bool last_chance = before == 0 && copy_.due - now < context.timing.frame_retry * 2;
+  if (before != 1 && !last_chance) return;
+  review(now);
+  const int seats = std::popcount(context.all_seats());
+  if (releaser.couplers_heard() == 0 && seats > 2 && context.services.spare_effort.spend(seats)) {
+    copy_.samples.probe_witnesses(copy_.held.cycle, now);
+  }
+}
+
 /// Has the standby try the couplers, if it might be the better owner.
 void Owner::review(Instant now) {
   Link* standby = partners_.standby();
@@ -210,10 +237,14 @@ void Owner::review(Instant now) {
   review_at_ = kNever;
   next_review_ = now + kReviewInterval;
   if (standby == nullptr || probing_ || (hears_all && !due_to_move)) return;
-  if (!copy_.context.services.spare_effort.spend(std::popcount(segments))) return;
+  SpareEffort& effort = copy_.context.services.spare_effort;
+  const bool urgent = copy_.releaser.newly_silent() != 0;
+  // A review that comes round again and again must leave the repeats their share.
+  if (!urgent && !effort.ample(std::popcount(segments))) return;
+  if (!effort.spend(std::popcount(segments))) return;
   probing_ = true;
   standby->ask_to_probe(now);
-  if (copy_.releaser.newly_silent() != 0) deaf_at_ = now + copy_.context.timing.suspicion;
+  if (urgent) deaf_at_ = now + copy_.context.timing.suspicion;
 }
 
 Turn Owner::on_probed(std::uint32_t couplers_heard) {
@@ -236,11 +267,8 @@ Turn Owner::poll(Instant drained) {
     if (should_end_run(drained)) copy_.due = std::min(copy_.due, drained);
     if (drained >= copy_.due) return scan();
   }
-  const std::uint32_t retries = copy_.releaser.retries();
-  copy_.releaser.poll(drained);
-  const bool cut_off =
-      retries == 1 && copy_.releaser.retries() == 2 && copy_.releaser.newly_silent() != 0;
-  if (cut_off || drained >= review_at_) review(drained);
+  repeat_frames(drained);
+  if (drained >= review_at_) review(drained);
   partners_.poll(drained);
   return proceed(drained);
 }

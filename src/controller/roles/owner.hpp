@@ -37,6 +37,7 @@ class Owner {
   Turn proceed(Instant now);
   Turn check_secure();
   void confirm_writes();
+  void repeat_frames(Instant now);
   void review(Instant now);
   Turn on_probed(std::uint32_t couplers_heard);
 

@@ -198,11 +198,10 @@ void Partners::blame_latecomers() {
 void Partners::survey(Instant now) {
   const Timing& timing = copy_.context.timing;
   const bool settled = standby_ && copy_.planner.content(partner());
-  if (!settled) copy_.planner.survey();
-  survey_at_ =
-      now + (standby_ ? kSurveyInterval
-                      : std::clamp(now - alone_since_, std::min(timing.patience, kSurveyInterval),
-                                   kSurveyInterval));
+  const Duration shortest = standby_ ? kSurveyInterval : std::min(timing.patience, kSurveyInterval);
+  const Duration interval = std::clamp(now - alone_since_, shortest, kSurveyInterval);
+  if (!settled) copy_.planner.survey(interval);
+  survey_at_ = now + interval;
   reconsider(now);
 }
 

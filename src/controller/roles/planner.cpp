@@ -21,6 +21,7 @@ void Planner::recall(const Ledger& ledger) {
   }
   time_ = ledger.time;
   willing_ = answered_ = 0;
+  survey_interval_ = unwanted_for_ = {};
 }
 
 Duration Planner::shun_time(std::uint64_t count) const {
@@ -40,8 +41,10 @@ bool Planner::shunned(SeatIndex seat) const {
   return time_ - strikes_[seat].last < shun_time(strikes_[seat].count);
 }
 
-void Planner::survey() {
+void Planner::survey(Duration interval) {
   willing_ &= std::exchange(answered_, 0);
+  if (willing_ == 0) unwanted_for_ += survey_interval_;
+  survey_interval_ = interval;
   ticket_ = context_.services.draw();
   for (const SeatIndex seat : Bits(context_.other_seats())) {
     context_.to_seat(seat, wire::Survey{context_.spec.seat, ticket_});
@@ -53,6 +56,7 @@ void Planner::on_report(const wire::Report& report) {
   if (!report.willing || report.program != context_.fingerprint) return forget(report.seat);
   willing_ |= bit(report.seat);
   answered_ |= bit(report.seat);
+  unwanted_for_ = {};
 }
 
 bool Planner::leaving() const {

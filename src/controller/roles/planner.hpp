@@ -26,12 +26,13 @@ class Planner {
   void strike(SeatIndex seat);
   [[nodiscard]] bool shunned(SeatIndex seat) const;
 
-  /// Asks the other seats whether they would take a copy.
-  void survey();
+  /// Asks the other seats whether they would take a copy, and gives them `interval` to answer.
+  void survey(Duration interval);
   void on_report(const wire::Report& report);
   /// The seat is no candidate until it answers another survey.
   void forget(SeatIndex seat) { willing_ &= ~bit(seat); }
-  [[nodiscard]] bool any_willing() const { return willing_ != 0; }
+  /// How long this owner has looked in vain for a willing seat. Its own stalls do not count.
+  [[nodiscard]] Duration unwanted_for() const { return unwanted_for_; }
 
   /// No survey could suggest a change.
   [[nodiscard]] bool content(Partner partner) const;
@@ -51,6 +52,8 @@ class Planner {
   std::array<Strikes, kMaxSeats> strikes_{};
   Duration time_{};
   std::uint32_t ticket_ = 0;
+  Duration survey_interval_{};
+  Duration unwanted_for_{};
   /// Seats that were willing in this survey or the last, and in this one.
   std::uint64_t willing_ = 0;
   std::uint64_t answered_ = 0;

@@ -15,6 +15,8 @@ static_assert(kMaxVoters <= 64);
 /// The voters that decide a controller's ownership, and that its outputs go to.
 struct Roster {
   std::uint64_t members = 0;
+  /// Members that count toward no majority. They still get outputs, and a rescue needs them.
+  std::uint64_t abstaining = 0;
   /// 0 for a voter that is no member.
   std::array<wire::Life, kMaxVoters> lives{};
 
@@ -29,7 +31,8 @@ struct Roster {
   }
 
   [[nodiscard]] bool is_majority(std::uint64_t voters) const {
-    return 2 * std::popcount(voters & members) > std::popcount(members);
+    const std::uint64_t counted = members & ~abstaining;
+    return 2 * std::popcount(voters & counted) > std::popcount(counted);
   }
 
   [[nodiscard]] bool is_everyone(std::uint64_t voters) const {
