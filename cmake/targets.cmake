@@ -24,3 +24,18 @@ function(vplc_test name)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
 endfunction()
+
+# Runs each test_*.py of the current folder as the unittest module <name>.test_*, with $VPLC naming
+# the program. They start real plants, so each counts as several cores: on a small machine, it runs
+# alone. Debian's own Python is the one that sees the modules in Debian's packages.
+function(vplc_python_tests name)
+  file(GLOB modules CONFIGURE_DEPENDS test_*.py)
+  foreach(path ${modules})
+    get_filename_component(module ${path} NAME_WE)
+    add_test(NAME ${name}.${module} COMMAND /usr/bin/python3 -B -m unittest -v ${module}
+             WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+    set_tests_properties(
+      ${name}.${module} PROPERTIES PROCESSORS 4 TIMEOUT 900
+      ENVIRONMENT "VPLC=$<TARGET_FILE:vplc>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/e2e")
+  endforeach()
+endfunction()

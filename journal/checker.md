@@ -38,9 +38,29 @@ Rings have no common order, and a frame must not be judged before its scan is kn
 needed: a host reports a scan before it sends it. A pass notes how far the field's rings reach, then
 lists and measures the hosts', and only then reads.
 
-A full ring drops the batch and counts it, and the verdict is then `broken` with each promise "not
-shown". That happened in a drill on 32 cores with a load average near 200. The checker reported the
-loss, and no false violation.
+## When the checker is short of CPU
+
+At first one thread for each share of the controllers read the rings, judged what it found, and only
+then freed it. A full-size drill writes 170 MB of events a second, and judging them takes about 5.5
+CPUs. Whenever the checker got fewer, each pass took longer than the one before, and the rings, which
+hold two seconds, overflowed. These were weighed, and only the last was built.
+
+| Way | Why not |
+|---|---|
+| Larger rings | They are locked memory in every host, and a lasting shortage fills any size |
+| Skip scans when behind | The reference needs every scan |
+| One thread that reads between slices of judging | Judging should yield to the hosts' disk and API threads, and a thread that is kept off the CPU does not read either |
+| A reader at normal priority, a backlog, and a judge at nice 10 | Chosen. It costs one copy of each event |
+
+Faults and clients' results join the backlog with the events that were in the rings when they were told,
+so judging late gives the same report as judging at once.
+
+The overflow also showed false violations. A dropped "the standby holds this scan" looked like an early
+release. After a hole in the couplers' record, the scans that clients had seen were still run at the end,
+without their samples, which looked like forged inputs. If the field's last batches were dropped, no later
+one showed the hole, and the couplers seemed to hold their outputs for good. And only the thread that
+counted a loss knew of it. Now every thread is told, and a violation that a hole could explain is only
+counted as a doubt. `tests/verify/hole_test.cpp` cuts 42 patterns of holes into a faultless run.
 
 ## What it costs
 
@@ -61,6 +81,8 @@ nothing, since no one waits for the verdict, so 50 ms was kept.
 
 ## Wrong guesses
 
+- **A hole only hides things.** One early overflow had given no false violation, and that was taken as
+  the rule. Missing events accuse as well.
 - **Held inputs.** The first version compared a silent coupler's inputs with the previous input
   image. A program may write to its own `%I`, so they are now compared with the reference's image.
 - **Released means applied.** Couplers that are set to stay safe apply nothing, while clients go on
