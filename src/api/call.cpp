@@ -25,7 +25,7 @@ struct Route {
 };
 
 /// In the order of Verb.
-constexpr std::array<Route, 16> kRoutes{{
+constexpr std::array<Route, 19> kRoutes{{
     {"status", "GET", "/v1/status", Subject::none, ""},
     {"report", "GET", "/v1/host", Subject::none, ""},
     {"tags", "GET", "/v1/controllers/", Subject::controller, "/tags"},
@@ -36,6 +36,9 @@ constexpr std::array<Route, 16> kRoutes{{
     {"resume", "POST", "/v1/controllers/", Subject::controller, "/resume"},
     {"restart", "POST", "/v1/controllers/", Subject::controller, "/restart"},
     {"force-restart", "POST", "/v1/controllers/", Subject::controller, "/force-restart"},
+    {"backup", "GET", "/v1/controllers/", Subject::controller, "/retained"},
+    {"restore", "PUT", "/v1/controllers/", Subject::controller, "/retained"},
+    {"restore-partial", "PUT", "/v1/controllers/", Subject::controller, "/retained/partial"},
     {"forces", "GET", "/v1/controllers/", Subject::controller, "/forces"},
     {"force", "PUT", "/v1/controllers/", Subject::controller, "/forces/"},
     {"release", "DELETE", "/v1/controllers/", Subject::controller, "/forces/"},
@@ -90,6 +93,12 @@ void check_value_size(std::size_t bytes) {
   if (bytes > kMaxValueBytes) {
     throw InputError(fmt::format("a value may be at most {} bytes of text", kMaxValueBytes));
   }
+}
+
+void check_tag_bytes(std::size_t bytes) {
+  if (bytes <= kMaxTagBytes) return;
+  throw InputError(fmt::format("that is {} bytes of variables, and one call takes at most {}",
+                               bytes, kMaxTagBytes));
 }
 
 void check(const Call& call) {

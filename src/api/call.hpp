@@ -28,6 +28,10 @@ enum class Verb : std::uint8_t {
   restart,
   /// A restart that does not wait for a silent host which may have a newer state.
   force_restart,
+  backup,
+  restore,
+  /// A restore that leaves out what does not fit, where the other refuses.
+  restore_partial,
   forces,
   force,
   release,
@@ -59,6 +63,7 @@ bool takes_value(Verb verb);
 /// Throws InputError if a part of the call is malformed or too large.
 void check(const Call& call);
 void check_value_size(std::size_t bytes);
+void check_tag_bytes(std::size_t bytes);
 
 /// Percent-encoded.
 std::string path_of(const plant::Plant& plant, const Call& call);

@@ -66,6 +66,15 @@ Reply Client::write(std::uint32_t controller, const std::string& tag, const std:
   return caller_->call(std::move(call), timeout);
 }
 
+Reply Client::backup(std::uint32_t controller) const {
+  return caller_->call({.verb = Verb::backup, .subject = controller}, kCallTimeout);
+}
+
+Reply Client::restore(std::uint32_t controller, const std::string& text, bool partial) const {
+  const Verb verb = partial ? Verb::restore_partial : Verb::restore;
+  return caller_->call(change(verb, controller, {}, text), kCallTimeout);
+}
+
 Reply Client::forces(std::uint32_t controller) const {
   return caller_->call({.verb = Verb::forces, .subject = controller}, kCallTimeout);
 }

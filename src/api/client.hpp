@@ -38,6 +38,11 @@ class Client {
                             const std::string& value, const std::string& id,
                             Duration timeout = kCallTimeout) const;
 
+  /// Gives the text of a backup as its one value.
+  [[nodiscard]] Reply backup(std::uint32_t controller) const;
+  [[nodiscard]] Reply restore(std::uint32_t controller, const std::string& text,
+                              bool partial) const;
+
   /// Gives `tags`, and their forced `values`.
   [[nodiscard]] Reply forces(std::uint32_t controller) const;
   [[nodiscard]] Reply force(std::uint32_t controller, const std::string& tag,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "api/tag_value.hpp"
 #include "base/error.hpp"
 #include "st/types/type.hpp"
 
@@ -15,7 +16,9 @@ Force force_on(const st::Tag& tag) {
   const auto refuse = [&](std::string_view why) {
     throw InputError(fmt::format("{} cannot be forced: {}", tag.name, why));
   };
-  Force force{.offset = tag.region.offset, .size = static_cast<std::uint8_t>(tag.region.size)};
+  Force force{.offset = tag.region.offset,
+              .size = static_cast<std::uint8_t>(tag.region.size),
+              .mask = mask_of(tag)};
   if (tag.constant || tag.type->is(st::Kind::pointer)) refuse("it is a constant or a reference");
   if (!tag.type->is_scalar()) {
     refuse(fmt::format("it is {}, and a force holds one number, bit, time or enumeration",
@@ -25,15 +28,12 @@ Force force_on(const st::Tag& tag) {
     refuse(fmt::format("its name is longer than {} characters", force.name.size()));
   }
   std::ranges::copy(tag.name, force.name.begin());
-  if (tag.bit) force.mask = static_cast<std::uint8_t>(1U << *tag.bit);
   return force;
 }
 
 Force force_on(const st::Program& program, const st::Tag& tag, std::string_view value) {
   Force force = force_on(tag);
-  const Bytes bytes = program.parse(tag, value);
-  std::memcpy(force.value.data(), bytes.data(), force.size);
-  force.value[0] = static_cast<std::uint8_t>(force.value[0] << tag.bit.value_or(0));
+  std::memcpy(force.value.data(), bytes_of(program, tag, value).data(), force.size);
   return force;
 }
 

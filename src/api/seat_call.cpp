@@ -7,8 +7,9 @@
 #include <cstring>
 #include <thread>
 
+#include "api/backup.hpp"
 #include "api/forces.hpp"
-#include "api/limits.hpp"
+#include "api/tag_value.hpp"
 #include "base/error.hpp"
 #include "os/clock.hpp"
 #include "wire/patch.hpp"
@@ -39,12 +40,6 @@ std::uint64_t fingerprint(const Call& call) {
   std::uint64_t id = 0;
   std::memcpy(&id, hash.data(), sizeof id);
   return std::max<std::uint64_t>(id, 1);
-}
-
-void check_size(std::size_t bytes) {
-  if (bytes <= kMaxTagBytes) return;
-  throw InputError(fmt::format("that is {} bytes of variables, and one call takes at most {}",
-                               bytes, kMaxTagBytes));
 }
 
 /// Sets all that is not retained to its initial value. It touches no retained byte, so it cannot
@@ -100,6 +95,8 @@ class SeatCall {
     if (call_.verb == Verb::tags) return list_tags();
     if (call_.verb == Verb::read) return read();
     if (call_.verb == Verb::write) return write();
+    if (call_.verb == Verb::backup) return back_up();
+    if (call_.verb == Verb::restore || call_.verb == Verb::restore_partial) return restore();
     if (call_.verb == Verb::forces) return list_forces();
     if (call_.verb == Verb::force || call_.verb == Verb::release) return force_or_release();
     if (call_.verb == Verb::release_all) {
@@ -129,7 +126,7 @@ class SeatCall {
       end = std::max(end, region.end());
       bytes += region.size;
     }
-    check_size(bytes);
+    check_tag_bytes(bytes);
     Bytes memory;
     Reply reply = fetch({start, end - start}, memory);
     if (!reply.done()) return reply;
@@ -145,17 +142,29 @@ class SeatCall {
     if (!tag.writable) {
       throw InputError(tag.name + " cannot be written: it is an input, a constant or a reference");
     }
-    check_size(tag.region.size);
-    Bytes value = program_.parse(tag, call_.value);
-    if (seat_.role != Role::owner) return elsewhere();
-    wire::Patch patch{.offset = tag.region.offset, .bytes = value};
-    if (tag.bit) {
-      patch.mask = static_cast<std::uint8_t>(1U << *tag.bit);
-      value[0] = static_cast<std::uint8_t>(value[0] << *tag.bit);
-    }
+    check_tag_bytes(tag.region.size);
     Bytes patches;
-    wire::append_patch(patches, patch);
+    append_value(patches, program_, tag, call_.value);
+    if (seat_.role != Role::owner) return elsewhere();
     return change(std::move(patches), RunCommand::none);
+  }
+
+  Reply back_up() {
+    Bytes image;
+    Reply reply = fetch_image(image);
+    if (!reply.done()) return reply;
+    reply.values = {format_backup(program_, image)};
+    if (seat_.forces > 0) reply.message = "It has forces. A forced value is saved like any other";
+    return reply;
+  }
+
+  Reply restore() {
+    const Restoration found = read_backup(program_, call_.value);
+    if (found.values == 0 || (!found.misfits.empty() && call_.verb == Verb::restore)) {
+      throw InputError(found.refusal());
+    }
+    if (seat_.role != Role::owner) return elsewhere();
+    return saying(change(found.patches, RunCommand::none), found.summary());
   }
 
   Reply list_forces() {
@@ -215,8 +224,7 @@ class SeatCall {
 
   Reply clear_fault() {
     Bytes image;
-    const auto size = static_cast<std::uint32_t>(loaded_.initial_image->size());
-    if (Reply reply = fetch({0, size}, image); !reply.done()) return reply;
+    if (Reply reply = fetch_image(image); !reply.done()) return reply;
     return saying(change(warm_restart_patches(loaded_, image), RunCommand::run),
                   fmt::format("Restarted after the fault at {}. Retained variables are as before "
                               "the scan that faulted. All others have their initial values.",
@@ -266,6 +274,10 @@ class SeatCall {
     Reply reply = perform(request);
     if (reply.done()) memory = std::move(request->bytes);
     return reply;
+  }
+
+  Reply fetch_image(Bytes& image) {
+    return fetch({0, static_cast<std::uint32_t>(loaded_.initial_image->size())}, image);
   }
 
   Reply change(Bytes patches, RunCommand command) {

@@ -56,6 +56,15 @@ struct Scanned {
   ByteView writes;
   ByteView forces;
 
+  /// Calls `use` with the patches of each write.
+  void for_each_write(auto&& use) const {
+    for (wire::Reader reader(writes); reader.more();) {
+      std::uint32_t size = 0;
+      reader(size);
+      use(reader.raw(size));
+    }
+  }
+
   /// The fields before `writes`, which a lane holds in pieces.
   static void leading_fields(auto& m, auto& io) {
     io(m.scan, m.previous, m.time, m.ran, m.refreshed, m.valid, m.missed, m.due, m.began, m.ended,

@@ -234,14 +234,11 @@ void Reference::run_scan(const Reported& reported) {
 
   const Region inputs = program_.inputs();
   inputs_.take(scan, ByteSpan(image_).subspan(inputs.offset, inputs.size));
-  for (wire::Reader writes(scan.writes); writes.more();) {
-    std::uint32_t size = 0;
-    writes(size);
-    const ByteView patches = writes.raw(size);
+  scan.for_each_write([&](ByteView patches) {
     wire::apply_patches(patches, image_, [](Region) {});
     clients_.entered(patches, scan.scan.cycle);
     counts_.written(image_);
-  }
+  });
   controller::apply_forces(scan.forces, image_, [](Region) {});
   const st::Fault fault =
       scan.ran ? program_.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};

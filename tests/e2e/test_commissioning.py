@@ -43,3 +43,44 @@ class CommissioningTest(PlantCase):
         self.run_vplc("verify", self.plant, record, statuses=(0, 3))
         self.up()
         self.assertIn("no forces", self.ask("force").stdout)
+
+    def test_a_backup_goes_back_whole_or_not_at_all(self):
+        self.up()
+        file = self.folder / "values.st"
+        self.ask("write", "BatchTarget", "4242")
+        self.ask("stop")
+        self.ask("backup", file)
+        saved = file.read_text()
+        self.ask("write", "BatchTarget", "1")
+        self.ask("write", "Recipe[3]", "2")
+        self.kill_primary()
+
+        file.write_text(saved + "Gone := 1;\n", encoding="utf-8-sig", newline="\r\n")
+        self.assertIn("Gone", self.ask("restore", file, statuses=(2,)).stderr)
+        self.assertEqual(self.read(self.name, "BatchTarget"), 1)
+        self.assertIn("Gone", self.ask("restore", file, "--partial").stdout)
+        self.assertEqual(self.read(self.name, "BatchTarget"), 4242)
+        self.ask("backup", file)
+        self.assertEqual(file.read_text().splitlines()[1:], saved.splitlines()[1:])
+
+    def test_a_replay_shows_what_a_client_saw(self):
+        record = self.folder / "record"
+        up = self.up("--record", record)
+        self.ask("write", "Recipe[3]", "17")
+        self.ask("force", "BatchTarget", "23")
+        self.kill_primary()
+        self.wait_for(lambda: self.read(self.name, "Produced") > 0, "a unit")
+        tags = ["Produced", "Recipe[3]", "BatchTarget"]
+        _, cycle, *seen = self.ask("watch", *tags, "--count", "1").stdout.split()
+        self.wait_for(
+            lambda: self.status()["controllers"][self.name]["cycle"] > int(cycle), "another scan"
+        )
+        self.assertEqual(self.interrupt(up), 0)
+
+        options = [word for tag in tags for word in ("--tag", tag)]
+        replayed = self.ask("replay", record, "--cycle", cycle, *options).stdout.splitlines()[1:]
+        self.assertEqual(replayed, [f"{tag} := {value};" for tag, value in zip(tags, seen[2::3])])
+        self.assertIn("BatchTarget := 23;", self.ask("replay", record).stdout)
+        self.assertNotIn("BatchTarget := 23;", self.ask("replay", record, "--cycle", "1").stdout)
+        late = self.ask("replay", record, "--cycle", "99999999", statuses=(2,))
+        self.assertIn("ends at cycle", late.stderr)

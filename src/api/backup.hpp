@@ -1,0 +1,28 @@
+// A controller's retained values as text: one Structured Text assignment for each, by name.
+#pragma once
+
+#include "st/program.hpp"
+
+namespace vplc::api {
+
+/// `image` is the program's whole image. Throws InputError if a restore could not take so much.
+std::string format_backup(const st::Program& program, ByteView image);
+
+struct Restoration {
+  /// A run of wire::Patch, with the values that fit.
+  Bytes patches;
+  std::size_t values = 0;
+  /// A sentence for each assignment that this program cannot take.
+  std::vector<std::string> misfits;
+  /// Retained variables of which the text sets no part.
+  std::vector<std::string> untouched;
+
+  /// For people: why it is not made, and what it did once it is.
+  [[nodiscard]] std::string refusal() const;
+  [[nodiscard]] std::string summary() const;
+};
+
+/// Throws InputError, with the line, if the text is not a list of assignments, or is too large.
+Restoration read_backup(const st::Program& program, const std::string& text);
+
+}  // namespace vplc::api

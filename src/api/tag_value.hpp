@@ -1,0 +1,26 @@
+// A tag's value as it goes into an image.
+#pragma once
+
+#include "st/program.hpp"
+#include "wire/patch.hpp"
+
+namespace vplc::api {
+
+/// The bits of each of its bytes that belong to the tag.
+inline std::uint8_t mask_of(const st::Tag& tag) {
+  return tag.bit ? static_cast<std::uint8_t>(1U << *tag.bit) : 0xff;
+}
+
+/// The bytes of the tag's region, to go under its mask. Throws InputError.
+inline Bytes bytes_of(const st::Program& program, const st::Tag& tag, std::string_view text) {
+  Bytes bytes = program.parse(tag, text);
+  if (tag.bit) bytes[0] = static_cast<std::uint8_t>(bytes[0] << *tag.bit);
+  return bytes;
+}
+
+inline void append_value(Bytes& patches, const st::Program& program, const st::Tag& tag,
+                         std::string_view text) {
+  wire::append_patch(patches, {tag.region.offset, mask_of(tag), bytes_of(program, tag, text)});
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,61 @@
+// The commands that save a controller's retained values in a file, and put them back.
+#include <fmt/chrono.h>
+
+#include "api/limits.hpp"
+#include "base/file.hpp"
+#include "cli/session.hpp"
+#include "st/syntax/unicode.hpp"
+
+namespace vplc::cli {
+namespace {
+
+std::string plant_file;
+std::string controller_name;
+std::string file;
+bool partial = false;
+
+int back_up() {
+  const Session session(plant_file, plant::Access::read_only);
+  const api::Reply reply =
+      require_done(session.client.backup(session.plant.controller_index(controller_name)));
+  write_file(file, fmt::format("// Retained values of {}, after cycle {}, at {:%F %T} UTC.\n{}",
+                               controller_name, reply.scan.cycle, fmt::gmtime(std::time(nullptr)),
+                               reply.values.at(0)));
+  fmt::print("Saved cycle {} of {} in {}\n", reply.scan.cycle, controller_name, file);
+  if (!reply.message.empty()) fmt::print(stderr, "{}\n", reply.message);
+  return kDone;
+}
+
+int restore() {
+  const std::string text(st::plain_text(read_file(file, api::kMaxValueBytes), file));
+  const Session session(plant_file, plant::Access::operate);
+  const std::uint32_t controller = session.plant.controller_index(controller_name);
+  fmt::print("{}\n", require_done(session.client.restore(controller, text, partial)).message);
+  return kDone;
+}
+
+const Registration kBackup({
+    "backup",
+    "Save a controller's retained values in a text file, all from one scan",
+    {
+        plant_argument(plant_file),
+        controller_argument(controller_name),
+        {"FILE", &file, "The file to write", true},
+    },
+    back_up,
+});
+
+const Registration kRestore({
+    "restore",
+    "Set a controller's retained values from a backup, all in one scan",
+    {
+        plant_argument(plant_file),
+        controller_argument(controller_name),
+        {"FILE", &file, "The backup", true},
+        {"--partial", &partial, "Restore the values that fit, even if others do not"},
+    },
+    restore,
+});
+
+}  // namespace
+}  // namespace vplc::cli

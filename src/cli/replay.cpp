@@ -1,0 +1,51 @@
+#include "verify/replay.hpp"
+
+#include <fmt/core.h>
+
+#include "cli/session.hpp"
+
+namespace vplc::cli {
+namespace {
+
+std::string plant_file;
+std::string controller_name;
+std::vector<std::string> folders;
+std::vector<std::string> names;
+std::uint64_t cycle = 0;
+
+int run() {
+  const plant::Plant plant = plant::load(plant_file);
+  const std::vector<std::uint32_t> index{plant.controller_index(controller_name)};
+  const plant::Loaded loaded = plant::load_programs(plant, index).front();
+  const st::Program& program = *loaded.program;
+  std::vector<st::Tag> tags = names.empty() ? program.tags() : std::vector<st::Tag>();
+  for (const std::string& name : names) tags.push_back(program.find_tag(name));
+
+  const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
+  const verify::Replayed replayed =
+      verify::replay(record::Recording(paths), plant.controllers[index.front()], program,
+                     cycle != 0 ? std::optional(cycle) : std::nullopt);
+  fmt::print("// {} after cycle {}, in epoch {}.\n", controller_name, replayed.scan.cycle,
+             wire::number(replayed.scan.epoch));
+  for (const st::Tag& tag : tags) {
+    const ByteView value = ByteView(replayed.image).subspan(tag.region.offset, tag.region.size);
+    fmt::print("{} := {};\n", tag.name, program.format(tag, value));
+  }
+  return kDone;
+}
+
+const Registration kReplay({
+    "replay",
+    "Run a recording again up to a cycle, and print the variables there",
+    {
+        plant_argument(plant_file),
+        controller_argument(controller_name),
+        {"DIR", &folders, "The recording, or one from each machine", true},
+        {"--cycle", &cycle, "Stop after this cycle; 0 for the last one recorded"},
+        {"--tag", &names, "Print only this variable, or part of one; may be repeated"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli
