@@ -2,9 +2,8 @@
 
 #include <fmt/chrono.h>
 
-#include <fstream>
-
 #include "api/json.hpp"
+#include "os/synced_file.hpp"
 
 namespace vplc::api {
 namespace {
@@ -28,16 +27,25 @@ Reply AuditLog::record(const Call& call, const std::function<Reply()>& change) {
 }
 
 void AuditLog::append(const Call& call, const Reply* reply) {
-  const std::string line = encode_audit(plant_, utc_now(), call, reply);
-  const std::lock_guard lock(mutex_);
-  std::error_code error;
-  if (std::filesystem::file_size(file_, error) >= kMaxBytes && !error) {
-    std::filesystem::rename(file_, file_.string() + ".1", error);
+  try {
+    const os::Descriptor file = write(encode_audit(plant_, utc_now(), call, reply));
+    // One sync covers both lines, and comes after the change, which a slow disk must not hold up.
+    if (reply != nullptr) os::sync_data(file);
+    failing_ = false;
+  } catch (const std::system_error&) {
+    failing_ = true;
   }
+}
+
+os::Descriptor AuditLog::write(const std::string& line) {
+  const std::lock_guard lock(mutex_);
+  std::error_code missing;
+  const bool full = std::filesystem::file_size(file_, missing) >= kMaxBytes && !missing;
+  if (full) std::filesystem::rename(file_, file_.string() + ".1");
   // Opened each time, so that a site's own log rotation can move it away.
-  std::ofstream stream(file_, std::ios::app);
-  stream << line << std::flush;
-  failing_ = !stream;
+  os::Descriptor file = os::append_to_file(file_, line);
+  if (full || missing) os::sync_folder(file_.parent_path());
+  return file;
 }
 
 }  // namespace vplc::api

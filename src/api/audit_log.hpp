@@ -6,6 +6,7 @@
 
 #include "api/call.hpp"
 #include "api/reply.hpp"
+#include "os/descriptor.hpp"
 
 namespace vplc::api {
 
@@ -17,14 +18,15 @@ class AuditLog {
 
   AuditLog(const plant::Plant& plant, const plant::Host& host);
 
-  /// Calls `change` between the two lines. A failing disk raises an alarm, but must not keep an
-  /// operator from stopping a machine.
+  /// Calls `change` between the two lines, and returns once they are on disk. A failing disk raises
+  /// an alarm, but must not keep an operator from stopping a machine.
   Reply record(const Call& call, const std::function<Reply()>& change);
 
   [[nodiscard]] bool failing() const { return failing_; }
 
  private:
   void append(const Call& call, const Reply* reply);
+  os::Descriptor write(const std::string& line);
 
   const plant::Plant& plant_;
   std::filesystem::path file_;

@@ -9,6 +9,7 @@
 #include "api/json.hpp"
 #include "api/seat_call.hpp"
 #include "base/error.hpp"
+#include "host/drain_mark.hpp"
 
 namespace vplc::api {
 namespace {
@@ -143,7 +144,14 @@ Reply Service::drain(const Call& call) {
   }
   return audit_.record(call, [&] {
     backend_.set_draining(draining);
-    return Reply{.result = Result::done};
+    Reply reply{.result = Result::done};
+    try {
+      host::set_drain_mark(plant_.hosts[host_], draining);
+    } catch (const std::system_error& error) {
+      // A failing disk is a good reason to drain a host, so it must not stand in the way.
+      reply.message = fmt::format("{} may forget this when it restarts: {}", name, error.what());
+    }
+    return reply;
   });
 }
 

@@ -44,12 +44,13 @@ void await_vacancy(const api::Client& client, std::uint32_t host) {
 int run() {
   const Session session(plant_file, plant::Access::operate);
   const std::uint32_t host = session.plant.host_index(host_name);
+  const api::Reply reply =
+      require_done(undo ? session.client.undrain(host) : session.client.drain(host));
+  if (!reply.message.empty()) fmt::print(stderr, "vplc: {}\n", reply.message);
   if (undo) {
-    require_done(session.client.undrain(host));
     fmt::print("{} is back in service\n", host_name);
     return kDone;
   }
-  require_done(session.client.drain(host));
   await_vacancy(session.client, host);
   fmt::print("{} is drained, and may be stopped\n", host_name);
   return kDone;

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "drill/clients.hpp"
 #include "drill/meter.hpp"
+#include "drill/rolling_restart.hpp"
 #include "drill/scratch.hpp"
 #include "os/clock.hpp"
 
@@ -28,6 +29,9 @@ std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& 
   if (options.duration <= Duration{}) throw InputError("--duration must be more than 0");
   if (std::max(options.kills, options.chaos) > kMostRandomFaults) {
     throw InputError(fmt::format("--kills and --chaos are at most {} each", kMostRandomFaults));
+  }
+  if (options.rolling_restart && options.kills + options.chaos > 0) {
+    throw InputError("--rolling-restart goes with --fault, but not with --kills or --chaos");
   }
   if (plant.controllers.empty()) throw InputError("the plant has no controller to drill");
   std::vector<PlannedFault> script;
@@ -89,6 +93,7 @@ class Drill {
   Instant origin_ = os::now();
   Supervisor supervisor_;
   Watcher watcher_;
+  std::optional<RollingRestart> rolling_;
 };
 
 void Drill::await_protection() {
@@ -128,11 +133,15 @@ std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign)
       injector.strike(std::move(script_.back()));
       script_.pop_back();
     }
+    if (rolling_) rolling_->advance();
+    if (rolling_ && !rolling_->complaint().empty()) return rolling_->complaint();
     Instant next = std::min(campaign.advance(), injector.advance());
     if (!script_.empty()) next = std::min(next, start + script_.back().at);
     const Instant healed = injector.healed_since();
     const bool waits = (must_recover || !campaign.finished()) && !watcher_.protected_since(healed);
-    if (os::now() >= end && script_.empty() && campaign.finished() && !waits) return "";
+    const bool all_done =
+        script_.empty() && campaign.finished() && (!rolling_ || rolling_->finished());
+    if (os::now() >= end && all_done && !waits) return "";
     if (waits && healed < os::now() - long_enough(plant_, kTimeToRecover)) {
       return "the plant did not recover: " + count_states(watcher_.status());
     }
@@ -153,6 +162,7 @@ Outcome Drill::run() {
   Injector injector(plant_, supervisor_, client_, monitor_, start);
   Campaign campaign(plant_, injector, watcher_,
                     {start, options_.duration, options_.kills, options_.chaos, options_.seed});
+  if (options_.rolling_restart) rolling_.emplace(plant_, supervisor_, client_, watcher_, start);
   const std::string cut_short = inject(start, injector, campaign);
 
   const Meter last(supervisor_, watcher_);
@@ -179,6 +189,10 @@ Outcome Drill::run() {
       {"client_writes", static_cast<double>(calls.writes)},
       {"client_calls_failed", static_cast<double>(calls.failed)},
   });
+  if (rolling_) {
+    outcome.report.extra["hosts_restarted"] = rolling_->hosts_restarted();
+    outcome.report.extra["drain_ms_max"] = to_ms(rolling_->longest_drain());
+  }
   return outcome;
 }
 

@@ -12,6 +12,8 @@ struct Options {
   /// Random faults of all kinds.
   std::uint32_t chaos = 0;
   std::vector<std::string> faults;
+  /// Drain, stop, start and undrain every host in turn.
+  bool rolling_restart = false;
   std::uint64_t seed = 1;
   /// What to keep of the couplers' record, and where. The drill fills in the rest.
   verify::MonitorOptions recording;

@@ -163,10 +163,11 @@ void Supervisor::notice_deaths() {
   for (Child& host : hosts_) {
     const std::optional<int> status = host.process ? host.process->ended() : std::nullopt;
     if (!status) continue;
+    host.process.reset();
+    if (std::exchange(host.asked_to_stop, false) && *status == 0) continue;
     say(obituary(host.name, *status, host.log));
     ++deaths_;
     failures_ += WIFEXITED(*status) && WEXITSTATUS(*status) != 0 ? 1 : 0;
-    host.process.reset();
   }
   for (const Child& field : fields_) {
     if (const std::optional<int> status = field.process->ended()) {
@@ -177,6 +178,13 @@ void Supervisor::notice_deaths() {
 
 void Supervisor::signal(std::uint32_t host, int number) {
   if (hosts_[host].process) hosts_[host].process->signal(number);
+}
+
+void Supervisor::ask_to_stop(std::uint32_t host) {
+  if (!runs(host)) return;
+  former_hosts_.add(hosts_[host].process->usage());
+  hosts_[host].asked_to_stop = true;
+  signal(host, SIGTERM);
 }
 
 void Supervisor::restart(std::uint32_t host, bool wipe_disk) {

@@ -42,6 +42,9 @@ class Supervisor {
 
   /// Does nothing to a dead host.
   void signal(std::uint32_t host, int number);
+  /// Sends SIGTERM. If the host then ends with status 0, it has not died unasked.
+  void ask_to_stop(std::uint32_t host);
+  [[nodiscard]] bool runs(std::uint32_t host) const { return hosts_[host].process != nullptr; }
   /// Kills the host if need be, and starts it again.
   void restart(std::uint32_t host, bool wipe_disk);
 
@@ -61,6 +64,7 @@ class Supervisor {
     std::string name;
     std::filesystem::path log;
     std::unique_ptr<Process> process;
+    bool asked_to_stop = false;
   };
 
   [[nodiscard]] std::vector<std::string> command(const std::string& role, const std::string& name,

@@ -6,6 +6,7 @@
 #include <deque>
 #include <random>
 
+#include "host/drain_mark.hpp"
 #include "host/lane_thread.hpp"
 #include "host/spec.hpp"
 #include "host/threads.hpp"
@@ -160,6 +161,7 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
     }
     parts_->lanes.try_emplace(lane, std::move(setup));
   }
+  if (exists(drain_mark(host))) set_presence(controller::Presence::draining);
   parts_->start();
 }
 

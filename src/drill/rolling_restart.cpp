@@ -1,0 +1,85 @@
+#include "drill/rolling_restart.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "drill/fault_plan.hpp"
+#include "os/clock.hpp"
+
+namespace vplc::drill {
+namespace {
+
+constexpr Duration kTimeForStep = std::chrono::seconds(60);
+
+/// In the order of Step.
+constexpr std::array kAwaited{"every controller to be protected", "it to be empty", "it to stop",
+                              "it to start", "its primaries to return"};
+
+bool has_its_primaries(const plant::Plant& plant, const api::PlantStatus& status,
+                       std::uint32_t host) {
+  return std::ranges::equal(plant.controllers, status.controllers,
+                            [&](const plant::Controller& each, const api::ControllerStatus& seen) {
+                              return each.seats.front() != host || seen.primary == host;
+                            });
+}
+
+}  // namespace
+
+RollingRestart::RollingRestart(const plant::Plant& plant, Supervisor& supervisor,
+                               const api::Client& client, const Watcher& watcher, Instant start)
+    : plant_(plant),
+      supervisor_(supervisor),
+      client_(client),
+      watcher_(watcher),
+      start_(start),
+      step_began_(start) {}
+
+void RollingRestart::advance() {
+  if (finished()) return;
+  const auto index = static_cast<std::size_t>(step_);
+  if (finish_step()) {
+    step_ = static_cast<Step>((index + 1) % kAwaited.size());
+    step_began_ = os::now();
+    if (step_ == Step::settle) ++host_;
+  } else if (complaint_.empty() && os::now() > step_began_ + long_enough(plant_, kTimeForStep)) {
+    complaint_ = fmt::format("the restart of {} waited in vain for {}", plant_.hosts[host_].name,
+                             kAwaited.at(index));
+  }
+}
+
+bool RollingRestart::finish_step() {
+  const std::string& name = plant_.hosts[host_].name;
+  switch (step_) {
+    case Step::settle:
+      return watcher_.protected_since(step_began_) && succeeded(client_.drain(host_));
+    case Step::drain: {
+      if (!client_.report(host_).value_or(api::HostReport{}).vacated) return false;
+      const Duration took = os::now() - step_began_;
+      longest_drain_ = std::max(longest_drain_, took);
+      say(os::now() - start_,
+          fmt::format("{} drained in {:.0f} ms, and restarts", name, to_ms(took)));
+      supervisor_.ask_to_stop(host_);
+      return true;
+    }
+    case Step::stop:
+      if (supervisor_.runs(host_)) return false;
+      supervisor_.restart(host_, false);
+      return true;
+    case Step::start: {
+      const std::optional<api::HostReport> report = client_.report(host_);
+      if (report && !report->draining) complaint_ = name + " forgot that it was drained";
+      return report && report->draining && succeeded(client_.undrain(host_));
+    }
+    case Step::undo:
+      break;
+  }
+  return has_its_primaries(plant_, watcher_.status(), host_);
+}
+
+bool RollingRestart::succeeded(const api::Reply& reply) {
+  if (!reply.done()) complaint_ = reply.message;
+  return reply.done();
+}
+
+}  // namespace vplc::drill

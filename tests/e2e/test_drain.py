@@ -1,0 +1,32 @@
+"""Patching hosts while the lines run."""
+
+import signal
+
+from plant_case import PlantCase
+
+
+class DrainTest(PlantCase):
+    def test_a_drained_host_takes_nothing_back_until_it_is_told_to(self):
+        self.up()
+        name = self.controllers[0]
+        host = self.status()["controllers"][name]["primary"]
+        self.run_vplc("drain", self.plant, host)
+        self.signal_host(host, signal.SIGKILL)
+        self.wait_for(lambda: not self.status()["hosts"][host]["up"], "its end")
+        self.start("host", self.plant, host)
+        self.wait_for(lambda: self.status()["hosts"][host]["up"], "its start")
+        before = self.read(name, "Produced")
+        self.wait_for(lambda: self.read(name, "Produced") > before + 1, "two more units")
+        status = self.status()
+        self.assertTrue(status["hosts"][host]["draining"])
+        for controller in status["controllers"].values():
+            self.assertNotIn(host, (controller["primary"], controller["standby"]))
+
+        self.run_vplc("drain", self.plant, host, "--undo")
+        self.wait_for(lambda: self.status()["controllers"][name]["primary"] == host, "its return")
+        self.assertEqual(list(self.folder.glob("**/drained")), [])
+
+    def test_a_rolling_restart_reaches_every_host(self):
+        report = self.drill("--duration", "1s", "--rolling-restart")
+        self.assertEqual(report["hosts_restarted"], 4)
+        self.assertGreaterEqual(report["handovers"], 2 * len(self.controllers))
