@@ -46,6 +46,13 @@ class Context {
     to_posts(posts, wire::Frame{.scan = {.cycle = cycle}, .owner = address()});
   }
 
+  /// How long to wait for a late partner.
+  [[nodiscard]] Duration suspicion(Instant now) const {
+    return now < services.wary_until ? timing.wary_suspicion : timing.suspicion;
+  }
+  /// A copy that was taken for dead has turned out to be alive.
+  void note_false_alarm(Instant now) { services.wary_until = now + 1s; }
+
   void note(Milestone milestone, Epoch epoch, Cycle cycle);
 
   const Spec spec;

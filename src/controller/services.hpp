@@ -32,6 +32,7 @@ struct Services {
   Pacer record_pacer;
   Pacer fill_pacer;
   SpareEffort spare_effort;
+  Instant wary_until = Instant::min();
   Presence presence = Presence::serving;
   Instant presence_since;
 };

@@ -23,9 +23,12 @@ struct Timing {
   Duration period;
   /// How late a record or an acknowledgement may be.
   Duration suspicion;
+  /// The same, on a machine whose stalls have lately caused a needless takeover. Those add to the
+  /// load that causes more, and most stalls end within a millisecond.
+  Duration wary_suspicion = std::max<Duration>(suspicion, std::min<Duration>(period / 2, 1ms));
   /// About what it takes to send to every segment twice, which a rival needs to finish a claim.
   Duration two_rounds;
-  /// The most that a large record adds to that.
+  /// The most that a large record adds to the suspicion.
   Duration bulk_allowance = period * 3 / 10;
   /// Two more tries of a record fit within the suspicion.
   Duration record_retry = suspicion / 3;

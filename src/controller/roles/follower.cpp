@@ -9,7 +9,10 @@ using wire::Standing;
 Follower::Follower(Copy& copy, Turn turn) : copy_(copy), heard_at_(copy.context.now()) {
   const Timing& timing = copy.context.timing;
   copy.releaser.begin(copy.held);
-  if (turn == Turn::yield) claim_at_ = heard_at_ + timing.suspicion;
+  if (turn == Turn::yield) {
+    claim_at_ = heard_at_ + timing.suspicion;
+    if (copy.has_base()) copy.context.note_false_alarm(heard_at_);
+  }
   if (turn == Turn::give_up) heard_at_ -= timing.abandonment;
   if (turn == Turn::offer) {
     offer_ = copy.highest = wire::epoch_above(copy.highest, copy.rivals.first().seat);
@@ -67,18 +70,19 @@ void Follower::follow(const wire::Sync& sync) {
 void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   if (sync.scan.cycle < announced_) return;
   const Timing& timing = copy_.context.timing;
+  const Duration suspicion = copy_.context.suspicion(arrived);
   announced_ = sync.scan.cycle;
   heard_at_ = arrived;
   copy_.due = arrived + std::clamp(sync.next_scan, -timing.period, timing.period * 2);
   copy_.scan_allowance = std::clamp(sync.scan_allowance, Duration(), timing.period);
-  claim_at_ = std::max(copy_.due + copy_.scan_allowance, arrived) + timing.suspicion;
+  claim_at_ = std::max(copy_.due + copy_.scan_allowance, arrived) + suspicion;
   // If the owner dies in the middle of a record, its scan has to be computed here.
   if (paired() && sync.scan != copy_.held && sync.fragments > 1) {
     const Duration sending = copy_.context.services.record_pacer.time_for(
         static_cast<std::size_t>(sync.fragments) * wire::kFragmentBytes);
     copy_.due -= timing.period;
-    claim_at_ = copy_.due + copy_.scan_allowance + timing.suspicion +
-                std::min(sending, timing.bulk_allowance);
+    claim_at_ =
+        copy_.due + copy_.scan_allowance + suspicion + std::min(sending, timing.bulk_allowance);
   }
 }
 

@@ -100,7 +100,7 @@ Turn Owner::scan() {
   review_at_ = kNever;
   if (paired) {
     const Duration sending = context.services.record_pacer.time_for(record->changes.size());
-    claim_at_ = now + context.timing.suspicion + std::min(sending, context.timing.bulk_allowance);
+    claim_at_ = now + context.suspicion(now) + std::min(sending, context.timing.bulk_allowance);
   } else {
     ++context.services.counters.degraded_scans;
   }

@@ -90,6 +90,7 @@ void Partners::find_standby(Instant now) {
                               (now < alone_since_ + copy_.context.timing.patience ||
                                (best != wire::kNoSeat && !planner.shunned(best)));
     if (!others_first) {
+      if (!sealed()) copy_.context.note_false_alarm(now);
       standby_ = std::exchange(learner_, std::nullopt);
       copy_.rivals.set(standby_->peer());
       standby_->pair(now);
