@@ -22,6 +22,8 @@ constexpr double kBackgroundCpus = 1;
 /// How busy a spinning CPU should be. Much above this, scans queue for longer than a partner waits.
 /// Much below, so many CPUs spin that a virtual machine's host stalls them more.
 constexpr double kSpinningLoad = 0.63;
+/// Lower, because a wave of takeovers triples the field's work for a moment.
+constexpr double kFieldLoad = 0.55;
 /// A lighter class is not worth CPUs of its own, unless it is the fastest.
 constexpr double kLightClass = 0.5;
 constexpr std::size_t kFewestCpusForTwoClasses = 16;
@@ -123,7 +125,7 @@ CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool 
   std::vector<double> wishes{
       std::reduce(demand.lanes.begin() + plan.polled_classes, demand.lanes.end()) +
           kBackgroundCpus + (with_checker ? demand.checker : 0),
-      std::max(demand.field / kSpinningLoad, static_cast<double>(fewest_field_cpus))};
+      std::max(demand.field / kFieldLoad, static_cast<double>(fewest_field_cpus))};
   for (std::uint32_t period_class = 0; period_class < plan.polled_classes; ++period_class) {
     wishes.push_back(demand.lanes.at(period_class) / kSpinningLoad);
   }
