@@ -12,8 +12,8 @@ inline acknowledge(c, owner) {
 }
 
 inline note_protection(c, owner) {
-  is_newest = OWNS(owner, EPOCH(message)) && WITHIN(ROSTER(owner) | ROSTER(c), powered) &&
-              WITHIN(copy[owner].old_roster, powered) && !SEVERAL(copy[owner].rivals);
+  is_newest = OWNS(owner, EPOCH(message)) && !SEVERAL(copy[owner].rivals) &&
+              WITHIN(MEMBERS(ROSTER(owner) | ROSTER(c) | copy[owner].old_roster), powered);
   for (i : 0 .. SEATS - 1) { is_newest = is_newest && copy[i].base <= EPOCH(message) };
   protected = protected || is_newest
 }
@@ -98,6 +98,24 @@ inline restart(c) {
 #define OUTRANKS(m, c) \
   (RANK(SUBJECT(m), EPOCH(m)) >= \
    RANK(copy[c].base, (IS_CLAIMING(c) -> copy[c].epoch : copy[c].followed)))
+
+/* Claimant::mediate. Its other case is just another claim, which may begin at any time. */
+#define PASSED_ON(m) (KEEPS(mediation_base) -> SUBJECT(m) : EPOCH(m))
+#define MAY_MEDIATE(m, c) \
+  (IS_CLAIMING(c) && SEVERAL(copy[c].rivals) && HAS(copy[c].rivals, FROM(m)) && \
+   PASSED_ON(m) > copy[c].base && used.dismissals < DISMISSALS)
+
+inline mediate(c) {
+  printf("seat %d passes base %d on to its other rival\n", c, PASSED_ON(message));
+  for (peer : 0 .. LAST_LIFE) {
+    if
+    :: HAS(copy[c].rivals, peer) && peer != FROM(message) ->
+       SEND(DISMISS_OF(copy[c].epoch, PASSED_ON(message), peer, copy[c].life, false))
+    :: else
+    fi
+  };
+  skip
+}
 
 /* Answers the request in `message`. The confirmation stays in the network, so needs no repeat. */
 inline answer_dismissal(c) {

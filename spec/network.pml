@@ -24,7 +24,7 @@
 #define KIND(m) ((m) >> 18)
 #define SAME_BUT_FOR_RANK(m, other) (((m) >> 6) == ((other) >> 6))
 
-#define FRAME_OF(epoch, s, voters, heir) PACK(FRAME, epoch, s, voters, 0, heir)
+#define FRAME_OF(epoch, s, voters, heir) PACK(FRAME, epoch, s, MEMBERS(voters), 0, heir)
 #define COMMIT_OF(epoch, heir) PACK(COMMIT, epoch, 0, 0, 0, heir)
 #define SYNC_OF(epoch, s, to, from, standing) PACK(SYNC, epoch, s, to, from, standing)
 #define HANDOVER_OF(epoch, s, to, from, offered) PACK(HANDOVER, epoch, s, to, from, offered)

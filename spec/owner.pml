@@ -13,13 +13,25 @@
   (used.rosters < ROSTERS && copy[c].old_roster == 0 && copy[c].paired == copy[c].rivals && \
    (!SEVERAL(copy[c].rivals) || !KEEPS(one_change_at_a_time)))
 
+#define MAY_ABSTAIN(v) (ABSTENTIONS && HAS(choice, v) && SEVERAL(COUNTED(choice)))
+
+inline pick_abstention(v) {
+  if
+  :: MAY_ABSTAIN(v) -> choice = choice | ABSTAINS(v)
+  :: skip
+  fi
+}
+
 /* Keeps the roster, or changes it to any set of voters that are powered or already in it. */
 inline pick_roster(c) {
   if
   :: choice = ROSTER(c)
   :: MAY_CHANGE_ROSTER(c) ->
      select (choice : 1 .. ALL_OF(VOTER_LIVES));
-     choice = (WITHIN(choice, powered | ROSTER(c)) -> choice : ROSTER(c))
+     pick_abstention(0);
+     pick_abstention(1);
+     pick_abstention(2);
+     choice = (WITHIN(MEMBERS(choice), powered | ROSTER(c)) -> choice : ROSTER(c))
   fi;
   skip
 }

@@ -35,6 +35,7 @@ proctype host(byte c) {
           :: d_step { KIND(message) == SYNC && MAY_BE_BEHIND(c) -> follow(c) }
           :: d_step { KIND(message) == HANDOVER -> take_over(c) }
           :: d_step { KIND(message) == DISMISS -> answer_dismissal(c) }
+          :: d_step { KIND(message) == DISMISS && MAY_MEDIATE(message, c) -> mediate(c) }
           :: d_step { KIND(message) == DISMISSED -> forget_rival(c) }
           fi
        :: d_step { used.restarts < RESTARTS -> restart(c) }

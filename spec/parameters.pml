@@ -41,6 +41,11 @@
 #define MOVES 0
 #endif
 
+/* Whether a change of roster may have voters abstain. */
+#ifndef ABSTENTIONS
+#define ABSTENTIONS 0
+#endif
+
 /* With 0 a broken variant has to do worse than leave no copy able to win. */
 #ifndef CHECKS_WINNERS
 #define CHECKS_WINNERS 1
@@ -52,8 +57,8 @@ mtype = {
   frame_fence, commit_fence, heir_check, final_seal, voter_lives,
   wait_for_ack, base_check, every_voter, newest_scan, commit_majority,
   name_heir, seal_grant, learner_loses_base, newest_owner, rising_cycles, standing_for_life,
-  dismissal_rank, only_rival, dismissed_by_asker, dismissed_by_life,
-  joint_quorum, joint_frames, joint_seal, one_change_at_a_time,
+  dismissal_rank, only_rival, dismissed_by_asker, dismissed_by_life, mediation_base,
+  joint_quorum, joint_frames, joint_seal, one_change_at_a_time, abstainers_in_rescue,
   owner_releases_for_two, wait_after_swap
 };
 #ifndef WITHOUT

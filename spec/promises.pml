@@ -34,10 +34,12 @@ inline check_unflagged(s) {
 #define OLD_ROSTER(c) \
   (copy[c].old_roster != 0 && KEEPS(joint_quorum) -> copy[c].old_roster : ROSTER(c))
 #define MAJORITY_IN_BOTH(c, set) (MAJORITY(set, ROSTER(c)) && MAJORITY(set, OLD_ROSTER(c)))
+#define EVERY_VOTER(c) \
+  (KEEPS(abstainers_in_rescue) -> MEMBERS(ROSTER(c) | OLD_ROSTER(c)) : \
+                                  COUNTED(ROSTER(c)) | COUNTED(OLD_ROSTER(c)))
 #define MAY_RESCUE(c, granted, unmatched) \
-  ((KEEPS(every_voter) -> WITHIN(ROSTER(c) | OLD_ROSTER(c), granted) : \
-                          MAJORITY_IN_BOTH(c, granted)) && \
-   (!KEEPS(newest_scan) || (unmatched & (ROSTER(c) | OLD_ROSTER(c))) == 0))
+  ((KEEPS(every_voter) -> WITHIN(EVERY_VOTER(c), granted) : MAJORITY_IN_BOTH(c, granted)) && \
+   (!KEEPS(newest_scan) || (unmatched & EVERY_VOTER(c)) == 0))
 #define MAY_PROCEED(c, granted, ahead, unmatched) \
   (MAJORITY_IN_BOTH(c, granted & ~(KEEPS(base_check) -> ahead : 0)) || \
    MAY_RESCUE(c, granted, unmatched))

@@ -7,8 +7,13 @@
 #define BUT_FIRST(set) ((set) & ((set) - 1))
 #define SEVERAL(set) (BUT_FIRST(set) != 0)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
-#define MAJORITY(set, roster) (2 * COUNT((set) & (roster)) > COUNT(roster))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* A roster has a bit for each of five members, then one for each of the first three to abstain. */
+#define MEMBERS(roster) ((roster) & 31)
+#define ABSTAINS(v) BIT((v) + 5)
+#define COUNTED(roster) (MEMBERS(roster) & ~((roster) >> 5))
+#define MAJORITY(set, roster) (2 * COUNT((set) & COUNTED(roster)) > COUNT(COUNTED(roster)))
 
 /* Only the order of epochs matters, so they are small numbers, given to a seat on first use. */
 #define LAST_EPOCH (EPOCHS + 1)

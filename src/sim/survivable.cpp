@@ -76,7 +76,8 @@ void kill_during_maintenance(Trial& trial, std::uint32_t victim) {
       world.machine(0).set_power(i, false);
     }
   }
-  world.run_for(1s + trial.periods(20));
+  // It takes a scan to miss them, and the next to have them abstain.
+  world.run_for(trial.periods(2.5) + trial.draw_length(40));
   kill(trial, victim);
   trial.run_periods(10);
   for (std::uint32_t i = 0; i < trial.shape.couplers; ++i) world.machine(0).set_power(i, true);
