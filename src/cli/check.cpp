@@ -4,6 +4,7 @@
 #include <map>
 #include <numeric>
 
+#include "base/parallel.hpp"
 #include "cli/command.hpp"
 #include "plant/capacity.hpp"
 #include "plant/keys.hpp"
@@ -20,8 +21,8 @@ bool measure_all = false;
 /// Compiles the programs, and measures what the description does not say. Returns their faults.
 std::vector<std::string> try_programs(plant::Plant& plant) {
   const auto programs = plant::check_programs(plant);
-  std::vector<std::string> faults;
-  for (std::size_t index = 0; index < programs.size(); ++index) {
+  std::vector<std::string> faults(programs.size());
+  in_parallel(programs.size(), [&](std::size_t index) {
     plant::Controller& controller = plant.controllers[index];
     const st::Program& program = *programs[index];
     const bool needs_cost = measure_all || controller.scan_cost == Duration::zero();
@@ -32,14 +33,15 @@ std::vector<std::string> try_programs(plant::Plant& plant) {
       if (needs_cost) controller.scan_cost = profile.cost;
       if (needs_bytes) controller.scan_bytes = profile.changed_bytes;
       if (profile.fault) {
-        faults.push_back(fmt::format("{} faulted in a trial run on simulated inputs: {}",
-                                     controller.name, program.describe(profile.fault)));
+        faults[index] = fmt::format("{} faulted in a trial run on simulated inputs: {}",
+                                    controller.name, program.describe(profile.fault));
       }
     }
     if (plant.tuning.changes == plant::ChangeDetection::whole_image) {
       controller.scan_bytes = program.initial_image().size();
     }
-  }
+  });
+  std::erase(faults, "");
   return faults;
 }
 

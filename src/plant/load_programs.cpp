@@ -1,12 +1,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <future>
 #include <map>
 #include <numeric>
-#include <thread>
 
 #include "base/error.hpp"
+#include "base/parallel.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::plant {
@@ -36,20 +35,6 @@ ProgramPointer compile(const Plant& plant, const Controller& controller) {
                       .step_budget = controller.step_budget,
                       .mark_writes = plant.tuning.changes == ChangeDetection::marks,
                       .cache_folder = plant.cache_folder});
-}
-
-/// Runs `job` for each number below `count`. Of several that throw, the lowest is reported.
-void in_parallel(std::size_t count, const std::function<void(std::size_t)>& job) {
-  const std::size_t threads =
-      std::min<std::size_t>(count, std::max(1U, std::thread::hardware_concurrency()));
-  std::vector<std::future<void>> workers(threads);
-  for (std::size_t worker = 0; worker < threads; ++worker) {
-    workers[worker] = std::async(std::launch::async, [=, &job] {
-      const std::size_t end = count * (worker + 1) / threads;
-      for (std::size_t at = count * worker / threads; at < end; ++at) job(at);
-    });
-  }
-  for (std::future<void>& worker : workers) worker.get();
 }
 
 std::vector<ProgramPointer> compile_programs(const Plant& plant,
