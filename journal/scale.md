@@ -15,7 +15,7 @@ start, and peaked at 95 MB to keep 72.
 | Parse in pieces cut at `[[controller]]` | An uncached `check` takes 0.36 to 0.43 s against 0.44 to 0.66 s, though it now also writes the cache. Its peak is 72 MB against 97 | Yes |
 | Parse four pieces ahead on other threads | 0.36 to 0.52 s, for a third more CPU time | No |
 
-The last three timings are from one quiet spell of an 8-core VM. The same VM was twice as slow later, which leaves an
+The times in the last two rows are from one quiet spell of an 8-core VM. The same VM was twice as slow later, which leaves an
 uncached command little slack. The wrong guess was that threads would halve it.
 
 A cache must never be stale, and the text is not all that a load depends on. Paths are made absolute, names are
