@@ -34,7 +34,8 @@ class CommissioningTest(PlantCase):
         self.ask("force", "BatchTarget", "--release")
         self.ask("write", "BatchTarget", "5")
         self.assertEqual(self.read(self.name, "BatchTarget"), 5)
-        self.assertIn("not forced", self.ask("force", "Produced", "--release", statuses=(1,)).stderr)
+        refused = self.ask("force", "Produced", "--release", statuses=(1,))
+        self.assertIn("not forced", refused.stderr)
         for words in (["Recipe", "1"], ["BatchTarget", "many"], ["BatchTarget"], ["--release"]):
             self.ask("force", *words, statuses=(2,))
 
