@@ -16,6 +16,20 @@ function(vplc_library name)
   set_property(GLOBAL APPEND PROPERTY VPLC_LIBRARIES vplc_${name})
 endfunction()
 
+# Gives vplc_<name> the header embedded_files.inc, with an initialiser {path, text} for each file
+# that matches one of the further arguments.
+function(vplc_embed name)
+  file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} ${ARGN})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
+  set(entries "")
+  foreach(file ${files})
+    file(READ ${file} text)
+    string(APPEND entries "{\"${file}\", R\"embedded(${text})embedded\"},\n")
+  endforeach()
+  file(CONFIGURE OUTPUT embedded_files.inc CONTENT "@entries@" @ONLY)
+  target_include_directories(vplc_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()
+
 # Builds the current folder as the GoogleTest program <name>_test.
 function(vplc_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

@@ -68,6 +68,8 @@ class HostBackend final : public Backend {
   [[nodiscard]] SeatReport explain(const SeatStatus& seat) const {
     SeatReport report{seat};
     if (seat.role != controller::Role::owner) return report;
+    const controller::Activity& activity = seat.activity;
+    report.totals = {activity.scan_ns, activity.late_gaps(), activity.trips, activity.changes};
     if (seat.fault) report.fault = host_.loaded(seat.controller)->program->describe(seat.fault);
     const std::vector<CouplerMap>& couplers = wiring_.at(seat.controller)->couplers;
     for (std::size_t index = 0; index < couplers.size(); ++index) {

@@ -112,6 +112,9 @@ class Exchange final : public httplib::Server {
     response.body = std::move(result.body);
     response.set_header("Content-Type", result.content_type);
     response.set_header("Cache-Control", "no-store");
+    // A page outlives the host that served it. No cookie is used, so this gives nobody a right.
+    response.set_header("Access-Control-Allow-Origin", "*");
+    for (const auto& [name, value] : result.headers) response.set_header(name, value);
     if (result.status == 401) response.set_header("WWW-Authenticate", "Bearer");
   }
 

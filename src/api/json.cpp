@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/bits.hpp"
+
 namespace vplc::controller {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::vacant, "vacant"},
@@ -33,6 +35,14 @@ void put_unless_empty(Json& json, const char* key, const auto& value) {
   if (!value.empty()) json[key] = value;
 }
 
+/// Leaves out zeros, which most are.
+void put_totals(Json& json, const Totals& totals) {
+  if (totals.scan_ns != 0) json["scan_ns"] = totals.scan_ns;
+  if (totals.late_gaps != 0) json["late_gaps"] = totals.late_gaps;
+  if (totals.trips != 0) json["trips"] = totals.trips;
+  if (totals.changes != 0) json["changes"] = totals.changes;
+}
+
 void take_if_present(const Json& json, const char* key, auto& target) {
   if (json.contains(key)) json[key].get_to(target);
 }
@@ -53,12 +63,17 @@ void to_json(Json& json, const SeatReport& seat) {
   json = seat.status;
   put_unless_empty(json, "fault", seat.fault);
   put_unless_empty(json, "silent_couplers", seat.silent_couplers);
+  put_totals(json, seat.totals);
 }
 
 void from_json(const Json& json, SeatReport& seat) {
   json.get_to(seat.status);
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);
+  take_if_present(json, "scan_ns", seat.totals.scan_ns);
+  take_if_present(json, "late_gaps", seat.totals.late_gaps);
+  take_if_present(json, "trips", seat.totals.trips);
+  take_if_present(json, "changes", seat.totals.changes);
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostReport, pid, draining, vacated, counters, alarms, seats)
@@ -149,6 +164,18 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   return json;
 }
 
+Json describe(const plant::Plant& plant, const PlantStatus& status) {
+  Json hosts = Json::array();
+  for (std::size_t index = 0; index < plant.hosts.size(); ++index) {
+    hosts.push_back(describe(plant.hosts[index], status.hosts[index]));
+  }
+  Json controllers = Json::array();
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    controllers.push_back(describe(plant, plant.controllers[index], status.controllers[index]));
+  }
+  return {{"hosts", std::move(hosts)}, {"controllers", std::move(controllers)}};
+}
+
 }  // namespace
 
 std::string encode(const Reply& reply) {
@@ -188,15 +215,47 @@ std::string encode_audit(const plant::Plant& plant, std::string_view time, const
 }
 
 std::string to_json(const plant::Plant& plant, const PlantStatus& status) {
-  Json hosts = Json::array();
+  return dump(describe(plant, status));
+}
+
+std::string encode_overview(const plant::Plant& plant, const PlantStatus& status, bool demo) {
+  Json json = describe(plant, status);
+  json["plant"] = plant.name;
+  json["demo"] = demo;
   for (std::size_t index = 0; index < plant.hosts.size(); ++index) {
-    hosts.push_back(describe(plant.hosts[index], status.hosts[index]));
+    Json& host = json["hosts"][index];
+    host["address"] = format_address(plant.hosts[index].address);
+    host["cores"] = plant.hosts[index].cores;
   }
-  Json controllers = Json::array();
   for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
-    controllers.push_back(describe(plant, plant.controllers[index], status.controllers[index]));
+    Json& controller = json["controllers"][index];
+    controller["standbys"] = plant.controllers[index].standbys;
+    controller["model"] = plant.controllers[index].model.kind;
+    put_totals(controller, status.controllers[index].totals);
   }
-  return dump({{"hosts", std::move(hosts)}, {"controllers", std::move(controllers)}});
+  return dump(json);
+}
+
+std::string encode_seat(const plant::Controller& controller, const controller::SeatStatus& seat) {
+  Json couplers = Json::array();
+  for (const SegmentMap& segment : controller.io.segments) {
+    for (std::uint32_t place = 0; place < segment.coupler_count; ++place) {
+      const std::uint32_t index = segment.first_coupler + place;
+      const CouplerMap& coupler = controller.io.couplers[index];
+      couplers.push_back({{"name", coupler.name},
+                          {"address", format_address(segment.address)},
+                          {"input_bytes", coupler.inputs.size},
+                          {"output_bytes", coupler.outputs.size},
+                          {"watchdog_ms", to_ms(coupler.watchdog)},
+                          {"heard", has_bit(seat.valid_couplers, index)}});
+    }
+  }
+  return dump({{"primary", seat.role == controller::Role::owner},
+               {"gap_edges_percent", controller::kGapEdges},
+               {"gap_limit_percent", controller::kGapLimit},
+               {"gaps", seat.activity.gaps},
+               {"longest_gap_ns", seat.activity.longest_gap_ns},
+               {"couplers", std::move(couplers)}});
 }
 
 }  // namespace vplc::api

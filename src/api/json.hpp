@@ -10,6 +10,12 @@ namespace vplc::api {
 std::string encode(const Reply& reply);
 std::string encode(const HostReport& report);
 
+/// The status of the whole plant, with the addresses and totals that the page needs besides.
+std::string encode_overview(const plant::Plant& plant, const PlantStatus& status, bool demo);
+
+/// One host's gap histogram and couplers for a controller that has a seat on it.
+std::string encode_seat(const plant::Controller& controller, const controller::SeatStatus& seat);
+
 /// Each gives nothing for a text of another shape.
 std::optional<Reply> decode_reply(std::string_view text);
 std::optional<HostReport> decode_report(std::string_view text);

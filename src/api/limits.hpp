@@ -27,7 +27,8 @@ inline constexpr std::uint32_t kRequestsPerSecond = 1000;
 /// are always left for reports.
 inline constexpr std::ptrdiff_t kMaxRelayedCalls = 8;
 inline constexpr std::ptrdiff_t kMaxLocalCalls = 16;
+inline constexpr std::ptrdiff_t kMaxWaitingOverviews = 4;
 inline constexpr std::size_t kMaxConnections = 32;
-static_assert(kMaxRelayedCalls + kMaxLocalCalls < kMaxConnections);
+static_assert(kMaxRelayedCalls + kMaxLocalCalls + kMaxWaitingOverviews < kMaxConnections);
 
 }  // namespace vplc::api

@@ -7,7 +7,10 @@
 #include "api/client.hpp"
 #include "api/drain.hpp"
 #include "api/json.hpp"
+#include "api/response.hpp"
 #include "api/seat_call.hpp"
+#include "api/turn.hpp"
+#include "api/web/page.hpp"
 #include "base/error.hpp"
 #include "host/drain_mark.hpp"
 
@@ -19,31 +22,6 @@ constexpr Duration kStatusLifetime = std::chrono::milliseconds(200);
 constexpr std::size_t kMaxUserBytes = 64;
 constexpr int kUnauthorized = 401;
 constexpr int kInternalError = 500;
-
-HttpResponse respond(const Reply& reply) {
-  // In the order of Result.
-  constexpr std::array kStatuses{200, 400, 403, 409, 429, 503, 504};
-  return {kStatuses[static_cast<std::size_t>(reply.result)], encode(reply)};
-}
-
-HttpResponse respond(Result result, std::string message) {
-  return respond({.result = result, .message = std::move(message)});
-}
-
-/// Counts one call for as long as it lives.
-class Turn {
- public:
-  Turn(std::atomic<std::ptrdiff_t>& count, std::ptrdiff_t limit)
-      : count_(count), granted_(++count <= limit) {}
-  Turn(const Turn&) = delete;
-  ~Turn() { --count_; }
-
-  [[nodiscard]] bool granted() const { return granted_; }
-
- private:
-  std::atomic<std::ptrdiff_t>& count_;
-  bool granted_;
-};
 
 bool bears(const std::string& authorization, const std::string& token) {
   constexpr std::string_view kScheme = "Bearer ";
@@ -63,16 +41,18 @@ void add_change_details(const HttpRequest& request, bool relayed, Call& call) {
 
 }  // namespace
 
-Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend)
+Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend, bool demo)
     : plant_(plant),
       host_(host),
       backend_(backend),
       audit_(plant, plant.hosts[host]),
       read_only_(plant, plant::Access::read_only),
       operate_(plant, plant::Access::operate),
-      run_state_locks_(plant.controllers.size()) {}
+      run_state_locks_(plant.controllers.size()),
+      monitor_({plant, host, backend, read_only_.caller, [this] { return report(); }}, demo) {}
 
 HttpResponse Service::answer(const HttpRequest& request) {
+  if (std::optional<HttpResponse> file = web::serve_page(request)) return std::move(*file);
   Door* const door = door_for(request);
   if (door == nullptr) {
     return {kUnauthorized,
@@ -100,6 +80,7 @@ HttpResponse Service::admit(const HttpRequest& request, Door& door) {
     return respond(Result::busy, fmt::format("{} takes {} requests a second with one token", name,
                                              kRequestsPerSecond));
   }
+  if (auto response = monitor_.answer(request, &door == &operate_)) return std::move(*response);
   Call call = parse_call(plant_, request.method, request.path);
   if (is_change(call.verb) && &door != &operate_) {
     return respond(Result::denied, "this token is read-only");

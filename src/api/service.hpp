@@ -8,14 +8,15 @@
 #include "api/http.hpp"
 #include "api/limits.hpp"
 #include "api/rate_limit.hpp"
+#include "api/web/monitor.hpp"
 
 namespace vplc::api {
 
 /// Thread-safe.
 class Service {
  public:
-  /// Keeps references to `plant` and `backend`.
-  Service(const plant::Plant& plant, std::uint32_t host, Backend& backend);
+  /// Keeps references to `plant` and `backend`. With `demo`, an operator may kill this host.
+  Service(const plant::Plant& plant, std::uint32_t host, Backend& backend, bool demo = false);
 
   HttpResponse answer(const HttpRequest& request);
 
@@ -45,6 +46,7 @@ class Service {
   std::atomic<std::ptrdiff_t> local_calls_ = 0;
   /// By controller.
   std::vector<std::mutex> run_state_locks_;
+  web::Monitor monitor_;
 
   std::mutex status_mutex_;
   std::string status_;

@@ -14,22 +14,6 @@ struct Witness {
   const SeatReport* seat;
 };
 
-State state_of(RunState state) {
-  switch (state) {
-    case RunState::protected_:
-      return State::protected_;
-    case RunState::degraded:
-      return State::degraded;
-    case RunState::faulted:
-      return State::faulted;
-    case RunState::stopped:
-      return State::stopped;
-    case RunState::starting:
-      break;
-  }
-  return State::starting;
-}
-
 ControllerStatus believe_owner(const plant::Controller& controller, const Witness& owner) {
   const controller::SeatStatus& seat = owner.seat->status;
   ControllerStatus status{.state = state_of(seat.state),
@@ -38,7 +22,8 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
                           .cycle = seat.cycle,
                           .forces = seat.forces,
                           .fault = owner.seat->fault,
-                          .silent_couplers = owner.seat->silent_couplers};
+                          .silent_couplers = owner.seat->silent_couplers,
+                          .totals = owner.seat->totals};
   if (seat.standby < controller.seats.size()) status.standby = controller.seats[seat.standby];
   return status;
 }
@@ -72,6 +57,22 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
 std::string_view name_of(State state) {
   constexpr std::array kNames{"starting", "protected", "degraded", "faulted", "stopped", "lost"};
   return kNames[static_cast<std::size_t>(state)];
+}
+
+State state_of(RunState state) {
+  switch (state) {
+    case RunState::protected_:
+      return State::protected_;
+    case RunState::degraded:
+      return State::degraded;
+    case RunState::faulted:
+      return State::faulted;
+    case RunState::stopped:
+      return State::stopped;
+    case RunState::starting:
+      break;
+  }
+  return State::starting;
 }
 
 PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts) {

@@ -13,12 +13,21 @@ namespace vplc::api {
 /// A host that has not reported after this long counts as down.
 inline constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
 
+/// The part of an owner's controller::Activity that other hosts are told.
+struct Totals {
+  std::int64_t scan_ns = 0;
+  std::uint64_t late_gaps = 0;
+  std::uint64_t trips = 0;
+  std::uint64_t changes = 0;
+};
+
 struct SeatReport {
   controller::SeatStatus status;
   /// "file:line:column: cause", from the owner of a faulted controller.
   std::string fault;
   /// The couplers that the owner does not hear.
   std::vector<std::string> silent_couplers;
+  Totals totals;
 };
 
 struct HostReport {
@@ -35,6 +44,7 @@ struct HostReport {
 enum class State : std::uint8_t { starting, protected_, degraded, faulted, stopped, lost };
 
 std::string_view name_of(State state);
+State state_of(controller::RunState state);
 
 struct ControllerStatus {
   State state = State::lost;
@@ -46,6 +56,7 @@ struct ControllerStatus {
   std::uint8_t forces = 0;
   std::string fault;
   std::vector<std::string> silent_couplers;
+  Totals totals;
 };
 
 /// The first two lists follow the plant's.

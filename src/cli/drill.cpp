@@ -14,6 +14,7 @@ std::string plant_file;
 std::string record_folder;
 std::uint32_t record_megabytes = verify::MonitorOptions{}.keep_bytes >> 20;
 bool only_windows = false;
+bool demo = false;
 std::string report_file;
 std::string html_file;
 drill::Options options;
@@ -41,7 +42,7 @@ int run_up() {
   const os::Descriptor stop = os::catch_stop_signals();
   // Ctrl-C also ends a reader such as `tee`, and the plant must still stop cleanly.
   std::signal(SIGPIPE, SIG_IGN);
-  return drill::up(plant::load(plant_file), recording(), stop) ? kDone : kFailed;
+  return drill::up(plant::load(plant_file), recording(), demo, stop) ? kDone : kFailed;
 }
 
 int run_drill() {
@@ -65,7 +66,10 @@ const Argument kRecordLimit{"--record-limit", &record_megabytes, "Stop keeping a
 const Registration kUp({
     "up",
     "Run every host and field of a plant on this machine, until Ctrl-C",
-    {kPlant, kRecord, kRecordLimit},
+    {kPlant,
+     kRecord,
+     kRecordLimit,
+     {"--demo", &demo, "Let the web page kill hosts, and bring each back after 10 s"}},
     run_up,
 });
 

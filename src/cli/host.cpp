@@ -25,6 +25,7 @@ std::string data_folder;
 std::string cpu_list;
 std::string fault_board;
 std::uint32_t polled_classes = 0;
+bool demo = false;
 
 /// Returns whether every copy was handed over or ended in time.
 bool shut_down(host::Host& host) {
@@ -56,7 +57,7 @@ int run() {
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
   host::EventLog log(plant, index, host, stderr);
-  const api::Server server(plant, index, api::backend_of(plant, host));
+  const api::Server server(plant, index, api::backend_of(plant, host), demo);
 
   while (!os::asked_to_stop(stop, kLogEvery)) log.update();
   const bool vacated = shut_down(host);
@@ -77,6 +78,7 @@ const Registration kHost({
         {"--poll", &polled_classes,
          "Spin instead of sleeping in this many of the fastest period classes; each takes a CPU"},
         {"--fault-board", &fault_board, "Let a drill inject faults through this file"},
+        {"--demo", &demo, "Let an operator kill this host from the web page"},
     },
     run,
 });

@@ -60,6 +60,7 @@ class Context {
   /// Covers all that two copies must agree on: the program, the period and the wiring.
   const wire::Digest fingerprint;
   Services& services;
+  Activity activity;
 
  private:
   std::array<Outbox::ChannelIndex, kMaxSeats> seat_channels_{};

@@ -247,7 +247,7 @@ bool Seat::vacated() const {
 }
 
 SeatStatus Seat::status() const {
-  SeatStatus status{.controller = context_.spec.id};
+  SeatStatus status{.controller = context_.spec.id, .activity = context_.activity};
   if (copy_) {
     status.epoch = copy_->epoch;
     status.cycle = copy_->held.cycle;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "controller/activity.hpp"
 #include "controller/observer.hpp"
 #include "wire/envelope.hpp"
 
@@ -31,6 +32,7 @@ struct SeatStatus {
   Cycle cycle = 0;
   /// For a standby or learner, the seat that it follows.
   SeatIndex owner = wire::kNoSeat;
+  Activity activity;
 
   // The rest is for the owner only.
   RunState state = RunState::starting;

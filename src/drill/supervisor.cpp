@@ -143,6 +143,7 @@ std::vector<std::string> Supervisor::command(const std::string& role, const std:
 void Supervisor::start_host(std::uint32_t host) {
   std::vector<std::string> words = command("host", hosts_[host].name, launch_.cpus.hosts[host]);
   words.insert(words.end(), {"--poll", std::to_string(launch_.cpus.polled_classes)});
+  if (launch_.demo) words.emplace_back("--demo");
   if (!launch_.sandbox.empty()) {
     words.insert(words.end(),
                  {"--data", launch_.data_folder(host), "--fault-board", launch_.fault_board(host)});
@@ -168,6 +169,7 @@ void Supervisor::notice_deaths() {
     say(obituary(host.name, *status, host.log));
     ++deaths_;
     failures_ += WIFEXITED(*status) && WEXITSTATUS(*status) != 0 ? 1 : 0;
+    host.died = os::now();
   }
   for (const Child& field : fields_) {
     if (const std::optional<int> status = field.process->ended()) {
@@ -195,6 +197,14 @@ void Supervisor::restart(std::uint32_t host, bool wipe_disk) {
     std::filesystem::remove_all(launch_.data_folder(host));
   }
   start_host(host);
+}
+
+void Supervisor::revive_hosts(Duration downtime) {
+  for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
+    if (hosts_[host].process || os::now() < hosts_[host].died + downtime) continue;
+    say("Starting " + hosts_[host].name + " again");
+    start_host(host);
+  }
 }
 
 bool Supervisor::stop_cleanly() {

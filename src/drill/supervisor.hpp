@@ -15,6 +15,8 @@ struct Launch {
   std::filesystem::path ring_folder;
   /// Holds each host's data folder in place of the plant's own, and its fault board.
   std::filesystem::path sandbox;
+  /// The web page may kill hosts.
+  bool demo = false;
 
   [[nodiscard]] std::filesystem::path data_folder(std::uint32_t host) const;
   [[nodiscard]] std::filesystem::path fault_board(std::uint32_t host) const;
@@ -47,6 +49,8 @@ class Supervisor {
   [[nodiscard]] bool runs(std::uint32_t host) const { return hosts_[host].process != nullptr; }
   /// Kills the host if need be, and starts it again.
   void restart(std::uint32_t host, bool wipe_disk);
+  /// Starts again each host that died unasked at least this long ago.
+  void revive_hosts(Duration downtime);
 
   /// The hosts first, so that the couplers get their last frames. False if any had to be killed, or
   /// reported an error.
@@ -65,6 +69,7 @@ class Supervisor {
     std::filesystem::path log;
     std::unique_ptr<Process> process;
     bool asked_to_stop = false;
+    Instant died;
   };
 
   [[nodiscard]] std::vector<std::string> command(const std::string& role, const std::string& name,

@@ -8,6 +8,8 @@
 #include "drill/supervisor.hpp"
 #include "drill/watcher.hpp"
 #include "os/clock.hpp"
+#include "plant/certificate.hpp"
+#include "plant/keys.hpp"
 
 namespace vplc::drill {
 namespace {
@@ -16,6 +18,14 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLookEvery = 50ms;
 constexpr Duration kReportEvery = 5s;
+constexpr Duration kDemoDowntime = 10s;
+
+/// A demo's address holds the operator's token, in the part that a browser keeps to itself.
+std::string page_address(const plant::Plant& plant, bool demo) {
+  return fmt::format("{}://{}/{}", plant::uses_tls(plant) ? "https" : "http",
+                     format_address(plant.hosts.front().address),
+                     demo ? "#token=" + plant::read_token(plant, plant::Access::operate) : "");
+}
 
 /// Until every controller is protected, or this process is asked to stop.
 void follow_start(const plant::Plant& plant, Supervisor& supervisor, Instant launched) {
@@ -42,11 +52,13 @@ void follow_start(const plant::Plant& plant, Supervisor& supervisor, Instant lau
 
 }  // namespace
 
-bool up(const plant::Plant& plant, verify::MonitorOptions recording, const os::Descriptor& stop) {
+bool up(const plant::Plant& plant, verify::MonitorOptions recording, bool demo,
+        const os::Descriptor& stop) {
   const Instant launched = os::now();
   const bool records = recording.keep != verify::Keep::nothing;
   prepare(plant);
   Launch launch{plan_cpus(plant, os::allowed_cpus(), records), plant.file.parent_path() / "logs"};
+  launch.demo = demo;
   std::optional<Scratch> rings;
   std::optional<verify::Monitor> monitor;
   if (records) {
@@ -60,9 +72,11 @@ bool up(const plant::Plant& plant, verify::MonitorOptions recording, const os::D
   say(fmt::format("Starting {} hosts, with their logs in {}", plant.hosts.size(),
                   launch.log_folder.string()));
   Supervisor supervisor(plant, launch, stop);
+  say(fmt::format("The web page is at {}", page_address(plant, demo)));
   follow_start(plant, supervisor, launched);
   bool full = false;
   while (supervisor.wait_until(os::now() + kLookEvery)) {
+    if (demo) supervisor.revive_hosts(kDemoDowntime);
     if (monitor && monitor->progress().full && !std::exchange(full, true)) {
       say("The recording has reached its limit. The plant runs on");
     }

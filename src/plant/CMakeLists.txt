@@ -6,13 +6,5 @@ vplc_library(plant vplc_base vplc_model vplc_st)
 target_link_libraries(vplc_plant PRIVATE PkgConfig::openssl PkgConfig::sodium PkgConfig::toml
                                          PkgConfig::xxhash)
 
-# The files that `generate` and `init` write, as initialisers for embedded.cpp.
-file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} programs/* starter/*)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
-set(entries "")
-foreach(file ${files})
-  file(READ ${file} text)
-  string(APPEND entries "{\"${file}\", R\"embedded(${text})embedded\"},\n")
-endforeach()
-file(CONFIGURE OUTPUT embedded_files.inc CONTENT "@entries@" @ONLY)
-target_include_directories(vplc_plant PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+# The files that `generate` and `init` write.
+vplc_embed(plant programs/* starter/*)

@@ -119,8 +119,8 @@ std::optional<std::uint32_t> resolve_by_system(const std::string& name);
 /// Reads, checks and places. Compiles nothing. Throws InputError naming file, line and cause.
 Plant load(const std::filesystem::path& file, const Resolver& resolve = resolve_by_system);
 
-/// As `load`, but a controller with no seat on the named host has no program, initial values or
-/// model, and in place of its couplers just one, with their total sizes.
+/// As `load`, but a controller with no seat on the named host has no program or initial
+/// values, and in place of its couplers just one, with their total sizes.
 Plant load_outline(const std::filesystem::path& file, std::string_view host_name = {});
 
 /// The id of the controller with this name.

@@ -86,6 +86,7 @@ Controller outline_of(const Controller& controller) {
           .scan_bytes = controller.scan_bytes,
           .io = {{total}, controller.io.segments},
           .field = controller.field,
+          .model = controller.model,
           .seats = controller.seats,
           .source_line = controller.source_line};
 }

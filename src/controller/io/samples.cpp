@@ -202,6 +202,7 @@ std::uint64_t Samples::take_sample(Image& image, wire::PostIndex post) const {
     std::uint8_t status = 0;
     entries(life, status);
     const ByteView inputs = entries.raw(coupler.inputs.size);
+    if ((status & kStatusTripped) != 0) ++context_.activity.trips;
     if (!ledger.roster.has(first + i, life)) continue;
     put_inputs(image, area, coupler.inputs.offset, inputs);
     put_status(image, area, coupler, status);

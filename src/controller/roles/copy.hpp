@@ -115,6 +115,7 @@ struct Copy {
   Instant due;
   /// Nearly all scans take less than this.
   Duration scan_allowance{};
+  GapClock gap_clock;
 };
 
 }  // namespace vplc::controller

@@ -120,6 +120,7 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
   }
   if (just_applied || sync.fragments == 0) {
     copy_.context.note(Milestone::held, copy_.held.epoch, copy_.held.cycle);
+    copy_.gap_clock.mark(copy_.held.cycle, arrived);
     if (paired()) perform(sync.duty, arrived);
   }
   acknowledge(probing_ ? Progress::probed : Progress::holds, sync.scan.cycle);

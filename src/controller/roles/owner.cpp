@@ -129,6 +129,9 @@ Turn Owner::proceed(Instant now) {
       copy_.releaser.release(terms(), now);
     }
     frames_ = Frames::sent;
+    if (const auto gap = copy_.gap_clock.mark(copy_.held.cycle, now)) {
+      copy_.context.activity.count_gap(*gap, timing.period);
+    }
     if (paired && now >= next_review_) review_at_ = now + timing.frame_retry;
     if (paired) paired_since_ = std::min(paired_since_, now);
   }

@@ -88,6 +88,8 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   if (context.services.observer != nullptr) context.services.observer->scanned(input);
   ++context.services.counters.scans;
   context.services.counters.missed_periods += input.missed;
+  context.activity.scan_ns += (input.ended - now).count();
+  context.activity.changes += input.writes.size();
 
   Record record{image.capture(input.scan.cycle, copy.record_buffer), copy.held};
   if (context.spec.ship_whole_image) record = {image.encode_since({}, copy.record_buffer), {}};

@@ -1,0 +1,84 @@
+// Calls to the hosts. The page asks one host for everything, and moves on when that one is silent.
+
+const TIMEOUT_MS = 2500;
+
+/** A host answered, and said no. */
+export class Refusal extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+let hosts = [];
+let current = location.host;
+
+export const hasToken = () => sessionStorage.getItem('token') !== null;
+export const setToken = (token) => sessionStorage.setItem('token', token.trim());
+export const forgetToken = () => sessionStorage.removeItem('token');
+
+/** The name of the host that is being asked, or the address that the page was opened with. */
+export const source = () => hosts.find((host) => host.address === current)?.name ?? current;
+
+async function request(address, path, method = 'GET') {
+  const response = await fetch(`${location.protocol}//${address}${path}`, {
+    method,
+    headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` },
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  const body = await response.json();
+  if (!response.ok) throw new Refusal(response.status, body.message);
+  return body;
+}
+
+const addressOf = (name) => hosts.find((host) => host.name === name).address;
+const tagsPath = (controller) => `/v1/controllers/${encodeURIComponent(controller)}/tags`;
+
+/** Tries each host once, those that were last up first. Throws if none gives an overview. */
+export async function fetchOverview() {
+  const others = hosts.toSorted((a, b) => b.up - a.up).map((host) => host.address);
+  let failure;
+  for (const address of new Set([current, ...others])) {
+    try {
+      const overview = await request(address, '/v1/overview');
+      current = address;
+      hosts = overview.hosts;
+      return overview;
+    } catch (error) {
+      if (error.status === 401) throw error;
+      failure = error;
+    }
+  }
+  throw failure;
+}
+
+export async function listTags(controller) {
+  return (await request(current, tagsPath(controller))).tags;
+}
+
+export async function readTags(controller, tags) {
+  const path = `${tagsPath(controller)}/${encodeURIComponent(tags.join(';'))}`;
+  return (await request(current, path)).values;
+}
+
+export function fetchSeat(host, controller) {
+  return request(addressOf(host), `/v1/host/controllers/${encodeURIComponent(controller)}`);
+}
+
+export const killHost = (host) => request(addressOf(host), '/v1/host/kill', 'POST');
+
+/** Runs `step` again and again, one at a time, until the result is called. A hidden tab rests. */
+export function repeat(step, intervalMs, hiddenIntervalMs = Infinity) {
+  let stopped = false;
+  (async () => {
+    for (let last = 0; !stopped;) {
+      const began = Date.now();
+      if (!document.hidden || began - last > hiddenIntervalMs) {
+        last = began;
+        await step().catch(reportError);
+      }
+      await new Promise((resolve) => setTimeout(resolve, began + intervalMs - Date.now()));
+    }
+  })();
+  return () => { stopped = true; };
+}

@@ -1,0 +1,64 @@
+// One controller's page.
+
+import { fetchSeat } from './api.js';
+import { byId, figure, html, number, set, show } from './dom.js';
+import { drawGaps } from './gaps.js';
+import { judgeController, lineOf } from './health.js';
+import { showMachines } from './machines.js';
+import { watchTags } from './tags.js';
+
+/** The name of the controller on show, and how to stop reading its tags. */
+let open;
+
+function couplerRow({ name, address, input_bytes: inputs, output_bytes: outputs, watchdog_ms: watchdog, heard }) {
+  const cells = [name, address, `${inputs}, ${outputs}`, `${number(watchdog)} ms`, heard ? 'valid' : 'silent'];
+  return html('tr', { class: heard ? 'normal' : 'alarm' }, ...cells.map((text) => html('td', {}, text)));
+}
+
+function clearSeat(note) {
+  show(byId('gaps'), []);
+  show(byId('couplers'), []);
+  byId('gaps-note').textContent = byId('couplers-note').textContent = note;
+}
+
+async function drawSeat({ name, primary, period_ms: period }) {
+  const seat = primary && await fetchSeat(primary, name).catch(() => null);
+  if (open?.name !== name) return;
+  if (!seat?.primary) {
+    clearSeat('No primary answers');
+    return;
+  }
+  const longest = (seat.longest_gap_ns / 1e6 / period).toFixed(2);
+  byId('gaps-note').textContent = `While ${primary} was primary. The longest was ${longest} periods`;
+  show(byId('gaps'), [drawGaps(seat)]);
+  const heard = seat.couplers.filter((coupler) => coupler.heard).length;
+  byId('couplers-note').textContent = `${heard} of ${seat.couplers.length} heard`;
+  show(byId('couplers'), seat.couplers.map(couplerRow));
+}
+
+export function closeController() {
+  open?.stopTags();
+  open = undefined;
+}
+
+export function drawController(controller) {
+  if (open?.name !== controller.name) {
+    closeController();
+    clearSeat('');
+    open = { name: controller.name, stopTags: watchTags(controller.name) };
+  }
+  const { tone, text } = judgeController(controller);
+  set(byId('summary'), { class: `panel ${tone}` });
+  byId('controller-name').textContent = controller.name;
+  byId('fault').textContent = controller.fault ?? '';
+  show(byId('facts'), [
+    figure(text, 'state', tone),
+    figure(lineOf(controller), 'line'),
+    figure(`${number(controller.period_ms)} ms`, 'period'),
+    figure(controller.primary ?? 'none', 'primary'),
+    figure(controller.standby ?? 'none', 'standby'),
+    figure(number(controller.cycle), 'cycle'),
+  ]);
+  byId('machine').hidden = !showMachines(byId('machine'), [controller]);
+  drawSeat(controller);
+}

@@ -1,0 +1,79 @@
+// One controller's live tags, each with its trend.
+
+import { listTags, readTags, repeat } from './api.js';
+import { byId, html, show, svg } from './dom.js';
+
+const READ_EVERY_MS = 500;
+const TREND_MS = 60_000;
+const FIRST_TAGS = 12;
+const PLAIN_TYPE = /^(BOOL|BYTE|[DL]?WORD|U?[SDL]?INT|L?REAL)$/;
+
+/** NaN for a value that has no trend. */
+const toNumber = (text) => Number({ TRUE: 1, FALSE: 0 }[text] ?? text.replace(/^16#/, '0x'));
+
+function trend(points, now) {
+  const values = points.map(({ value }) => value);
+  const [low, high] = [Math.min(...values), Math.max(...values)];
+  const place = ({ time, value }) =>
+    `${100 - (100 * (now - time)) / TREND_MS},${high > low ? 19 - (18 * (value - low)) / (high - low) : 10}`;
+  return svg('svg', { viewBox: '0 0 100 20', preserveAspectRatio: 'none' },
+    svg('polyline', { points: points.map(place).join(' ') }));
+}
+
+/** Watches until the result is called. */
+export function watchTags(controller) {
+  /** By tag, its recent points. */
+  const watched = new Map();
+  let listed = false;
+  let stopped = false;
+
+  async function list() {
+    const tags = await listTags(controller);
+    const plain = tags.filter(({ type }) => PLAIN_TYPE.test(type));
+    for (const { name } of plain.slice(0, FIRST_TAGS)) watched.set(name, []);
+    show(byId('tag-names'), tags.map(({ name, type }) => html('option', { value: name }, type)));
+    listed = true;
+  }
+
+  function row(name, text, now) {
+    const points = [...watched.get(name), { time: now, value: toNumber(text) }]
+      .filter(({ time, value }) => now - time < TREND_MS && Number.isFinite(value));
+    watched.set(name, points);
+    return html('tr', {}, html('td', {}, name), html('td', {}, text.slice(0, 80)), html('td', {}, trend(points, now)));
+  }
+
+  async function read() {
+    if (!listed) await list();
+    const names = [...watched.keys()];
+    const values = names.length > 0 ? await readTags(controller, names) : [];
+    if (!stopped) show(byId('tags'), names.map((name, index) => row(name, values[index], Date.now())));
+  }
+
+  byId('add-tag').onsubmit = async (event) => {
+    event.preventDefault();
+    const name = byId('tag-name').value.trim();
+    try {
+      if (name.includes(';')) throw new Error('Give one tag at a time');
+      // With the others, so that a tag which takes the read past a limit is refused.
+      await readTags(controller, [...watched.keys(), name]);
+      if (!watched.has(name)) watched.set(name, []);
+      byId('add-tag').reset();
+      byId('tag-problem').textContent = '';
+    } catch (error) {
+      byId('tag-problem').textContent = error.message;
+    }
+  };
+
+  show(byId('tags'), []);
+  byId('tag-problem').textContent = '';
+  const stop = repeat(async () => {
+    const failure = await read().catch((error) => error);
+    if (stopped) return;
+    byId('tags').classList.toggle('unread', Boolean(failure));
+    byId('tags-note').textContent = failure ? `Not read: ${failure.message}` : 'The last minute';
+  }, READ_EVERY_MS);
+  return () => {
+    stopped = true;
+    stop();
+  };
+}

@@ -1,0 +1,90 @@
+// The timeline is the differences between one overview and the next. Hosts keep nothing for it.
+
+import { byId, clock, controllerLink, count, html, show } from './dom.js';
+import { judgeController, judgeHost } from './health.js';
+
+const MOST_EVENTS = 200;
+
+const events = JSON.parse(sessionStorage.getItem('timeline') ?? '[]');
+/** By name. */
+const lastHosts = new Map();
+const lastControllers = new Map();
+/** By controller, the last host that was seen to be its primary. */
+const lastPrimaries = new Map();
+/** By host, its process and its controllers' totals as last seen. Each host counts for itself. */
+const lastTotals = new Map();
+
+function* hostEvents(host) {
+  const before = lastHosts.get(host.name);
+  lastHosts.set(host.name, host);
+  if (!before) return;
+  if (before.up && host.up && before.pid !== host.pid) yield { tone: 'warning', text: 'restarted' };
+  const now = judgeHost(host);
+  if (now.text !== judgeHost(before).text) yield now;
+}
+
+function* totalEvents(controller, pid) {
+  const key = JSON.stringify([controller.name, controller.primary, pid]);
+  // On the first look, totals are of a past that this page did not see.
+  const before = lastTotals.get(key) ?? (lastPrimaries.has(controller.name) ? {} : controller);
+  lastTotals.set(key, controller);
+  const rose = (total) => (controller[total] ?? 0) > (before[total] ?? 0);
+  if (rose('trips')) yield { tone: 'alarm', text: 'couplers tripped' };
+  if (rose('late_gaps')) yield { tone: 'warning', text: 'a gap of over two periods' };
+  if (rose('changes')) yield { tone: 'normal', text: 'changed by a client' };
+}
+
+function* controllerEvents(controller) {
+  const { name, primary } = controller;
+  const before = lastControllers.get(name);
+  lastControllers.set(name, controller);
+  if (primary !== null) {
+    const former = lastPrimaries.get(name);
+    if (former && former !== primary) {
+      yield lastHosts.get(former).up
+        ? { tone: 'normal', text: 'moved to another host' }
+        : { tone: 'warning', text: `taken over from ${former}` };
+    }
+    yield* totalEvents(controller, lastHosts.get(primary).pid);
+    lastPrimaries.set(name, primary);
+  }
+  const now = judgeController(controller);
+  if (before && now.text !== judgeController(before).text) yield now;
+}
+
+/** A host's death touches dozens of controllers alike, so like events share a row. */
+export function recordEvents(overview) {
+  const time = Date.now();
+  const fresh = new Map();
+  for (const [kind, items, eventsOf] of [
+    ['host', overview.hosts, hostEvents],
+    ['controller', overview.controllers, controllerEvents],
+  ]) {
+    for (const item of items) {
+      for (const event of eventsOf(item)) {
+        const key = `${kind} ${event.text}`;
+        if (!fresh.has(key)) fresh.set(key, { ...event, time, kind, names: [] });
+        fresh.get(key).names.push(item.name);
+      }
+    }
+  }
+  if (fresh.size === 0) return;
+  for (const { names, ...event } of fresh.values()) {
+    events.unshift({ ...event, total: names.length, names: names.slice(0, 30) });
+  }
+  events.splice(MOST_EVENTS);
+  sessionStorage.setItem('timeline', JSON.stringify(events));
+}
+
+function subject({ kind, names, total }) {
+  if (total > 1) return html('span', { title: names.join('\n') }, count(total, kind));
+  return kind === 'host' ? names[0] : html('a', { href: controllerLink(names[0]) }, names[0]);
+}
+
+export function drawTimeline() {
+  const rows = events.map((event) =>
+    html('li', { class: event.tone },
+      html('time', {}, clock(event.time)),
+      html('span', {}, subject(event), `: ${event.text}`)));
+  show(byId('timeline'), rows.length > 0 ? rows : [html('li', {}, 'Nothing has happened yet')]);
+}

@@ -1,0 +1,162 @@
+#include "api/web/metrics.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace vplc::api::web {
+namespace {
+
+using controller::Milestone;
+using controller::Role;
+
+constexpr double kNanosecond = 1e-9;
+
+std::string label(std::string_view name, std::string_view value) {
+  std::string text = fmt::format("{}=\"", name);
+  for (const char letter : value) {
+    if (letter == '\\' || letter == '"' || letter == '\n') text += '\\';
+    text += letter == '\n' ? 'n' : letter;
+  }
+  return text + '"';
+}
+
+/// The format wants all samples of a metric together, after its description.
+class Exposition {
+ public:
+  explicit Exposition(std::string_view host) : host_(label("host", host)) {}
+
+  /// A name that ends in `_total` is a counter's.
+  void begin(std::string_view name, std::string_view help, std::string_view type = "gauge") {
+    name_ = name;
+    text_ += fmt::format("# HELP vplc_{0} {1}\n# TYPE vplc_{0} {2}\n", name, help,
+                         name.ends_with("_total") ? "counter" : type);
+  }
+
+  /// `labels` is empty, or starts with a comma.
+  void sample(auto value, std::string_view labels = "", std::string_view suffix = "") {
+    text_ += fmt::format("vplc_{}{}{{{}{}}} {}\n", name_, suffix, host_, labels, +value);
+  }
+
+  void single(std::string_view name, std::string_view help, auto value) {
+    begin(name, help);
+    sample(value);
+  }
+
+  std::string take() { return std::move(text_); }
+
+ private:
+  std::string host_;
+  std::string_view name_;
+  std::string text_;
+};
+
+/// A controller that this host may hold a copy of.
+struct Seat {
+  const plant::Controller* controller;
+  std::string labels;
+  controller::SeatStatus status;
+};
+
+std::vector<Seat> seats_of(const plant::Plant& plant, std::uint32_t host,
+                           const HostReport& report) {
+  std::vector<Seat> seats;
+  for (const plant::Controller& controller : plant.controllers) {
+    if (std::ranges::count(controller.seats, host) == 0) continue;
+    const auto found = std::ranges::find(report.seats, controller.id,
+                                         [](const auto& seat) { return seat.status.controller; });
+    seats.push_back({&controller,
+                     fmt::format(",{},{}", label("controller", controller.name),
+                                 label("line", controller.line)),
+                     found != report.seats.end() ? found->status : controller::SeatStatus{}});
+  }
+  return seats;
+}
+
+void add_host(Exposition& out, const HostReport& report) {
+  const controller::Counters& counters = report.counters;
+  const auto reached = [&](Milestone milestone) {
+    return counters.milestones[static_cast<std::size_t>(milestone)];
+  };
+  out.single("host_draining", "1 while the host is draining.", report.draining);
+  out.single("host_alarms", "Alarms that the host has raised.", report.alarms.size());
+  out.single("host_scans_total", "Scans run.", counters.scans);
+  out.single("host_degraded_scans_total", "Scans run with no standby.", counters.degraded_scans);
+  out.single("host_missed_periods_total", "Periods with no scan.", counters.missed_periods);
+  out.single("host_takeovers_total", "Controllers taken over from a silent primary.",
+             reached(Milestone::took_over));
+  out.single("host_handovers_total", "Controllers taken over by agreement.",
+             reached(Milestone::handed_over));
+  out.single("host_state_mismatches_total", "Copies that failed a checksum.",
+             reached(Milestone::mismatch));
+  out.single("host_replication_bytes_total", "Bytes sent to other hosts.",
+             counters.replication_bytes);
+  out.single("host_datagrams_sent_total", "Datagrams sent.", counters.datagrams_sent);
+  constexpr std::array<std::string_view, wire::kReceiptKinds> kReceipts{"accepted", "malformed",
+                                                                        "forged", "replayed"};
+  out.begin("host_datagrams_received_total", "Datagrams received, by what became of them.");
+  for (std::size_t kind = 0; kind < kReceipts.size(); ++kind) {
+    out.sample(counters.received[kind], "," + label("receipt", kReceipts[kind]));
+  }
+}
+
+void add_states(Exposition& out, const std::vector<Seat>& primaries) {
+  out.begin("controller_state", "1 for the state that the primary is in.");
+  for (const Seat& seat : primaries) {
+    out.sample(1, seat.labels + "," + label("state", name_of(state_of(seat.status.state))));
+  }
+  out.begin("controller_standbys_wanted", "Standbys that the description asks for.");
+  for (const Seat& seat : primaries) out.sample(seat.controller->standbys, seat.labels);
+  out.begin("controller_period_seconds", "The period.");
+  for (const Seat& seat : primaries) out.sample(to_ms(seat.controller->period) / 1000, seat.labels);
+  out.begin("controller_silent_couplers", "Couplers that the primary does not hear.");
+  for (const Seat& seat : primaries) {
+    out.sample(seat.controller->io.couplers.size() - std::popcount(seat.status.valid_couplers),
+               seat.labels);
+  }
+}
+
+void add_activity(Exposition& out, const std::vector<Seat>& copies) {
+  out.begin("controller_trips_total", "Expired watchdogs that couplers have reported.");
+  for (const Seat& seat : copies) out.sample(seat.status.activity.trips, seat.labels);
+  out.begin("controller_scan_seconds_total", "Time spent in scans.");
+  for (const Seat& seat : copies) {
+    out.sample(static_cast<double>(seat.status.activity.scan_ns) * kNanosecond, seat.labels);
+  }
+  out.begin("controller_gap_periods", "Time between two scans' outputs.", "histogram");
+  for (const Seat& seat : copies) {
+    const controller::Activity& activity = seat.status.activity;
+    std::uint64_t count = 0;
+    for (std::size_t bucket = 0; bucket < activity.gaps.size(); ++bucket) {
+      count += activity.gaps[bucket];
+      const std::string edge =
+          bucket < controller::kGapEdges.size()
+              ? fmt::format("{:#}", static_cast<double>(controller::kGapEdges[bucket]) / 100)
+              : "+Inf";
+      out.sample(count, seat.labels + "," + label("le", edge), "_bucket");
+    }
+    out.sample(to_ms(Duration(activity.gap_sum_ns)) / to_ms(seat.controller->period), seat.labels,
+               "_sum");
+    out.sample(count, seat.labels, "_count");
+  }
+}
+
+}  // namespace
+
+std::string encode_metrics(const plant::Plant& plant, std::uint32_t host,
+                           const HostReport& report) {
+  Exposition out(plant.hosts[host].name);
+  add_host(out, report);
+  std::vector<Seat> seats = seats_of(plant, host, report);
+  out.begin("controller_primary", "1 on the primary, and 0 on the controller's other hosts.");
+  for (const Seat& seat : seats) out.sample(seat.status.role == Role::owner, seat.labels);
+  // A standby shows its zeros, or Prometheus would not see the increase that a takeover brings.
+  std::erase_if(seats, [](const Seat& seat) { return seat.status.role == Role::vacant; });
+  add_activity(out, seats);
+  std::erase_if(seats, [](const Seat& seat) { return seat.status.role != Role::owner; });
+  add_states(out, seats);
+  return out.take();
+}
+
+}  // namespace vplc::api::web

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "api/status.hpp"
+
+namespace vplc::api::web {
+
+/// What one host knows by itself, in Prometheus's text format. docs/monitoring.md lists it.
+std::string encode_metrics(const plant::Plant& plant, std::uint32_t host, const HostReport& report);
+
+}  // namespace vplc::api::web

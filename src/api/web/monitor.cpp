@@ -1,0 +1,68 @@
+#include "api/web/monitor.hpp"
+
+#include <fmt/core.h>
+
+#include <csignal>
+#include <thread>
+
+#include "api/json.hpp"
+#include "api/limits.hpp"
+#include "api/response.hpp"
+#include "api/turn.hpp"
+#include "api/web/metrics.hpp"
+
+namespace vplc::api::web {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// However many pages are open on this host, it asks the others only this often.
+constexpr Duration kOverviewLifetime = 500ms;
+constexpr Duration kTimeToAnswerKill = 100ms;
+constexpr std::string_view kSeatPrefix = "/v1/host/controllers/";
+
+}  // namespace
+
+std::optional<HttpResponse> Monitor::answer(const HttpRequest& request, bool may_operate) {
+  if (request.method == "POST" && request.path == "/v1/host/kill") return kill(may_operate);
+  if (request.method != "GET") return std::nullopt;
+  if (request.path == "/v1/overview") return overview();
+  if (request.path.starts_with(kSeatPrefix)) return seat(request.path.substr(kSeatPrefix.size()));
+  if (request.path != "/metrics") return std::nullopt;
+  return HttpResponse{.body = encode_metrics(sources_.plant, sources_.host, sources_.report()),
+                      .content_type = "text/plain; version=0.0.4; charset=utf-8"};
+}
+
+HttpResponse Monitor::overview() {
+  // Waiting without limit could use up the connections that other hosts' surveys need.
+  const Turn turn(waiting_, kMaxWaitingOverviews);
+  if (!turn.granted()) return respond(Result::busy, "too many pages are waiting for this host");
+  const std::lock_guard lock(overview_mutex_);
+  if (Instant::clock::now() >= overview_expires_) {
+    overview_ = encode_overview(sources_.plant, sources_.caller.status(kStatusTimeout), demo_);
+    overview_expires_ = Instant::clock::now() + kOverviewLifetime;
+  }
+  return {.body = overview_};
+}
+
+HttpResponse Monitor::seat(std::string_view controller_name) const {
+  const plant::Plant& plant = sources_.plant;
+  const plant::Controller& controller = plant.controllers[plant.controller_index(controller_name)];
+  if (sources_.backend.loaded(controller.id) == nullptr) {
+    return respond(Result::refused, fmt::format("{} is not one of {}'s hosts",
+                                                plant.hosts[sources_.host].name, controller.name));
+  }
+  return {.body = encode_seat(controller, sources_.backend.seat(controller.id))};
+}
+
+HttpResponse Monitor::kill(bool may_operate) const {
+  if (!may_operate) return respond(Result::denied, "this token is read-only");
+  if (!demo_) return respond(Result::refused, "this host was not started with --demo");
+  std::thread([] {
+    std::this_thread::sleep_for(kTimeToAnswerKill);
+    std::raise(SIGKILL);
+  }).detach();
+  return respond(Result::done, "this host is about to die");
+}
+
+}  // namespace vplc::api::web
