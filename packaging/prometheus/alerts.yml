@@ -1,0 +1,71 @@
+# Alert rules for vplc. The job that scrapes its hosts must be named "vplc".
+groups:
+  - name: vplc
+    rules:
+      - alert: VplcControllerLost
+        expr: max by (controller, line) (vplc_controller_primary) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.controller }} runs on no host that answers. See vplc resume."
+
+      - alert: VplcControllerFaulted
+        expr: max by (controller, line) (vplc_controller_state{state="faulted"})
+        labels: {severity: critical}
+        annotations:
+          summary: "The program of {{ $labels.controller }} has faulted. vplc status says where."
+
+      - alert: VplcCouplersTripped
+        expr: sum by (controller, line) (increase(vplc_controller_trips_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Couplers of {{ $labels.controller }} went safe because their watchdog expired."
+
+      - alert: VplcCouplersSilent
+        expr: max by (controller, line) (vplc_controller_silent_couplers) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.controller }} does not hear {{ $value }} of its couplers."
+
+      # A takeover leaves a controller degraded for a moment, which is no cause for alarm.
+      - alert: VplcControllerDegraded
+        expr: >
+          max by (controller, line) (vplc_controller_state{state="degraded"})
+          and on (controller) vplc_controller_standbys_wanted > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.controller }} has no standby."
+
+      - alert: VplcDeadlineMissed
+        expr: >
+          sum by (controller, line) (
+            increase(vplc_controller_gap_periods_count[5m])
+            - ignoring (le) increase(vplc_controller_gap_periods_bucket{le="2.0"}[5m])) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.controller }} left over two periods between outputs."
+
+      # One takeover brings one long gap, so it takes several.
+      - alert: VplcNearDeadline
+        expr: >
+          sum by (controller, line) (
+            increase(vplc_controller_gap_periods_count[5m])
+            - ignoring (le) increase(vplc_controller_gap_periods_bucket{le="1.75"}[5m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.controller }} keeps using over 1.75 of its two periods."
+
+      - alert: VplcHostDown
+        expr: up{job="vplc"} == 0
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "The host at {{ $labels.instance }} does not answer."
+
+      - alert: VplcHostAlarm
+        expr: max by (host) (vplc_host_alarms) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} has raised an alarm. vplc status says which."

@@ -1,0 +1,40 @@
+# For `promtool test rules`. "quiet" has a takeover and no standby by design, and must raise nothing.
+rule_files: [../../packaging/prometheus/alerts.yml]
+evaluation_interval: 10s
+tests:
+  - interval: 10s
+    input_series:
+      - {series: 'vplc_controller_primary{controller="lost",host="a"}', values: 1 0x9}
+      - {series: 'vplc_controller_primary{controller="quiet",host="a"}', values: 1 0x9}
+      - {series: 'vplc_controller_primary{controller="quiet",host="b"}', values: 0 1x9}
+      - {series: 'vplc_controller_state{controller="faulted",state="faulted"}', values: 1x9}
+      - {series: 'vplc_controller_state{controller="alone",state="degraded"}', values: 1x9}
+      - {series: 'vplc_controller_standbys_wanted{controller="alone"}', values: 1x9}
+      - {series: 'vplc_controller_state{controller="quiet",state="degraded"}', values: 1x9}
+      - {series: 'vplc_controller_standbys_wanted{controller="quiet"}', values: 0x9}
+      - {series: 'vplc_controller_trips_total{controller="tripped"}', values: 0 0 3x7}
+      - {series: 'vplc_controller_trips_total{controller="quiet"}', values: 3x9}
+      - {series: 'vplc_controller_silent_couplers{controller="silent"}', values: 2x9}
+      - {series: 'vplc_controller_gap_periods_count{controller="near"}', values: 0+100x9}
+      - {series: 'vplc_controller_gap_periods_bucket{controller="near",le="1.75"}', values: 0+98x9}
+      - {series: 'vplc_controller_gap_periods_bucket{controller="near",le="2.0"}', values: 0+100x9}
+      - {series: 'vplc_controller_gap_periods_count{controller="late"}', values: 0+100x9}
+      - {series: 'vplc_controller_gap_periods_bucket{controller="late",le="2.0"}', values: 0 99+100x8}
+      - {series: 'vplc_controller_gap_periods_count{controller="quiet"}', values: 0+100x9}
+      - {series: 'vplc_controller_gap_periods_bucket{controller="quiet",le="1.75"}', values: 0 99+100x8}
+      - {series: 'vplc_controller_gap_periods_bucket{controller="quiet",le="2.0"}', values: 0+100x9}
+      - {series: 'up{job="vplc"}', values: 1 0x9}
+      - {series: 'vplc_host_alarms{host="b"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname, controller) (ALERTS{alertstate="firing"})
+        eval_time: 80s
+        exp_samples:
+          - {value: 1, labels: '{alertname="VplcControllerLost",controller="lost"}'}
+          - {value: 1, labels: '{alertname="VplcControllerFaulted",controller="faulted"}'}
+          - {value: 1, labels: '{alertname="VplcControllerDegraded",controller="alone"}'}
+          - {value: 1, labels: '{alertname="VplcCouplersTripped",controller="tripped"}'}
+          - {value: 1, labels: '{alertname="VplcCouplersSilent",controller="silent"}'}
+          - {value: 1, labels: '{alertname="VplcNearDeadline",controller="near"}'}
+          - {value: 1, labels: '{alertname="VplcDeadlineMissed",controller="late"}'}
+          - {value: 1, labels: '{alertname="VplcHostDown"}'}
+          - {value: 1, labels: '{alertname="VplcHostAlarm"}'}

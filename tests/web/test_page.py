@@ -1,0 +1,109 @@
+"""The web page, in Chromium."""
+
+import json
+import re
+
+from browser import open_browser
+from selenium.webdriver.common.by import By
+from web_case import WebCase
+
+MARKUP = "<img src=x onerror=alert(1)> & Süd"
+
+
+class PageTest(WebCase):
+    def setUp(self):
+        super().setUp()
+        self.browser = open_browser()
+        self.addCleanup(self.browser.quit)
+
+    def visit(self, host, fragment=""):
+        self.browser.get(f"http://{self.addresses[host]}/#{fragment}")
+
+    def texts(self, selector):
+        """In one step, since the page may replace an element at any time."""
+        return self.browser.execute_script(
+            "return [...document.querySelectorAll(arguments[0])]"
+            ".filter(each => each.checkVisibility()).map(each => each.textContent)",
+            selector,
+        )
+
+    def wait_for_text(self, selector, pattern):
+        self.wait_for(
+            lambda: any(re.search(pattern, text) for text in self.texts(selector)),
+            f"{pattern} in {selector}",
+        )
+
+    def click(self, selector):
+        self.wait_for(lambda: self.texts(selector), selector)
+        self.browser.execute_script("document.querySelector(arguments[0]).click()", selector)
+
+    def submit(self, field, text):
+        box = self.browser.find_element(By.ID, field)
+        box.clear()
+        box.send_keys(text + "\n")
+
+    def assert_no_script_errors(self):
+        log = self.browser.get_log("browser")
+        self.assertEqual([entry for entry in log if entry["source"] != "network"], [])
+
+    def test_an_operator_signs_in_and_looks_into_a_controller(self):
+        text = re.sub(r'(?m)^name = .*', f'name = "{MARKUP}"', self.plant.read_text(), count=1)
+        self.plant.write_text(text)
+        self.up()
+        self.visit("host01")
+        self.submit("token", "wrong")
+        self.wait_for_text("#sign-in-problem", "not one of this plant's tokens")
+        self.submit("token", self.token("read"))
+        self.wait_for_text("#headline", "Every line is running and protected")
+        self.assertEqual(self.texts("#plant-name"), [MARKUP])
+        self.assertEqual(len(self.texts(".cell")), len(self.controllers))
+        self.assertEqual(self.texts("[data-kill]"), [])
+
+        name = self.controllers[0]
+        self.click(f'.cell[title^="{name}:"]')
+        self.wait_for_text("#gaps g", "[1-9]")
+        self.wait_for_text("#couplers tr", "valid")
+        self.wait_for_text("#machine", "Made [1-9]")
+        self.run_vplc("write", self.plant, name, "BatchTarget", "4711")
+        self.wait_for_text("#tags tr", "^BatchTarget4711$")
+        self.submit("tag-name", MARKUP)
+        self.wait_for_text("#tag-problem", "<img")
+        self.submit("tag-name", "Recipe[3]")
+        self.wait_for_text("#tags tr", r"^Recipe\[3\]\d+")
+        self.run_vplc("coupler", self.plant, name, "off")
+        self.wait_for_text("#couplers tr.alarm", "silent")
+        self.run_vplc("coupler", self.plant, name, "on")
+
+        self.run_vplc("stop", self.plant, name)
+        self.click("#summary a")
+        self.wait_for_text("#headline", "not running on 1 of")
+        self.wait_for_text("#attention li", f"{name}stopped")
+        self.wait_for_text("#timeline li", f"{name}: changed by a client")
+        self.assertEqual(self.texts("main img, #plant-name *"), [])
+        self.assert_no_script_errors()
+
+    def test_the_page_outlives_the_host_that_served_it(self):
+        plant = self.up("--demo")
+        victim = self.primary_of(self.controllers[0])
+        self.assertEqual(self.call(victim, "POST", "/v1/host/kill", "read")[0], 403)
+        self.visit(victim, f"token={self.token('operate')}")
+        self.wait_for_text("#source", f"Live from {victim}")
+        self.assertNotIn("token", self.browser.current_url)
+
+        self.click(f'[data-kill="{victim}"]')
+        self.wait_for_text("#source", f"Live from (?!{victim})")
+        self.wait_for_text("#timeline li", f"taken over from {victim}")
+        self.wait_for_text("#timeline li", f"{victim}: down")
+        self.wait_for_text("#timeline li", f"{victim}: up")
+        self.wait_for_text("#headline", "Every line is running and protected")
+
+        self.interrupt(plant)
+        self.wait_for_text(".stale #source", "No host has answered since")
+        self.assert_no_script_errors()
+
+
+class KillTest(WebCase):
+    def test_only_a_demo_lets_a_host_be_killed(self):
+        self.up()
+        status, _, text = self.call("host01", "POST", "/v1/host/kill")
+        self.assertEqual((status, json.loads(text)["result"]), (409, "refused"))

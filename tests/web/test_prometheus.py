@@ -1,0 +1,90 @@
+"""The metrics and the alert rules, with Prometheus itself."""
+
+import contextlib
+import http.client
+import json
+import pathlib
+import re
+import signal
+import subprocess
+import urllib.parse
+
+from web_case import WebCase
+
+HERE = pathlib.Path(__file__).resolve().parent
+RULES = HERE.parents[1] / "packaging" / "prometheus" / "alerts.yml"
+
+
+class PrometheusTest(WebCase):
+    def promtool(self, *words, text=None):
+        done = subprocess.run(["promtool", *words], input=text, capture_output=True, text=True)
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
+
+    def start_prometheus(self):
+        job = {
+            "job_name": "vplc",
+            "authorization": {"credentials_file": str(self.folder / "keys" / "read.token")},
+            "static_configs": [{"targets": list(self.addresses.values())}],
+        }
+        config = self.folder / "prometheus.yml"
+        config.write_text(json.dumps({
+            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+            "rule_files": [str(RULES)],
+            "scrape_configs": [job],
+        }))
+        # No other test uses this plant's loopback addresses.
+        self.prometheus = self.addresses["host01"].split(":")[0] + ":19090"
+        process = subprocess.Popen(
+            [
+                "prometheus",
+                f"--config.file={config}",
+                f"--storage.tsdb.path={self.folder / 'series'}",
+                f"--web.listen-address={self.prometheus}",
+                "--log.level=error",
+            ]
+        )
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+
+    def holds(self, query):
+        connection = http.client.HTTPConnection(self.prometheus)
+        with contextlib.closing(connection), contextlib.suppress(ConnectionRefusedError):
+            connection.request("GET", "/api/v1/query?" + urllib.parse.urlencode({"query": query}))
+            answer = connection.getresponse()
+            return answer.status == 200 and json.load(answer)["data"]["result"]
+        return False
+
+    def wait_until(self, query):
+        self.wait_for(lambda: self.holds(query), query)
+
+    def test_the_rules_fire_on_trouble_and_only_then(self):
+        self.promtool("test", "rules", HERE / "alerts_test.yml")
+
+    def test_prometheus_sees_a_plant_and_its_troubles(self):
+        self.start_prometheus()
+        self.up()
+        name = self.controllers[0]
+        self.assertEqual(self.call("host01", "GET", "/metrics", token=None)[0], 401)
+        _, _, metrics = self.call(self.primary_of(name), "GET", "/metrics", "read")
+        self.promtool("check", "metrics", text=metrics)
+        for used in re.findall(r'vplc_\w+|le="[^"]+"', RULES.read_text()):
+            self.assertIn(used, metrics)
+        self.wait_until(f'count(vplc_controller_state{{state="protected"}}) == {len(self.controllers)}')
+        self.wait_until("sum(vplc_controller_gap_periods_count) > 0")
+
+        # With every host frozen, watchdogs expire.
+        self.wait_until(f'count(up == 1) == {len(self.addresses)}')
+        for host in self.addresses:
+            self.signal_host(host, signal.SIGSTOP)
+        self.wait_until("count(up == 0) > 0")
+        for host in self.addresses:
+            self.signal_host(host, signal.SIGCONT)
+        self.wait_until('ALERTS{alertname="VplcCouplersTripped"}')
+        self.wait_until('ALERTS{alertname="VplcDeadlineMissed"}')
+
+        self.wait_for_state("protected")
+        copies = self.status()["controllers"][name]
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for host in (copies["primary"], copies["standby"]):
+                self.signal_host(host, number)
+        self.wait_until(f'ALERTS{{alertname="VplcControllerLost",controller="{name}"}}')

@@ -1,0 +1,38 @@
+"""A running plant that is called over HTTP."""
+
+import http.client
+import tomllib
+
+from plant_case import PATIENCE_SECONDS, PlantCase
+
+
+class WebCase(PlantCase):
+    size = ["--hosts", "4", "--controllers", "50ms=2,200ms=2", "--couplers", "3"]
+
+    def setUp(self):
+        super().setUp()
+        hosts = tomllib.loads(self.plant.read_text())["host"]
+        self.addresses = {host["name"]: host["address"] for host in hosts}
+
+    def token(self, kind):
+        return (self.folder / "keys" / f"{kind}.token").read_text().strip()
+
+    def primary_of(self, controller):
+        """Waits for there to be one."""
+        found = []
+
+        def look():
+            found.append(self.status()["controllers"][controller]["primary"])
+            return found[-1]
+
+        self.wait_for(look, "a primary")
+        return found[-1]
+
+    def call(self, host, method, path, token="operate", body=None):
+        """Gives the status, the media type and the text of the answer."""
+        connection = http.client.HTTPConnection(self.addresses[host], timeout=PATIENCE_SECONDS)
+        self.addCleanup(connection.close)
+        headers = {"Authorization": f"Bearer {self.token(token)}"} if token else {}
+        connection.request(method, path, body, headers)
+        answer = connection.getresponse()
+        return answer.status, answer.headers.get_content_type(), answer.read().decode()
