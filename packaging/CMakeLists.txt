@@ -3,6 +3,7 @@ install(TARGETS vplc)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
 install(FILES systemd/vplc-host@.service systemd/vplc-field@.service DESTINATION lib/systemd/system)
+install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/vplc)
 install(FILES systemd/vplc.conf DESTINATION lib/sysusers.d)
 
 set(CPACK_GENERATOR DEB)

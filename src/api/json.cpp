@@ -57,7 +57,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Result, {{Result::unknown, "unknown"},
                                       {Result::refused, "refused"},
                                       {Result::busy, "busy"},
                                       {Result::unavailable, "unavailable"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagInfo, name, type, retained, writable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagInfo, name, type, retained, writable, constant)
 
 void to_json(Json& json, const SeatReport& seat) {
   json = seat.status;

@@ -30,6 +30,7 @@ struct TagInfo {
   std::string type;
   bool retained = false;
   bool writable = false;
+  bool constant = false;
 };
 
 struct Reply {

@@ -110,7 +110,7 @@ class SeatCall {
   [[nodiscard]] Reply list_tags() const {
     Reply reply{.result = Result::done};
     for (const st::Tag& tag : program_.tags()) {
-      reply.tags.push_back({tag.name, tag.type_name, tag.retained, tag.writable});
+      reply.tags.push_back({tag.name, tag.type_name, tag.retained, tag.writable, tag.constant});
     }
     return reply;
   }

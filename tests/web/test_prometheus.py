@@ -69,22 +69,23 @@ class PrometheusTest(WebCase):
         self.promtool("check", "metrics", text=metrics)
         for used in re.findall(r'vplc_\w+|le="[^"]+"', RULES.read_text()):
             self.assertIn(used, metrics)
-        self.wait_until(f'count(vplc_controller_state{{state="protected"}}) == {len(self.controllers)}')
+        protected = 'count(vplc_controller_state{state="protected"})'
+        self.wait_until(f"{protected} == {len(self.controllers)}")
         self.wait_until("sum(vplc_controller_gap_periods_count) > 0")
 
         # With every host frozen, watchdogs expire.
-        self.wait_until(f'count(up == 1) == {len(self.addresses)}')
+        self.wait_until("min(up) == 1")
         for host in self.addresses:
             self.signal_host(host, signal.SIGSTOP)
-        self.wait_until("count(up == 0) > 0")
+        self.wait_until("max(up) == 0")
         for host in self.addresses:
             self.signal_host(host, signal.SIGCONT)
         self.wait_until('ALERTS{alertname="VplcCouplersTripped"}')
         self.wait_until('ALERTS{alertname="VplcDeadlineMissed"}')
 
-        self.wait_for_state("protected")
-        copies = self.status()["controllers"][name]
-        for number in (signal.SIGSTOP, signal.SIGKILL):
-            for host in (copies["primary"], copies["standby"]):
-                self.signal_host(host, number)
-        self.wait_until(f'ALERTS{{alertname="VplcControllerLost",controller="{name}"}}')
+        # One host alone cannot know that its state is the newest.
+        for host in self.addresses:
+            self.signal_host(host, signal.SIGKILL)
+        self.wait_until("max(up) == 0")
+        self.start("host", self.plant, "host01")
+        self.wait_until('ALERTS{alertname="VplcControllerLost"}')

@@ -4,7 +4,7 @@ import { fetchSeat } from './api.js';
 import { byId, figure, html, number, set, show } from './dom.js';
 import { drawGaps } from './gaps.js';
 import { judgeController, lineOf } from './health.js';
-import { showMachines } from './machines.js';
+import { MACHINE_TAGS, showMachines } from './machines.js';
 import { watchTags } from './tags.js';
 
 /** The name of the controller on show, and how to stop reading its tags. */
@@ -45,7 +45,8 @@ export function drawController(controller) {
   if (open?.name !== controller.name) {
     closeController();
     clearSeat('');
-    open = { name: controller.name, stopTags: watchTags(controller.name) };
+    const favourites = controller.model ? MACHINE_TAGS : [];
+    open = { name: controller.name, stopTags: watchTags(controller.name, favourites) };
   }
   const { tone, text } = judgeController(controller);
   set(byId('summary'), { class: `panel ${tone}` });

@@ -7,15 +7,15 @@ const TONES = ['normal', 'warning', 'alarm'];
 export const severity = (tone) => TONES.indexOf(tone);
 export const worst = (items) => TONES[items.reduce((most, item) => Math.max(most, severity(item.tone)), 0)];
 
-export const isRunning = (controller) =>
-  controller.primary !== null && ['protected', 'degraded'].includes(controller.state);
+export const isRunning = ({ state }) => state === 'protected' || state === 'degraded';
 
 export function judgeController(controller) {
-  const { state, primary, standbys, silent_couplers: silent = [] } = controller;
+  const { state, primary, standbys, forces, silent_couplers: silent = [] } = controller;
   if (state === 'lost' || state === 'faulted') return { tone: 'alarm', text: state };
   if (state === 'stopped' || state === 'starting') return { tone: 'warning', text: state };
   if (primary === null) return { tone: 'warning', text: 'no primary answers' };
   if (silent.length > 0) return { tone: 'alarm', text: count(silent.length, 'silent coupler') };
+  if (forces) return { tone: 'warning', text: `${state}, ${count(forces, 'force')}` };
   if (state === 'protected') return { tone: 'normal', text: state };
   if (standbys === 0) return { tone: 'normal', text: 'no standby wanted' };
   return { tone: 'warning', text: state };

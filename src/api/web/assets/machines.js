@@ -3,9 +3,9 @@
 import { readTags, repeat } from './api.js';
 import { controllerLink, html, number, svg } from './dom.js';
 
-const READ_EVERY_MS = 250;
+const READ_EVERY_MS = 500;
 const FULL_SCALE = 32000;
-const TAGS = ['Head.Measurement', 'Produced'];
+export const MACHINE_TAGS = ['Head.Measurement', 'Produced'];
 
 const path = (d, kind = '') => svg('path', { d, class: kind });
 const bottle = (x) => `M${x} 46v-13q0-3 3-5v-5h3v5q3 2 3 5v13z`;
@@ -70,7 +70,7 @@ function machine({ name, model }) {
     html('div', {}, html('b', {}, name), measured, total));
   let before;
   const stop = repeat(async () => {
-    const values = await readTags(name, TAGS).catch((error) => {
+    const values = await readTags(name, MACHINE_TAGS).catch((error) => {
       // A program of the user's own may drive a model, and have other tags.
       if (error.status === 400) {
         stop();

@@ -7,6 +7,8 @@ import { showMachines } from './machines.js';
 import { drawTimeline } from './timeline.js';
 
 const MOST_TROUBLES = 9;
+/** Up to this many controllers on every line, there is room for their names. */
+const MOST_NAMED = 6;
 
 let chosenLine;
 let latest;
@@ -19,6 +21,8 @@ function headline(lines, controllers) {
   if (halted > 0) return `Controllers are not running on ${halted} of ${count(lines.size, 'line')}`;
   const cutOff = linesWith((each) => each.silent_couplers);
   if (cutOff > 0) return `Couplers are silent on ${cutOff} of ${count(lines.size, 'line')}`;
+  const headless = controllers.filter((each) => each.primary === null).length;
+  if (headless > 0) return `Waiting for a primary on ${count(headless, 'controller')}`;
   const alone = controllers.filter((each) => each.state === 'degraded').length;
   if (alone > 0) return `Every line is running, with ${count(alone, 'controller')} unprotected`;
   return 'Every line is running and protected';
@@ -38,14 +42,14 @@ function drawVerdict(lines, controllers, hosts) {
   ]);
 }
 
-function lineRow(name, controllers) {
+function lineRow(name, controllers, named) {
   const troubled = controllers.filter((each) => each.tone !== 'normal').length;
   const cells = controllers.map((each) =>
     html('a', {
-      class: `cell ${each.tone}`,
+      class: `cell ${named ? 'named' : 'mark'} ${each.tone}`,
       href: controllerLink(each.name),
       title: `${each.name}: ${each.text}`,
-    }));
+    }, named ? each.name : ''));
   return html('div', { class: 'line' },
     html('button', { 'data-line': name, 'aria-pressed': name === chosenLine }, name),
     html('div', { class: 'cells' }, ...cells),
@@ -114,7 +118,8 @@ export function drawOverview(overview) {
   if (!lines.has(chosenLine)) [chosenLine] = lines.keys();
 
   drawVerdict(lines, controllers, hosts);
-  show(byId('lines'), [...lines].map(([name, members]) => lineRow(name, members)));
+  const named = [...lines.values()].every((members) => members.length <= MOST_NAMED);
+  show(byId('lines'), [...lines].map(([name, members]) => lineRow(name, members, named)));
   drawAttention(controllers, hosts);
   drawHosts(hosts);
   drawTimeline();

@@ -5,6 +5,7 @@ import { byId, html, show, svg } from './dom.js';
 
 const READ_EVERY_MS = 500;
 const TREND_MS = 60_000;
+const SHORTEST_TREND_MS = 10_000;
 const FIRST_TAGS = 12;
 const PLAIN_TYPE = /^(BOOL|BYTE|[DL]?WORD|U?[SDL]?INT|L?REAL)$/;
 
@@ -14,14 +15,15 @@ const toNumber = (text) => Number({ TRUE: 1, FALSE: 0 }[text] ?? text.replace(/^
 function trend(points, now) {
   const values = points.map(({ value }) => value);
   const [low, high] = [Math.min(...values), Math.max(...values)];
+  const span = Math.max(now - points[0]?.time, SHORTEST_TREND_MS);
   const place = ({ time, value }) =>
-    `${100 - (100 * (now - time)) / TREND_MS},${high > low ? 19 - (18 * (value - low)) / (high - low) : 10}`;
+    `${100 - (100 * (now - time)) / span},${high > low ? 19 - (18 * (value - low)) / (high - low) : 10}`;
   return svg('svg', { viewBox: '0 0 100 20', preserveAspectRatio: 'none' },
     svg('polyline', { points: points.map(place).join(' ') }));
 }
 
-/** Watches until the result is called. */
-export function watchTags(controller) {
+/** Watches until the result is called. `favourites` come first, if the program has them. */
+export function watchTags(controller, favourites) {
   /** By tag, its recent points. */
   const watched = new Map();
   let listed = false;
@@ -29,7 +31,10 @@ export function watchTags(controller) {
 
   async function list() {
     const tags = await listTags(controller);
-    const plain = tags.filter(({ type }) => PLAIN_TYPE.test(type));
+    if (favourites.length > 0 && await readTags(controller, favourites).catch(() => false)) {
+      for (const name of favourites) watched.set(name, []);
+    }
+    const plain = tags.filter(({ type, constant }) => !constant && PLAIN_TYPE.test(type));
     for (const { name } of plain.slice(0, FIRST_TAGS)) watched.set(name, []);
     show(byId('tag-names'), tags.map(({ name, type }) => html('option', { value: name }, type)));
     listed = true;
@@ -70,7 +75,7 @@ export function watchTags(controller) {
     const failure = await read().catch((error) => error);
     if (stopped) return;
     byId('tags').classList.toggle('unread', Boolean(failure));
-    byId('tags-note').textContent = failure ? `Not read: ${failure.message}` : 'The last minute';
+    byId('tags-note').textContent = failure ? `Not read: ${failure.message}` : 'Up to the last minute';
   }, READ_EVERY_MS);
   return () => {
     stopped = true;

@@ -30,7 +30,7 @@ function* totalEvents(controller, pid) {
   lastTotals.set(key, controller);
   const rose = (total) => (controller[total] ?? 0) > (before[total] ?? 0);
   if (rose('trips')) yield { tone: 'alarm', text: 'couplers tripped' };
-  if (rose('late_gaps')) yield { tone: 'warning', text: 'a gap of over two periods' };
+  if (rose('late_gaps')) yield { tone: 'warning', text: 'gap over two periods' };
   if (rose('changes')) yield { tone: 'normal', text: 'changed by a client' };
 }
 
