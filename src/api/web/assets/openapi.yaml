@@ -1,0 +1,326 @@
+openapi: 3.1.0
+info:
+  title: vplc
+  version: "1"
+  description: >
+    Every host of a plant serves this API. Calls under /v1/controllers and /v1/hosts are passed on
+    to the host that can answer them. Values are text, as in Structured Text.
+servers:
+  - url: /
+security:
+  - token: []
+
+paths:
+  /v1/status:
+    get:
+      operationId: status
+      summary: The state of every host and controller
+      responses: &status
+        "200":
+          description: One survey of the hosts
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: &failure {$ref: "#/components/responses/Failure"}
+  /v1/overview:
+    get:
+      operationId: overview
+      summary: The status, with the addresses and totals that the web page draws
+      responses: *status
+  /v1/host:
+    get:
+      operationId: report
+      summary: This host's own copies, counters and alarms
+      responses:
+        "200":
+          description: Its report
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HostReport"}
+        default: *failure
+  /v1/host/controllers/{controller}:
+    parameters: &on_controller
+      - &controller {name: controller, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: seat
+      summary: The gaps that this host has counted for a controller, and its couplers
+      responses:
+        "200":
+          description: Only the primary hears couplers
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Seat"}
+        default: *failure
+  /v1/host/kill:
+    post:
+      operationId: kill
+      summary: Kills this host, if it was started with --demo
+      responses: &reply
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Reply"}
+        default: *failure
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This host's metrics
+      responses:
+        "200":
+          description: In Prometheus's text format
+          content:
+            text/plain:
+              schema: {type: string}
+        default: *failure
+
+  /v1/controllers/{controller}/tags:
+    parameters: *on_controller
+    get:
+      operationId: tags
+      summary: Lists the variables, in `tags`
+      responses: *reply
+  /v1/controllers/{controller}/tags/{tag}:
+    parameters: &on_tag
+      - *controller
+      - name: tag
+        in: path
+        required: true
+        description: A variable or a part of one, such as Recipe[3]. A read takes up to 64, joined by ';'
+        schema: {type: string}
+    get:
+      operationId: read
+      summary: Reads tags from one scan, into `values`
+      responses: *reply
+    put:
+      operationId: write
+      summary: Writes a tag, and answers once it is saved
+      parameters: &change
+        - name: Idempotency-Key
+          in: header
+          description: A change that is repeated with the same id takes effect once
+          schema: {type: string, maxLength: 128, pattern: "^[!-~]+$"}
+        - name: Vplc-User
+          in: header
+          description: A name for the audit log
+          schema: {type: string}
+      requestBody: &text
+        required: true
+        content:
+          text/plain:
+            schema: {type: string}
+      responses: *reply
+  /v1/controllers/{controller}/stop:
+    parameters: *on_controller
+    post:
+      operationId: stop
+      summary: Pauses the program, with its outputs safe
+      parameters: *change
+      responses: *reply
+  /v1/controllers/{controller}/start:
+    parameters: *on_controller
+    post:
+      operationId: start
+      summary: Lets a stopped program go on
+      parameters: *change
+      responses: *reply
+  /v1/controllers/{controller}/resume:
+    parameters: *on_controller
+    post:
+      operationId: resume
+      summary: Restarts a lost, faulted or stopped controller
+      parameters: *change
+      responses: *reply
+  /v1/controllers/{controller}/restart:
+    parameters: *on_controller
+    post:
+      operationId: restart
+      summary: What a host turns `resume` into when it finds no running copy. Not for clients
+      parameters: *change
+      responses: *reply
+  /v1/controllers/{controller}/force-restart:
+    parameters: *on_controller
+    post:
+      operationId: force-restart
+      summary: Resumes even if a host that is down may have a newer state
+      parameters: *change
+      responses: *reply
+  /v1/controllers/{controller}/forces:
+    parameters: *on_controller
+    get:
+      operationId: forces
+      summary: Lists what is forced, in `tags` and `values`
+      responses: *reply
+    delete:
+      operationId: release-all
+      summary: Releases every force
+      parameters: *change
+      responses: *reply
+  /v1/controllers/{controller}/forces/{tag}:
+    parameters: *on_tag
+    put:
+      operationId: force
+      summary: Holds a tag at a value
+      parameters: *change
+      requestBody: *text
+      responses: *reply
+    delete:
+      operationId: release
+      summary: Releases one force
+      parameters: *change
+      responses: *reply
+
+  /v1/hosts/{host}/drain:
+    parameters: &on_host
+      - {name: host, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: drain
+      summary: Begins to move every copy off a host. `vacated` in its report says when it is empty
+      parameters: *change
+      responses: *reply
+  /v1/hosts/{host}/undrain:
+    parameters: *on_host
+    post:
+      operationId: undrain
+      summary: Puts a host back in service
+      parameters: *change
+      responses: *reply
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: operate.token from the plant's keys folder, or read.token for GET only
+  responses:
+    Failure:
+      description: >
+        400 bad_input, 401 or 403 denied, 409 refused, 429 busy, 503 unavailable, 500 or 504 unknown.
+        Only after `unknown` may a change have been made. Repeat it with its id.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Reply"}
+  schemas:
+    Reply:
+      type: object
+      required: [result]
+      properties:
+        result: {enum: [done, bad_input, denied, refused, busy, unavailable, unknown]}
+        message: {type: string, description: "Why not, or what was done"}
+        values: &texts {type: array, items: {type: string}}
+        tags: {type: array, items: {$ref: "#/components/schemas/Tag"}}
+        id: {type: string, description: What to repeat a change with}
+        epoch: &count {type: integer, minimum: 0}
+        cycle: *count
+        copies: {type: integer, description: How many copies hold that scan}
+        ask: {type: integer, description: Used between hosts}
+        settled: {type: boolean, description: Used between hosts}
+    Tag:
+      type: object
+      required: [name, type, retained, writable, constant]
+      properties:
+        name: {type: string}
+        type: {type: string}
+        retained: {type: boolean}
+        writable: {type: boolean}
+        constant: {type: boolean}
+    Status:
+      type: object
+      required: [hosts, controllers]
+      properties:
+        hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
+        controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
+        plant: {type: string, description: Overview only}
+        demo: {type: boolean, description: Overview only. Hosts may be killed}
+    Host:
+      type: object
+      required: [name, rack, up, pid]
+      properties:
+        name: {type: string}
+        rack: {type: string}
+        up: {type: boolean}
+        pid: {type: [integer, "null"]}
+        draining: {type: boolean}
+        alarms: *texts
+        address: {type: string, description: Overview only}
+        cores: {type: integer, description: Overview only}
+    Controller:
+      type: object
+      required: [name, line, period_ms, state, primary, standby, epoch, cycle]
+      properties:
+        name: {type: string}
+        line: {type: string}
+        period_ms: {type: number}
+        state: {enum: [starting, protected, degraded, faulted, stopped, lost]}
+        primary: {type: [string, "null"]}
+        standby: {type: [string, "null"]}
+        epoch: *count
+        cycle: *count
+        fault: {type: string}
+        silent_couplers: *texts
+        forces: *count
+        standbys: {type: integer, description: Overview only. How many are wanted}
+        model: {type: string, description: Overview only}
+        scan_ns: &total
+          type: integer
+          description: The primary's total since its host started. Left out if 0, and from /v1/status
+        late_gaps: *total
+        trips: *total
+        changes: *total
+    HostReport:
+      type: object
+      required: [pid, draining, vacated, counters, alarms, seats]
+      properties:
+        pid: {type: integer}
+        draining: {type: boolean}
+        vacated: {type: boolean}
+        alarms: *texts
+        counters:
+          type: object
+          properties:
+            scans: *count
+            degraded_scans: *count
+            missed_periods: *count
+            datagrams_sent: *count
+            replication_bytes: *count
+            received: {type: array, items: *count, description: "Accepted, malformed, forged, replayed"}
+            milestones: {type: array, items: *count, description: For drills. Prefer /metrics}
+        seats: {type: array, items: {$ref: "#/components/schemas/Copy"}}
+    Copy:
+      type: object
+      required: [controller, role, epoch, cycle, owner, state, standby]
+      properties:
+        controller: {type: integer, description: A hash of its name}
+        role: {enum: [starting, lost, learner, standby, claimant, owner]}
+        epoch: *count
+        cycle: *count
+        owner: &seat {type: integer, description: "A place among the controller's hosts, or 255"}
+        standby: *seat
+        state: {enum: [starting, protected, degraded, faulted, stopped]}
+        fault: {type: string}
+        silent_couplers: *texts
+        forces: *count
+        scan_ns: *total
+        late_gaps: *total
+        trips: *total
+        changes: *total
+    Seat:
+      type: object
+      required: [primary, gaps, gap_edges_percent, gap_limit_percent, longest_gap_ns, couplers]
+      properties:
+        primary: {type: boolean}
+        gaps: {type: array, items: *count, description: "One count for each edge, and one beyond"}
+        gap_edges_percent: {type: array, items: *count, description: "Upper edges, in % of the period"}
+        gap_limit_percent: *count
+        longest_gap_ns: *count
+        couplers:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              address: {type: string}
+              input_bytes: *count
+              output_bytes: *count
+              watchdog_ms: {type: number}
+              heard: {type: boolean}
