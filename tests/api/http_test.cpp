@@ -44,8 +44,11 @@ TEST_F(HttpTest, AHostWithNoSeatAnswersForTheOwner) {
   EXPECT_EQ(writes_applied(), 1);
   EXPECT_THAT(ask(request("GET /v1/controllers/mixer/tags/Target;Recipe%5B1%5D")),
               answers(200, R"("values":["41","0"])"));
-  EXPECT_THAT(ask(request("GET /v1/controllers/mixer/tags")),
-              answers(200, R"({"name":"Target","retained":true,"type":"DINT","writable":true})"));
+  EXPECT_THAT(
+      ask(request("GET /v1/controllers/mixer/tags")),
+      answers(
+          200,
+          R"({"constant":false,"name":"Target","retained":true,"type":"DINT","writable":true})"));
   EXPECT_THAT(ask(request("GET /v1/status")), answers(200, R"("name":"mixer")"));
 }
 
