@@ -10,8 +10,6 @@ from web_case import WebCase
 
 ROUTES = pathlib.Path(__file__).resolve().parents[2] / "src" / "api" / "call.cpp"
 METHODS = ("get", "put", "post", "delete")
-# These need a demo, or a controller that is not running.
-REFUSED = ("kill", "resume", "restart", "force-restart")
 
 
 def closed(schema):
@@ -35,12 +33,15 @@ class OpenApiTest(WebCase):
         }
         # One of the controller's own hosts, which a seat can be asked of.
         self.host = self.primary_of(self.controllers[0])
+        self.succeed("backup")
+        (backup,) = json.loads(self.text)["values"]
+        self.bodies = {"restore": backup, "restore-partial": backup}
 
-    def perform(self, name, token="operate", body="17", tag="BatchTarget"):
+    def perform(self, name, token="operate", tag="BatchTarget"):
         """Makes the call as it is described, validates the answer, and gives its status."""
         method, path, operation = self.operations[name]
         path = path.format(controller=self.controllers[0], tag=tag, host=self.host)
-        body = body if "requestBody" in operation else None
+        body = self.bodies.get(name, "17") if "requestBody" in operation else None
         status, media, self.text = self.call(self.host, method, path, token, body)
         components = closed(self.description["components"])
         response = operation["responses"].get(str(status), components["responses"]["Failure"])
@@ -49,9 +50,9 @@ class OpenApiTest(WebCase):
         jsonschema.Draft202012Validator(schema).validate(answer)
         return status
 
-    def succeed(self, name, **options):
+    def succeed(self, name):
         """A busy machine may make any call fail for a while."""
-        self.wait_for(lambda: self.perform(name, **options) == 200, f"{name} to succeed")
+        self.wait_for(lambda: self.perform(name) == 200, f"{name} to succeed")
 
     def test_every_route_is_described_and_answers_as_described(self):
         routes = re.findall(r'\{"([\w-]+)", "([A-Z]+)", "/', ROUTES.read_text())
@@ -64,8 +65,8 @@ class OpenApiTest(WebCase):
                 self.assertEqual(self.perform(name, token=None), 401)
                 if method != "GET":
                     self.assertEqual(self.perform(name, token="read"), 403)
-                if name in REFUSED:
-                    self.wait_for(lambda: self.perform(name) == 409, f"{name} to be refused")
+                if name == "kill":
+                    self.assertEqual(self.perform(name), 409, "this is no demo")
                 else:
                     self.succeed(name)
 
@@ -73,8 +74,6 @@ class OpenApiTest(WebCase):
         # Trouble brings fields of its own.
         self.succeed("force")
         self.succeed("forces")
-        self.succeed("stop")
-        self.succeed("resume")
         self.run_vplc("coupler", self.plant, self.controllers[0], "off")
         for name in ("status", "overview"):
             self.wait_for(lambda: self.perform(name) and "silent_couplers" in self.text, "silence")

@@ -1,6 +1,5 @@
 """The web page, in Chromium."""
 
-import json
 import re
 
 from browser import open_browser
@@ -100,10 +99,3 @@ class PageTest(WebCase):
         self.interrupt(plant)
         self.wait_for_text(".stale #source", "No host has answered since")
         self.assert_no_script_errors()
-
-
-class KillTest(WebCase):
-    def test_only_a_demo_lets_a_host_be_killed(self):
-        self.up()
-        status, _, text = self.call("host01", "POST", "/v1/host/kill")
-        self.assertEqual((status, json.loads(text)["result"]), (409, "refused"))

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: vplc
-  version: "1"
+  version: "1.0"
   description: >
     Every host of a plant serves this API. Calls under /v1/controllers and /v1/hosts are passed on
     to the host that can answer them. Values are text, as in Structured Text.
@@ -144,6 +144,26 @@ paths:
       operationId: force-restart
       summary: Resumes even if a host that is down may have a newer state
       parameters: *change
+      responses: *reply
+  /v1/controllers/{controller}/retained:
+    parameters: *on_controller
+    get:
+      operationId: backup
+      summary: Gives every retained value from one scan, as one text in `values`
+      responses: *reply
+    put:
+      operationId: restore
+      summary: Writes a backup, if all of it fits the program
+      parameters: *change
+      requestBody: *text
+      responses: *reply
+  /v1/controllers/{controller}/retained/partial:
+    parameters: *on_controller
+    put:
+      operationId: restore-partial
+      summary: Writes those values of a backup that fit the program
+      parameters: *change
+      requestBody: *text
       responses: *reply
   /v1/controllers/{controller}/forces:
     parameters: *on_controller
