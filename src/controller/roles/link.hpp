@@ -18,6 +18,8 @@ class Link {
   /// The copy may no longer rescue the controller.
   void disinherit() { standing_ = wire::Standing::learner; }
   void ask_to_probe(Instant now);
+  /// The next acknowledgement would say so too, but that may be a long period away.
+  void note_leaving() { leaving_ = true; }
 
   /// False if the copy is not the one that this link began with.
   bool on_ack(const wire::Ack& ack, Instant arrived);

@@ -60,6 +60,7 @@ void Partners::on_ack(const wire::Ack& ack, Instant arrived) {
 
 void Partners::on_report(const wire::Report& report, Instant arrived) {
   copy_.planner.on_report(report);
+  if (!report.willing && report.seat == partner().seat) standby_->note_leaving();
   // A better seat may be about to answer too.
   reconsider_at_ = std::min(reconsider_at_, arrived + copy_.context.timing.patience / 4);
 }
