@@ -25,6 +25,18 @@ bool has(const std::vector<std::uint32_t>& list, std::optional<std::uint32_t> in
   return index && std::ranges::count(list, *index) > 0;
 }
 
+/// The controllers that have no copy left after the fault.
+std::vector<std::uint32_t> lost_by(const plant::Plant& plant, const PlannedFault& fault) {
+  if (fault.kind == Kind::both) return fault.controllers;
+  std::vector<std::uint32_t> lost;
+  if (!stops_hosts(fault.kind) || fault.kind == Kind::freeze) return lost;
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    const std::vector<std::uint32_t>& seats = plant.controllers[index].seats;
+    if (seats.size() == 1 && has(fault.hosts, seats.front())) lost.push_back(index);
+  }
+  return lost;
+}
+
 void worsen(os::LinkFault& link, const os::LinkFault& other) {
   link.loss_percent = std::max(link.loss_percent, other.loss_percent);
   link.delay = std::max(link.delay, other.delay);
@@ -167,9 +179,9 @@ void Injector::heal(Active& fault) {
   if (stops_hosts(plan.kind)) release_hosts(plan);
   if (plan.kind == Kind::reboot) switch_couplers(plan, true);
   if (plan.kind == Kind::drain) fault.errand = set_draining(client_, plan, false);
-  if (plan.kind == Kind::both) {
-    fault.errand = std::async(std::launch::async, resume, std::cref(plant_), std::cref(client_),
-                              plan.controllers);
+  if (const std::vector<std::uint32_t> lost = lost_by(plant_, plan); !lost.empty()) {
+    fault.errand =
+        std::async(std::launch::async, resume, std::cref(plant_), std::cref(client_), lost);
   }
 }
 

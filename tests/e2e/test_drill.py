@@ -1,8 +1,22 @@
 """`vplc drill`: its report, and what it leaves behind."""
 
+import json
 import signal
 
-from plant_case import PlantCase
+from plant_case import LATE, PlantCase
+
+
+class NoStandbyTest(PlantCase):
+    size = ["--hosts", "2", "--controllers", "40ms=2", "--couplers", "2", "--standbys", "0"]
+
+    def test_each_kill_trips_couplers_and_the_drill_resumes_what_it_killed(self):
+        file = self.folder / "report.json"
+        options = ["--duration", "3s", "--kills", "2", "--report", file]
+        self.run_vplc("drill", self.plant, *options, statuses=(1, LATE))
+        report = json.loads(file.read_text())
+        self.assertEqual(report["complaints"], [])
+        self.assertEqual(len(report["kills"]), 2)
+        self.assertGreaterEqual(report["safe_trips"], 2)
 
 
 class DrillTest(PlantCase):
