@@ -138,6 +138,8 @@ struct Transport::State {
     } else if (message->data.result == CURLE_SSL_PINNEDPUBKEYNOTMATCH) {
       answer.failure = "its certificate is not " + plant::certificate_file(plant).string();
       answer.untrusted = true;
+    } else if (message->data.result == CURLE_COULDNT_CONNECT) {
+      answer.failure = "cannot connect. Is the host running?";
     } else {
       answer.failure = curl_easy_strerror(message->data.result);
     }

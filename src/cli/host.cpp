@@ -1,8 +1,11 @@
 #include "host/host.hpp"
 
+#include <fmt/core.h>
+
 #include <csignal>
 
 #include "api/server.hpp"
+#include "base/error.hpp"
 #include "cli/command.hpp"
 #include "host/event_log.hpp"
 #include "host/threads.hpp"
@@ -39,6 +42,9 @@ bool shut_down(host::Host& host) {
 }
 
 int run() {
+  if (polled_classes > plant::kPeriodClasses) {
+    throw InputError(fmt::format("--poll must be from 0 to {}", plant::kPeriodClasses));
+  }
   const host::Options options{
       .record_folder = record_folder,
       .cpus = cpu_list.empty() ? os::CpuList{} : os::parse_cpu_list(cpu_list),

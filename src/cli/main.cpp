@@ -2,8 +2,10 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <charconv>
 
 #include "base/error.hpp"
+#include "base/suggest.hpp"
 #include "cli/command.hpp"
 
 namespace vplc::cli {
@@ -34,11 +36,32 @@ CLI::Option* add(CLI::App& app, const Argument& argument, std::vector<std::strin
   return app.add_option(argument.name, *target, argument.help)->allow_extra_args(positional);
 }
 
+/// Returns what is wrong, if anything. The parser itself would read "010" as eight.
+template <typename Value>
+std::string as_decimal(std::string& text) {
+  Value value = 0;
+  const char* const end = text.data() + text.size();
+  const std::from_chars_result result = std::from_chars(text.data(), end, value);
+  if (result.ec == std::errc::result_out_of_range) return text + " is too large";
+  if (result.ec != std::errc{} || result.ptr != end)
+    return text + " is not a number such as 0 or 12";
+  text = std::to_string(value);
+  return "";
+}
+
 template <typename Value>
 CLI::Option* add(CLI::App& app, const Argument& argument, Value* target) {
   CLI::Option* option = app.add_option(argument.name, *target, argument.help);
-  if constexpr (std::is_unsigned_v<Value>) option->check(CLI::NonNegativeNumber.description(""));
+  if constexpr (std::is_unsigned_v<Value>) option->transform(CLI::Validator(as_decimal<Value>, ""));
   return option->capture_default_str();
+}
+
+void require_command(const std::string& word) {
+  std::vector<std::string> names;
+  for (const Command& command : commands()) names.push_back(command.name);
+  if (word.starts_with('-') || std::ranges::count(names, word) > 0) return;
+  throw InputError(fmt::format("`vplc --help` lists the commands, and '{}' is not one{}", word,
+                               suggestion(word, names)));
 }
 
 int run(int argc, char** argv) {
@@ -53,6 +76,8 @@ int run(int argc, char** argv) {
           ->required(argument.required);
     }
   }
+  if (argc < 2) throw InputError(app.help());
+  require_command(argv[1]);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

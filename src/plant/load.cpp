@@ -1,7 +1,9 @@
+#include <fmt/core.h>
 #include <malloc.h>
 
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "base/file.hpp"
 #include "plant/placement.hpp"
 #include "plant/plant_cache.hpp"
@@ -16,6 +18,10 @@ constexpr std::size_t kLeastBytesToCache = 128U << 10;
 
 Plant find_or_read(const std::filesystem::path& file, const Resolver& resolve,
                    const Wanted& wanted) {
+  if (is_directory(file)) {
+    throw InputError(fmt::format("{} is a folder: name the description, such as {}", file.string(),
+                                 (file / "plant.toml").string()));
+  }
   const std::string text = read_file(file, kMaxDescriptionBytes);
   std::filesystem::path folder;
   std::optional<PlantCache> cache;

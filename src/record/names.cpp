@@ -47,6 +47,7 @@ Names names_of(const plant::Plant& plant) {
 }
 
 void write_names(const std::filesystem::path& folder, const Names& names) {
+  if (is_regular_file(folder)) throw InputError(folder.string() + " is not a folder");
   const std::filesystem::path file = folder / kNamesFile;
   if (std::filesystem::exists(file)) {
     if (read_names(folder).controllers == names.controllers) return;
