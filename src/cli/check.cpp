@@ -9,6 +9,7 @@
 #include "plant/capacity.hpp"
 #include "plant/keys.hpp"
 #include "plant/trial.hpp"
+#include "plant/unwired.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -18,13 +19,15 @@ constexpr std::uint32_t kTrialScans = 32;
 std::string plant_file;
 bool measure_all = false;
 
-/// Compiles the programs, and measures what the description does not say. Returns their faults.
+/// Compiles the programs, and measures what the description does not say. Returns warnings.
 std::vector<std::string> try_programs(plant::Plant& plant) {
   const auto programs = plant::check_programs(plant);
   std::vector<std::string> faults(programs.size());
+  std::vector<std::string> warnings(programs.size());
   in_parallel(programs.size(), [&](std::size_t index) {
     plant::Controller& controller = plant.controllers[index];
     const st::Program& program = *programs[index];
+    warnings[index] = plant::warn_of_unwired(controller, program);
     const bool needs_cost = measure_all || controller.scan_cost == Duration::zero();
     const bool needs_bytes = measure_all || controller.scan_bytes == 0;
     if (needs_cost || needs_bytes) {
@@ -41,8 +44,9 @@ std::vector<std::string> try_programs(plant::Plant& plant) {
       controller.scan_bytes = program.initial_image().size();
     }
   });
-  std::erase(faults, "");
-  return faults;
+  warnings.insert(warnings.end(), faults.begin(), faults.end());
+  std::erase(warnings, "");
+  return warnings;
 }
 
 void print_periods(const plant::Plant& plant) {
@@ -84,7 +88,7 @@ void print_hosts(const plant::Plant& plant, const std::vector<plant::HostForecas
 
 int run() {
   plant::Plant plant = plant::load(plant_file);
-  const std::vector<std::string> faults = try_programs(plant);
+  const std::vector<std::string> warnings = try_programs(plant);
   plant::create_keys(plant);
   const std::vector<plant::HostForecast> hosts = plant::forecast(plant);
   const plant::Assessment assessment = plant::assess(plant, hosts);
@@ -92,7 +96,7 @@ int run() {
   print_periods(plant);
   print_hosts(plant, hosts);
   fmt::print("\n");
-  for (const std::string& text : faults) fmt::print("warning: {}\n", text);
+  for (const std::string& text : warnings) fmt::print("warning: {}\n", text);
   for (const std::string& text : assessment.warnings) fmt::print("warning: {}\n", text);
   for (const std::string& text : assessment.overloads) {
     fmt::print("cannot keep its periods: {}\n", text);

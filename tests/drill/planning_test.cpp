@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "drill/campaign.hpp"
 #include "drill/scratch.hpp"
+#include "host/threads.hpp"
 #include "plant/generate.hpp"
 
 namespace vplc::drill {
@@ -57,6 +58,28 @@ TEST(CpuPlan, NoPairSpinsOnOneCpuAndNothingElseRunsWhereAThreadSpins) {
       for (std::uint32_t lane = 0; lane < plan.polled_classes; ++lane) {
         EXPECT_NE(plan.hosts[controller.seats[0]][lane], plan.hosts[controller.seats[1]][lane])
             << size << " CPUs";
+      }
+    }
+  }
+}
+
+TEST(CpuPlan, AnyPlantOnAnyMachineKeepsRealTimeLanesOffSpinningCpus) {
+  for (const plant::GenerateOptions& options : std::initializer_list<plant::GenerateOptions>{
+           {.hosts = 1, .controllers = "1ms=1"},
+           {.hosts = 2, .controllers = "2ms=40,10ms=40,60s=4", .cores = 64},
+           {.hosts = 6, .controllers = "1ms=60,3ms=60,9ms=60", .fields = 12, .cores = 3},
+           {.hosts = 50, .controllers = "20ms=50"}}) {
+    const plant::Plant plant = generated(options);
+    for (std::size_t size = kFewestCpusToPin; size < 50; ++size) {
+      const CpuPlan plan = plan_cpus(plant, first_cpus(size), true);
+      ASSERT_GE(plan.spare.size(), 2U);
+      for (const os::CpuList& cpus : plan.fields) {
+        EXPECT_GE(std::set(cpus.begin(), cpus.end()).size(), 2U);
+      }
+      for (std::uint32_t lane = 0; lane < options.cores * plant::kPeriodClasses; ++lane) {
+        const host::Options given{.cpus = plan.hosts.back(), .polled_classes = plan.polled_classes};
+        const std::uint32_t cpu = host::lane_thread_setup(lane, options.cores, given).cpus.at(0);
+        EXPECT_NE(std::ranges::count(plan.spare, cpu) > 0, host::spins(lane, given)) << size;
       }
     }
   }

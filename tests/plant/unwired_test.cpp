@@ -1,0 +1,36 @@
+#include "plant/unwired.hpp"
+
+#include "plant/scratch.hpp"
+
+namespace vplc::plant {
+namespace {
+
+using Unwired = Scratch;
+
+TEST_F(Unwired, NamesOnlyVariablesThatNoCouplerReaches) {
+  write_file(folder_ / "p.st", R"(PROGRAM P VAR
+    Partly AT %IB0 : ARRAY[0..3] OF BYTE; Online AT %IX8.0 : BOOL; Door AT %IX9.1 : BOOL;
+    Pump AT %QX0.0 : BOOL; Valve AT %QW2 : INT; Marker AT %MW40 : INT; Plain : INT;
+    END_VAR END_PROGRAM)");
+  const Plant plant = described(R"(
+    host = [{ name = "a", address = "127.0.0.1:4100" }]
+    [[controller]]
+    name = "tank"
+    period = "10ms"
+    program = "p.st"
+    status_at = "%IB8"
+    segment = [{ address = "127.0.0.1:4200", couplers = "2/2" }])");
+  EXPECT_EQ(warn_of_unwired(plant.controllers[0], *check_programs(plant)[0]),
+            "tank has no coupler for Door (%IB9), Valve (%QB2)");
+}
+
+TEST_F(Unwired, AGeneratedPlantHasNone) {
+  const Plant plant = generated({.hosts = 3, .controllers = "2ms=4,10ms=4,100ms=4", .couplers = 2});
+  const auto programs = check_programs(plant);
+  for (std::size_t index = 0; index < programs.size(); ++index) {
+    EXPECT_EQ(warn_of_unwired(plant.controllers[index], *programs[index]), "");
+  }
+}
+
+}  // namespace
+}  // namespace vplc::plant
