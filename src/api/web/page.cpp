@@ -28,7 +28,7 @@ constexpr std::array<Entry, 5> kContentTypes{{
 std::optional<HttpResponse> serve_page(const HttpRequest& request) {
   if (request.method == "OPTIONS") {
     return HttpResponse{.status = kNoContent,
-                        .headers = {{"Access-Control-Allow-Headers", "Authorization"},
+                        .headers = {{"Access-Control-Allow-Headers", "Authorization, Vplc-Direct"},
                                     {"Access-Control-Max-Age", "7200"}}};
   }
   if (request.method != "GET") return std::nullopt;

@@ -1,9 +1,9 @@
-// Calls to the hosts. The page asks one host for everything, and moves on when that one is silent.
+// Calls to the hosts. The page asks one host about the plant, and moves on when that one is silent.
 
 const TIMEOUT_MS = 2500;
 
 /** A host answered, and said no. */
-export class Refusal extends Error {
+class Refusal extends Error {
   constructor(status, message) {
     super(message);
     this.status = status;
@@ -11,6 +11,7 @@ export class Refusal extends Error {
 }
 
 let hosts = [];
+let controllers = [];
 let current = location.host;
 
 export const hasToken = () => sessionStorage.getItem('token') !== null;
@@ -20,11 +21,11 @@ export const forgetToken = () => sessionStorage.removeItem('token');
 /** The name of the host that is being asked, or the address that the page was opened with. */
 export const source = () => hosts.find((host) => host.address === current)?.name ?? current;
 
-async function request(address, path, method = 'GET') {
+async function request(address, path, { method, headers, timeoutMs = TIMEOUT_MS } = {}) {
   const response = await fetch(`${location.protocol}//${address}${path}`, {
     method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` },
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem('token')}` },
+    signal: AbortSignal.timeout(timeoutMs),
   });
   const body = await response.json();
   if (!response.ok) throw new Refusal(response.status, body.message);
@@ -42,7 +43,7 @@ export async function fetchOverview() {
     try {
       const overview = await request(address, '/v1/overview');
       current = address;
-      hosts = overview.hosts;
+      ({ hosts, controllers } = overview);
       return overview;
     } catch (error) {
       if (error.status === 401) throw error;
@@ -56,16 +57,21 @@ export async function listTags(controller) {
   return (await request(current, tagsPath(controller))).tags;
 }
 
+/** Asks the primary itself, since a host that relays a read keeps asking others while it waits. */
 export async function readTags(controller, tags) {
   const path = `${tagsPath(controller)}/${encodeURIComponent(tags.join(';'))}`;
-  return (await request(current, path)).values;
+  const { primary, period_ms: period } = controllers.find(({ name }) => name === controller);
+  if (primary === null) throw new Error('it has no primary');
+  // A read waits for a scan, and giving up sooner would leave reads piling up on the host.
+  const options = { headers: { 'Vplc-Direct': '1' }, timeoutMs: TIMEOUT_MS + 3 * period };
+  return (await request(addressOf(primary), path, options)).values;
 }
 
 export function fetchSeat(host, controller) {
   return request(addressOf(host), `/v1/host/controllers/${encodeURIComponent(controller)}`);
 }
 
-export const killHost = (host) => request(addressOf(host), '/v1/host/kill', 'POST');
+export const killHost = (host) => request(addressOf(host), '/v1/host/kill', { method: 'POST' });
 
 /** Runs `step` again and again, one at a time, until the result is called. A hidden tab rests. */
 export function repeat(step, intervalMs, hiddenIntervalMs = Infinity) {

@@ -101,7 +101,7 @@ function hostTile(host, { primaries, standbys, busyMs }, mostCopies) {
     html('div', {},
       html('small', {}, host.up ? `${primaries} + ${standbys}` : 'down'),
       html('small', {}, serving ? `${percent.toFixed(0)}%` : host.up ? 'draining' : '')),
-    html('div', { class: 'bar' }, part(primaries), part(standbys)));
+    html('div', { class: 'bar' }, ...host.up ? [part(primaries), part(standbys)] : []));
 }
 
 function drawHosts(hosts) {
