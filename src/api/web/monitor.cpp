@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// However many pages are open on this host, it asks the others only this often.
-constexpr Duration kOverviewLifetime = 500ms;
+constexpr Duration kOverviewLifetime = 300ms;
 constexpr Duration kTimeToAnswerKill = 100ms;
 constexpr std::string_view kSeatPrefix = "/v1/host/controllers/";
 
