@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/bits.hpp"
-#include "host/host.hpp"
+#include "deploy/installer.hpp"
 
 namespace vplc::api {
 namespace {
@@ -24,7 +24,8 @@ std::vector<std::string> describe(const store::Alarms& disk) {
 
 class HostBackend final : public Backend {
  public:
-  HostBackend(const plant::Plant& plant, host::Host& host) : host_(host) {
+  HostBackend(const plant::Plant& plant, host::Host& host, deploy::Installer* installer)
+      : host_(host), installer_(installer) {
     for (const plant::Controller& controller : plant.controllers) {
       if (host.loaded(controller.id) != nullptr) wiring_[controller.id] = &controller.io;
     }
@@ -38,6 +39,9 @@ class HostBackend final : public Backend {
                       .vacated = draining && host_.vacated(),
                       .counters = snapshot.counters,
                       .alarms = describe(snapshot.alarms)};
+    if (const std::string trouble = installer_ ? installer_->trouble() : ""; !trouble.empty()) {
+      report.alarms.push_back("it cannot follow the revisions: " + trouble);
+    }
     for (const SeatStatus& seat : snapshot.seats) {
       if (seat.role != controller::Role::vacant) report.seats.push_back(explain(seat));
     }
@@ -64,6 +68,8 @@ class HostBackend final : public Backend {
     host_.set_presence(draining ? Presence::draining : Presence::serving);
   }
 
+  [[nodiscard]] deploy::Installer* installer() const override { return installer_; }
+
  private:
   [[nodiscard]] SeatReport explain(const SeatStatus& seat) const {
     SeatReport report{seat};
@@ -80,13 +86,15 @@ class HostBackend final : public Backend {
   }
 
   host::Host& host_;
+  deploy::Installer* installer_;
   std::map<std::uint32_t, const IoMap*> wiring_;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> backend_of(const plant::Plant& plant, host::Host& host) {
-  return std::make_unique<HostBackend>(plant, host);
+std::unique_ptr<Backend> backend_of(const plant::Plant& plant, host::Host& host,
+                                    deploy::Installer* installer) {
+  return std::make_unique<HostBackend>(plant, host, installer);
 }
 
 }  // namespace vplc::api

@@ -10,6 +10,10 @@ namespace vplc::host {
 class Host;
 }
 
+namespace vplc::deploy {
+class Installer;
+}
+
 namespace vplc::api {
 
 /// Thread-safe. Controllers are named by id.
@@ -27,9 +31,12 @@ class Backend {
   virtual controller::Outcome perform(std::uint32_t controller,
                                       const std::shared_ptr<host::Call>& call) = 0;
   virtual void set_draining(bool draining) = 0;
+  /// Null if the host follows no revisions.
+  [[nodiscard]] virtual deploy::Installer* installer() const { return nullptr; }
 };
 
-/// Both must outlive the result.
-std::unique_ptr<Backend> backend_of(const plant::Plant& plant, host::Host& host);
+/// All must outlive the result.
+std::unique_ptr<Backend> backend_of(const plant::Plant& plant, host::Host& host,
+                                    deploy::Installer* installer = nullptr);
 
 }  // namespace vplc::api

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "api/limits.hpp"
 #include "api/transport.hpp"
@@ -25,7 +26,7 @@ struct Route {
 };
 
 /// In the order of Verb.
-constexpr std::array<Route, 19> kRoutes{{
+constexpr std::array<Route, 22> kRoutes{{
     {"status", "GET", "/v1/status", Subject::none, ""},
     {"report", "GET", "/v1/host", Subject::none, ""},
     {"tags", "GET", "/v1/controllers/", Subject::controller, "/tags"},
@@ -43,8 +44,11 @@ constexpr std::array<Route, 19> kRoutes{{
     {"force", "PUT", "/v1/controllers/", Subject::controller, "/forces/"},
     {"release", "DELETE", "/v1/controllers/", Subject::controller, "/forces/"},
     {"release-all", "DELETE", "/v1/controllers/", Subject::controller, "/forces"},
+    {"deploy", "PUT", "/v1/controllers/", Subject::controller, "/revision"},
     {"drain", "POST", "/v1/hosts/", Subject::host, "/drain"},
     {"undrain", "POST", "/v1/hosts/", Subject::host, "/undrain"},
+    {"programs", "GET", "/v1/hosts/", Subject::host, "/programs"},
+    {"prepare", "PUT", "/v1/hosts/", Subject::host, "/revision"},
 }};
 
 const Route& route_of(Verb verb) {
@@ -121,6 +125,13 @@ void check(const Call& call) {
       (call.id.empty() || call.id.size() > kMaxIdBytes || !is_printable(call.id))) {
     throw InputError(fmt::format("an id is 1 to {} ASCII characters, with no spaces", kMaxIdBytes));
   }
+}
+
+std::uint64_t revision_of(const Call& call) {
+  std::uint64_t number = 0;
+  const char* const end = call.value.data() + call.value.size();
+  if (std::from_chars(call.value.data(), end, number).ptr == end && number > 0) return number;
+  throw InputError("the body must be the number of a revision");
 }
 
 std::string path_of(const plant::Plant& plant, const Call& call) {

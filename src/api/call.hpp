@@ -36,9 +36,12 @@ enum class Verb : std::uint8_t {
   force,
   release,
   release_all,
+  deploy,
   // On a host.
   drain,
   undrain,
+  programs,
+  prepare,
 };
 
 enum class Subject : std::uint8_t { none, controller, host };
@@ -64,6 +67,9 @@ bool takes_value(Verb verb);
 void check(const Call& call);
 void check_value_size(std::size_t bytes);
 void check_tag_bytes(std::size_t bytes);
+
+/// The value of a `deploy` or `prepare`. Throws InputError.
+std::uint64_t revision_of(const Call& call);
 
 /// Percent-encoded.
 std::string path_of(const plant::Plant& plant, const Call& call);

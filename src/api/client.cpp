@@ -11,14 +11,6 @@
 namespace vplc::api {
 namespace {
 
-std::string login_name() {
-  std::array<char, 4096> buffer{};
-  passwd entry{};
-  passwd* found = nullptr;
-  getpwuid_r(getuid(), &entry, buffer.data(), buffer.size(), &found);
-  return found != nullptr ? found->pw_name : std::to_string(getuid());
-}
-
 Call change(Verb verb, std::uint32_t subject, std::vector<std::string> tags = {},
             std::string value = {}) {
   static const std::string user = login_name();
@@ -31,6 +23,14 @@ Call change(Verb verb, std::uint32_t subject, std::vector<std::string> tags = {}
 }
 
 }  // namespace
+
+std::string login_name() {
+  std::array<char, 4096> buffer{};
+  passwd entry{};
+  passwd* found = nullptr;
+  getpwuid_r(getuid(), &entry, buffer.data(), buffer.size(), &found);
+  return found != nullptr ? found->pw_name : std::to_string(getuid());
+}
 
 std::string new_id() {
   std::random_device source;
@@ -106,6 +106,19 @@ Reply Client::resume(std::uint32_t controller, Duration timeout) const {
 
 Reply Client::force_resume(std::uint32_t controller, Duration timeout) const {
   return caller_->call(change(Verb::force_restart, controller), timeout);
+}
+
+Reply Client::programs(std::uint32_t host) const {
+  return caller_->call({.verb = Verb::programs, .subject = host}, kCallTimeout);
+}
+
+Reply Client::prepare(std::uint32_t host, std::uint64_t revision, Duration timeout) const {
+  return caller_->call(change(Verb::prepare, host, {}, std::to_string(revision)), timeout);
+}
+
+Reply Client::deploy(std::uint32_t controller, std::uint64_t revision) const {
+  return caller_->call(change(Verb::deploy, controller, {}, std::to_string(revision)),
+                       kCallTimeout);
 }
 
 Reply Client::drain(std::uint32_t host, Duration timeout) const {

@@ -14,6 +14,8 @@ inline constexpr Duration kCallTimeout = std::chrono::seconds(10);
 
 /// A fresh random id for a change.
 std::string new_id();
+/// The name that this process gives for the audit log.
+std::string login_name();
 
 class Caller;
 
@@ -57,6 +59,12 @@ class Client {
   [[nodiscard]] Reply resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
   /// The same, even from an old state or none while a host that may have a newer one is down.
   [[nodiscard]] Reply force_resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
+
+  /// The one value of these two is a deploy::Holdings. `prepare` has the host compile a revision.
+  [[nodiscard]] Reply programs(std::uint32_t host) const;
+  [[nodiscard]] Reply prepare(std::uint32_t host, std::uint64_t revision, Duration timeout) const;
+  /// Changes a running controller to its program in the newest revision, which must be this one.
+  [[nodiscard]] Reply deploy(std::uint32_t controller, std::uint64_t revision) const;
 
   /// Returns once the host has begun. Its `report` says when it is vacated.
   [[nodiscard]] Reply drain(std::uint32_t host, Duration timeout = kCallTimeout) const;

@@ -9,6 +9,7 @@
 
 #include "api/backup.hpp"
 #include "api/forces.hpp"
+#include "api/online_change.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
 #include "os/clock.hpp"
@@ -92,6 +93,11 @@ class SeatCall {
         seat_(backend.seat(controller.id)) {}
 
   Reply run() {
+    // Only the primary knows for sure which of its programs the names are to be found in.
+    if (seat_.several_editions && seat_.role != Role::owner && !is_restart()) {
+      if (call_.verb != Verb::tags || seat_.role != Role::lost) return elsewhere();
+    }
+    if (call_.verb == Verb::deploy) return change_program();
     if (call_.verb == Verb::tags) return list_tags();
     if (call_.verb == Verb::read) return read();
     if (call_.verb == Verb::write) return write();
@@ -222,6 +228,22 @@ class SeatCall {
     return saying(change({}, RunCommand::none), controller_.name + " is running already.");
   }
 
+  Reply change_program() {
+    const std::uint64_t revision = revision_of(call_);
+    if (Reply reply = refresh_seat(); !reply.done()) return reply;
+    const auto request = new_request(Kind::write);
+    request->id = fingerprint(call_);
+    return audit_.record(call_, [&] {
+      Reply reply = plan_change(backend_, controller_, revision, seat_, loaded_, *request);
+      if (!reply.done()) return reply;
+      request->deadline = deadline();
+      reply = perform(request);
+      // Or the caller's next call could still look for its tags in the old program.
+      if (reply.done()) await_seat([&] { return seat_.cycle >= reply.scan.cycle; });
+      return reply;
+    });
+  }
+
   Reply clear_fault() {
     Bytes image;
     if (Reply reply = fetch_image(image); !reply.done()) return reply;
@@ -291,9 +313,12 @@ class SeatCall {
   [[nodiscard]] std::shared_ptr<host::Call> new_request(Kind kind) const {
     auto request = std::make_shared<host::Call>();
     request->kind = kind;
-    request->deadline = os::now() + kPatience + 2 * controller_.period;
+    request->edition = controller::make_edition(loaded_.program, loaded_.initial_image).id;
+    request->deadline = deadline();
     return request;
   }
+
+  [[nodiscard]] Instant deadline() const { return os::now() + kPatience + 2 * controller_.period; }
 
   Reply perform(const std::shared_ptr<host::Call>& request) {
     const Result unconfirmed = request->kind == Kind::read ? Result::unavailable : Result::unknown;
@@ -305,7 +330,7 @@ class SeatCall {
       case Outcome::done:
         return {.result = Result::done, .scan = request->scan, .copies = request->copies};
       case Outcome::not_owner:
-        return failure(unconfirmed, "changed hosts during the call");
+        return failure(unconfirmed, "changed hosts or programs during the call");
       case Outcome::busy:
         return failure(Result::busy, "has too many calls waiting");
       case Outcome::timed_out:

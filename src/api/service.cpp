@@ -7,6 +7,7 @@
 #include "api/client.hpp"
 #include "api/drain.hpp"
 #include "api/json.hpp"
+#include "api/online_change.hpp"
 #include "api/response.hpp"
 #include "api/seat_call.hpp"
 #include "api/turn.hpp"
@@ -104,7 +105,16 @@ HttpResponse Service::admit(const HttpRequest& request, Door& door) {
 }
 
 Reply Service::answer_here(const Call& call) {
-  if (subject_of(call.verb) == Subject::host) return drain(call);
+  if (subject_of(call.verb) == Subject::host) {
+    if (call.subject != host_) {
+      return {.result = Result::refused, .message = "this host is " + plant_.hosts[host_].name};
+    }
+    if (call.verb == Verb::programs) return report_programs(backend_);
+    if (call.verb != Verb::prepare) return drain(call);
+    const std::uint64_t revision = revision_of(call);
+    const Reply reply = audit_.record(call, [&] { return prepare(backend_, revision); });
+    return reply.done() ? report_programs(backend_) : reply;
+  }
   std::unique_lock lock(run_state_locks_[call.subject], std::defer_lock);
   if (method_of(call.verb) == "POST" && !lock.try_lock()) {
     return {.result = Result::busy, .message = "it is being stopped or started by another call"};
@@ -114,7 +124,6 @@ Reply Service::answer_here(const Call& call) {
 
 Reply Service::drain(const Call& call) {
   const std::string& name = plant_.hosts[host_].name;
-  if (call.subject != host_) return {.result = Result::refused, .message = "this host is " + name};
   const bool draining = call.verb == Verb::drain;
   if (draining && !backend_.report().draining) {
     const PlantStatus status = operate_.caller.status(kStatusTimeout);

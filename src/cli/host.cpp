@@ -7,6 +7,7 @@
 #include "api/server.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "deploy/installer.hpp"
 #include "host/event_log.hpp"
 #include "host/threads.hpp"
 #include "os/stop_signals.hpp"
@@ -59,13 +60,19 @@ int run() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
+  deploy::Installer installer(plant, index);
   host::Host host(plant, index, options);
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
   host::EventLog log(plant, index, host, stderr);
-  const api::Server server(plant, index, api::backend_of(plant, host), demo);
+  const std::jthread follower = installer.follow(host);
+  const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo);
 
-  while (!os::asked_to_stop(stop, kLogEvery)) log.update();
+  for (std::uint64_t logged = 0; !os::asked_to_stop(stop, kLogEvery); log.update()) {
+    if (logged == installer.number()) continue;
+    logged = installer.number();
+    log.write("revision", "number=" + std::to_string(logged));
+  }
   const bool vacated = shut_down(host);
   log.update();
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");

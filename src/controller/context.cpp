@@ -4,7 +4,7 @@ namespace vplc::controller {
 namespace {
 
 wire::Digest fingerprint_of(const Spec& spec) {
-  std::uint64_t digest = spec.program->fingerprint();
+  std::uint64_t digest = 0;
   const auto mix = [&](auto... values) { ((digest = Random(digest + values).next()), ...); };
   mix(spec.period.count(), spec.seats.size());
   for (const SegmentMap& segment : spec.io.segments) mix(segment.coupler_count);
@@ -21,6 +21,7 @@ Context::Context(Spec controller_spec, Services& lane_services)
     : spec(std::move(controller_spec)),
       timing(spec),
       fingerprint(fingerprint_of(spec)),
+      editions(make_edition(spec.program, spec.initial_image)),
       services(lane_services) {
   for (const SeatIndex seat : Bits(all_seats())) {
     seat_channels_[seat] = services.outbox.channel(address_of(seat), wire::kHostKeyName,

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "controller/edition.hpp"
 #include "controller/services.hpp"
-#include "controller/state/roster.hpp"
+#include "controller/state/ledger.hpp"
 #include "controller/timing.hpp"
 
 namespace vplc::controller {
@@ -53,12 +54,19 @@ class Context {
   /// A copy that was taken for dead has turned out to be alive.
   void note_false_alarm(Instant now) { services.wary_until = now + 1s; }
 
+  /// The program that a copy's state belongs to. Only a damaged ledger names none of the seat's.
+  [[nodiscard]] const st::Program& program_of(const Ledger& ledger) const {
+    const Edition* edition = editions.find(ledger.edition);
+    return *(edition != nullptr ? *edition : editions.newest()).program;
+  }
+
   void note(Milestone milestone, Epoch epoch, Cycle cycle);
 
   const Spec spec;
   const Timing timing;
-  /// Covers all that two copies must agree on: the program, the period and the wiring.
+  /// Covers what two copies must agree on besides the program: the period and the wiring.
   const wire::Digest fingerprint;
+  Editions editions;
   Services& services;
   Activity activity;
 

@@ -11,6 +11,8 @@ struct ScanInput {
   std::uint32_t controller = 0;
   ScanId scan;
   ScanId previous;
+  /// The Edition that ran.
+  std::uint64_t edition = 0;
   /// What the program's timers saw.
   Duration time{};
   /// The whole %I area. It was written first.

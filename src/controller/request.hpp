@@ -2,6 +2,7 @@
 // at the latest, and does not touch the request afterwards.
 #pragma once
 
+#include "controller/edition.hpp"
 #include "controller/force.hpp"
 #include "controller/spec.hpp"
 
@@ -40,6 +41,8 @@ class Request {
     write,
     /// Starts a lost controller from the newest state that survives.
     restart,
+    /// Gives this seat another program, which changes nothing that runs.
+    offer,
   };
 
   virtual ~Request() = default;
@@ -47,6 +50,9 @@ class Request {
 
   Kind kind = Kind::read;
   Instant deadline;
+
+  /// The Edition that its offsets are for. Under another it ends as `not_owner`. 0: any.
+  std::uint64_t edition = 0;
 
   /// Read: the part of the program's image to copy into `bytes`, which must be that large.
   Region region;
@@ -61,6 +67,13 @@ class Request {
   Force force_entry;
   /// Read: gets as many of the forces as it has room for, and shrinks to their number.
   std::vector<Force> forces;
+
+  /// Write: the scan first changes the program. Such a write has no patches.
+  std::optional<ProgramChange> change;
+
+  /// Offer: the program, and whether it is the one that runs should start with or change to.
+  Edition offered;
+  bool as_newest = true;
 
   /// Restart: take an old state, or none, rather than wait for a silent host.
   bool force = false;

@@ -72,6 +72,8 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   if (sync.life != 0 && std::pair(sync.life, sync.owner_life) == dismissal_) {
     return context_.to_seat(wire::seat_of(sync.epoch), wire::Dismissed{sync.life});
   }
+  // To both sides this is a broken link, which every rule allows for.
+  if (context_.editions.find(sync.edition.value) == nullptr) return;
   if (!copy_) {
     copy_ = std::make_unique<Copy>(context_, storage_);
     take(Turn::give_up);
@@ -121,12 +123,13 @@ void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
     storage_.note_start(survey.start);
   }
   const bool willing = context_.services.presence == Presence::serving;
+  const bool able = context_.editions.find(survey.edition.value) != nullptr;
   const Checkpoint& stored = storage_.offered();
   context_.to_seat(survey.seat, wire::Report{.seat = context_.spec.seat,
                                              .ticket = survey.ticket,
                                              .live = busy,
                                              .starting = willing && starter_.active(),
-                                             .willing = willing,
+                                             .willing = willing && able,
                                              .program = context_.fingerprint,
                                              .started = storage_.started(),
                                              .start_saved = storage_.start_confirmed(),
@@ -220,6 +223,11 @@ Instant Seat::deadline() const {
 }
 
 void Seat::submit(Request& request) {
+  if (request.kind == Request::Kind::offer) {
+    context_.editions.add(request.offered, request.as_newest);
+    if (copy_) copy_->reserve();
+    return request.finish(Outcome::done);
+  }
   if (request.kind == Request::Kind::restart) {
     return live() ? request.finish(Outcome::running) : starter_.restart(request);
   }
@@ -252,6 +260,9 @@ SeatStatus Seat::status() const {
     status.epoch = copy_->epoch;
     status.cycle = copy_->held.cycle;
   }
+  const std::uint64_t newest = context_.editions.newest().id;
+  status.edition = live() && copy_->held ? copy_->ledger().edition : newest;
+  status.several_editions = context_.editions.all().size() > 1;
   if (const auto* owner = std::get_if<Owner>(&role_)) {
     owner->describe(status);
   } else if (!live()) {

@@ -24,6 +24,7 @@ struct Spec {
   std::uint32_t id = 0;
   Duration period{};
   Duration phase{};
+  /// The seat's first edition. Request::Kind::offer adds others.
   std::shared_ptr<const st::Program> program;
   std::shared_ptr<const Bytes> initial_image;
   IoMap io;

@@ -34,6 +34,10 @@ struct SeatStatus {
   SeatIndex owner = wire::kNoSeat;
   Activity activity;
 
+  /// The Edition of its copy, or else the newest.
+  std::uint64_t edition = 0;
+  bool several_editions = false;
+
   // The rest is for the owner only.
   RunState state = RunState::starting;
   SeatIndex standby = wire::kNoSeat;

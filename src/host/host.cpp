@@ -61,6 +61,8 @@ struct Host::Parts {
   struct Seated {
     plant::Loaded loaded;
     std::uint32_t lane;
+    /// Those offered since, by edition. Guarded by `offers_mutex`.
+    std::map<std::uint64_t, plant::Loaded> offered;
   };
 
   explicit Parts(const plant::Host& host)
@@ -85,6 +87,7 @@ struct Host::Parts {
   std::optional<store::Flusher> flusher;
   os::Shortfalls shortfalls;
   std::vector<std::string> retained_losses;
+  std::mutex offers_mutex;
   std::mutex presence_mutex;
   std::atomic<controller::Presence> presence = controller::Presence::serving;
 };
@@ -178,7 +181,29 @@ Snapshot Host::snapshot() const {
 
 const plant::Loaded* Host::loaded(std::uint32_t controller) const {
   const auto found = parts_->seated.find(controller);
-  return found == parts_->seated.end() ? nullptr : &found->second.loaded;
+  if (found == parts_->seated.end()) return nullptr;
+  const Parts::Seated& seated = found->second;
+  const std::scoped_lock lock(parts_->offers_mutex);
+  if (seated.offered.empty()) return &seated.loaded;
+  std::vector<controller::SeatStatus> seats;
+  parts_->lanes.at(seated.lane).append_seats(seats);
+  const auto seat = std::ranges::find(seats, controller, &controller::SeatStatus::controller);
+  const auto offered = seated.offered.find(seat->edition);
+  return offered != seated.offered.end() ? &offered->second : &seated.loaded;
+}
+
+void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_newest) {
+  const auto call = std::make_shared<Call>();
+  call->kind = Call::Kind::offer;
+  call->as_newest = as_newest;
+  call->offered = controller::make_edition(loaded.program, loaded.initial_image);
+  {
+    const std::scoped_lock lock(parts_->offers_mutex);
+    parts_->seated.at(controller).offered.try_emplace(call->offered.id, loaded);
+  }
+  call->deadline = os::now() + std::chrono::seconds(5);
+  if (submit_and_wait(controller, call) == controller::Outcome::done) return;
+  throw std::runtime_error("a lane was too busy to take a program");
 }
 
 const std::vector<std::string>& Host::retained_losses() const {

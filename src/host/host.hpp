@@ -44,8 +44,10 @@ class Host {
   ~Host();
 
   [[nodiscard]] Snapshot snapshot() const;
-  /// Null if the controller has no seat here.
+  /// The program of the copy here, or else the newest. Null if the controller has no seat here.
   [[nodiscard]] const plant::Loaded* loaded(std::uint32_t controller) const;
+  /// Lets a seat hold states of another program too. Throws if its lane does not answer.
+  void offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_newest);
   /// A sentence for each stored value that a changed program cannot take as it is.
   [[nodiscard]] const std::vector<std::string>& retained_losses() const;
   /// The real-time rights that were not granted.

@@ -113,6 +113,7 @@ void LaneThread::read_mail() {
   }
   for (const std::size_t end = queued_; dequeued_ != end; ++dequeued_) {
     const Queued& queued = queue_[dequeued_ % kMaxQueuedCalls];
+    slot_of(queued.controller).take_offer(*queued.call);
     lane_->submit(queued.controller, *queued.call);
   }
   for (store::Slot* slot : setup_.slots) {

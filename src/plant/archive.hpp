@@ -27,8 +27,8 @@ void visit_members(Part& part, auto& io) {
     io(name, id, line, period, phase, period_class, files, program, steps, values, standbys, stop,
        cost, bytes, wiring, field, model, seats, source_line);
   } else if constexpr (std::is_same_v<Type, Plant>) {
-    auto& [name, file, keys, cache, tuning, hosts, fields, controllers] = part;
-    io(name, file, keys, cache, tuning, hosts, fields, controllers);
+    auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd] = part;
+    io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd);
   } else {
     auto& [first, second] = part;
     io(first, second);

@@ -105,6 +105,9 @@ struct Plant {
   std::vector<Host> hosts;
   std::vector<Field> fields;
   std::vector<Controller> controllers;
+  /// Where revisions are kept, unless `etcd` has the addresses of that cluster's members.
+  std::filesystem::path revisions_folder;
+  std::vector<std::string> etcd;
 
   /// Each throws InputError, which suggests a near name.
   [[nodiscard]] std::uint32_t host_index(std::string_view host_name) const;

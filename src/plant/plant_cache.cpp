@@ -121,8 +121,10 @@ std::optional<Plant> PlantCache::find(const Resolver& resolve, const Wanted& wan
 // The first block has the plant in outline. One for each whole controller follows.
 void PlantCache::store(const Plant& plant, const std::vector<LookUp>& look_ups) const {
   if (key_.empty() || !would_be_mine(entry_.parent_path())) return;
-  Plant outline{plant.name,   plant.file,  plant.keys_folder, plant.cache_folder,
-                plant.tuning, plant.hosts, plant.fields};
+  Plant outline{plant.name,         plant.file,   plant.keys_folder,
+                plant.cache_folder, plant.tuning, plant.hosts,
+                plant.fields,       {},           plant.revisions_folder,
+                plant.etcd};
   std::vector<std::string> blocks(1);
   std::vector<std::uint32_t> offsets;
   std::uint32_t offset = 0;

@@ -96,12 +96,22 @@ class Reader {
   }
 
   void read(const Value& document) {
-    const Table table =
-        document.table({"name", "keys", "cache", "tuning", "host", "field", "controller"});
+    const Table table = document.table(
+        {"name", "keys", "cache", "revisions", "etcd", "tuning", "host", "field", "controller"});
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();
     plant_.keys_folder = read_path(table.find("keys"), "keys");
     plant_.cache_folder = read_path(table.find("cache"), "cache");
+    plant_.revisions_folder = read_path(table.find("revisions"), "revisions");
+    for (const Value& member : table.list("etcd")) {
+      const std::string& url = member.text();
+      if (!(url.starts_with("http://") || url.starts_with("https://")) || url.ends_with('/')) {
+        member.expected("a list of addresses such as \"http://10.0.0.5:2379\"");
+      }
+      // Revisions are filed under the name, and the folder's may differ between machines.
+      if (!name) member.refuse("a plant that uses etcd needs a `name`");
+      plant_.etcd.push_back(url);
+    }
     if (const auto tuning = table.find("tuning")) plant_.tuning = read_tuning(*tuning);
     for (const Value& host : sections(table.require("host"), kMaxHosts)) read_host(host);
     for (const Value& field : table.list("field")) {

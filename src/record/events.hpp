@@ -55,6 +55,8 @@ struct Scanned {
   /// Each write with its 32-bit length before it.
   ByteView writes;
   ByteView forces;
+  /// 0 if it is not known.
+  wire::Digest edition;
 
   /// Calls `use` with the patches of each write.
   void for_each_write(auto&& use) const {
@@ -68,7 +70,7 @@ struct Scanned {
   /// The fields before `writes`, which a lane holds in pieces.
   static void leading_fields(auto& m, auto& io) {
     io(m.scan, m.previous, m.time, m.ran, m.refreshed, m.valid, m.missed, m.due, m.began, m.ended,
-       m.sampled, m.inputs, m.forces);
+       m.sampled, m.inputs, m.forces, m.edition);
   }
   static void fields(auto& m, auto& io) {
     leading_fields(m, io);

@@ -27,9 +27,9 @@ void LaneRecorder::scanned(const controller::ScanInput& input) {
   const ByteView sampled(reinterpret_cast<const std::uint8_t*>(input.sampled.data()),
                          input.sampled.size_bytes());
   const ByteView inputs = without_final_zeros(input.inputs);
-  const Scanned event{input.scan,  input.previous, input.time, input.ran,   input.refreshed,
-                      input.valid, input.missed,   input.due,  input.began, input.ended,
-                      sampled,     inputs,         {},         input.forces};
+  const Scanned event{input.scan,  input.previous, input.time, input.ran,    input.refreshed,
+                      input.valid, input.missed,   input.due,  input.began,  input.ended,
+                      sampled,     inputs,         {},         input.forces, {input.edition}};
   std::size_t write_bytes = 0;
   for (const ByteView write : input.writes) write_bytes += sizeof(std::uint32_t) + write.size();
 

@@ -110,7 +110,10 @@ void Worker::submit(Call call) {
   const Instant deadline = host_.clock_.read(timeline_.now() + call.patience);
   Pending& request = pending_.emplace_back(*this, std::move(call));
   request.deadline = deadline;
-  post([id, &request](controller::Lane& lane) { lane.submit(id, request); });
+  post([this, id, &request](controller::Lane& lane) {
+    host_.disk_.slot(id).take_offer(request);
+    lane.submit(id, request);
+  });
 }
 
 controller::SeatStatus Worker::status(std::uint32_t controller) const {

@@ -1,9 +1,10 @@
 #include "store/slot.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
-#include "base/error.hpp"
+#include "controller/state/ledger.hpp"
 
 namespace vplc::store {
 
@@ -14,8 +15,8 @@ using wire::Epoch;
 Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
            std::shared_ptr<const Bytes> initial_image, const Log& log)
     : controller_(controller),
-      program_(std::move(program)),
-      initial_image_(std::move(initial_image)) {
+      editions_(controller::make_edition(std::move(program), std::move(initial_image))),
+      program_(editions_.newest().program.get()) {
   state_.reserve(state_bytes());
   const Entry* const entry = log.find(controller);
   if (entry == nullptr) return;
@@ -35,17 +36,25 @@ Bytes Slot::warm(const std::string& layout, ByteView state,
   Bytes result(state_bytes());
   const ByteSpan image = ByteSpan(result).subspan(kLedgerBytes);
   std::ranges::copy(state.first(kLedgerBytes), result.begin());
-  std::ranges::copy(*initial_image_, image.begin());
-  losses = st::carry_over(layout, state.subspan(kLedgerBytes), program_->layout(), image,
+  const controller::Edition& newest = editions_.newest();
+  std::ranges::copy(*newest.initial_image, image.begin());
+  losses = st::carry_over(layout, state.subspan(kLedgerBytes), newest.program->layout(), image,
                           st::Carry::retained_only);
   return result;
 }
 
 bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
-  VPLC_INVARIANT(state.size() == state_bytes());
+  std::uint64_t id = 0;
+  std::memcpy(&id, &state[offsetof(controller::Ledger, edition)], sizeof id);
+  const controller::Edition* const named = editions_.find(id);
+  const controller::Edition& edition = named != nullptr ? *named : editions_.newest();
+  // A damaged ledger must not put a state on disk under the wrong layout.
+  if (named == nullptr && editions_.all().size() > 1) return false;
+  if (state.size() != kLedgerBytes + edition.initial_image->size()) return false;
   Turn turn = turn_;
   if (turn == Turn::collecting || !turn_.compare_exchange_strong(turn, Turn::filling)) return false;
   state_.assign(state.begin(), state.end());
+  program_ = edition.program.get();
   checkpoint_ = checkpoint;
   saved_at_ = time;
   turn_ = Turn::waiting;
@@ -54,8 +63,8 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
 
 std::optional<controller::Restored> Slot::restore(Duration time) const {
   if (!saved_at_) return std::nullopt;
-  std::vector<std::string> none_within_one_layout;
-  return controller::Restored{warm(program_->layout(), state_, none_within_one_layout),
+  std::vector<std::string> confirmed_when_deployed;
+  return controller::Restored{warm(program_->layout(), state_, confirmed_when_deployed),
                               std::max(Duration{}, time - *saved_at_)};
 }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "controller/request.hpp"
 #include "os/seqlock.hpp"
 #include "store/log.hpp"
 
@@ -27,6 +28,11 @@ class Slot {
   bool save(const controller::Checkpoint& checkpoint, ByteView state, Duration time);
   void save_start(wire::Epoch epoch) { start_waiting_ = epoch; }
   [[nodiscard]] std::optional<controller::Restored> restore(Duration time) const;
+  /// Call with each request to the seat, so that both have the same editions.
+  void take_offer(const controller::Request& request) {
+    if (request.kind != controller::Request::Kind::offer) return;
+    editions_.add(request.offered, request.as_newest);
+  }
   /// Each gives what has reached the disk since it last gave anything.
   std::optional<controller::Checkpoint> take_saved();
   std::optional<wire::Epoch> take_start_saved();
@@ -41,19 +47,21 @@ class Slot {
   enum class Turn : std::uint8_t { idle, filling, waiting, collecting };
 
   [[nodiscard]] std::size_t state_bytes() const {
-    return controller::kLedgerBytes + initial_image_->size();
+    return controller::kLedgerBytes + editions_.newest().initial_image->size();
   }
-  /// The state after a warm restart of the present program.
+  /// The state after a warm restart of the newest program.
   Bytes warm(const std::string& layout, ByteView state, std::vector<std::string>& losses) const;
 
   std::uint32_t controller_;
-  std::shared_ptr<const st::Program> program_;
-  std::shared_ptr<const Bytes> initial_image_;
+  /// Only for the lane.
+  controller::Editions editions_;
   controller::OnDisk on_disk_;
   std::vector<std::string> losses_;
 
   // Only the lane writes these, and only while `filling`.
   Bytes state_;
+  /// The program that `state_` belongs to. It is one of `editions_`.
+  const st::Program* program_;
   controller::Checkpoint checkpoint_;
   std::optional<Duration> saved_at_;
 

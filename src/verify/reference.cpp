@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <limits>
 #include <set>
+#include <utility>
 
 #include "base/bits.hpp"
+#include "controller/edition.hpp"
 #include "controller/force.hpp"
 #include "record/same_bytes.hpp"
 #include "wire/patch.hpp"
@@ -31,6 +33,9 @@ ByteView part_of(ByteView image, Region region) {
 Reference::Reference(Case& which)
     : case_(which),
       program_(*which.subject.loaded.program),
+      edition_(
+          controller::make_edition(which.subject.loaded.program, which.subject.loaded.initial_image)
+              .id),
       inputs_(which),
       counts_(which),
       clients_(which) {
@@ -45,13 +50,21 @@ Reference::Reference(Case& which)
 
 void Reference::started(const record::Started& start) {
   if (start.image.size() != program_.initial_image().size()) {
-    case_.found(Violation::wrong_start, "a run started from an image of another program");
+    start_of_another_size_ = true;
     return;
   }
   starts_[start.from].assign(start.image.begin(), start.image.end());
 }
 
 void Reference::scanned(const record::Scanned& scan, ByteView event, std::uint32_t host) {
+  if (scan.edition.value != 0 && scan.edition.value != edition_) {
+    if (!std::exchange(other_edition_, true)) {
+      case_.has_hole = true;
+      case_.run.hole(fmt::format("{}: from {} on it ran another program than the description's",
+                                 case_.controller.name, describe(scan.scan)));
+    }
+    return;
+  }
   Reported* kept = reported_.add(key_of(scan.scan));
   if (kept == nullptr) return;
   kept->host = host;
@@ -286,6 +299,9 @@ void Reference::remember(const Reported& reported) {
 }
 
 void Reference::finish(bool whole) {
+  if (start_of_another_size_ && !other_edition_) {
+    case_.found(Violation::wrong_start, "a run started from an image of another program");
+  }
   const ScanId seen = clients_.newest_seen(Epoch{std::numeric_limits<std::uint64_t>::max()});
   if (whole && seen.cycle > head_.cycle) {
     const Link link = trace_back(seen, chain_);

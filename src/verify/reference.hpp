@@ -79,6 +79,10 @@ class Reference {
 
   Case& case_;
   const st::Program& program_;
+  std::uint64_t edition_;
+  /// Scans of another program were reported, as after an online change.
+  bool other_edition_ = false;
+  bool start_of_another_size_ = false;
   InputCheck inputs_;
   CountCheck counts_;
   ClientCheck clients_;

@@ -127,6 +127,10 @@ Replayed replay(const record::Recording& recording, const plant::Controller& con
   Bytes image(start.begin(), start.end());
   Bytes marks(image.size() / st::kLineBytes + 1);
   for (const record::Scanned* scan : chain) {
+    if (scan->edition.value != chain.front()->edition.value) {
+      throw InputError(fmt::format("the program was changed in cycle {}, and a replay ends there",
+                                   scan->scan.cycle));
+    }
     bool same =
         image.size() == program.initial_image().size() && run_scan(program, *scan, image, marks);
     for (auto [frame, end] = history.frames.equal_range(scan->scan); same && frame != end;

@@ -42,6 +42,8 @@ struct Sync {
   Standing standing = Standing::learner;
   Duty duty = Duty::none;
   ScanId scan;
+  /// The program that `scan` belongs to. A seat that lacks it ignores the message.
+  Digest edition;
   /// Nothing, if the changes are a whole image.
   ScanId from;
   Digest checksum;
@@ -56,8 +58,8 @@ struct Sync {
   ByteView bytes;
 
   static void fields(auto& m, auto& io) {
-    io(m.epoch, m.owner_life, m.life, m.standing, m.duty, m.scan, m.from, m.checksum, m.next_scan,
-       m.scan_allowance, m.handover, m.fragment, m.fragments, m.bytes);
+    io(m.epoch, m.owner_life, m.life, m.standing, m.duty, m.scan, m.edition, m.from, m.checksum,
+       m.next_scan, m.scan_allowance, m.handover, m.fragment, m.fragments, m.bytes);
   }
 };
 
@@ -125,8 +127,10 @@ struct Survey {
   Epoch start{};
   /// The newest start that the asker knows of. A seat that knows a newer one refuses.
   Epoch known_start{};
+  /// The program that an owner is looking for a standby for.
+  Digest edition;
 
-  static void fields(auto& m, auto& io) { io(m.seat, m.ticket, m.start, m.known_start); }
+  static void fields(auto& m, auto& io) { io(m.seat, m.ticket, m.start, m.known_start, m.edition); }
 };
 
 struct Report {
@@ -137,7 +141,7 @@ struct Report {
   bool live = false;
   /// It would start the controller itself, if it could.
   bool starting = false;
-  /// It would take a copy of the program with this fingerprint.
+  /// It would take a copy of the edition asked for, with the wiring of this fingerprint.
   bool willing = false;
   Digest program;
   /// The newest start that it has agreed to, and whether its disk has that yet.

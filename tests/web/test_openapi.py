@@ -35,7 +35,8 @@ class OpenApiTest(WebCase):
         self.host = self.primary_of(self.controllers[0])
         self.succeed("backup")
         (backup,) = json.loads(self.text)["values"]
-        self.bodies = {"restore": backup, "restore-partial": backup}
+        self.run_vplc("deploy", self.plant)
+        self.bodies = {"restore": backup, "restore-partial": backup, "prepare": "1", "deploy": "1"}
 
     def perform(self, name, token="operate", tag="BatchTarget"):
         """Makes the call as it is described, validates the answer, and gives its status."""

@@ -54,7 +54,7 @@ void Releaser::poll(Instant now) {
 
 void Releaser::send(wire::PostIndex post, bool repeat) {
   const Ledger& ledger = image_.ledger();
-  const Region area = context_.spec.program->outputs();
+  const Region area = context_.program_of(ledger).outputs();
   const ByteView outputs = image_.program().subspan(area.offset, area.size);
   const Region voters = context_.voters_at(post);
   const bool witness = post >= wire::kFirstWitness;

@@ -192,7 +192,7 @@ Samples::Taken Samples::take(Image& image, Cycle cycle, Instant now) const {
 std::uint64_t Samples::take_sample(Image& image, wire::PostIndex post) const {
   const Ledger& ledger = image.ledger();
   const Sample& sample = segments_[post];
-  const Region area = context_.spec.program->inputs();
+  const Region area = context_.program_of(ledger).inputs();
   const std::uint32_t first = context_.voters_at(post).offset;
   std::uint64_t refreshed = 0;
   wire::Reader entries(sample.entries);
@@ -220,7 +220,7 @@ void Samples::age(Image& image, std::size_t coupler) const {
   const std::uint16_t& valid_for = image.ledger().valid_for[coupler];
   if (valid_for > 0) image.set(valid_for, valid_for - 1);
   const CouplerMap& map = context_.spec.io.couplers[coupler];
-  const Region area = context_.spec.program->inputs();
+  const Region area = context_.program_of(image.ledger()).inputs();
   put_status(image, area, map, valid_for > 0 ? kStatusValid : 0);
   if (valid_for == 0) put_inputs(image, area, map.inputs.offset, map.substitute);
 }

@@ -7,7 +7,16 @@
 
 namespace vplc::controller {
 
+namespace {
+
 using MaybeOutcome = std::optional<Outcome>;
+
+bool fits(const Request& request, const Ledger& ledger) {
+  if (request.change) return request.change->to == ledger.edition;
+  return request.edition == 0 || request.edition == ledger.edition;
+}
+
+}  // namespace
 
 void Clients::finish_where(auto&& outcome_of) {
   std::size_t kept = 0;
@@ -28,6 +37,27 @@ Clients::~Clients() {
 void Clients::submit(Request& request) {
   if (count_ == kMostWaiting) return request.finish(Outcome::busy);
   entries_[count_++] = {&request};
+}
+
+void Clients::change_program(Image& image, const Editions& editions) {
+  const Ledger& ledger = image.ledger();
+  for (const Entry& entry : entries()) {
+    if (ledger.force_count != 0) break;  // Each names a place in the present program.
+    const Request& request = *entry.request;
+    if (entry.stage != Stage::waiting || !request.change || request.edition != ledger.edition) {
+      continue;
+    }
+    // A change that a later revision has overtaken is not made.
+    if (request.change->to != editions.newest().id || request.change->to == ledger.edition)
+      continue;
+    image.change_program(editions.newest(), request.change->plan);
+    image.set(ledger.fault_site, UINT32_MAX);  // It names a place in the old program.
+    break;
+  }
+  finish_where([&](Entry& entry) -> MaybeOutcome {
+    const bool stale = entry.stage == Stage::waiting && !fits(*entry.request, ledger);
+    return stale ? MaybeOutcome(Outcome::not_owner) : std::nullopt;
+  });
 }
 
 std::span<const ByteView> Clients::apply_writes(Image& image) {
@@ -67,6 +97,7 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
     entry.stage = Stage::secure;
     Request& request = *entry.request;
     if (request.kind != Request::Kind::read) return std::nullopt;
+    if (!fits(request, image.ledger())) return Outcome::not_owner;
     request.scan = scan;
     request.copies = copies;
     std::ranges::copy(image.program().subspan(request.region.offset, request.region.size),

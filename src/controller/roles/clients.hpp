@@ -17,6 +17,9 @@ class Clients {
 
   void submit(Request& request);
 
+  /// Makes the first waiting change of program that fits the settled image, and turns away the
+  /// writes that were meant for another program than the image has then.
+  void change_program(Image& image, const Editions& editions);
   /// Applies the writes that the image has not had, and returns their patches.
   std::span<const ByteView> apply_writes(Image& image);
   /// Every waiting request has joined `scan`.

@@ -5,13 +5,25 @@ namespace vplc::controller {
 Copy::Copy(Context& seat_context, Storage& seat_storage)
     : context(seat_context),
       storage(seat_storage),
-      image(context.spec.initial_image->size()),
+      image(context.editions.newest().initial_image->size()),
       samples(context),
       releaser(context, image),
       planner(context),
-      record_buffer(image.most_delta_bytes()),
-      bulk_buffer(image.most_delta_bytes()),
-      life(context.services.draw()) {}
+      life(context.services.draw()) {
+  reserve();
+}
+
+void Copy::reserve() {
+  for (const Edition& edition : context.editions.all())
+    image.reserve(edition.initial_image->size());
+  for (Bytes* buffer : {&record_buffer, &bulk_buffer}) {
+    if (buffer->size() == image.most_delta_bytes()) continue;
+    Bytes larger(image.most_delta_bytes());
+    std::ranges::copy(*buffer, larger.begin());
+    buffer->swap(larger);
+    if (!larger.empty()) outgrown.push_back(std::move(larger));
+  }
+}
 
 Cycle Copy::saved_cycle() const {
   return lineage.holds(storage.confirmed()) ? storage.confirmed().cycle : 0;
@@ -55,6 +67,7 @@ wire::Sync Copy::announcement(Rival to, wire::Standing standing, Instant now) co
           .life = to.life,
           .standing = standing,
           .scan = held,
+          .edition = {ledger().edition},
           .next_scan = due - now,
           .scan_allowance = scan_allowance};
 }

@@ -75,6 +75,8 @@ struct Copy {
   void note(Milestone milestone) { context.note(milestone, epoch, held.cycle); }
   void learn_of(Epoch other) { highest = std::max(highest, other); }
 
+  /// Makes room for every edition of the seat.
+  void reserve();
   /// The image now holds `scan`.
   void advance(ScanId scan);
   /// Gives up every right to take over, and takes a new life that nothing in flight names.
@@ -97,6 +99,8 @@ struct Copy {
   Bytes record_buffer;
   /// A follower's incoming fragments, or what an owner sends to bring a copy up to date.
   Bytes bulk_buffer;
+  /// Buffers that became too small. A transfer may still be sent from one.
+  std::vector<Bytes> outgrown;
 
   Life life;
   ScanId held;

@@ -10,7 +10,7 @@ Link::Link(Copy& copy, Rival peer, wire::Standing standing, Instant now)
 }
 
 void Link::greet(Instant now) {
-  transfer_ = {.scan = copy_->held};
+  transfer_ = {.scan = copy_->held, .edition = {copy_->ledger().edition}};
   send_fragment(0, now);
   await_ack(now);
 }
@@ -44,6 +44,7 @@ void Link::fill(ScanId from, Instant now) {
 
 void Link::start(Transfer transfer, Instant now) {
   transfer.scan = copy_->held;
+  transfer.edition = {copy_->ledger().edition};
   transfer.checksum = copy_->image.checksum();
   transfer.fragments = std::max<std::size_t>(
       1, (transfer.bytes.size() + wire::kFragmentBytes - 1) / wire::kFragmentBytes);
@@ -69,6 +70,7 @@ void Link::send_fragment(std::uint16_t index, Instant now) {
   const ByteView rest = transfer_.bytes.subspan(index * wire::kFragmentBytes);
   sync.duty = transfer_.duty;
   sync.scan = transfer_.scan;
+  sync.edition = transfer_.edition;
   sync.from = transfer_.from;
   sync.checksum = transfer_.checksum;
   sync.fragment = index;

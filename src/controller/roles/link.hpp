@@ -45,6 +45,7 @@ class Link {
     ByteView bytes;
     ScanId from;
     ScanId scan;
+    wire::Digest edition;
     wire::Digest checksum;
     wire::Duty duty = wire::Duty::none;
     /// It brings the copy up to date. No record is sent meanwhile.

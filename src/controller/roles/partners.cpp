@@ -202,7 +202,7 @@ void Partners::survey(Instant now) {
   const bool settled = standby_ && copy_.planner.content(partner());
   const Duration shortest = standby_ ? kSurveyInterval : std::min(timing.patience, kSurveyInterval);
   const Duration interval = std::clamp(now - alone_since_, shortest, kSurveyInterval);
-  if (!settled) copy_.planner.survey(interval);
+  if (!settled) copy_.planner.survey(copy_.ledger().edition, interval);
   survey_at_ = now + interval;
   reconsider(now);
 }

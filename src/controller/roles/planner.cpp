@@ -41,13 +41,14 @@ bool Planner::shunned(SeatIndex seat) const {
   return time_ - strikes_[seat].last < shun_time(strikes_[seat].count);
 }
 
-void Planner::survey(Duration interval) {
+void Planner::survey(std::uint64_t edition, Duration interval) {
   willing_ &= std::exchange(answered_, 0);
   if (willing_ == 0) unwanted_for_ += survey_interval_;
   survey_interval_ = interval;
   ticket_ = context_.services.draw();
   for (const SeatIndex seat : Bits(context_.other_seats())) {
-    context_.to_seat(seat, wire::Survey{context_.spec.seat, ticket_});
+    context_.to_seat(
+        seat, wire::Survey{.seat = context_.spec.seat, .ticket = ticket_, .edition = {edition}});
   }
 }
 

@@ -27,7 +27,7 @@ class Planner {
   [[nodiscard]] bool shunned(SeatIndex seat) const;
 
   /// Asks the other seats whether they would take a copy, and gives them `interval` to answer.
-  void survey(Duration interval);
+  void survey(std::uint64_t edition, Duration interval);
   void on_report(const wire::Report& report);
   /// The seat is no candidate until it answers another survey.
   void forget(SeatIndex seat) { willing_ &= ~bit(seat); }

@@ -9,6 +9,8 @@ namespace {
 void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, ScanInput& input) {
   Image& image = copy.image;
   const Ledger& ledger = image.ledger();
+  clients.change_program(image, copy.context.editions);
+  input.edition = ledger.edition;
   image.set(ledger.time, input.time);
   image.set(ledger.roster, orders.roster);
   image.set(ledger.strikes, copy.planner.strikes());
@@ -46,7 +48,6 @@ std::uint32_t schedule_next_scan(Copy& copy, Instant now) {
 std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& orders,
                                Instant now) {
   Context& context = copy.context;
-  const st::Program& program = *context.spec.program;
   Image& image = copy.image;
   const Ledger& ledger = image.ledger();
   image.settle();
@@ -61,6 +62,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   input.missed = schedule_next_scan(copy, now);
   input.time = ledger.time + context.spec.period * (std::int64_t{input.missed} + 1);
   take_input_image(copy, clients, orders, input);
+  const st::Program& program = context.program_of(ledger);
   // A program may write to its own inputs, so a recorder gets them as they were before.
   const ByteView inputs = image.program().subspan(program.inputs().offset, program.inputs().size);
   if (context.services.observer != nullptr) {

@@ -160,6 +160,7 @@ void Starter::begin_recording(Instant now) {
 std::optional<Launch> Starter::launch() {
   const Spec& spec = context_.spec;
   const ScanId stored = reports_[spec.seat].stored;
+  const Edition& edition = context_.editions.newest();
   Restored restored;
   Ledger ledger;
   if (stored) {
@@ -174,9 +175,10 @@ std::optional<Launch> Starter::launch() {
               .writes = saved.writes};
   } else {
     restored.state.resize(kLedgerBytes);
-    restored.state.insert(restored.state.end(), spec.initial_image->begin(),
-                          spec.initial_image->end());
+    restored.state.insert(restored.state.end(), edition.initial_image->begin(),
+                          edition.initial_image->end());
   }
+  ledger.edition = edition.id;
   Cycle cycle = stored ? stored.cycle : spec.first_cycle - 1;
   if (lost_) {
     const std::int64_t periods =

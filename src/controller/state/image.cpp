@@ -19,14 +19,37 @@ std::uint64_t hash_of(const Line& line, std::size_t index) {
 
 }  // namespace
 
-Image::Image(std::size_t program_bytes)
-    : working_((kLedgerBytes + program_bytes) / sizeof(Line)),
-      shadow_(working_.size()),
-      marks_((working_.size() / sizeof(MarkWord) + 1) * sizeof(MarkWord)),
-      changed_at_(working_.size()),
-      checksum_(sum_of(working_)),
-      settled_checksum_(checksum_) {
-  unsettled_.reserve(working_.size());
+Image::Image(std::size_t program_bytes) {
+  reserve(program_bytes);
+  set(ledger().program_bytes, program_bytes);
+  const std::size_t line = offsetof(Ledger, program_bytes) / sizeof(Line);
+  settled_checksum_ = checksum_ += hash_of(working_[line], line) - hash_of(shadow_[line], line);
+  shadow_[line] = working_[line];
+}
+
+void Image::reserve(std::size_t program_bytes) {
+  const std::size_t lines = (kLedgerBytes + program_bytes) / sizeof(Line);
+  if (lines <= working_.size()) return;
+  std::uint64_t added = 0;
+  for (std::size_t i = working_.size(); i < lines; ++i) added += hash_of({}, i);
+  for (std::uint64_t* sum : {&checksum_, &settled_checksum_, &blank_checksum_}) *sum += added;
+  working_.resize(lines);
+  shadow_.resize(lines);
+  marks_.resize((lines / sizeof(MarkWord) + 1) * sizeof(MarkWord));
+  changed_at_.resize(lines);
+  unsettled_.reserve(lines);
+}
+
+void Image::change_program(const Edition& edition, const st::CarryPlan& plan) {
+  const Bytes& initial = *edition.initial_image;
+  VPLC_INVARIANT(initial.size() <= room());
+  const ByteView before(shadow_.front().bytes.data() + kLedgerBytes, program().size());
+  std::ranges::fill(program(), 0);
+  set(ledger().edition, edition.id);
+  set(ledger().program_bytes, initial.size());
+  std::ranges::copy(initial, program().begin());
+  plan.apply(before, program(), nullptr);
+  mark_state(kLedgerBytes, std::max(before.size(), initial.size()));
 }
 
 std::uint64_t Image::sum_of(const std::vector<Line>& lines) {
@@ -43,7 +66,9 @@ void Image::mark_state(std::size_t offset, std::size_t bytes) {
 
 void Image::load(ByteView state) {
   VPLC_INVARIANT(state.size() == size());
+  const std::size_t program_bytes = ledger().program_bytes;
   std::ranges::copy(state, state_span().begin());
+  set(ledger().program_bytes, program_bytes);
   shadow_ = working_;
   unsettled_.clear();
   settled_checksum_ = checksum_ = sum_of(working_);
@@ -80,7 +105,8 @@ ByteView Image::capture(Cycle cycle, ByteSpan buffer) {
 
 ByteView Image::encode_since(std::optional<Cycle> cycle, ByteSpan buffer) const {
   DeltaWriter delta(buffer);
-  for (std::size_t i = 0; i < working_.size(); ++i) {
+  const std::size_t lines = cycle ? working_.size() : size() / sizeof(Line);
+  for (std::size_t i = 0; i < lines; ++i) {
     if (!cycle || changed_at_[i] > *cycle) delta.whole(i, working_[i]);
   }
   return delta.written();
@@ -97,9 +123,14 @@ bool Image::apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole
     shadow_[*index] = line;
     changed_at_[*index] = cycle;
   }
-  if (whole) checksum_ = sum_of(working_);
+  if (whole) {
+    for (std::size_t i = size() / sizeof(Line); i < working_.size(); ++i) {
+      shadow_[i] = working_[i] = {};
+    }
+    checksum_ = sum_of(working_);
+  }
   settled_checksum_ = checksum_;
-  return reader.complete() && checksum_ == expected.value;
+  return reader.complete() && checksum().value == expected.value;
 }
 
 bool Image::spot_check() {

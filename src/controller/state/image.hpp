@@ -1,6 +1,7 @@
 // A copy's memory: the ledger, then the program's image. It is held twice. Scans change the
 // working image, and the shadow keeps what was there before, which serves to find the changes, to
-// undo them, and to repair damage to either.
+// undo them, and to repair damage to either. There is room for the largest of the seat's programs.
+// What the present one leaves over is zero, and does not count in the checksum.
 #pragma once
 
 #include "controller/state/delta.hpp"
@@ -17,7 +18,7 @@ class Image {
   [[nodiscard]] const Ledger& ledger() const {
     return *reinterpret_cast<const Ledger*>(working_.data());
   }
-  [[nodiscard]] wire::Digest checksum() const { return {checksum_}; }
+  [[nodiscard]] wire::Digest checksum() const { return {checksum_ - blank_checksum_}; }
   [[nodiscard]] std::size_t most_delta_bytes() const { return working_.size() * kMostBytesPerLine; }
 
   // Whatever changes the working image must mark it.
@@ -33,6 +34,10 @@ class Image {
   void mark(Region in_program) { mark_state(kLedgerBytes + in_program.offset, in_program.size); }
   [[nodiscard]] std::uint8_t* program_marks() { return &marks_[kLedgerBytes / sizeof(Line)]; }
 
+  /// Makes room for a program of this size. The state stays as it is.
+  void reserve(std::size_t program_bytes);
+  /// Turns a settled image into one of another edition, as a change that can be undone.
+  void change_program(const Edition& edition, const st::CarryPlan& plan);
   /// Replaces everything.
   void load(ByteView state);
   /// Makes the last captured changes permanent. Call before the next are made.
@@ -55,7 +60,11 @@ class Image {
   bool repair();
 
  private:
-  [[nodiscard]] std::size_t size() const { return working_.size() * sizeof(Line); }
+  [[nodiscard]] std::size_t room() const { return working_.size() * sizeof(Line) - kLedgerBytes; }
+  /// A damaged ledger may name any size.
+  [[nodiscard]] std::size_t size() const {
+    return kLedgerBytes + std::min<std::size_t>(ledger().program_bytes, room());
+  }
   ByteSpan state_span() { return {working_.front().bytes.data(), size()}; }
   void mark_state(std::size_t offset, std::size_t bytes);
   static std::uint64_t sum_of(const std::vector<Line>& lines);
@@ -71,6 +80,8 @@ class Image {
   /// The sum of the lines' hashes, so a scan pays only for the lines that it changes.
   std::uint64_t checksum_ = 0;
   std::uint64_t settled_checksum_ = 0;
+  /// The same sum, if every line were zero.
+  std::uint64_t blank_checksum_ = 0;
   std::size_t next_spot_ = 0;
 };
 

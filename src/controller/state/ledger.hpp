@@ -38,6 +38,9 @@ struct Ledger {
   std::array<std::uint64_t, kRememberedWrites> writes{};
   /// The first `force_count` are in effect.
   std::array<Force, kMaxForces> forces{};
+  /// The Edition that the image behind the ledger belongs to, and that image's size.
+  std::uint64_t edition = 0;
+  std::uint64_t program_bytes = 0;
 
   [[nodiscard]] std::span<const Force> active_forces() const {
     return {forces.data(), force_count};

@@ -1,8 +1,8 @@
-// Moves values from one image to another by their layouts, which layout.cpp writes.
+// Plans the move of values from one image to another by their layouts, which layout.cpp writes.
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/error.hpp"
+#include "st/carry_plan.hpp"
 #include "st/image/layout.hpp"
 #include "st/types/value.hpp"
 
@@ -19,12 +19,12 @@ struct Item {
 
 class Carrier {
  public:
-  Carrier(const json& old_layout, ByteView old_image, const json& new_layout, ByteSpan new_image,
-          Carry carry)
+  Carrier(const json& old_layout, std::size_t old_bytes, const json& new_layout,
+          std::size_t new_bytes, Carry carry)
       : old_types_(old_layout.at("types")),
         new_types_(new_layout.at("types")),
-        old_image_(old_image),
-        new_image_(new_image),
+        old_bytes_(old_bytes),
+        new_bytes_(new_bytes),
         carry_(carry),
         same_layout_(old_layout == new_layout) {
     const auto is_reference = [](const json& type) { return type.contains("points_to"); };
@@ -34,16 +34,31 @@ class Carrier {
   /// Call last. A reference follows the variable of its own type that it pointed to.
   void move_references() {
     const Type& stored = any_pointer_type();
+    using Targets = std::map<Integer, std::size_t>;
+    std::map<std::string, std::shared_ptr<Targets>> by_type;
     for (const auto& [from, to, name] : references_) {
       if (from.type.at("size") != stored.size || to.type.at("size") != stored.size)
         throw InputError("a saved layout is damaged");
-      Integer target = load(stored, read(from)).integer;
-      if (target != 0 && !same_layout_ && moves_) {
-        const auto move = moves_->find({target, from.type["points_to"]});
-        target = move == moves_->end() ? 0 : move->second;
-        note(target == 0, "{} is now NULL: what it pointed to could not be followed", name);
+      if (same_layout_ || !moves_) {
+        plan.copy(read(from), write(to).offset);
+        continue;
       }
-      store(stored, {target}, write(to));
+      const auto type = from.type["points_to"].get<std::string>();
+      std::shared_ptr<Targets>& known = by_type[type];
+      if (!known) {
+        known = std::make_shared<Targets>(Targets{{0, 0}});
+        for (const auto& [source, target] : *moves_) {
+          if (source.second == type) known->emplace(source.first, target);
+        }
+      }
+      const auto follow = [&stored, targets = known](ByteView before, ByteSpan after) {
+        const auto move = targets->find(load(stored, before).integer);
+        store(stored, {move == targets->end() ? 0 : move->second}, after);
+        return move != targets->end();
+      };
+      plan.convert(read(from), write(to), follow,
+                   name + " is now NULL: what it pointed to could not be followed");
+      plan.warn(name + " is made NULL if what it points to cannot be followed");
     }
   }
 
@@ -72,21 +87,22 @@ class Carrier {
       } else if (source.type.value("stored_as", "") != target.type.value("stored_as", "")) {
         note_changed(source, target, owner + name, kept);
       } else if (kept || carry_ == Carry::everything) {
-        const unsigned bit = (read(source)[0] >> member.value("bit", 0U) % 8) & 1U;
+        const unsigned place = member.value("bit", 0U) % 8;
         const unsigned shift = other.value("bit", 0U) % 8;
-        write(target)[0] = (write(target)[0] & ~(1U << shift)) | bit << shift;
+        plan.convert(read(source), write(target), [=](ByteView before, ByteSpan after) {
+          after[0] = (after[0] & ~(1U << shift)) | (before[0] >> place & 1U) << shift;
+          return true;
+        });
       }
     }
   }
 
-  std::vector<std::string> notes;
+  CarryPlan plan;
 
  private:
   template <typename... Arguments>
   void note(bool retained, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    if (!retained) return;
-    std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
-    if (noted_.insert(text).second) notes.push_back(std::move(text));
+    if (retained) plan.lose(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
   void note_changed(const Item& from, const Item& to, const std::string& name, bool retained) {
@@ -96,16 +112,15 @@ class Carrier {
 
   static bool holds_retained(const json& type) { return type.value("holds_retained", false); }
 
-  template <typename Span>
-  static Span part(Span image, const Item& item) {
+  static Region part(std::size_t image_bytes, const Item& item) {
     const auto size = item.type.at("size").get<std::size_t>();
-    if (size == 0 || item.offset > image.size() || size > image.size() - item.offset) {
+    if (size == 0 || item.offset > image_bytes || size > image_bytes - item.offset) {
       throw InputError("a saved image does not match its layout");
     }
-    return image.subspan(item.offset, size);
+    return {static_cast<std::uint32_t>(item.offset), static_cast<std::uint32_t>(size)};
   }
-  [[nodiscard]] ByteView read(const Item& item) const { return part(old_image_, item); }
-  [[nodiscard]] ByteSpan write(const Item& item) const { return part(new_image_, item); }
+  [[nodiscard]] Region read(const Item& item) const { return part(old_bytes_, item); }
+  [[nodiscard]] Region write(const Item& item) const { return part(new_bytes_, item); }
 
   void value(const Item& from, const Item& to, const std::string& name, bool retained) {
     if (carry_ == Carry::retained_only && !retained && !holds_retained(from.type)) return;
@@ -162,47 +177,74 @@ class Carrier {
       return false;
     }
     if (source == target && from.type == to.type) {
-      std::ranges::copy(read(from), write(to).begin());
-      return true;
+      plan.copy(read(from), write(to).offset);
+    } else if (from.type.contains("values")) {
+      enumerator(from, to, name, retained);
+    } else {
+      resize(from, to, name, retained);
     }
-    const Constant before = load(*source, read(from));
-    Constant after = before;
-    if (from.type.contains("values")) return enumerator(from, to, *target, before, name, retained);
-    if (integers) after.integer = std::clamp(after.integer, target->low, target->high);
-    if (integers && to.type.contains("range")) {
-      after.integer = std::max<Integer>(after.integer, to.type["range"].at(0).get<std::int64_t>());
-      after.integer = std::min<Integer>(after.integer, to.type["range"].at(1).get<std::int64_t>());
-    }
-    store(*target, after, write(to));
-    after = load(*target, write(to));
-    note(retained && (after.integer != before.integer || after.real != before.real ||
-                      after.bytes != before.bytes),
-         "{} was narrowed to fit {}", name, to.type.at("name").get<std::string>());
     return true;
   }
 
+  /// The least and the greatest value of an integer.
+  static std::pair<Integer, Integer> range_of(const Item& item) {
+    if (!item.type.contains("range")) return {storage_of(item).low, storage_of(item).high};
+    return item.type["range"].get<std::pair<std::int64_t, std::int64_t>>();
+  }
+
+  void resize(const Item& from, const Item& to, const std::string& name, bool retained) {
+    const Type* source = &storage_of(from);
+    const Type* target = &storage_of(to);
+    const bool integers = source->is_integer();
+    const auto had = integers ? range_of(from) : std::pair<Integer, Integer>();
+    const auto has = integers ? range_of(to) : had;
+    const auto fit = [=](ByteView old_value, ByteSpan new_value) {
+      const Constant before = load(*source, old_value);
+      Constant after = before;
+      if (integers) after.integer = std::min(std::max(after.integer, has.first), has.second);
+      store(*target, after, new_value);
+      after = load(*target, new_value);
+      return after.integer == before.integer && after.real == before.real &&
+             after.bytes == before.bytes;
+    };
+    const auto type = to.type.at("name").get<std::string>();
+    plan.convert(read(from), write(to), fit,
+                 retained ? fmt::format("{} was narrowed to fit {}", name, type) : "");
+    const bool narrower =
+        integers ? has.first > had.first || has.second < had.second : target->size < source->size;
+    if (retained && narrower) plan.warn(fmt::format("{} is narrowed to fit {}", name, type));
+  }
+
   /// Goes by the value's name, since its number may have changed.
-  bool enumerator(const Item& from, const Item& to, const Type& target, const Constant& before,
-                  const std::string& name, bool retained) {
+  void enumerator(const Item& from, const Item& to, const std::string& name, bool retained) {
+    const Type* source = &storage_of(from);
+    const Type* target = &storage_of(to);
+    const auto type = to.type.at("name").get<std::string>();
+    std::map<Integer, std::int64_t> numbers;
     for (const auto& entry : from.type["values"].items()) {
-      if (entry.value() != static_cast<std::int64_t>(before.integer) ||
-          !to.type["values"].contains(entry.key()))
-        continue;
-      store(target, {to.type["values"][entry.key()].get<std::int64_t>()}, write(to));
-      return true;
+      if (to.type["values"].contains(entry.key())) {
+        numbers.emplace(entry.value().get<std::int64_t>(),
+                        to.type["values"][entry.key()].get<std::int64_t>());
+      } else if (retained) {
+        plan.warn(
+            fmt::format("{} is dropped if it is {}, which {} lacks", name, entry.key(), type));
+      }
     }
-    note(retained, "{} was dropped: {} no longer has its value", name,
-         to.type.at("name").get<std::string>());
-    return true;
+    const auto rename = [=](ByteView before, ByteSpan after) {
+      const auto number = numbers.find(load(*source, before).integer);
+      if (number != numbers.end()) store(*target, {number->second}, after);
+      return number != numbers.end();
+    };
+    plan.convert(
+        read(from), write(to), rename,
+        retained ? fmt::format("{} was dropped: {} no longer has its value", name, type) : "");
   }
 
   const json& old_types_;
   const json& new_types_;
-  ByteView old_image_;
-  ByteSpan new_image_;
+  std::size_t old_bytes_;
+  std::size_t new_bytes_;
   Carry carry_;
-  std::set<std::string> noted_;
-
   bool same_layout_;
   /// Where each value went, by its old offset and type. Kept only if there are references.
   std::optional<std::map<std::pair<std::size_t, std::string>, std::size_t>> moves_;
@@ -211,9 +253,8 @@ class Carrier {
 
 }  // namespace
 
-std::vector<std::string> carry_over(const std::string& old_layout, ByteView old_image,
-                                    const std::string& new_layout, ByteSpan new_image,
-                                    Carry carry) {
+CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_bytes,
+                             const std::string& new_layout, std::size_t new_bytes, Carry carry) {
   try {
     const json from = json::parse(old_layout);
     const json to = json::parse(new_layout);
@@ -221,11 +262,11 @@ std::vector<std::string> carry_over(const std::string& old_layout, ByteView old_
       throw InputError(fmt::format("a saved layout has version {}, and this vplc reads version {}",
                                    from["version"].dump(), kLayoutVersion));
     }
-    Carrier carrier(from, old_image, to, new_image, carry);
+    Carrier carrier(from, old_bytes, to, new_bytes, carry);
 
     carrier.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
     carrier.move_references();
-    return std::move(carrier.notes);
+    return std::move(carrier.plan);
   } catch (const json::exception& error) {
     throw InputError(fmt::format("a saved layout is damaged: {}", error.what()));
   }

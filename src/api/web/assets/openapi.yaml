@@ -205,6 +205,28 @@ paths:
       summary: Puts a host back in service
       parameters: *change
       responses: *reply
+  /v1/hosts/{host}/programs:
+    parameters: *on_host
+    get:
+      operationId: programs
+      summary: Tells `vplc deploy` what a host runs, as the one entry of `values`
+      responses: *reply
+  /v1/hosts/{host}/revision:
+    parameters: *on_host
+    put:
+      operationId: prepare
+      summary: Has a host compile the newest revision, whose number is the body
+      parameters: *change
+      requestBody: *text
+      responses: *reply
+  /v1/controllers/{controller}/revision:
+    parameters: *on_controller
+    put:
+      operationId: deploy
+      summary: Changes a controller to its program in the newest revision, whose number is the body
+      parameters: *change
+      requestBody: *text
+      responses: *reply
 
 components:
   securitySchemes:

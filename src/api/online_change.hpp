@@ -1,0 +1,18 @@
+// A host's part in `vplc deploy`.
+#pragma once
+
+#include "api/backend.hpp"
+#include "api/reply.hpp"
+
+namespace vplc::api {
+
+Reply report_programs(const Backend& backend);
+/// Has the host get and compile a revision.
+Reply prepare(const Backend& backend, std::uint64_t revision);
+
+/// Makes `request` the change from `running` to the revision's program, or says why not.
+Reply plan_change(const Backend& backend, const plant::Controller& controller,
+                  std::uint64_t revision, const controller::SeatStatus& seat,
+                  const plant::Loaded& running, controller::Request& request);
+
+}  // namespace vplc::api

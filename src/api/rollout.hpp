@@ -1,0 +1,33 @@
+// The steps of `vplc deploy` that involve the hosts.
+#pragma once
+
+#include "api/client.hpp"
+#include "deploy/revision.hpp"
+
+namespace vplc::api {
+
+class Rollout {
+ public:
+  /// Asks the hosts what they run. Throws if the description has changed more than programs.
+  Rollout(const plant::Plant& plant, const Client& client);
+
+  /// `newest`, with the programs that hosts started from files. Leaves out removed controllers.
+  [[nodiscard]] deploy::Revision running(const deploy::Revision& newest) const;
+  /// Throws if one of these controllers has a force, which names a place in its present program.
+  void require_no_forces(const std::vector<std::uint32_t>& controllers) const;
+  /// Has every host that is up compile the revision, and then changes each running controller that
+  /// has another program. Returns how many that were. Throws, after trying all, if any failed.
+  std::size_t finish(std::uint64_t revision);
+
+ private:
+  /// Makes a call on each host that has answered so far. Returns a line for each refusal.
+  std::string ask_hosts(const std::function<Reply(std::uint32_t)>& call);
+
+  const plant::Plant& plant_;
+  const Client& client_;
+  PlantStatus status_;
+  /// By host, for those that answer.
+  std::map<std::uint32_t, deploy::Holdings> holdings_;
+};
+
+}  // namespace vplc::api

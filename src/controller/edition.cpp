@@ -1,0 +1,14 @@
+#include "controller/edition.hpp"
+
+#include <xxhash.h>
+
+namespace vplc::controller {
+
+Edition make_edition(std::shared_ptr<const st::Program> program,
+                     std::shared_ptr<const Bytes> initial_image) {
+  const std::uint64_t id =
+      XXH3_64bits_withSeed(initial_image->data(), initial_image->size(), program->fingerprint());
+  return {std::move(program), std::move(initial_image), id | 1};
+}
+
+}  // namespace vplc::controller

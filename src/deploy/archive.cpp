@@ -1,0 +1,100 @@
+#include "deploy/archive.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <random>
+
+#include "base/file.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxRevisionBytes = 256U << 20;
+
+void sync_to_disk(const fs::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int error = descriptor < 0 || ::fsync(descriptor) != 0 ? errno : 0;
+  if (descriptor >= 0) ::close(descriptor);
+  if (error != 0) throw std::system_error(error, std::generic_category(), path.string());
+}
+
+/// Revision 7 is the file `7.json`.
+class FolderArchive final : public Archive {
+ public:
+  explicit FolderArchive(fs::path folder) : folder_(std::move(folder)) {}
+
+  [[nodiscard]] std::uint64_t newest() const override {
+    std::uint64_t highest = 0;
+    if (!fs::exists(folder_)) return highest;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
+      const std::string name = entry.path().filename();
+      std::uint64_t number = 0;
+      std::from_chars(name.data(), name.data() + name.size(), number);
+      if (entry.path() == file_of(number)) highest = std::max(highest, number);
+    }
+    return highest;
+  }
+
+  [[nodiscard]] std::string place() const override { return folder_; }
+
+ private:
+  [[nodiscard]] fs::path file_of(std::uint64_t number) const {
+    return folder_ / fmt::format("{}.json", number);
+  }
+
+  [[nodiscard]] std::string read(std::uint64_t number) const override {
+    return read_file(file_of(number), kMaxRevisionBytes);
+  }
+
+  void create(std::uint64_t number, const std::string& text) override {
+    if (fs::exists(file_of(number))) return;
+    if (fs::create_directories(folder_)) sync_to_disk(folder_ / "..");
+    const fs::path draft = folder_ / fmt::format("draft-{:08x}", std::random_device{}());
+    std::error_code error;
+    try {
+      write_file(draft, text);
+      sync_to_disk(draft);
+      // Unlike a rename, this never replaces a file.
+      fs::create_hard_link(draft, file_of(number), error);
+    } catch (const std::system_error& failure) {
+      error = failure.code();
+    }
+    fs::remove(draft);
+    if (error && error != std::errc::file_exists) throw std::system_error(error, place());
+    sync_to_disk(folder_);
+  }
+
+  fs::path folder_;
+};
+
+}  // namespace
+
+Revision Archive::get(std::uint64_t number) const {
+  if (number == 0) return {};
+  Revision revision = decode_revision(read(number));
+  if (revision.number == number) return revision;
+  throw std::runtime_error(fmt::format("revision {} in {} has another number", number, place()));
+}
+
+bool Archive::put(const Revision& revision) {
+  const std::string text = encode(revision);
+  create(revision.number, text);
+  // Reading it back also settles an attempt whose answer was lost.
+  return read(revision.number) == text;
+}
+
+std::unique_ptr<Archive> folder_archive(const fs::path& folder) {
+  return std::make_unique<FolderArchive>(folder);
+}
+
+std::unique_ptr<Archive> archive_of(const plant::Plant& plant) {
+  return plant.etcd.empty() ? folder_archive(plant.revisions_folder)
+                            : etcd_archive(plant.etcd, plant.name);
+}
+
+}  // namespace vplc::deploy

@@ -1,0 +1,117 @@
+#include "deploy/preview.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "st/carry_plan.hpp"
+#include "st/runtime/temporary_folder.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+constexpr std::size_t kMostNames = 6;
+
+std::string describe_sources(const Sources& from, const Sources& to) {
+  std::string text;
+  for (const auto& file : to.files) {
+    if (std::ranges::count(from.files, file) == 0) text += fmt::format("  file {}\n", file.first);
+  }
+  if (text.empty() && from.files != to.files) text += "  the list of files\n";
+  if (from.program_name != to.program_name) text += "  which PROGRAM runs\n";
+  if (from.step_budget != to.step_budget) text += "  the step budget\n";
+  if (from.initial_values != to.initial_values) {
+    text += "  initial values, which a variable that is carried over does not take\n";
+  }
+  return text;
+}
+
+std::string describe_variables(const st::Program& from, const st::Program& to) {
+  const std::vector<st::Tag> before = from.tags();
+  const std::vector<st::Tag> after = to.tags();
+  const auto namesake = [](const std::vector<st::Tag>& tags, const st::Tag& wanted) {
+    return std::ranges::find_if(tags, [&](const st::Tag& tag) {
+      return ::strcasecmp(tag.name.c_str(), wanted.name.c_str()) == 0;
+    });
+  };
+  std::string text;
+  for (const st::Tag& tag : after) {
+    const auto old = namesake(before, tag);
+    if (old == before.end()) {
+      text += fmt::format("  + {} : {}\n", tag.name, tag.type_name);
+    } else if (old->type_name != tag.type_name) {
+      text += fmt::format("  ~ {} : {}, was {}\n", tag.name, tag.type_name, old->type_name);
+    } else if (old->retained != tag.retained) {
+      text += fmt::format("  ~ {} is {} retained\n", tag.name, tag.retained ? "now" : "no longer");
+    }
+  }
+  for (const st::Tag& tag : before) {
+    if (namesake(after, tag) == after.end()) text += fmt::format("  - {}\n", tag.name);
+  }
+  return text;
+}
+
+Preview describe_programs(const st::Program& from, const st::Program& to) {
+  const st::CarryPlan plan = st::plan_online_change(from, to);
+  Preview preview{describe_variables(from, to), !plan.risks().empty()};
+  for (const std::string& risk : plan.risks()) preview.text += fmt::format("  ! {}\n", risk);
+  return preview;
+}
+
+std::string heading(const std::vector<std::string>& names) {
+  const std::size_t shown = std::min(names.size(), kMostNames);
+  return fmt::format("{}{}:\n", fmt::join(std::span(names).first(shown), ", "),
+                     shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
+}
+
+}  // namespace
+
+Preview preview(const plant::Plant& plant, const Revision& from, const Revision& to) {
+  std::vector<std::uint32_t> changed;
+  for (const auto& [name, sources] : to.controllers) {
+    const auto old = from.controllers.find(name);
+    if (old == from.controllers.end() || old->second != sources) {
+      changed.push_back(plant.controller_index(name));
+    }
+  }
+  const st::TemporaryFolder folder;
+  const std::map<std::string, plant::Loaded> before = compile(plant, from, changed, folder.path());
+  Preview whole{.changed = changed};
+  std::map<std::pair<const st::Program*, const st::Program*>, Preview> known;
+  std::map<std::string, std::vector<std::string>> paragraphs;
+  for (const auto& [name, after] : compile(plant, to, changed, folder.path())) {
+    if (!before.contains(name)) {
+      paragraphs["  not compared: no revision has it, and none of its hosts answers\n"].push_back(
+          name);
+      continue;
+    }
+    const st::Program& old = *before.at(name).program;
+    const auto [entry, fresh] = known.try_emplace({&old, after.program.get()});
+    if (fresh) entry->second = describe_programs(old, *after.program);
+    whole.loses = whole.loses || entry->second.loses;
+    paragraphs[describe_sources(from.controllers.at(name), to.controllers.at(name)) +
+               entry->second.text]
+        .push_back(name);
+  }
+  for (const auto& [text, names] : paragraphs) whole.text += heading(names) + text;
+  return whole;
+}
+
+std::optional<std::string> change_of_shape(const plant::Plant& plant, std::uint32_t host,
+                                           const Holdings& holdings) {
+  const std::string& host_name = plant.hosts[host].name;
+  auto unmatched = holdings.shapes;
+  for (const plant::Controller& controller : plant.controllers) {
+    if (std::ranges::count(controller.seats, host) == 0) continue;
+    auto running = unmatched.extract(controller.name);
+    if (!running) return fmt::format("it adds {} to {}", controller.name, host_name);
+    for (const auto& [aspect, digest] : shape_of(plant, controller)) {
+      if (running.mapped()[aspect] == digest) continue;
+      return fmt::format("it changes the {} of {} on {}", aspect, controller.name, host_name);
+    }
+  }
+  if (unmatched.empty()) return std::nullopt;
+  return fmt::format("it removes {} from {}", unmatched.begin()->first, host_name);
+}
+
+}  // namespace vplc::deploy

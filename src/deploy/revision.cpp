@@ -1,0 +1,191 @@
+#include "deploy/revision.hpp"
+
+#include <fmt/ranges.h>
+#include <sodium.h>
+
+#include <nlohmann/json.hpp>
+#include <numeric>
+#include <set>
+
+#include "base/file.hpp"
+#include "deploy/base64.hpp"
+
+namespace vplc::deploy {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+
+namespace {
+
+constexpr int kFormat = 1;
+constexpr std::size_t kMaxFileBytes = 16U << 20;
+
+std::string digest_of(std::string_view text) {
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
+                     text.size(), nullptr, 0);
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+template <typename Value>
+Value decode(std::string_view text) {
+  try {
+    return Json::parse(text).get<Value>();
+  } catch (const Json::exception& error) {
+    throw std::runtime_error(fmt::format("a revision is damaged: {}", error.what()));
+  }
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sources, files, program_name, step_budget, initial_values)
+
+// Source files come in several encodings, so JSON holds their bytes.
+void to_json(Json& json, const Revision& revision) {
+  json = {{"format", kFormat},
+          {"number", revision.number},
+          {"user", revision.user},
+          {"time", revision.time},
+          {"accepts_loss", revision.accepts_loss},
+          {"controllers", revision.controllers},
+          {"texts", Json::array()}};
+  for (const auto& [digest, text] : revision.texts) json["texts"].push_back(to_base64(text));
+}
+
+void from_json(const Json& json, Revision& revision) {
+  if (json.at("format") != kFormat) throw std::runtime_error("a revision has an unknown format");
+  json.at("number").get_to(revision.number);
+  json.at("user").get_to(revision.user);
+  json.at("time").get_to(revision.time);
+  json.at("accepts_loss").get_to(revision.accepts_loss);
+  json.at("controllers").get_to(revision.controllers);
+  for (const Json& encoded : json.at("texts")) {
+    const std::string text = from_base64(encoded.get<std::string>());
+    revision.texts[digest_of(text)] = text;
+  }
+  for (const auto& [controller, sources] : revision.controllers) {
+    for (const auto& [name, digest] : sources.files) {
+      if (revision.texts.contains(digest) && fs::path(name).filename() == name) continue;
+      throw std::runtime_error(fmt::format("a revision is damaged: it lacks the file {}", name));
+    }
+  }
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, revision, unrecorded, shapes, outdated)
+
+void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint32_t>& indexes) {
+  std::map<fs::path, std::string> digests;
+  for (const std::uint32_t index : indexes) {
+    const plant::Controller& controller = plant.controllers[index];
+    Sources sources{.program_name = controller.program_name, .step_budget = controller.step_budget};
+    for (const auto& [tag, text] : controller.initial_values) {
+      sources.initial_values.emplace_back(tag, text);
+    }
+    for (const fs::path& file : controller.program_files) {
+      std::string& digest = digests[file];
+      if (digest.empty()) {
+        const std::string text = read_file(file, kMaxFileBytes);
+        digest = digest_of(text);
+        texts[digest] = text;
+      }
+      sources.files.emplace_back(file.filename(), digest);
+    }
+    controllers[controller.name] = std::move(sources);
+  }
+}
+
+void Revision::take(const Revision& other, const std::string& controller) {
+  const Sources& sources = controllers[controller] = other.controllers.at(controller);
+  for (const auto& [name, digest] : sources.files) texts.emplace(digest, other.texts.at(digest));
+}
+
+std::map<std::string, std::string> shape_of(const plant::Plant& plant,
+                                            const plant::Controller& controller) {
+  std::string couplers;
+  for (const CouplerMap& map : controller.io.couplers) {
+    couplers +=
+        fmt::format("{} {} {} {} {} {} {} {} {} {} {};", map.name, map.inputs.offset,
+                    map.inputs.size, map.outputs.offset, map.outputs.size, map.safe_outputs,
+                    map.substitute, map.watchdog.count(), map.status_offset.value_or(UINT32_MAX),
+                    map.latched_bits, map.stay_safe);
+  }
+  for (const SegmentMap& segment : controller.io.segments) {
+    couplers += fmt::format("{} {};", format_address(segment.address), segment.coupler_count);
+  }
+  std::string hosts;
+  for (const std::uint32_t index : controller.seats) {
+    const plant::Host& host = plant.hosts[index];
+    hosts += fmt::format("{} {} {};", host.name, host.rack,
+                         format_address(plant::lane_address(host, controller)));
+  }
+  const plant::Tuning& tuning = plant.tuning;
+  return {
+      {"period", std::to_string(controller.period.count())},
+      {"couplers", digest_of(couplers)},
+      {"hosts", digest_of(hosts)},
+      {"standby rules", fmt::format("{} {}", controller.standbys, controller.stop_on_standby_loss)},
+      {"tuning", fmt::format("{} {} {} {} {}", static_cast<int>(tuning.release),
+                             static_cast<int>(tuning.changes), tuning.suspicion,
+                             tuning.share_datagrams, tuning.offload)}};
+}
+
+void apply(const Revision& revision, const fs::path& folder,
+           std::span<plant::Controller> controllers) {
+  std::set<fs::path> written;
+  for (plant::Controller& controller : controllers) {
+    const auto found = revision.controllers.find(controller.name);
+    if (found == revision.controllers.end()) continue;
+    const Sources& sources = found->second;
+    controller.program_name = sources.program_name;
+    controller.step_budget = sources.step_budget;
+    controller.initial_values.clear();
+    for (const auto& [tag, text] : sources.initial_values) {
+      controller.initial_values.push_back({tag, text});
+    }
+    controller.program_files.clear();
+    for (const auto& [name, digest] : sources.files) {
+      const fs::path& file = controller.program_files.emplace_back(folder / digest / name);
+      if (!written.insert(file).second) continue;
+      // A host must be able to restart on a full disk.
+      const std::string& text = revision.texts.at(digest);
+      if (fs::exists(file) && read_file(file, kMaxFileBytes) == text) continue;
+      fs::create_directories(file.parent_path());
+      write_file(file, text);
+    }
+  }
+}
+
+std::map<std::string, plant::Loaded> compile(const plant::Plant& plant, const Revision& revision,
+                                             const std::vector<std::uint32_t>& indexes,
+                                             const fs::path& folder) {
+  plant::Plant part{.file = plant.file, .cache_folder = plant.cache_folder, .tuning = plant.tuning};
+  for (const std::uint32_t index : indexes) {
+    const plant::Controller& controller = plant.controllers[index];
+    if (revision.controllers.contains(controller.name)) part.controllers.push_back(controller);
+  }
+  apply(revision, folder, part.controllers);
+  std::vector<std::uint32_t> all(part.controllers.size());
+  std::iota(all.begin(), all.end(), 0);
+  const std::vector<plant::Loaded> programs = plant::load_programs(part, all);
+  std::map<std::string, plant::Loaded> by_name;
+  for (const std::uint32_t index : all) by_name[part.controllers[index].name] = programs[index];
+  return by_name;
+}
+
+std::string encode(const Revision& revision) {
+  return Json(revision).dump() + '\n';
+}
+
+std::string encode(const Holdings& holdings) {
+  return Json(holdings).dump();
+}
+
+Revision decode_revision(std::string_view text) {
+  return decode<Revision>(text);
+}
+
+Holdings decode_holdings(std::string_view text) {
+  return decode<Holdings>(text);
+}
+
+}  // namespace vplc::deploy

@@ -1,0 +1,69 @@
+// A revision: the source text and settings of every controller's program. It never changes.
+#pragma once
+
+#include <map>
+
+#include "plant/plant.hpp"
+
+namespace vplc::deploy {
+
+/// All that one controller's program and initial image are made from, apart from its period.
+struct Sources {
+  /// The name of each file without its folder, and the digest of its text.
+  std::vector<std::pair<std::string, std::string>> files;
+  std::string program_name;
+  std::uint32_t step_budget = 0;
+  std::vector<std::pair<std::string, std::string>> initial_values;
+
+  bool operator==(const Sources&) const = default;
+};
+
+struct Revision {
+  /// Counts from 1. 0: not recorded.
+  std::uint64_t number = 0;
+  std::string user;
+  std::string time;
+  /// Its author has agreed to drop or narrow retained values.
+  bool accepts_loss = false;
+  /// By the controller's name.
+  std::map<std::string, Sources> controllers;
+  /// By digest.
+  std::map<std::string, std::string> texts;
+
+  /// Reads the files that the description names for these controllers. Throws InputError.
+  void take_files(const plant::Plant& plant, const std::vector<std::uint32_t>& indexes);
+  /// Takes over what `other` has for that controller.
+  void take(const Revision& other, const std::string& controller);
+};
+
+/// What a host tells `vplc deploy` of itself.
+struct Holdings {
+  /// The newest revision that it can run.
+  std::uint64_t revision = 0;
+  /// The programs that it started from files, since no revision had them.
+  Revision unrecorded;
+  /// The `shape_of` each controller that has a seat there.
+  std::map<std::string, std::map<std::string, std::string>> shapes;
+  /// The controllers of which it has a copy that runs an older program.
+  std::vector<std::string> outdated;
+};
+
+/// What a running controller cannot change: a digest for each aspect, by that aspect's name.
+std::map<std::string, std::string> shape_of(const plant::Plant& plant,
+                                            const plant::Controller& controller);
+
+/// Makes the controllers that the revision has name its sources, which it writes under `folder`.
+void apply(const Revision& revision, const std::filesystem::path& folder,
+           std::span<plant::Controller> controllers);
+/// Compiles what the revision has for these controllers. The result is by name.
+std::map<std::string, plant::Loaded> compile(const plant::Plant& plant, const Revision& revision,
+                                             const std::vector<std::uint32_t>& indexes,
+                                             const std::filesystem::path& folder);
+
+std::string encode(const Revision& revision);
+std::string encode(const Holdings& holdings);
+/// Each throws std::runtime_error.
+Revision decode_revision(std::string_view text);
+Holdings decode_holdings(std::string_view text);
+
+}  // namespace vplc::deploy

@@ -1,0 +1,63 @@
+#include "st/carry_plan.hpp"
+
+#include <algorithm>
+
+namespace vplc::st {
+
+void CarryPlan::copy(Region from, std::uint32_t to) {
+  Step* const last = steps_.empty() ? nullptr : &steps_.back();
+  if (last != nullptr && !last->conversion && last->from.end() == from.offset &&
+      last->to.end() == to) {
+    last->to.size = last->from.size += from.size;
+  } else {
+    steps_.push_back({from, {to, from.size}});
+  }
+}
+
+void CarryPlan::convert(Region from, Region to, Conversion conversion, std::string loss) {
+  steps_.push_back({from, to, std::move(conversion), std::move(loss)});
+}
+
+void CarryPlan::lose(const std::string& loss) {
+  if (warned_.contains(loss)) return;
+  warn(loss);
+  const auto never = [](ByteView, ByteSpan) { return false; };
+  convert({}, {}, never, loss);
+}
+
+void CarryPlan::warn(const std::string& risk) {
+  if (warned_.insert(risk).second) risks_.push_back(risk);
+}
+
+void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
+                      std::vector<std::string>* losses) const {
+  for (const Step& step : steps_) {
+    const ByteView from = old_image.subspan(step.from.offset, step.from.size);
+    const ByteSpan to = new_image.subspan(step.to.offset, step.to.size);
+    if (!step.conversion) {
+      std::ranges::copy(from, to.begin());
+    } else if (!step.conversion(from, to) && losses != nullptr && !step.loss.empty() &&
+               std::ranges::find(*losses, step.loss) == losses->end()) {
+      losses->push_back(step.loss);
+    }
+  }
+}
+
+CarryPlan plan_online_change(const Program& from, const Program& to) {
+  CarryPlan plan = CarryPlan::between(from.layout(), from.initial_image().size(), to.layout(),
+                                      to.initial_image().size(), Carry::everything);
+  plan.copy({from.inputs().offset, std::min(from.inputs().size, to.inputs().size)},
+            to.inputs().offset);
+  return plan;
+}
+
+std::vector<std::string> carry_over(const std::string& old_layout, ByteView old_image,
+                                    const std::string& new_layout, ByteSpan new_image,
+                                    Carry carry) {
+  std::vector<std::string> losses;
+  CarryPlan::between(old_layout, old_image.size(), new_layout, new_image.size(), carry)
+      .apply(old_image, new_image, &losses);
+  return losses;
+}
+
+}  // namespace vplc::st

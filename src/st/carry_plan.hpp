@@ -1,0 +1,51 @@
+// How variables move from one layout to another, worked out beforehand so that a scan can do it.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "st/program.hpp"
+
+namespace vplc::st {
+
+class CarryPlan {
+ public:
+  /// Turns an old value into a new one. False if it did not survive as it was.
+  using Conversion = std::function<bool(ByteView from, ByteSpan to)>;
+
+  /// Throws InputError if a layout is damaged, or does not fit its image's size.
+  static CarryPlan between(const std::string& old_layout, std::size_t old_bytes,
+                           const std::string& new_layout, std::size_t new_bytes, Carry carry);
+
+  void copy(Region from, std::uint32_t to);
+  /// `loss` says what it means when the conversion returns false. Empty: nothing worth saying.
+  void convert(Region from, Region to, Conversion conversion, std::string loss = {});
+  /// A loss that depends on no value.
+  void lose(const std::string& loss);
+  /// Says that a conversion fails for some values.
+  void warn(const std::string& risk);
+
+  /// `new_image` holds initial values. Allocates only to convert a string of another length, or to
+  /// add to `losses`, which may be null.
+  void apply(ByteView old_image, ByteSpan new_image, std::vector<std::string>* losses) const;
+  /// A sentence for each retained value that is, or may be, dropped or narrowed.
+  [[nodiscard]] const std::vector<std::string>& risks() const { return risks_; }
+
+ private:
+  struct Step {
+    Region from;
+    Region to;
+    /// Empty: a plain copy.
+    Conversion conversion;
+    std::string loss;
+  };
+
+  std::vector<Step> steps_;
+  std::vector<std::string> risks_;
+  std::set<std::string> warned_;
+};
+
+/// For a change while running: every variable by name, and the inputs by address.
+CarryPlan plan_online_change(const Program& from, const Program& to);
+
+}  // namespace vplc::st

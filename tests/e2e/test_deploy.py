@@ -1,0 +1,207 @@
+"""`vplc deploy` on a running plant, with its revisions in a folder and in a real etcd."""
+
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import urllib.request
+
+from plant_case import PlantCase
+
+PROGRAM = """PROGRAM Counter
+VAR
+    Ticks AT %QW0 : UINT;
+    {variables}
+END_VAR
+VAR RETAIN Scans : DINT; Setpoint : {kind}; END_VAR
+VAR CONSTANT Version : INT := {version}; END_VAR
+    Scans := Scans + 1;
+    Ticks := Ticks + 1;
+END_PROGRAM
+"""
+
+
+class DeployCase(PlantCase):
+    size = ["--hosts", "4", "--controllers", "100ms=2", "--couplers", "2"]
+
+    def setUp(self):
+        super().setUp()
+        text = re.sub(r"(?m)^program = .*$", 'program = "counter.st"', self.plant.read_text())
+        text = re.sub(r"\[controller\.initial\][^{]*?(?=\[\[)|model.* = .*", "", text)
+        self.plant.write_text(text)
+        self.name = self.controllers[0]
+        self.edit(1)
+
+    def edit(self, version, variables="", kind="DINT"):
+        text = PROGRAM.format(version=version, variables=variables, kind=kind)
+        (self.folder / "counter.st").write_text(text)
+
+    def deploy(self, *options, status=0):
+        done = self.run_vplc("deploy", self.plant, *options, statuses=(status,))
+        return done.stdout + done.stderr
+
+    def assert_runs(self, version):
+        for name in self.controllers:
+            self.assertEqual(self.read(name, "Version"), version)
+
+    def kill_primary(self):
+        victim = self.status()["controllers"][self.name]["primary"]
+        self.signal_host(victim, signal.SIGKILL)
+        self.wait_for(lambda: not self.status()["hosts"][victim]["up"], "its end")
+        self.wait_for_state("protected")
+        return victim
+
+    def bring_back(self, host):
+        process = self.start("host", self.plant, host)
+        self.wait_for(lambda: self.status()["controllers"][self.name]["primary"] == host, host)
+        self.wait_for_state("protected")
+        return process
+
+
+class FolderTest(DeployCase):
+    def test_a_change_keeps_values_and_outputs_and_can_be_undone(self):
+        record = self.folder / "record"
+        up = self.up("--record", record)
+        self.run_vplc("write", self.plant, self.name, "Setpoint", "70000")
+        self.edit(2, "Far AT %IB200 : BYTE; Table : ARRAY[1..5000] OF DINT := [5000(7)];")
+        self.assertIn("+ Table", self.deploy("--dry-run"))
+        self.assert_runs(1)
+        self.assertIn("Revision 2 is in effect. Running controllers changed: 2", self.deploy())
+        self.assert_runs(2)
+        self.assertEqual(self.read(self.name, "Table[5000]"), 7)
+        self.assertIn("No program changes", self.deploy())
+        self.kill_primary()
+        self.assert_runs(2)
+        self.assertIn("- Table", self.deploy("--rollback"))
+        self.assert_runs(1)
+        self.assertEqual(self.read(self.name, "Setpoint"), 70000)
+        counts = self.run_vplc("read", self.plant, self.name, "Scans", "Ticks").stdout.split()
+        self.assertEqual(counts[0], counts[1])
+
+        self.assertEqual(self.interrupt(up), 0)
+        logs = "".join(log.read_text() for log in self.folder.rglob("audit.log"))
+        audited = [entry for entry in map(json.loads, logs.splitlines()) if "cycle" in entry]
+        revisions = {entry["value"] for entry in audited if entry["action"] == "deploy"}
+        self.assertEqual(revisions, {"2", "3"})
+        report = self.folder / "report.json"
+        self.run_vplc("verify", self.plant, record, "--report", report, statuses=(1, 3, 4))
+        verdict = json.loads(report.read_text())
+        self.assertIn("another program", " ".join(verdict["holes"]))
+        for count in ("wrong_outputs", "order_violations", "lost_counts"):
+            self.assertEqual(verdict[count], 0, count)
+
+        self.up()  # The file still has version 2.
+        self.assert_runs(1)
+        self.assertEqual(self.read(self.name, "Setpoint"), 70000)
+
+    def test_what_is_refused_changes_nothing(self):
+        self.up()
+        self.run_vplc("write", self.plant, self.name, "Setpoint", "70000")
+        self.assertIn("no earlier revision", self.deploy("--rollback", status=1))
+        self.edit(2, "Broken : NOSUCHTYPE;")
+        self.assertIn("counter.st:4:", self.deploy(status=2))
+        self.edit(2, kind="INT")
+        self.assertIn("! Setpoint is narrowed to fit INT", self.deploy(status=1))
+        self.run_vplc("force", self.plant, self.name, "Ticks", "5")
+        self.assertIn("has forces", self.deploy("--accept-loss", status=1))
+        self.run_vplc("force", self.plant, self.name, "--release-all")
+        description = self.plant.read_text()
+        self.plant.write_text(description.replace('period = "100ms"', 'period = "90ms"'))
+        self.assertIn("it changes the", self.deploy("--accept-loss", status=1))
+        self.plant.write_text(description)
+        self.assertFalse((self.folder / "revisions").exists())
+        self.assert_runs(1)
+        self.deploy("--accept-loss")
+        self.assertEqual(self.read(self.name, "Setpoint"), 32767)
+
+    def test_hosts_that_were_away_catch_up(self):
+        self.up()
+        dead = self.kill_primary()
+        frozen = self.status()["controllers"][self.name]["primary"]
+        self.signal_host(frozen, signal.SIGSTOP)
+        for version in (2, 3):
+            self.edit(version, f"Table : ARRAY[1..{version}00] OF DINT;")
+            self.deploy()
+        self.edit(4, "Half finished")
+        self.signal_host(frozen, signal.SIGCONT)
+        self.wait_for(lambda: self.status()["controllers"][self.name]["primary"] == frozen, frozen)
+        self.assert_runs(3)
+        self.bring_back(dead)
+        self.assert_runs(3)
+
+    def test_deploys_at_once_do_not_mix(self):
+        self.up()
+        self.deploy()
+        descriptions = []
+        for version in (2, 3, 4):
+            self.edit(version)
+            (self.folder / "counter.st").rename(self.folder / f"{version}.st")
+            descriptions.append(self.folder / f"{version}.toml")
+            text = self.plant.read_text().replace("counter.st", f"{version}.st")
+            descriptions[-1].write_text(text)
+        racers = [self.start("deploy", description) for description in descriptions]
+        self.assertIn(0, [racer.wait() for racer in racers])
+        newest = max((self.folder / "revisions").iterdir(), key=lambda file: int(file.stem))
+        (file, _), = json.loads(newest.read_text())["controllers"][self.name]["files"]
+        self.assert_runs(int(file[0]))
+
+
+class EtcdTest(DeployCase):
+    def setUp(self):
+        super().setUp()
+        with socket.socket() as probe:
+            probe.bind(("127.0.0.1", 0))
+            port = probe.getsockname()[1]
+        net = f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}"
+        self.clients = [f"http://{net}.{member + 1}:{port}" for member in range(3)]
+        self.peers = [f"http://{net}.{member + 11}:{port}" for member in range(3)]
+        self.plant.write_text(f"etcd = {json.dumps(self.clients)}\n{self.plant.read_text()}")
+
+    def start_etcd(self):
+        cluster = ",".join(f"m{member}={url}" for member, url in enumerate(self.peers))
+        members = []
+        for member, (client, peer) in enumerate(zip(self.clients, self.peers)):
+            words = ["etcd", "--name", f"m{member}", "--data-dir", self.folder / f"etcd{member}"]
+            words += ["--listen-client-urls", client, "--advertise-client-urls", client]
+            words += ["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]
+            words += ["--initial-cluster", cluster]
+            members.append(subprocess.Popen(words, stderr=subprocess.DEVNULL))
+            self.addCleanup(members[-1].wait)
+            self.addCleanup(members[-1].kill)
+        self.wait_for(lambda: all(map(self.healthy, self.clients)), "etcd")
+        return members
+
+    def healthy(self, url):
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with direct.open(f"{url}/health", timeout=5) as answer:
+                return json.load(answer)["health"] == "true"
+        except OSError:
+            return False
+
+    def test_only_changes_need_etcd(self):
+        members = self.start_etcd()
+        self.up()
+        self.edit(2, "Added : DINT;")
+        self.deploy()
+        members[0].kill()
+        self.wait_for(lambda: all(map(self.healthy, self.clients[1:])), "a leader")
+        self.edit(3, "Added, More : DINT;")
+        self.deploy()
+        self.assert_runs(3)
+        self.assertFalse((self.folder / "revisions").exists())
+
+        for member in members:
+            member.kill()
+            member.wait()
+        self.edit(4)
+        self.assertIn("etcd does not serve", self.deploy(status=1))
+        self.bring_back(self.kill_primary())
+        self.assert_runs(3)
+        self.assertIn("cannot follow the revisions", str(self.status()["hosts"]))
+
+        self.start_etcd()
+        self.assertIn("Revision 4 is in effect", self.deploy())
+        self.assert_runs(4)
