@@ -153,6 +153,9 @@ class Plant(contextlib.AbstractContextManager):
 
     def down(self):
         self.end(list(self.handles), signal.SIGTERM)
+        # A coupler that got no last frame has its watchdog time to go safe, so the field must last.
+        couplers = (each for held in self.controllers.values() for each in held.couplers.values())
+        time.sleep(max(coupler.watchdog for coupler in couplers) / 1e9 + 0.5)
         self.children[0].send_signal(signal.SIGINT)
         self.children[0].wait(PATIENCE_SECONDS)
 
