@@ -58,3 +58,8 @@ for a program that grows and one that shrinks: 192 histories, with no scan lost 
 deadline. With no fault there is no claim, and so no degraded scan. The reference run does not follow a change,
 so in those tests the programs check their own outputs through a loopback. Changes are not in the random
 histories, the Promela model or the drill, and have not been timed at 2 ms on real hosts.
+
+One run on real processes, on a busy shared machine, used `vplc generate --hosts 6 --controllers
+20ms=20,100ms=20,1s=8`. It added an array in front of the globals of all 48 controllers, and rolled that
+back. The two commands took 2.9 s and 2.6 s. The hosts counted no degraded scan and no missed period, and
+the longest gap at a coupler was 1.13 periods.

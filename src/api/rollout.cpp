@@ -74,6 +74,13 @@ std::string Rollout::ask_hosts(const std::function<Reply(std::uint32_t)>& call) 
 }
 
 deploy::Revision Rollout::running(const deploy::Revision& newest) const {
+  for (const auto& [host, holdings] : holdings_) {
+    if (holdings.revision <= newest.number) continue;
+    throw std::runtime_error(fmt::format(
+        "{} has revision {}, but the newest here is {}. Another deploy has just run, or revisions "
+        "have been lost. Nothing was changed",
+        plant_.hosts[host].name, holdings.revision, newest.number));
+  }
   deploy::Revision running;
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
     const plant::Controller& controller = plant_.controllers[index];

@@ -12,6 +12,7 @@ class Rollout {
   Rollout(const plant::Plant& plant, const Client& client);
 
   /// `newest`, with the programs that hosts started from files. Leaves out removed controllers.
+  /// Throws if a host is past it, since a number must never stand for two revisions.
   [[nodiscard]] deploy::Revision running(const deploy::Revision& newest) const;
   /// Throws if one of these controllers has a force, which names a place in its present program.
   void require_no_forces(const std::vector<std::uint32_t>& controllers) const;

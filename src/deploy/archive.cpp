@@ -76,9 +76,15 @@ class FolderArchive final : public Archive {
 
 Revision Archive::get(std::uint64_t number) const {
   if (number == 0) return {};
-  Revision revision = decode_revision(read(number));
-  if (revision.number == number) return revision;
-  throw std::runtime_error(fmt::format("revision {} in {} has another number", number, place()));
+  const std::string text = read(number);
+  try {
+    Revision revision = decode_revision(text);
+    if (revision.number == number) return revision;
+    throw std::runtime_error("it has another number");
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("revision {} in {} cannot be used: {}", number, place(), error.what()));
+  }
 }
 
 bool Archive::put(const Revision& revision) {

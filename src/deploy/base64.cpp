@@ -20,7 +20,7 @@ std::string from_base64(std::string_view text) {
   if (sodium_base642bin(reinterpret_cast<std::uint8_t*>(bytes.data()), bytes.size(), text.data(),
                         text.size(), nullptr, &size, nullptr,
                         sodium_base64_VARIANT_ORIGINAL) != 0) {
-    throw std::runtime_error("a revision is damaged: it has text that is not base64");
+    throw std::runtime_error("it has text that is not base64");
   }
   bytes.resize(size);
   return bytes;

@@ -32,7 +32,7 @@ Value decode(std::string_view text) {
   try {
     return Json::parse(text).get<Value>();
   } catch (const Json::exception& error) {
-    throw std::runtime_error(fmt::format("a revision is damaged: {}", error.what()));
+    throw std::runtime_error(fmt::format("it is damaged: {}", error.what()));
   }
 }
 
@@ -53,7 +53,7 @@ void to_json(Json& json, const Revision& revision) {
 }
 
 void from_json(const Json& json, Revision& revision) {
-  if (json.at("format") != kFormat) throw std::runtime_error("a revision has an unknown format");
+  if (json.at("format") != kFormat) throw std::runtime_error("it has an unknown format");
   json.at("number").get_to(revision.number);
   json.at("user").get_to(revision.user);
   json.at("time").get_to(revision.time);
@@ -66,7 +66,7 @@ void from_json(const Json& json, Revision& revision) {
   for (const auto& [controller, sources] : revision.controllers) {
     for (const auto& [name, digest] : sources.files) {
       if (revision.texts.contains(digest) && fs::path(name).filename() == name) continue;
-      throw std::runtime_error(fmt::format("a revision is damaged: it lacks the file {}", name));
+      throw std::runtime_error(fmt::format("it lacks the file {}", name));
     }
   }
 }

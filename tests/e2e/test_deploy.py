@@ -1,5 +1,6 @@
 """`vplc deploy` on a running plant, with its revisions in a folder and in a real etcd."""
 
+import hashlib
 import json
 import os
 import re
@@ -115,6 +116,44 @@ class FolderTest(DeployCase):
         self.assert_runs(1)
         self.deploy("--accept-loss")
         self.assertEqual(self.read(self.name, "Setpoint"), 32767)
+
+    def test_a_program_that_faults_at_once_is_rolled_back_with_its_values(self):
+        self.up()
+        self.run_vplc("write", self.plant, self.name, "Setpoint", "70000")
+        self.edit(2, "Zero : DINT;")
+        source = self.folder / "counter.st"
+        source.write_text(source.read_text().replace("Scans + 1", "Scans / Zero"))
+        self.deploy()
+        self.wait_for_state("faulted")
+        self.assertIn("counter.st:8:", self.status()["controllers"][self.name]["fault"])
+        self.deploy("--rollback")
+        self.run_vplc("resume", self.plant, self.name)
+        self.wait_for_state("protected", [self.name])
+        self.assert_runs(1)
+        self.assertEqual(self.read(self.name, "Setpoint"), 70000)
+
+    def test_a_revision_that_is_not_in_effect_is_finished_by_the_next_deploy(self):
+        self.up()
+        self.deploy()
+        # Where this host would write the new source, so that it cannot compile it.
+        self.edit(2)
+        digest = hashlib.blake2b((self.folder / "counter.st").read_bytes(), digest_size=16)
+        primary = self.status()["controllers"][self.name]["primary"]
+        (kept,) = self.folder.glob(f"*/{primary}/revisions")
+        (kept / digest.hexdigest()).touch()
+        self.assertIn(f"\n  {primary}: ", self.deploy(status=1))
+        self.assert_runs(1)
+        self.signal_host(primary, signal.SIGKILL)
+        (kept / digest.hexdigest()).unlink()
+        self.bring_back(primary)
+        self.assert_runs(1)
+        self.assertIn("Revision 2 is in effect. Running controllers changed: 2", self.deploy())
+        self.assert_runs(2)
+
+        (self.folder / "revisions" / "2.json").write_text("{")
+        self.assertIn("revision 2 in", self.deploy(status=1))
+        (self.folder / "revisions" / "2.json").unlink()
+        self.assertIn("revisions have been lost", self.deploy(status=1))
 
     def test_hosts_that_were_away_catch_up(self):
         self.up()
