@@ -65,7 +65,7 @@ Bytes initial_image(const Plant& plant, const Controller& controller, const st::
   for (const InitialValue& value : controller.initial_values) {
     try {
       const st::Tag tag = program.find_tag(value.tag);
-      if (!tag.writable) throw InputError("it is a constant or an input");
+      if (!tag.writable) throw InputError(value.tag + ": it is a constant or an input");
       const Bytes bytes = program.parse(tag, value.text);
       if (tag.bit) {
         std::uint8_t& byte = image[tag.region.offset];
@@ -74,7 +74,7 @@ Bytes initial_image(const Plant& plant, const Controller& controller, const st::
         std::ranges::copy(bytes, image.begin() + tag.region.offset);
       }
     } catch (const InputError& error) {
-      refuse(plant, controller, fmt::format("initial value of {}: {}", value.tag, error.what()));
+      refuse(plant, controller, fmt::format("initial value of {}", error.what()));
     }
   }
   return image;

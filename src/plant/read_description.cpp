@@ -14,6 +14,9 @@ namespace {
 
 /// A long text is parsed in pieces, each of which stays in the CPU's cache.
 constexpr std::size_t kPieceBytes = 16U << 10;
+constexpr std::array<std::string_view, 4> kUnquotedTextCauses{
+    "Error while parsing value", "Error while parsing decimal integer",
+    "Error while parsing floating-point", "Error while parsing boolean"};
 constexpr std::string_view kControllerHeader = "\n[[controller]]";
 
 Tuning read_tuning(const Value& value) {
@@ -261,8 +264,12 @@ toml::table parse(const std::filesystem::path& file, std::string_view text) {
   try {
     return toml::parse(text, file.string());
   } catch (const toml::parse_error& error) {
-    throw InputError(
-        fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
+    const std::string_view cause = error.description();
+    // What the parser says of `period = 10ms` or `name = “a”` does not point to the quotes.
+    const bool in_value = std::ranges::any_of(
+        kUnquotedTextCauses, [&](std::string_view start) { return cause.starts_with(start); });
+    throw InputError(fmt::format("{}:{}: {}{}", file.string(), error.source().begin.line, cause,
+                                 in_value ? R"(. Text and times go in plain quotes: "10ms")" : ""));
   }
 }
 

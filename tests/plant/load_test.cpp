@@ -122,6 +122,9 @@ TEST_F(Load, NamesTheLineAndCauseOfEachMistake) {
     EXPECT_THAT([&] { described(edited(mistake.from, mistake.to)); },
                 refuses("plant.toml:" + mistake.message));
   }
+  for (const std::string unquoted : {"10ms", "1.5s", "fast", "“10ms”"}) {
+    EXPECT_THAT([&] { described(edited("\"10ms\"", unquoted)); }, refuses("in plain quotes"));
+  }
   EXPECT_THAT([&] { described(""); }, refuses("plant.toml:1: the description needs 'host'"));
 }
 
