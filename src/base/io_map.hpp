@@ -8,6 +8,7 @@
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
+#include "base/modbus_device.hpp"
 #include "base/time.hpp"
 
 namespace vplc {
@@ -54,6 +55,8 @@ struct SegmentMap {
 struct IoMap {
   std::vector<CouplerMap> couplers;
   std::vector<SegmentMap> segments;
+  /// The real devices behind some of the couplers. Only the field deals with them.
+  std::vector<ModbusDevice> devices;
 };
 
 }  // namespace vplc

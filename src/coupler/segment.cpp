@@ -201,4 +201,15 @@ void Segment::power_on(std::size_t coupler) {
   powered_ |= bit(coupler);
 }
 
+void Segment::lose(const Wiring& wiring, std::size_t coupler, Instant now, Terminals& terminals) {
+  if (couplers_[coupler].driving) couplers_[coupler].locked = wiring.couplers[coupler].stay_safe;
+  power_off(coupler, now, terminals);
+}
+
+void Segment::regain(std::size_t coupler) {
+  const bool locked = couplers_[coupler].locked;
+  power_on(coupler);
+  couplers_[coupler].locked = locked;
+}
+
 }  // namespace vplc::coupler

@@ -62,6 +62,10 @@ class Segment {
   void power_off(std::size_t coupler, Instant now, Terminals& terminals);
   /// The coupler remembers nothing, and is safe until an owner names its new life.
   void power_on(std::size_t coupler);
+  /// As `power_off` and `power_on`, for a coupler whose device has gone and come back. That sent
+  /// its outputs safe as a trip does, so one that is set to stay safe does stay so.
+  void lose(const Wiring& wiring, std::size_t coupler, Instant now, Terminals& terminals);
+  void regain(std::size_t coupler);
   /// Lets a coupler that is set to stay safe follow frames again.
   void reset(std::size_t coupler) { couplers_[coupler].locked = false; }
 

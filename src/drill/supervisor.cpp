@@ -70,6 +70,9 @@ std::vector<plant::Loaded> prepare(const plant::Plant& plant) {
     for (const SegmentMap& segment : controller.io.segments) {
       require_loopback(plant, segment.address, controller.name);
     }
+    for (const ModbusDevice& device : controller.io.devices) {
+      require_loopback(plant, device.address, "a Modbus device of " + controller.name);
+    }
   }
   for (std::uint32_t index = 0; index < plant.fields.size(); ++index) {
     if (field::ask_counters(plant, index))

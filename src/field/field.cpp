@@ -15,6 +15,7 @@ namespace {
 
 /// Above the hosts' lanes, for when they share a CPU: real couplers never wait for a host.
 constexpr int kPriority = 70;
+constexpr int kDevicePriority = 60;
 /// Leaves a thread room to cover for another.
 constexpr double kFramesPerThread = 40'000;
 constexpr std::size_t kFewestThreads = 2;
@@ -83,9 +84,18 @@ Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& opti
     workers_.emplace_back(rigs_, add_ring(options, bytes_per_second),
                           Pace(load.shortest_period, i, threads, !options.cpus.empty()), ip);
   }
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    for (const ModbusDevice& device : rigs_.spec(rig).controller->io.devices) {
+      devices_.emplace_back(rigs_, add_ring(options, 0), rig, device);
+    }
+  }
   open_ports();
   os::merge(shortfalls_, os::lock_memory());
   start_threads(options);
+}
+
+Field::~Field() {
+  for (std::jthread& thread : threads_) thread.request_stop();
 }
 
 record::Sink* Field::add_ring(const Options& options, double bytes_per_second) {
@@ -124,15 +134,24 @@ void Field::start_threads(const Options& options) {
                           options.poll ? 0 : kPriority,
                           options.poll ? os::kSpinningNice : 0};
     if (!options.cpus.empty()) setup.cpus = {options.cpus[i]};
-    std::promise<os::Shortfalls> refused;
-    std::future<os::Shortfalls> outcome = refused.get_future();
-    threads_.emplace_back([this, i, setup, spin = options.poll,
-                           refused = std::move(refused)](const std::stop_token& stop) mutable {
-      refused.set_value(os::set_up_thread(setup));
+    start(setup, [this, i, spin = options.poll](const std::stop_token& stop) {
       workers_[i].run(stop, workers_, spin);
     });
-    os::merge(shortfalls_, outcome.get());
   }
+  for (DeviceThread& device : devices_) {
+    start({"device", {}, kDevicePriority}, [&](const std::stop_token& stop) { device.run(stop); });
+  }
+}
+
+void Field::start(const os::ThreadSetup& setup, std::function<void(const std::stop_token&)> body) {
+  std::promise<os::Shortfalls> refused;
+  std::future<os::Shortfalls> outcome = refused.get_future();
+  threads_.emplace_back([setup, body = std::move(body),
+                         refused = std::move(refused)](const std::stop_token& stop) mutable {
+    refused.set_value(os::set_up_thread(setup));
+    body(stop);
+  });
+  os::merge(shortfalls_, outcome.get());
 }
 
 bool Field::operate(std::uint32_t controller_id, std::uint64_t couplers, Switch position) {

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "field/device_thread.hpp"
 #include "field/worker.hpp"
 #include "record/ring.hpp"
 
@@ -21,6 +22,8 @@ class Field {
  public:
   /// Opens a socket for each segment, and starts serving. `plant` must outlive it.
   Field(const plant::Plant& plant, std::uint32_t index, const Options& options);
+  /// Sends the real devices safe, all at once.
+  ~Field();
 
   /// Bit `i` of `couplers` is the controller's coupler `i`. False if this field has no coupler of
   /// that controller. For one thread at a time.
@@ -34,6 +37,7 @@ class Field {
   record::Sink* add_ring(const Options& options, double bytes_per_second);
   void open_ports();
   void start_threads(const Options& options);
+  void start(const os::ThreadSetup& setup, std::function<void(const std::stop_token&)> body);
 
   std::uint32_t index_;
   Rigs rigs_;
@@ -41,6 +45,7 @@ class Field {
   Draft operator_draft_;
   std::deque<Port> ports_;
   std::deque<Worker> workers_;
+  std::deque<DeviceThread> devices_;
   os::Shortfalls shortfalls_;
   std::vector<std::jthread> threads_;
 };

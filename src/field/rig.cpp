@@ -1,6 +1,7 @@
 #include "field/rig.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/bits.hpp"
@@ -25,6 +26,10 @@ RigSpec make_spec(const plant::Controller& controller, const Key& key) {
   for (const CouplerMap& map : io.couplers) {
     spec.output_bytes = std::max<std::size_t>(spec.output_bytes, map.outputs.end());
   }
+  for (const ModbusDevice& device : io.devices) {
+    spec.device_couplers |= bit(device.coupler);
+    spec.bells.try_emplace(device.coupler);
+  }
   return spec;
 }
 
@@ -38,6 +43,8 @@ Rigs::Rigs(const plant::Plant& plant, std::uint32_t field, const std::vector<Key
     if (controller.field != field || controller.io.segments.empty()) continue;
     specs_.push_back(make_spec(controller, keys[index]));
     most_output_bytes_ = std::max(most_output_bytes_, specs_.back().output_bytes);
+    most_readings_ =
+        std::max<std::size_t>(most_readings_, std::bit_width(specs_.back().device_couplers));
   }
   heads_ = std::vector<Head>(specs_.size());
   Random random(seed);
@@ -57,6 +64,7 @@ Rigs::Rigs(const plant::Plant& plant, std::uint32_t field, const std::vector<Key
 
 std::uint32_t Rigs::add_version() {
   versions_.emplace_back().outputs.resize(most_output_bytes_);
+  versions_.back().readings.resize(most_readings_);
   return static_cast<std::uint32_t>(versions_.size() - 1);
 }
 
@@ -83,6 +91,8 @@ bool Draft::copy(const Rigs::Head& head, std::uint64_t seen, std::size_t post) {
   version_->machine = current.machine;
   std::copy_n(current.outputs.begin(), spec_->output_bytes, version_->outputs.begin());
   std::copy_n(current.posts.begin(), spec_->wirings.size(), version_->posts.begin());
+  for (const std::size_t i : Bits(spec_->device_couplers))
+    version_->readings[i] = current.readings[i];
   if (!still_current()) return false;
   *segment_ = *version_->posts[post].segment;
   return still_current();
@@ -99,6 +109,7 @@ void Draft::publish(std::size_t rig, std::size_t post, const Work& work) {
     std::uint64_t seen = head.value.load(std::memory_order_acquire);
     if (!copy(head, seen, post)) continue;
     batch_.clear();
+    driven_ = 0;
     const std::span posts(version_->posts.data(), spec_->wirings.size());
     if (!work(wiring, posts[post])) return;
     posts[post].watchdog_due = segment_->check_watchdogs(wiring, posts[post].time, *this);
@@ -109,6 +120,7 @@ void Draft::publish(std::size_t rig, std::size_t post, const Work& work) {
     segment_ = displaced;
     block_ = block_of(seen);
     version_ = &rigs_.versions_[block_];
+    for (const std::size_t i : Bits(driven_ & spec_->device_couplers)) spec_->bells.at(i).ring();
     if (sink_ != nullptr) batch_.write(*sink_, wiring.controller, number);
     return;
   }
@@ -120,6 +132,7 @@ wire::Receipt Draft::receive(std::size_t rig, std::size_t post, ByteView datagra
   publish(rig, post, [&](const coupler::Wiring& wiring, Rigs::Post& state) {
     // A datagram that was overtaken takes effect no earlier than what overtook it.
     state.time = std::max(state.time, arrived);
+    if (spec_->device_couplers != 0) follow_devices(wiring, state, now);
     receipt =
         segment_->receive(wiring, datagram, state.time, std::max(state.time, now), *this, replies_);
     if (replies_.count > 0) batch_.sampled(replies_.answer);
@@ -145,13 +158,54 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
       if (position == Switch::reset) {
         segment_->reset(i);
       } else if (has_bit(state.off, i) == (position == Switch::on)) {
-        position == Switch::on ? segment_->power_on(i) : segment_->power_off(i, time, *this);
         state.off ^= bit(i);
+        if (has_bit(state.absent, i)) continue;
+        position == Switch::on ? segment_->power_on(i) : segment_->power_off(i, time, *this);
         batch_.powered(first_coupler_ + i, position == Switch::on, time);
       }
     }
     return true;
   });
+}
+
+// A device's thread is one more writer of the rig. So neither it nor a worker ever waits for the
+// other, and it sees outputs only in the order in which they were published.
+Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,
+                 Instant now) {
+  const IoMap& io = rigs_.spec(rig).controller->io;
+  const auto after = std::ranges::upper_bound(io.segments, coupler, {}, &SegmentMap::first_coupler);
+  const std::size_t post = after - io.segments.begin() - 1;
+  const std::size_t here = coupler - io.segments[post].first_coupler;
+  Duty duty;
+  publish(rig, post, [&](const coupler::Wiring& wiring, Rigs::Post& state) {
+    // The workers may be behind, and real outputs cannot go safe in hindsight.
+    state.time = std::max(state.time, now);
+    segment_->check_watchdogs(wiring, state.time, *this);
+    follow_devices(wiring, state, now);
+    if (reading && (reading->steady || !has_bit(state.absent, here))) {
+      version_->readings[coupler] = *reading;
+      follow_devices(wiring, state, now);
+      segment_->notice_inputs(wiring, here, reading->inputs);
+    }
+    const Region outputs = io.couplers[coupler].outputs;
+    std::copy_n(version_->outputs.begin() + outputs.offset, outputs.size, duty.outputs.begin());
+    duty.absent = has_bit(state.absent, here);
+    duty.watchdog_due = segment_->check_watchdogs(wiring, state.time, *this);
+    return true;
+  });
+  return duty;
+}
+
+void Draft::follow_devices(const coupler::Wiring& wiring, Rigs::Post& state, Instant now) {
+  for (const std::size_t i :
+       Bits(spec_->device_couplers >> first_coupler_ & (bit(wiring.couplers.size()) - 1))) {
+    const bool absent = version_->readings[first_coupler_ + i].stale_at <= now;
+    if (absent == has_bit(state.absent, i)) continue;
+    state.absent ^= bit(i);
+    if (has_bit(state.off, i)) continue;
+    absent ? segment_->lose(wiring, i, state.time, *this) : segment_->regain(i);
+    batch_.powered(first_coupler_ + i, !absent, state.time);
+  }
 }
 
 void Draft::advance(Instant time) {
@@ -169,6 +223,7 @@ void Draft::drive(std::size_t coupler, ByteView outputs, Instant time) {
   advance(time);
   const Region region = spec_->controller->io.couplers[coupler].outputs;
   std::ranges::copy(outputs, version_->outputs.begin() + region.offset);
+  driven_ |= bit(coupler);
 }
 
 void Draft::apply(std::size_t coupler, ByteView outputs, const wire::Frame& frame,
@@ -184,6 +239,11 @@ void Draft::go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when)
 }
 
 void Draft::sense(std::size_t coupler, ByteSpan inputs, Instant now) {
+  if (has_bit(spec_->device_couplers, first_coupler_ + coupler)) {
+    const Reading& reading = version_->readings[first_coupler_ + coupler];
+    std::copy_n(reading.inputs.begin(), inputs.size(), inputs.begin());
+    return;
+  }
   advance(now);
   spec_->model->sense(version_->machine, static_cast<std::uint32_t>(first_coupler_ + coupler),
                       inputs);

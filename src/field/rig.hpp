@@ -9,9 +9,11 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 
 #include "coupler/segment.hpp"
 #include "model/model.hpp"
+#include "os/wakeup.hpp"
 #include "plant/plant.hpp"
 #include "record/field_batch.hpp"
 
@@ -26,6 +28,26 @@ struct RigSpec {
   std::vector<coupler::Wiring> wirings;
   std::unique_ptr<model::Model> model;
   std::size_t output_bytes = 0;
+  /// A bit for each coupler that has a real device, and by coupler what wakes that device's thread.
+  std::uint64_t device_couplers = 0;
+  std::map<std::size_t, os::Wakeup> bells;
+};
+
+/// The inputs of a real device.
+struct Reading {
+  /// From then on its coupler is absent: silent, and with safe outputs.
+  Instant stale_at;
+  /// Only such a reading brings an absent coupler back.
+  bool steady = false;
+  std::array<std::uint8_t, kMaxCouplerBytes> inputs{};
+};
+
+/// What a real device is to do.
+struct Duty {
+  std::array<std::uint8_t, kMaxCouplerBytes> outputs{};
+  bool absent = false;
+  /// The outputs may go safe then.
+  Instant watchdog_due = kNever;
 };
 
 class Rigs {
@@ -49,6 +71,7 @@ class Rigs {
     Instant time;
     Instant watchdog_due = kNever;
     wire::CouplerMask off = 0;
+    wire::CouplerMask absent = 0;
   };
 
   struct alignas(64) Version {
@@ -58,6 +81,8 @@ class Rigs {
     model::State machine;
     Bytes outputs;
     std::array<Post, kMaxCouplersPerController> posts;
+    /// By coupler, as far as the field's last with a device.
+    std::vector<Reading> readings;
   };
 
   /// The low half names a block of `versions_`. The high half counts, so that a block which comes
@@ -70,6 +95,7 @@ class Rigs {
 
   Instant start_;
   std::size_t most_output_bytes_ = 0;
+  std::size_t most_readings_ = 0;
   std::vector<RigSpec> specs_;
   std::vector<Head> heads_;
   std::deque<Version> versions_;
@@ -97,11 +123,17 @@ class Draft final : private coupler::Terminals {
   void operate(std::size_t rig, std::size_t post, wire::CouplerMask couplers, Switch position,
                Instant now);
 
+  /// For the thread of the device behind `coupler`, which counts from the controller's first.
+  Duty tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,
+            Instant now);
+
  private:
   /// `work` is given the wiring and the segment's Post, and returns whether it did anything.
   template <typename Work>
   void publish(std::size_t rig, std::size_t post, const Work& work);
   [[nodiscard]] bool copy(const Rigs::Head& head, std::uint64_t seen, std::size_t post);
+  /// Makes the couplers absent whose readings are stale, and no others.
+  void follow_devices(const coupler::Wiring& wiring, Rigs::Post& state, Instant now);
   void advance(Instant time);
   void drive(std::size_t coupler, ByteView outputs, Instant time);
 
@@ -117,6 +149,8 @@ class Draft final : private coupler::Terminals {
   coupler::Segment* segment_;
   const RigSpec* spec_ = nullptr;
   std::uint32_t first_coupler_ = 0;
+  /// The couplers whose outputs this draft has set.
+  std::uint64_t driven_ = 0;
   record::FieldBatch batch_;
   coupler::Replies replies_;
 };

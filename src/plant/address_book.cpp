@@ -19,7 +19,7 @@ std::optional<std::uint32_t> resolve_by_system(const std::string& name) {
   return ntohl(address.sin_addr.s_addr);
 }
 
-Address AddressBook::claim(const Value& value, std::uint32_t ports) {
+Address AddressBook::read(const Value& value) {
   const std::string& text = value.text();
   const std::size_t colon = text.find(':');
   const char* const end = text.data() + text.size();
@@ -28,16 +28,31 @@ Address AddressBook::claim(const Value& value, std::uint32_t ports) {
       std::from_chars(text.data() + colon + 1, end, port).ptr != end || port == 0) {
     value.expected(R"(an IPv4 address or a name, and a port, such as "10.0.0.5:4000")");
   }
-  if (port + ports - 1 > UINT16_MAX) {
-    value.refuse(fmt::format("the {} ports from {} on do not all exist", ports, port));
+  return {ip_of(value, text.substr(0, colon)), port};
+}
+
+Address AddressBook::claim_unit(const Value& value, std::uint8_t unit) {
+  const Address address = read(value);
+  const auto [entry, fresh] = unit_claimed_on_line_.emplace(std::pair(address, unit), value.line());
+  if (!fresh) {
+    value.refuse(fmt::format("unit {} at {} is already a coupler on line {}", unit, value.text(),
+                             entry->second));
   }
-  const Address first{ip_of(value, text.substr(0, colon)), port};
+  return address;
+}
+
+Address AddressBook::claim(const Value& value, std::uint32_t ports) {
+  const Address first = read(value);
+  if (first.port + ports - 1 > UINT16_MAX) {
+    value.refuse(fmt::format("the {} ports from {} on do not all exist", ports, first.port));
+  }
   for (Address address = first; ports > 0; --ports, ++address.port) {
     const auto [entry, fresh] = claimed_on_line_.emplace(address, value.line());
     if (fresh) continue;
     value.refuse(
         fmt::format("port {} of {} is already used on line {} (a host uses {} ports for each core)",
-                    address.port, text.substr(0, colon), entry->second, kPeriodClasses));
+                    address.port, value.text().substr(0, value.text().find(':')), entry->second,
+                    kPeriodClasses));
   }
   return first;
 }

@@ -14,13 +14,17 @@ class AddressBook {
 
   /// Reads "machine:port", and takes `ports` ports from there on.
   Address claim(const Value& value, std::uint32_t ports);
+  /// Reads the address of a Modbus device. The units behind one gateway share theirs.
+  Address claim_unit(const Value& value, std::uint8_t unit);
 
  private:
+  Address read(const Value& value);
   std::uint32_t ip_of(const Value& value, const std::string& machine);
 
   const Resolver& resolve_;
   std::map<std::string, std::uint32_t> ips_;
   std::map<Address, std::uint32_t> claimed_on_line_;
+  std::map<std::pair<Address, std::uint8_t>, std::uint32_t> unit_claimed_on_line_;
 };
 
 }  // namespace vplc::plant

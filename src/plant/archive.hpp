@@ -21,6 +21,12 @@ void visit_members(Part& part, auto& io) {
   } else if constexpr (std::is_same_v<Type, CouplerMap>) {
     auto& [name, inputs, outputs, safe, substitute, watchdog, status, latched, stay_safe] = part;
     io(name, inputs, outputs, safe, substitute, watchdog, status, latched, stay_safe);
+  } else if constexpr (std::is_same_v<Type, ModbusDevice>) {
+    auto& [coupler, address, unit, poll, reads, writes, setup, watchdog, watchdog_value] = part;
+    io(coupler, address, unit, poll, reads, writes, setup, watchdog, watchdog_value);
+  } else if constexpr (std::is_same_v<Type, IoMap>) {
+    auto& [couplers, segments, devices] = part;
+    io(couplers, segments, devices);
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, values, standbys,
            stop, cost, bytes, wiring, field, model, seats, source_line] = part;

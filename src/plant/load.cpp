@@ -8,6 +8,7 @@
 #include "plant/placement.hpp"
 #include "plant/plant_cache.hpp"
 #include "plant/read_description.hpp"
+#include "plant/read_modbus.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -36,6 +37,7 @@ Plant find_or_read(const std::filesystem::path& file, const Resolver& resolve,
     if (ip) look_ups.emplace_back(name, *ip);
     return ip;
   });
+  check_fields_with_devices(plant);
   place(plant);
   if (cache && plant.cache_folder == folder) cache->store(plant, look_ups);
   for (Controller& controller : plant.controllers) {

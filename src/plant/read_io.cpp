@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "plant/read_modbus.hpp"
+
 namespace vplc::plant {
 namespace {
 
@@ -89,7 +91,7 @@ class IoReader {
     std::size_t input_bytes = 0;
     std::size_t output_bytes = 0;
     for (const Value& coupler : couplers) {
-      read_coupler(coupler);
+      read_coupler(coupler, addresses);
       input_bytes += io_.couplers.back().inputs.size;
       output_bytes += io_.couplers.back().outputs.size;
     }
@@ -118,13 +120,13 @@ class IoReader {
     return coupler;
   }
 
-  void read_coupler(const Value& value) {
+  void read_coupler(const Value& value, AddressBook& addresses) {
     if (io_.couplers.size() == kMaxCouplersPerController) {
       value.refuse(fmt::format("a controller has at most {} couplers", kMaxCouplersPerController));
     }
     CouplerMap coupler = next_coupler();
     if (value.node().is_table()) {
-      read_in_full(value, coupler);
+      read_in_full(value, coupler, addresses);
     } else {
       read_sizes(value, coupler);
     }
@@ -156,15 +158,21 @@ class IoReader {
                                kMaxCouplerBytes));
   }
 
-  void read_in_full(const Value& value, CouplerMap& coupler) const {
-    const Table table = value.table({"name", "inputs", "outputs", "inputs_at", "outputs_at", "safe",
-                                     "substitute", "watchdog", "status_at", "latch", "stay_safe"});
+  void read_in_full(const Value& value, CouplerMap& coupler, AddressBook& addresses) {
+    const Table table =
+        value.table({"name", "inputs", "outputs", "inputs_at", "outputs_at", "safe", "substitute",
+                     "watchdog", "status_at", "latch", "stay_safe", "modbus"});
     if (const auto name = table.find("name")) coupler.name = name->name();
     if (const auto size = table.find("inputs")) {
       coupler.inputs.size = size->integer(0, kMaxCouplerBytes);
     }
     if (const auto size = table.find("outputs")) {
       coupler.outputs.size = size->integer(0, kMaxCouplerBytes);
+    }
+    if (const auto time = table.find("watchdog")) coupler.watchdog = read_watchdog(*time);
+    if (const auto device = table.find("modbus")) {
+      io_.devices.push_back(read_modbus(*device, coupler, addresses));
+      io_.devices.back().coupler = io_.couplers.size();
     }
     if (const auto at = table.find("inputs_at")) coupler.inputs.offset = read_offset(*at, "%IB");
     if (const auto at = table.find("outputs_at")) coupler.outputs.offset = read_offset(*at, "%QB");
@@ -175,7 +183,6 @@ class IoReader {
     if (const auto bytes = table.find("substitute")) {
       coupler.substitute = read_bytes(*bytes, coupler.inputs.size);
     }
-    if (const auto time = table.find("watchdog")) coupler.watchdog = read_watchdog(*time);
     if (const auto flag = table.find("stay_safe")) coupler.stay_safe = flag->boolean();
     for (const Value& element : table.list("latch")) {
       if (coupler.inputs.size == 0) element.refuse("a coupler with no inputs has none to latch");

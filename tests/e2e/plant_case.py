@@ -33,10 +33,40 @@ class PlantCase(unittest.TestCase):
     def setUp(self):
         self.folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.plant = self.folder / "plant.toml"
-        self.run_vplc("generate", self.folder, *self.size)
+        self.write_plant()
         description = tomllib.loads(self.plant.read_text())
         self.controllers = [controller["name"] for controller in description["controller"]]
         self.addCleanup(lambda: self.wait_for(lambda: not self.processes(), "all processes to end"))
+
+    def write_plant(self):
+        self.run_vplc("generate", self.folder, *self.size)
+
+    def write_small_plant(self, program, controller):
+        """Three hosts, and the controller `line`, whose further keys and tables are given."""
+        hosts = "".join(
+            f'[[host]]\nname = "host{i}"\naddress = "{own_network(self.folder)}{i}:4100"\n'
+            for i in (1, 2, 3)
+        )
+        line = '[[controller]]\nname = "line"\nprogram = "line.st"\n'
+        self.plant.write_text(hosts + line + controller)
+        (self.folder / "line.st").write_text(program)
+        self.run_vplc("check", self.plant)
+
+    def start_script(self, name, *words):
+        """Runs a device of this folder, with the Python that sees Debian's packages.
+
+        Returns its process, and a function that gives the lines of JSON that it has printed.
+        """
+        log = self.enterContext(tempfile.NamedTemporaryFile())
+        script = pathlib.Path(__file__).with_name(name)
+        process = subprocess.Popen(["/usr/bin/python3", "-u", script, *words], stdout=log)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+
+        def events():
+            return list(map(json.loads, pathlib.Path(log.name).read_text().split("\n")[:-1]))
+
+        return process, events
 
     def run_vplc(self, *words, statuses=(0,)):
         done = subprocess.run(

@@ -1,0 +1,49 @@
+# Real devices behind the field
+
+## The problem
+
+No coupler on the market votes on who owns it, so something beside the devices has to. The field already
+did that for simulated couplers, and was built so that any of its threads can stall without holding up another. A Modbus
+request blocks for as long as the device likes. The two had to meet without a lock, a stale input or a reordered output.
+
+## The hand-off
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Workers call libmodbus | One slow device stalls every segment of that worker |
+| Workers put outputs in a mailbox | Any worker may serve any rig, so two can publish in one order and reach the mailbox in the other. `apply` also runs for drafts that then lose their compare-and-swap |
+| The device's thread puts inputs in a sequence lock | If it is preempted in mid-store, the workers have nothing to read |
+| The device's thread is one more writer of the rig | It has its own draft, like a worker. Versions are already in one order, and nobody waits. A worker only rings an eventfd after it has published |
+
+The last has a further gain. The device's thread trips an expired watchdog itself, so real outputs go safe even if
+every worker is stalled. In return, a worker finds a reading stale by itself, so inputs turn invalid even while the device's thread
+is stuck in a request.
+
+A simulated rig pays a few tests of an empty mask. A loop over `Draft::receive` with two one-byte couplers took
+363 to 486 ns a frame before and 365 to 487 ns after, in five runs each on a very busy machine. The noise hides any difference.
+
+## An absent device is a coupler that is off
+
+It could have stayed a voter and cleared its valid bit. But hosts, `vplc status`, the checker and the simulator all knew what a
+silent coupler is, and none knew that. So it falls silent, and comes back with a new life. The price is that the program learns of
+it up to one more watchdog time later. A plain reboot would also have cleared `stay_safe`, and so restarted a machine
+when a cable was plugged back in. That is why `lose` and `regain` exist.
+
+## Timeouts are long
+
+A short timeout and a quick reconnect look right, and are how outputs get out of order: the old request can
+still be delivered after a new connection's. Staleness does not depend on the timeout, so a request gets a second, and
+closing resets the connection, which discards what is unsent.
+
+## The first hysteresis was none
+
+A device came back after three exchanges of at most half the watchdog time. But a reading has to last through its own
+exchange and the next, so half is also where a device drops out. With a period of 20 ms and 3 ms for each of five requests, it went safe
+and came back 5 times in 10 s. With a third of the watchdog time to come back, it went safe once and stayed so.
+
+## libmodbus
+
+Version 3.1.6 waits with `select`, which cannot take a descriptor above 1,023, and a field has a socket for each segment. Hence the limit
+of 128 devices and 128 segments for a field with devices, which is checked when the description is read.

@@ -1,0 +1,56 @@
+// A Modbus TCP device that stands behind a coupler, as the plant description gives it.
+#pragma once
+
+#include <optional>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace vplc {
+
+/// The first two can be written.
+enum class ModbusTable : std::uint8_t {
+  coils,
+  holding_registers,
+  discrete_inputs,
+  input_registers
+};
+
+/// What one request reads or writes.
+struct ModbusBlock {
+  ModbusTable table = ModbusTable::coils;
+  std::uint16_t first = 0;
+  std::uint16_t count = 0;
+
+  [[nodiscard]] bool holds_bits() const {
+    return table == ModbusTable::coils || table == ModbusTable::discrete_inputs;
+  }
+  /// What it takes of the coupler's inputs or outputs.
+  [[nodiscard]] std::uint32_t bytes() const { return holds_bits() ? (count + 7) / 8 : 2 * count; }
+};
+
+/// A value for one holding register.
+struct ModbusSetting {
+  std::uint16_t address = 0;
+  std::uint16_t value = 0;
+};
+
+struct ModbusDevice {
+  /// Among its controller's couplers.
+  std::uint32_t coupler = 0;
+  Address address;
+  std::uint8_t unit = 1;
+  /// The longest time from one exchange to the next.
+  Duration poll{};
+  /// One after another, they make up the coupler's inputs and its outputs.
+  std::vector<ModbusBlock> reads;
+  std::vector<ModbusBlock> writes;
+  /// Written first on each new connection.
+  std::vector<ModbusSetting> setup;
+  std::optional<std::uint16_t> watchdog_register;
+  /// Nothing: a count that changes each time.
+  std::optional<std::uint16_t> watchdog_value;
+};
+
+}  // namespace vplc

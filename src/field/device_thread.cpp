@@ -1,0 +1,91 @@
+#include "field/device_thread.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "os/clock.hpp"
+
+namespace vplc::field {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The inputs go stale by themselves, so a request can be given much longer. While it stays on one
+/// connection, no newer request can overtake it.
+constexpr Duration kShortestTimeout = 1s;
+constexpr Duration kReconnectAfter = 200ms;
+/// A reading must last until the next is in, so an exchange may take half of the watchdog time. To
+/// come back it must be quicker, or a device that is only just too slow would come and go.
+constexpr int kQuickExchangesPerWatchdog = 3;
+constexpr int kQuickExchangesToReturn = 3;
+
+}  // namespace
+
+DeviceThread::DeviceThread(Rigs& rigs, record::Sink* sink, std::size_t rig,
+                           const ModbusDevice& device)
+    : rig_(rig),
+      device_(device),
+      controller_(*rigs.spec(rig).controller),
+      coupler_(controller_.io.couplers[device.coupler]),
+      bell_(rigs.spec(rig).bells.at(device.coupler)),
+      draft_(rigs, sink) {}
+
+void DeviceThread::run(const std::stop_token& stop) {
+  const std::stop_callback wake(stop, [this] { bell_.ring(); });
+  while (!stop.stop_requested()) {
+    try {
+      modbus::Client client(device_, std::max(coupler_.watchdog, kShortestTimeout));
+      serve(client, stop);
+    } catch (const modbus::Failure& failure) {
+      tend(Reading{});
+      quick_exchanges_ = 0;
+      report(fmt::format("absent: {}", failure.what()));
+      const Instant retry = os::now() + kReconnectAfter;
+      while (os::now() < retry && !stop.stop_requested()) bell_.wait(retry);
+    }
+  }
+}
+
+void DeviceThread::serve(modbus::Client& client, const std::stop_token& stop) {
+  while (!stop.stop_requested()) bell_.wait(exchange(client));
+  client.write(coupler_.safe_outputs);
+}
+
+Instant DeviceThread::exchange(modbus::Client& client) {
+  const Instant began = os::now();
+  const Duty before = tend(std::nullopt);
+  Reading reading{.stale_at = began + coupler_.watchdog};
+  client.write(ByteView(before.outputs).first(coupler_.outputs.size));
+  // Outputs that took this long are out of date, and must not be kept alive.
+  if (os::now() < reading.stale_at) {
+    client.feed_watchdog();
+    client.read(ByteSpan(reading.inputs).first(coupler_.inputs.size));
+  }
+  const bool quick = os::now() - began <= coupler_.watchdog / kQuickExchangesPerWatchdog;
+  quick_exchanges_ = before.absent && quick ? quick_exchanges_ + 1 : 0;
+  reading.steady = quick_exchanges_ >= kQuickExchangesToReturn;
+  const Duty after = tend(reading);
+  if (!after.absent) {
+    report("in service");
+  } else if (!quick) {
+    report(fmt::format("absent: an exchange takes over a third of the coupler's watchdog of {}",
+                       format_duration(coupler_.watchdog)));
+  } else if (reported_ == "in service") {
+    report("absent: the field was late in asking it");
+  }
+  if (after.outputs != before.outputs) return began;
+  return std::min(began + device_.poll, after.watchdog_due);
+}
+
+Duty DeviceThread::tend(const std::optional<Reading>& reading) {
+  return draft_.tend(rig_, device_.coupler, reading, os::now());
+}
+
+void DeviceThread::report(const std::string& state) {
+  if (std::exchange(reported_, state) == state) return;
+  fmt::print(stderr, "{}/{} at {} is {}\n", controller_.name, coupler_.name,
+             format_address(device_.address), state);
+}
+
+}  // namespace vplc::field

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <stop_token>
+
+#include "field/rig.hpp"
+#include "modbus/client.hpp"
+
+namespace vplc::field {
+
+/// Keeps one Modbus device in step with its coupler. Only this thread ever waits for the device.
+class DeviceThread {
+ public:
+  /// `sink` may be null. Make it before any thread uses a draft.
+  DeviceThread(Rigs& rigs, record::Sink* sink, std::size_t rig, const ModbusDevice& device);
+
+  /// Ends by writing the safe values.
+  void run(const std::stop_token& stop);
+
+ private:
+  /// Until it is asked to stop. Throws modbus::Failure.
+  void serve(modbus::Client& client, const std::stop_token& stop);
+  /// Writes the outputs, feeds the watchdog and reads the inputs. Returns when to do so again.
+  Instant exchange(modbus::Client& client);
+  Duty tend(const std::optional<Reading>& reading);
+  /// Says nothing that it has just said.
+  void report(const std::string& state);
+
+  std::size_t rig_;
+  const ModbusDevice& device_;
+  const plant::Controller& controller_;
+  const CouplerMap& coupler_;
+  const os::Wakeup& bell_;
+  Draft draft_;
+  /// Exchanges in a row that were quick enough, since the device became absent.
+  int quick_exchanges_ = 0;
+  std::string reported_;
+};
+
+}  // namespace vplc::field
