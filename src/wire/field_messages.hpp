@@ -1,4 +1,5 @@
 // What a copy and a segment of couplers say to each other. docs/protocol.md has the rules.
+// Other makers' devices rely on docs/wire.md, which must change with this file.
 #pragma once
 
 #include "wire/message.hpp"

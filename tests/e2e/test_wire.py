@@ -1,0 +1,85 @@
+"""Real hosts drive a coupler that was written from docs/wire.md."""
+
+import signal
+
+from plant_case import PlantCase, own_network
+
+PROGRAM = """
+PROGRAM Line
+VAR
+    Count AT %QD0 : UDINT;  Tail AT %QB5 : BYTE := 16#A5;
+    Echo AT %ID0 : UDINT;   Status AT %IB8 : USINT;  Tripped AT %IX8.2 : BOOL;
+    SawTrip : BOOL;
+END_VAR
+    Count := Count + 1;
+    SawTrip := SawTrip OR Tripped;
+END_PROGRAM
+"""
+
+
+class WireTest(PlantCase):
+    def write_plant(self):
+        self.ip = own_network(self.folder) + "9"
+        self.write_small_plant(
+            PROGRAM,
+            'period = "50ms"\nwatchdog = "500ms"\nstatus_at = "%IB8"\n'
+            f'segment = {{ address = "{self.ip}:4200", couplers = ["4/4", "2/2"] }}\n',
+        )
+
+    def boot_coupler(self):
+        _, key = (self.folder / "keys" / "field-field.key").read_text().split()
+        words = (self.ip, "4200", key, "50", "500", "4", "2")
+        self.coupler, self.events = self.start_script("python_coupler.py", *words)
+
+    def applied(self, coupler=0):
+        return [each for each in self.events() if each["coupler"] == coupler and not each["safe"]]
+
+    def wait_until_driven(self):
+        before = len(self.applied())
+        self.wait_for(lambda: len(self.applied()) > before + 5, "more outputs")
+
+    def wait_until_safe(self):
+        self.wait_for(lambda: self.events()[-1]["safe"], "safe outputs")
+
+    def setUp(self):
+        super().setUp()
+        self.boot_coupler()
+        self.hosts = {f"host{i}": self.start("host", self.plant, f"host{i}") for i in (1, 2, 3)}
+        self.wait_for_state("protected")
+        self.wait_until_driven()
+
+    def test_it_elects_the_standby_and_trips_with_no_host_left(self):
+        self.assertEqual(self.applied(1)[-1]["outputs"], "00a5")
+        self.wait_for(lambda: self.read("line", "Echo") > 0, "its inputs")
+        before = self.status()["controllers"]["line"]
+        self.hosts[before["primary"]].kill()
+        self.wait_until_driven()
+        self.wait_for_state("protected")
+        self.assertGreater(self.applied()[-1]["epoch"], before["epoch"])
+        for host in self.hosts.values():
+            host.kill()
+        self.wait_until_safe()
+        cycles = [each["cycle"] for each in self.applied()]
+        self.assertEqual(cycles, sorted(set(cycles)))
+        for each in self.applied():
+            self.assertEqual(each["outputs"], each["cycle"].to_bytes(4, "little").hex())
+
+    def test_it_halts_reports_a_trip_and_is_admitted_after_a_reboot(self):
+        self.run_vplc("stop", self.plant, "line")
+        self.wait_until_safe()
+        self.run_vplc("start", self.plant, "line")
+        self.wait_until_driven()
+
+        for host in self.hosts.values():
+            host.send_signal(signal.SIGSTOP)
+        self.wait_until_safe()
+        for host in self.hosts.values():
+            host.send_signal(signal.SIGCONT)
+        self.wait_until_driven()
+        self.assertEqual(self.run_vplc("read", self.plant, "line", "SawTrip").stdout, "TRUE\n")
+        self.wait_for(lambda: self.read("line", "Status") == 1, "the trip to be acknowledged")
+
+        self.coupler.kill()
+        self.coupler.wait()
+        self.boot_coupler()
+        self.wait_until_driven()
