@@ -172,6 +172,8 @@ Machine::Machine(const Surroundings& surroundings, std::uint32_t controller, std
       powered_(bit(coupler_count()) - 1),
       sink_(surroundings.auditor.checker(), {record::Role::field, described_.field, 1}) {
   for (const CouplerMap& map : described_.io.couplers) {
+    // A program need not declare every output that is wired.
+    outputs_.resize(std::max<std::size_t>(outputs_.size(), map.outputs.end()));
     std::ranges::copy(map.safe_outputs, outputs_.begin() + map.outputs.offset);
   }
   for (std::size_t i = 0; i < described_.io.segments.size(); ++i) {
