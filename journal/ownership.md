@@ -18,8 +18,21 @@ broke the simpler rule.
 | Couplers and two hosts, always | Survives the loss of a cabinet and a host in the same instant. Every rescue and seal would then need the hosts too |
 | Couplers, and one witness only while none answers | Chosen. A witness is a coupler with no I/O, so it runs the same code and adds no rule |
 
-The price: losing a majority of the couplers and a host within about 20 ms, or three periods, leaves the
-controller `lost` until an operator resumes it.
+The price: losing half of the couplers, and a host before the roster has changed, leaves the controller `lost`
+until an operator resumes it. We took that window for three periods. The audit killed a 100 ms primary after
+switching off one of two couplers, and lost it at 0.56 s.
+
+| Way to shrink it | Why not, or why |
+|---|---|
+| Drop a silent coupler sooner | One that was only late would lose its outputs, and trip |
+| A segment says that its last coupler is off | One that is partly off already does. One with no power cannot |
+| Break an even split by one coupler's extra weight | Helps only if the other half goes off |
+| Add a standing witness to an even roster | Helps only if exactly half go off, and every rescue then needs that host |
+| Silent voters abstain after one scan | Chosen. They keep their outputs, so a wrong guess costs nothing. A rescue must still ask them, which the model confirms |
+
+The same experiment now loses the controller with a kill 0.15 s later, and not 0.22 s later: one scan to miss
+the answer, and one to tell the standby. No rule can close it with one coupler and three hosts. The survivor
+would have to win with either the coupler or the third host alone, and then both copies could win at once.
 
 ## Rebooted couplers
 

@@ -46,12 +46,18 @@ Counts are failing histories when the bug was first seen.
 | After a 64 KB record to a deaf primary, the standby stepped in too late | 1 of about 120,000 | It waits a fifth of a period |
 | With 35 to 40 segments a winner spent a round repeating a scan that all had, and was fenced before the new one | 3 of 450,000 | Skip those segments, and let the loser's waits grow with their number |
 | A copy that was far behind kept a late answer, caught up, and scanned with it after a handover | 1 storm of about 30,000 | A sample ages by cycles as well as by time |
+| Repeats were rationed against overload. A standby cut from the field needs one for every frame, so the ration ran out and the couplers tripped | 48 of 60,000 single faults, and none of the first 4,000. 1% loss did not show it | Refund a repeat whose original never came. Routine probes leave the reserve alone |
+| A returning heir's promise landed between the owner's commit and its frames, and with 33 segments the next claim ended too late | 1 of 850,000, and 283 of 450 in an aimed sweep | Three rules. Claiming at once on the heir's acknowledgement left 125 of 450. Letting the heir finish after a repeated request too left 43 of 150. Not waiting once a voter has applied the scan left 0 of 150 |
+| After a 64 KB record, an owner cut from the field had no time left to hand over | 1 of about 900,000 | It asks the standby after one repeat, if the next scan is near |
+| An isolated owner took its own witness's answer for a sign that it was not deaf | 1 of 20,000, brought by earlier probes of witnesses | Only a segment's answer counts |
 
 ## What it did not find
 
 The three bugs that could split or lose a history came from the Spin model: a roster change with two
 standbys, a dismissal confirmed to the wrong copy, and a late whole image. Planted again, the second was caught at
 storm 5,159, and the first survived 20,000 storms. The third was not planted.
+It also missed a stopping host that ended a healthy run after a stall of the whole plant, which the audit found: a new
+owner had not yet asked anybody, and read that as nobody willing. No family mixes a clean stop of one host with a stall.
 Random search is strong on timing and on getting
 stuck, and weak on five-step coincidences.
 
@@ -66,19 +72,20 @@ stuck, and weak on five-step coincidences.
 
 ## Left open
 
-A returning heir's promise can land between the owner's commit and its frames. The owner then waits for a rival
-that has already given up, and with 33 segments its next claim ends too late. Claiming at once on the rival's
-acknowledgement cut the trips of an aimed sweep from 283 of 450 to 125, and is not in the code. Not waiting when
-some segment has applied the scan is untried.
+At 1 Gbit/s the reference load's start is rough: 74 unprovoked takeovers in one traced run, all in its first
+150 ms, with no deadline missed. Every first scan writes 64 KB. A fast lane may use 70% of its own link, and in the
+case that we followed two of them met at one standby's. Two cheap cures failed:
 
-At 1 Gbit/s the reference load's start is rough, because all 600 first scans write 64 KB while standbys are
-being filled. One trace showed 33 unprovoked takeovers, all in the first 125 ms. The last run had 78, which we did
-not trace. Staggering the first scans should help, and was not tried.
+| Tried | Result |
+|---|---|
+| A first scan waits until its lane's fills have paused | 353 takeovers. A standby that is already paired takes the wait for a death |
+| Both copies wait 16 times as long for a first record | 58 takeovers, of controllers that were already running, and inputs 2.67 periods old |
+
+The receiver would have to pace its senders. Re-protection takes 105 ms there by design: fills get 4% of the link
+on a slower lane, which is 13 ms for 64 KB, and a dead host leaves several to send.
 
 Late answers from before a reboot took three fixes, because nothing orders a segment's two clocks. An answer
 that echoed the asker's own clock would settle it for good.
-
-The rule for a dismissal among three copies is in the simulator only, and not in the Spin model.
 
 ## The long run
 
