@@ -47,7 +47,7 @@ Counts are failing histories when the bug was first seen.
 | With 35 to 40 segments a winner spent a round repeating a scan that all had, and was fenced before the new one | 3 of 450,000 | Skip those segments, and let the loser's waits grow with their number |
 | A copy that was far behind kept a late answer, caught up, and scanned with it after a handover | 1 storm of about 30,000 | A sample ages by cycles as well as by time |
 | Repeats were rationed against overload. A standby cut from the field needs one for every frame, so the ration ran out and the couplers tripped | 48 of 60,000 single faults, and none of the first 4,000. 1% loss did not show it | Refund a repeat whose original never came. Routine probes leave the reserve alone |
-| A returning heir's promise landed between the owner's commit and its frames, and with 33 segments the next claim ended too late | 1 of 850,000, and 283 of 450 in an aimed sweep | Three rules. Claiming at once on the heir's acknowledgement left 125 of 450. Letting the heir finish after a repeated request too left 43 of 150. Not waiting once a voter has applied the scan left 0 of 150 |
+| A returning heir's promise landed between the owner's commit and its frames, and with 33 segments the next claim ended too late | 1 of 850,000, and 283 of 450 in an aimed sweep | Three rules. Claiming at once on the heir's acknowledgement left 125 of 450. Letting the heir finish after a repeated request too left 43 of 150. Not waiting once a voter has applied the scan left 0 of 450, also with 40 segments |
 | After a 64 KB record, an owner cut from the field had no time left to hand over | 1 of about 900,000 | It asks the standby after one repeat, if the next scan is near |
 | An isolated owner took its own witness's answer for a sign that it was not deaf | 1 of 20,000, brought by earlier probes of witnesses | Only a segment's answer counts |
 
@@ -74,14 +74,15 @@ stuck, and weak on five-step coincidences.
 
 At 1 Gbit/s the reference load's start is rough: 74 unprovoked takeovers in one traced run, all in its first
 150 ms, with no deadline missed. Every first scan writes 64 KB. A fast lane may use 70% of its own link, and in the
-case that we followed two of them met at one standby's. Two cheap cures failed:
+case that we followed two of them met at one standby's. A whole 8 s run had 78, and has had 29 since
+copies wait longer after a needless takeover. Two cheap cures failed:
 
 | Tried | Result |
 |---|---|
 | A first scan waits until its lane's fills have paused | 353 takeovers. A standby that is already paired takes the wait for a death |
 | Both copies wait 16 times as long for a first record | 58 takeovers, of controllers that were already running, and inputs 2.67 periods old |
 
-The receiver would have to pace its senders. Re-protection takes 105 ms there by design: fills get 4% of the link
+The receiver would have to pace its senders. Re-protection takes over 100 ms there by design: fills get 4% of the link
 on a slower lane, which is 13 ms for 64 KB, and a dead host leaves several to send.
 
 Late answers from before a reboot took three fixes, because nothing orders a segment's two clocks. An answer
@@ -89,6 +90,8 @@ that echoed the asker's own clock would settle it for good.
 
 ## The long run
 
-Every long run found something, so it was started several times. The first 500,000 `single` seeds
-in the manual ran before the last fix in the table, and all the rest after it. The mix leans to `single`
-because a storm costs about six times as much.
+Every long run of the first million found something, so it was started several times, and it ended with one
+failure. The manual's million used fresh seeds after the last fix in the table, and found nothing. Two small changes
+landed while it ran: half of its storms predate the longer wait after a needless takeover, and about half of all
+its histories predate a quicker end to a run with a long period. Online change came after all of them. The mix leans to `single` because a storm costs several
+times as much.
