@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "cli/command.hpp"
 #include "deploy/installer.hpp"
+#include "drill/cpu_note.hpp"
 #include "host/event_log.hpp"
 #include "host/threads.hpp"
 #include "os/stop_signals.hpp"
@@ -46,14 +47,14 @@ int run() {
   if (polled_classes > plant::kPeriodClasses) {
     throw InputError(fmt::format("--poll must be from 0 to {}", plant::kPeriodClasses));
   }
-  const host::Options options{
-      .record_folder = record_folder,
-      .cpus = cpu_list.empty() ? os::CpuList{} : os::parse_cpu_list(cpu_list),
-      .polled_classes = polled_classes,
-      .fault_board = fault_board};
+  host::Options options{.record_folder = record_folder,
+                        .cpus = cpu_list.empty() ? os::CpuList{} : os::parse_cpu_list(cpu_list),
+                        .polled_classes = polled_classes,
+                        .fault_board = fault_board};
   plant::Plant plant = plant::load_outline(plant_file, host_name);
   const std::uint32_t index = plant.host_index(host_name);
   if (!data_folder.empty()) plant.hosts[index].data_folder = data_folder;
+  drill::follow_note(plant, index, options);
 
   const os::Descriptor stop = os::catch_stop_signals();
   // A closed log or a file size limit must not end the process.

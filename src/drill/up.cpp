@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "drill/cpu_note.hpp"
 #include "drill/scratch.hpp"
 #include "drill/supervisor.hpp"
 #include "drill/watcher.hpp"
@@ -57,7 +58,7 @@ bool up(const plant::Plant& plant, verify::MonitorOptions recording, bool demo,
   const Instant launched = os::now();
   const bool records = recording.keep != verify::Keep::nothing;
   prepare(plant);
-  Launch launch{plan_cpus(plant, os::allowed_cpus(), records), plant.file.parent_path() / "logs"};
+  Launch launch{plan_cpus(plant, os::allowed_cpus(), records), log_folder_of(plant)};
   launch.demo = demo;
   std::optional<Scratch> rings;
   std::optional<verify::Monitor> monitor;
@@ -71,6 +72,7 @@ bool up(const plant::Plant& plant, verify::MonitorOptions recording, bool demo,
   }
   say(fmt::format("Starting {} hosts, with their logs in {}", plant.hosts.size(),
                   launch.log_folder.string()));
+  const os::Descriptor note = leave_note(plant, launch.cpus);
   Supervisor supervisor(plant, launch, stop);
   say(fmt::format("The web page is at {}", page_address(plant, demo)));
   follow_start(plant, supervisor, launched);

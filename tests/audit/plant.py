@@ -104,7 +104,6 @@ class Plant(contextlib.AbstractContextManager):
         self.children = []
         self.pids = {}
         self.handles = {}  # Process descriptors, which never name a stranger as a reused id can.
-        self.pinning = {}
 
     def __exit__(self, *error):
         for child in self.children:
@@ -148,8 +147,6 @@ class Plant(contextlib.AbstractContextManager):
             words = pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")
             if words[1] == "host":
                 self.adopt(words[3], pid)
-                at = words.index("--cpus") if "--cpus" in words else len(words)
-                self.pinning[words[3]] = words[at:at + 2]
 
     def down(self):
         self.end(list(self.handles), signal.SIGTERM)
@@ -175,7 +172,7 @@ class Plant(contextlib.AbstractContextManager):
 
     def start(self, hosts):
         for host in hosts:
-            self.adopt(host, self.spawn(host, "host", host, *self.pinning[host]).pid)
+            self.adopt(host, self.spawn(host, "host", host).pid)
 
     def limit_files(self, hosts, size):
         for host in hosts:

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "drill/campaign.hpp"
+#include "drill/cpu_note.hpp"
 #include "drill/scratch.hpp"
 #include "host/threads.hpp"
 #include "plant/generate.hpp"
@@ -89,6 +90,23 @@ TEST(CpuPlan, NothingIsPinnedOnTwoCpus) {
   const CpuPlan plan = plan_cpus(small(), first_cpus(2), true);
   EXPECT_EQ(plan.hosts, std::vector<os::CpuList>(6));
   EXPECT_EQ(plan.fields, std::vector<os::CpuList>(1));
+}
+
+TEST(CpuNote, GivesAHostItsCpusOnlyWhileThePlantIsUp) {
+  const Scratch folder(std::filesystem::temp_directory_path());
+  plant::Plant plant = small();
+  plant.file = folder.path() / "plant.toml";
+  const auto followed = [&](host::Options options) {
+    follow_note(plant, 2, options);
+    return std::pair(options.cpus, options.polled_classes);
+  };
+  const CpuPlan plan = plan_cpus(plant, first_cpus(16), true);
+  {
+    const os::Descriptor note = leave_note(plant, plan);
+    EXPECT_EQ(followed({}), std::pair(plan.hosts[2], 1U));
+    EXPECT_EQ(followed({.cpus = {1}}), std::pair(os::CpuList{1}, 0U));
+  }
+  EXPECT_EQ(followed({}), std::pair(os::CpuList{}, 0U));
 }
 
 TEST(Supervisor, RefusesAnAddressThatIsNotLoopback) {
