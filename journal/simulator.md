@@ -50,6 +50,7 @@ Counts are failing histories when the bug was first seen.
 | A returning heir's promise landed between the owner's commit and its frames, and with 33 segments the next claim ended too late | 1 of 850,000, and 283 of 450 in an aimed sweep | Three rules. Claiming at once on the heir's acknowledgement left 125 of 450. Letting the heir finish after a repeated request too left 43 of 150. Not waiting once a voter has applied the scan left 0 of 450, also with 40 segments |
 | After a 64 KB record, an owner cut from the field had no time left to hand over | 1 of about 900,000 | It asks the standby after one repeat, if the next scan is near |
 | An isolated owner took its own witness's answer for a sign that it was not deaf | 1 of 20,000, brought by earlier probes of witnesses | Only a segment's answer counts |
+| A claimant that woke from a long freeze was shown as `lost` for the 10 ms that it needed to win | 1 of about 90,000 storms, after the long run | Winning the promises counts as a sign of life |
 
 ## What it did not find
 
@@ -91,7 +92,7 @@ that echoed the asker's own clock would settle it for good.
 ## The long run
 
 Every long run of the first million found something, so it was started several times, and it ended with one
-failure. The manual's million used fresh seeds after the last fix in the table, and found nothing. Two small changes
+failure. The manual's million used fresh seeds after all but the last fix in the table, and found nothing. Two small changes
 landed while it ran: half of its storms predate the longer wait after a needless takeover, and about half of all
 its histories predate a quicker end to a run with a long period. Online change came after all of them. The mix leans to `single` because a storm costs several
 times as much.

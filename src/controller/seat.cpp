@@ -244,7 +244,8 @@ void Seat::on_saved(const Checkpoint& checkpoint) {
 bool Seat::live() const {
   const Instant long_ago = context_.now() - context_.timing.abandonment;
   if (const auto* follower = std::get_if<Follower>(&role_)) return follower->heard_at() > long_ago;
-  if (const auto* claimant = std::get_if<Claimant>(&role_)) return claimant->began() > long_ago;
+  if (const auto* claimant = std::get_if<Claimant>(&role_))
+    return claimant->progressed_at() > long_ago;
   return std::holds_alternative<Owner>(role_);
 }
 

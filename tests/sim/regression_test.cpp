@@ -160,6 +160,17 @@ TEST(Regression, ACouplerThatStaysOffDoesNotUseUpTheRepeats) {
   EXPECT_EQ(plant.machine().trips(), 0U);
 }
 
+TEST(Regression, AClaimantThatWakesToItsPromisesIsNotShownAsLost) {
+  Scenario plant({.hosts = 2, .couplers = 1, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(0).crash();
+  run_until_sent(plant, carrying(Kind::claim));
+  plant.host(1).freeze(1s);
+  plant.world.cut(carrying(Kind::claim), 1s + 5ms);
+  plant.world.run_for(1s + 1ms);
+  EXPECT_EQ(plant.host(1).status(0).role, Role::claimant);
+}
+
 TEST(Regression, ALaggingHostDoesNotGetItsControllerBack) {
   Scenario plant({.period = 10ms, .clients = 0});
   plant.world.network().impair({.affects = plant.world.around(bit(1)), .most_delay = 5ms});

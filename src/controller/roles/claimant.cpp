@@ -26,6 +26,7 @@ void Claimant::start_round(Step step) {
     epoch_ = copy_.highest = wire::epoch_above(copy_.highest, context.spec.seat);
   } else {
     copy_.base = epoch_;
+    progressed_at_ = context.now();
   }
   context.note(step == Step::promise ? Milestone::claimed : Milestone::promised, epoch_,
                copy_.held.cycle);

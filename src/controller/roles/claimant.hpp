@@ -21,7 +21,8 @@ class Claimant {
   Turn poll(Instant drained);
 
   [[nodiscard]] Instant deadline() const { return std::min(retry_at_, rebid_at_); }
-  [[nodiscard]] Instant began() const { return began_; }
+  /// When it began, or last won the promises.
+  [[nodiscard]] Instant progressed_at() const { return progressed_at_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// It has just asked the voters to fence that owner, and it may yet win. Yielding now would leave
   /// the owner to find the fence and claim again.
@@ -46,6 +47,7 @@ class Claimant {
 
   Copy& copy_;
   Instant began_;
+  Instant progressed_at_ = began_;
   Epoch epoch_{};
   wire::Step step_ = wire::Step::promise;
   std::uint32_t ticket_ = 0;
