@@ -27,7 +27,7 @@ entry. A refused force is not remembered by its id, so a repeat is not confirmed
 
 It drops all forces. The person who set one is no longer watching when a plant is powered up days later,
 and the program may have changed, which moves the places. A stop and start of one controller keeps them,
-because that is part of the same session of work.
+because that is part of the same piece of work.
 
 ## What the checker sees
 
