@@ -22,6 +22,7 @@ def check(history):
         *check_owners(history),
         *check_reference(sights),
         *check_succession(history, sights),
+        *check_editions(history, sights),
         *check_writes(history, sights),
         *check_reads(history, sights),
         *check_windows(history),
@@ -83,12 +84,13 @@ def check_owners(history):
 
 
 def check_reference(sights):
-    ledgers = [sight for sight in sights if sight.shown]
-    walks = ledger.walks(max((sight.count for sight in ledgers), default=0))
-    for sight in ledgers:
+    reference = ledger.Reference()
+    for sight in (sight for sight in sights if sight.shown):
         shown = sight.shown
-        if shown.walk != walks[shown.scans]:
-            yield Finding("wrong_output", f"{sight} should have walk={walks[shown.scans]}")
+        if shown.walk != (walk := reference.walk(shown)):
+            yield Finding("wrong_output", f"{sight} should have walk={walk}")
+        if shown.age != ledger.FIRST_AGE + shown.scans - shown.changed_at + 1:
+            yield Finding("wrong_change", f"{sight} did not start its new variable afresh")
         if shown.digest != ledger.digest(shown.recipe):
             yield Finding("torn_write", f"{sight} has no whole recipe")
         expected = (ledger.folded(shown.taken0), ledger.folded(shown.taken1))
@@ -96,15 +98,13 @@ def check_reference(sights):
             yield Finding("not_once", f"{sight} did not take each write once and in order")
 
 
+def between(history, kind, before, after):
+    windows = history.during(kind)
+    return any(before.earliest <= each.end and each.start <= after.latest for each in windows)
+
+
 def check_succession(history, sights):
     """Each scan that anybody saw must follow from the one before, unless an operator resumed."""
-
-    def between(*kinds):
-        return any(
-            window.kind in kinds and before.earliest <= window.end and window.start <= after.latest
-            for window in history.windows
-        )
-
     for before, after in itertools.pairwise(sights):
         pair = f"{before} and then {after}"
         if before.cycle == after.cycle:
@@ -113,7 +113,7 @@ def check_succession(history, sights):
             ):
                 yield Finding("split_history", pair)
             continue
-        if between(record.RESUME):
+        if between(history, record.RESUME, before, after):
             continue
         if after.count < before.count:
             yield Finding("lost_count", pair)
@@ -123,11 +123,37 @@ def check_succession(history, sights):
             scans, cycles = after.count - before.count, after.cycle - before.cycle
             if scans > cycles:
                 yield Finding("repeated_scan", pair)
-            elif not between(record.RESTART):
+            elif not between(history, record.RESTART, before, after):
                 if scans == 0:
                     yield Finding("lost_count", pair)
                 elif after.shown.since_start - before.shown.since_start != scans:
                     yield Finding("cold_takeover", pair)
+
+
+def check_editions(history, sights):
+    """A program changes once for each deploy, at one scan, and before the command succeeds."""
+    if not history.controller.is_ledger:
+        return
+    editions = [0, *(deploy.edition for deploy in history.deploys)]
+    starts = [deploy.start for deploy in history.deploys]
+    ends = [deploy.end for deploy in history.deploys]
+    for read in history.reads:
+        allowed = editions[bisect.bisect(ends, read.sent):bisect.bisect(starts, read.answered) + 1]
+        if ledger.Shown(*read.values).edition not in allowed:
+            yield Finding("wrong_program", f"{read} should be of an edition in {allowed}")
+    revision = 0
+    for before, after in itertools.pairwise(sights):
+        old, new, pair = before.shown, after.shown, f"{before} and then {after}"
+        if new.edition != old.edition:
+            begun = editions[:bisect.bisect(starts, after.latest) + 1]
+            if new.edition in begun[revision + 1:]:
+                revision = begun.index(new.edition, revision + 1)
+            else:
+                yield Finding("wrong_program", f"no deploy explains {pair}")
+        if not between(history, record.RESUME, before, after):
+            changed = old.scans < new.changed_at <= new.scans
+            if not (changed if new.edition != old.edition else new.changed_at == old.changed_at):
+                yield Finding("wrong_change", pair)
 
 
 def check_writes(history, sights):

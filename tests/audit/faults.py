@@ -20,6 +20,7 @@ SEVERE = ("both", "power_loss", "clean_restart", "alone", "all_disks_full", "reb
           "flurry", "blackout")
 SINGLE_NETWORK = ("isolate", "one_way", "split")
 SEVERE_NETWORK = ("lossy", "shatter")
+MAY_LOSE = ("both", "power_loss", "flurry", "alone", "shatter", "blackout", "deploy_both")
 
 # Damage there would make another format, which a host refuses to start from.
 PREAMBLE_BYTES = 16
@@ -39,15 +40,18 @@ class Faults:
 
     def inject(self, kind):
         start = time.monotonic_ns()
-        self.controller = self.random.choice(list(self.histories))
-        self.copies = self.settle()[self.controller]
-        self.host = self.random.choice([self.copies["primary"]] * 2 + [self.copies["standby"]])
+        self.aim(self.histories)
         self.old_disks.setdefault(self.host, self.plant.disk(self.host).read_bytes())
         print(f"{start} {kind}: {self.host}, {self.controller}", flush=True)
         getattr(self, kind)()
         self.settle(kind)
         self.log.append(record.Window(kind, start, time.monotonic_ns()))
         self.linger()
+
+    def aim(self, controllers):
+        self.controller = self.random.choice(list(controllers))
+        self.copies = self.settle()[self.controller]
+        self.host = self.random.choice([self.copies["primary"]] * 2 + [self.copies["standby"]])
 
     def linger(self):
         time.sleep(self.random.uniform(0.3, 1.2))
@@ -112,7 +116,7 @@ class Faults:
             self.histories[name].resumes.append(record.Resume(sent, max(map(int, cycles))))
         print(f"  {name}: {(done.stdout + done.stderr).strip()}", flush=True)
         # A stalled partner, or a stop that takes over 3 s, loses a controller on a slow machine.
-        if after not in ("both", "power_loss", "flurry", "alone", "shatter", "blackout"):
+        if after not in MAY_LOSE:
             self.findings.append(Finding("needed_resume", f"{name} after {after}", late=True))
 
     @contextlib.contextmanager

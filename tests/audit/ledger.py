@@ -2,19 +2,30 @@
 
 import collections
 import functools
+import pathlib
 import struct
 
 MODULUS = 1000003
 RECIPE_LENGTH = 16000
 TABLE_LENGTH = 251
+FIRST_AGE = 1000
+OUTPUTS = struct.Struct("<12i")
 
 Shown = collections.namedtuple(
-    "Shown", "scans since_start walk taken0 folded0 taken1 folded1 recipe digest"
+    "Shown",
+    "scans since_start walk taken0 folded0 taken1 folded1 recipe digest edition changed_at age",
 )
 
 
+def source(edition):
+    """Each edition has another formula and layout, and replaces one retained variable."""
+    text = pathlib.Path(__file__).with_name("ledger.st").read_text()
+    text = text.replace("Edition : DINT := 0;", f"Edition : DINT := {edition};")
+    return text.replace("Age0", f"Age{edition}")
+
+
 def from_outputs(outputs):
-    return Shown(*struct.unpack("<9i", bytes.fromhex(outputs)))
+    return Shown(*OUTPUTS.unpack(bytes.fromhex(outputs)))
 
 
 def recipe(number):
@@ -37,10 +48,23 @@ def folded(taken):
     return fold(range(1, taken + 1))
 
 
-def walks(scans):
-    """Walk after each number of scans, from none."""
-    table, values = [0] * TABLE_LENGTH, [0]
-    for scan in range(1, scans + 1):
-        values.append((values[-1] * 31 + scan % 1000 + table[scan * 7 % TABLE_LENGTH]) % MODULUS)
-        table[scan % TABLE_LENGTH] = values[-1]
-    return values
+class Reference:
+    """Walk after each number of scans, under the editions that the program says it has run."""
+
+    def __init__(self):
+        self.changes = [(1, 0)]  # The first scan of an edition, and that edition.
+        self.walks = [0]
+
+    def walk(self, shown):
+        change = (shown.changed_at, shown.edition)
+        if change != self.changes[-1]:
+            # A resume can go back before a change, which is then made again at another scan.
+            self.changes = [each for each in self.changes if each[0] < shown.changed_at] + [change]
+            del self.walks[max(1, shown.changed_at):]
+        for scan in range(len(self.walks), shown.scans + 1):
+            edition = next(edition for first, edition in reversed(self.changes) if first <= scan)
+            # The table's entry is from the latest earlier scan with that remainder.
+            stored = scan - 1 - (scan - 1 - scan * 7) % TABLE_LENGTH
+            total = self.walks[-1] * (31 + edition) + scan % 1000 + self.walks[max(0, stored)]
+            self.walks.append(total % MODULUS)
+        return self.walks[shown.scans]

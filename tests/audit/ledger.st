@@ -1,13 +1,21 @@
-(* Every output follows from the number of scans and of writes. ledger.py recomputes them. *)
+(* Every output follows from the number of scans and of writes, and from when each edition began.
+   ledger.py recomputes them, and makes the later editions. *)
 PROGRAM Ledger
+VAR CONSTANT
+    Edition : DINT := 0;
+END_VAR
 VAR
-    Shown AT %QB0 : ARRAY[0..8] OF DINT;
-    Copy AT %QB36 : ARRAY[0..8] OF DINT;    (* For a coupler in another segment. *)
+    Shown AT %QB0 : ARRAY[0..11] OF DINT;
+    Copy AT %QB48 : ARRAY[0..11] OF DINT;    (* For a coupler in another segment. *)
     SinceStart : DINT;
     Digest : DINT;
     I : DINT;
 END_VAR
 VAR RETAIN
+    Padding : ARRAY[0..Edition MOD 7] OF DINT;    (* Moves the others at a deploy. *)
+    Age0 : DINT := 1000;                          (* Each edition has its own. *)
+    LastEdition : DINT;
+    ChangedAt : DINT := 1;
     Scans : DINT;
     Walk : DINT;
     Table : ARRAY[0..250] OF DINT;
@@ -18,9 +26,15 @@ VAR RETAIN
 END_VAR
     Scans := Scans + 1;
     SinceStart := SinceStart + 1;
+    Age0 := Age0 + 1;
+    IF LastEdition <> Edition THEN
+        LastEdition := Edition;
+        ChangedAt := Scans;
+    END_IF;
 
     (* A change that misses the standby stays in the table, and spoils every later Walk. *)
-    Walk := (Walk * 31 + Scans MOD 1000 + Table[(Scans MOD 251) * 7 MOD 251]) MOD 1000003;
+    Walk := Walk * (31 + Edition) + Scans MOD 1000 + Table[(Scans MOD 251) * 7 MOD 251];
+    Walk := Walk MOD 1000003;
     Table[Scans MOD 251] := Walk;
 
     (* Taking the mail empties it, so a write that enters twice is counted twice. *)
@@ -46,5 +60,8 @@ END_VAR
     Shown[6] := Folded[1];
     Shown[7] := Recipe[0];
     Shown[8] := Digest;
+    Shown[9] := Edition;
+    Shown[10] := ChangedAt;
+    Shown[11] := Age0;
     Copy := Shown;
 END_PROGRAM

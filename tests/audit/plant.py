@@ -9,12 +9,12 @@ import random
 import re
 import resource
 import select
-import shutil
 import signal
 import subprocess
 import time
 import tomllib
 
+import ledger
 import record
 
 HERE = pathlib.Path(__file__).parent
@@ -37,10 +37,10 @@ program = "ledger.st"
 on_standby_loss = "{on_standby_loss}"
 [[controller.segment]]
 address = "{network}.250:{port}"
-couplers = [{{ name = "left", inputs = 4, outputs = 36, safe = [0xde, 0xad] }}]
+couplers = [{{ name = "left", inputs = 4, outputs = 48, safe = [0xde, 0xad] }}]
 [[controller.segment]]
 address = "{network}.251:{port}"
-couplers = [{{ name = "right", inputs = 4, outputs = 36, safe = [1], watchdog = "1s" }}]
+couplers = [{{ name = "right", inputs = 4, outputs = 48, safe = [1], watchdog = "1s" }}]
 """
 
 
@@ -62,7 +62,7 @@ def write_description(folder, generate, ledger_period):
             name=name, period=ledger_period, on_standby_loss=policy, network=network, port=port
         )
     (folder / "plant.toml").write_text(text)
-    shutil.copy(HERE / "ledger.st", folder)
+    (folder / "ledger.st").write_text(ledger.source(0))
 
 
 def nanoseconds(text):

@@ -17,6 +17,9 @@ Write = collections.namedtuple("Write", "tag number sent answered cycle copies")
 # The highest cycle that `vplc resume` named: the one restored, or how far the couplers had got.
 Resume = collections.namedtuple("Resume", "sent cycle")
 
+# A change of the ledgers' program, from the first command to the one that succeeded.
+Deploy = collections.namedtuple("Deploy", "start end edition")
+
 # A time in which something was certainly so. `kind` is one of the names below.
 Window = collections.namedtuple("Window", "kind start end")
 NO_HOST, ONE_HOST, DISKS_FULL = "no host runs", "one host runs", "every disk is full"
@@ -39,6 +42,7 @@ class History:
     writes: list = dataclasses.field(default_factory=list)
     windows: list = dataclasses.field(default_factory=list)
     resumes: list = dataclasses.field(default_factory=list)
+    deploys: list = dataclasses.field(default_factory=list)
     events_complete: bool = True
 
     def during(self, kind):

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 
+import changes
 import checks
 import faults
 import record
@@ -41,7 +42,7 @@ def audit(folder, size, kinds, seed, watched=12, record_limit_mb=8192):
         others = [name for name in plant.controllers if name not in LEDGERS]
         names = [*LEDGERS, *random.Random(seed).sample(others, min(watched, len(others)))]
         histories = {name: record.History(plant.controllers[name]) for name in names}
-        injector = faults.Faults(plant, histories, seed)
+        injector = changes.Changes(plant, histories, seed)
         plant.up(record_limit_mb)
         with Clients(plant, histories, seed) as clients:
             try:
@@ -104,9 +105,9 @@ def parse_options():
     parser.add_argument("--record-limit", type=int, default=8192, metavar="MB")
     parser.add_argument("--inside-namespace", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    known = faults.SINGLE + faults.SEVERE
+    known = faults.SINGLE + faults.SEVERE + changes.KINDS
     if options.network:
-        known += faults.SINGLE_NETWORK + faults.SEVERE_NETWORK
+        known += faults.SINGLE_NETWORK + faults.SEVERE_NETWORK + changes.NETWORK_KINDS
     options.kinds = options.kinds.split(",") if options.kinds else known
     if not set(options.kinds) <= set(known):
         parser.error(f"the kinds are {', '.join(known)}, and more with --network")

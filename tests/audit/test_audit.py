@@ -2,7 +2,6 @@
 
 import copy
 import pathlib
-import struct
 import tempfile
 import unittest
 
@@ -23,14 +22,14 @@ def wrong(result):
 
 class GeneratedPlant(unittest.TestCase):
     def test_keeps_every_promise(self):
-        kinds = ["kill", "freeze", "empty_disk", "drain", "reboot", "pause", "both"]
+        kinds = ["kill", "freeze", "empty_disk", "troubled_drain", "reboot", "pause", "both"]
         self.assertEqual(wrong(audit("small", kinds)), [])
 
 
 class Ledgers(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        kinds = ["kill", "old_disk", "damaged_disk", "alone", "all_disks_full", "power_loss"]
+        kinds = ["rollback", "old_disk", "damaged_disk", "alone", "all_disks_full", "power_loss"]
         cls.result = audit("ledgers", kinds)
 
     def setUp(self):
@@ -49,9 +48,9 @@ class Ledgers(unittest.TestCase):
         """Adds the scan after the last, with those numbers moved by so much."""
         event = max(checks.applied(self.history), key=lambda each: each.cycle)
         sight = max(checks.seen_scans(self.history), key=lambda each: each.cycle)
-        changes = {"scans": 1, "since_start": 1, **changes}
+        changes = {"scans": 1, "since_start": 1, "age": 1, **changes}
         moved = {name: getattr(sight.shown, name) + change for name, change in changes.items()}
-        outputs = struct.pack("<9i", *sight.shown._replace(**moved)).hex()
+        outputs = ledger.OUTPUTS.pack(*sight.shown._replace(**moved)).hex()
         self.events.append(event._replace(cycle=sight.cycle + 1, outputs=outputs))
         self.history.windows.clear()
         self.history.reads = [read for read in self.history.reads if read.cycle == sight.cycle]
@@ -78,7 +77,7 @@ class Ledgers(unittest.TestCase):
 
     def test_a_wrong_output_is_found(self):
         shown = ledger.from_outputs(self.events[self.last].outputs)
-        outputs = struct.pack("<9i", *shown._replace(walk=shown.walk ^ 1)).hex()
+        outputs = ledger.OUTPUTS.pack(*shown._replace(walk=shown.walk ^ 1)).hex()
         self.change_event(self.last, outputs=outputs)
         self.assert_found("wrong_output")
 
@@ -90,6 +89,8 @@ class Ledgers(unittest.TestCase):
             "not_once": {"taken0": 1},
             "lost_write": {"taken1": -1},
             "torn_write": {"digest": 1},
+            "wrong_program": {"edition": 1},
+            "wrong_change": {"changed_at": 1, "age": 0},
         }.items():
             with self.subTest(kind):
                 self.setUp()
@@ -110,6 +111,10 @@ class Ledgers(unittest.TestCase):
         first, last = self.history.reads[0], self.history.reads[-1]
         self.history.reads.append(last._replace(values=first.values))
         self.assert_found("split_history")
+
+    def test_a_deploy_that_changed_nothing_is_found(self):
+        self.history.deploys.append(record.Deploy(*[self.history.reads[-1].sent - 1] * 2, 9))
+        self.assert_found("wrong_program")
 
     def test_a_resume_that_hides_a_loss_is_found(self):
         self.history.resumes.append(record.Resume(self.events[self.last].time + 1, 1))
