@@ -85,8 +85,12 @@ class Changes(Faults):
     def fail_one(self):
         self.random.choice([self.kill, self.kill, self.freeze, self.terminate])()
 
-    def write_program(self, edition):
+    def write_programs(self, edition):
         (self.plant.folder / "ledger.st").write_text(ledger.source(edition))
+        # The generated motion program only has its variables moved.
+        heading = f"PROGRAM Motion VAR Moved : ARRAY[0..{edition}] OF LINT; END_VAR"
+        for file in self.plant.folder.glob("programs/motion.st"):
+            file.write_text(re.sub("(?m)^PROGRAM .*", heading, file.read_text()))
 
     def change_to(self, edition, fail, *options):
         self.aim(LEDGERS)
@@ -94,13 +98,13 @@ class Changes(Faults):
         words = ("deploy", "--accept-loss")
         start = time.monotonic_ns()
         if not options:
-            self.write_program(edition)
+            self.write_programs(edition)
         with self.interrupting(self.copies["primary"], action, *words, *options) as running:
             fail()
         self.settle("both" if fail == self.both else "a deploy")
         if running.result().returncode != 0:
             # A second rollback would undo the first, if that got as far as its revision.
-            self.write_program(edition)
+            self.write_programs(edition)
             self.operate(*words)
         self.editions.append(edition)
         end = time.monotonic_ns()

@@ -89,7 +89,7 @@ class Ledgers(unittest.TestCase):
             "not_once": {"taken0": 1},
             "lost_write": {"taken1": -1},
             "torn_write": {"digest": 1},
-            "wrong_program": {"edition": 1},
+            "wrong_program": {"edition": 9},
             "wrong_change": {"changed_at": 1, "age": 0},
         }.items():
             with self.subTest(kind):
