@@ -38,9 +38,10 @@ def summarise(report: dict[str, Any]) -> str:
     gaps = "/".join(f"{period['gap_max_periods']:.2f}" for period in report["periods"])
     wrong = report["wrong_outputs"] + report["order_violations"] + report["lost_counts"]
     unchecked = report["scans"] - report["scans_checked"]
+    holes = "; ".join(report["holes"][:2])
     return " | ".join(
         [
-            report["verdict"] + (f" ({unchecked} scans unchecked)" if unchecked else ""),
+            report["verdict"] + (f" ({unchecked} unchecked: {holes})" if unchecked else ""),
             gaps,
             f"{report['safe_trips']}",
             f"{wrong}",

@@ -11,8 +11,8 @@
 namespace vplc::record {
 
 /// About two seconds of the reference load's fastest lane, and of one busy field thread.
-inline constexpr std::size_t kLaneRingBytes = std::size_t{16} << 20;
-inline constexpr std::size_t kFieldRingBytes = std::size_t{64} << 20;
+inline constexpr std::size_t kLaneRingBytes = std::size_t{32} << 20;
+inline constexpr std::size_t kFieldRingBytes = std::size_t{256} << 20;
 inline constexpr std::string_view kRingExtension = ".ring";
 
 /// A Source::life for this process: the time of day at the first call.
