@@ -54,8 +54,9 @@ Scratch::~Scratch() {
 fs::path place_for_rings(const plant::Plant& plant) {
   std::uintmax_t needed = 0;
   for (const plant::Host& host : plant.hosts) {
-    // Twice, for the indexes, the field's rings and those of restarted hosts.
-    needed += 2 * record::kLaneRingBytes * plant::kPeriodClasses * host.cores;
+    // The slower lanes take less, which leaves room for the indexes, the field's rings and those of
+    // restarted hosts.
+    needed += record::kLaneRingBytes * plant::kPeriodClasses * host.cores;
   }
   const fs::path memory = "/dev/shm";
   std::error_code error;

@@ -52,7 +52,8 @@ void add(Snapshot& sum, const LaneReport& lane) {
 std::size_t ring_bytes(const LaneSetup& lane) {
   std::size_t images = 0;
   for (const controller::Spec& spec : lane.specs) images += spec.initial_image->size();
-  return std::max(record::kLaneRingBytes, images + record::kLaneRingBytes / 4);
+  const std::size_t usual = record::kLaneRingBytes / (lane.config.fastest ? 1 : 4);
+  return std::max(usual, images + record::kLaneRingBytes / 8);
 }
 
 }  // namespace
