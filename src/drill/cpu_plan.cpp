@@ -20,11 +20,9 @@ constexpr Duration kCheckerCostPerScan = 12us;
 constexpr double kBackgroundCpus = 1;
 
 /// How busy a spinning CPU should be. Much above this, scans queue for longer than a partner waits.
-constexpr double kSpinningLoad = 0.52;
+constexpr double kSpinningLoad = 0.63;
 /// Lower, because a wave of takeovers triples the field's work for a moment.
 constexpr double kFieldLoad = 0.45;
-/// The checker has no deadline. With less than it needs, it finishes after the plant has stopped.
-constexpr double kCheckerShare = 0.6;
 /// A lighter class is not worth CPUs of its own, unless it is the fastest.
 constexpr double kLightClass = 0.5;
 constexpr std::size_t kFewestCpusForTwoClasses = 16;
@@ -125,7 +123,7 @@ CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool 
       std::max(available.size() / 8, polled ? kFewestCpus * plant.fields.size() : 0);
   std::vector<double> wishes{
       std::reduce(demand.lanes.begin() + plan.polled_classes, demand.lanes.end()) +
-          kBackgroundCpus + (with_checker ? demand.checker * kCheckerShare : 0),
+          kBackgroundCpus + (with_checker ? demand.checker : 0),
       std::max(demand.field / kFieldLoad, static_cast<double>(fewest_field_cpus))};
   for (std::uint32_t period_class = 0; period_class < plan.polled_classes; ++period_class) {
     wishes.push_back(demand.lanes.at(period_class) / kSpinningLoad);
