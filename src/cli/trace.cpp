@@ -1,5 +1,7 @@
 #include "record/trace.hpp"
 
+#include <fmt/core.h>
+
 #include <system_error>
 
 #include "cli/command.hpp"
@@ -12,9 +14,13 @@ std::string controller;
 
 int run() {
   const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
-  record::print_trace(record::Recording(paths), controller, stdout);
+  const std::uint64_t holes = record::print_trace(record::Recording(paths), controller, stdout);
   if (std::fflush(stdout) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write the trace");
+  }
+  if (holes > 0) {
+    fmt::print(stderr, "The recording lacks events in {} places, which look like long gaps here.\n",
+               holes);
   }
   return kDone;
 }

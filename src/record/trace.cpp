@@ -85,18 +85,22 @@ class Tracer {
 
 }  // namespace
 
-void print_trace(const Recording& recording, std::string_view only, std::FILE* output) {
+std::uint64_t print_trace(const Recording& recording, std::string_view only, std::FILE* output) {
   const Names& names = recording.names();
   if (!only.empty() && std::ranges::count(names.controllers, only, &Names::Controller::name) == 0) {
     throw InputError(fmt::format("the recording has no controller named '{}'", only));
   }
   fmt::print(output, "time_ns,controller,coupler,event,epoch,cycle,host,outputs\n");
+  std::uint64_t holes = 0;
   for (const Names::Controller& controller : names.controllers) {
     if (!only.empty() && controller.name != only) continue;
     Tracer tracer(names, controller, output);
+    std::uint64_t last_sequence = 0;
     for (const Recording::Entry& entry : recording.entries_of(controller.id)) {
       if (entry.batch.source.role != Role::field) continue;
       FieldEvents events(entry.batch.bytes);
+      if (last_sequence != 0 && events.sequence() > last_sequence + 1) ++holes;
+      last_sequence = events.sequence();
       for (FieldEvent event; events.next(event);) std::visit(tracer, event);
       if (!events.complete()) {
         throw InputError("the recording is damaged: an event of " + controller.name +
@@ -104,6 +108,7 @@ void print_trace(const Recording& recording, std::string_view only, std::FILE* o
       }
     }
   }
+  return holes;
 }
 
 }  // namespace vplc::record

@@ -7,7 +7,8 @@
 namespace vplc::record {
 
 /// Prints what the couplers did as CSV, controller by controller, and in order of time for each
-/// coupler. With `only`, just for the controller of that name. Throws InputError.
-void print_trace(const Recording& recording, std::string_view only, std::FILE* output);
+/// coupler. With `only`, just for the controller of that name. Returns in how many places the
+/// recording lacks events. Throws InputError.
+std::uint64_t print_trace(const Recording& recording, std::string_view only, std::FILE* output);
 
 }  // namespace vplc::record
