@@ -13,8 +13,12 @@ namespace {
 constexpr Duration kTimeForStep = std::chrono::seconds(60);
 
 /// In the order of Step.
-constexpr std::array kAwaited{"every controller to be protected", "it to be empty", "it to stop",
-                              "it to start", "its primaries to return"};
+constexpr std::array kAwaited{"a whole plant with its primaries on it",
+                              "it to be empty",
+                              "it to stop",
+                              "it to start",
+                              "its primaries to return",
+                              "its primaries to scan"};
 
 bool has_its_primaries(const plant::Plant& plant, const api::PlantStatus& status,
                        std::uint32_t host) {
@@ -22,6 +26,12 @@ bool has_its_primaries(const plant::Plant& plant, const api::PlantStatus& status
                             [&](const plant::Controller& each, const api::ControllerStatus& seen) {
                               return each.seats.front() != host || seen.primary == host;
                             });
+}
+
+/// A new primary shows in the status before any coupler has heard from it. Its first outputs have
+/// left once it has begun a second scan.
+bool released_since(const api::ControllerStatus& now, const api::ControllerStatus& before) {
+  return now.cycle >= before.cycle + 2;
 }
 
 }  // namespace
@@ -52,7 +62,9 @@ bool RollingRestart::finish_step() {
   const std::string& name = plant_.hosts[host_].name;
   switch (step_) {
     case Step::settle:
-      return watcher_.protected_since(step_began_) && succeeded(client_.drain(host_));
+      // A host that started late has no primaries yet, so its drain would rehearse nothing.
+      return watcher_.protected_since(step_began_) && watcher_.all_hosts_up() &&
+             has_its_primaries(plant_, watcher_.status(), host_) && succeeded(client_.drain(host_));
     case Step::drain: {
       if (!client_.report(host_).value_or(api::HostReport{}).vacated) return false;
       const Duration took = os::now() - step_began_;
@@ -72,9 +84,15 @@ bool RollingRestart::finish_step() {
       return report && report->draining && succeeded(client_.undrain(host_));
     }
     case Step::undo:
+      returned_ = watcher_.status();
+      return has_its_primaries(plant_, returned_, host_);
+    case Step::scan:
       break;
   }
-  return has_its_primaries(plant_, watcher_.status(), host_);
+  return std::ranges::equal(watcher_.status().controllers, returned_.controllers,
+                            [&](const auto& now, const auto& before) {
+                              return before.primary != host_ || released_since(now, before);
+                            });
 }
 
 bool RollingRestart::succeeded(const api::Reply& reply) {

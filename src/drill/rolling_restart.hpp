@@ -26,7 +26,7 @@ class RollingRestart {
   [[nodiscard]] Duration longest_drain() const { return longest_drain_; }
 
  private:
-  enum class Step : std::uint8_t { settle, drain, stop, start, undo };
+  enum class Step : std::uint8_t { settle, drain, stop, start, undo, scan };
 
   /// Does what ends the present step, if the plant is ready for it.
   bool finish_step();
@@ -40,6 +40,8 @@ class RollingRestart {
   std::uint32_t host_ = 0;
   Step step_ = Step::settle;
   Instant step_began_;
+  /// The first status that showed the present host with its primaries again.
+  api::PlantStatus returned_;
   Duration longest_drain_{};
   std::string complaint_;
 };

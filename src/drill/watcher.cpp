@@ -68,6 +68,11 @@ bool Watcher::protected_since(Instant time) const {
   return std::ranges::all_of(last_protected_, [&](Instant seen) { return seen >= time; });
 }
 
+bool Watcher::all_hosts_up() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::all_of(status_.hosts, [](const auto& host) { return host.has_value(); });
+}
+
 Traffic Watcher::traffic() const {
   const std::scoped_lock lock(mutex_);
   Traffic total = former_lives_;

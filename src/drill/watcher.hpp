@@ -32,6 +32,8 @@ class Watcher {
   /// Every controller has been seen protected since then, or running if it can have no standby.
   /// They need not all be at one moment, so that a drill does not pick calm moments for its faults.
   [[nodiscard]] bool protected_since(Instant time) const;
+  /// Protection does not imply it: a majority of its seats starts a controller.
+  [[nodiscard]] bool all_hosts_up() const;
   [[nodiscard]] Traffic traffic() const;
 
  private:
