@@ -55,6 +55,16 @@ verify::MonitorOptions monitor_options(const Options& options, const Launch& lau
   return monitor;
 }
 
+/// A majority of its seats starts a controller, so a host that starts late holds nothing at first.
+bool every_host_works(const plant::Plant& plant, const api::PlantStatus& status) {
+  std::vector<bool> works(plant.hosts.size());
+  for (const api::ControllerStatus& controller : status.controllers) {
+    if (controller.primary) works[*controller.primary] = true;
+  }
+  return std::ranges::all_of(
+      plant.controllers, [&](const plant::Controller& each) { return works[each.seats.front()]; });
+}
+
 class Drill {
  public:
   Drill(const plant::Plant& plant, const Options& options, const os::Descriptor& stop)
@@ -101,11 +111,12 @@ void Drill::await_protection() {
   start_up.excuses_deadlines = true;
   monitor_.tell(start_up);
   const Instant give_up = os::now() + long_enough(plant_, kTimeToStart);
-  while (!watcher_.protected_since(launched_)) {
-    if (!supervisor_.wait_until(os::now() + kLookEvery)) throw std::runtime_error("interrupted");
+  while (!watcher_.protected_since(launched_) ||
+         (os::now() < give_up && !every_host_works(plant_, watcher_.status()))) {
     if (supervisor_.deaths() > 0 || os::now() > give_up) {
       throw std::runtime_error("the plant did not start: " + count_states(watcher_.status()));
     }
+    if (!supervisor_.wait_until(os::now() + kLookEvery)) throw std::runtime_error("interrupted");
   }
   start_up.until = os::now();
   monitor_.tell(start_up);
