@@ -26,7 +26,9 @@ class RunningPlant : public SmallPlant {
 
   void SetUp() override {
     for (std::uint32_t host = 0; host < 3; ++host) start(host);
-    ASSERT_TRUE(becomes(State::protected_));
+    // If a host starts late, the others begin without it.
+    ASSERT_TRUE(eventually(
+        [&] { return becomes(State::protected_) && seen_.primary == 0 && seen_.standby == 1; }));
   }
 
   void start(std::uint32_t host) { machines_[host].emplace(plant_, host); }

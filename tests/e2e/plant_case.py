@@ -16,13 +16,16 @@ import tomllib
 import unittest
 import zlib
 
+from loopback import network_of, own_folder
+
 VPLC = os.environ.get("VPLC", str(pathlib.Path(__file__).parents[2] / "build" / "vplc"))
 PATIENCE_SECONDS = 120
 HELD, LATE = 0, 3
+MOST_SEATS = 8
 
 
 def own_network(folder):
-    """The first three bytes of loopback addresses that a test in another folder will not use."""
+    """The first three bytes of the loopback addresses for a plant in that folder."""
     number = zlib.crc32(bytes(folder))
     return f"127.{1 + number % 254}.{number >> 24}."
 
@@ -31,12 +34,15 @@ class PlantCase(unittest.TestCase):
     size = ["--hosts", "4", "--controllers", "40ms=3,100ms=3", "--couplers", "4", "--segment", "3"]
 
     def setUp(self):
-        self.folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.plant = self.folder / "plant.toml"
-        self.write_plant()
+        self.enterContext(own_folder(self.move_into))
         description = tomllib.loads(self.plant.read_text())
         self.controllers = [controller["name"] for controller in description["controller"]]
         self.addCleanup(lambda: self.wait_for(lambda: not self.processes(), "all processes to end"))
+
+    def move_into(self, folder):
+        self.folder, self.plant = folder, folder / "plant.toml"
+        self.write_plant()
+        return network_of(tomllib.loads(self.plant.read_text())["host"][0]["address"])
 
     def write_plant(self):
         self.run_vplc("generate", self.folder, *self.size)
@@ -84,7 +90,7 @@ class PlantCase(unittest.TestCase):
 
     def up(self, *options):
         process = self.start("up", self.plant, *options)
-        self.wait_for_state("protected")
+        self.wait_until_whole()
         return process
 
     def interrupt(self, process):
@@ -103,6 +109,29 @@ class PlantCase(unittest.TestCase):
             return all(found[name]["state"] == state for name in names or self.controllers)
 
         self.wait_for(reached, f"{names or 'all'} to be {state}")
+
+    def wait_until_whole(self):
+        """Protection is not enough, since a majority of the hosts starts without a slow one."""
+        self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
+        self.wait_for_state("protected")
+
+    def status_of(self, controller, seat=None):
+        """Waits for it to have a primary, which it lacks for a moment whenever that moves.
+
+        A stall may move it at any time. It comes back to its first seat that is up, so a test that
+        expects its return names that seat.
+        """
+        found = {}
+
+        def owned():
+            found.update(self.status()["controllers"][controller])
+            return found["primary"] and seat in (None, found["epoch"] % MOST_SEATS)
+
+        self.wait_for(owned, f"a primary of {controller}")
+        return found
+
+    def primary_of(self, controller, seat=None):
+        return self.status_of(controller, seat)["primary"]
 
     def status(self):
         """The lists of `vplc status`, by name."""

@@ -14,7 +14,7 @@ class CommissioningTest(PlantCase):
         return self.run_vplc(command, self.plant, self.name, *words, statuses=statuses)
 
     def kill_primary(self):
-        victim = self.status()["controllers"][self.name]["primary"]
+        victim = self.primary_of(self.name)
         self.signal_host(victim, signal.SIGKILL)
         self.wait_for(
             lambda: self.status()["controllers"][self.name]["primary"] not in (victim, None),
@@ -29,7 +29,7 @@ class CommissioningTest(PlantCase):
         self.kill_primary()
         self.assertEqual(self.read(self.name, "BatchTarget"), -7)
         self.assertEqual(self.ask("force").stdout.split()[-3:], ["BatchTarget", "DINT", "-7"])
-        self.assertEqual(self.status()["controllers"][self.name]["forces"], 1)
+        self.assertEqual(self.status_of(self.name)["forces"], 1)
 
         self.ask("force", "BatchTarget", "--release")
         self.ask("write", "BatchTarget", "5")

@@ -48,7 +48,8 @@ class DeployCase(PlantCase):
             self.assertEqual(self.read(name, "Version"), version)
 
     def kill_primary(self):
-        victim = self.status()["controllers"][self.name]["primary"]
+        victim = self.primary_of(self.name, seat=0)
+        self.wait_for_state("protected")
         self.signal_host(victim, signal.SIGKILL)
         self.wait_for(lambda: not self.status()["hosts"][victim]["up"], "its end")
         self.wait_for_state("protected")
@@ -125,7 +126,7 @@ class FolderTest(DeployCase):
         source.write_text(source.read_text().replace("Scans + 1", "Scans / Zero"))
         self.deploy()
         self.wait_for_state("faulted")
-        self.assertIn("counter.st:8:", self.status()["controllers"][self.name]["fault"])
+        self.assertIn("counter.st:8:", self.status_of(self.name)["fault"])
         self.deploy("--rollback")
         self.run_vplc("resume", self.plant, self.name)
         self.wait_for_state("protected", [self.name])
@@ -138,7 +139,7 @@ class FolderTest(DeployCase):
         # Where this host would write the new source, so that it cannot compile it.
         self.edit(2)
         digest = hashlib.blake2b((self.folder / "counter.st").read_bytes(), digest_size=16)
-        primary = self.status()["controllers"][self.name]["primary"]
+        primary = self.primary_of(self.name, seat=0)
         (kept,) = self.folder.glob(f"*/{primary}/revisions")
         (kept / digest.hexdigest()).touch()
         self.assertIn(f"\n  {primary}: ", self.deploy(status=1))
@@ -158,7 +159,7 @@ class FolderTest(DeployCase):
     def test_hosts_that_were_away_catch_up(self):
         self.up()
         dead = self.kill_primary()
-        frozen = self.status()["controllers"][self.name]["primary"]
+        frozen = self.primary_of(self.name, seat=1)
         self.signal_host(frozen, signal.SIGSTOP)
         for version in (2, 3):
             self.edit(version, f"Table : ARRAY[1..{version}00] OF DINT;")
@@ -226,6 +227,7 @@ class EtcdTest(DeployCase):
         self.edit(2, "Added : DINT;")
         self.deploy()
         members[0].kill()
+        members[0].wait()
         self.wait_for(lambda: all(map(self.healthy, self.clients[1:])), "a leader")
         self.edit(3, "Added, More : DINT;")
         self.deploy()
@@ -239,7 +241,7 @@ class EtcdTest(DeployCase):
         self.assertIn("etcd does not serve", self.deploy(status=1))
         self.bring_back(self.kill_primary())
         self.assert_runs(3)
-        self.assertIn("cannot follow the revisions", str(self.status()["hosts"]))
+        self.wait_for(lambda: "cannot follow the revisions" in str(self.status()), "the alarm")
 
         self.start_etcd()
         self.assertIn("Revision 4 is in effect", self.deploy())

@@ -9,7 +9,7 @@ class DrainTest(PlantCase):
     def test_a_drained_host_takes_nothing_back_until_it_is_told_to(self):
         self.up()
         name = self.controllers[0]
-        host = self.status()["controllers"][name]["primary"]
+        host = self.primary_of(name, seat=0)
         self.run_vplc("drain", self.plant, host)
         self.signal_host(host, signal.SIGKILL)
         self.wait_for(lambda: not self.status()["hosts"][host]["up"], "its end")
@@ -17,9 +17,8 @@ class DrainTest(PlantCase):
         self.wait_for(lambda: self.status()["hosts"][host]["up"], "its start")
         before = self.read(name, "Produced")
         self.wait_for(lambda: self.read(name, "Produced") > before + 1, "two more units")
-        status = self.status()
-        self.assertTrue(status["hosts"][host]["draining"])
-        for controller in status["controllers"].values():
+        self.wait_for(lambda: self.status()["hosts"][host].get("draining"), "it to say so")
+        for controller in self.status()["controllers"].values():
             self.assertNotIn(host, (controller["primary"], controller["standby"]))
 
         self.run_vplc("drain", self.plant, host, "--undo")

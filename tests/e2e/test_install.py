@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import unittest
 
+from loopback import own_folder
 from plant_case import LATE, PATIENCE_SECONDS, VPLC, own_network
 
 TUTORIAL_NETWORK = "127.0.1."
@@ -17,7 +18,7 @@ TUTORIAL_NETWORK = "127.0.1."
 
 class InstallTest(unittest.TestCase):
     def setUp(self):
-        self.folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.folder = self.enterContext(own_folder(own_network))
         self.prefix = self.folder / "prefix"
         build = pathlib.Path(VPLC).parent
         subprocess.run(

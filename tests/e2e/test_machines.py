@@ -22,7 +22,7 @@ class MachinesTest(PlantCase):
 
     def run_for(self, cycles):
         def cycle():
-            return self.status()["controllers"][self.controllers[0]]["cycle"]
+            return self.status_of(self.controllers[0])["cycle"]
 
         goal = cycle() + cycles
         self.wait_for(lambda: cycle() >= goal, f"cycle {goal}")
@@ -37,10 +37,11 @@ class MachinesTest(PlantCase):
         recorders = [self.record(machine) for machine in ["field1", *HOSTS]]
         self.start_process("field", "field1")
         hosts = [self.start_process("host", name) for name in HOSTS]
-        self.wait_for_state("protected")
+        self.wait_until_whole()
         began = time.time()
         clients = self.record("desk", "--test-clients")
         self.run_for(25)
+        self.assertEqual(self.primary_of(self.controllers[0], seat=0), "host01")
         fault = f"{time.time() - began:.3f}s:kill:host01"
         hosts[0].send_signal(signal.SIGSTOP)
         self.wait_for_state("protected")

@@ -69,7 +69,7 @@ class ModbusCase(PlantCase):
         self.first, self.second = (Device(self, port, self.delay_ms) for port in (5021, 5022))
         self.field = self.start("field", self.plant, "field")
         self.hosts = {f"host{i}": self.start("host", self.plant, f"host{i}") for i in (1, 2, 3)}
-        self.wait_for_state("protected")
+        self.wait_until_whole()
         self.wait_until_driven(self.first)
         self.wait_until_driven(self.second)
 
@@ -104,7 +104,7 @@ class ModbusTest(ModbusCase):
         self.assertEqual(self.first.outputs()[1], RUNNING_COILS)
         self.wait_for(lambda: self.read("line", "Echo1") > 65536, "both registers to come back")
         self.wait_for(lambda: self.read("line", "Bits1") == 0x205, "the coils to come back")
-        self.hosts[self.status()["controllers"]["line"]["primary"]].kill()
+        self.hosts[self.primary_of("line")].kill()
         self.wait_until_driven(self.first)
         for host in self.hosts.values():
             host.kill()

@@ -24,7 +24,7 @@ class UpTest(PlantCase):
         up = self.up("--record", record)
         name = self.controllers[0]
         self.run_vplc("write", self.plant, name, "BatchTarget", "4242")
-        victim = self.status()["controllers"][name]["primary"]
+        victim = self.primary_of(name, seat=0)
         self.signal_host(victim, signal.SIGKILL)
         self.assert_production_goes_on(name)
         self.wait_for_state("protected")

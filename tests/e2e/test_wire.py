@@ -45,13 +45,13 @@ class WireTest(PlantCase):
         super().setUp()
         self.boot_coupler()
         self.hosts = {f"host{i}": self.start("host", self.plant, f"host{i}") for i in (1, 2, 3)}
-        self.wait_for_state("protected")
+        self.wait_until_whole()
         self.wait_until_driven()
 
     def test_it_elects_the_standby_and_trips_with_no_host_left(self):
         self.assertEqual(self.applied(1)[-1]["outputs"], "00a5")
         self.wait_for(lambda: self.read("line", "Echo") > 0, "its inputs")
-        before = self.status()["controllers"]["line"]
+        before = self.status_of("line")
         self.hosts[before["primary"]].kill()
         self.wait_until_driven()
         self.wait_for_state("protected")

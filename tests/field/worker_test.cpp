@@ -70,7 +70,7 @@ TEST_F(WorkerTest, AnotherWorkerAnswersAndTripsForOneThatHasStalled) {
   ASSERT_TRUE(has_tripped());
   EXPECT_EQ(log_.events<record::WentSafe>()[0].time,
             log_.events<record::Applied>().at(0).time + kWatchdog);
-  EXPECT_EQ(crew_[1].counters().covered, 1U);
+  EXPECT_TRUE(eventually([&] { return crew_[1].counters().covered == 1; }));
 }
 
 TEST_F(WorkerTest, AThreadThatStallsInItsTurnKeepsNoFrameOutButPutsOffTheTrip) {

@@ -1,6 +1,9 @@
 // Real hosts and a real field in one process, on loopback.
 #include "host/host.hpp"
 
+#include <fmt/core.h>
+#include <unistd.h>
+
 #include <thread>
 
 #include "eventually.hpp"
@@ -21,9 +24,16 @@ using testing::HasSubstr;
 
 constexpr std::uint32_t kHosts = 3;
 
-class HostTest : public plant::Scratch {
+/// Tests that run side by side each have their own address, in a range that `generate` never picks.
+plant::GenerateOptions small_plant() {
+  const std::string ip = fmt::format("127.255.{}.{}", getpid() / 256 % 255, getpid() % 256);
+  return {
+      .hosts = kHosts, .controllers = "100ms=1", .host_addresses = {ip}, .field_addresses = {ip}};
+}
+
+class HostsWithNoField : public plant::Scratch {
  protected:
-  HostTest() { start_all(); }
+  void SetUp() override { start_all(); }
 
   void start(std::uint32_t index) {
     hosts_[index] = std::make_unique<Host>(plant_, index, Options{.fault_board = board(index)});
@@ -87,11 +97,21 @@ class HostTest : public plant::Scratch {
   }
 
   const Bytes target_{1, 2, 3, 0};
-  plant::Plant plant_ = generated({.hosts = kHosts, .controllers = "100ms=1"});
+  plant::Plant plant_ = generated(small_plant());
   std::uint32_t id_ = plant_.controllers[0].id;
-  std::unique_ptr<field::Field> field_ =
-      std::make_unique<field::Field>(plant_, 0, field::Options{});
   std::array<std::unique_ptr<Host>, kHosts> hosts_;
+};
+
+class HostTest : public HostsWithNoField {
+ protected:
+  /// Waits for the controller to be on its first seat, which it leaves only for a fault or a stall.
+  std::uint32_t owner_at_home() {
+    const std::uint32_t home = plant_.controllers[0].seats.front();
+    EXPECT_TRUE(eventually([&] { return protected_owner() == home; }));
+    return home;
+  }
+
+  field::Field field_{plant_, 0, {}};
 };
 
 TEST_F(HostTest, ACleanStopAndStartLosesNothing) {
@@ -115,7 +135,7 @@ TEST_F(HostTest, AConfirmedWriteSurvivesTheDeathOfEveryHost) {
 
 TEST_F(HostTest, AHostThatReturnsWithADamagedDiskRaisesAnAlarmAndServes) {
   write_target(target_);
-  const std::uint32_t owner = protected_owner();
+  const std::uint32_t owner = owner_at_home();
   hosts_[owner].reset();
   protected_owner(owner);
   write_file(plant_.hosts[owner].data_folder / "retained.log", "not a log at all, but text");
@@ -125,10 +145,8 @@ TEST_F(HostTest, AHostThatReturnsWithADamagedDiskRaisesAnAlarmAndServes) {
   EXPECT_EQ(read_target(), target_);
 }
 
-// A known fault. With no coupler answering, a run shows as protected for its first two scans,
-// before any witness is a voter. If the owner dies then, the controller is lost.
-TEST_F(HostTest, ARunWithNoCouplersSurvivesItsOwnerAsSoonAsItIsProtected) {
-  field_.reset();
+// With no coupler answering, a run has no voter until a witness has joined.
+TEST_F(HostsWithNoField, ARunSurvivesItsOwnerAsSoonAsItIsProtected) {
   const std::uint32_t owner = protected_owner();
   hosts_[owner].reset();
   EXPECT_NE(protected_owner(owner), owner);
@@ -164,7 +182,7 @@ TEST_F(HostTest, RefusesADataFolderThatIsInUse) {
 }
 
 TEST_F(HostTest, LogsAChangeOfRole) {
-  const std::uint32_t owner = protected_owner();
+  const std::uint32_t owner = owner_at_home();
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
       std::fopen((folder_ / "log").c_str(), "w"), std::fclose);
   EventLog log(plant_, owner, *hosts_[owner], file.get());

@@ -83,7 +83,7 @@ class PageTest(WebCase):
 
     def test_the_page_outlives_the_host_that_served_it(self):
         plant = self.up("--demo")
-        victim = self.primary_of(self.controllers[0])
+        victim = self.primary_of(self.controllers[0], seat=0)
         self.assertEqual(self.call(victim, "POST", "/v1/host/kill", "read")[0], 403)
         self.visit(victim, f"token={self.token('operate')}")
         self.wait_for_text("#source", f"Live from {victim}")

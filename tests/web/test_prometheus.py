@@ -65,7 +65,7 @@ class PrometheusTest(WebCase):
         self.up()
         name = self.controllers[0]
         self.assertEqual(self.call("host01", "GET", "/metrics", token=None)[0], 401)
-        _, _, metrics = self.call(self.primary_of(name), "GET", "/metrics", "read")
+        _, _, metrics = self.call(self.primary_of(name, seat=0), "GET", "/metrics", "read")
         self.promtool("check", "metrics", text=metrics)
         for used in re.findall(r'vplc_\w+|le="[^"]+"', RULES.read_text()):
             self.assertIn(used, metrics)

@@ -17,17 +17,6 @@ class WebCase(PlantCase):
     def token(self, kind):
         return (self.folder / "keys" / f"{kind}.token").read_text().strip()
 
-    def primary_of(self, controller):
-        """Waits for there to be one."""
-        found = []
-
-        def look():
-            found.append(self.status()["controllers"][controller]["primary"])
-            return found[-1]
-
-        self.wait_for(look, "a primary")
-        return found[-1]
-
     def call(self, host, method, path, token="operate", body=None):
         """Gives the status, the media type and the text of the answer."""
         connection = http.client.HTTPConnection(self.addresses[host], timeout=PATIENCE_SECONDS)
