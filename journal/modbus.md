@@ -43,6 +43,13 @@ A device came back after three exchanges of at most half the watchdog time. But 
 exchange and the next, so half is also where a device drops out. With a period of 20 ms and 3 ms for each of five requests, it went safe
 and came back 5 times in 10 s. With a third of the watchdog time to come back, it went safe once and stayed so.
 
+## Short periods
+
+The guess was that Python would rule pymodbus out below 10 ms. Its exchange fits 5 ms, and it fails at 2 ms, as libmodbus
+did once ([the figures](../docs/modbus.md#short-periods)). An absence makes a late exchange worse, because the device stays safe until it has
+had three quick ones in a row: gaps reached 21.85 periods with the default watchdog, and 2.24 with one of five periods.
+So the advice for 2 ms is a longer watchdog. The rule for coming back stayed, since it is what stops the flapping above.
+
 ## libmodbus
 
 Version 3.1.6 waits with `select`, which cannot take a descriptor above 1,023, and a field has a socket for each segment. Hence the limit

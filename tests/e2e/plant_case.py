@@ -59,13 +59,14 @@ class PlantCase(unittest.TestCase):
         self.run_vplc("check", self.plant)
 
     def start_script(self, name, *words):
-        """Runs a device of this folder, with the Python that sees Debian's packages.
-
-        Returns its process, and a function that gives the lines of JSON that it has printed.
-        """
-        log = self.enterContext(tempfile.NamedTemporaryFile())
+        """Runs a device of this folder, with the Python that sees Debian's packages."""
         script = pathlib.Path(__file__).with_name(name)
-        process = subprocess.Popen(["/usr/bin/python3", "-u", script, *words], stdout=log)
+        return self.start_device_program("/usr/bin/python3", "-u", script, *words)
+
+    def start_device_program(self, *words):
+        """Returns its process, and a function that gives the lines of JSON that it has printed."""
+        log = self.enterContext(tempfile.NamedTemporaryFile())
+        process = subprocess.Popen(words, stdout=log)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
 
