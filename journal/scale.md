@@ -28,6 +28,8 @@ Pieces cannot change what a description means: any refusal, true or caused by a 
 parser again.
 
 `check --measure` took 49 s on one thread, and 18 s on eight. The mean scan costs that it reports moved by -2% to +12%.
+Counting changed bytes only in blocks that differ then cut its CPU time from 44 s to 31 s, with the same counts. Over 90% of what
+is left is the programs themselves.
 
 ## Separate machines
 

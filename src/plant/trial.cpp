@@ -1,6 +1,7 @@
 #include "plant/trial.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "model/catalog.hpp"
 
@@ -11,8 +12,14 @@ static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16, "a vector must be able to 
 
 std::uint64_t count_changes(ByteView before, ByteView after, Region skipped) {
   std::uint64_t changes = 0;
-  for (std::size_t at = 0; at < before.size(); ++at) {
-    if (before[at] != after[at] && (at < skipped.offset || at >= skipped.end())) ++changes;
+  // Little of an image changes, and comparing a block is far quicker than counting in it.
+  constexpr std::size_t kBlockBytes = 256;
+  for (std::size_t first = 0; first < before.size(); first += kBlockBytes) {
+    const std::size_t end = std::min(first + kBlockBytes, before.size());
+    if (std::memcmp(&before[first], &after[first], end - first) == 0) continue;
+    for (std::size_t at = first; at < end; ++at) {
+      if (before[at] != after[at] && (at < skipped.offset || at >= skipped.end())) ++changes;
+    }
   }
   return changes;
 }
