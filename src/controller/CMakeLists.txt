@@ -1,2 +1,1 @@
-pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
-vplc_library(controller vplc_coupler vplc_st vplc_wire PkgConfig::XXHASH)
+vplc_library(controller vplc_coupler vplc_st vplc_wire PkgConfig::xxhash)

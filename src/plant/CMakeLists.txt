@@ -1,7 +1,5 @@
 pkg_check_modules(openssl REQUIRED IMPORTED_TARGET GLOBAL openssl)
-pkg_check_modules(sodium REQUIRED IMPORTED_TARGET GLOBAL libsodium)
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
-pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 vplc_library(plant vplc_base vplc_model vplc_st)
 target_link_libraries(vplc_plant PRIVATE PkgConfig::openssl PkgConfig::sodium PkgConfig::toml
                                          PkgConfig::xxhash)

@@ -1,6 +1,5 @@
 pkg_check_modules(SLEEF REQUIRED IMPORTED_TARGET sleef)
-pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
-vplc_library(st vplc_base PkgConfig::SLEEF PkgConfig::XXHASH ${CMAKE_DL_LIBS})
+vplc_library(st vplc_base PkgConfig::SLEEF PkgConfig::xxhash ${CMAKE_DL_LIBS})
 
 # The compiler carries these files as text: st/embedded.hpp names each after its file.
 set(embedded "#pragma once\n#include <string_view>\nnamespace vplc::st::embedded {\n")

@@ -1,2 +1,1 @@
-pkg_check_modules(SODIUM REQUIRED IMPORTED_TARGET GLOBAL libsodium)
-vplc_library(wire vplc_base PkgConfig::SODIUM)
+vplc_library(wire vplc_base PkgConfig::sodium)
