@@ -48,7 +48,7 @@ class Search {
       answered_ = std::ranges::find(hosts_, answer->host) - hosts_.begin();
       Reply reply = interpret(*answer);
       if (is_final(reply.result)) return reply;
-      remember(std::move(reply), answer->body.has_value());
+      remember(std::move(reply), answer->body || answer->untrusted);
       if (transport_.idle()) ask_at = now;
     }
     return give_up();
@@ -124,6 +124,10 @@ class Search {
     if (doubt_) return {.result = Result::unknown, .message = *doubt_};
     const Place& best = *std::ranges::max_element(places_, {}, &Place::weight);
     if (best.weight == Weight::none) return {.message = silent_host()};
+    if (best.weight == Weight::unreachable && subject_of(call_.verb) != Subject::host) {
+      return {.message = fmt::format("cannot reach any host of {}, so the plant may be stopped. {}",
+                                     plant_.controllers[call_.subject].name, best.failure.message)};
+    }
     return {.result = best.failure.result, .message = best.failure.message};
   }
 

@@ -1,9 +1,10 @@
 #include "base/suggest.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 #include <utility>
 
 namespace vplc {
@@ -38,6 +39,15 @@ std::string suggestion(std::string_view wanted, const std::vector<std::string>& 
     }
   }
   return result;
+}
+
+std::string suggestion_or_list(std::string_view wanted, const std::vector<std::string>& names) {
+  constexpr std::size_t kMostListed = 5;
+  if (std::string near = suggestion(wanted, names); !near.empty() || names.empty()) return near;
+  const auto listed = std::span(names).first(std::min(names.size(), kMostListed));
+  const std::size_t others = names.size() - listed.size();
+  return fmt::format("; it has {}{}", fmt::join(listed, ", "),
+                     others > 0 ? fmt::format(" and {} more", others) : "");
 }
 
 }  // namespace vplc

@@ -110,7 +110,7 @@ const Registration kCheck({
     "check",
     "Check a description and its programs, and predict whether the plant fits",
     {
-        {"PLANT", &plant_file, "The plant description", true},
+        plant_argument(plant_file),
         {"--measure", &measure_all, "Time every program, even where scan_cost is given"},
     },
     run,

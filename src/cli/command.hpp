@@ -26,6 +26,14 @@ struct Argument {
   bool required = false;
 };
 
+inline Argument plant_argument(std::string& file) {
+  return {"PLANT", &file, "The plant description", true};
+}
+
+inline Argument controller_argument(std::string& name) {
+  return {"CONTROLLER", &name, "The controller's name", true};
+}
+
 struct Command {
   std::string name;
   std::string help;

@@ -59,14 +59,13 @@ int run_drill() {
   return outcome.exit_status();
 }
 
-const Argument kPlant{"PLANT", &plant_file, "The plant description", true};
 const Argument kRecord{"--record", &record_folder, "Keep every coupler event in this folder"};
 const Argument kRecordLimit{"--record-limit", &record_megabytes, "Stop keeping at this many MB"};
 
 const Registration kUp({
     "up",
     "Run every host and field of a plant on this machine, until Ctrl-C",
-    {kPlant,
+    {plant_argument(plant_file),
      kRecord,
      kRecordLimit,
      {"--demo", &demo, "Let the web page kill hosts, and bring each back after 10 s"}},
@@ -77,7 +76,7 @@ const Registration kDrill({
     "drill",
     "Start a plant afresh, inject faults, and check every promise",
     {
-        kPlant,
+        plant_argument(plant_file),
         {"--duration", &options.duration, "How long to measure, once all are protected"},
         {"--kills", &options.kills,
          "Kill this many hosts silently, one at a time, and restart each"},

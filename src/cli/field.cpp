@@ -48,16 +48,17 @@ int run_coupler() {
   if (words.size() > 2) throw InputError("name one coupler at most, and then one action");
   const plant::Plant plant = plant::load(plant_file);
   const plant::Controller& controller = plant.controllers[plant.controller_index(name)];
-  const std::uint64_t couplers =
-      words.size() == 1 ? field::kAllCouplers : bit(field::coupler_index(controller, words[0]));
   if (controller.io.couplers.empty()) throw InputError(controller.name + " has no couplers");
   using enum field::Switch;
   const std::map<std::string, std::vector<field::Switch>> actions{
       {"off", {off}}, {"on", {on}}, {"reboot", {off, on}}, {"reset", {reset}}};
   const auto action = actions.find(words.back());
   if (action == actions.end()) {
-    throw InputError(fmt::format("'{}' is not one of off, on, reboot and reset", words.back()));
+    throw InputError(
+        fmt::format("the last word must be off, on, reboot or reset, not '{}'", words.back()));
   }
+  const std::uint64_t couplers =
+      words.size() == 1 ? field::kAllCouplers : bit(field::coupler_index(controller, words[0]));
   for (const field::Switch position : action->second) {
     field::operate(plant, controller, couplers, position);
   }
@@ -66,9 +67,9 @@ int run_coupler() {
 
 const Registration kField({
     "field",
-    "Play one field's couplers, and the machines behind them",
+    "Run one field's couplers, in front of Modbus devices or simulated machines",
     {
-        {"PLANT", &plant_file, "The plant description", true},
+        plant_argument(plant_file),
         {"NAME", &name, "Which of its fields", true},
         {"--record", &record_folder, "Hand every coupler event to a recorder through this folder"},
         {"--cpus", &cpus, "Run a thread on each of these, such as 2-5,8"},
@@ -79,9 +80,9 @@ const Registration kField({
 
 const Registration kCoupler({
     "coupler",
-    "Switch or reset simulated couplers, on their field's machine",
+    "Switch or reset couplers, on their field's machine",
     {
-        {"PLANT", &plant_file, "The plant description", true},
+        plant_argument(plant_file),
         {"CONTROLLER", &name, "Whose couplers", true},
         {"ACTION", &words, "[COUPLER] off|on|reboot|reset. With no COUPLER, all of them", true},
     },

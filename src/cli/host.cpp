@@ -84,7 +84,7 @@ const Registration kHost({
     "host",
     "Run one host of a plant, until SIGINT or SIGTERM",
     {
-        {"PLANT", &plant_file, "The plant description", true},
+        plant_argument(plant_file),
         {"NAME", &host_name, "Which host", true},
         {"--data", &data_folder, "Keep retained state here, not where the description says"},
         {"--record", &record_folder, "Report every scan to a checker that reads this folder"},

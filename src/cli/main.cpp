@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <charconv>
+#include <filesystem>
 
 #include "base/error.hpp"
 #include "base/suggest.hpp"
@@ -60,14 +61,25 @@ void require_command(const std::string& word) {
   std::vector<std::string> names;
   for (const Command& command : commands()) names.push_back(command.name);
   if (word.starts_with('-') || std::ranges::count(names, word) > 0) return;
+  names.insert(names.end(), {"--help", "--version"});
   throw InputError(fmt::format("`vplc --help` lists the commands, and '{}' is not one{}", word,
                                suggestion(word, names)));
+}
+
+/// The usage shows at once what was left out, which the parser can only guess by position.
+std::string describe_mistake(const CLI::App* app, const CLI::Error& error) {
+  if (app->get_subcommands().empty()) return CLI::FailureMessage::simple(app, error);
+  const CLI::App* const command = app->get_subcommands().front();
+  const std::string name = "vplc " + command->get_name();
+  return fmt::format("{}\n{}  {}. `{} --help` says more\n", error.what(),
+                     CLI::Formatter().make_usage(command, name), command->get_description(), name);
 }
 
 int run(int argc, char** argv) {
   CLI::App app("Virtual controllers that keep running when a server dies", "vplc");
   app.set_version_flag("--version", "vplc " VPLC_VERSION);
   app.require_subcommand(1);
+  app.failure_message(describe_mistake);
   std::ranges::sort(commands(), {}, &Command::name);
   for (const Command& command : commands()) {
     CLI::App* subcommand = app.add_subcommand(command.name, command.help);
@@ -96,6 +108,9 @@ int main(int argc, char** argv) {
   } catch (const vplc::InputError& error) {
     std::fprintf(stderr, "%s\n", error.what());
     return vplc::cli::kBadInput;
+  } catch (const std::filesystem::filesystem_error& error) {
+    std::fprintf(stderr, "vplc: %s: %s\n", error.path1().c_str(), error.code().message().c_str());
+    return vplc::cli::kFailed;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "vplc: %s\n", error.what());
     return vplc::cli::kFailed;

@@ -2,7 +2,8 @@
 
 #include <numeric>
 
-#include "cli/session.hpp"
+#include "api/client.hpp"
+#include "cli/command.hpp"
 #include "drill/clients.hpp"
 #include "os/clock.hpp"
 #include "os/stop_signals.hpp"

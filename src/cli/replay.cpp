@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "cli/session.hpp"
+#include "cli/command.hpp"
 
 namespace vplc::cli {
 namespace {

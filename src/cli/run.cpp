@@ -14,7 +14,8 @@ st::CompileOptions options{.mark_writes = false};
 st::OfflineRun offline;
 
 int run() {
-  if (inputs.empty() == (offline.scans == 0)) throw InputError("give either --inputs or --scans");
+  if (inputs.empty() == (offline.scans == 0))
+    throw InputError("give either --inputs FILE, with a row for each scan, or --scans N");
   if (options.period <= Duration::zero()) throw InputError("--period must be more than 0");
   offline.period = options.period;
   offline.inputs = inputs;

@@ -6,14 +6,6 @@
 
 namespace vplc::cli {
 
-inline Argument plant_argument(std::string& file) {
-  return {"PLANT", &file, "The plant description", true};
-}
-
-inline Argument controller_argument(std::string& name) {
-  return {"CONTROLLER", &name, "The controller's name", true};
-}
-
 struct Session {
   Session(const std::string& plant_file, plant::Access access)
       : plant(plant::load_outline(plant_file)), client(plant, access) {}

@@ -72,9 +72,13 @@ void print_summary(const api::PlantStatus& status) {
   for (const auto& [state, count] : counts) {
     parts.push_back(fmt::format("{} {}", count, name_of(state)));
   }
-  fmt::print("{} of {} hosts up. Controllers: {}\n",
-             std::ranges::count_if(status.hosts, [](const auto& host) { return host.has_value(); }),
-             status.hosts.size(), fmt::join(parts, ", "));
+  const auto up =
+      std::ranges::count_if(status.hosts, [](const auto& host) { return host.has_value(); });
+  fmt::print("{} of {} hosts up. Controllers: {}\n", up, status.hosts.size(),
+             fmt::join(parts, ", "));
+  if (up == 0 && status.refusals.empty()) {
+    fmt::print("The plant is stopped, or this machine cannot reach it.\n");
+  }
 }
 
 int run() {

@@ -53,7 +53,7 @@ const Registration kVerify({
     "verify",
     "Check every promise against a recording",
     {
-        {"PLANT", &plant_file, "The plant description", true},
+        plant_argument(plant_file),
         {"DIR", &folders, "The recording, or one from each machine", true},
         {"--from", &from_seconds,
          "When measuring began, in seconds since 1970; excuses the start-up"},

@@ -59,7 +59,6 @@ class Lane {
 
   /// No controller depends on this lane any more.
   [[nodiscard]] bool vacated() const;
-  [[nodiscard]] std::size_t seat_count() const { return seats_.size(); }
   /// In the order of `add`.
   [[nodiscard]] SeatStatus status(std::size_t index) const;
   [[nodiscard]] const Counters& counters() const;

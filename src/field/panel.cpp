@@ -105,8 +105,8 @@ std::size_t coupler_index(const plant::Controller& controller, std::string_view 
     if (coupler.name == name) return names.size();
     names.push_back(coupler.name);
   }
-  throw InputError(
-      fmt::format("{} has no coupler '{}'{}", controller.name, name, suggestion(name, names)));
+  throw InputError(fmt::format("{} has no coupler '{}'{}", controller.name, name,
+                               suggestion_or_list(name, names)));
 }
 
 void operate(const plant::Plant& plant, const plant::Controller& controller, std::uint64_t couplers,
@@ -115,9 +115,10 @@ void operate(const plant::Plant& plant, const plant::Controller& controller, std
   const std::optional<Outcome> outcome = call(
       plant, controller.field, {couplers, controller.id, static_cast<std::uint32_t>(position)});
   if (!outcome) {
-    throw std::runtime_error(fmt::format(
-        "{} is not running on this machine, belongs to another user, or did not answer in time",
-        field));
+    throw std::runtime_error(
+        fmt::format("the field '{}' is not running on this machine, belongs to another user, or "
+                    "did not answer in time",
+                    field));
   }
   if (outcome->done == 0) {
     throw std::runtime_error(fmt::format("{} has no coupler of {}", field, controller.name));

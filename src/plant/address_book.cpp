@@ -12,7 +12,12 @@ namespace vplc::plant {
 std::optional<std::uint32_t> resolve_by_system(const std::string& name) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
-  if (getaddrinfo(name.c_str(), nullptr, &hints, &found) != 0) return std::nullopt;
+  const int error = getaddrinfo(name.c_str(), nullptr, &hints, &found);
+  // No mistake in the description, so a service manager should try again.
+  if (error == EAI_AGAIN) {
+    throw std::runtime_error(fmt::format("cannot look up '{}': {}", name, gai_strerror(error)));
+  }
+  if (error != 0) return std::nullopt;
   sockaddr_in address{};
   std::memcpy(&address, found->ai_addr, sizeof address);
   freeaddrinfo(found);

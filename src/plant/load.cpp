@@ -23,6 +23,9 @@ Plant find_or_read(const std::filesystem::path& file, const Resolver& resolve,
     throw InputError(fmt::format("{} is a folder: name the description, such as {}", file.string(),
                                  (file / "plant.toml").string()));
   }
+  if (file.extension() == ".st") {
+    throw InputError(file.string() + " is a program: name the description, such as plant.toml");
+  }
   const std::string text = read_file(file, kMaxDescriptionBytes);
   std::filesystem::path folder;
   std::optional<PlantCache> cache;

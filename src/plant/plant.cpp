@@ -19,7 +19,8 @@ std::uint32_t index_of(const std::vector<Named>& all, std::string_view name,
   std::vector<std::string> names;
   names.reserve(all.size());
   for (const Named& each : all) names.push_back(each.name);
-  throw InputError(fmt::format("the plant has no {} '{}'{}", what, name, suggestion(name, names)));
+  throw InputError(
+      fmt::format("the plant has no {} '{}'{}", what, name, suggestion_or_list(name, names)));
 }
 
 }  // namespace

@@ -117,6 +117,7 @@ struct Plant {
 
 /// Gives the IPv4 address of a machine's name, if it has one.
 using Resolver = std::function<std::optional<std::uint32_t>(const std::string& name)>;
+/// Throws, but no InputError, while the name server cannot be reached.
 std::optional<std::uint32_t> resolve_by_system(const std::string& name);
 
 /// Reads, checks and places. Compiles nothing. Throws InputError naming file, line and cause.

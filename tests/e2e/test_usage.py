@@ -8,6 +8,11 @@ class UsageTest(PlantCase):
         for words, cause in (
             ([], "Subcommands:"),
             (["statsu", self.plant], "did you mean 'status'?"),
+            (["version"], "did you mean '--version'?"),
+            (["read", "tank", "Level"], "Usage: vplc read [OPTIONS] PLANT CONTROLLER TAG..."),
+            (["check", "tank.st"], "tank.st is a program"),
+            (["drain", self.plant, "server"], "it has host01, host02, host03, host04"),
+            (["stop", self.plant, "tank"], f"{self.controllers[4]} and 1 more"),
             (["check", self.folder], f"such as {self.plant}"),
             (["drill", self.plant, "--kills", "-1"], "--kills: -1 is not a number"),
             (["drill", self.plant, "--kills", "4294967296"], "--kills: 4294967296 is too large"),
@@ -16,6 +21,12 @@ class UsageTest(PlantCase):
         ):
             with self.subTest(words):
                 self.assertIn(cause, self.run_vplc(*words, statuses=(2,)).stderr)
+
+    def test_a_stopped_plant_is_named_as_the_cause(self):
+        name = self.controllers[0]
+        message = self.run_vplc("read", self.plant, name, "Produced", statuses=(1,)).stderr
+        self.assertIn(f"any host of {name}, so the plant may be stopped", message)
+        self.assertIn("The plant is stopped", self.run_vplc("status", self.plant).stdout)
 
     def test_a_leading_zero_does_not_make_a_number_octal(self):
         self.run_vplc("generate", self.folder, "--hosts", "010", "--controllers", "40ms=1")
