@@ -18,6 +18,10 @@ start, and peaked at 95 MB to keep 72.
 The times in the last two rows are from one quiet spell of an 8-core VM. The same VM was twice as slow later, which leaves an
 uncached command little slack. The wrong guess was that threads would halve it.
 
+Three more tries left it where it was, since no part of the profile is large any more. Each is the median of nine uncached
+runs of `status` on a busy machine. Turning off `malloc`'s fast bins gave 0.73 s against 0.71 s, and a larger thread cache 0.74 s.
+Sealing the cache's blocks on several threads, with no trim of the heap, gave 0.70 s against 0.75 s.
+
 A cache must never be stale, and the text is not all that a load depends on. Paths are made absolute, names are
 resolved, and another build may place differently. So the key holds the text's hash, the file's path and the identity
 of the executable, and every name is looked up again on a hit. Because only the writing executable reads an entry, the
