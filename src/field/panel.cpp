@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include "base/error.hpp"
 #include "base/suggest.hpp"
@@ -60,7 +61,9 @@ bool send_whole(const os::Descriptor& connection, const auto& message) {
 }
 
 bool receive_whole(const os::Descriptor& connection, auto& message) {
-  return recv(connection.get(), &message, sizeof message, MSG_TRUNC) == sizeof message;
+  // With a timeout on the socket, merely pausing the process interrupts the call.
+  return TEMP_FAILURE_RETRY(recv(connection.get(), &message, sizeof message, MSG_TRUNC)) ==
+         sizeof message;
 }
 
 std::optional<Outcome> call(const plant::Plant& plant, std::uint32_t field, const Order& order) {

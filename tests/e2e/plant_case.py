@@ -101,8 +101,14 @@ class PlantCase(unittest.TestCase):
     def wait_for(self, condition, what):
         give_up = time.monotonic() + PATIENCE_SECONDS
         while not condition():
-            self.assertLess(time.monotonic(), give_up, f"gave up waiting for {what}")
+            if time.monotonic() > give_up:
+                self.fail(f"gave up waiting for {what}\n{self.last_words()}")
             time.sleep(0.05)
+
+    def last_words(self):
+        """The ends of the plant's logs, which go with its folder."""
+        logs = [*self.folder.glob("*.log"), *self.folder.glob("logs/*.log")]
+        return "\n".join(f"{log.name}: ...{log.read_text()[-1000:]}" for log in logs)
 
     def wait_for_state(self, state, names=None):
         def reached():

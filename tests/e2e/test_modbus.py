@@ -81,7 +81,11 @@ class ModbusCase(PlantCase):
 class ModbusTest(ModbusCase):
     def tearDown(self):
         for device in (self.first, self.second):
-            self.assertEqual(device.counts(), sorted(device.counts()))
+            self.assert_counts_rise(device)
+
+    def assert_counts_rise(self, device):
+        counts = device.counts()  # Once, since it may still be growing.
+        self.assertEqual(counts, sorted(counts))
 
     def wait_for_outputs(self, outputs):
         for device in (self.first, self.second):
@@ -138,7 +142,7 @@ class ModbusTest(ModbusCase):
         self.first.process.kill()
         self.wait_until_first_is_invalid()
         self.wait_for(lambda: "cannot connect: Connection refused" in self.log(), "the cause")
-        self.assertEqual(self.first.counts(), sorted(self.first.counts()))
+        self.assert_counts_rise(self.first)
         self.first = Device(self, 5021, 0)
         self.wait_until_driven(self.first)
 

@@ -1,6 +1,7 @@
 """The web page, in Chromium."""
 
 import re
+import signal
 
 from browser import open_browser
 from selenium.webdriver.common.by import By
@@ -30,6 +31,14 @@ class PageTest(WebCase):
         self.wait_for(
             lambda: any(re.search(pattern, text) for text in self.texts(selector)),
             f"{pattern} in {selector}",
+        )
+
+    def wait_for_event(self, name, text):
+        """Like events at one time share a row, which has their names only as its title."""
+        timeline = self.browser.find_element(By.ID, "timeline")
+        row = rf"{name}((?!</li>).)*: {text}<"
+        self.wait_for(
+            lambda: re.search(row, timeline.get_property("innerHTML"), re.DOTALL), f"{name}: {text}"
         )
 
     def click(self, selector):
@@ -81,6 +90,19 @@ class PageTest(WebCase):
         self.assertEqual(self.texts("main img, #plant-name *"), [])
         self.assert_no_script_errors()
 
+    def test_a_tag_that_is_asked_for_while_no_host_answers_is_watched_afterwards(self):
+        self.up()
+        self.visit("host01", f"token={self.token('read')}")
+        self.click(f'.cell[title^="{self.controllers[0]}:"]')
+        self.wait_for_text("#tags tr", "^BatchTarget")
+        for host in self.addresses:
+            self.signal_host(host, signal.SIGSTOP)
+        self.submit("tag-name", "Recipe[3]")
+        self.wait_for_text("#tag-problem", ".")
+        for host in self.addresses:
+            self.signal_host(host, signal.SIGCONT)
+        self.wait_for_text("#tags tr", r"^Recipe\[3\]\d+")
+
     def test_the_page_outlives_the_host_that_served_it(self):
         plant = self.up("--demo")
         victim = self.primary_of(self.controllers[0], seat=0)
@@ -89,11 +111,14 @@ class PageTest(WebCase):
         self.wait_for_text("#source", f"Live from {victim}")
         self.assertNotIn("token", self.browser.current_url)
 
+        # A stall may have moved its primaries away since.
+        self.primary_of(self.controllers[0], seat=0)
+        self.wait_for_text(f'.host[title^="{victim},"] small', r"^[1-9] \+")
         self.click(f'[data-kill="{victim}"]')
         self.wait_for_text("#source", f"Live from (?!{victim})")
         self.wait_for_text("#timeline li", f"taken over from {victim}")
-        self.wait_for_text("#timeline li", f"{victim}: down")
-        self.wait_for_text("#timeline li", f"{victim}: up")
+        self.wait_for_event(victim, "down")
+        self.wait_for_event(victim, "up")
         self.wait_for_text("#headline", "Every line is running and protected")
 
         self.interrupt(plant)

@@ -7,6 +7,7 @@ const READ_EVERY_MS = 500;
 const TREND_MS = 60_000;
 const SHORTEST_TREND_MS = 10_000;
 const FIRST_TAGS = 12;
+const BAD_INPUT = 400;
 const PLAIN_TYPE = /^(BOOL|BYTE|[DL]?WORD|U?[SDL]?INT|L?REAL)$/;
 
 /** NaN for a value that has no trend. */
@@ -22,6 +23,14 @@ function trend(points, now) {
     svg('polyline', { points: points.map(place).join(' ') }));
 }
 
+/** Throws if the controller cannot say just now. */
+function hasTags(controller, names) {
+  return readTags(controller, names).then(() => true, (error) => {
+    if (error.status !== BAD_INPUT) throw error;
+    return false;
+  });
+}
+
 /** Watches until the result is called. `favourites` come first, if the program has them. */
 export function watchTags(controller, favourites) {
   /** By tag, its recent points. */
@@ -31,7 +40,7 @@ export function watchTags(controller, favourites) {
 
   async function list() {
     const tags = await listTags(controller);
-    if (favourites.length > 0 && await readTags(controller, favourites).catch(() => false)) {
+    if (favourites.length > 0 && await hasTags(controller, favourites)) {
       for (const name of favourites) watched.set(name, []);
     }
     const plain = tags.filter(({ type, constant }) => !constant && PLAIN_TYPE.test(type));
@@ -54,11 +63,10 @@ export function watchTags(controller, favourites) {
     if (!stopped) show(byId('tags'), names.map((name, index) => row(name, values[index], Date.now())));
   }
 
-  byId('add-tag').onsubmit = async (event) => {
-    event.preventDefault();
-    const name = byId('tag-name').value.trim();
+  /** Goes on trying while the name stays in the box, since the primary may be moving. */
+  async function add(name) {
+    if (stopped || byId('tag-name').value.trim() !== name) return;
     try {
-      if (name.includes(';')) throw new Error('Give one tag at a time');
       // With the others, so that a tag which takes the read past a limit is refused.
       await readTags(controller, [...watched.keys(), name]);
       if (!watched.has(name)) watched.set(name, []);
@@ -66,7 +74,15 @@ export function watchTags(controller, favourites) {
       byId('tag-problem').textContent = '';
     } catch (error) {
       byId('tag-problem').textContent = error.message;
+      if (error.status !== BAD_INPUT) setTimeout(add, READ_EVERY_MS, name);
     }
+  }
+
+  byId('add-tag').onsubmit = (event) => {
+    event.preventDefault();
+    const name = byId('tag-name').value.trim();
+    if (name.includes(';')) byId('tag-problem').textContent = 'Give one tag at a time';
+    else add(name);
   };
 
   show(byId('tags'), []);
