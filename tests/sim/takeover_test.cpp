@@ -138,6 +138,18 @@ TEST(Takeover, AStandbyWithDamagedMemoryIsCopiedAfreshAndNeverTakesOver) {
   EXPECT_EQ(read_tag(plant.world, 0, "Trips"), 0U);
 }
 
+TEST(Takeover, AStandbyWithDamagedMemoryRepairsItBeforeAHandover) {
+  Scenario plant({.clients = 0, .large = true});
+  const st::Program& program = *plant.world.setup().programs[0].program;
+  plant.host(1).damage(0, program.find_tag("Recipe[16000]").region.offset);
+  plant.host(0).set_presence(controller::Presence::draining);
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.owner(0) == 1; }, 3s));
+  EXPECT_EQ(plant.count(Milestone::handed_over), 1);
+  // The outputs then depend on every entry.
+  EXPECT_EQ(write_tag(plant.world, 0, "Changeover", 1), Outcome::done);
+  plant.run_periods(5);
+}
+
 TEST(Takeover, AControllerThatMustNotRunUnprotectedWaitsForAStandby) {
   Scenario plant({.hosts = 2, .stop_on_standby_loss = true});
   plant.world.excuse_deadlines();

@@ -115,6 +115,10 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
   expect_next_scan(sync, arrived);
   if (paired() && sync.handover > sync.epoch &&
       wire::seat_of(sync.handover) == copy_.context.spec.seat) {
+    if (!copy_.audit(true)) {
+      adopted_ = false;
+      return Turn::stay;
+    }
     copy_.base = sync.handover;
     return Turn::inherit;
   }
