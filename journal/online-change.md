@@ -55,9 +55,8 @@ The deploying machine never compares editions with hosts. An edition's id covers
 
 `tests/sim/online_change_test.cpp` kills or stalls the owner or the standby after each of the first 24 datagrams,
 for a program that grows and one that shrinks: 192 histories, with no scan lost or repeated, no trip and no missed
-deadline. With no fault there is no claim, and so no degraded scan. The reference run does not follow a change,
-so in those tests the programs check their own outputs through a loopback. Changes are not in the random
-histories, the Promela model or the drill, and have not been timed at 2 ms on real hosts.
+deadline. With no fault there is no claim, and so no degraded scan. Changes are not in the Promela model, and
+have not been timed at 2 ms on real hosts. [Following a change](following-a-change.md) has the random histories and the drill.
 
 One run on real processes, on a busy shared machine, used `vplc generate --hosts 6 --controllers
 20ms=20,100ms=20,1s=8`. It added an array in front of the globals of all 48 controllers, and rolled that

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.hpp"
+#include "verify/recorded_editions.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -15,16 +16,18 @@ std::uint64_t cycle = 0;
 
 int run() {
   const plant::Plant plant = plant::load(plant_file);
-  const std::vector<std::uint32_t> index{plant.controller_index(controller_name)};
-  const plant::Loaded loaded = plant::load_programs(plant, index).front();
-  const st::Program& program = *loaded.program;
+  const std::uint32_t index = plant.controller_index(controller_name);
+  verify::Subject subject{&plant, &plant.controllers[index], index};
+  subject.add_edition(plant::load_programs(plant, {index}).front());
+  const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
+  const record::Recording recording(paths);
+  fmt::print(stderr, "{}", verify::add_recorded_editions({&subject, 1}, recording, paths));
+  const verify::Replayed replayed =
+      verify::replay(recording, subject, cycle != 0 ? std::optional(cycle) : std::nullopt);
+
+  const st::Program& program = replayed.edition->program();
   std::vector<st::Tag> tags = names.empty() ? program.tags() : std::vector<st::Tag>();
   for (const std::string& name : names) tags.push_back(program.find_tag(name));
-
-  const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
-  const verify::Replayed replayed =
-      verify::replay(record::Recording(paths), plant.controllers[index.front()], program,
-                     cycle != 0 ? std::optional(cycle) : std::nullopt);
   fmt::print("// {} after cycle {}, in epoch {}.\n", controller_name, replayed.scan.cycle,
              wire::number(replayed.scan.epoch));
   for (const st::Tag& tag : tags) {

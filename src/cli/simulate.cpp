@@ -79,7 +79,8 @@ const Registration kSimulate({
     "Run the protocol through seeded faults on simulated time",
     {
         {"--seeds", &seeds, "One seed, or a range such as 1..1000"},
-        {"--family", &family_names, "single, lossy, grey, storm or restart; may be repeated"},
+        {"--family", &family_names,
+         "single, lossy, grey, storm, restart, deploy or upheaval; may be repeated"},
         {"--jobs", &jobs, "Threads"},
         {"--trace", &trace, "Print every datagram and event of one history"},
         {"--exposure", &exposure,

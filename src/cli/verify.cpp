@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "drill/fault_plan.hpp"
 #include "verify/offline.hpp"
+#include "verify/recorded_editions.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -41,8 +42,9 @@ int run() {
   verify::Circumstances circumstances = read_circumstances(plant);
   const record::Recording recording(paths);
   circumstances.calls = verify::read_calls(paths);
-  const verify::Report report =
-      verify::check_recording(verify::subjects_of(plant), recording, circumstances);
+  std::vector<verify::Subject> subjects = verify::subjects_of(plant);
+  fmt::print(stderr, "{}", verify::add_recorded_editions(subjects, recording, paths));
+  const verify::Report report = verify::check_recording(subjects, recording, circumstances);
   fmt::print("{}", verify::to_text(report));
   if (!report_file.empty()) write_file(report_file, verify::to_json(report));
   if (!html_file.empty()) write_file(html_file, verify::to_html(report));

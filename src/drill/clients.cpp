@@ -1,6 +1,7 @@
 #include "drill/clients.hpp"
 
 #include "base/error.hpp"
+#include "controller/edition.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::drill {
@@ -37,9 +38,13 @@ Clients::Clients(const plant::Plant& plant, const std::vector<plant::Loaded>& pr
   for (std::uint32_t index = 0; index < programs.size(); ++index) {
     const st::Program& program = *programs[index].program;
     // Of the generated programs' recipes, these two entries set a zone and a fixed output.
-    Target target{index, &program, kTimeout + kTimeoutPeriods * plant.controllers[index].period,
-                  find_integers(program, {"Produced", "BatchTarget"}, false),
-                  find_integers(program, {"BatchTarget", "Recipe[1]", "Recipe[59]"}, true)};
+    Target target{
+        index,
+        &program,
+        controller::make_edition(programs[index].program, programs[index].initial_image).id,
+        kTimeout + kTimeoutPeriods * plant.controllers[index].period,
+        find_integers(program, {"Produced", "BatchTarget"}, false),
+        find_integers(program, {"BatchTarget", "Recipe[1]", "Recipe[59]"}, true)};
     if (!target.readable.empty()) targets_.push_back(std::move(target));
   }
   Random seeds(seed);
@@ -74,8 +79,13 @@ bool Clients::read(const Target& target) {
   if (!reply.done() || reply.values.size() != names.size()) return false;
   for (std::size_t i = 0; i < names.size(); ++i) {
     const st::Tag& tag = target.readable[i];
-    monitor_.tell(verify::ClientRead{target.controller, reply.scan, tag.region.offset,
-                                     target.program->parse(tag, reply.values[i])});
+    try {
+      monitor_.tell(verify::ClientRead{target.controller, reply.scan, tag.region.offset,
+                                       target.program->parse(tag, reply.values[i]),
+                                       target.edition});
+    } catch (const InputError&) {
+      return false;  // A deploy has given the tag another type.
+    }
   }
   return true;
 }
@@ -84,7 +94,8 @@ bool Clients::write(const Target& target, const st::Tag& tag) {
   const std::string value = std::to_string(++last_value_);
   const api::Reply reply =
       client_.write(target.controller, tag.name, value, api::new_id(), target.timeout);
-  verify::ClientWrite told{target.controller, {}, reply.done() ? reply.scan : wire::ScanId{}};
+  verify::ClientWrite told{
+      target.controller, {}, reply.done() ? reply.scan : wire::ScanId{}, target.edition};
   const Bytes bytes = target.program->parse(tag, value);
   wire::append_patch(told.patches, {.offset = tag.region.offset, .bytes = bytes});
   monitor_.tell(told);

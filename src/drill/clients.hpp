@@ -32,6 +32,7 @@ class Clients {
   struct Target {
     std::uint32_t controller;
     const st::Program* program;
+    std::uint64_t edition;
     Duration timeout;
     std::vector<st::Tag> readable;
     std::vector<st::Tag> writable;

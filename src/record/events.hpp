@@ -31,8 +31,16 @@ struct Started {
   static constexpr Kind kKind = Kind::started;
   wire::ScanId from;
   ByteView image;
+  /// 0 in older recordings, whose event ends after the image.
+  wire::Digest edition;
 
-  static void fields(auto& m, auto& io) { io(m.from, m.image); }
+  static void fields(auto& m, auto& io) {
+    io(m.from, m.image);
+    if constexpr (requires { io.more(); }) {
+      if (!io.more()) return;
+    }
+    io(m.edition);
+  }
 };
 
 /// See controller::ScanInput.

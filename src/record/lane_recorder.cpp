@@ -17,9 +17,10 @@ ByteView without_final_zeros(ByteView bytes) {
 
 }  // namespace
 
-void LaneRecorder::started(std::uint32_t controller, wire::ScanId from, ByteView image) {
+void LaneRecorder::started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,
+                           ByteView image) {
   write_batch(sink_, controller, image.size(), [&](wire::Writer& writer) {
-    writer(Started::kKind, Started{from, image});
+    writer(Started::kKind, Started{from, image, {edition}});
   });
 }
 

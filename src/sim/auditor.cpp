@@ -12,13 +12,21 @@ constexpr std::array<std::string_view, controller::kMilestones> kMilestoneNames{
     "promised", "took over",    "went on alone", "handed over", "sealed",
     "paired",   "yielded",      "mismatch",      "faulted",     "stopped cleanly"};
 
+std::vector<verify::Subject> subjects_of(const Setup& setup) {
+  std::vector<verify::Subject> subjects =
+      verify::subjects_of(setup.plant, setup.programs, {"Produced", "BatchTarget", "Digest"});
+  for (verify::Subject& subject : subjects) {
+    for (const plant::Loaded& loaded : setup.other_programs) subject.add_edition(loaded);
+  }
+  return subjects;
+}
+
 }  // namespace
 
 Auditor::Auditor(const Setup& setup, Timeline& timeline)
     : setup_(setup),
       timeline_(timeline),
-      subjects_(
-          verify::subjects_of(setup.plant, setup.programs, {"Produced", "BatchTarget", "Digest"})),
+      subjects_(subjects_of(setup)),
       checker_(subjects_, {.watchdog_grace = std::chrono::microseconds(1)}),
       released_(subjects_.size()),
       confirmed_(subjects_.size()) {}

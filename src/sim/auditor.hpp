@@ -16,6 +16,9 @@ class Auditor {
   Auditor(const Setup& setup, Timeline& timeline);
 
   [[nodiscard]] verify::Checker& checker() { return checker_; }
+  [[nodiscard]] const verify::Subject& subject(std::uint32_t controller) const {
+    return subjects_[controller];
+  }
   /// `controller` is an id.
   void reached(std::uint32_t host, std::uint32_t controller, controller::Milestone milestone,
                wire::ScanId where);

@@ -12,8 +12,19 @@ using controller::ForceCommand;
 using controller::Outcome;
 using controller::Request;
 
+Region region_of(const verify::Edition& edition, std::string_view tag) {
+  return edition.program().find_tag(tag).region;
+}
+
+/// In the owner's program.
 Region region_of(const World& world, std::uint32_t controller, std::string_view tag) {
-  return world.setup().programs[controller].program->find_tag(tag).region;
+  return region_of(world.edition_at(world.owner(controller).value_or(0), controller), tag);
+}
+
+Bytes patch_of(Region region, ByteView value) {
+  Bytes patches;
+  wire::append_patch(patches, {.offset = region.offset, .bytes = value});
+  return patches;
 }
 
 controller::Force force_on(Region region, std::uint32_t value) {
@@ -39,10 +50,7 @@ Client::Client(World& world, std::uint32_t controller)
     : world_(world),
       controller_(controller),
       described_(world.setup().plant.controllers[controller]),
-      random_(world.random().next()),
-      digest_(region_of(world, controller, "Digest")),
-      batch_target_(region_of(world, controller, "BatchTarget")),
-      recipe_(region_of(world, controller, "Recipe")) {
+      random_(world.random().next()) {
   begin();
 }
 
@@ -57,13 +65,12 @@ void Client::begin() {
 }
 
 Client::Operation Client::draw_write() {
-  const Region target = random_.chance(0.1) ? recipe_ : batch_target_;
-  Bytes value(target.size);
+  const std::string_view tag = random_.chance(0.1) ? "Recipe" : "BatchTarget";
+  const Region described = region_of(world_.auditor().subject(controller_).editions.front(), tag);
+  Bytes value(described.size);
   for (std::uint8_t& byte : value) byte = static_cast<std::uint8_t>(random_.next());
-  Operation write{random_.next() | 1};
-  wire::append_patch(write.patches, {.offset = target.offset, .bytes = value});
-  writes_.push_back({{controller_, write.patches}, world_.auditor().resumes()});
-  return write;
+  writes_.push_back({{controller_, patch_of(described, value)}, world_.auditor().resumes()});
+  return {.id = random_.next() | 1, .tag = tag, .value = std::move(value)};
 }
 
 Client::Operation Client::draw_force() {
@@ -71,10 +78,11 @@ Client::Operation Client::draw_force() {
   constexpr std::array kTags{"Inputs[1]", "Outputs[0]", "Recipe[0]"};
   constexpr std::array kCommands{ForceCommand::set, ForceCommand::set, ForceCommand::release,
                                  ForceCommand::release_all};
-  const Region region = region_of(world_, controller_, kTags[random_.below(kTags.size())]);
+  const std::string_view tag = kTags[random_.below(kTags.size())];
   return {.id = random_.next() | 1,
+          .tag = tag,
           .force_command = kCommands[random_.below(kCommands.size())],
-          .force = force_on(region, static_cast<std::uint32_t>(random_.next()))};
+          .forced = static_cast<std::uint32_t>(random_.next())};
 }
 
 void Client::attempt() {
@@ -83,16 +91,21 @@ void Client::attempt() {
   const Duration patience = between(random_, 2 * described_.period, 10 * described_.period + 50ms);
   const wire::Cycle released = world_.auditor().last_released(controller_);
   const auto prepare = [this, &operation = *operation_](Request& request) {
-    if (operation.id == 0) return prepare_read(request, digest_);
-    prepare_write(request, operation.id, operation.patches);
+    const verify::Edition& edition = world_.edition_at(described_.seats[seat_], controller_);
+    const Region region = region_of(edition, operation.tag);
+    request.edition = edition.id;
+    if (operation.id == 0) return prepare_read(request, region);
+    const bool forces = operation.force_command != ForceCommand::none;
+    prepare_write(request, operation.id, forces ? Bytes() : patch_of(region, operation.value));
     request.force_command = operation.force_command;
-    request.force_entry = operation.force;
+    if (forces) request.force_entry = force_on(region, operation.forced);
   };
   const auto answered = [this, number, released](Outcome outcome, const Request& request) {
     const bool done = outcome == Outcome::done;
     if (done && request.kind == Request::Kind::read) {
-      world_.auditor().read({controller_, request.scan, request.region.offset, request.bytes},
-                            released);
+      world_.auditor().read(
+          {controller_, request.scan, request.region.offset, request.bytes, request.edition},
+          released);
     }
     if (number != attempt_) return;
     done ? complete(request) : retry();
@@ -131,14 +144,18 @@ void Client::report() {
 
 std::optional<std::uint32_t> read_tag(World& world, std::uint32_t controller,
                                       std::string_view tag) {
-  const Region region = region_of(world, controller, tag);
+  const std::uint32_t host = world.owner(controller).value_or(0);
+  const verify::Edition& edition = world.edition_at(host, controller);
+  const Region region = region_of(edition, tag);
+  const auto prepare = [&](Request& request) {
+    prepare_read(request, region);
+    request.edition = edition.id;
+  };
   std::uint32_t value = 0;
   const Outcome outcome =
-      world.call(world.owner(controller).value_or(0),
-                 {controller, [&](Request& request) { prepare_read(request, region); }, 1s,
-                  [&](Outcome /*outcome*/, const Request& request) {
-                    std::memcpy(&value, request.bytes.data(), std::min(4U, region.size));
-                  }});
+      world.call(host, {controller, prepare, 1s, [&](Outcome /*outcome*/, const Request& request) {
+                          std::memcpy(&value, request.bytes.data(), std::min(4U, region.size));
+                        }});
   return outcome == Outcome::done ? std::optional(value) : std::nullopt;
 }
 
@@ -147,10 +164,8 @@ Outcome write_tag(World& world, std::uint32_t controller, std::string_view tag, 
   const Region region = region_of(world, controller, tag);
   Bytes bytes(std::min(4U, region.size));
   std::memcpy(bytes.data(), &value, bytes.size());
-  Bytes patches;
-  wire::append_patch(patches, {.offset = region.offset, .bytes = bytes});
   const auto prepare = [&](Request& request) {
-    prepare_write(request, world.random().next() | 1, patches);
+    prepare_write(request, world.random().next() | 1, patch_of(region, bytes));
     request.command = command;
   };
   return world.call(world.owner(controller).value_or(0), {controller, prepare, 1s});

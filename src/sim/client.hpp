@@ -22,9 +22,11 @@ class Client {
   struct Operation {
     /// 0 for a read.
     std::uint64_t id = 0;
-    Bytes patches;
+    /// Each attempt looks it up again, since the program may have changed.
+    std::string_view tag = "Digest";
+    Bytes value;
     controller::ForceCommand force_command{};
-    controller::Force force;
+    std::uint32_t forced = 0;
   };
 
   struct Write {
@@ -43,9 +45,6 @@ class Client {
   std::uint32_t controller_;
   const plant::Controller& described_;
   Random random_;
-  Region digest_;
-  Region batch_target_;
-  Region recipe_;
   std::optional<Operation> operation_;
   std::size_t seat_ = 0;
   /// Numbers the attempts, so that the answer to one that was given up starts nothing.

@@ -27,10 +27,28 @@ void with_spare(Shape& shape) {
   shape.hosts = std::max(shape.hosts, 3U);
 }
 
+void with_careful_deploys(Shape& shape) {
+  with_standby(shape);
+  shape.deploys = Deploys::careful;
+}
+
+void with_hasty_deploys(Shape& shape) {
+  shape.deploys = Deploys::hasty;
+}
+
+void run_storm_or_restarts(Trial& trial) {
+  trial.world.random().chance(0.7) ? run_storm(trial) : run_restarts(trial);
+}
+
+/// A family's place seeds its histories, so a new one goes last.
 constexpr std::array kFamilies{
-    Family{"single", with_standby, run_single_fault}, Family{"lossy", with_standby, run_lossy},
-    Family{"grey", with_spare, run_grey_host},        Family{"storm", any_plant, run_storm},
+    Family{"single", with_standby, run_single_fault},
+    Family{"lossy", with_standby, run_lossy},
+    Family{"grey", with_spare, run_grey_host},
+    Family{"storm", any_plant, run_storm},
     Family{"restart", any_plant, run_restarts},
+    Family{"deploy", with_careful_deploys, run_single_fault},
+    Family{"upheaval", with_hasty_deploys, run_storm_or_restarts},
 };
 
 Shape draw_shape(Random& random) {

@@ -102,6 +102,17 @@ void Host::submit(Call call) {
   if (Worker* const worker = worker_for(call.controller)) worker->submit(std::move(call));
 }
 
+void Host::install(const Revisions& revisions) {
+  revisions_ = revisions;
+  if (!up_) return;
+  note("has a new revision");
+  for (const auto& [lane, worker] : workers_) worker->offer(revisions);
+}
+
+bool Host::caught_up() const {
+  return std::ranges::all_of(workers_, [](const auto& entry) { return entry.second->caught_up(); });
+}
+
 bool Host::vacated() const {
   return !up_ ||
          std::ranges::all_of(workers_, [](const auto& entry) { return entry.second->vacated(); });

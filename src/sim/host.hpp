@@ -15,6 +15,12 @@ struct Call {
   std::function<void(controller::Outcome, const controller::Request&)> answered;
 };
 
+/// The programs of the two newest revisions, which are the same for all controllers.
+struct Revisions {
+  plant::Loaded newest;
+  plant::Loaded previous;
+};
+
 class Worker;
 
 /// Controllers are named by their index in the plant.
@@ -44,10 +50,14 @@ class Host {
 
   void set_presence(controller::Presence presence);
   void submit(Call call);
+  /// Gives its seats these programs, now if it is up, and at every later start.
+  void install(const Revisions& revisions);
 
   [[nodiscard]] bool up() const { return up_; }
   [[nodiscard]] bool responsive() const { return up_ && around_.timeline.now() >= frozen_until_; }
   [[nodiscard]] bool vacated() const;
+  /// Its lanes have taken all that they were given.
+  [[nodiscard]] bool caught_up() const;
   /// Vacant if the host is down, or has no seat.
   [[nodiscard]] controller::SeatStatus status(std::uint32_t controller) const;
   [[nodiscard]] const Node& node() const { return node_; }
@@ -77,6 +87,7 @@ class Host {
   Duration frozen_until_{};
   Duration sluggishness_{};
   std::optional<Strike> strike_;
+  std::optional<Revisions> revisions_;
   /// By lane.
   std::map<std::uint32_t, std::unique_ptr<Worker>> workers_;
 };

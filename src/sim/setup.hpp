@@ -12,6 +12,8 @@ struct Setup {
   plant::Plant plant;
   /// In the order of the plant's controllers.
   std::vector<plant::Loaded> programs;
+  /// Further programs, any of which any controller may be changed to.
+  std::vector<plant::Loaded> other_programs;
   std::uint64_t seed = 1;
   /// From one link to another, not counting the time on the links.
   Duration latency = std::chrono::microseconds(20);

@@ -19,8 +19,9 @@ constexpr std::string_view kSource = R"(
 PROGRAM Hasher
 VAR
     Status AT %IB0 : ARRAY[0..39] OF BYTE;
-    Inputs AT %IW40 : ARRAY[0..39] OF UINT;
+    Inputs AT %IW40 : ARRAY[0..{inputs} - 1] OF UINT;
     Outputs AT %QW0 : ARRAY[0..39] OF UINT;
+    {variables}
     Clock : TON;
     Closed : BOOL;
     Churn : DINT := 1;
@@ -29,8 +30,10 @@ VAR
 END_VAR
 VAR RETAIN
     Digest : UDINT;
-    Produced, Trips, BatchTarget : DINT;
-    Recipe : ARRAY[0..{0} - 1] OF UDINT;
+    Produced : DINT;
+    Trips : {trips};
+    BatchTarget : DINT;
+    Recipe : ARRAY[0..{recipe} - 1] OF UDINT;
 END_VAR
 VAR_TEMP Index, Place : DINT; END_VAR
     Clock(IN := TRUE, PT := T#1h);
@@ -38,26 +41,48 @@ VAR_TEMP Index, Place : DINT; END_VAR
     IF Inputs[0] MOD 2 = 1 AND NOT Closed THEN Produced := Produced + 1; END_IF;
     Closed := Inputs[0] MOD 2 = 1;
     IF (Status[0] AND 4) <> 0 THEN Trips := Trips + 1; END_IF;
+    {statements}
 
-    Place := UDINT_TO_DINT(Digest MOD {0});
-    FOR Index := 1 TO SEL(Changeover, Churn, {0}) DO
-        Digest := Digest * 1664525 + Recipe[(Place + Index) MOD {0}];
-        Recipe[(Place + Index) MOD {0}] := Digest;
+    Place := UDINT_TO_DINT(Digest MOD {recipe});
+    FOR Index := 1 TO SEL(Changeover, Churn, {recipe}) DO
+        Digest := Digest * 1664525 + Recipe[(Place + Index) MOD {recipe}];
+        Recipe[(Place + Index) MOD {recipe}] := Digest;
     END_FOR;
     Changeover := FALSE;
     FOR Index := 0 TO 39 DO
-        Digest := Digest * 69069 + UINT_TO_UDINT(Inputs[Index]) + BYTE_TO_UDINT(Status[Index]) + 1;
+        Digest := Digest * 69069 + UINT_TO_UDINT(Inputs[Index MOD {inputs}]) + BYTE_TO_UDINT(Status[Index]) + 1;
         Outputs[Index] := UDINT_TO_UINT(Digest / 65536);
     END_FOR;
 END_PROGRAM
 )";
 
-plant::Loaded compile(bool large, bool mark_writes) {
+struct Version {
+  int inputs;
+  std::string_view trips;
+  std::string_view variables;
+  std::string_view statements;
+};
+
+/// The later two move every variable. One has more inputs than are wired, and one has fewer.
+constexpr std::array kVersions{
+    Version{40, "DINT"},
+    Version{40, "LINT", "Far AT %IB300 : BYTE; Table : ARRAY[0..399] OF UDINT := [400(7)];",
+            "Table[Digest MOD 400] := Digest + Table[Digest MOD 397];"
+            "Digest := Digest + Table[Digest MOD 400] + LINT_TO_UDINT(Trips + Produced);"},
+    Version{2, "SINT", "Table : ARRAY[5..20] OF UINT := [16(9)];",
+            "Digest := Digest + Table[5 + Digest MOD 16] + DINT_TO_UDINT(Trips + Produced);"},
+};
+
+plant::Loaded compile(const Version& version, bool large, bool mark_writes) {
   std::string name = std::filesystem::temp_directory_path() / "vplc-simulate-XXXXXX";
   if (mkdtemp(name.data()) == nullptr)
     throw std::system_error(errno, std::generic_category(), name);
   const std::filesystem::path folder = name;
-  write_file(folder / "hasher.st", fmt::format(kSource, large ? 16384 : 512));
+  write_file(folder / "hasher.st",
+             fmt::format(kSource, fmt::arg("recipe", large ? 16384 : 512),
+                         fmt::arg("inputs", version.inputs), fmt::arg("trips", version.trips),
+                         fmt::arg("variables", version.variables),
+                         fmt::arg("statements", version.statements)));
   const auto program =
       st::compile({folder / "hasher.st"}, {.mark_writes = mark_writes, .cache_folder = folder});
   std::filesystem::remove_all(folder);
@@ -65,13 +90,13 @@ plant::Loaded compile(bool large, bool mark_writes) {
   return {program, std::make_shared<Bytes>(image.begin(), image.end())};
 }
 
-plant::Loaded program_for(const Shape& shape) {
+plant::Loaded program_for(const Shape& shape, std::size_t version) {
   static std::mutex mutex;
-  static std::map<std::pair<bool, bool>, plant::Loaded> compiled;
+  static std::map<std::tuple<std::size_t, bool, bool>, plant::Loaded> compiled;
   const bool marks = shape.tuning.changes == plant::ChangeDetection::marks;
   const std::lock_guard lock(mutex);
-  plant::Loaded& loaded = compiled[{shape.large, marks}];
-  if (!loaded.program) loaded = compile(shape.large, marks);
+  plant::Loaded& loaded = compiled[{version, shape.large, marks}];
+  if (!loaded.program) loaded = compile(kVersions.at(version), shape.large, marks);
   return loaded;
 }
 
@@ -122,7 +147,10 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
       controller.seats.push_back((i + seat) % shape.hosts);
     }
     setup.plant.controllers.push_back(std::move(controller));
-    setup.programs.push_back(program_for(shape));
+    setup.programs.push_back(program_for(shape, 0));
+  }
+  for (std::size_t i = 1; shape.deploys != Deploys::none && i < kVersions.size(); ++i) {
+    setup.other_programs.push_back(program_for(shape, i));
   }
   return setup;
 }

@@ -7,6 +7,8 @@
 //   Churn        is how many recipe entries each scan rewrites.
 //   Changeover   makes one scan rewrite them all.
 //   Divisor      makes the program fault if it is 0.
+//
+// Where there are deploys, two more versions of it differ in layout, types and formula.
 #pragma once
 
 #include "sim/setup.hpp"
@@ -14,6 +16,9 @@
 namespace vplc::sim {
 
 inline constexpr std::uint32_t kMostSmallCouplers = 40;
+
+/// See Deployer.
+enum class Deploys : std::uint8_t { none, careful, hasty };
 
 struct Shape {
   /// Host `i` is in rack `i % 3`.
@@ -34,6 +39,7 @@ struct Shape {
   bool stay_safe = false;
   /// Silent couplers' inputs take a substitute.
   bool substitute = false;
+  Deploys deploys = Deploys::none;
   plant::Tuning tuning;
 };
 

@@ -18,6 +18,7 @@ bool Trial::start() {
   for (std::uint32_t i = 0; i < shape.clients * shape.controllers; ++i) {
     clients_.emplace_back(world, i % shape.controllers);
   }
+  if (shape.deploys != Deploys::none) deployer_.emplace(world, shape.deploys == Deploys::hasty);
   pulse();
   world.run_for(between(world.random(), periods(3), periods(12)));
   return true;
@@ -51,8 +52,13 @@ bool Trial::await(const std::function<bool()>& condition, Duration limit,
 
 void Trial::drain_clients() {
   for (Client& client : clients_) client.stop();
+  if (deployer_) deployer_->stop();
   await([&] { return std::ranges::all_of(clients_, &Client::idle); }, 3s + periods(100),
         "a client was never served");
+  if (!deployer_) return;
+  if (await([&] { return deployer_->idle(); }, 3s + periods(100), "a deploy never ended")) {
+    require(deployer_->in_effect(), "a controller went back to an older program");
+  }
 }
 
 void Trial::count_pulses() {

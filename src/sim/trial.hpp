@@ -5,6 +5,7 @@
 #include <list>
 
 #include "sim/client.hpp"
+#include "sim/deployer.hpp"
 #include "sim/small_plant.hpp"
 
 namespace vplc::sim {
@@ -42,7 +43,7 @@ class Trial {
   bool require(bool condition, std::string_view failure) {
     return world.auditor().require(condition, failure);
   }
-  /// Ends the load, and demands that each client's last operation completes.
+  /// Ends the load, and demands that each client's last operation completes, and the last deploy.
   void drain_clients();
   /// Demands that every pulse so far was counted once. Ends the pulses.
   void count_pulses();
@@ -61,6 +62,7 @@ class Trial {
   void pulse();
 
   std::list<Client> clients_;
+  std::optional<Deployer> deployer_;
   std::string story_;
   std::uint32_t pulses_ = 0;
   bool pulsing_ = true;

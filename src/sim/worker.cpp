@@ -83,13 +83,15 @@ void Worker::start() {
                                              static_cast<Observer*>(this));
   for (const auto& [index, seat] : seats_) {
     const plant::Controller& described = setup.plant.controllers[index];
-    controller::Spec spec =
-        host::make_spec(setup.plant, index, seat, setup.programs[index], kHostKey);
+    const plant::Loaded& loaded =
+        host_.revisions_ ? host_.revisions_->newest : setup.programs[index];
+    controller::Spec spec = host::make_spec(setup.plant, index, seat, loaded, kHostKey);
     spec.program = std::make_shared<TimedProgram>(spec.program, described.scan_cost, time_);
     spec.first_cycle = setup.first_cycle;
-    lane_->add(std::move(spec), host_.disk_.open(described.id, setup.programs[index]));
+    lane_->add(std::move(spec), host_.disk_.open(described.id, loaded));
   }
   wake_at(time_);
+  if (host_.revisions_) offer(*host_.revisions_);
 }
 
 void Worker::end() {
@@ -114,6 +116,21 @@ void Worker::submit(Call call) {
     host_.disk_.slot(id).take_offer(request);
     lane.submit(id, request);
   });
+}
+
+void Worker::offer(const Revisions& revisions) {
+  for (const auto& [index, seat] : seats_) {
+    const Duration cost = host_.around_.setup.plant.controllers[index].scan_cost;
+    for (const plant::Loaded* loaded : {&revisions.newest, &revisions.previous}) {
+      const auto prepare = [&](controller::Request& request) {
+        request.kind = controller::Request::Kind::offer;
+        request.as_newest = loaded == &revisions.newest;
+        request.offered = controller::make_edition(
+            std::make_shared<TimedProgram>(loaded->program, cost, time_), loaded->initial_image);
+      };
+      submit({index, prepare, 1s, [](controller::Outcome, const controller::Request&) {}});
+    }
+  }
 }
 
 controller::SeatStatus Worker::status(std::uint32_t controller) const {
@@ -223,9 +240,10 @@ Instant Worker::true_time(Instant reading) const {
   return Instant(host_.clock_.when(reading));
 }
 
-void Worker::started(std::uint32_t controller, wire::ScanId from, ByteView image) {
+void Worker::started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,
+                     ByteView image) {
   const Running simulator(false);
-  record::LaneRecorder(*sink_).started(controller, from, image);
+  record::LaneRecorder(*sink_).started(controller, from, edition, image);
 }
 
 void Worker::scanned(const controller::ScanInput& input) {

@@ -28,6 +28,8 @@ class Worker final : Socket, controller::Platform, controller::Observer {
   /// Runs `action` in the lane's next pass.
   void post(std::function<void(controller::Lane&)> action);
   void submit(Call call);
+  void offer(const Revisions& revisions);
+  [[nodiscard]] bool caught_up() const { return posted_.empty(); }
   /// Tells the lane what has reached the disk.
   void take_confirmations();
 
@@ -56,7 +58,8 @@ class Worker final : Socket, controller::Platform, controller::Observer {
   void save_start(std::uint32_t controller, wire::Epoch epoch) override;
   std::optional<controller::Restored> restore(std::uint32_t controller) override;
 
-  void started(std::uint32_t controller, wire::ScanId from, ByteView image) override;
+  void started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,
+               ByteView image) override;
   void scanned(const controller::ScanInput& input) override;
   void reached(std::uint32_t controller, controller::Milestone milestone, wire::Epoch epoch,
                wire::Cycle cycle, Instant time) override;

@@ -68,6 +68,14 @@ std::optional<std::uint32_t> World::standby(std::uint32_t controller) const {
   return found;
 }
 
+const verify::Edition& World::edition_at(std::uint32_t host, std::uint32_t controller) const {
+  const verify::Subject& subject = auditor_.subject(controller);
+  // Asking a lane takes it a little simulated time.
+  if (subject.editions.size() == 1) return subject.editions.front();
+  const verify::Edition* edition = subject.find_edition(hosts_[host]->status(controller).edition);
+  return edition != nullptr ? *edition : subject.editions.front();
+}
+
 bool World::healthy(std::uint32_t controller) const {
   const bool alone = setup_.plant.controllers[controller].seats.size() == 1;
   return machines_[controller]->driven() && (alone ? owner(controller) : standby(controller));

@@ -27,6 +27,9 @@ class World {
   [[nodiscard]] controller::SeatStatus status(std::uint32_t controller) const;
   /// The host whose copy would take over with nothing lost.
   [[nodiscard]] std::optional<std::uint32_t> standby(std::uint32_t controller) const;
+  /// The program in which that host looks up a client's names.
+  [[nodiscard]] const verify::Edition& edition_at(std::uint32_t host,
+                                                  std::uint32_t controller) const;
   /// It drives all its couplers, and is protected unless it has a single seat.
   [[nodiscard]] bool healthy(std::uint32_t controller) const;
   [[nodiscard]] bool all_healthy() const;

@@ -11,33 +11,43 @@ namespace vplc::verify {
 namespace {
 
 constexpr std::string_view kExtension = ".calls";
-constexpr std::size_t kMostHeaderBytes = 64;
+constexpr std::size_t kMostHeaderBytes = 80;
+constexpr std::uint8_t kIsWrite = 1;
+/// Older logs lack it.
+constexpr std::uint8_t kHasEdition = 2;
 
 struct StoredCall {
   Duration ended{};
-  bool is_write = false;
+  std::uint8_t flags = 0;
   std::uint32_t controller = 0;
   wire::ScanId scan;
   std::uint32_t offset = 0;
   ByteView bytes;
+  wire::Digest edition;
 
   static void fields(auto& m, auto& io) {
-    io(m.ended, m.is_write, m.controller, m.scan, m.offset, m.bytes);
+    io(m.ended, m.flags, m.controller, m.scan, m.offset, m.bytes);
+    if ((m.flags & kHasEdition) != 0) io(m.edition);
   }
 };
 
 StoredCall to_stored(const ClientCall& call) {
   if (const auto* read = std::get_if<ClientRead>(&call.call)) {
-    return {call.ended, false, read->controller, read->scan, read->offset, read->bytes};
+    return {call.ended,   kHasEdition, read->controller, read->scan,
+            read->offset, read->bytes, {read->edition}};
   }
   const auto& write = std::get<ClientWrite>(call.call);
-  return {call.ended, true, write.controller, write.confirmed, 0, write.patches};
+  return {call.ended, kHasEdition | kIsWrite, write.controller, write.confirmed,
+          0,          write.patches,          {write.edition}};
 }
 
 ClientCall from_stored(const StoredCall& stored) {
   const Bytes bytes(stored.bytes.begin(), stored.bytes.end());
-  if (stored.is_write) return {stored.ended, ClientWrite{stored.controller, bytes, stored.scan}};
-  return {stored.ended, ClientRead{stored.controller, stored.scan, stored.offset, bytes}};
+  const std::uint64_t edition = stored.edition.value;
+  if ((stored.flags & kIsWrite) != 0) {
+    return {stored.ended, ClientWrite{stored.controller, bytes, stored.scan, edition}};
+  }
+  return {stored.ended, ClientRead{stored.controller, stored.scan, stored.offset, bytes, edition}};
 }
 
 }  // namespace

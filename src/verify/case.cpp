@@ -25,6 +25,7 @@ Case::Case(const Subject& about, Run& in)
       period(controller.period),
       run(in),
       counts(in.report.counts),
+      edition(&about.editions.front()),
       now(in.options.start) {}
 
 bool Case::is_named_by(const Fault& fault) const {

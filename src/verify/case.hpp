@@ -74,6 +74,8 @@ class Case {
   const Duration period;
   Run& run;
   Counts& counts;
+  /// What the history's newest scan ran.
+  const Edition* edition;
   /// The time of the event being judged, on the field's clock.
   Instant now;
   /// Something is missing from this controller's record.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "record/same_bytes.hpp"
+#include "wire/patch.hpp"
 
 namespace vplc::verify {
 namespace {
@@ -12,9 +13,25 @@ namespace {
 /// Half a minute of a 2 ms machine's count.
 constexpr std::size_t kKeptChanges = 1024;
 
-std::size_t hash_of(ByteView patches) {
-  return std::hash<std::string_view>{}(
-      {reinterpret_cast<const char*>(patches.data()), patches.size()});
+std::vector<wire::Patch> patches_in(ByteView write) {
+  std::vector<wire::Patch> patches;
+  for (wire::Reader reader(write); reader.more();) reader(patches.emplace_back());
+  return patches;
+}
+
+/// The same for one write under any two editions.
+std::size_t hash_of(const Edition& edition, ByteView patches) {
+  std::string text;
+  for (const wire::Patch& patch : patches_in(patches)) {
+    const st::Tag* tag = edition.tag_at(patch.offset);
+    for (const unsigned char letter : tag != nullptr ? tag->name : "") {
+      text += static_cast<char>(std::toupper(letter));
+    }
+    text += fmt::format(" {} {} ", patch.offset - (tag != nullptr ? tag->region.offset : 0),
+                        patch.mask);
+    text.append(patch.bytes.begin(), patch.bytes.end());
+  }
+  return std::hash<std::string>{}(text);
 }
 
 }  // namespace
@@ -26,20 +43,24 @@ void ClientCheck::tell(const ClientRead& read) {
 
 void ClientCheck::tell(const ClientWrite& write) {
   see(write.confirmed);
-  if (write.patches.empty()) return;
-  Write& known = writes_[hash_of(write.patches)];
+  const Edition* edition = case_.subject.find_edition(write.edition);
+  if (write.patches.empty() || edition == nullptr) return;
+  for (const wire::Patch& patch : patches_in(write.patches)) {
+    if (!has_one_type(edition->tag_at(patch.offset))) return;
+  }
+  Write& known = writes_[hash_of(*edition, write.patches)];
   ++known.attempts;
   if (write.confirmed) known.confirmed.push_back(write.confirmed);
 }
 
 void ClientCheck::entered(ByteView patches, Cycle cycle) {
-  writes_[hash_of(patches)].entered.push_back(cycle);
+  writes_[hash_of(*case_.edition, patches)].entered.push_back(cycle);
 }
 
 void ClientCheck::scanned(ScanId scan, ByteView image) {
   epochs_.try_emplace(scan.epoch, scan.cycle, scan.cycle).first->second.second = scan.cycle;
   for (std::size_t i = 0; i < values_.size(); ++i) {
-    const Region place = case_.subject.watched[i];
+    const Region place = case_.edition->watched[i];
     const ByteView value = image.subspan(place.offset, place.size);
     const auto& changes = values_[i].entries();
     if (!changes.empty() && record::same_bytes(changes.rbegin()->second, value)) continue;
@@ -68,6 +89,15 @@ bool ClientCheck::in_history(ScanId scan) const {
          scan.cycle <= epoch->second.second;
 }
 
+bool ClientCheck::has_one_type(const st::Tag* tag) const {
+  if (tag == nullptr) return case_.subject.editions.size() == 1;
+  return std::ranges::all_of(case_.subject.editions, [&](const Edition& edition) {
+    const st::Tag* other = edition.tag_named(tag->name);
+    return other != nullptr && other->type_name == tag->type_name &&
+           other->region.size == tag->region.size && other->bit == tag->bit;
+  });
+}
+
 void ClientCheck::judge(const ClientRead& read) {
   if (!in_history(read.scan)) {
     if (case_.may_lose_state()) {
@@ -78,8 +108,10 @@ void ClientCheck::judge(const ClientRead& read) {
     }
     return;
   }
-  for (std::size_t i = 0; i < values_.size(); ++i) {
-    const Region place = case_.subject.watched[i];
+  const Edition* edition = case_.subject.find_edition(read.edition);
+  const bool comparable = edition != nullptr && has_one_type(edition->tag_at(read.offset));
+  for (std::size_t i = 0; comparable && i < values_.size(); ++i) {
+    const Region place = edition->watched[i];
     auto change = values_[i].entries().upper_bound(read.scan.cycle);
     if (read.offset < place.offset || read.offset + read.bytes.size() > place.end() ||
         change == values_[i].entries().begin()) {

@@ -7,10 +7,11 @@
 
 namespace vplc::verify {
 
-/// Checks what clients were told against the history.
+/// Checks what clients were told against the history. A change of program moves variables, so they
+/// are known by name. Calls on one whose type is not the same in every program go unchecked.
 class ClientCheck {
  public:
-  explicit ClientCheck(Case& which) : case_(which), values_(which.subject.watched.size()) {}
+  explicit ClientCheck(Case& which) : case_(which), values_(which.subject.watched_tags.size()) {}
 
   void tell(const ClientRead& read);
   void tell(const ClientWrite& write);
@@ -38,6 +39,7 @@ class ClientCheck {
 
   void see(ScanId scan) { seen_[scan.epoch] = std::max(seen_[scan.epoch], scan.cycle); }
   [[nodiscard]] bool in_history(ScanId scan) const;
+  [[nodiscard]] bool has_one_type(const st::Tag* tag) const;
   void judge(const ClientRead& read);
   void judge(Write& write);
 
@@ -48,7 +50,7 @@ class ClientCheck {
   std::vector<RecyclingMap<Cycle, Bytes>> values_;
   /// Reads that wait for the history to reach them.
   std::multimap<Cycle, ClientRead> reads_;
-  /// By a hash of their patches.
+  /// By a hash of what they write, and to which variables.
   std::map<std::size_t, Write> writes_;
   /// The highest cycle of each epoch that a client has seen.
   std::map<Epoch, Cycle> seen_;

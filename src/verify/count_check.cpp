@@ -17,12 +17,15 @@ Number number_at(ByteView image, std::size_t offset) {
 
 }  // namespace
 
+CountCheck::CountCheck(Case& which)
+    : case_(which), counts_units_(model::counts_units(which.controller.model.kind)) {}
+
 std::int64_t CountCheck::produced_in(ByteView image) const {
-  const std::optional<Region>& place = case_.subject.produced;
+  const std::optional<Region>& place = case_.edition->produced;
   return place ? number_at<std::int32_t>(image, place->offset) : 0;
 }
 
-void CountCheck::run_began(ByteView image, bool initial) {
+void CountCheck::began(ByteView image, bool initial) {
   const std::int64_t before = std::exchange(produced_, produced_in(image));
   counted_.reset();
   if (initial) {
@@ -32,10 +35,12 @@ void CountCheck::run_began(ByteView image, bool initial) {
   }
 }
 
-void CountCheck::written(ByteView image) {
-  const std::int64_t produced = produced_in(image);
-  if (offset_) *offset_ += produced - produced_;
-  produced_ = produced;
+void CountCheck::written(Region part, ByteView image) {
+  const std::optional<Region>& place = case_.edition->produced;
+  if (!place || part.end() <= place->offset || place->end() <= part.offset) return;
+  produced_ = produced_in(image);
+  // A restore also sets back whatever the program remembers of the machine's counter.
+  offset_.reset();
 }
 
 void CountCheck::scanned(const record::Scanned& scan, ByteView image, const InputCheck& inputs) {
@@ -50,8 +55,9 @@ void CountCheck::scanned(const record::Scanned& scan, ByteView image, const Inpu
                 describe(scan.scan));
     offset_.reset();
   }
-  if (!case_.subject.counts_units || !scan.ran || !has_bit(scan.refreshed, 0)) return;
-  const Region area = case_.subject.loaded.program->inputs();
+  if (!counts_units_ || !case_.edition->produced || !scan.ran || !has_bit(scan.refreshed, 0))
+    return;
+  const Region area = case_.edition->program().inputs();
   const std::uint32_t place = case_.coupler(0).inputs.offset;
   if (place + sizeof(std::uint32_t) > area.size || inputs.used()[0] == kNever) return;
 

@@ -8,12 +8,12 @@ namespace vplc::verify {
 /// model/catalog.hpp describes.
 class CountCheck {
  public:
-  explicit CountCheck(Case& which) : case_(which) {}
+  explicit CountCheck(Case& which);
 
-  /// A run starts from this image, with no earlier one behind it if it is `initial`.
-  void run_began(ByteView image, bool initial);
-  /// Call between a scan's writes and its program, since a client may set the count.
-  void written(ByteView image);
+  /// A run or a changed program starts from this image. `initial`: nothing came before it.
+  void began(ByteView image, bool initial);
+  /// Call with each part of the image that a client writes, since it may set the count.
+  void written(Region part, ByteView image);
   void scanned(const record::Scanned& scan, ByteView image, const InputCheck& inputs);
   void tallied(const record::Tallied& tally, std::uint64_t field_life);
   void finish();
@@ -22,6 +22,8 @@ class CountCheck {
   [[nodiscard]] std::int64_t produced_in(ByteView image) const;
 
   Case& case_;
+  /// Whether `Produced` must follow the model's tally.
+  bool counts_units_;
   std::int64_t produced_ = 0;
   /// How far `Produced` is above the machine's counter, in one life of the field.
   std::optional<std::int64_t> offset_;

@@ -39,6 +39,8 @@ struct ClientRead {
   /// Where `bytes` start in the program's image.
   std::uint32_t offset = 0;
   Bytes bytes;
+  /// The Edition that `offset` is for, which need not be the one that ran. 0: the description's.
+  std::uint64_t edition = 0;
 };
 
 /// A write, told once however often it was retried, and whether or not it succeeded. Writes with
@@ -50,6 +52,8 @@ struct ClientWrite {
   Bytes patches;
   /// The scan that the confirmation named. None if the write was not confirmed.
   wire::ScanId confirmed;
+  /// As for a read.
+  std::uint64_t edition = 0;
 };
 
 }  // namespace vplc::verify

@@ -61,7 +61,8 @@ MonitorOptions with_a_thread(MonitorOptions options) {
 class Monitor::Workings {
  public:
   Workings(const plant::Plant& plant, const MonitorOptions& options)
-      : subjects_(options.check ? subjects_of(plant) : std::vector<Subject>{}),
+      : subjects_(options.check ? changing_subjects_of(plant, options.changed_programs)
+                                : std::vector<Subject>{}),
         shared_{options, os::now(), RingFolder(options.ring_folder, options.threads)},
         shard_of_(share_out(plant, options.threads)),
         cpus_(options.cpus.begin(), options.cpus.end()) {

@@ -19,6 +19,8 @@ struct MonitorOptions {
   std::filesystem::path ring_folder;
   /// False: only keep. No program is compiled, and the report is empty.
   bool check = true;
+  /// For each controller, a program that it may be changed to. Empty: none.
+  std::vector<plant::Loaded> changed_programs;
   /// That many threads judge, at a low priority. Each has another that reads for it.
   std::uint32_t threads = 1;
   /// The CPUs that the threads share until reading stops. Empty: any.

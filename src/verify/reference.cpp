@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/bits.hpp"
-#include "controller/edition.hpp"
 #include "controller/force.hpp"
 #include "record/same_bytes.hpp"
 #include "wire/patch.hpp"
@@ -30,15 +29,7 @@ ByteView part_of(ByteView image, Region region) {
 
 }  // namespace
 
-Reference::Reference(Case& which)
-    : case_(which),
-      program_(*which.subject.loaded.program),
-      edition_(
-          controller::make_edition(which.subject.loaded.program, which.subject.loaded.initial_image)
-              .id),
-      inputs_(which),
-      counts_(which),
-      clients_(which) {
+Reference::Reference(Case& which) : case_(which), inputs_(which), counts_(which), clients_(which) {
   for (const CouplerMap& coupler : which.controller.io.couplers) {
     depth_ = std::max<std::size_t>(depth_, coupler.watchdog / which.period);
     wired_output_bytes_ = std::max(wired_output_bytes_, coupler.outputs.end());
@@ -48,26 +39,44 @@ Reference::Reference(Case& which)
   applied_.resize(which.controller.io.segments.size());
 }
 
-void Reference::started(const record::Started& start) {
-  if (start.image.size() != program_.initial_image().size()) {
-    start_of_another_size_ = true;
-    return;
+const Edition* Reference::edition_of(wire::Digest edition, ScanId scan) {
+  const Edition* known = case_.subject.find_edition(edition.value);
+  if (known == nullptr && !std::exchange(other_edition_, true)) {
+    case_.has_hole = true;
+    case_.run.hole(fmt::format(
+        "{}: from {} on it ran a program that neither the description nor a revision has",
+        case_.controller.name, describe(scan)));
   }
-  starts_[start.from].assign(start.image.begin(), start.image.end());
+  return known;
+}
+
+void Reference::started(const record::Started& start) {
+  Bytes image(start.image.begin(), start.image.end());
+  if (start.edition.value == 0) {
+    unnamed_starts_[start.from] = std::move(image);
+  } else if (const Edition* edition = edition_of(start.edition, start.from)) {
+    add_start(start.from, {edition, std::move(image)});
+  }
+}
+
+void Reference::add_start(ScanId from, Start start) {
+  if (start.image.size() == start.edition->loaded.initial_image->size()) {
+    starts_[from] = std::move(start);
+  } else {
+    start_of_another_size_ = true;
+  }
 }
 
 void Reference::scanned(const record::Scanned& scan, ByteView event, std::uint32_t host) {
-  if (scan.edition.value != 0 && scan.edition.value != edition_) {
-    if (!std::exchange(other_edition_, true)) {
-      case_.has_hole = true;
-      case_.run.hole(fmt::format("{}: from {} on it ran another program than the description's",
-                                 case_.controller.name, describe(scan.scan)));
-    }
-    return;
+  const Edition* edition = edition_of(scan.edition, scan.scan);
+  if (edition == nullptr) return;
+  if (auto start = unnamed_starts_.extract(scan.previous)) {
+    add_start(scan.previous, {edition, std::move(start.mapped())});
   }
   Reported* kept = reported_.add(key_of(scan.scan));
   if (kept == nullptr) return;
   kept->host = host;
+  kept->edition = edition;
   kept->event.assign(event.begin(), event.end());
   kept->scan = scan;
   for (ByteView* view :
@@ -163,17 +172,22 @@ void Reference::begin_runs(ScanId from) {
   }
 }
 
-void Reference::begin_run(ScanId from, Bytes image) {
-  const bool initial = image == *case_.subject.loaded.initial_image;
+void Reference::take_image(const Edition& edition, Bytes image) {
+  case_.edition = &edition;
+  image_ = std::move(image);
+  marks_.resize(image_.size() / st::kLineBytes + 1);
+}
+
+void Reference::begin_run(ScanId from, Start start) {
+  const bool initial = start.image == *start.edition->loaded.initial_image;
   if (following_) {
-    judge_restart(from, image);
+    judge_restart(from, start);
   } else if (!initial && from.cycle == 0) {
     case_.found(Violation::wrong_start, "the first run did not start from the initial values");
   }
-  image_ = std::move(image);
-  marks_.resize(image_.size() / st::kLineBytes + 1);
+  take_image(*start.edition, std::move(start.image));
   inputs_.run_began();
-  counts_.run_began(image_, initial && runs_ == 0);
+  counts_.began(image_, initial && runs_ == 0);
   head_ = from;
   std::ranges::fill(applied_, from.cycle);
   following_ = true;
@@ -181,7 +195,7 @@ void Reference::begin_run(ScanId from, Bytes image) {
   ++runs_;
 }
 
-void Reference::judge_restart(ScanId from, ByteView image) {
+void Reference::judge_restart(ScanId from, const Start& start) {
   // The stored state may be of a scan that no coupler applied. A run that continues a stopped one
   // names that scan's cycle. A resumed one jumps ahead, so any later scan with its values will do.
   Chain chain;
@@ -193,10 +207,10 @@ void Reference::judge_restart(ScanId from, ByteView image) {
   chain = last_scans_before(from);
   const bool continues = from.cycle == (chain.empty() ? head_ : chain.front()->scan.scan).cycle;
   for (; !chain.empty(); chain.pop_back()) {
-    if (!continues && first_retained_difference(image) == nullptr) break;
+    if (!continues && first_retained_difference(start) == nullptr) break;
     run_scan(*chain.back());
   }
-  const st::Tag* difference = first_retained_difference(image);
+  const st::Tag* difference = first_retained_difference(start);
   if (difference == nullptr) return;
   if (case_.may_lose_state()) {
     ++case_.counts.rollbacks;
@@ -226,10 +240,17 @@ Reference::Chain Reference::last_scans_before(ScanId from) const {
   return {};
 }
 
-const st::Tag* Reference::first_retained_difference(ByteView image) const {
-  for (const st::Tag& tag : case_.subject.retained) {
-    const ByteView ours = part_of(image_, tag.region);
-    const ByteView theirs = part_of(image, tag.region);
+const st::Tag* Reference::first_retained_difference(const Start& start) const {
+  Bytes converted;
+  if (start.edition != case_.edition) {
+    converted = *start.edition->loaded.initial_image;
+    st::carry_over(case_.edition->program().layout(), image_, start.edition->program().layout(),
+                   converted, st::Carry::retained_only);
+  }
+  for (const st::Tag& tag : start.edition->tags) {
+    if (!tag.retained) continue;
+    const ByteView ours = part_of(converted.empty() ? image_ : converted, tag.region);
+    const ByteView theirs = part_of(start.image, tag.region);
     if (tag.bit ? has_bit(ours[0] ^ theirs[0], *tag.bit) : !record::same_bytes(ours, theirs)) {
       return &tag;
     }
@@ -245,19 +266,24 @@ void Reference::run_scan(const Reported& reported) {
   }
   time_ = scan.time;
 
-  const Region inputs = program_.inputs();
+  if (reported.edition != case_.edition) {
+    take_image(*reported.edition, carry_across(*case_.edition, image_, *reported.edition));
+    counts_.began(image_, false);
+    ++case_.counts.program_changes;
+  }
+  const st::Program& program = case_.edition->program();
+  const Region inputs = program.inputs();
   inputs_.take(scan, ByteSpan(image_).subspan(inputs.offset, inputs.size));
   scan.for_each_write([&](ByteView patches) {
-    wire::apply_patches(patches, image_, [](Region) {});
+    wire::apply_patches(patches, image_, [&](Region part) { counts_.written(part, image_); });
     clients_.entered(patches, scan.scan.cycle);
-    counts_.written(image_);
   });
   controller::apply_forces(scan.forces, image_, [](Region) {});
   const st::Fault fault =
-      scan.ran ? program_.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
+      scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
   if (fault) {
     case_.found(Violation::wrong_output, "{} ran through, but the reference faults: {}",
-                describe(scan.scan), program_.describe(fault));
+                describe(scan.scan), program.describe(fault));
   }
   controller::apply_forces(scan.forces, image_, [](Region) {});
   head_ = scan.scan;
@@ -293,7 +319,7 @@ void Reference::remember(const Reported& reported) {
   past.left_flagged = past.left_unflagged = false;
   past.sampled.assign(inputs_.used().begin(), inputs_.used().end());
   past.outputs.resize(wired_output_bytes_);
-  const Region area = program_.outputs();
+  const Region area = case_.edition->program().outputs();
   std::copy_n(image_.data() + area.offset, std::min(area.size, wired_output_bytes_),
               past.outputs.data());
 }

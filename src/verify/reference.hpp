@@ -1,6 +1,7 @@
 // The reference run: one fault-free copy of a controller, fed the input images that its scans
 // used. The couplers decide which scans are the history. A scan joins it when a coupler applies
-// it, or applies one that builds on it.
+// it, or applies one that builds on it. Where the history changes program, the reference carries
+// its own variables over.
 #pragma once
 
 #include "verify/client_check.hpp"
@@ -55,12 +56,20 @@ class Reference {
     Bytes event;
     /// Points into `event`.
     record::Scanned scan;
+    const Edition* edition = nullptr;
+  };
+  struct Start {
+    const Edition* edition = nullptr;
+    Bytes image;
   };
   enum class Link : std::uint8_t { to_head, to_start, forks, missing };
   using Chain = std::vector<const Reported*>;
   using ScanKey = std::pair<Cycle, Epoch>;
 
   static ScanKey key_of(ScanId scan) { return {scan.cycle, scan.epoch}; }
+  /// Null, and a hole in the record, if the subject does not know it.
+  const Edition* edition_of(wire::Digest edition, ScanId scan);
+  void add_start(ScanId from, Start start);
   PastScan* find_past(ScanId scan);
   /// Fills `chain` with the scans that lead to `target`, newest first.
   Link trace_back(ScanId target, Chain& chain) const;
@@ -68,19 +77,18 @@ class Reference {
   void lose_track(ScanId target, Link link);
   /// Follows the runs that no coupler saw, and then the one that starts after `from`.
   void begin_runs(ScanId from);
-  void begin_run(ScanId from, Bytes image);
-  void judge_restart(ScanId from, ByteView image);
+  void begin_run(ScanId from, Start start);
+  void judge_restart(ScanId from, const Start& start);
   /// The scans after the head that the run before `from` most likely ended with, newest first.
   [[nodiscard]] Chain last_scans_before(ScanId from) const;
-  [[nodiscard]] const st::Tag* first_retained_difference(ByteView image) const;
+  [[nodiscard]] const st::Tag* first_retained_difference(const Start& start) const;
+  void take_image(const Edition& edition, Bytes image);
   void run_scan(const Reported& reported);
   void deepen();
   void remember(const Reported& reported);
 
   Case& case_;
-  const st::Program& program_;
-  std::uint64_t edition_;
-  /// Scans of another program were reported, as after an online change.
+  /// A program was reported that the subject does not know.
   bool other_edition_ = false;
   bool start_of_another_size_ = false;
   InputCheck inputs_;
@@ -88,7 +96,9 @@ class Reference {
   ClientCheck clients_;
   RecyclingMap<ScanKey, Reported> reported_;
   /// The images of runs that have not joined the history yet, by the scan that they start after.
-  std::map<ScanId, Bytes> starts_;
+  std::map<ScanId, Start> starts_;
+  /// The same in an older recording, where only its first scan tells a run's edition.
+  std::map<ScanId, Bytes> unnamed_starts_;
   Chain chain_;
 
   /// The newest scan of the history. While `following_`, `image_` is the state after it.

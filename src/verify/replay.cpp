@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
@@ -29,8 +30,7 @@ struct History {
     wire::Reader reader(bytes);
     record::HostEvent event;
     if (!record::read_event(reader, event)) return;
-    if (const auto* start = std::get_if<record::Started>(&event))
-      starts[start->from] = start->image;
+    if (const auto* start = std::get_if<record::Started>(&event)) starts[start->from] = *start;
     if (const auto* scan = std::get_if<record::Scanned>(&event)) scans[scan->scan] = *scan;
   }
 
@@ -71,7 +71,7 @@ struct History {
   }
 
   /// By the scan that the run starts after.
-  std::map<ScanId, ByteView> starts;
+  std::map<ScanId, record::Started> starts;
   std::map<ScanId, record::Scanned> scans;
   std::multimap<ScanId, record::Applied> frames;
 };
@@ -103,10 +103,49 @@ bool has_outputs_of(const record::Applied& frame, const IoMap& io, ByteView area
   return true;
 }
 
+Replayed run_chain(const History& history, const Subject& subject,
+                   std::span<const record::Scanned* const> chain) {
+  const record::Started& start = history.starts.at(chain.front()->previous);
+  wire::Digest running = start.edition.value != 0 ? start.edition : chain.front()->edition;
+  const Edition* edition = subject.find_edition(running.value);
+  // Another C compiler gives the same program another id. The outputs show whether it is the same.
+  if (edition == nullptr) edition = &subject.editions.front();
+  Bytes image(start.image.begin(), start.image.end());
+  Bytes marks;
+  for (const record::Scanned* scan : chain) {
+    bool same = image.size() == edition->loaded.initial_image->size();
+    if (same && std::exchange(running, scan->edition) != scan->edition) {
+      const Edition* next = subject.find_edition(running.value);
+      if (next == nullptr) {
+        throw InputError(fmt::format(
+            "cycle {} changed to a program that neither the description nor a revision has",
+            scan->scan.cycle));
+      }
+      image = carry_across(*edition, image, *next);
+      edition = next;
+    }
+    const st::Program& program = edition->program();
+    marks.resize(image.size() / st::kLineBytes + 1);
+    same = same && run_scan(program, *scan, image, marks);
+    for (auto [frame, end] = history.frames.equal_range(scan->scan); same && frame != end;
+         ++frame) {
+      same =
+          has_outputs_of(frame->second, subject.controller->io,
+                         ByteView(image).subspan(program.outputs().offset, program.outputs().size));
+    }
+    if (same) continue;
+    throw InputError(fmt::format(
+        "this program does not give the recorded outputs in cycle {}. Use the one that was running",
+        scan->scan.cycle));
+  }
+  return {chain.back()->scan, edition, std::move(image)};
+}
+
 }  // namespace
 
-Replayed replay(const record::Recording& recording, const plant::Controller& controller,
-                const st::Program& program, std::optional<Cycle> cycle) {
+Replayed replay(const record::Recording& recording, const Subject& subject,
+                std::optional<Cycle> cycle) {
+  const plant::Controller& controller = *subject.controller;
   const History history(recording, controller.id);
   const ScanId applied = history.applied_near(cycle);
   if (!applied) {
@@ -123,28 +162,7 @@ Replayed replay(const record::Recording& recording, const plant::Controller& con
                     applied.cycle));
   }
 
-  const ByteView start = history.starts.at(chain.front()->previous);
-  Bytes image(start.begin(), start.end());
-  Bytes marks(image.size() / st::kLineBytes + 1);
-  for (const record::Scanned* scan : chain) {
-    if (scan->edition.value != chain.front()->edition.value) {
-      throw InputError(fmt::format("the program was changed in cycle {}, and a replay ends there",
-                                   scan->scan.cycle));
-    }
-    bool same =
-        image.size() == program.initial_image().size() && run_scan(program, *scan, image, marks);
-    for (auto [frame, end] = history.frames.equal_range(scan->scan); same && frame != end;
-         ++frame) {
-      same =
-          has_outputs_of(frame->second, controller.io,
-                         ByteView(image).subspan(program.outputs().offset, program.outputs().size));
-    }
-    if (same) continue;
-    throw InputError(fmt::format(
-        "this program does not give the recorded outputs in cycle {}. Use the one that was running",
-        scan->scan.cycle));
-  }
-  return {chain.back()->scan, std::move(image)};
+  return run_chain(history, subject, chain);
 }
 
 }  // namespace vplc::verify

@@ -46,6 +46,12 @@ Json json_of(const PeriodReport& period) {
           {"timeline", timeline}};
 }
 
+std::string_view cause_of(Verdict verdict) {
+  constexpr auto kCauses = std::to_array<std::string_view>(
+      {"none", "missed deadline", "incomplete record", "violation"});
+  return kCauses.at(static_cast<std::size_t>(verdict));
+}
+
 Json headline_of(const Report& report) {
   const Duration reprotect = std::max(report.reprotect_max_by_flag, report.reprotect_max_by_hosts);
   const std::uint64_t lost =
@@ -54,6 +60,7 @@ Json headline_of(const Report& report) {
   const Verdict verdict =
       report.verdict() == Verdict::not_shown ? Verdict::broken : report.verdict();
   return {{"verdict", name_of(verdict)},
+          {"cause", cause_of(report.verdict())},
           {"summary", summary_of(report)},
           {"plant", report.plant},
           {"duration_s", to_seconds(report.duration)},

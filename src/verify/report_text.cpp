@@ -56,11 +56,16 @@ std::string worst_gaps(const Report& report) {
   return text.empty() ? text : "\nLongest gaps\n" + text;
 }
 
-std::string findings(const Report& report) {
+std::string holes(const Report& report) {
   std::string text;
   for (std::size_t i = 0; i < std::min(report.holes.size(), kFindingsPrinted); ++i) {
     text += fmt::format("  {}\n", report.holes[i]);
   }
+  return text.empty() ? text : "\nThe record is incomplete\n" + text;
+}
+
+std::string findings(const Report& report) {
+  std::string text;
   for (std::size_t i = 0; i < std::min(report.findings.size(), kFindingsPrinted); ++i) {
     const Finding& finding = report.findings[i];
     text += fmt::format("  {} at {:.3f} s, {}: {}\n", name_of(finding.violation),
@@ -82,7 +87,7 @@ std::string to_text(const Report& report) {
   for (const auto& [heading, sentence] : figures_of(report)) {
     text += fmt::format("  {:<14} {}\n", heading, sentence);
   }
-  return text + extras(report) + worst_gaps(report) + findings(report) +
+  return text + extras(report) + worst_gaps(report) + holes(report) + findings(report) +
          fmt::format("\nVerdict: {}. {}\n", name_of(report.verdict()), summary_of(report));
 }
 

@@ -1,36 +1,26 @@
 #include "verify/subject.hpp"
 
-#include <strings.h>
-
+#include <algorithm>
 #include <numeric>
 
-#include "model/catalog.hpp"
-
 namespace vplc::verify {
-namespace {
 
-bool is_named(const st::Tag& tag, const std::string& name) {
-  return ::strcasecmp(tag.name.c_str(), name.c_str()) == 0;
+void Subject::add_edition(const plant::Loaded& loaded) {
+  Edition edition(loaded, watched_tags);
+  if (find_edition(edition.id) == nullptr) editions.push_back(std::move(edition));
 }
 
-}  // namespace
+const Edition* Subject::find_edition(std::uint64_t id) const {
+  const auto found = id == 0 ? editions.begin() : std::ranges::find(editions, id, &Edition::id);
+  return found == editions.end() ? nullptr : &*found;
+}
 
 std::vector<Subject> subjects_of(const plant::Plant& plant, std::span<const plant::Loaded> programs,
                                  const std::vector<std::string>& watched_tags) {
   std::vector<Subject> subjects;
   for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
-    Subject subject{&plant, &plant.controllers[index], index, programs[index]};
-    for (const st::Tag& tag : subject.loaded.program->tags()) {
-      if (tag.retained) subject.retained.push_back(tag);
-      if (tag.retained && is_named(tag, "Produced") && tag.type_name == "DINT") {
-        subject.produced = tag.region;
-      }
-      for (const std::string& name : watched_tags) {
-        if (is_named(tag, name)) subject.watched.push_back(tag.region);
-      }
-    }
-    subject.counts_units = subject.produced && model::counts_units(subject.controller->model.kind);
-    subjects.push_back(std::move(subject));
+    subjects.push_back({&plant, &plant.controllers[index], index, watched_tags});
+    subjects.back().add_edition(programs[index]);
   }
   return subjects;
 }
@@ -39,6 +29,15 @@ std::vector<Subject> subjects_of(const plant::Plant& plant) {
   std::vector<std::uint32_t> all(plant.controllers.size());
   std::iota(all.begin(), all.end(), 0);
   return subjects_of(plant, plant::load_programs(plant, all));
+}
+
+std::vector<Subject> changing_subjects_of(const plant::Plant& plant,
+                                          std::span<const plant::Loaded> changed) {
+  std::vector<Subject> subjects = subjects_of(plant);
+  for (std::size_t index = 0; index < changed.size(); ++index) {
+    subjects[index].add_edition(changed[index]);
+  }
+  return subjects;
 }
 
 }  // namespace vplc::verify

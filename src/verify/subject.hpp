@@ -1,25 +1,26 @@
 #pragma once
 
-#include "plant/plant.hpp"
+#include "verify/edition.hpp"
 
 namespace vplc::verify {
 
 /// What the checker needs to know of one controller. It is worked out once, and may serve any
 /// number of checkers.
 struct Subject {
+  /// Makes known a program that the controller may run. Call it before any checker is made.
+  void add_edition(const plant::Loaded& loaded);
+  /// Null if it is not known. 0 stands for the description's.
+  [[nodiscard]] const Edition* find_edition(std::uint64_t id) const;
+
   /// Both must outlive the subject.
   const plant::Plant* plant = nullptr;
   const plant::Controller* controller = nullptr;
   /// Of the controller, in the plant.
   std::uint32_t index = 0;
-  plant::Loaded loaded;
-  std::vector<st::Tag> retained;
-  /// The program's `Produced : DINT`, if it has one.
-  std::optional<Region> produced;
-  /// Whether `Produced` must follow the model's tally.
-  bool counts_units = false;
-  /// The parts of the image whose past values are kept, to check clients' reads.
-  std::vector<Region> watched;
+  /// The variables whose past values are kept, to check clients' reads.
+  std::vector<std::string> watched_tags;
+  /// The description's comes first.
+  std::vector<Edition> editions;
 };
 
 /// `programs` follows `plant.controllers`. A program need not have the watched tags.
@@ -29,5 +30,9 @@ std::vector<Subject> subjects_of(const plant::Plant& plant, std::span<const plan
 
 /// Compiles the programs too.
 std::vector<Subject> subjects_of(const plant::Plant& plant);
+/// The same, where each controller may be changed to its program in `changed`, unless that is
+/// empty.
+std::vector<Subject> changing_subjects_of(const plant::Plant& plant,
+                                          std::span<const plant::Loaded> changed);
 
 }  // namespace vplc::verify

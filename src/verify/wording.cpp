@@ -62,8 +62,11 @@ std::string evidence_for(const Report& report, Promise promise) {
     case Promise::fresh_or_safe:
       return deadline_evidence(report);
     case Promise::like_reference:
-      return fmt::format("{} outputs of {} scans compared bit for bit", counts.outputs_checked,
-                         counts.scans_checked);
+      return fmt::format("{} outputs of {} scans compared bit for bit{}", counts.outputs_checked,
+                         counts.scans_checked,
+                         counts.program_changes == 0 ? ""
+                                                     : fmt::format(", across {} changes of program",
+                                                                   counts.program_changes));
     case Promise::flagged:
       break;
   }
@@ -77,7 +80,8 @@ std::string summary_of(const Report& report) {
       std::ranges::any_of(report.violations, [](auto count) { return count != 0; });
   if (violated) return "A promise on values, order or safe state broke.";
   if (report.counts.events_lost != 0) {
-    return "The record is incomplete, so the promises are not shown to hold.";
+    return "The record is incomplete, so the promises are not shown to hold. No value, order or "
+           "safe state was found wrong.";
   }
   return report.verdict() == Verdict::late
              ? "Deadlines were missed. No value, order or safe state was wrong."

@@ -173,13 +173,21 @@ class PlantCase(unittest.TestCase):
 
     def drill(self, *options):
         """Runs a drill, requires every promise but the deadlines, and returns its report."""
+        report = self.judge("drill", *options)
+        self.assertEqual(self.processes(), {})
+        return report
+
+    def verify(self, record):
+        """The same for a recording."""
+        return self.judge("verify", record)
+
+    def judge(self, command, *words):
         file = self.folder / "report.json"
-        done = self.run_vplc("drill", self.plant, "--report", file, *options, statuses=(HELD, LATE))
+        done = self.run_vplc(command, self.plant, "--report", file, *words, statuses=(HELD, LATE))
         report = json.loads(file.read_text())
         self.assertEqual(report["verdict"], "held" if done.returncode == HELD else "late")
         for count in ("wrong_outputs", "order_violations", "lost_counts"):
             self.assertEqual(report[count], 0, count)
         self.assertGreater(report["scans"], 0)
         self.assertEqual(report["scans_checked"], report["scans"])
-        self.assertEqual(self.processes(), {})
         return report

@@ -46,7 +46,8 @@ class CommissioningTest(PlantCase):
         self.assertIn("no forces", self.ask("force").stdout)
 
     def test_a_backup_goes_back_whole_or_not_at_all(self):
-        self.up()
+        record = self.folder / "record"
+        up = self.up("--record", record)
         file = self.folder / "values.st"
         self.ask("write", "BatchTarget", "4242")
         self.ask("stop")
@@ -63,6 +64,15 @@ class CommissioningTest(PlantCase):
         self.assertEqual(self.read(self.name, "BatchTarget"), 4242)
         self.ask("backup", file)
         self.assertEqual(file.read_text().splitlines()[1:], saved.splitlines()[1:])
+
+        # The reference run and a replay follow all of that, and a count that is set back.
+        produced = self.read(self.name, "Produced")
+        self.ask("start")
+        self.wait_for(lambda: self.read(self.name, "Produced") > produced, "a unit")
+        self.ask("restore", file)
+        self.assertEqual(self.interrupt(up), 0)
+        self.verify(record)
+        self.assertIn("BatchTarget := 4242;", self.ask("replay", record).stdout)
 
     def test_a_replay_shows_what_a_client_saw(self):
         record = self.folder / "record"

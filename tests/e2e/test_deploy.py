@@ -76,6 +76,8 @@ class FolderTest(DeployCase):
         self.assertIn("No program changes", self.deploy())
         self.kill_primary()
         self.assert_runs(2)
+        watched = self.run_vplc("watch", self.plant, self.name, "Scans", "--count", "1")
+        _, cycle, _, _, scans = watched.stdout.split()
         self.assertIn("- Table", self.deploy("--rollback"))
         self.assert_runs(1)
         self.assertEqual(self.read(self.name, "Setpoint"), 70000)
@@ -87,14 +89,15 @@ class FolderTest(DeployCase):
         audited = [entry for entry in map(json.loads, logs.splitlines()) if "cycle" in entry]
         revisions = {entry["value"] for entry in audited if entry["action"] == "deploy"}
         self.assertEqual(revisions, {"2", "3"})
-        report = self.folder / "report.json"
-        self.run_vplc("verify", self.plant, record, "--report", report, statuses=(1, 3, 4))
-        verdict = json.loads(report.read_text())
-        self.assertIn("another program", " ".join(verdict["holes"]))
-        for count in ("wrong_outputs", "order_violations", "lost_counts"):
-            self.assertEqual(verdict[count], 0, count)
+        self.edit(3)  # Neither program that ran is in the files now.
+        self.assertEqual(self.verify(record)["program_changes"], 4)
+        replay = ("replay", self.plant, self.name, record)
+        self.assertIn("Version := 1;", self.run_vplc(*replay).stdout)
+        tags = ("--tag", "Table[5000]", "--tag", "Scans")
+        replayed = self.run_vplc(*replay, "--cycle", cycle, *tags)
+        self.assertIn(f"Table[5000] := 7;\nScans := {scans};", replayed.stdout)
 
-        self.up()  # The file still has version 2.
+        self.up()  # The file has another version.
         self.assert_runs(1)
         self.assertEqual(self.read(self.name, "Setpoint"), 70000)
 

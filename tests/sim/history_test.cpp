@@ -19,7 +19,8 @@ TEST_P(QuickSet, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Families, QuickSet,
-                         testing::Values("single", "lossy", "grey", "storm", "restart"),
+                         testing::Values("single", "lossy", "grey", "storm", "restart", "deploy",
+                                         "upheaval"),
                          [](const auto& family) { return std::string(family.param); });
 
 TEST(Histories, AreTheSameEveryTime) {

@@ -1,5 +1,5 @@
-// A change of program, with a fault at every point of it. The reference run does not follow a
-// change, so the programs judge themselves: they count their scans, and send the count through
+// A change of program, with a fault at every point of it. Beside the reference run,
+// the programs judge themselves: they count their scans, and send the count through
 // the couplers, whose outputs are wired back to their inputs.
 #include <fmt/core.h>
 
@@ -59,8 +59,12 @@ class Changing : public Trial {
 
   ~Changing() {
     finish();
-    EXPECT_THAT(world.auditor().failures(),
-                testing::Each(testing::StartsWith("the record has holes")));
+    if (expected_failure.empty()) {
+      EXPECT_THAT(world.auditor().failures(), testing::IsEmpty());
+    } else {
+      EXPECT_THAT(world.auditor().failures(),
+                  testing::Contains(testing::StartsWith(expected_failure)));
+    }
     EXPECT_EQ(world.auditor().count(Milestone::mismatch), 0);
   }
 
@@ -75,11 +79,15 @@ class Changing : public Trial {
   }
 
   Outcome change(const Edition& from, const Edition& to) {
+    return change(from, to, st::plan_online_change(*from.program, *to.program));
+  }
+
+  Outcome change(const Edition& from, const Edition& to, const st::CarryPlan& plan) {
     return ask([&](Request& request) {
       request.kind = Request::Kind::write;
       request.id = to.id;
       request.edition = from.id;
-      request.change = {to.id, st::plan_online_change(*from.program, *to.program)};
+      request.change = {to.id, plan};
     });
   }
 
@@ -118,10 +126,14 @@ class Changing : public Trial {
     EXPECT_EQ(world.machine(0).trips(), 0);
   }
 
+  std::string expected_failure;
+
  private:
   static Setup setup_with(const Edition& first, std::uint64_t seed) {
     Setup setup = small_plant({}, seed);
     setup.programs = {{first.program, first.initial_image}};
+    setup.other_programs = {{small().program, small().initial_image},
+                            {large().program, large().initial_image}};
     return setup;
   }
 };
@@ -158,6 +170,22 @@ TEST(OnlineChange, SurvivesAKillOrAStallBetweenAnyTwoDatagrams) {
       EXPECT_EQ(plant.change(from, to), Outcome::done);
     }
     plant.expect_unbroken_run_of(to);
+  }
+}
+
+TEST(OnlineChange, TheReferenceRunCatchesAWrongConversion) {
+  const Region scans = large().program->find_tag("Scans").region;
+  const Region other = small().program->find_tag("WrongEchoes").region;
+  st::CarryPlan misplaces = st::plan_online_change(*small().program, *large().program);
+  misplaces.copy(other, scans.offset);
+  st::CarryPlan flips_a_bit = st::plan_online_change(*small().program, *large().program);
+  flips_a_bit.convert({}, scans, [](ByteView, ByteSpan value) { return (value[0] ^= 1, true); });
+  for (const st::CarryPlan& plan : {st::CarryPlan(), misplaces, flips_a_bit}) {
+    Changing plant(small());
+    plant.expected_failure = "wrong_output";
+    plant.offer(large());
+    EXPECT_EQ(plant.change(small(), large(), plan), Outcome::done);
+    plant.run_periods(2);
   }
 }
 

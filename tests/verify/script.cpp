@@ -70,7 +70,8 @@ Script::Script() {
   plant_.cache_folder = VPLC_TEST_CACHE;
   plant_.controllers[0].model.kind = "conveyor";
   subjects_ = subjects_of(plant_);
-  image_ = *subjects_[0].loaded.initial_image;
+  edition_ = &subjects_[0].editions.front();
+  image_ = *edition_->loaded.initial_image;
   check_with({start_});
 }
 
@@ -88,7 +89,8 @@ void Script::check_with(const CheckOptions& options) {
 
 void Script::start(wire::Cycle after) {
   scan_ = {epoch_, after};
-  record::LaneRecorder(*hosts_[owner_]).started(plant_.controllers[0].id, scan_, image_);
+  record::LaneRecorder(*hosts_[owner_])
+      .started(plant_.controllers[0].id, scan_, edition_->id, image_);
   for (const std::size_t segment : {0, 1}) sample(segment, now_ + 2ms);
 }
 
@@ -109,13 +111,14 @@ void Script::take_inputs(controller::ScanInput& input, ByteSpan area) {
 }
 
 void Script::beat(const Beat& how) {
-  const st::Program& program = *subjects_[0].loaded.program;
+  const st::Program& program = *edition_->loaded.program;
   now_ += kPeriod;
   scan_time_ += kPeriod;
   const Instant began = now_ + how.delay;
   controller::ScanInput input{.controller = plant_.controllers[0].id,
                               .scan = {epoch_, scan_.cycle + 1},
                               .previous = scan_,
+                              .edition = edition_->id,
                               .time = scan_time_,
                               .due = now_,
                               .began = began,
@@ -157,7 +160,7 @@ void Script::reach(std::uint32_t host, Milestone milestone, Instant time) {
 
 void Script::release(std::size_t segment, Instant time, bool degraded) {
   const plant::Controller& controller = plant_.controllers[0];
-  const Region area = subjects_[0].loaded.program->outputs();
+  const Region area = edition_->loaded.program->outputs();
   Bytes outputs(kCouplers * kCouplerBytes);
   std::copy_n(&image_[area.offset], area.size, outputs.begin());
   const wire::Frame frame{.epoch = epoch_,
@@ -204,7 +207,7 @@ void Script::flush() {
 }
 
 Region Script::region_of(std::string_view tag) const {
-  return subjects_[0].loaded.program->find_tag(tag).region;
+  return edition_->loaded.program->find_tag(tag).region;
 }
 
 Bytes Script::patch_of(std::string_view tag, std::int32_t value) const {

@@ -74,6 +74,7 @@ class Script : public plant::Scratch {
   std::uint32_t standby_ = 1;
   wire::Epoch epoch_{8};
   wire::ScanId scan_;
+  const Edition* edition_ = nullptr;
   Bytes image_;
   /// The machine's running count of units.
   std::uint32_t counter_ = 0;

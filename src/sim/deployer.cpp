@@ -1,0 +1,96 @@
+#include "sim/deployer.hpp"
+
+#include "base/bits.hpp"
+
+namespace vplc::sim {
+
+using namespace std::chrono_literals;
+using controller::Outcome;
+using controller::Request;
+
+Deployer::Deployer(World& world, bool hasty)
+    : world_(world),
+      hasty_(hasty),
+      random_(world.random().next()),
+      editions_(world.auditor().subject(0).editions),
+      newest_(editions_.data()),
+      previous_(newest_) {
+  begin();
+}
+
+void Deployer::soon(double most_periods, std::function<void()> action) {
+  const Duration period = world_.setup().plant.controllers.front().period;
+  world_.timeline().after(between(random_, {}, scaled(period, most_periods)), std::move(action));
+}
+
+void Deployer::begin() {
+  if (stopping_) return;
+  const bool rollback = revision_++ > 0 && random_.chance(0.5);
+  const std::size_t other = newest_ - editions_.data() + 1 + random_.below(editions_.size() - 1);
+  previous_ = std::exchange(newest_, rollback ? previous_ : &editions_[other % editions_.size()]);
+  behind_ = bit(world_.host_count()) - 1;
+  for (const std::uint32_t host : Bits(behind_)) {
+    soon(hasty_ && random_.chance(0.1) ? 50 : 1, [this, host] {
+      world_.host(host).install({newest_->loaded, previous_->loaded});
+      behind_ &= ~bit(host);
+    });
+  }
+  for (std::uint32_t i = 0; i < world_.controller_count(); ++i)
+    unconfirmed_[i] = random_.next() | 1;
+  press();
+}
+
+void Deployer::press() {
+  // The pauses are mostly short, so that a fault is likely to meet a change.
+  if (idle()) return soon(random_.chance(0.8) ? 4 : 100, [this] { begin(); });
+  for (const auto& [controller, id] : unconfirmed_) ask(controller);
+  soon(3, [this] { press(); });
+}
+
+void Deployer::ask(std::uint32_t controller) {
+  const std::optional<std::uint32_t> standby = world_.standby(controller);
+  if (!hasty_ && (behind_ != 0 || (standby && !world_.host(*standby).caught_up()))) return;
+  // A deposed copy is only found out by a client that asks it.
+  const auto any = static_cast<std::uint32_t>(random_.below(world_.host_count()));
+  const std::uint32_t host = random_.chance(0.2) ? any : world_.owner(controller).value_or(any);
+  if (has_bit(behind_, host)) return;
+
+  const bool forced = world_.host(host).status(controller).forces > 0;
+  const auto prepare = [&](Request& request) {
+    request.kind = Request::Kind::write;
+    if (forced) {
+      request.id = random_.next() | 1;
+      request.force_command = controller::ForceCommand::release_all;
+      return;
+    }
+    const verify::Edition& running = world_.edition_at(host, controller);
+    request.id = unconfirmed_.at(controller);
+    request.edition = running.id;
+    request.change = {newest_->id, plan_from(running)};
+  };
+  // A host that lacks the revision may yet start the controller with the old program.
+  const bool final = !forced && behind_ == 0;
+  const auto answered = [this, controller, final, revision = revision_](Outcome outcome,
+                                                                        const Request& request) {
+    if (outcome != Outcome::done) return;
+    world_.auditor().confirmed(controller, request.scan.cycle);
+    if (final && revision == revision_) unconfirmed_.erase(controller);
+  };
+  const Duration period = world_.setup().plant.controllers[controller].period;
+  world_.host(host).submit({controller, prepare, 10 * period + 50ms, answered});
+}
+
+const st::CarryPlan& Deployer::plan_from(const verify::Edition& running) {
+  const auto [entry, fresh] = plans_.try_emplace({running.id, newest_->id});
+  if (fresh) entry->second = st::plan_online_change(running.program(), newest_->program());
+  return entry->second;
+}
+
+bool Deployer::in_effect() const {
+  for (std::uint32_t i = 0; i < world_.controller_count(); ++i) {
+    if (world_.owner(i) && world_.status(i).edition != newest_->id) return false;
+  }
+  return true;
+}
+
+}  // namespace vplc::sim
