@@ -83,6 +83,8 @@ const Registration kDrill({
         {"--fault", &options.faults,
          "TIME:KIND:TARGET[:AMOUNT][:LENGTH], such as 5s:freeze:host01:300ms; may be repeated"},
         {"--chaos", &options.chaos, "Inject this many random faults of all kinds, one at a time"},
+        {"--deploys", &options.deploys,
+         "Change every program, or roll back, this many times, and kill a host in each"},
         {"--rolling-restart", &options.rolling_restart,
          "Drain, stop, start and undrain every host in turn"},
         {"--seed", &options.seed, "Seed for the random faults and the clients"},

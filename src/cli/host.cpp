@@ -27,6 +27,7 @@ std::string plant_file;
 std::string host_name;
 std::string record_folder;
 std::string data_folder;
+std::string revisions_folder;
 std::string cpu_list;
 std::string fault_board;
 std::uint32_t polled_classes = 0;
@@ -54,6 +55,10 @@ int run() {
   plant::Plant plant = plant::load_outline(plant_file, host_name);
   const std::uint32_t index = plant.host_index(host_name);
   if (!data_folder.empty()) plant.hosts[index].data_folder = data_folder;
+  if (!revisions_folder.empty()) {
+    plant.revisions_folder = revisions_folder;
+    plant.etcd.clear();
+  }
   drill::follow_note(plant, index, options);
 
   const os::Descriptor stop = os::catch_stop_signals();
@@ -87,6 +92,7 @@ const Registration kHost({
         plant_argument(plant_file),
         {"NAME", &host_name, "Which host", true},
         {"--data", &data_folder, "Keep retained state here, not where the description says"},
+        {"--revisions", &revisions_folder, "Read revisions here, not where the description says"},
         {"--record", &record_folder, "Report every scan to a checker that reads this folder"},
         {"--cpus", &cpu_list, "Run only on these CPUs, such as 2-5,8"},
         {"--poll", &polled_classes,

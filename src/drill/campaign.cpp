@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kPrimariesToCount = 15;
 constexpr std::size_t kFastestPrimariesToCount = 5;
+constexpr Duration kTimeToSave = std::chrono::milliseconds(10);
 
 std::string describe(const Hit& hit) {
   std::vector<std::string> parts;
@@ -48,24 +49,27 @@ Hit choose_victim(const plant::Plant& plant, const api::PlantStatus& status, Ran
   return hits[random.below(hits.size())];
 }
 
-Campaign::Campaign(const plant::Plant& plant, Injector& injector, const Watcher& watcher,
-                   const Plan& plan)
+Campaign::Campaign(const plant::Plant& plant, Injector& injector, Deployer* deployer,
+                   const Watcher& watcher, const Plan& plan)
     : plant_(plant),
       injector_(injector),
+      deployer_(deployer),
       watcher_(watcher),
       start_(plan.start),
-      slot_(plan.duration / std::max(plan.kills + plan.others, 1U)),
+      slot_(plan.duration / std::max(plan.kills + plan.others + plan.deploys, 1U)),
       random_(plan.seed),
       kills_left_(plan.kills),
       others_left_(plan.others),
+      deploys_left_(plan.deploys),
       due_(plan.start + slot_ / 6) {}
 
 Instant Campaign::advance() {
   const Instant now = os::now();
-  if (finished() || now < due_) return finished() ? kNever : due_;
+  if (quiet_since() == kNever) return deployer_->advance();
+  if (left() == 0 || now < due_) return left() == 0 ? kNever : due_;
   if (chosen_ == kNever) {
     // A fault before the plant has recovered from the last would be a double fault.
-    if (!watcher_.protected_since(injector_.healed_since())) return kNever;
+    if (!watcher_.protected_since(std::max(injector_.healed_since(), quiet_since()))) return kNever;
     if (now < due_ + slot_ / 3 && !primaries_are_home()) return kNever;
     chosen_ = now + Duration(random_.below(longest_period(plant_).count()));
   }
@@ -74,6 +78,10 @@ Instant Campaign::advance() {
   chosen_ = kNever;
   due_ += slot_;
   return due_;
+}
+
+Instant Campaign::quiet_since() const {
+  return deployer_ != nullptr ? deployer_->idle_since() : start_;
 }
 
 bool Campaign::primaries_are_home() const {
@@ -86,18 +94,33 @@ bool Campaign::primaries_are_home() const {
 
 void Campaign::strike() {
   const Duration length = long_enough(plant_, std::min(slot_ / 3, kUsualLength));
-  if (random_.below(kills_left_ + others_left_) < others_left_) {
+  const std::uint64_t drawn = random_.below(left());
+  if (drawn < others_left_) {
     --others_left_;
     PlannedFault fault = draw_fault(plant_, random_);
     fault.length = length;
     injector_.strike(std::move(fault));
     return;
   }
-  --kills_left_;
   const Hit hit = choose_victim(plant_, watcher_.status(), random_);
+  PlannedFault kill{.target = plant_.hosts[hit.host].name, .hosts = {hit.host}, .length = length};
+  if (drawn < others_left_ + deploys_left_) return deploy(std::move(kill));
+  --kills_left_;
   kills_.push_back({os::now() - start_, hit});
-  injector_.strike({.target = plant_.hosts[hit.host].name, .hosts = {hit.host}, .length = length},
-                   describe(hit));
+  injector_.strike(std::move(kill), describe(hit));
+}
+
+void Campaign::deploy(PlannedFault kill) {
+  --deploys_left_;
+  const api::PlantStatus status = watcher_.status();
+  std::vector<std::uint32_t> primaries;
+  for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
+    if (status.controllers[index].primary == kill.hosts.front()) primaries.push_back(index);
+  }
+  // A change waits for the next scan, and is confirmed once that is on disk.
+  const Duration period = plant_.controllers[primaries.empty() ? 0 : primaries.front()].period;
+  const Duration delay = Duration(random_.below((period + kTimeToSave).count()));
+  deployer_->begin(std::move(kill), std::move(primaries), delay);
 }
 
 }  // namespace vplc::drill

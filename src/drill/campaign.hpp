@@ -1,6 +1,6 @@
 #pragma once
 
-#include "drill/injector.hpp"
+#include "drill/deployer.hpp"
 #include "drill/watcher.hpp"
 
 namespace vplc::drill {
@@ -24,7 +24,7 @@ struct Kill {
   Hit hit;
 };
 
-/// Spreads random kills and other random faults evenly over a run, one at a time.
+/// Spreads random kills, other random faults and deploys evenly over a run, one at a time.
 class Campaign {
  public:
   struct Plan {
@@ -32,30 +32,38 @@ class Campaign {
     Duration duration{};
     std::uint32_t kills = 0;
     std::uint32_t others = 0;
+    std::uint32_t deploys = 0;
     std::uint64_t seed = 0;
   };
 
-  /// The references must outlive it.
-  Campaign(const plant::Plant& plant, Injector& injector, const Watcher& watcher, const Plan& plan);
+  /// What it is given must outlive it. `deployer` may be null if the plan has no deploys.
+  Campaign(const plant::Plant& plant, Injector& injector, Deployer* deployer,
+           const Watcher& watcher, const Plan& plan);
 
   /// Strikes if it is time, and says when there may be more to do.
   Instant advance();
 
-  [[nodiscard]] bool finished() const { return kills_left_ + others_left_ == 0; }
+  [[nodiscard]] bool finished() const { return left() == 0 && quiet_since() != kNever; }
   [[nodiscard]] const std::vector<Kill>& kills() const { return kills_; }
 
  private:
   [[nodiscard]] bool primaries_are_home() const;
+  [[nodiscard]] std::uint32_t left() const { return kills_left_ + others_left_ + deploys_left_; }
+  /// Since when no deploy has been under way.
+  [[nodiscard]] Instant quiet_since() const;
   void strike();
+  void deploy(PlannedFault kill);
 
   const plant::Plant& plant_;
   Injector& injector_;
+  Deployer* deployer_;
   const Watcher& watcher_;
   Instant start_;
   Duration slot_;
   Random random_;
   std::uint32_t kills_left_;
   std::uint32_t others_left_;
+  std::uint32_t deploys_left_;
   /// When the next fault may come, and when it will, once the plant is ready for it.
   Instant due_;
   Instant chosen_ = kNever;

@@ -10,6 +10,7 @@
 #include "drill/rolling_restart.hpp"
 #include "drill/scratch.hpp"
 #include "os/clock.hpp"
+#include "verify/recorded_editions.hpp"
 
 namespace vplc::drill {
 namespace {
@@ -27,11 +28,13 @@ constexpr std::uint32_t kStartUpId = 0;
 /// The last to strike comes first.
 std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& options) {
   if (options.duration <= Duration{}) throw InputError("--duration must be more than 0");
-  if (std::max(options.kills, options.chaos) > kMostRandomFaults) {
-    throw InputError(fmt::format("--kills and --chaos are at most {} each", kMostRandomFaults));
+  if (std::max({options.kills, options.chaos, options.deploys}) > kMostRandomFaults) {
+    throw InputError(
+        fmt::format("--kills, --chaos and --deploys are at most {} each", kMostRandomFaults));
   }
-  if (options.rolling_restart && options.kills + options.chaos > 0) {
-    throw InputError("--rolling-restart goes with --fault, but not with --kills or --chaos");
+  if (options.rolling_restart && options.kills + options.chaos + options.deploys > 0) {
+    throw InputError(
+        "--rolling-restart goes with --fault, but not with --kills, --chaos or --deploys");
   }
   if (plant.controllers.empty()) throw InputError("the plant has no controller to drill");
   std::vector<PlannedFault> script;
@@ -46,8 +49,10 @@ std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& 
   return script;
 }
 
-verify::MonitorOptions monitor_options(const Options& options, const Launch& launch) {
+verify::MonitorOptions monitor_options(const Options& options, const Launch& launch,
+                                       const std::optional<ChangedPrograms>& changed) {
   verify::MonitorOptions monitor = options.recording;
+  if (changed) monitor.changed_programs = changed->loaded;
   monitor.ring_folder = launch.ring_folder;
   monitor.cpus = {launch.cpus.spare.begin(), launch.cpus.spare.end()};
   // With few spare CPUs, the further threads serve to work off the backlog at the end.
@@ -72,12 +77,13 @@ class Drill {
         options_(options),
         script_(read_script(plant, options)),
         programs_(prepare(plant)),
+        changed_(options.deploys > 0 ? std::optional(ChangedPrograms(plant)) : std::nullopt),
         sandbox_(std::filesystem::temp_directory_path()),
         rings_(place_for_rings(plant)),
         launch_{plan_cpus(plant, os::allowed_cpus(), true), sandbox_.path(), rings_.path(),
                 sandbox_.path()},
         client_(plant, plant::Access::operate),
-        monitor_(plant, monitor_options(options, launch_)),
+        monitor_(plant, monitor_options(options, launch_, changed_)),
         supervisor_(plant, launch_, stop),
         watcher_(plant, client_, launch_.cpus.spare) {}
 
@@ -85,15 +91,19 @@ class Drill {
 
  private:
   void await_protection();
+  /// Null if there are to be no deploys.
+  std::unique_ptr<Deployer> make_deployer(Injector& injector);
   void show_progress(Duration elapsed) const;
   /// Returns what cut it short, if anything did.
-  std::string inject(Instant start, Injector& injector, Campaign& campaign);
+  std::string inject(Instant start, Injector& injector, Campaign& campaign,
+                     const Deployer* deployer);
 
   const plant::Plant& plant_;
   const Options& options_;
   Instant launched_ = os::now();
   std::vector<PlannedFault> script_;
   std::vector<plant::Loaded> programs_;
+  std::optional<ChangedPrograms> changed_;
   Scratch sandbox_;
   Scratch rings_;
   Launch launch_;
@@ -122,6 +132,19 @@ void Drill::await_protection() {
   monitor_.tell(start_up);
 }
 
+std::unique_ptr<Deployer> Drill::make_deployer(Injector& injector) {
+  if (!changed_) return nullptr;
+  if (options_.recording.keep != verify::Keep::nothing) {
+    // For `vplc verify`. A folder that has served an earlier drill keeps that one's too.
+    const auto kept = deploy::folder_archive(verify::revisions_in(options_.recording.keep_folder));
+    deploy::Revision revision = changed_->revision(2);
+    revision.number = kept->newest() + 1;
+    if (!kept->put(revision)) throw std::runtime_error("another drill records in that folder");
+  }
+  return std::make_unique<Deployer>(plant_, *changed_, launch_.revisions_folder(), client_,
+                                    injector);
+}
+
 void Drill::show_progress(Duration elapsed) const {
   const api::PlantStatus status = watcher_.status();
   const verify::MonitorProgress progress = monitor_.progress();
@@ -131,7 +154,8 @@ void Drill::show_progress(Duration elapsed) const {
                            count_states(status), progress.scans_checked, progress.violations));
 }
 
-std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign) {
+std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign,
+                          const Deployer* deployer) {
   const Instant end = start + options_.duration;
   // A fault with no end, such as a dead host of two, may leave the plant no way back.
   const bool must_recover = std::ranges::all_of(
@@ -147,6 +171,7 @@ std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign)
     if (rolling_) rolling_->advance();
     if (rolling_ && !rolling_->complaint().empty()) return rolling_->complaint();
     Instant next = std::min(campaign.advance(), injector.advance());
+    if (deployer != nullptr && !deployer->complaint().empty()) return deployer->complaint();
     if (!script_.empty()) next = std::min(next, start + script_.back().at);
     const Instant healed = injector.healed_since();
     const bool waits = (must_recover || !campaign.finished()) && !watcher_.protected_since(healed);
@@ -171,10 +196,12 @@ Outcome Drill::run() {
                   format_duration(options_.duration)));
   Clients clients(plant_, programs_, client_, monitor_, options_.seed, launch_.cpus.spare);
   Injector injector(plant_, supervisor_, client_, monitor_, start);
-  Campaign campaign(plant_, injector, watcher_,
-                    {start, options_.duration, options_.kills, options_.chaos, options_.seed});
+  const std::unique_ptr<Deployer> deployer = make_deployer(injector);
+  Campaign campaign(
+      plant_, injector, deployer.get(), watcher_,
+      {start, options_.duration, options_.kills, options_.chaos, options_.deploys, options_.seed});
   if (options_.rolling_restart) rolling_.emplace(plant_, supervisor_, client_, watcher_, start);
-  const std::string cut_short = inject(start, injector, campaign);
+  const std::string cut_short = inject(start, injector, campaign, deployer.get());
 
   const Meter last(supervisor_, watcher_);
   const Clients::Totals calls = clients.stop();

@@ -11,6 +11,8 @@ struct Options {
   std::uint32_t kills = 0;
   /// Random faults of all kinds.
   std::uint32_t chaos = 0;
+  /// Changes of every program and rollbacks, in turn, each with a host killed in the middle.
+  std::uint32_t deploys = 0;
   std::vector<std::string> faults;
   /// Drain, stop, start and undrain every host in turn.
   bool rolling_restart = false;

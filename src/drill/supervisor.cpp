@@ -149,7 +149,8 @@ void Supervisor::start_host(std::uint32_t host) {
   if (launch_.demo) words.emplace_back("--demo");
   if (!launch_.sandbox.empty()) {
     words.insert(words.end(),
-                 {"--data", launch_.data_folder(host), "--fault-board", launch_.fault_board(host)});
+                 {"--data", launch_.data_folder(host), "--fault-board", launch_.fault_board(host),
+                  "--revisions", launch_.revisions_folder()});
   }
   hosts_[host].process = std::make_unique<Process>(std::move(words), hosts_[host].log);
 }

@@ -13,13 +13,14 @@ struct Launch {
   std::filesystem::path log_folder;
   // Each of these may be empty.
   std::filesystem::path ring_folder;
-  /// Holds each host's data folder in place of the plant's own, and its fault board.
+  /// Holds the revisions and data folders in place of the plant's own, and the fault boards.
   std::filesystem::path sandbox;
   /// The web page may kill hosts.
   bool demo = false;
 
   [[nodiscard]] std::filesystem::path data_folder(std::uint32_t host) const;
   [[nodiscard]] std::filesystem::path fault_board(std::uint32_t host) const;
+  [[nodiscard]] std::filesystem::path revisions_folder() const { return sandbox / "revisions"; }
 };
 
 /// Refuses a plant with an address that is not loopback, or one that is running. Creates missing

@@ -29,6 +29,14 @@ class DrillTest(PlantCase):
         self.assertEqual([period["period_ms"] for period in report["periods"]], [40, 100])
         self.assertFalse((self.folder / "data").exists())
 
+    def test_deploys_with_a_kill_in_each_are_followed_live_and_from_the_recording(self):
+        record = self.folder / "record"
+        report = self.drill("--duration", "3s", "--deploys", "2", "--record", record)
+        self.assertEqual(report["program_changes"], 2 * len(self.controllers))
+        self.assertEqual([fault["kind"] for fault in report["faults"]].count("kill"), 2)
+        self.assertFalse((self.folder / "revisions").exists())
+        self.assertEqual(self.verify(record)["program_changes"], report["program_changes"])
+
     def test_any_signal_leaves_no_process_behind(self):
         for number in (signal.SIGINT, signal.SIGKILL):
             with self.subTest(number):
