@@ -149,9 +149,10 @@ class SeatCall {
       throw InputError(tag.name + " cannot be written: it is an input, a constant or a reference");
     }
     check_tag_bytes(tag.region.size);
+    // First, since a large value takes so long to read that the caller would ask further seats too.
+    if (seat_.role != Role::owner) return elsewhere();
     Bytes patches;
     append_value(patches, program_, tag, call_.value);
-    if (seat_.role != Role::owner) return elsewhere();
     return change(std::move(patches), RunCommand::none);
   }
 
