@@ -1,8 +1,9 @@
-// Prints the time of one scan of each program, with all checks on and writes marked.
+// Prints the processor time of one scan of each program, with all checks on and writes marked.
 // Each program has a variable Check, whose value after the first round is printed too.
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "st/program.hpp"
 
@@ -11,8 +12,13 @@ namespace {
 constexpr int kRounds = 15;
 constexpr int kScans = 20'000;
 
+vplc::Duration processor_time() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
 void measure(const std::filesystem::path& file) {
-  using Clock = std::chrono::steady_clock;
   const vplc::st::CompileOptions options;
   const auto program = vplc::st::compile({file}, options);
   vplc::Bytes image(program->initial_image().begin(), program->initial_image().end());
@@ -22,13 +28,13 @@ void measure(const std::filesystem::path& file) {
   vplc::Duration time{};
   vplc::Duration best = vplc::Duration::max();
   for (int round = 0; round < kRounds; ++round) {
-    const Clock::time_point start = Clock::now();
+    const vplc::Duration start = processor_time();
     for (int scan = 0; scan < kScans; ++scan, time += options.period) {
       if (const vplc::st::Fault fault = program->scan(image.data(), time, marks.data())) {
         throw std::runtime_error(program->describe(fault));
       }
     }
-    best = std::min(best, Clock::now() - start);
+    best = std::min(best, processor_time() - start);
     if (round == 0)
       result = program->format(check, vplc::ByteView(image).subspan(check.region.offset));
   }

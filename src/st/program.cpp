@@ -29,7 +29,7 @@ class CompiledProgram final : public Program {
         layout_(describe_layout(tags_)),
         step_budget_(options.step_budget),
         marks_writes_(options.mark_writes) {
-    const std::string text = code_.identity() + layout_;
+    const std::string text = code_.meaning() + layout_;
     fingerprint_ =
         XXH3_64bits_withSeed(image_.data(), image_.size(), XXH3_64bits(text.data(), text.size()));
   }

@@ -50,6 +50,39 @@ TEST(Diagnostics, ParsingResumesAfterAnErrorWithoutInventingMore) {
   EXPECT_EQ(std::ranges::count(errors, '^'), 4);
 }
 
+TEST(Diagnostics, AMisspeltKeywordIsNamedAndIsTheOnlyError) {
+  const Cases cases{
+      {statement("IF x THEN n := 1; ENDIF; n := 2;"),
+       "2:19: error: 'ENDIF' is not a keyword; did you mean 'END_IF'?"},
+      {statement("IF x THEN n := 1; endif\nn := 2;"), "did you mean 'END_IF'?"},
+      {statement("IF x THEN n := 1; END IF; n := 2;"), "'END IF' is not a keyword"},
+      {statement("IF x THEN n := 1; END_FI;"), "did you mean 'END_IF'?"},
+      {statement("IF x THEN n := 1; END\nIF x THEN END_IF;"), "'END' is not a keyword"},
+      {statement("IF x THEN n := 1; ELSEIF (n > 1) THEN n := 2; END_IF;"), "did you mean 'ELSIF'?"},
+      {statement("IF x THEN n := 1; ELIF n > 1 THEN n := 2; END_IF;"), "did you mean 'ELSIF'?"},
+      {statement("CASE n OF 1: n := 2; ENDCASE;"), "did you mean 'END_CASE'?"},
+      {statement("FOR n := 1 TO 2 DO d := 1; EndFor;"), "did you mean 'END_FOR'?"},
+      {statement("WHILE x DO d := 1; ENDWHILE;"), "did you mean 'END_WHILE'?"},
+      {statement("REPEAT d := 1; UNTIL x ENDREPEAT;"), "did you mean 'END_REPEAT'?"},
+      {"PROGRAM P VAR n : INT; ENDVAR n := 1; END_PROGRAM", "did you mean 'END_VAR'?"},
+      {"PROGRAM P VAR n : INT; END_VAR n := 1; ENDPROGRAM", "did you mean 'END_PROGRAM'?"},
+      {"FUNCTION_BLOCK B END FUNCTION_BLOCK", "did you mean 'END_FUNCTION_BLOCK'?"},
+      {"TYPE S : STRUCT n : INT; ENDSTRUCT; END_TYPE", "did you mean 'END_STRUCT'?"},
+      {"FUNCTION_BLOCK B VAR_INOUT n : INT; END_VAR END_FUNCTION_BLOCK",
+       "did you mean 'VAR_IN_OUT'?"}};
+  expect_errors(cases);
+  for (const auto& [source, message] : cases)
+    EXPECT_EQ(std::ranges::count(errors_of(source), '^'), 1) << source;
+}
+
+TEST(Diagnostics, ANameNearAKeywordIsStillAName) {
+  EXPECT_EQ(
+      errors_of(program_of(
+          "EndIf, End : INT; EndVar AT %MW0 : INT; ElseIf : TON; Vars : ARRAY[0..1] OF INT;",
+          "Vars[0] := 1; IF End = 0 THEN EndIf := 1; End.1 := TRUE; ElseIf(IN := TRUE); END_IF;")),
+      "");
+}
+
 TEST(Diagnostics, ABadDeclarationIsReportedOnce) {
   EXPECT_EQ(std::ranges::count(errors_of(program_of("n : IMT;", "n := n + 1; n := 2;")), '^'), 1);
 }

@@ -141,10 +141,35 @@ TEST(Expression, RealsRoundToEvenAndSaturate) {
                  {"UINT", "REAL_TO_UINT(-half * 9)", "0"},
                  {"ULINT", "TO_ULINT(half * 2e19)", "9999999980506447872"},
                  {"DINT", "REAL_TO_DINT(none / none)", "0"},
+                 {"INT", "REAL_TO_INT(32767 + half)", "32767"},
+                 {"INT", "REAL_TO_INT(-32768 - half)", "-32768"},
+                 {"INT", "REAL_TRUNC_INT(-32767 - half)", "-32767"},
+                 {"USINT", "REAL_TRUNC_USINT(-half)", "0"},
+                 {"LINT", "TO_LINT(half * -1e19)", "-4999999990253223936"},
+                 {"LINT", "REAL_TRUNC_LINT(none / none)", "0"},
                  {"REAL", "half / none", "inf"},
                  {"BOOL", "IS_VALID(half / none)", "FALSE"},
                  {"BOOL", "REAL_TO_BOOL(half)", "TRUE"},
                  {"REAL", "16777216.0 + half + half", "16777216.0"}});
+}
+
+TEST(Expression, ZeroMinusZeroHasNoSign) {
+  expect_values("n : DINT; x : LREAL;", {{"REAL", "0.0 - DINT_TO_REAL(n)", "0.0"},
+                                         {"REAL", "-DINT_TO_REAL(n) + 0.0", "0.0"},
+                                         {"LREAL", "0.0 - ABS(x)", "0.0"},
+                                         {"LREAL", "-x", "-0.0"}});
+}
+
+TEST(Expression, EveryComputedNotANumberHasTheSameBits) {
+  Machine machine(
+      program_of("given AT %MD0 : REAL; given_bits AT %MD0 : UDINT := 16#FFC01234; "
+                 "result AT %MD4 : REAL; bits AT %MD4 : UDINT; zero : REAL; which : INT;",
+                 "CASE which OF 1: result := zero / zero; 2: result := -(zero / zero); "
+                 "3: result := given + SQRT(zero - 1); 4: result := MAX(given * 2, 1); "
+                 "5: result := SEL(zero = 0, 1.0, LN(zero - 1)); 6: result := given; END_CASE;"));
+  for (const char* which : {"1", "2", "3", "4", "5"})
+    EXPECT_EQ(machine.trace("which", which, "bits"), std::to_string(0x7FC00000U)) << which;
+  EXPECT_EQ(machine.trace("which", "6", "bits"), std::to_string(0xFFC01234U)) << "a copy is exact";
 }
 
 TEST(Expression, IntegerConversionsKeepTheLowBits) {

@@ -1,6 +1,9 @@
 // Files on disk: sources, the cache of compiled code, and the tables of an offline run.
 #include "base/file.hpp"
 
+#include <fmt/core.h>
+
+#include <cstdlib>
 #include <future>
 #include <sstream>
 
@@ -83,6 +86,21 @@ TEST_F(Files, TheFingerprintCoversLogicValuesAndBudget) {
       compile_text(program_of("n : INT;", "n := n + 2;"))->fingerprint(),
       compile_text(program_of("n : INT := 1;", "n := n + 1;"))->fingerprint()};
   EXPECT_EQ(fingerprints.size(), 4);
+}
+
+TEST_F(Files, AnotherVersionOfGccKeepsTheFingerprintAndBuildsItsOwnCode) {
+  const std::uint64_t before = compile_text(kCounter, cached_)->fingerprint();
+  const char* const found = std::getenv("PATH");
+  const std::string path = found != nullptr ? found : "/usr/bin";
+  const fs::path upgraded = saved("gcc",
+                                  "#!/bin/sh\n"
+                                  "[ \"$1\" = -dumpfullversion ] && exec echo 99.1.0\n"
+                                  "PATH=${PATH#*:} exec gcc \"$@\"\n");
+  fs::permissions(upgraded, fs::perms::owner_all);
+  setenv("PATH", fmt::format("{}:{}", upgraded.parent_path().string(), path).c_str(), 1);
+  EXPECT_EQ(compile_text(kCounter, cached_)->fingerprint(), before);
+  setenv("PATH", path.c_str(), 1);
+  EXPECT_EQ(cached_libraries().size(), 2);
 }
 
 TEST_F(Files, ManyCallersShareOneCacheEntry) {

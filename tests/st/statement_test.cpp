@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "st/machine.hpp"
 
 namespace vplc::st {
@@ -126,6 +128,37 @@ TEST(Fault, TheBudgetCountsRoundsOfAllLoopsInOneScan) {
   EXPECT_EQ(machine.scan(3), "");
   machine.set("n", "10");
   EXPECT_THAT(machine.scan(), testing::StartsWith("3:1: this loop"));
+}
+
+TEST(Fault, TheBudgetIsExactWhereTheCompilerCanCountTheRounds) {
+  const std::string source =
+      "FUNCTION F : INT VAR j : INT; END_VAR FOR j := 9 TO 1 BY -2 DO END_FOR; END_FUNCTION" +
+      program_of("i : SINT; last : DINT := 1000;", "FOR i := 118 TO last DO F(); F(); END_FOR;");
+  EXPECT_EQ(Machine(source, {.step_budget = 110}).scan(), "");
+  EXPECT_THAT(Machine(source, {.step_budget = 109}).scan(), testing::HasSubstr("over its budget"));
+}
+
+TEST(Statement, ALongCaseTakesTheRightArm) {
+  std::string arms;
+  for (int label = -200; label < 200; ++label) arms += fmt::format("{0}: n := {0} * 2; ", label);
+  Machine machine(
+      program_of("which, n, i : INT;", "FOR i := 1 TO 2 DO CASE which OF " + arms +
+                                           "200: n := i; EXIT; 201: n := i; 202: n := 7; RETURN; "
+                                           "ELSE n := 9; END_CASE; END_FOR; n := n + 1;"));
+  EXPECT_EQ(machine.trace("which", "-200 -1 0 199 200 201 202 203", "n"), "-399 -1 1 399 2 3 7 10");
+}
+
+TEST(Fault, AFaultInADividedBodyStopsItsCallersToo) {
+  std::string filler;
+  for (int count = 0; count < 400; ++count) filler += "n := n + 1; ";
+  Machine machine(
+      "FUNCTION F : DINT VAR_INPUT d : DINT; END_VAR VAR n : DINT; END_VAR " + filler +
+      "IF d < 0 THEN RETURN; END_IF;\nF := n / d; END_FUNCTION" +
+      program_of("d : DINT := -1; result, done : DINT;", "result := F(d); done := done + 1;"));
+  EXPECT_EQ(machine.trace("d", "-1 100", "result"), "0 4");
+  machine.set("d", "0");
+  EXPECT_THAT(machine.scan(), testing::MatchesRegex("2:.*division by zero"));
+  EXPECT_EQ(machine.get_all("result done"), "4 2");
 }
 
 TEST(Fault, AHeavyRoundCostsMoreThanOneStep) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "st/types/value.hpp"
 
@@ -73,7 +74,7 @@ struct Statement {
   bool returns = false;          ///< Holds a RETURN.
 };
 
-inline std::uint32_t size_of(const Block& body) {
+inline std::uint32_t size_of(std::span<const Statement> body) {
   std::uint32_t size = 0;
   for (const Statement& statement : body) size += statement.size;
   return size;

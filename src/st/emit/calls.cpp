@@ -6,6 +6,8 @@ std::string Emitter::call(const Expression& source) {
   const Pou& callee = *source.callee;
   const Routine& routine = routines_.at(&callee);
   routine_.cost += routine.cost;
+  routine_.can_fault |= routine.can_fault;
+  routine_.most_steps = std::min(routine_.most_steps + routine.most_steps, kUnbounded);
   std::optional<Place> instance;
   if (callee.instance_type != nullptr) instance = checked_place(source.operands[0]);
   const auto arguments = std::span(source.operands).subspan(instance ? 1 : 0);
@@ -42,7 +44,7 @@ std::string Emitter::call(const Expression& source) {
     }
   }
   if (instance) mark_parts(*instance, routine.instance_writes);
-  line("{}{});", call_of(routine.function), list);
+  line("{}({}{}));", routine.can_fault ? "TRY" : "", call_of(routine.function), list);
   for (const Expression& output : arguments) {
     if (output.op != Op::output) continue;
     const Variable& variable = *output.variable;

@@ -21,9 +21,11 @@ EmittedProgram Emitter::emit() {
   }
   emit_entry();
   std::string header = fmt::format(
-      "#define IMAGE_BYTES {}\n#define SCRATCH {}\n#define STEP_BUDGET {}\n{}{}{}{}{}{}", size,
-      plan_.scratch, options_.step_budget, embedded::abi_h, embedded::prelude_h, embedded::maths_h,
-      embedded::text_h, embedded::calendar_h, types_.definitions());
+      "#define IMAGE_BYTES {}\n#define SCRATCH {}\n#define STEP_BUDGET {}\n#define COUNTS_STEPS "
+      "{:d}\n{}{}{}{}{}{}",
+      size, plan_.scratch, options_.step_budget, routine_.most_steps > options_.step_budget,
+      embedded::abi_h, embedded::prelude_h, embedded::maths_h, embedded::text_h,
+      embedded::calendar_h, types_.definitions());
   CProgram code{std::move(header), divide_into_units(functions_)};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
   return {std::move(code), size, std::move(sites_)};
@@ -36,16 +38,15 @@ void Emitter::emit_entry() {
       line("MARK(m + {}, {});", region.offset, region.size);
     }
   }
-  line("{});", call_of(routine_.function));
+  line("TRY({}));", call_of(routine_.function));
   if (module_.counts_scans) line("++SCAN_COUNT;");
-  add_function("APART void", "", std::move(code_));
+  add_function(false, "", code_ + "return 0;\n");
 }
 
-std::size_t Emitter::add_function(std::string_view result, std::string_view parameters,
-                                  std::string body) {
-  functions_.push_back(
-      {fmt::format("{} code{}(ENVIRONMENT{})", result, functions_.size(), parameters),
-       std::move(body), std::exchange(callees_, {})});
+std::size_t Emitter::add_function(bool apart, std::string_view parameters, std::string body) {
+  functions_.push_back({fmt::format("{}u64 code{}(ENVIRONMENT{})", apart ? "APART " : "",
+                                    functions_.size(), parameters),
+                        std::move(body), std::exchange(callees_, {})});
   return functions_.size() - 1;
 }
 
@@ -76,7 +77,7 @@ void Emitter::emit_pou(const Pou& pou) {
     block(pou.body);
   });
   check_cost(routine_.cost, pou.position);
-  routine_.function = add_function("void", parameters, body + "done:;\n" + closing);
+  routine_.function = add_function(false, parameters, body + "done:;\n" + closing + "return 0;\n");
   routines_[&pou] = routine_;
 }
 
@@ -145,6 +146,7 @@ Emitter::Place Emitter::scratch(const Type& type) {
 }
 
 std::uint32_t Emitter::site(Position position) {
+  routine_.can_fault = true;
   sites_.push_back(position);
   return sites_.size() - 1;
 }

@@ -5,6 +5,7 @@
 // and not by the C compiler. What is left in C expressions only reads.
 #pragma once
 
+#include <functional>
 #include <utility>
 
 #include "st/check/module.hpp"
@@ -41,6 +42,9 @@ class Emitter {
   /// than this is divided.
   static constexpr std::uint32_t kLargestBody = 1200;
 
+  /// More steps or rounds than any budget allows.
+  static constexpr std::uint64_t kUnbounded = 1ULL << 32;
+
   /// How a write to a place gets marked.
   enum class Marking : std::uint8_t { not_needed, in_instance, in_image, before_loop, at_run_time };
 
@@ -65,7 +69,17 @@ class Emitter {
     std::size_t function = 0;
     WriteSet instance_writes;
     std::uint32_t frame_end = 0;  ///< A caller's scratch space lies above that of its callees.
-    std::uint64_t cost = 0;       ///< Operations in one call, apart from those in loops.
+    bool can_fault = false;
+    std::uint64_t most_steps = 0;  ///< That one call can be charged, or `kUnbounded`.
+    std::uint64_t cost = 0;        ///< Operations in one call, apart from those in loops.
+  };
+
+  /// The C of a FOR's count, which is kept in a wider type than the counter's.
+  struct ForHeading {
+    std::string count;
+    std::string goes_on;
+    std::string step;
+    std::string rounds;  ///< If it goes on at all.
   };
 
   // emitter.cpp
@@ -74,7 +88,7 @@ class Emitter {
   void emit_entry();
   static void check_cost(std::uint64_t cost, Position position);
   /// Adds a function that calls those in `callees_`, and returns its index.
-  std::size_t add_function(std::string_view result, std::string_view parameters, std::string body);
+  std::size_t add_function(bool apart, std::string_view parameters, std::string body);
   /// The start of a call, up to its own arguments.
   std::string call_of(std::size_t function);
   template <typename... Arguments>
@@ -110,6 +124,8 @@ class Emitter {
 
   // expressions.cpp
   std::string value(const Expression& source);
+  /// The same, but a not-a-number may have any bits. For operations that do not show them.
+  std::string unsettled_value(const Expression& source);
   /// Copies a value, so that a later call cannot change it.
   std::string hold(std::string_view value, const Type& type);
   std::string intrinsic(const Expression& source);
@@ -125,15 +141,21 @@ class Emitter {
   // statements.cpp
   void block(const Block& body);
   void statements(std::span<const Statement> list);
-  void outline(std::span<const Statement> list);
+  /// Puts what `write` emits in a function of its own, and calls that. `returns` says whether it
+  /// holds a RETURN. It may use the temporary `selector`, if one is named.
+  void outline(const std::function<void()>& write, bool returns, const std::string& selector = "");
   void statement(const Statement& source);
   void if_then(const Statement& source);
   void case_of(const Statement& source);
+  void case_labels(const Branch& arm, const Type& type);
+  void case_arms(std::span<const Branch> arms, const Type& type);
   void conditional_loop(const Statement& source);
   void for_loop(const Statement& source);
   /// Returns the code of one round, and the steps that it is charged.
   std::pair<std::string, std::uint64_t> loop_round(const Statement& source,
-                                                   const std::string& label);
+                                                   const std::string& label,
+                                                   std::uint64_t most_rounds);
+  ForHeading for_heading(const Statement& source);
 
   const Module& module_;
   const ImagePlan& plan_;

@@ -4,7 +4,25 @@
 
 namespace vplc::st {
 
+namespace {
+
+/// Whether it can make a not-a-number, as opposed to passing on the bits of one.
+bool can_make_nan(const Expression& source) {
+  if (source.op != Op::intrinsic || !source.type->is_real()) return false;
+  const Expression& first = source.operands[0];
+  // These give their first operand if either is not a number.
+  if (source.name == "MIN" || source.name == "MAX") return can_make_nan(first);
+  return first.type->is_real() && source.name != "SWAP_BYTES";
+}
+
+}  // namespace
+
 std::string Emitter::value(const Expression& source) {
+  std::string text = unsettled_value(source);
+  return can_make_nan(source) ? fmt::format("SETTLE({})", text) : text;
+}
+
+std::string Emitter::unsettled_value(const Expression& source) {
   ++routine_.cost;
   switch (source.op) {
     case Op::constant:
@@ -57,7 +75,7 @@ std::string Emitter::intrinsic(const Expression& source) {
   const std::string c_type = types_.value(*source.type);
   std::string arguments;
   for (auto operand = source.operands.begin(); operand != source.operands.end(); ++operand) {
-    std::string text = value(*operand);
+    std::string text = source.name == "SWAP_BYTES" ? value(*operand) : unsettled_value(*operand);
     const bool may_change = !operand->is_constant() && !operand->type->is(Kind::open_array) &&
                             std::any_of(operand + 1, source.operands.end(),
                                         [](const Expression& later) { return later.has_call; });
@@ -68,7 +86,11 @@ std::string Emitter::intrinsic(const Expression& source) {
     routine_.cost +=
         source.operands[0].type->count() * source.operands[1].type->count() / kLineBytes;
   }
-  if (source.op == Op::intrinsic) return fmt::format("{}({}{})", source.name, c_type, arguments);
+  if (source.op == Op::intrinsic) {
+    const bool is_real_sum =
+        source.type->is_real() && (source.name == "ADD" || source.name == "SUB");
+    return fmt::format("{}{}({}{})", is_real_sum ? "REAL_" : "", source.name, c_type, arguments);
+  }
   const std::string first = source.op == Op::checked
                                 ? fmt::to_string(site(source.position))
                                 : fmt::format("view(&{}, {}, {})", scratch(*source.type).lvalue,
@@ -99,7 +121,7 @@ std::string Emitter::select(const Expression& source) {
            is_binary && at == 1 ? "default" : fmt::format("case {}", at), choices[at].first, result,
            choices[at].second);
     }
-    if (!is_binary) line("default: fault(c, FAULT_INDEX, {});", site(source.position));
+    if (!is_binary) line("default: FAULT(FAULT_INDEX, {});", site(source.position));
     line("}}");
   }
   return by_address ? fmt::format("(*{})", result) : result;

@@ -6,13 +6,38 @@ namespace {
 /// A round of a loop costs one step, and one more for each so many operations in it.
 constexpr std::uint64_t kOperationsPerStep = 256;
 
-/// Of a FOR whose start, end and step are constants. Otherwise 0.
-std::uint64_t count_rounds(const Statement& loop) {
-  const auto limits = std::span(loop.operands).subspan(1);
-  if (!std::ranges::all_of(limits, &Expression::is_constant)) return 0;
-  const Integer rounds =
-      (limits[1].value.integer - limits[0].value.integer) / limits[2].value.integer + 1;
-  return static_cast<std::uint64_t>(std::clamp<Integer>(rounds, 0, UINT32_MAX));
+/// An arm of a CASE, summed up as one statement.
+Statement summary_of(const Branch& arm) {
+  return {.size = 1 + size_of(arm.body),
+          .exits = std::ranges::any_of(arm.body, &Statement::exits),
+          .returns = std::ranges::any_of(arm.body, &Statement::returns)};
+}
+
+/// The first statements of `list` that can share a function of at most `largest` nodes.
+std::span<const Statement> leading_part(std::span<const Statement> list, std::uint32_t largest) {
+  std::size_t count = 0;
+  for (std::uint32_t size = 0; count < list.size() && !list[count].exits; ++count) {
+    size += list[count].size;
+    if (size > largest) break;
+  }
+  return list.first(count);
+}
+
+bool has_constant_limits(const Statement& loop) {
+  return std::ranges::all_of(std::span(loop.operands).subspan(1), &Expression::is_constant);
+}
+
+/// Of a FOR whose body leaves the counter alone, and whose step is not 0.
+Integer most_rounds_of(const Statement& loop) {
+  const Type& counter = loop.operands[0].type->root();
+  const Expression& start = loop.operands[1];
+  const Expression& end = loop.operands[2];
+  const Integer step = loop.operands[3].value.integer;
+  const auto [near, far] =
+      step > 0 ? std::pair(counter.low, counter.high) : std::pair(counter.high, counter.low);
+  const Integer first = start.is_constant() ? start.value.integer : near;
+  const Integer last = end.is_constant() ? end.value.integer : far;
+  return std::max<Integer>((last - first) / step + 1, 0);
 }
 
 }  // namespace
@@ -21,31 +46,31 @@ void Emitter::block(const Block& body) {
   if (!outlining_) return statements(body);
   constexpr std::uint32_t kWorthACall = 12;
   for (std::span<const Statement> rest = body; !rest.empty();) {
-    std::size_t count = 0;
-    std::uint32_t size = 0;
-    while (count < rest.size() && !rest[count].exits &&
-           size + rest[count].size <= kLargestBody / 2) {
-      size += rest[count++].size;
+    std::span<const Statement> run = leading_part(rest, kLargestBody / 2);
+    if (size_of(run) >= kWorthACall) {
+      outline([&] { statements(run); }, std::ranges::any_of(run, &Statement::returns));
+    } else {
+      if (run.empty()) run = rest.first(1);
+      statements(run);
     }
-    const std::span<const Statement> run = rest.first(std::max<std::size_t>(count, 1));
-    size >= kWorthACall ? outline(run) : statements(run);
     rest = rest.subspan(run.size());
   }
 }
 
-/// Writes statements as a function of their own, which returns whether they met a RETURN.
-void Emitter::outline(std::span<const Statement> list) {
+void Emitter::outline(const std::function<void()>& write, bool returns,
+                      const std::string& selector) {
   auto outer_counters = std::exchange(counters_, {});
   auto outer_callees = std::exchange(callees_, {});
   outlining_ = false;
-  const std::string body = capture([&] { statements(list); });
+  const std::string body = capture(write);
   outlining_ = true;
   const std::size_t part =
-      add_function("APART int", part_parameters_, body + "return 0;\ndone: return 1;\n");
+      add_function(true, part_parameters_ + (selector.empty() ? "" : ", u64 " + selector),
+                   body + "return 0;\ndone: return RETURNED;\n");
   counters_ = std::move(outer_counters);
   callees_ = std::move(outer_callees);
-  const bool returns = std::ranges::any_of(list, &Statement::returns);
-  line("if ({}{})) {};", call_of(part), part_arguments_, returns ? "goto done" : "");
+  line("{}({}{}{}));", returns ? "TRY_PART" : "TRY", call_of(part), part_arguments_,
+       selector.empty() ? "" : ", " + selector);
 }
 
 void Emitter::statements(std::span<const Statement> list) {
@@ -99,23 +124,56 @@ void Emitter::if_then(const Statement& source) {
   line("{}:;", end);
 }
 
+/// In a divided body, neighbouring arms share a function: one for each would take far longer to
+/// build.
 void Emitter::case_of(const Statement& source) {
   const Type& type = *source.operands[0].type;
-  line("switch ({}) {{", value(source.operands[0]));
-  for (const Branch& branch : source.branches) {
-    for (const auto& [low, high] : branch.labels) {
-      line("case {} ... {}:", c_constant(type, {low}), c_constant(type, {high}));
+  const std::string selector = temporary("u64", value(source.operands[0]));
+  const std::string opening = fmt::format("switch (({}){}) {{", types_.stored(type), selector);
+  Block summaries;
+  std::ranges::transform(source.branches, std::back_inserter(summaries), summary_of);
+  add_line(opening);
+  for (std::size_t at = 0; at < summaries.size();) {
+    const auto part =
+        leading_part(std::span(summaries).subspan(at), outlining_ ? kLargestBody / 2 : 0);
+    const auto arms = std::span(source.branches).subspan(at, std::max<std::size_t>(part.size(), 1));
+    at += arms.size();
+    if (arms.size() == 1) {
+      case_arms(arms, type);
+      continue;
     }
-    if (branch.labels.empty()) line("default:");
-    block(branch.body);
+    for (const Branch& arm : arms) case_labels(arm, type);
+    const auto write_switch = [&] {
+      add_line(opening);
+      case_arms(arms, type);
+      line("}}");
+    };
+    outline(write_switch, std::ranges::any_of(part, &Statement::returns), selector);
     line("break;");
   }
   line("}}");
 }
 
+void Emitter::case_labels(const Branch& arm, const Type& type) {
+  for (const auto& [low, high] : arm.labels) {
+    line("case {} ... {}:", c_constant(type, {low}), c_constant(type, {high}));
+  }
+  if (arm.labels.empty()) line("default:");
+}
+
+void Emitter::case_arms(std::span<const Branch> arms, const Type& type) {
+  for (const Branch& arm : arms) {
+    case_labels(arm, type);
+    block(arm.body);
+    line("break;");
+  }
+}
+
 std::pair<std::string, std::uint64_t> Emitter::loop_round(const Statement& source,
-                                                          const std::string& label) {
+                                                          const std::string& label,
+                                                          std::uint64_t most_rounds) {
   const std::uint64_t outer_cost = std::exchange(routine_.cost, 0);
+  const std::uint64_t outer_steps = std::exchange(routine_.most_steps, 0);
   std::string code = capture([&] {
     if (source.kind == StatementKind::while_loop)
       line("if (!{}) break;", value(source.operands[0]));
@@ -128,27 +186,45 @@ std::pair<std::string, std::uint64_t> Emitter::loop_round(const Statement& sourc
   });
   const std::uint64_t cost = std::exchange(routine_.cost, outer_cost);
   check_cost(cost, source.position);
-  return {std::move(code), 1 + cost / kOperationsPerStep};
+  const std::uint64_t steps = 1 + cost / kOperationsPerStep;
+  routine_.most_steps = static_cast<std::uint64_t>(std::min<Integer>(
+      outer_steps + Integer{most_rounds} * (steps + routine_.most_steps), kUnbounded));
+  return {std::move(code), steps};
 }
 
 void Emitter::conditional_loop(const Statement& source) {
   const std::string label = fresh('l');
-  const auto [round, steps] = loop_round(source, label);
+  const auto [round, steps] = loop_round(source, label, kUnbounded);
   line("for (;;) {{\nCHARGE({}, {});\n{}}}\n{}_exit:;", site(source.position), steps, round, label);
 }
 
-/// The count is kept in a wider type than the counter's, so it ends at the limits of that type.
-void Emitter::for_loop(const Statement& source) {
-  const Expression& counter = source.operands[0];
-  const Type& type = counter.type->root();
+/// The wider type lets a loop end at the limits of its counter's.
+Emitter::ForHeading Emitter::for_heading(const Statement& source) {
+  const Type& type = source.operands[0].type->root();
   const auto is_long = [](const Expression& part) { return part.type->size == 8; };
   const std::string_view wide = std::ranges::any_of(source.operands, is_long) ? "i128" : "i64";
   const std::string count = temporary(wide, value(source.operands[1]));
-  const std::string end = temporary(wide, value(source.operands[2]));
-  const std::string step = temporary(wide, value(source.operands[3]));
-  const std::string last = temporary(
-      wide, fmt::format("{0} < 0 ? MAX({1}, {2}, {3}) : MIN({1}, {2}, {4})", step, wide, end,
-                        c_constant(type, {type.low}), c_constant(type, {type.high})));
+  std::string last = value(source.operands[2]);
+  const Expression& end = source.operands[2];
+  const Expression& stride = source.operands[3];
+  if (stride.is_constant() && end.is_constant() && type.holds(end.value.integer)) {
+    const std::string step = value(stride);
+    return {count, fmt::format("({} {} {})", count, stride.value.integer < 0 ? ">=" : "<=", last),
+            step, fmt::format("(({} - {}) / {} + 1)", last, count, step)};
+  }
+  last = temporary(wide, last);
+  const std::string step = temporary(wide, value(stride));
+  line("{1} = {0} < 0 ? MAX({2}, {1}, {3}) : MIN({2}, {1}, {4});", step, last, wide,
+       c_constant(type, {type.low}), c_constant(type, {type.high}));
+  return {count, fmt::format("({0} < 0 ? {1} >= {2} : {1} <= {2})", step, count, last), step,
+          fmt::format("(({} - {}) / {} + 1)", last, count, step)};
+}
+
+void Emitter::for_loop(const Statement& source) {
+  const Expression& counter = source.operands[0];
+  const Type& type = counter.type->root();
+  const ForHeading heading = for_heading(source);
+  const std::string& count = heading.count;
   const Place variable = checked_place(counter);
   const std::string current = fmt::format("(({}){})", types_.stored(type), count);
   // Unless something else may change the counter, the body reads the count instead.
@@ -158,25 +234,27 @@ void Emitter::for_loop(const Statement& source) {
   if (is_private) counters_[counter.variable] = current;
   const std::string label = fresh('l');
   const std::uint64_t outer_rounds = known_rounds_;
-  if (const std::uint64_t rounds = count_rounds(source); rounds > 0) {
+  const bool is_steady = source.operands[3].is_constant();
+  const auto rounds = static_cast<std::uint64_t>(
+      is_steady ? std::min<Integer>(most_rounds_of(source), kUnbounded) : kUnbounded);
+  if (has_constant_limits(source) && rounds > 0) {
     known_rounds_ =
         std::min<std::uint64_t>(std::max<std::uint64_t>(outer_rounds, 1) * rounds, kSweptBytes);
   }
-  const auto [round, steps] = loop_round(source, label);
+  const auto [round, steps] = loop_round(source, label, is_private ? rounds : kUnbounded);
   counters_.erase(counter.variable);
   known_rounds_ = outer_rounds;
   if (outer_rounds == 0) {
     for (const std::string& array : std::exchange(swept_arrays_, {}))
       line("MARK((u8 *)&{0}, sizeof {0});", array);
   }
-  const bool runs_to_end = is_private && source.operands[3].is_constant() && !source.returns &&
+  const bool runs_to_end = is_private && is_steady && !source.returns &&
                            !std::ranges::any_of(source.body, &Statement::exits);
-  const std::string goes_on = fmt::format("({0} < 0 ? {1} >= {2} : {1} <= {2})", step, count, last);
   if (runs_to_end) {
-    line("if {} CHARGE({}, (({} - {}) / {} + 1) * {});", goes_on, site(source.position), last,
-         count, step, steps);
+    line("if {} CHARGE({}, {} * {});", heading.goes_on, site(source.position), heading.rounds,
+         steps);
   }
-  line("for (; {}; {} += {}) {{", goes_on, count, step);
+  line("for (; {}; {} += {}) {{", heading.goes_on, count, heading.step);
   if (!runs_to_end) line("CHARGE({}, {});", site(source.position), steps);
   write(variable, current);
   code_ += round;

@@ -25,7 +25,7 @@ class Divider {
   std::vector<std::string> divide() {
     std::vector<std::string> units(1);
     for (std::size_t index = 0; index < functions_.size(); ++index) {
-      if (is_copied(index)) continue;
+      if (is_copied(index) && index + 1 < functions_.size()) continue;
       if (units.back().size() > kUnitBytes) {
         units.emplace_back();
         known_.clear();
@@ -63,8 +63,7 @@ class Divider {
 std::vector<std::string> divide_into_units(const std::vector<CFunction>& functions) {
   std::string whole;
   for (const CFunction& function : functions) {
-    whole += fmt::format("{}{} {{\n{}}}\n", &function == &functions.back() ? "" : "static ",
-                         function.heading, function.body);
+    whole += fmt::format("static {} {{\n{}}}\n", function.heading, function.body);
     if (whole.size() > kUnitBytes) return Divider(functions).divide();
   }
   return {whole};

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sched.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -10,7 +11,6 @@
 #include <array>
 #include <atomic>
 #include <future>
-#include <thread>
 #include <vector>
 
 #include "base/file.hpp"
@@ -18,17 +18,15 @@
 namespace vplc::st {
 namespace {
 
-// There is no -march, so the code runs on any processor of its family. Fused multiplication and
-// addition would change results.
-const std::vector<std::string> kOptions{
+using Options = std::vector<std::string>;
 
-    "-std=gnu11",
+/// These decide what the C means. Fused multiplication and addition would change results.
+const Options kMeaning{"-std=gnu11",        "-fwrapv",         "-fno-strict-aliasing",
+                       "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math"};
+
+/// There is no -march, so the code runs on any processor of its family.
+const Options kOutput{
     "-fPIC",
-    "-fwrapv",
-    "-fno-strict-aliasing",
-    "-ffp-contract=off",
-    "-fno-math-errno",
-    "-fno-trapping-math",
     "-fno-stack-protector",
     "-fno-plt",
     "-fvisibility=hidden",
@@ -36,17 +34,59 @@ const std::vector<std::string> kOptions{
     "-fno-asynchronous-unwind-tables",
     "-w",
     "-pipe",
+#ifdef __x86_64__
+    // The processor's string instructions are slow to start, and most copies are short.
+    "-mstringop-strategy=libcall",
+#endif
 #ifdef VPLC_PROGRAM_SANITIZERS
     "-fsanitize=" VPLC_PROGRAM_SANITIZERS,
     "-fno-sanitize-recover=all",
 #endif
 };
 
-/// A program of more units than this is optimised less, which about halves the time to build it.
+/// Inlining a block lets gcc use its constant inputs and fixed place. Joining neighbouring stores
+/// into vectors made scans slower.
+const Options kFullEffort{"-O2",
+                          "--param=max-inline-insns-auto=200",
+                          "--param=inline-unit-growth=500",
+                          "--param=large-function-growth=1000",
+                          "-fpeel-loops",
+                          "-funroll-loops",
+                          "--param=max-unroll-times=4",
+                          "-funswitch-loops",
+                          "-fno-tree-slp-vectorize"};
+
+/// Without the passes that take the most time for what they gain.
+const Options kLightEffort{"-O1",
+                           "-fno-tree-pta",
+                           "-fno-ipa-modref",
+                           "-fno-ipa-pure-const",
+                           "-fno-tree-dominator-opts",
+                           "-fno-thread-jumps",
+                           "-fno-tree-dse",
+                           "-fno-dse",
+                           "-fno-tree-reassoc",
+                           "-fno-tree-sink",
+                           "-fno-tree-slsr",
+                           "-fno-tree-bit-ccp",
+                           "-fno-tree-loop-optimize",
+                           "-fno-move-loop-invariants",
+                           "-fno-shrink-wrap",
+                           "-fno-cprop-registers",
+                           "-fno-forward-propagate",
+                           "-fno-if-conversion2"};
+
+/// A program of more units than this gets the light effort, which halves the time to build it.
 constexpr std::size_t kUnitsAtFullEffort = 12;
 
+/// Those that this thread, and so each gcc that it starts, may run on.
+std::size_t usable_processors() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
+
 /// Returns what it printed.
-std::string run_gcc(std::vector<std::string> arguments) {
+std::string run_gcc(Options arguments) {
   arguments.insert(arguments.begin(), "gcc");
   std::vector<char*> pointers;
   pointers.reserve(arguments.size() + 1);
@@ -83,33 +123,40 @@ std::string run_gcc(std::vector<std::string> arguments) {
 
 }  // namespace
 
-const std::string& c_compiler_identity() {
-  static const std::string identity = fmt::format(
-      "{}{}{}", run_gcc({"-dumpfullversion"}), run_gcc({"-dumpmachine"}), fmt::join(kOptions, " "));
-  return identity;
+std::string c_dialect() {
+  static const std::string target = run_gcc({"-dumpmachine"});
+  return fmt::format("{} {}", target.substr(0, target.find('-')), fmt::join(kMeaning, " "));
+}
+
+std::string c_compiler_identity() {
+  // Asked each time, because gcc may be upgraded under a running host.
+  const std::string version = run_gcc({"-dumpfullversion"});
+  return fmt::format("{} {} {} {} {}", version, fmt::join(kOutput, " "),
+                     fmt::join(kFullEffort, " "), fmt::join(kLightEffort, " "), kUnitsAtFullEffort);
 }
 
 std::filesystem::path build_library(const CProgram& program, const std::filesystem::path& folder) {
   const auto object = [&](std::size_t unit) { return folder / fmt::format("{}.o", unit); };
+  Options options = program.units.size() > kUnitsAtFullEffort ? kLightEffort : kFullEffort;
+  options.insert(options.end(), kMeaning.begin(), kMeaning.end());
+  options.insert(options.end(), kOutput.begin(), kOutput.end());
   std::atomic<std::size_t> next = 0;
   const auto compile_units = [&] {
     for (std::size_t unit = next++; unit < program.units.size(); unit = next++) {
       const std::filesystem::path source = object(unit).replace_extension("c");
       write_file(source, program.header + program.units[unit]);
-      std::vector<std::string> arguments = kOptions;
-      arguments.insert(arguments.end(), {program.units.size() > kUnitsAtFullEffort ? "-O1" : "-O2",
-                                         "-c", source, "-o", object(unit)});
+      Options arguments = options;
+      arguments.insert(arguments.end(), {"-c", source, "-o", object(unit)});
       run_gcc(arguments);
     }
   };
-  std::vector<std::future<void>> helpers(
-      std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, program.units.size()) - 1);
+  std::vector<std::future<void>> helpers(std::min(usable_processors(), program.units.size()) - 1);
   for (std::future<void>& helper : helpers) helper = std::async(std::launch::async, compile_units);
   compile_units();
   for (std::future<void>& helper : helpers) helper.get();
 
   std::filesystem::path library = folder / "program.so";
-  std::vector<std::string> arguments{"-shared", "-nostdlib", "-o", library};
+  Options arguments{"-shared", "-nostdlib", "-o", library};
   for (std::size_t unit = 0; unit < program.units.size(); ++unit) arguments.push_back(object(unit));
   arguments.emplace_back("-lgcc");
   run_gcc(arguments);

@@ -1,4 +1,4 @@
-// Runs gcc. Both functions throw std::runtime_error if it is missing or fails.
+// Runs gcc. Each function throws std::runtime_error if it is missing or fails.
 #pragma once
 
 #include <filesystem>
@@ -8,8 +8,11 @@
 
 namespace vplc::st {
 
-/// Its version, target and options: all that decides the code besides the source.
-const std::string& c_compiler_identity();
+/// The processor family, and the options that decide what the C means.
+std::string c_dialect();
+
+/// Its version and its other options. They change the machine code, but not its results.
+std::string c_compiler_identity();
 
 /// Builds a shared library in `folder`, and returns its path.
 std::filesystem::path build_library(const CProgram& program, const std::filesystem::path& folder);

@@ -27,18 +27,19 @@ static inline date date_of(i64 days) {
                 of_year - (153 * month + 2) / 5 + 1};
 }
 
-static inline i64 make_date(context* c, u32 site, u64 year, u64 month, u64 day) {
-  REQUIRE(year >= 1678 && year <= 2261 && month - 1 < 12 && day - 1 < 31, FAULT_RANGE, site);
+// Both give this for fields that are out of range.
+#define NO_TIME LOWEST(i64)
+
+static inline i64 make_date(u64 year, u64 month, u64 day) {
+  if (year < 1678 || year > 2261 || month - 1 >= 12 || day - 1 >= 31) return NO_TIME;
   year -= month < 3;
   const i64 days = 365 * year + year / 4 - year / 100 + year / 400 +
                    (153 * ((month + 9) % 12) + 2) / 5 + day - 1 - 719468;
-  REQUIRE(date_of(days).day == day, FAULT_RANGE, site);
-  return days * DAY;
+  return date_of(days).day == day ? days * DAY : NO_TIME;
 }
 
-static inline i64 make_clock(context* c, u32 site, u64 hour, u64 minute, u64 second,
-                             u64 millisecond) {
-  REQUIRE(hour < 24 && minute < 60 && second < 60 && millisecond < 1000, FAULT_RANGE, site);
+static inline i64 make_clock(u64 hour, u64 minute, u64 second, u64 millisecond) {
+  if (hour >= 24 || minute >= 60 || second >= 60 || millisecond >= 1000) return NO_TIME;
   return ((hour * 60 + minute) * 60 + second) * SECOND + millisecond * MILLISECOND;
 }
 
@@ -54,7 +55,13 @@ static inline i64 make_clock(context* c, u32 site, u64 hour, u64 minute, u64 sec
 #define MINUTE_OF(T, a) ((T)(clock_part(a) / SECOND / 60 % 60))
 #define SECOND_OF(T, a) ((T)(clock_part(a) / SECOND % 60))
 #define MILLISECOND_OF(T, a) ((T)(clock_part(a) / MILLISECOND % 1000))
-#define MAKE_DATE(T, site, ...) make_date(c, site, __VA_ARGS__)
-#define MAKE_CLOCK(T, site, ...) make_clock(c, site, __VA_ARGS__)
+#define REQUIRE_TIME(site, time)               \
+  ({                                           \
+    i64 t_ = time;                             \
+    REQUIRE(t_ != NO_TIME, FAULT_RANGE, site); \
+    t_;                                        \
+  })
+#define MAKE_DATE(T, site, ...) REQUIRE_TIME(site, make_date(__VA_ARGS__))
+#define MAKE_CLOCK(T, site, ...) REQUIRE_TIME(site, make_clock(__VA_ARGS__))
 #define MAKE_DATE_AND_TIME(T, site, year, month, day, ...) \
-  (make_date(c, site, year, month, day) + make_clock(c, site, __VA_ARGS__))
+  (MAKE_DATE(T, site, year, month, day) + MAKE_CLOCK(T, site, __VA_ARGS__))

@@ -1,18 +1,56 @@
 // Reals in compiled programs.
 
-// A value beyond an integer type gives its nearest limit, and not-a-number gives 0.
-
-#define SATURATE(T, a, inside)                                                         \
-  ({                                                                                   \
-    f64 r_ = (a);                                                                      \
-    (T)(__builtin_expect(r_ > (f64)LOWEST(T) && r_ < (f64)HIGHEST(T), 1) ? (T)(inside) \
-        : r_ > 0                                                         ? HIGHEST(T)  \
-        : r_ < 0                                                         ? LOWEST(T)   \
-                                                                         : 0);                                                                 \
+// IEEE 754 leaves the sign and payload of a computed not-a-number open, and they vary with the
+// order in which a C compiler puts the operands. So each is replaced before its bits can be seen.
+// The empty asm keeps the test a branch, which does not delay the value.
+#define SETTLE(a)             \
+  ({                          \
+    __auto_type s_ = (a);     \
+    if (UNLIKELY(s_ != s_)) { \
+      s_ = __builtin_nan(""); \
+      __asm__("");            \
+    }                         \
+    s_;                       \
   })
-#define TRUNC(T, a) SATURATE(T, a, r_)
-#define ROUND(T, a) \
-  SATURATE(T, a, HIGHEST(T) == ~0ULL && r_ >= 0x1p62 ? (T)r_ : (T)__builtin_llrint(r_))
+
+// From version 12 on, gcc's parser rewrites `0.0 - (double)n` as a negation, which is -0.0 if n is
+// 0. Variables hide the operands from it.
+#define REAL_ADD(T, a, b) \
+  ({                      \
+    T a_ = (a), b_ = (b); \
+    a_ + b_;              \
+  })
+#define REAL_SUB(T, a, b) \
+  ({                      \
+    T a_ = (a), b_ = (b); \
+    a_ - b_;              \
+  })
+
+// A value beyond an integer type gives its nearest limit, and not-a-number gives 0.
+static APART __attribute__((cold, const)) u64 saturate(double value, i64 low, u64 high) {
+  if (value != value) return 0;
+  return value <= (double)low    ? low
+         : value >= (double)high ? high
+         : value < 0             ? (i64)value
+                                 : (u64)value;
+}
+
+#define TRUNC(T, a)                                                                               \
+  ({                                                                                              \
+    f64 r_ = (a);                                                                                 \
+    UNLIKELY(                                                                                     \
+        !(IS_SIGNED(T) ? __builtin_fabs(r_) < (f64)HIGHEST(T) : r_ >= 0 && r_ < (f64)HIGHEST(T))) \
+    ? (T)saturate(r_, LOWEST(T), HIGHEST(T)) : (T)r_;                                             \
+  })
+// Where llrint has no answer, a processor gives one of the limits of its result, or 0 for
+// not-a-number. Those limits fail the test, as does any number that T cannot hold.
+#define ROUND(T, a)                                                                   \
+  ({                                                                                  \
+    __auto_type r_ = (a);                                                             \
+    i64 n_ = sizeof r_ == 4 ? __builtin_llrintf(r_) : __builtin_llrint(r_);           \
+    UNLIKELY(sizeof(T) < 8 ? n_ != (T)n_ : n_ >> 62 != (IS_SIGNED(T) ? n_ >> 63 : 0)) \
+    ? (T)saturate(r_, LOWEST(T), HIGHEST(T)) : (T)n_;                                 \
+  })
 #define IS_VALID(T, a) ((T)__builtin_isfinite(a))
 #define FABS(T, a) ((T)__builtin_fabs(a))
 #define SQRT(T, a) ((T)__builtin_sqrt(a))

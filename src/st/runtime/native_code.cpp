@@ -74,11 +74,12 @@ fs::path find_or_build(const CProgram& program, const std::string& key, const fs
 }  // namespace
 
 NativeCode::NativeCode(const CProgram& program, const fs::path& cache_folder)
-    : identity_(digest(c_compiler_identity() + services_identity() + program.header +
-                       fmt::to_string(fmt::join(program.units, "\f")))) {
+    : meaning_(digest(c_dialect() + services_identity() + program.header +
+                      fmt::to_string(fmt::join(program.units, "\f")))) {
   std::optional<TemporaryFolder> own;
   if (cache_folder.empty()) own.emplace();
-  const fs::path entry = find_or_build(program, identity_, own ? own->path() : cache_folder);
+  const std::string key = digest(meaning_ + c_compiler_identity());
+  const fs::path entry = find_or_build(program, key, own ? own->path() : cache_folder);
   void* const handle = dlopen(entry.c_str(), RTLD_NOW | RTLD_LOCAL);
   if (handle == nullptr)
     throw std::runtime_error(fmt::format("cannot load a compiled program: {}", dlerror()));

@@ -21,13 +21,14 @@ class NativeCode {
     return entry_(image, now_ns, marks, &kServices);
   }
 
-  /// Covers the source, the C compiler with its options and target, and the maths library.
-  [[nodiscard]] const std::string& identity() const { return identity_; }
+  /// A digest of all that decides the results: the C, its dialect and the maths library. The
+  /// version of gcc is left out, so that hosts can be patched one at a time.
+  [[nodiscard]] const std::string& meaning() const { return meaning_; }
 
  private:
   using Entry = std::uint64_t (*)(std::uint8_t*, std::int64_t, std::uint8_t*, const vplc_services*);
 
-  std::string identity_;
+  std::string meaning_;
   std::shared_ptr<void> library_;
   Entry entry_ = nullptr;
 };

@@ -25,8 +25,7 @@ typedef struct {
   long long steps;
   long long now;
   const struct vplc_services* services;
-  volatile unsigned long long fault;
-  void* escape[5];
+
 } context;
 
 typedef struct {
@@ -38,23 +37,31 @@ typedef struct {
 
 #define ENVIRONMENT context *restrict c, u8 *m, u8 *restrict k
 
-static __attribute__((noreturn, noinline, cold)) void fault(context* c, u32 kind, u32 site) {
-  c->fault = (u64)site << 8 | kind;
-  __builtin_longjmp(c->escape, 1);
-}
+// Every function returns 0, or a fault's site above its kind. A part of a divided body may also
+// report a RETURN. Once a call is inlined the test of its result costs nothing, unlike a longjmp.
+#define FAULT(kind, site) return (u64)(site) << 8 | (kind)
+#define RETURNED 255
+#define UNLIKELY(condition) __builtin_expect(condition, 0)
+#define TRY(call)                     \
+  ({                                  \
+    u64 f_ = call;                    \
+    if (UNLIKELY(f_ != 0)) return f_; \
+  })
+#define TRY_PART(call)                \
+  ({                                  \
+    u64 f_ = call;                    \
+    if (f_ == RETURNED) goto done;    \
+    if (UNLIKELY(f_ != 0)) return f_; \
+  })
 
-// The function that the host calls. It returns the fault's site and kind, or 0.
+// The function that the host calls.
 #define ENTRY(scan)                                                                            \
-  __attribute__((visibility("default"))) u64 vplc_scan(u8* m, i64 now, u8* k,                  \
+  __attribute__((visibility("default"))) u64 vplc_scan(u8* m, i64 now, u8* restrict k,         \
                                                        const struct vplc_services* services) { \
-    context c;                                                                                 \
-    c.steps = STEP_BUDGET;                                                                     \
-    c.now = now;                                                                               \
-    c.services = services;                                                                     \
-    c.fault = 0;                                                                               \
-    if (!__builtin_setjmp(c.escape)) scan(&c, m, k);                                           \
+    context c = {STEP_BUDGET, now, services};                                                  \
+    const u64 outcome = scan(&c, m, k);                                                        \
     __builtin_memset(m + SCRATCH, 0, IMAGE_BYTES - SCRATCH);                                   \
-    return c.fault;                                                                            \
+    return outcome;                                                                            \
   }
 
 // Memory and its checks.
@@ -63,15 +70,20 @@ static __attribute__((noreturn, noinline, cold)) void fault(context* c, u32 kind
 #define AT(T, offset) (*(T*)(m + (offset)))
 #define OFFSET_OF(place) ((u32)((u8*)&(place)-m))
 #define REQUIRE(condition, kind, site) \
-  (__builtin_expect(!(condition), 0) ? fault(c, kind, site) : (void)0)
+  if (UNLIKELY(!(condition))) FAULT(kind, site)
 #define CHECK_POINTER(site, offset) REQUIRE((offset) >= LINE, FAULT_REFERENCE, site)
 #define CHECK_PLACE(site, place) \
   REQUIRE((u64)((u8*)&(place)-m) + sizeof(place) <= IMAGE_BYTES, FAULT_REFERENCE, site)
+// A program whose loops cannot reach the budget need not count.
+#if COUNTS_STEPS
 #define CHARGE(site, count)                          \
   ({                                                 \
     REQUIRE((count) <= c->steps, FAULT_STEPS, site); \
     c->steps -= (count);                             \
   })
+#else
+#define CHARGE(site, count)
+#endif
 
 // Counts from 0. The first test is only ever true for a ULINT that would pass as a negative number.
 #define INDEX(site, index, low, high)                                                        \
@@ -97,13 +109,9 @@ static __attribute__((noreturn, noinline, cold)) void fault(context* c, u32 kind
     (T) v_;                                                  \
   })
 
+// The size is a constant, so this is a few stores wherever the bytes lie.
 INLINE void mark(u8* k, u64 offset, u64 size) {
-  if (size > 2 * LINE) {
-    __builtin_memset(k + offset / LINE, 1, (offset + size - 1) / LINE - offset / LINE + 1);
-    return;
-  }
-  k[offset / LINE] = 1;
-  if (size > LINE) k[offset / LINE + 1] = 1;
+  __builtin_memset(k + offset / LINE, 1, (size - 1) / LINE + 1);
   if (size > 1) k[(offset + size - 1) / LINE] = 1;
 }
 #define MARK(address, size) mark(k, (address)-m, size)

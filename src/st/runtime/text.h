@@ -25,6 +25,7 @@ INLINE void set_character(text to, int index, u32 code) {
 
 INLINE text read_text(const void* start, int room, int width) {
   text result = view(start, 0, width);
+  if (character(result, 0) == 0) return result;
   if (width == 1) return view(start, __builtin_strnlen(start, room), 1);
   while (result.length < room && character(result, result.length) != 0) ++result.length;
   return result;

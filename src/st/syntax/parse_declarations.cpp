@@ -30,10 +30,11 @@ Pou Parser::parse_pou(PouKind kind, std::string_view closing) {
   accept(";");
   while (parse_section(pou.variables)) accept(";");
   refuse_unsupported();
+  refuse_misspelt_section();
   saw_eno_ = false;
   pou.body = parse_block();
   pou.mentions_eno = saw_eno_;
-  expect(closing);
+  if (!accept_end(closing)) expect(closing);
   return pou;
 }
 
@@ -64,7 +65,7 @@ bool Parser::parse_section(std::vector<Declaration>& into) {
 
 void Parser::parse_declarations(const Declaration& qualifiers, std::string_view closing,
                                 std::vector<Declaration>& into) {
-  while (!accept(closing)) {
+  while (!accept_end(closing)) {
     if (accept(";")) continue;
     const bool named = peek().kind == TokenKind::name || at(":", 1) || at("AT");
     if (!named || at(":=", 1) || at_top_level()) fail_expecting(closing);

@@ -6,7 +6,8 @@ namespace vplc::st::syntax {
 Block Parser::parse_block(bool in_case) {
   const NestingGuard guard(block_depth_, kMaxNesting, peek().position);
   Block block;
-  while (!at_top_level() && !(in_case && at_case_label()) &&
+  while (!at_top_level() && !(in_case && at_case_label()) && !at_misspelt_end() &&
+         !at_misspelt_elsif() &&
          !at_any({"ELSE", "ELSIF", "UNTIL", "END_IF", "END_CASE", "END_FOR", "END_WHILE",
                   "END_REPEAT", "END_PROGRAM", "END_FUNCTION", "END_FUNCTION_BLOCK"})) {
     if (accept(";")) continue;
@@ -83,7 +84,7 @@ Expression Parser::parse_heading(std::string_view closing) {
 }
 
 void Parser::close_statement(std::string_view closing, const Statement& statement) {
-  if (accept(closing)) return;
+  if (accept_end(closing)) return;
   diagnostics_.attempt([&] {
     fail_expecting(fmt::format("{} for the {} on line {}", closing, closing.substr(4),
                                statement.position.line));
@@ -96,7 +97,7 @@ void Parser::parse_if(Statement& statement) {
     Branch& branch = statement.branches.emplace_back();
     branch.guards.push_back(parse_heading("THEN"));
     branch.body = parse_block();
-  } while (accept("ELSIF"));
+  } while (accept_elsif());
   if (accept("ELSE")) statement.branches.push_back({{}, parse_block()});
   close_statement("END_IF", statement);
 }

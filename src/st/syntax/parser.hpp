@@ -30,6 +30,16 @@ class Parser {
   void refuse_unsupported() const;
   void skip_past_semicolon();
 
+  // misspelt_keywords.cpp
+  [[nodiscard]] bool at_stray_name() const;
+  [[nodiscard]] bool at_misspelt_end() const;
+  [[nodiscard]] bool at_misspelt_elsif() const;
+  /// These two also accept a misspelling, and report it.
+  bool accept_end(std::string_view closing);
+  bool accept_elsif();
+  void take_misspelt(std::string_view meant);
+  void refuse_misspelt_section() const;
+
   // parse_declarations.cpp
   void parse_top_level(Tree& tree);
   Pou parse_pou(PouKind kind, std::string_view closing);
