@@ -150,6 +150,24 @@ TEST(Takeover, AStandbyWithDamagedMemoryRepairsItBeforeAHandover) {
   plant.run_periods(5);
 }
 
+TEST(Takeover, AControllerDoesNotMoveBackToAHostThatIsCutFromTheField) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Scenario plant({.hosts = 4, .period = 50ms, .clients = 0}, seed);
+    // The standby's word that it hears no coupler then reaches the owner before their answers do.
+    plant.world.network().impair(
+        {.affects = plant.world.between_host_and_field(1), .most_delay = 1ms});
+    plant.host(0).crash();
+    plant.world.run_for(2s);
+    plant.host(0).start();
+    plant.run_periods(2.0 * static_cast<double>(seed));
+    plant.world.cut(plant.world.between_host_and_field(0), 3s);
+    plant.run_periods(4);
+    EXPECT_FALSE(plant.world.run_until([&] { return plant.world.owner(0) == 0; }, 2s))
+        << "seed " << seed;
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 200s));
+  }
+}
+
 TEST(Takeover, AControllerThatMustNotRunUnprotectedWaitsForAStandby) {
   Scenario plant({.hosts = 2, .stop_on_standby_loss = true});
   plant.world.excuse_deadlines();

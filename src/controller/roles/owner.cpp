@@ -253,6 +253,10 @@ void Owner::review(Instant now) {
 Turn Owner::on_probed(std::uint32_t couplers_heard) {
   if (partners_.replacing() || partners_.awaited() || copy_.ledger().final != 0) return Turn::stay;
   const std::uint32_t own = copy_.releaser.couplers_heard();
+  // While the roster has couplers, hearing none is no tie: the standby may have lost the frames.
+  if (couplers_heard == 0 && (copy_.ledger().roster.members & kCouplerVoters) != 0) {
+    return Turn::stay;
+  }
   const bool better = couplers_heard > own || (couplers_heard == own &&
                                                copy_.planner.should_hand_over(partners_.partner()));
   return better ? Turn::offer : Turn::stay;
