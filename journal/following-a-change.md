@@ -35,6 +35,24 @@ Only the chosen ones were built, so these are reasons and not measurements.
 - **A drill read the plant's own revisions.** After any deploy its hosts would have run a program that its checker did not know.
   It now has revisions of its own.
 
+- **A controller could move back to a host that was cut from the field.** This has nothing to do with deploys, but a drill with both
+  hit it. The cut-off standby loses the scan's frames, so the owner has heard no coupler either, and a tie went to the usual
+  host. Six such cuts, each soon after that host's restart, tripped 138 couplers. Hearing none is now no tie while the roster has couplers,
+  and three of the cuts that had tripped couplers then tripped none, with a longest gap of 1.37 periods. The simulator made the
+  wrong move once its couplers answered more slowly than its hosts, but tripped nothing. Why real hosts took a second to move away again is not known.
+
+## The runs
+
+| Run | Result |
+|---|---|
+| 112,000 fresh histories: 52,000 `deploy`, 40,000 `upheaval`, 12,000 `single`, and 2,000 of each other family | Two failures, below |
+| 23,500 more over all families, after the rule for ties | None |
+| A drill of 48 controllers at 50 and 200 ms on 6 hosts, for 60 s on a busy machine, with `--deploys 10 --chaos 5` | All 480 changes were followed and all 37,338 scans checked, with no violation. Its 32 trips came from the cut above. The longest other gap was 1.37 periods |
+
+Both failures were a claim during a drain. Two 2 ms controllers had each shipped a 64 KB change over one 1 Gbit/s link at once, and one
+record came late. No deadline was missed. That is not fixed: the family no longer blames the drain for it in such plants. Changing
+one controller of a host at a time should avoid it, and has not been tried.
+
 ## A wrong guess
 
 Looking at a simulated lane was taken to be free. It reads the lane's clock, which costs 30 ns of simulated time, so clients that
