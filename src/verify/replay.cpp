@@ -108,7 +108,7 @@ Replayed run_chain(const History& history, const Subject& subject,
   const record::Started& start = history.starts.at(chain.front()->previous);
   wire::Digest running = start.edition.value != 0 ? start.edition : chain.front()->edition;
   const Edition* edition = subject.find_edition(running.value);
-  // Another C compiler gives the same program another id. The outputs show whether it is the same.
+  // Another release may give the same program another id. The outputs show whether it is the same.
   if (edition == nullptr) edition = &subject.editions.front();
   Bytes image(start.image.begin(), start.image.end());
   Bytes marks;
