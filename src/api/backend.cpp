@@ -38,7 +38,8 @@ class HostBackend final : public Backend {
                       .draining = draining,
                       .vacated = draining && host_.vacated(),
                       .counters = snapshot.counters,
-                      .alarms = describe(snapshot.alarms)};
+                      .alarms = describe(snapshot.alarms),
+                      .editions = host_.editions()};
     if (const std::string trouble = installer_ ? installer_->trouble() : ""; !trouble.empty()) {
       report.alarms.push_back("it cannot follow the revisions: " + trouble);
     }
@@ -76,7 +77,10 @@ class HostBackend final : public Backend {
     if (seat.role != controller::Role::owner) return report;
     const controller::Activity& activity = seat.activity;
     report.totals = {activity.scan_ns, activity.late_gaps(), activity.trips, activity.changes};
-    if (seat.fault) report.fault = host_.loaded(seat.controller)->program->describe(seat.fault);
+    // The host may have been reshaped since this request began.
+    const plant::Loaded* const loaded = host_.loaded(seat.controller);
+    if (loaded == nullptr || !wiring_.contains(seat.controller)) return report;
+    if (seat.fault) report.fault = loaded->program->describe(seat.fault);
     const std::vector<CouplerMap>& couplers = wiring_.at(seat.controller)->couplers;
     for (std::size_t index = 0; index < couplers.size(); ++index) {
       if (has_bit(seat.valid_couplers, index)) continue;

@@ -26,7 +26,7 @@ struct Route {
 };
 
 /// In the order of Verb.
-constexpr std::array<Route, 22> kRoutes{{
+constexpr std::array<Route, 23> kRoutes{{
     {"status", "GET", "/v1/status", Subject::none, ""},
     {"report", "GET", "/v1/host", Subject::none, ""},
     {"tags", "GET", "/v1/controllers/", Subject::controller, "/tags"},
@@ -49,6 +49,7 @@ constexpr std::array<Route, 22> kRoutes{{
     {"undrain", "POST", "/v1/hosts/", Subject::host, "/undrain"},
     {"programs", "GET", "/v1/hosts/", Subject::host, "/programs"},
     {"prepare", "PUT", "/v1/hosts/", Subject::host, "/revision"},
+    {"description", "GET", "/v1/hosts/", Subject::host, "/description"},
 }};
 
 const Route& route_of(Verb verb) {

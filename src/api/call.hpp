@@ -42,6 +42,7 @@ enum class Verb : std::uint8_t {
   undrain,
   programs,
   prepare,
+  description,
 };
 
 enum class Subject : std::uint8_t { none, controller, host };

@@ -103,7 +103,12 @@ class Search {
   }
 
   void remember(Reply reply, bool from_host) {
-    if (reply.ask && *reply.ask < hosts_.size() && !asked_lately(*reply.ask)) next_ = *reply.ask;
+    if (reply.ask && subject_of(call_.verb) == Subject::controller) {
+      const std::optional<std::uint32_t> host =
+          plant_.controllers[call_.subject].host_at(*reply.ask);
+      const std::size_t named = std::ranges::find(hosts_, host) - hosts_.begin();
+      if (host && !asked_lately(named)) next_ = named;
+    }
     if (reply.result == Result::unknown) doubt_ = reply.message;
     Place& place = places_[answered_];
     place.settled = reply.settled || reply.result == Result::refused;

@@ -112,6 +112,10 @@ Reply Client::programs(std::uint32_t host) const {
   return caller_->call({.verb = Verb::programs, .subject = host}, kCallTimeout);
 }
 
+Reply Client::description(std::uint32_t host) const {
+  return caller_->call({.verb = Verb::description, .subject = host}, kCallTimeout);
+}
+
 Reply Client::prepare(std::uint32_t host, std::uint64_t revision, Duration timeout) const {
   return caller_->call(change(Verb::prepare, host, {}, std::to_string(revision)), timeout);
 }

@@ -64,10 +64,12 @@ void to_json(Json& json, const SeatReport& seat) {
   put_unless_empty(json, "fault", seat.fault);
   put_unless_empty(json, "silent_couplers", seat.silent_couplers);
   put_totals(json, seat.totals);
+  if (seat.status.role == controller::Role::owner) json["edition"] = seat.status.edition;
 }
 
 void from_json(const Json& json, SeatReport& seat) {
   json.get_to(seat.status);
+  take_if_present(json, "edition", seat.status.edition);
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);
   take_if_present(json, "scan_ns", seat.totals.scan_ns);
@@ -76,7 +78,21 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "changes", seat.totals.changes);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostReport, pid, draining, vacated, counters, alarms, seats)
+void to_json(Json& json, const HostReport& report) {
+  json = {{"pid", report.pid},           {"draining", report.draining}, {"vacated", report.vacated},
+          {"counters", report.counters}, {"alarms", report.alarms},     {"seats", report.seats}};
+  put_unless_empty(json, "editions", report.editions);
+}
+
+void from_json(const Json& json, HostReport& report) {
+  json.at("pid").get_to(report.pid);
+  json.at("draining").get_to(report.draining);
+  json.at("vacated").get_to(report.vacated);
+  json.at("counters").get_to(report.counters);
+  json.at("alarms").get_to(report.alarms);
+  json.at("seats").get_to(report.seats);
+  take_if_present(json, "editions", report.editions);
+}
 
 namespace {
 

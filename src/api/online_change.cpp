@@ -28,6 +28,12 @@ Reply report_programs(const Backend& backend) {
   });
 }
 
+Reply report_description(const Backend& backend) {
+  return with_installer(backend, [](const deploy::Installer& installer) {
+    return Reply{.result = Result::done, .values = {installer.own_description().value_or("")}};
+  });
+}
+
 Reply prepare(const Backend& backend, std::uint64_t revision) {
   return with_installer(backend, [&](deploy::Installer& installer) {
     installer.reach(revision);

@@ -7,6 +7,8 @@
 namespace vplc::api {
 
 Reply report_programs(const Backend& backend);
+/// The one value is empty if the host goes by the description of a revision.
+Reply report_description(const Backend& backend);
 /// Has the host get and compile a revision.
 Reply prepare(const Backend& backend, std::uint64_t revision);
 

@@ -36,20 +36,39 @@ std::vector<Reply> call_each(const std::vector<std::uint32_t>& subjects,
 
 }  // namespace
 
-Rollout::Rollout(const plant::Plant& plant, const Client& client)
-    : plant_(plant), client_(client), status_(client.status(kSurveyTimeout)) {
+std::optional<std::string> running_description(const plant::Plant& local) {
+  const Client client(local, plant::Access::operate);
+  const PlantStatus status = client.status(kSurveyTimeout);
+  for (std::uint32_t host = 0; host < local.hosts.size(); ++host) {
+    if (!status.hosts[host]) continue;
+    const Reply reply = client.description(host);
+    if (reply.done()) return reply.values.at(0);
+  }
+  return std::nullopt;
+}
+
+Rollout::Rollout(const plant::Plant& plant)
+    : plant_(plant),
+      client_(plant, plant::Access::operate),
+      status_(client_.status(kSurveyTimeout)) {
   if (!status_.refusals.empty()) throw std::runtime_error(status_.refusals.front());
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
     if (status_.hosts[host]) holdings_[host];
   }
-  const std::string refusals = ask_hosts([&](std::uint32_t host) { return client.programs(host); });
+  const std::string refusals =
+      ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
   if (!refusals.empty()) throw std::runtime_error("nothing was changed:" + refusals);
+}
+
+void Rollout::require_agreement() const {
   for (const auto& [host, holdings] : holdings_) {
-    if (const auto change = deploy::change_of_shape(plant, host, holdings)) {
-      throw std::runtime_error(fmt::format(
-          "only programs can change while the plant runs, and the description does more: {}. "
-          "Nothing was changed. Undo that, or stop all hosts and start them again",
-          *change));
+    if (holdings.shapes.empty()) continue;
+    if (const auto change = deploy::change_of_shape(plant_, host, holdings)) {
+      throw std::runtime_error(
+          fmt::format("the hosts were started from different descriptions. Against that of {}, "
+                      "another {}. Nothing was "
+                      "changed. Start them from the same one",
+                      plant_.hosts[host].name, *change));
     }
   }
 }
@@ -81,7 +100,7 @@ deploy::Revision Rollout::running(const deploy::Revision& newest) const {
         "have been lost. Nothing was changed",
         plant_.hosts[host].name, holdings.revision, newest.number));
   }
-  deploy::Revision running;
+  deploy::Revision running{.description = newest.description, .placements = newest.placements};
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
     const plant::Controller& controller = plant_.controllers[index];
     if (newest.controllers.contains(controller.name)) {

@@ -6,10 +6,18 @@
 
 namespace vplc::api {
 
+/// What a host of `local` that answers was started from: empty if it goes by a revision's
+/// description, and nothing if none answers.
+std::optional<std::string> running_description(const plant::Plant& local);
+
 class Rollout {
  public:
-  /// Asks the hosts what they run. Throws if the description has changed more than programs.
-  Rollout(const plant::Plant& plant, const Client& client);
+  /// Asks the hosts what they run. `plant` must outlive it.
+  explicit Rollout(const plant::Plant& plant);
+
+  [[nodiscard]] const PlantStatus& status() const { return status_; }
+  /// Throws if a host was started from a description that gives another plant.
+  void require_agreement() const;
 
   /// `newest`, with the programs that hosts started from files. Leaves out removed controllers.
   /// Throws if a host is past it, since a number must never stand for two revisions.
@@ -25,7 +33,7 @@ class Rollout {
   std::string ask_hosts(const std::function<Reply(std::uint32_t)>& call);
 
   const plant::Plant& plant_;
-  const Client& client_;
+  const Client client_;
   PlantStatus status_;
   /// By host, for those that answer.
   std::map<std::uint32_t, deploy::Holdings> holdings_;

@@ -6,19 +6,22 @@
 
 namespace vplc::api {
 
-/// Serves for as long as it lives. `plant` must outlive it.
+/// Serves for as long as it lives. `plant` must outlive it. If the backend has an installer, each
+/// request is answered for the plant that is in effect when it comes.
 class Server {
  public:
   Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
-         bool demo = false)
-      : backend_(std::move(backend)),
-        service_(plant, host, *backend_, demo),
-        listener_(plant, plant.hosts[host],
-                  [this](const HttpRequest& request) { return service_.answer(request); }) {}
+         bool demo = false);
 
  private:
-  std::unique_ptr<Backend> backend_;
-  Service service_;
+  struct Term;
+
+  std::shared_ptr<Term> present_term();
+
+  std::string host_name_;
+  bool demo_;
+  std::mutex mutex_;
+  std::shared_ptr<Term> term_;
   Listener listener_;
 };
 

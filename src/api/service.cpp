@@ -110,6 +110,7 @@ Reply Service::answer_here(const Call& call) {
       return {.result = Result::refused, .message = "this host is " + plant_.hosts[host_].name};
     }
     if (call.verb == Verb::programs) return report_programs(backend_);
+    if (call.verb == Verb::description) return report_description(backend_);
     if (call.verb != Verb::prepare) return drain(call);
     const std::uint64_t revision = revision_of(call);
     const Reply reply = audit_.record(call, [&] { return prepare(backend_, revision); });

@@ -1,6 +1,9 @@
 #include "api/status.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <map>
 #include <unordered_map>
 
 namespace vplc::api {
@@ -21,10 +24,11 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
                           .epoch = seat.epoch,
                           .cycle = seat.cycle,
                           .forces = seat.forces,
+                          .edition = seat.edition,
                           .fault = owner.seat->fault,
                           .silent_couplers = owner.seat->silent_couplers,
                           .totals = owner.seat->totals};
-  if (seat.standby < controller.seats.size()) status.standby = controller.seats[seat.standby];
+  status.standby = controller.host_at(seat.standby);
   return status;
 }
 
@@ -50,6 +54,26 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
     status.state = State::starting;
   }
   return status;
+}
+
+/// A host cannot see this for itself, since an owner that is content asks nothing of its spares.
+void note_missing_programs(const plant::Plant& plant, PlantStatus& status) {
+  std::map<std::uint32_t, std::vector<std::string_view>> missing;
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    const std::uint64_t edition = status.controllers[index].edition;
+    for (const std::uint32_t host : plant.controllers[index].seats) {
+      const std::optional<HostReport>& report = status.hosts[host];
+      if (edition == 0 || !report || report->editions.empty()) continue;
+      if (std::ranges::binary_search(report->editions, edition)) continue;
+      missing[host].emplace_back(plant.controllers[index].name);
+    }
+  }
+  for (const auto& [host, names] : missing) {
+    status.hosts[host]->alarms.push_back(fmt::format(
+        "it lacks the running program of {}{}, so it takes no copy. If the files were edited, run "
+        "`vplc deploy`",
+        names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : ""));
+  }
 }
 
 }  // namespace
@@ -88,6 +112,7 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
   for (const plant::Controller& controller : plant.controllers) {
     status.controllers.push_back(judge(controller, by_controller[controller.id]));
   }
+  note_missing_programs(plant, status);
   return status;
 }
 

@@ -39,6 +39,8 @@ struct HostReport {
   controller::Counters counters;
   std::vector<std::string> alarms;
   std::vector<SeatReport> seats;
+  /// The programs that it has, in order.
+  std::vector<std::uint64_t> editions;
 };
 
 enum class State : std::uint8_t { starting, protected_, degraded, faulted, stopped, lost };
@@ -54,6 +56,8 @@ struct ControllerStatus {
   wire::Epoch epoch{};
   wire::Cycle cycle = 0;
   std::uint8_t forces = 0;
+  /// The program that its primary runs. 0: not known.
+  std::uint64_t edition = 0;
   std::string fault;
   std::vector<std::string> silent_couplers;
   Totals totals;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "api/objections.hpp"
 #include "api/rollout.hpp"
 #include "cli/session.hpp"
 #include "deploy/archive.hpp"
@@ -16,26 +17,74 @@ std::string plant_file;
 bool rollback = false;
 bool dry_run = false;
 bool accept_loss = false;
+bool stopped = false;
 
-Revision from_files(const plant::Plant& plant) {
+Revision from_files(const plant::Plant& plant, std::string description) {
   plant::check_programs(plant);  // Its messages name the user's own files.
   std::vector<std::uint32_t> all(plant.controllers.size());
   std::iota(all.begin(), all.end(), 0);
-  Revision revision;
+  Revision revision{.description = std::move(description)};
   revision.take_files(plant, all);
   return revision;
 }
 
-/// A controller that the revision before `newest` did not have stays as it is.
+/// What the revision before `newest` does not say stays as it is.
 Revision rolled_back(const deploy::Archive& archive, std::uint64_t newest,
                      const Revision& running) {
   if (newest < 2) throw std::runtime_error("there is no earlier revision in " + archive.place());
-  const Revision earlier = archive.get(newest - 1);
-  Revision revision;
+  Revision earlier = archive.get(newest - 1);
+  if (earlier.description.empty()) earlier.description = running.description;
   for (const auto& [name, sources] : running.controllers) {
-    revision.take(earlier.controllers.contains(name) ? earlier : running, name);
+    if (!earlier.controllers.contains(name)) earlier.take(running, name);
+  }
+  return earlier;
+}
+
+/// Leaves out the sources of controllers that the plant does not have.
+Revision narrowed(const Revision& revision, const plant::Plant& plant) {
+  Revision part{.description = revision.description};
+  for (const plant::Controller& controller : plant.controllers) {
+    if (revision.controllers.contains(controller.name)) part.take(revision, controller.name);
+  }
+  return part;
+}
+
+/// Until a revision has a description, it is the one that the hosts were started from.
+Revision with_description(Revision revision, const plant::Plant& local, const std::string& text) {
+  if (!revision.description.empty()) return revision;
+  revision.description = api::running_description(local).value_or(text);
+  if (revision.description.empty()) revision.description = text;
+  const plant::Plant plant = deploy::read_beside(local, revision.description, plant::seated_on({}));
+  for (const plant::Controller& controller : plant.controllers) {
+    revision.placements[controller.name] = deploy::placement_of(plant, controller);
   }
   return revision;
+}
+
+void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
+                    const plant::Plant& after, const api::PlantStatus& status) {
+  const bool silent =
+      std::ranges::count(status.hosts, false, &std::optional<api::HostReport>::has_value) ==
+      std::ssize(status.hosts);
+  if (stopped && !silent) throw std::runtime_error("--stopped was given, but some hosts answer");
+  if (stopped) return;
+  const std::vector<std::string> objections = api::objections_to(change, before, after, status);
+  if (objections.empty()) return;
+  throw std::runtime_error(fmt::format(
+      "nothing was changed:\n  {}{}", fmt::join(objections, "\n  "),
+      silent || !change.need_stop.empty() ? "\nOnce every host is stopped, add --stopped" : ""));
+}
+
+void say_what_is_left(const deploy::Reshaping& change) {
+  if (stopped) return;
+  for (const std::string& host : change.added_hosts) {
+    fmt::print("Start {} with `vplc host`, unless `vplc up` runs the plant\n", host);
+  }
+  for (const auto* names : {&change.rebuilt, &change.returned}) {
+    for (const std::string& name : *names) {
+      fmt::print("{} stays safe until `vplc resume` and `vplc start`\n", name);
+    }
+  }
 }
 
 void record(deploy::Archive& archive, Revision revision, std::uint64_t number) {
@@ -47,51 +96,82 @@ void record(deploy::Archive& archive, Revision revision, std::uint64_t number) {
       "another deploy has recorded revision {} meanwhile, so this one changed nothing", number));
 }
 
-int run() {
-  const plant::Plant plant = plant::load(plant_file);
-  const api::Client client(plant, plant::Access::operate);
-  const std::unique_ptr<deploy::Archive> archive = deploy::archive_of(plant);
-  std::uint64_t number = archive->newest();
-  const Revision newest = archive->get(number);
-  api::Rollout rollout(plant, client);
-  const Revision running = rollout.running(newest);
-  Revision wanted = rollback ? rolled_back(*archive, number, running) : from_files(plant);
-
-  const deploy::Preview preview = deploy::preview(plant, running, wanted);
-  fmt::print("{}", preview.text.empty() ? "No program changes.\n" : preview.text);
+/// Prints what would change, and throws if it must not go ahead. False if there is nothing.
+bool review(const deploy::Reshaping& change, const plant::Plant& before, const plant::Plant& after,
+            Revision running, const Revision& wanted, const api::Rollout& rollout) {
+  // A new controller has no program to compare with.
+  for (const std::string& name : change.added) running.take(wanted, name);
+  const deploy::Preview preview = deploy::preview(after, running, wanted);
+  const bool strands = stopped && change.strands_values;
+  std::string text = change.text + preview.text;
+  if (strands) text += "! retained values stay behind on a host that loses its seat\n";
+  if (text.empty() && wanted.description != running.description) {
+    text = "The description changes, but no controller does.\n";
+  }
+  fmt::print("{}", text.empty() ? "No changes.\n" : text);
   std::fflush(stdout);
-  if (preview.loses && !accept_loss) {
+  require_safety(change, before, after, rollout.status());
+  if ((preview.loses || strands) && !accept_loss) {
     throw std::runtime_error(
         "the lines marked ! lose retained values. Nothing was changed. To go ahead, add "
         "--accept-loss");
   }
-  rollout.require_no_forces(preview.changed);
+  std::vector<std::uint32_t> changed;
+  changed.reserve(preview.changed.size());
+  for (const std::uint32_t index : preview.changed) {
+    changed.push_back(before.controller_index(after.controllers[index].name));
+  }
+  rollout.require_no_forces(changed);
+  return !text.empty();
+}
+
+int run() {
+  const std::string text = plant::read_text(plant_file);
+  const plant::Plant local = plant::load_text(plant_file, text, plant::every_controller);
+  const std::unique_ptr<deploy::Archive> archive = deploy::archive_of(local);
+  std::uint64_t number = archive->newest();
+  const Revision newest = archive->get(number);
+  const Revision base = with_description(newest, local, text);
+  const plant::Plant before = deploy::plant_of(base, local, plant::every_controller);
+  api::Rollout rollout(before);
+  const Revision running = rollout.running(base);
+  if (newest.description.empty()) rollout.require_agreement();
+
+  Revision wanted = rollback ? rolled_back(*archive, number, running) : from_files(local, text);
+  plant::Plant after = deploy::read_beside(local, wanted.description, plant::every_controller);
+  const deploy::Reshaping change = deploy::reshape(before, running.placements, after);
+  wanted = narrowed(wanted, after);
+  wanted.placements = change.placements;
+  wanted.accepts_loss = accept_loss;
+  const bool changes = review(change, before, after, running, wanted, rollout);
   if (dry_run) return kDone;
 
   // What runs now must be a revision, to go back to and for hosts that restart meanwhile.
-  const bool unrecorded = std::ranges::any_of(running.controllers, [&](const auto& entry) {
-    return !newest.controllers.contains(entry.first);
-  });
-  if (unrecorded) record(*archive, running, ++number);
+  const bool unrecorded =
+      newest.description.empty() || running.controllers.size() > newest.controllers.size();
+  if (unrecorded && !running.controllers.empty()) record(*archive, running, ++number);
   // Hosts load only the two newest revisions, so none may be left behind on the one before.
-  const bool going_back = rollback && !preview.text.empty();
-  std::size_t changed = number > 0 && !going_back ? rollout.finish(number) : 0;
-  if (!preview.text.empty()) {
-    wanted.accepts_loss = accept_loss;
+  std::size_t changed = number > 0 && !(rollback && changes) ? rollout.finish(number) : 0;
+  if (changes) {
+    if (plant::has_host_key(after)) plant::create_keys(after);
     record(*archive, wanted, ++number);
-    changed = rollout.finish(number);
+    changed = api::Rollout(after).finish(number);
   }
+  std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
+  say_what_is_left(change);
   return kDone;
 }
 
 const Registration kDeploy({
     "deploy",
-    "Show how the programs' files differ from what runs, and change to them without a stop",
+    "Show how the description and programs differ from what runs, and change to them without a "
+    "stop",
     {
         plant_argument(plant_file),
         {"--dry-run", &dry_run, "Only show what would change"},
         {"--accept-loss", &accept_loss, "Go ahead even if retained values are dropped or narrowed"},
+        {"--stopped", &stopped, "Every host is stopped, so allow what a running plant cannot take"},
         {"--rollback", &rollback, "Go back to the revision before the newest, not to the files"},
     },
     run,

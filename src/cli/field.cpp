@@ -7,11 +7,14 @@
 #include "base/bits.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "deploy/watch.hpp"
 #include "field/panel.hpp"
 #include "os/stop_signals.hpp"
 
 namespace vplc::cli {
 namespace {
+
+constexpr int kLookEveryMs = 250;
 
 std::string plant_file;
 std::string name;
@@ -20,21 +23,52 @@ std::string cpus;
 bool spin = false;
 std::vector<std::string> words;
 
+/// The panel is opened anew, since it is named after the field's first address.
+void take_up(const plant::Plant& plant, field::Field& field, std::optional<field::Panel>& panel) {
+  field.reshape(plant);
+  panel.reset();
+  if (std::ranges::count(plant.fields, name, &plant::Field::name) == 0) return;
+  panel.emplace(plant, plant.field_index(name), field);
+}
+
+void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watch& watch,
+           const os::Descriptor& stop) {
+  std::optional<deploy::Revision> pending;
+  for (std::string said;;) {
+    std::array<pollfd, 2> sources{
+        {{stop.get(), POLLIN}, {panel ? panel->descriptor() : -1, POLLIN}}};
+    poll(sources.data(), sources.size(), kLookEveryMs);
+    if (sources[0].revents != 0) return;
+    if (sources[1].revents != 0) panel->serve_one();
+    if (std::optional<deploy::Revision> news = watch.take()) pending = std::move(news);
+    if (!pending) continue;
+    std::string line = fmt::format("{} has the couplers of revision {}", name, pending->number);
+    try {
+      take_up(deploy::plant_of(*pending, watch.local(), plant::every_controller), field, panel);
+      pending.reset();
+    } catch (const std::exception& error) {
+      line =
+          fmt::format("{} cannot take up revision {} yet: {}", name, pending->number, error.what());
+    }
+    if (std::exchange(said, line) != line) std::fputs((line + '\n').c_str(), stderr);
+  }
+}
+
 int run_field() {
   const os::Descriptor stop = os::catch_stop_signals();
-  const plant::Plant plant = plant::load(plant_file);
+  // A closed log must not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  deploy::Watch watch(plant::load(plant_file));
+  const plant::Plant plant =
+      deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
   const std::uint32_t index = plant.field_index(name);
   field::Field field(
       plant, index, {record_folder, cpus.empty() ? os::CpuList{} : os::parse_cpu_list(cpus), spin});
-  field::Panel panel(plant, index, field);
+  std::optional<field::Panel> panel(std::in_place, plant, index, field);
   for (const std::string& shortfall : field.shortfalls()) {
     fmt::print(stderr, "{} runs without {}\n", name, shortfall);
   }
-  std::array<pollfd, 2> sources{{{stop.get(), POLLIN}, {panel.descriptor(), POLLIN}}};
-  while (sources[0].revents == 0) {
-    poll(sources.data(), sources.size(), -1);
-    if (sources[1].revents != 0) panel.serve_one();
-  }
+  serve(field, panel, watch, stop);
   const field::Counters counters = field.counters();
   if (counters.dropped() > 0) {
     fmt::print(stderr, "{} dropped {} malformed, {} forged and {} replayed datagrams\n", name,
@@ -46,7 +80,7 @@ int run_field() {
 
 int run_coupler() {
   if (words.size() > 2) throw InputError("name one coupler at most, and then one action");
-  const plant::Plant plant = plant::load(plant_file);
+  const plant::Plant plant = deploy::in_effect(plant::load(plant_file), plant::every_controller);
   const plant::Controller& controller = plant.controllers[plant.controller_index(name)];
   if (controller.io.couplers.empty()) throw InputError(controller.name + " has no couplers");
   using enum field::Switch;

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "api/rollout.hpp"
 #include "api/server.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
@@ -44,6 +45,28 @@ bool shut_down(host::Host& host) {
   return host.vacated();
 }
 
+/// Seats that are worked out from a file can differ from those of the revisions.
+void require_catching_up(const deploy::Installer& installer) {
+  if (!installer.own_description() || installer.trouble().empty()) return;
+  const std::optional<std::string> running = api::running_description(*installer.plant());
+  if (!running || !running->empty()) return;
+  throw std::runtime_error("the other hosts run a revision, which this one cannot get: " +
+                           installer.trouble());
+}
+
+/// Until the host is asked to stop, or is removed from the plant.
+void keep_log(host::EventLog& log, const deploy::Installer& installer,
+              std::shared_ptr<const plant::Plant>& logged_plant, const os::Descriptor& stop) {
+  for (std::uint64_t logged = 0; !os::asked_to_stop(stop, kLogEvery); log.update()) {
+    if (installer.dismissed()) return log.write("removed");
+    if (logged == installer.number()) continue;
+    logged = installer.number();
+    log.write("revision", "number=" + std::to_string(logged));
+    logged_plant = installer.plant();
+    log.follow(*logged_plant);
+  }
+}
+
 int run() {
   if (polled_classes > plant::kPeriodClasses) {
     throw InputError(fmt::format("--poll must be from 0 to {}", plant::kPeriodClasses));
@@ -52,21 +75,18 @@ int run() {
                         .cpus = cpu_list.empty() ? os::CpuList{} : os::parse_cpu_list(cpu_list),
                         .polled_classes = polled_classes,
                         .fault_board = fault_board};
-  plant::Plant plant = plant::load_outline(plant_file, host_name);
-  const std::uint32_t index = plant.host_index(host_name);
-  if (!data_folder.empty()) plant.hosts[index].data_folder = data_folder;
-  if (!revisions_folder.empty()) {
-    plant.revisions_folder = revisions_folder;
-    plant.etcd.clear();
-  }
-  drill::follow_note(plant, index, options);
-
   const os::Descriptor stop = os::catch_stop_signals();
   // A closed log or a file size limit must not end the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  deploy::Installer installer(plant_file, host_name, data_folder);
+  const std::shared_ptr<const plant::Plant> first_plant = installer.plant();
+  const plant::Plant& plant = *first_plant;
+  const std::uint32_t index = plant.host_index(host_name);
+  require_catching_up(installer);
+  drill::follow_note(plant, index, options);
+
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
-  deploy::Installer installer(plant, index);
   host::Host host(plant, index, options);
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
@@ -74,11 +94,8 @@ int run() {
   const std::jthread follower = installer.follow(host);
   const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo);
 
-  for (std::uint64_t logged = 0; !os::asked_to_stop(stop, kLogEvery); log.update()) {
-    if (logged == installer.number()) continue;
-    logged = installer.number();
-    log.write("revision", "number=" + std::to_string(logged));
-  }
+  std::shared_ptr<const plant::Plant> logged_plant;
+  keep_log(log, installer, logged_plant, stop);
   const bool vacated = shut_down(host);
   log.update();
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");

@@ -3,12 +3,14 @@
 
 #include "api/client.hpp"
 #include "cli/command.hpp"
+#include "deploy/watch.hpp"
 
 namespace vplc::cli {
 
 struct Session {
   Session(const std::string& plant_file, plant::Access access)
-      : plant(plant::load_outline(plant_file)), client(plant, access) {}
+      : plant(deploy::in_effect(plant::load_outline(plant_file), plant::seated_on({}))),
+        client(plant, access) {}
 
   const plant::Plant plant;
   const api::Client client;

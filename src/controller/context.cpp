@@ -23,13 +23,19 @@ Context::Context(Spec controller_spec, Services& lane_services)
       fingerprint(fingerprint_of(spec)),
       editions(make_edition(spec.program, spec.initial_image)),
       services(lane_services) {
-  for (const SeatIndex seat : Bits(all_seats())) {
-    seat_channels_[seat] = services.outbox.channel(address_of(seat), wire::kHostKeyName,
-                                                   services.config.host_key, services.random);
-  }
+  move_seats(spec.seats);
   for (const SegmentMap& segment : spec.io.segments) {
     segment_channels_.push_back(
         services.outbox.channel(segment.address, spec.id, spec.coupler_key, services.random));
+  }
+}
+
+void Context::move_seats(const std::vector<SeatPlace>& seats) {
+  VPLC_INVARIANT(seats.size() == spec.seats.size());
+  spec.seats = seats;
+  for (const SeatIndex seat : Bits(all_seats())) {
+    seat_channels_[seat] = services.outbox.channel(address_of(seat), wire::kHostKeyName,
+                                                   services.config.host_key, services.random);
   }
 }
 

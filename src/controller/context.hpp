@@ -28,7 +28,7 @@ class Context {
 
   template <typename Message>
   void to_seat(SeatIndex seat, const Message& message) {
-    services.outbox.post(seat_channels_[seat], spec.id, message);
+    if (address_of(seat).port != 0) services.outbox.post(seat_channels_[seat], spec.id, message);
   }
 
   template <typename Message>
@@ -60,9 +60,13 @@ class Context {
     return *(edition != nullptr ? *edition : editions.newest()).program;
   }
 
+  /// Other seats have other hosts now. Their number stays.
+  void move_seats(const std::vector<SeatPlace>& seats);
+
   void note(Milestone milestone, Epoch epoch, Cycle cycle);
 
-  const Spec spec;
+  /// Only `move_seats` changes it.
+  Spec spec;
   const Timing timing;
   /// Covers what two copies must agree on besides the program: the period and the wiring.
   const wire::Digest fingerprint;

@@ -42,6 +42,18 @@ bool Lane::with_seat(std::uint32_t controller, auto&& action) {
   return true;
 }
 
+void Lane::remove(std::uint32_t controller) {
+  const std::uint32_t index = find(controller)->index;
+  seats_.erase(seats_.begin() + index);
+  deadlines_.erase(deadlines_.begin() + index);
+  std::erase_if(by_controller_, [&](const Entry& entry) { return entry.index == index; });
+  for (Entry& entry : by_controller_) entry.index -= entry.index > index ? 1 : 0;
+}
+
+void Lane::move_seats(std::uint32_t controller, const std::vector<SeatPlace>& seats) {
+  with_seat(controller, [&](Seat& seat) { seat.move_seats(seats); });
+}
+
 void Lane::receive(ByteView datagram, Instant arrived) {
   ++services_->counters.received[static_cast<std::size_t>(open(datagram, arrived))];
 }

@@ -43,6 +43,9 @@ class Lane {
   ~Lane();
 
   void add(Spec spec, const OnDisk& on_disk);
+  /// To the other seats this is like the death of the host.
+  void remove(std::uint32_t controller);
+  void move_seats(std::uint32_t controller, const std::vector<SeatPlace>& seats);
 
   /// `arrived` is when the kernel received the datagram. Replies wait for `poll`.
   void receive(ByteView datagram, Instant arrived);

@@ -16,6 +16,7 @@ using wire::ScanId;
 using wire::SeatIndex;
 
 struct SeatPlace {
+  /// Port 0: the seat is empty, which is like a host that is down for good.
   Address lane;
   std::uint32_t rack = 0;
 };

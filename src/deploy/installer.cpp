@@ -1,32 +1,57 @@
 #include "deploy/installer.hpp"
 
 #include <fmt/core.h>
+#include <malloc.h>
 
 #include "base/error.hpp"
+#include "deploy/watch.hpp"
 
 namespace vplc::deploy {
 namespace {
 
 constexpr Duration kLookEvery = std::chrono::seconds(1);
 
+std::filesystem::path data_folder_of(const plant::Plant& local, const std::string& host_name) {
+  const bool known = std::ranges::count(local.hosts, host_name, &plant::Host::name) > 0;
+  const plant::Plant plant = known ? local : in_effect(local, plant::seated_on({}));
+  return plant.hosts[plant.host_index(host_name)].data_folder;
+}
+
+std::size_t hash_of_layout(const Revision& revision) {
+  const Revision layout{.description = revision.description, .placements = revision.placements};
+  return std::hash<std::string>{}(encode(layout));
+}
+
 }  // namespace
 
-Installer::Installer(plant::Plant& plant, std::uint32_t host_index)
-    : plant_(plant),
-      folder_(plant.hosts[host_index].data_folder / "revisions"),
-      archive_(archive_of(plant)),
+Installer::Installer(const std::filesystem::path& file, std::string host_name,
+                     const std::filesystem::path& data_folder)
+    : host_name_(std::move(host_name)),
+      own_description_(plant::read_text(file)),
+      local_(plant::load_text(file, own_description_, plant::seated_on(host_name_))),
+      data_folder_(data_folder.empty() ? data_folder_of(local_, host_name_) : data_folder),
+      folder_(data_folder_ / "revisions"),
+      archive_(archive_of(local_)),
       kept_(folder_archive(folder_)) {
   attempt([&] { fetch(); });
   const Revision revision = kept_->get(kept_->newest());
   number_ = revision.number;
-  std::vector<std::uint32_t> from_files;
-  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
-    plant::Controller& controller = plant.controllers[index];
-    if (std::ranges::count(controller.seats, host_index) == 0) continue;
-    seated_.push_back(index);
-    if (!revision.controllers.contains(controller.name)) from_files.push_back(index);
-    apply(revision, folder_, {&controller, 1});
+  layout_ = hash_of_layout(revision);
+  plant_ = plant_for(revision);
+  if (!plant_) {
+    std::ignore = local_.host_index(host_name_);
+    throw InputError(fmt::format("revision {} has no host '{}'. Add it with `vplc deploy` first",
+                                 revision.number, host_name_));
   }
+  if (!revision.description.empty()) own_description_ = {};
+  local_.controllers = {};
+  // What was freed is more than what is left, and a host goes on to lock its memory.
+  malloc_trim(0);
+  const plant::Plant& plant = *plant_;
+  std::vector<std::uint32_t> from_files = seated_in(plant);
+  std::erase_if(from_files, [&](std::uint32_t index) {
+    return revision.controllers.contains(plant.controllers[index].name);
+  });
   try {
     unrecorded_.take_files(plant, from_files);
   } catch (const InputError&) {
@@ -42,14 +67,57 @@ std::jthread Installer::follow(host::Host& host) {
     attempt([&] { install(kept_->get(number_), true); });
     attempt([&] { install(kept_->get(number_ - 1), false); });
   }
-  return std::jthread([this](const std::stop_token& stop) {
-    std::mutex idle;
-    std::unique_lock lock(idle);
-    std::condition_variable_any never;
-    while (!never.wait_for(lock, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
-      attempt([&] { catch_up(); });
-    }
-  });
+  return repeat(kLookEvery, [this] { attempt([&] { catch_up(); }); });
+}
+
+std::shared_ptr<const plant::Plant> Installer::plant_for(const Revision& revision) const {
+  plant::Plant plant = plant_of(revision, local_, plant::seated_on(host_name_));
+  const auto host = std::ranges::find(plant.hosts, host_name_, &plant::Host::name);
+  if (host == plant.hosts.end()) return nullptr;
+  host->data_folder = data_folder_;
+  for (const std::uint32_t index : seated_in(plant)) {
+    apply(revision, folder_, {&plant.controllers[index], 1});
+  }
+  return std::make_shared<plant::Plant>(std::move(plant));
+}
+
+std::vector<std::uint32_t> Installer::seated_in(const plant::Plant& plant) const {
+  const std::uint32_t host = plant.host_index(host_name_);
+  std::vector<std::uint32_t> seated;
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    if (std::ranges::count(plant.controllers[index].seats, host) > 0) seated.push_back(index);
+  }
+  return seated;
+}
+
+void Installer::reshape(const Revision& revision) {
+  if (revision.description.empty() || hash_of_layout(revision) == layout_) return;
+  const std::shared_ptr<const plant::Plant> next = plant_for(revision);
+  if (!next) {
+    dismissed_ = true;
+    throw std::runtime_error(fmt::format("revision {} removes this host", revision.number));
+  }
+  const auto build_in = [&](const plant::Plant& plant) {
+    return plant::build_of(plant, plant.hosts[plant.host_index(host_name_)]);
+  };
+  if (build_in(*next) != build_in(*plant())) {
+    throw std::runtime_error(fmt::format("revision {} needs it to restart", revision.number));
+  }
+  host_->reshape(*next, next->host_index(host_name_));
+  layout_ = hash_of_layout(revision);
+  const std::scoped_lock lock(mutex_);
+  plant_ = next;
+  own_description_ = {};
+}
+
+std::shared_ptr<const plant::Plant> Installer::plant() const {
+  const std::scoped_lock lock(mutex_);
+  return plant_;
+}
+
+std::optional<std::string> Installer::own_description() const {
+  const std::scoped_lock lock(mutex_);
+  return own_description_.empty() ? std::nullopt : std::optional(own_description_);
 }
 
 void Installer::attempt(const std::function<void()>& action) {
@@ -80,7 +148,9 @@ void Installer::catch_up() {
   fetch();
   const std::uint64_t newest = kept_->newest();
   if (newest == number_) return;
-  install(kept_->get(newest), true);
+  const Revision revision = kept_->get(newest);
+  reshape(revision);
+  install(revision, true);
   const bool skipped = number_.exchange(newest) + 1 < newest;
   // A revision that did not compile here is no obstacle to the one that replaces it.
   if (skipped) attempt([&] { install(kept_->get(newest - 1), false); });
@@ -88,7 +158,8 @@ void Installer::catch_up() {
 
 void Installer::install(const Revision& revision, bool newest) {
   std::map<std::string, Target> targets;
-  for (const auto& [name, loaded] : compile(plant_, revision, seated_, folder_)) {
+  const std::shared_ptr<const plant::Plant> now = plant();
+  for (const auto& [name, loaded] : compile(*now, revision, seated_in(*now), folder_)) {
     host_->offer(plant::controller_id(name), loaded, newest);
     targets[name] = {loaded, revision.accepts_loss};
   }
@@ -117,12 +188,13 @@ Holdings Installer::holdings() const {
   Holdings holdings{.revision = number_, .unrecorded = unrecorded_};
   const std::vector<controller::SeatStatus> seats = host_->snapshot().seats;
   const std::scoped_lock lock(mutex_);
-  for (const std::uint32_t index : seated_) {
-    const plant::Controller& controller = plant_.controllers[index];
-    holdings.shapes[controller.name] = shape_of(plant_, controller);
+  for (const std::uint32_t index : seated_in(*plant_)) {
+    const plant::Controller& controller = plant_->controllers[index];
+    if (!own_description_.empty()) holdings.shapes[controller.name] = shape_of(*plant_, controller);
     const auto seat = std::ranges::find(seats, controller.id, &controller::SeatStatus::controller);
     const auto target = targets_.find(controller.name);
-    if (target == targets_.end() || seat->role < controller::Role::learner) continue;
+    if (target == targets_.end() || seat == seats.end() || seat->role < controller::Role::learner)
+      continue;
     const plant::Loaded& wanted = target->second.loaded;
     if (seat->edition != controller::make_edition(wanted.program, wanted.initial_image).id) {
       holdings.outdated.push_back(controller.name);

@@ -1,8 +1,8 @@
-// Keeps one host's seats supplied with the programs of the two newest revisions, which are the only
-// ones that a controller can be running. It never changes what runs.
+// Keeps one host at the newest revision. It gives the host that revision's seats, and supplies them
+// with the programs of the two newest, which are the only ones that a controller can be running. It
+// never changes the program that runs.
 #pragma once
 
-#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -21,9 +21,18 @@ struct Target {
 /// host can restart without the archive.
 class Installer {
  public:
-  /// Makes `plant`, which must outlive it, name the sources of the newest revision, if there is
-  /// one.
-  Installer(plant::Plant& plant, std::uint32_t host_index);
+  /// `file` is this machine's description. An empty `data_folder` stands for the one named there.
+  /// Throws InputError if the plant in effect has no such host.
+  Installer(const std::filesystem::path& file, std::string host_name,
+            const std::filesystem::path& data_folder);
+
+  /// The newest that has this host, with programs that name the revision's sources.
+  [[nodiscard]] std::shared_ptr<const plant::Plant> plant() const;
+  /// This machine's description, if no revision has replaced it.
+  [[nodiscard]] std::optional<std::string> own_description() const;
+  /// The newest revision does not have this host.
+  [[nodiscard]] bool dismissed() const { return dismissed_; }
+  [[nodiscard]] host::Host& host() const { return *host_; }
 
   /// Call once, with a host made from that plant. It follows the archive until the result ends.
   [[nodiscard]] std::jthread follow(host::Host& host);
@@ -43,13 +52,19 @@ class Installer {
   /// Copies the archive's two newest revisions to the host's disk.
   void fetch();
   void catch_up();
+  /// The plant as this host is to run it. Nothing if it is not in it.
+  [[nodiscard]] std::shared_ptr<const plant::Plant> plant_for(const Revision& revision) const;
+  [[nodiscard]] std::vector<std::uint32_t> seated_in(const plant::Plant& plant) const;
+  void reshape(const Revision& revision);
   void install(const Revision& revision, bool newest);
   /// Makes a failure the `trouble`.
   void attempt(const std::function<void()>& action);
 
-  const plant::Plant& plant_;
-  /// The controllers with a seat here.
-  std::vector<std::uint32_t> seated_;
+  std::string host_name_;
+  /// Guarded by `mutex_`, and emptied by the first revision that has a description.
+  std::string own_description_;
+  plant::Plant local_;
+  std::filesystem::path data_folder_;
   std::filesystem::path folder_;
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<Archive> kept_;
@@ -59,8 +74,12 @@ class Installer {
   /// Held while it fetches and compiles.
   std::mutex work_mutex_;
   std::atomic<std::uint64_t> number_ = 0;
+  std::atomic<bool> dismissed_ = false;
+  /// Of the description and placements that the host has been given.
+  std::size_t layout_ = 0;
 
   mutable std::mutex mutex_;
+  std::shared_ptr<const plant::Plant> plant_;
   std::map<std::string, Target> targets_;
   std::string trouble_;
 };

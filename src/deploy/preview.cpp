@@ -104,14 +104,14 @@ std::optional<std::string> change_of_shape(const plant::Plant& plant, std::uint3
   for (const plant::Controller& controller : plant.controllers) {
     if (std::ranges::count(controller.seats, host) == 0) continue;
     auto running = unmatched.extract(controller.name);
-    if (!running) return fmt::format("it adds {} to {}", controller.name, host_name);
+    if (!running) return fmt::format("adds {} to {}", controller.name, host_name);
     for (const auto& [aspect, digest] : shape_of(plant, controller)) {
       if (running.mapped()[aspect] == digest) continue;
-      return fmt::format("it changes the {} of {} on {}", aspect, controller.name, host_name);
+      return fmt::format("changes the {} of {} on {}", aspect, controller.name, host_name);
     }
   }
   if (unmatched.empty()) return std::nullopt;
-  return fmt::format("it removes {} from {}", unmatched.begin()->first, host_name);
+  return fmt::format("removes {} from {}", unmatched.begin()->first, host_name);
 }
 
 }  // namespace vplc::deploy

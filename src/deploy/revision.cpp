@@ -17,7 +17,8 @@ using Json = nlohmann::json;
 
 namespace {
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
+constexpr int kFormatWithoutDescription = 1;
 constexpr std::size_t kMaxFileBytes = 16U << 20;
 
 std::string digest_of(std::string_view text) {
@@ -39,6 +40,7 @@ Value decode(std::string_view text) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sources, files, program_name, step_budget, initial_values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, seats, pinned, period_class, phase_ns)
 
 // Source files come in several encodings, so JSON holds their bytes.
 void to_json(Json& json, const Revision& revision) {
@@ -49,11 +51,22 @@ void to_json(Json& json, const Revision& revision) {
           {"accepts_loss", revision.accepts_loss},
           {"controllers", revision.controllers},
           {"texts", Json::array()}};
+  if (revision.description.empty()) {
+    json["format"] = kFormatWithoutDescription;
+  } else {
+    json["description"] = revision.description;
+    json["placements"] = revision.placements;
+  }
   for (const auto& [digest, text] : revision.texts) json["texts"].push_back(to_base64(text));
 }
 
 void from_json(const Json& json, Revision& revision) {
-  if (json.at("format") != kFormat) throw std::runtime_error("it has an unknown format");
+  if (json.at("format") == kFormat) {
+    json.at("description").get_to(revision.description);
+    json.at("placements").get_to(revision.placements);
+  } else if (json.at("format") != kFormatWithoutDescription) {
+    throw std::runtime_error("it has an unknown format");
+  }
   json.at("number").get_to(revision.number);
   json.at("user").get_to(revision.user);
   json.at("time").get_to(revision.time);
@@ -99,34 +112,17 @@ void Revision::take(const Revision& other, const std::string& controller) {
   for (const auto& [name, digest] : sources.files) texts.emplace(digest, other.texts.at(digest));
 }
 
-std::map<std::string, std::string> shape_of(const plant::Plant& plant,
-                                            const plant::Controller& controller) {
-  std::string couplers;
-  for (const CouplerMap& map : controller.io.couplers) {
-    couplers +=
-        fmt::format("{} {} {} {} {} {} {} {} {} {} {};", map.name, map.inputs.offset,
-                    map.inputs.size, map.outputs.offset, map.outputs.size, map.safe_outputs,
-                    map.substitute, map.watchdog.count(), map.status_offset.value_or(UINT32_MAX),
-                    map.latched_bits, map.stay_safe);
+plant::Build shape_of(const plant::Plant& plant, const plant::Controller& controller) {
+  plant::Build shape = plant::build_of(plant, controller);
+  shape["tuning"] = plant::build_of(plant, plant.hosts.front()).at("tuning");
+  for (const std::optional<std::uint32_t> index : controller.numbered_seats()) {
+    shape["hosts"] += ';';
+    if (!index) continue;
+    const plant::Host& host = plant.hosts[*index];
+    shape["hosts"] += host.name + ' ' + format_address(plant::lane_address(host, controller));
   }
-  for (const SegmentMap& segment : controller.io.segments) {
-    couplers += fmt::format("{} {};", format_address(segment.address), segment.coupler_count);
-  }
-  std::string hosts;
-  for (const std::uint32_t index : controller.seats) {
-    const plant::Host& host = plant.hosts[index];
-    hosts += fmt::format("{} {} {};", host.name, host.rack,
-                         format_address(plant::lane_address(host, controller)));
-  }
-  const plant::Tuning& tuning = plant.tuning;
-  return {
-      {"period", std::to_string(controller.period.count())},
-      {"couplers", digest_of(couplers)},
-      {"hosts", digest_of(hosts)},
-      {"standby rules", fmt::format("{} {}", controller.standbys, controller.stop_on_standby_loss)},
-      {"tuning", fmt::format("{} {} {} {} {}", static_cast<int>(tuning.release),
-                             static_cast<int>(tuning.changes), tuning.suspicion,
-                             tuning.share_datagrams, tuning.offload)}};
+  for (auto& [aspect, text] : shape) text = digest_of(text);
+  return shape;
 }
 
 void apply(const Revision& revision, const fs::path& folder,

@@ -1,4 +1,5 @@
-// A revision: the source text and settings of every controller's program. It never changes.
+// A revision: the description, where each controller sits, and the source text and settings of its
+// program. It never changes.
 #pragma once
 
 #include <map>
@@ -18,6 +19,16 @@ struct Sources {
   bool operator==(const Sources&) const = default;
 };
 
+/// What a description leaves to be worked out, and must not be worked out anew while it runs.
+struct Placement {
+  /// The host of each seat. Empty for a seat that has none.
+  std::vector<std::string> seats;
+  /// The description's `hosts`.
+  std::vector<std::string> pinned;
+  std::uint32_t period_class = 0;
+  std::int64_t phase_ns = 0;
+};
+
 struct Revision {
   /// Counts from 1. 0: not recorded.
   std::uint64_t number = 0;
@@ -29,6 +40,11 @@ struct Revision {
   std::map<std::string, Sources> controllers;
   /// By digest.
   std::map<std::string, std::string> texts;
+
+  /// The text. Empty in format 1, whose processes go by their own files.
+  std::string description;
+  /// By the controller's name. That of a removed one stays, to find its stored values again.
+  std::map<std::string, Placement> placements;
 
   /// Reads the files that the description names for these controllers. Throws InputError.
   void take_files(const plant::Plant& plant, const std::vector<std::uint32_t>& indexes);
@@ -42,15 +58,14 @@ struct Holdings {
   std::uint64_t revision = 0;
   /// The programs that it started from files, since no revision had them.
   Revision unrecorded;
-  /// The `shape_of` each controller that has a seat there.
-  std::map<std::string, std::map<std::string, std::string>> shapes;
+  /// The `shape_of` each controller that has a seat there, if it runs from its own description.
+  std::map<std::string, plant::Build> shapes;
   /// The controllers of which it has a copy that runs an older program.
   std::vector<std::string> outdated;
 };
 
-/// What a running controller cannot change: a digest for each aspect, by that aspect's name.
-std::map<std::string, std::string> shape_of(const plant::Plant& plant,
-                                            const plant::Controller& controller);
+/// What a controller's hosts must agree on: a digest for each aspect, by that aspect's name.
+plant::Build shape_of(const plant::Plant& plant, const plant::Controller& controller);
 
 /// Makes the controllers that the revision has name its sources, which it writes under `folder`.
 void apply(const Revision& revision, const std::filesystem::path& folder,

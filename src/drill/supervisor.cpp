@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "deploy/watch.hpp"
 #include "field/panel.hpp"
 #include "plant/keys.hpp"
 
@@ -26,6 +27,34 @@ void require_loopback(const plant::Plant& plant, Address address, const std::str
       "{}: {} has an address outside 127.0.0.0/8, and this command uses loopback only. Start each "
       "machine with `vplc host` or `vplc field`",
       plant.file.string(), name));
+}
+
+void require_loopback(const plant::Plant& plant) {
+  for (const plant::Host& host : plant.hosts) require_loopback(plant, host.address, host.name);
+  for (const plant::Controller& controller : plant.controllers) {
+    for (const SegmentMap& segment : controller.io.segments) {
+      require_loopback(plant, segment.address, controller.name);
+    }
+    for (const ModbusDevice& device : controller.io.devices) {
+      require_loopback(plant, device.address, "a Modbus device of " + controller.name);
+    }
+  }
+}
+
+/// Hosts go by the newest revision, whatever the file says.
+void require_in_effect(const plant::Plant& plant) {
+  const plant::Plant deployed = deploy::in_effect(plant, plant::every_controller);
+  const auto alike = [&](const plant::Controller& own, const plant::Controller& other) {
+    return own.name == other.name && own.seats == other.seats &&
+           deploy::shape_of(plant, own) == deploy::shape_of(deployed, other);
+  };
+  if (plant.hosts.size() == deployed.hosts.size() &&
+      std::ranges::equal(plant.controllers, deployed.controllers, alike)) {
+    return;
+  }
+  throw InputError(plant.file.string() +
+                   ": its revisions give other controllers, hosts or seats than the file does. Use "
+                   "a copy that has no revisions");
 }
 
 /// The last few lines of a log, each on a line of its own.
@@ -65,15 +94,8 @@ std::filesystem::path Launch::fault_board(std::uint32_t host) const {
 }
 
 std::vector<plant::Loaded> prepare(const plant::Plant& plant) {
-  for (const plant::Host& host : plant.hosts) require_loopback(plant, host.address, host.name);
-  for (const plant::Controller& controller : plant.controllers) {
-    for (const SegmentMap& segment : controller.io.segments) {
-      require_loopback(plant, segment.address, controller.name);
-    }
-    for (const ModbusDevice& device : controller.io.devices) {
-      require_loopback(plant, device.address, "a Modbus device of " + controller.name);
-    }
-  }
+  require_loopback(plant);
+  require_in_effect(plant);
   for (std::uint32_t index = 0; index < plant.fields.size(); ++index) {
     if (field::ask_counters(plant, index))
       throw std::runtime_error("this plant is running already");
@@ -106,12 +128,16 @@ Supervisor::Child Supervisor::new_child(const std::string& role, const std::stri
   return child;
 }
 
+void Supervisor::start_field(const std::string& name, const os::CpuList& cpus, bool poll) {
+  Child& child = fields_.emplace_back(new_child("field", name));
+  std::vector<std::string> words = command("field", name, cpus);
+  if (poll) words.emplace_back("--poll");
+  child.process = std::make_unique<Process>(std::move(words), child.log);
+}
+
 bool Supervisor::start_fields() {
   for (std::uint32_t index = 0; index < plant_.fields.size(); ++index) {
-    Child& child = fields_.emplace_back(new_child("field", plant_.fields[index].name));
-    std::vector<std::string> words = command("field", child.name, launch_.cpus.fields[index]);
-    if (launch_.cpus.poll_fields) words.emplace_back("--poll");
-    child.process = std::make_unique<Process>(std::move(words), child.log);
+    start_field(plant_.fields[index].name, launch_.cpus.fields[index], launch_.cpus.poll_fields);
   }
   for (std::uint32_t index = 0; index < plant_.fields.size(); ++index) {
     while (field::has_couplers(plant_, index) && !field::ask_counters(plant_, index)) {
@@ -144,8 +170,11 @@ std::vector<std::string> Supervisor::command(const std::string& role, const std:
 }
 
 void Supervisor::start_host(std::uint32_t host) {
-  std::vector<std::string> words = command("host", hosts_[host].name, launch_.cpus.hosts[host]);
-  words.insert(words.end(), {"--poll", std::to_string(launch_.cpus.polled_classes)});
+  // A host that was added later has no CPUs to spin on.
+  const bool planned = host < launch_.cpus.hosts.size();
+  std::vector<std::string> words =
+      command("host", hosts_[host].name, planned ? launch_.cpus.hosts[host] : launch_.cpus.spare);
+  if (planned) words.insert(words.end(), {"--poll", std::to_string(launch_.cpus.polled_classes)});
   if (launch_.demo) words.emplace_back("--demo");
   if (!launch_.sandbox.empty()) {
     words.insert(words.end(),
@@ -205,9 +234,34 @@ void Supervisor::restart(std::uint32_t host, bool wipe_disk) {
 
 void Supervisor::revive_hosts(Duration downtime) {
   for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
-    if (hosts_[host].process || os::now() < hosts_[host].died + downtime) continue;
+    if (hosts_[host].process || hosts_[host].removed || os::now() < hosts_[host].died + downtime)
+      continue;
     say("Starting " + hosts_[host].name + " again");
     start_host(host);
+  }
+}
+
+void Supervisor::follow(const plant::Plant& revised) {
+  require_loopback(revised);
+  std::vector<Child> leaving;
+  for (Child& host : hosts_) {
+    if (host.removed || std::ranges::count(revised.hosts, host.name, &plant::Host::name) > 0)
+      continue;
+    say("Stopping " + host.name + ", which has been removed");
+    leaving.push_back({host.name, host.log, std::move(host.process)});
+    host.removed = true;
+  }
+  stop_all(leaving, kTimeToStop);
+  for (const plant::Field& field : revised.fields) {
+    if (std::ranges::count(fields_, field.name, &Child::name) == 0)
+      start_field(field.name, {}, false);
+  }
+  for (const plant::Host& host : revised.hosts) {
+    auto child = std::ranges::find(hosts_, host.name, &Child::name);
+    if (child != hosts_.end() && !std::exchange(child->removed, false)) continue;
+    if (child == hosts_.end()) child = hosts_.insert(child, new_child("host", host.name));
+    say("Starting " + host.name + ", which has been added");
+    start_host(child - hosts_.begin());
   }
 }
 

@@ -53,6 +53,9 @@ class Supervisor {
   /// Starts again each host that died unasked at least this long ago.
   void revive_hosts(Duration downtime);
 
+  /// Starts the hosts and fields that a later revision adds, and stops the hosts that it removes.
+  void follow(const plant::Plant& revised);
+
   /// The hosts first, so that the couplers get their last frames. False if any had to be killed, or
   /// reported an error.
   bool stop_cleanly();
@@ -71,6 +74,8 @@ class Supervisor {
     std::unique_ptr<Process> process;
     bool asked_to_stop = false;
     Instant died;
+    /// The newest revision does not have it.
+    bool removed = false;
   };
 
   [[nodiscard]] std::vector<std::string> command(const std::string& role, const std::string& name,
@@ -79,6 +84,7 @@ class Supervisor {
   /// False if this process has been asked to stop.
   bool start_fields();
   void start_host(std::uint32_t host);
+  void start_field(const std::string& name, const os::CpuList& cpus, bool poll);
   void notice_deaths();
   static bool stop_all(std::vector<Child>& children, Duration patience);
   static Usage usage_of(const std::vector<Child>& children, Usage before);

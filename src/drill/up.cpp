@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "deploy/watch.hpp"
 #include "drill/cpu_note.hpp"
 #include "drill/scratch.hpp"
 #include "drill/supervisor.hpp"
@@ -51,12 +52,50 @@ void follow_start(const plant::Plant& plant, Supervisor& supervisor, Instant lau
                   to_ms(os::now() - launched) / 1000, count_states(watcher.status())));
 }
 
+plant::Plant plant_to_start(const deploy::Watch& watch) {
+  const deploy::Revision& revision = watch.first();
+  plant::Plant plant = deploy::plant_of(revision, watch.local(), plant::every_controller);
+  if (revision.description.empty()) return plant;
+  deploy::apply(revision, plant.cache_folder / "sources", plant.controllers);
+  const bool edited = revision.description != plant::read_text(plant.file);
+  say(fmt::format("Running revision {}{}", revision.number,
+                  edited ? ". The description differs from it, until `vplc deploy`" : ""));
+  return plant;
+}
+
+/// A recording knows only the plant that it began with. It can leave out a new controller.
+bool can_record(const plant::Plant& recorded, const plant::Plant& revised) {
+  std::map<std::uint32_t, plant::Build> shapes;
+  for (const plant::Controller& each : revised.controllers) {
+    shapes[each.id] = deploy::shape_of(revised, each);
+  }
+  return std::ranges::equal(recorded.hosts, revised.hosts, {}, &plant::Host::name,
+                            &plant::Host::name) &&
+         std::ranges::all_of(recorded.controllers, [&](const plant::Controller& each) {
+           return shapes[each.id] == deploy::shape_of(recorded, each);
+         });
+}
+
+/// A revision that this machine cannot run is no reason to end the plant.
+void take_up(const deploy::Revision& revision, const plant::Plant& local, Supervisor& supervisor,
+             const std::function<void(const plant::Plant&)>& first) {
+  try {
+    const plant::Plant revised = deploy::plant_of(revision, local, plant::every_controller);
+    first(revised);
+    supervisor.follow(revised);
+  } catch (const std::exception& error) {
+    say(fmt::format("Revision {}: {}", revision.number, error.what()));
+  }
+}
+
 }  // namespace
 
-bool up(const plant::Plant& plant, verify::MonitorOptions recording, bool demo,
+bool up(const plant::Plant& described, verify::MonitorOptions recording, bool demo,
         const os::Descriptor& stop) {
   const Instant launched = os::now();
   const bool records = recording.keep != verify::Keep::nothing;
+  deploy::Watch watch(described);
+  const plant::Plant plant = plant_to_start(watch);
   prepare(plant);
   Launch launch{plan_cpus(plant, os::allowed_cpus(), records), log_folder_of(plant)};
   launch.demo = demo;
@@ -79,6 +118,14 @@ bool up(const plant::Plant& plant, verify::MonitorOptions recording, bool demo,
   bool full = false;
   while (supervisor.wait_until(os::now() + kLookEvery)) {
     if (demo) supervisor.revive_hosts(kDemoDowntime);
+    if (const std::optional<deploy::Revision> revision = watch.take()) {
+      take_up(*revision, described, supervisor, [&](const plant::Plant& revised) {
+        if (!monitor || can_record(plant, revised)) return;
+        monitor->finish(os::now());
+        monitor.reset();
+        say("The recording has ended, since its hosts or controllers have changed");
+      });
+    }
     if (monitor && monitor->progress().full && !std::exchange(full, true)) {
       say("The recording has reached its limit. The plant runs on");
     }

@@ -1,58 +1,12 @@
 #include "field/field.hpp"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 #include <sys/resource.h>
-
-#include <future>
-#include <numeric>
-#include <random>
-
-#include "base/bits.hpp"
-#include "plant/keys.hpp"
 
 namespace vplc::field {
 namespace {
 
-/// Above the hosts' lanes, for when they share a CPU: real couplers never wait for a host.
-constexpr int kPriority = 70;
-constexpr int kDevicePriority = 60;
-/// Leaves a thread room to cover for another.
-constexpr double kFramesPerThread = 40'000;
-constexpr std::size_t kFewestThreads = 2;
-/// On a small machine the checker runs only when the plant leaves it time.
-constexpr double kRingSeconds = 10;
-constexpr std::size_t kSmallestRingBytes = 1 << 20;
-constexpr std::size_t kRecordedBytesPerFrame = 160;
 constexpr rlim_t kSpareDescriptors = 256;
-
-struct Load {
-  std::size_t segments = 0;
-  double frames_per_second = 0;
-  double recorded_bytes_per_second = 0;
-  Duration shortest_period = plant::kLongestPeriod;
-};
-
-Load load_of(const Rigs& rigs) {
-  Load load;
-  for (std::size_t rig = 0; rig < rigs.size(); ++rig) {
-    const plant::Controller& controller = *rigs.spec(rig).controller;
-    const std::size_t segments = controller.io.segments.size();
-    std::size_t bytes = segments * kRecordedBytesPerFrame;
-    for (const CouplerMap& map : controller.io.couplers)
-      bytes += map.inputs.size + map.outputs.size;
-    const double scans_per_second = 1000 / to_ms(controller.period);
-    load.segments += segments;
-    load.frames_per_second += scans_per_second * static_cast<double>(segments);
-    load.recorded_bytes_per_second += scans_per_second * static_cast<double>(bytes);
-    load.shortest_period = std::min(load.shortest_period, controller.period);
-  }
-  return load;
-}
-
-std::size_t threads_for(const Load& load) {
-  const auto wanted = static_cast<std::size_t>(load.frames_per_second / kFramesPerThread) + 1;
-  return std::min(std::max(wanted, kFewestThreads), os::allowed_cpus().size());
-}
 
 void allow_sockets(std::size_t sockets) {
   rlimit limit{};
@@ -64,115 +18,61 @@ void allow_sockets(std::size_t sockets) {
                           limit.rlim_cur));
 }
 
-std::uint64_t fresh_seed() {
-  std::random_device device;
-  return std::uint64_t{device()} << 32 | device();
+std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& controller) {
+  return std::hash<std::string>{}(fmt::to_string(plant::build_of(plant, controller)));
 }
 
 }  // namespace
 
 Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options)
-    : index_(index),
-      rigs_(plant, index, plant::read_coupler_keys(plant, index), fresh_seed(), os::now()),
-      operator_draft_(rigs_, add_ring(options, 0)) {
-  const Load load = load_of(rigs_);
-  allow_sockets(load.segments);
-  const std::size_t threads = options.cpus.empty() ? threads_for(load) : options.cpus.size();
-  const double bytes_per_second = load.recorded_bytes_per_second / static_cast<double>(threads);
-  const std::uint32_t ip = rigs_.size() > 0 ? rigs_.spec(0).wirings[0].address.ip : INADDR_LOOPBACK;
-  for (std::size_t i = 0; i < threads; ++i) {
-    workers_.emplace_back(rigs_, add_ring(options, bytes_per_second),
-                          Pace(load.shortest_period, i, threads, !options.cpus.empty()), ip);
+    : name_(plant.fields[index].name) {
+  take_up(plant, options);
+}
+
+void Field::reshape(const plant::Plant& plant) {
+  std::map<std::uint32_t, Served> staying;
+  for (const plant::Controller& controller : plant.controllers) {
+    const auto found = served_.find(controller.id);
+    if (found == served_.end() || found->second.build != hash_of_build(plant, controller)) continue;
+    staying.insert(served_.extract(found));
   }
-  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
-    for (const ModbusDevice& device : rigs_.spec(rig).controller->io.devices) {
-      devices_.emplace_back(rigs_, add_ring(options, 0), rig, device);
-    }
+  for (const auto& [id, leaving] : std::exchange(served_, std::move(staying))) {
+    leaving.bank->retire(id);
   }
-  open_ports();
-  os::merge(shortfalls_, os::lock_memory());
-  start_threads(options);
-}
-
-Field::~Field() {
-  for (std::jthread& thread : threads_) thread.request_stop();
-}
-
-record::Sink* Field::add_ring(const Options& options, double bytes_per_second) {
-  if (options.record_folder.empty()) return nullptr;
-  const auto bytes = static_cast<std::size_t>(bytes_per_second * kRingSeconds);
-  return &rings_.emplace_back(options.record_folder,
-                              record::Source{record::Role::field, index_, record::process_life()},
-                              std::clamp(bytes, kSmallestRingBytes, record::kFieldRingBytes));
-}
-
-void Field::open_ports() {
-  // Rigs whose frames come together go to different workers.
-  std::vector<std::size_t> order(rigs_.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](std::size_t rig) {
-    const plant::Controller& controller = *rigs_.spec(rig).controller;
-    return std::pair(controller.period, controller.phase);
+  banks_.remove_if([&](const Bank& bank) {
+    return std::ranges::none_of(served_,
+                                [&](const auto& each) { return each.second.bank == &bank; });
   });
-  std::vector<std::size_t> sockets(workers_.size());
-  for (const std::size_t rig : order) {
-    std::vector<Port*> ports;
-    for (const coupler::Wiring& wiring : rigs_.spec(rig).wirings) {
-      ports.push_back(&ports_.emplace_back(wiring.address, rig, wiring.post));
-      os::merge(shortfalls_, ports.back()->socket().shortfalls());
-    }
-    const auto fewest = std::ranges::min_element(sockets);
-    *fewest += ports.size();
-    workers_[fewest - sockets.begin()].adopt(rig, ports);
-  }
+  take_up(plant, {});
 }
 
-void Field::start_threads(const Options& options) {
-  for (std::size_t i = 0; i < workers_.size(); ++i) {
-    os::ThreadSetup setup{fmt::format("field-{}", i),
-                          {},
-                          options.poll ? 0 : kPriority,
-                          options.poll ? os::kSpinningNice : 0};
-    if (!options.cpus.empty()) setup.cpus = {options.cpus[i]};
-    start(setup, [this, i, spin = options.poll](const std::stop_token& stop) {
-      workers_[i].run(stop, workers_, spin);
-    });
+void Field::take_up(const plant::Plant& plant, const Options& options) {
+  plant::Plant part{.keys_folder = plant.keys_folder, .fields = plant.fields};
+  std::map<std::uint32_t, Served> arriving;
+  std::size_t segments = 0;
+  for (const plant::Controller& controller : plant.controllers) {
+    if (plant.fields[controller.field].name != name_ || served_.contains(controller.id)) continue;
+    part.controllers.push_back(controller);
+    arriving[controller.id].build = hash_of_build(plant, controller);
+    segments += controller.io.segments.size();
   }
-  for (DeviceThread& device : devices_) {
-    start({"device", {}, kDevicePriority}, [&](const std::stop_token& stop) { device.run(stop); });
-  }
-}
-
-void Field::start(const os::ThreadSetup& setup, std::function<void(const std::stop_token&)> body) {
-  std::promise<os::Shortfalls> refused;
-  std::future<os::Shortfalls> outcome = refused.get_future();
-  threads_.emplace_back([setup, body = std::move(body),
-                         refused = std::move(refused)](const std::stop_token& stop) mutable {
-    refused.set_value(os::set_up_thread(setup));
-    body(stop);
-  });
-  os::merge(shortfalls_, outcome.get());
+  if (arriving.empty()) return;
+  allow_sockets(sockets_ + segments);
+  Bank& bank = banks_.emplace_back(std::move(part), plant.field_index(name_), options);
+  sockets_ += segments;
+  for (auto& [id, served] : arriving) served.bank = &bank;
+  served_.merge(arriving);
+  os::merge(shortfalls_, bank.shortfalls());
 }
 
 bool Field::operate(std::uint32_t controller_id, std::uint64_t couplers, Switch position) {
-  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
-    const plant::Controller& controller = *rigs_.spec(rig).controller;
-    if (controller.id != controller_id) continue;
-    for (std::size_t post = 0; post < controller.io.segments.size(); ++post) {
-      const SegmentMap& segment = controller.io.segments[post];
-      const std::uint64_t here =
-          couplers >> segment.first_coupler & (bit(segment.coupler_count) - 1);
-      if (here == 0) continue;
-      operator_draft_.operate(rig, post, static_cast<wire::CouplerMask>(here), position, os::now());
-    }
-    return true;
-  }
-  return false;
+  const auto found = served_.find(controller_id);
+  return found != served_.end() && found->second.bank->operate(controller_id, couplers, position);
 }
 
 Counters Field::counters() const {
   Counters total;
-  for (const Worker& worker : workers_) total.add(worker.counters());
+  for (const Bank& bank : banks_) total.add(bank.counters());
   return total;
 }
 

@@ -1,32 +1,24 @@
 // A process that plays the couplers of many controllers, and the machines behind them.
 #pragma once
 
-#include <thread>
+#include <list>
 
-#include "field/device_thread.hpp"
-#include "field/worker.hpp"
-#include "record/ring.hpp"
+#include "field/bank.hpp"
 
 namespace vplc::field {
 
-struct Options {
-  /// Where the couplers' events go. Empty: nowhere.
-  std::filesystem::path record_folder;
-  /// A thread runs on each. Empty: as many threads as the load needs, on any CPU.
-  os::CpuList cpus;
-  /// Threads spin instead of sleeping.
-  bool poll = false;
-};
-
+/// For one thread.
 class Field {
  public:
-  /// Opens a socket for each segment, and starts serving. `plant` must outlive it.
+  /// Opens a socket for each segment, and starts serving.
   Field(const plant::Plant& plant, std::uint32_t index, const Options& options);
-  /// Sends the real devices safe, all at once.
-  ~Field();
 
-  /// Bit `i` of `couplers` is the controller's coupler `i`. False if this field has no coupler of
-  /// that controller. For one thread at a time.
+  /// Takes up the couplers that another plant gives this field, and switches off those that it
+  /// does not. A controller whose build stays the same is not touched. New couplers get threads of
+  /// their own, which do not spin and are not recorded. If this throws, it may be called again.
+  void reshape(const plant::Plant& plant);
+
+  /// As Bank::operate.
   bool operate(std::uint32_t controller_id, std::uint64_t couplers, Switch position);
 
   [[nodiscard]] Counters counters() const;
@@ -34,20 +26,21 @@ class Field {
   [[nodiscard]] const os::Shortfalls& shortfalls() const { return shortfalls_; }
 
  private:
-  record::Sink* add_ring(const Options& options, double bytes_per_second);
-  void open_ports();
-  void start_threads(const Options& options);
-  void start(const os::ThreadSetup& setup, std::function<void(const std::stop_token&)> body);
+  struct Served {
+    /// A hash of the controller's build.
+    std::size_t build = 0;
+    Bank* bank = nullptr;
+  };
 
-  std::uint32_t index_;
-  Rigs rigs_;
-  std::deque<record::RingWriter> rings_;
-  Draft operator_draft_;
-  std::deque<Port> ports_;
-  std::deque<Worker> workers_;
-  std::deque<DeviceThread> devices_;
+  void take_up(const plant::Plant& plant, const Options& options);
+
+  std::string name_;
+  std::list<Bank> banks_;
+  /// By the controller's id.
+  std::map<std::uint32_t, Served> served_;
+  /// Every segment since the start, since a retired one keeps its descriptor.
+  std::size_t sockets_ = 0;
   os::Shortfalls shortfalls_;
-  std::vector<std::jthread> threads_;
 };
 
 }  // namespace vplc::field

@@ -6,8 +6,6 @@
 
 namespace vplc::field {
 
-inline constexpr std::uint64_t kAllCouplers = ~std::uint64_t{0};
-
 /// The field's end.
 class Panel {
  public:

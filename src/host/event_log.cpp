@@ -26,25 +26,31 @@ auto standing(const SeatStatus& seat) {
 
 EventLog::EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host,
                    std::FILE* out)
-    : plant_(plant), host_index_(host_index), host_(host), out_(out) {
-  for (const plant::Controller& controller : plant.controllers) {
-    if (host.loaded(controller.id) != nullptr) controllers_[controller.id] = &controller;
-  }
-  last_.seats.resize(controllers_.size());
-  write("started", fmt::format("pid={} seats={}", getpid(), controllers_.size()));
+    : host_name_(plant.hosts[host_index].name), host_(host), out_(out) {
+  write("started", fmt::format("pid={} seats={}", getpid(), host.snapshot().seats.size()));
   for (const std::string& right : host.shortfalls()) {
     write("not_granted", fmt::format("what={:?}", right));
   }
-  for (const std::string& loss : host.retained_losses()) {
-    write("retained_loss", fmt::format("what={:?}", loss));
+  follow(plant);
+}
+
+void EventLog::follow(const plant::Plant& plant) {
+  plant_ = &plant;
+  controllers_.clear();
+  for (const plant::Controller& controller : plant.controllers) {
+    if (host_.loaded(controller.id) != nullptr) controllers_[controller.id] = &controller;
+  }
+  const std::vector<std::string> losses = host_.retained_losses();
+  while (losses_logged_ < losses.size()) {
+    write("retained_loss", fmt::format("what={:?}", losses[losses_logged_++]));
   }
 }
 
 void EventLog::write(std::string_view event, std::string_view pairs) const {
   const auto time = duration_cast<std::chrono::milliseconds>(os::calendar_now()).count();
-  const std::string line = fmt::format(
-      "time={:%FT%T}.{:03}Z host={:?} event={}{}{}\n", fmt::gmtime(std::time_t{time / 1000}),
-      time % 1000, plant_.hosts[host_index_].name, event, pairs.empty() ? "" : " ", pairs);
+  const std::string line = fmt::format("time={:%FT%T}.{:03}Z host={:?} event={}{}{}\n",
+                                       fmt::gmtime(std::time_t{time / 1000}), time % 1000,
+                                       host_name_, event, pairs.empty() ? "" : " ", pairs);
   // A log that cannot be written is no reason to stop the plant.
   std::fputs(line.c_str(), out_);
   std::fflush(out_);
@@ -52,7 +58,12 @@ void EventLog::write(std::string_view event, std::string_view pairs) const {
 
 void EventLog::update() {
   Snapshot next = host_.snapshot();
-  for (std::size_t i = 0; i < next.seats.size(); ++i) update_seat(last_.seats[i], next.seats[i]);
+  std::erase_if(next.seats,
+                [&](const auto& seat) { return !controllers_.contains(seat.controller); });
+  for (const SeatStatus& seat : next.seats) {
+    const auto before = std::ranges::find(last_.seats, seat.controller, &SeatStatus::controller);
+    update_seat(before != last_.seats.end() ? *before : SeatStatus{}, seat);
+  }
   update_alarm("disk_full", last_.alarms.full, next.alarms.full, next.disk_error.message());
   update_alarm("disk_slow", last_.alarms.slow, next.alarms.slow, "a write took over a second");
   update_alarm("disk_damaged", last_.alarms.damaged, next.alarms.damaged,
@@ -73,14 +84,15 @@ void EventLog::update_seat(const SeatStatus& before, const SeatStatus& seat) con
     const bool owns = seat.role == Role::owner;
     if (owns) pairs += fmt::format(" state={}", kStates[static_cast<std::size_t>(seat.state)]);
     const wire::SeatIndex partner = owns ? seat.standby : seat.owner;
-    if (partner < controller.seats.size()) {
-      pairs += fmt::format(" partner={:?}", plant_.hosts[controller.seats[partner]].name);
+    if (const std::optional<std::uint32_t> host = controller.host_at(partner)) {
+      pairs += fmt::format(" partner={:?}", plant_->hosts[*host].name);
     }
     write("role", pairs);
   }
-  if (seat.fault && seat.fault != before.fault) {
+  const plant::Loaded* const loaded = seat.fault ? host_.loaded(seat.controller) : nullptr;
+  if (loaded != nullptr && seat.fault != before.fault) {
     write("fault", fmt::format("controller={:?} cycle={} cause={:?}", controller.name, seat.cycle,
-                               host_.loaded(seat.controller)->program->describe(seat.fault)));
+                               loaded->program->describe(seat.fault)));
   }
 }
 

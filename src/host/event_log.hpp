@@ -14,6 +14,8 @@ class EventLog {
   /// Logs the start, and whatever the host could not get or keep.
   EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host, std::FILE* out);
 
+  /// The host has been reshaped to this plant, which must last until the next such call.
+  void follow(const plant::Plant& plant);
   /// Logs what has changed since the last call.
   void update();
   /// `pairs` is already in the form key=value.
@@ -23,11 +25,12 @@ class EventLog {
   void update_seat(const controller::SeatStatus& before, const controller::SeatStatus& seat) const;
   void update_alarm(std::string_view alarm, bool before, bool raised, std::string_view cause) const;
 
-  const plant::Plant& plant_;
-  std::uint32_t host_index_;
+  const plant::Plant* plant_ = nullptr;
+  std::string host_name_;
   const Host& host_;
   std::FILE* out_;
   std::map<std::uint32_t, const plant::Controller*> controllers_;
+  std::size_t losses_logged_ = 0;
   Snapshot last_;
 };
 

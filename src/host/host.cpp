@@ -1,10 +1,11 @@
 #include "host/host.hpp"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <deque>
 #include <random>
+#include <set>
+#include <shared_mutex>
 
 #include "host/drain_mark.hpp"
 #include "host/lane_thread.hpp"
@@ -17,10 +18,40 @@
 namespace vplc::host {
 namespace {
 
-std::optional<wire::SeatIndex> seat_on(const plant::Controller& controller, std::uint32_t host) {
-  const auto found = std::ranges::find(controller.seats, host);
-  if (found == controller.seats.end()) return std::nullopt;
-  return static_cast<wire::SeatIndex>(found - controller.seats.begin());
+/// What a host is to be in one controller.
+struct Place {
+  /// Of the controller, in the plant.
+  std::uint32_t index = 0;
+  wire::SeatIndex seat = 0;
+  std::uint32_t lane = 0;
+  /// A seat can carry on only while this stays the same.
+  std::size_t terms = 0;
+  plant::Loaded loaded;
+};
+
+/// By the controller's id, and with no program yet.
+std::map<std::uint32_t, Place> places_on(const plant::Plant& plant, std::uint32_t host) {
+  std::map<std::uint32_t, Place> places;
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    const plant::Controller& controller = plant.controllers[index];
+    if (std::ranges::count(controller.seats, host) == 0) continue;
+    const auto seats = controller.numbered_seats();
+    const auto seat = static_cast<wire::SeatIndex>(std::ranges::find(seats, host) - seats.begin());
+    const std::uint32_t lane = plant::lane_of(plant.hosts[host], controller);
+    const std::string terms =
+        fmt::format("{} {} {} {}", seat, seats.size(), lane, plant::build_of(plant, controller));
+    places[controller.id] = {index, seat, lane, std::hash<std::string>{}(terms)};
+  }
+  return places;
+}
+
+void load_programs(const plant::Plant& plant, std::map<std::uint32_t, Place>& places) {
+  std::vector<std::uint32_t> indexes;
+  indexes.reserve(places.size());
+  for (const auto& [id, place] : places) indexes.push_back(place.index);
+  const std::vector<plant::Loaded> programs = plant::load_programs(plant, indexes);
+  auto program = programs.begin();
+  for (auto& [id, place] : places) place.loaded = *program++;
 }
 
 /// Hosts that share a disk and a load would otherwise all rewrite their logs together.
@@ -60,118 +91,179 @@ std::size_t ring_bytes(const LaneSetup& lane) {
 
 struct Host::Parts {
   struct Seated {
-    plant::Loaded loaded;
-    std::uint32_t lane;
+    Place place;
+    std::uint64_t first_edition = 0;
     /// Those offered since, by edition. Guarded by `offers_mutex`.
     std::map<std::uint64_t, plant::Loaded> offered;
   };
 
-  explicit Parts(const plant::Host& host)
-      : disk(host.data_folder), log(disk, random_slack_bytes()) {}
+  Parts(const plant::Plant& plant, std::uint32_t host_index, Options host_options)
+      : options(std::move(host_options)),
+        host_key(plant::read_host_key(plant)),
+        realtime(!options.cpus.empty() || !crowded(plant, host_index)),
+        disk(plant.hosts[host_index].data_folder),
+        log(disk, random_slack_bytes()) {}
   ~Parts() {
     // Lanes and the flusher call each other, so both stop before either is destroyed.
     for (auto& [number, lane] : lanes) lane.stop();
     flusher.reset();
   }
 
-  /// Gives every controller that has a seat here a slot, and sorts them into lanes.
-  std::map<std::uint32_t, LaneSetup> take_seats(const plant::Plant& plant, std::uint32_t host_index,
-                                                const Key& host_key);
+  /// Only while there is no flusher, since it reads the log.
+  std::pair<controller::Spec, store::Slot*> take_seat(const plant::Plant& plant,
+                                                      const Place& place);
+  /// `setup` has the lane's seats.
+  LaneThread& add_lane(const plant::Plant& plant, std::uint32_t host_index, std::uint32_t lane,
+                       LaneSetup setup);
+  void start_flusher();
   void start();
 
+  const Options options;
+  const Key host_key;
+  const bool realtime;
   store::FolderDisk disk;
   store::Log log;
-  std::deque<store::Slot> slots;
+  /// Whoever changes the seats, slots, lanes or flusher holds it alone. Lanes never take it.
+  std::shared_mutex mutex;
+  std::map<std::uint32_t, store::Slot> slots;
   std::optional<os::FaultBoard> fault_board;
   std::map<std::uint32_t, Seated> seated;
+  /// Kept, because a call may still be using their programs.
+  std::multimap<std::uint32_t, Seated> unseated;
   std::map<std::uint32_t, LaneThread> lanes;
   std::optional<store::Flusher> flusher;
   os::Shortfalls shortfalls;
   std::vector<std::string> retained_losses;
   std::mutex offers_mutex;
-  std::mutex presence_mutex;
   std::atomic<controller::Presence> presence = controller::Presence::serving;
 };
 
-std::map<std::uint32_t, LaneSetup> Host::Parts::take_seats(const plant::Plant& plant,
-                                                           std::uint32_t host_index,
-                                                           const Key& host_key) {
-  std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
-    if (seat_on(plant.controllers[index], host_index)) indexes.push_back(index);
+std::pair<controller::Spec, store::Slot*> Host::Parts::take_seat(const plant::Plant& plant,
+                                                                 const Place& place) {
+  const plant::Controller& controller = plant.controllers[place.index];
+  const auto& [program, image] = place.loaded;
+  seated[controller.id] = {place, controller::make_edition(program, image).id};
+  store::Slot& slot =
+      slots.try_emplace(controller.id, controller.id, program, image, log).first->second;
+  for (const std::string& loss : slot.losses()) {
+    retained_losses.push_back(fmt::format("{}: {}", controller.name, loss));
   }
-  const std::vector<plant::Loaded> programs = plant::load_programs(plant, indexes);
+  return {make_spec(plant, place.index, place.seat, place.loaded, host_key), &slot};
+}
+
+LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_index,
+                                  std::uint32_t lane, LaneSetup setup) {
   const plant::Host& host = plant.hosts[host_index];
-  std::map<std::uint32_t, LaneSetup> setups;
-  for (std::size_t i = 0; i < indexes.size(); ++i) {
-    const plant::Controller& controller = plant.controllers[indexes[i]];
-    const plant::Loaded& loaded = programs[i];
-    const std::uint32_t lane = plant::lane_of(host, controller);
-    seated.emplace(controller.id, Seated{loaded, lane});
-    store::Slot& slot =
-        slots.emplace_back(controller.id, loaded.program, loaded.initial_image, log);
-    for (const std::string& loss : slot.losses()) {
-      retained_losses.push_back(fmt::format("{}: {}", controller.name, loss));
-    }
-    LaneSetup& setup = setups[lane];
-    setup.config.address = plant::lane_address(host, controller);
-    setup.specs.push_back(
-        make_spec(plant, indexes[i], *seat_on(controller, host_index), loaded, host_key));
-    setup.slots.push_back(&slot);
+  std::random_device entropy;
+  setup.config.address = {host.address.ip, static_cast<std::uint16_t>(host.address.port + lane)};
+  setup.config.host_key = host_key;
+  setup.config.seed = std::uniform_int_distribution<std::uint64_t>{}(entropy);
+  setup.config.link_bits_per_second = host.link_bits_per_second;
+  setup.config.fastest = lane % plant::kPeriodClasses == 0;
+  setup.config.share_datagrams = plant.tuning.share_datagrams;
+  setup.thread = lane_thread_setup(lane, host.cores, options);
+  if (!realtime) setup.thread.realtime_priority = 0;
+  setup.socket.offload = plant.tuning.offload;
+  setup.socket.send_apart = true;
+  setup.poll = spins(lane, options);
+  if (fault_board) setup.fault_board = &*fault_board;
+  if (!options.record_folder.empty()) {
+    setup.record = std::make_unique<record::RingWriter>(
+        options.record_folder,
+        record::Source{record::Role::host, host_index, record::process_life()}, ring_bytes(setup));
   }
-  return setups;
+  LaneThread& thread = lanes.try_emplace(lane, std::move(setup)).first->second;
+  if (presence != controller::Presence::serving) thread.set_presence(presence);
+  return thread;
+}
+
+void Host::Parts::start_flusher() {
+  std::vector<store::Slot*> all_slots;
+  all_slots.reserve(slots.size());
+  for (auto& [id, slot] : slots) all_slots.push_back(&slot);
+  std::vector<LaneThread*> all_lanes;
+  all_lanes.reserve(lanes.size());
+  for (auto& [number, lane] : lanes) all_lanes.push_back(&lane);
+  flusher.emplace(log, std::move(all_slots), [all_lanes] {
+    for (LaneThread* lane : all_lanes) lane->notify();
+  });
 }
 
 void Host::Parts::start() {
   os::merge(shortfalls, os::lock_memory());
-  std::vector<store::Slot*> all_slots;
-  for (store::Slot& slot : slots) all_slots.push_back(&slot);
-  flusher.emplace(log, std::move(all_slots), [this] {
-    for (auto& [number, lane] : lanes) lane.notify();
-  });
+  start_flusher();
   std::vector<std::future<os::Shortfalls>> started;
   started.reserve(lanes.size());
   for (auto& [number, lane] : lanes) started.push_back(lane.start(*flusher));
   for (std::future<os::Shortfalls>& lane : started) os::merge(shortfalls, lane.get());
 }
 
-Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& options) {
-  const plant::Host& host = plant.hosts[host_index];
-  const Key host_key = plant::read_host_key(plant);
-  parts_ = std::make_unique<Parts>(host);
+Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& options)
+    : parts_(std::make_unique<Parts>(plant, host_index, options)) {
   if (!options.fault_board.empty()) parts_->fault_board.emplace(options.fault_board);
-  const bool realtime = !options.cpus.empty() || !crowded(plant, host_index);
-  if (!realtime) {
+  if (!parts_->realtime) {
     parts_->shortfalls = {"real-time priority: many hosts share this machine, so give --cpus"};
   }
-  std::random_device entropy;
-  for (auto& [lane, setup] : parts_->take_seats(plant, host_index, host_key)) {
-    setup.config.host_key = host_key;
-    setup.config.seed = std::uniform_int_distribution<std::uint64_t>{}(entropy);
-    setup.config.link_bits_per_second = host.link_bits_per_second;
-    setup.config.fastest = lane % plant::kPeriodClasses == 0;
-    setup.config.share_datagrams = plant.tuning.share_datagrams;
-    setup.thread = lane_thread_setup(lane, host.cores, options);
-    if (!realtime) setup.thread.realtime_priority = 0;
-    setup.socket.offload = plant.tuning.offload;
-    setup.socket.send_apart = true;
-    setup.poll = spins(lane, options);
-    if (parts_->fault_board) setup.fault_board = &*parts_->fault_board;
-    if (!options.record_folder.empty()) {
-      setup.record = std::make_unique<record::RingWriter>(
-          options.record_folder,
-          record::Source{record::Role::host, host_index, record::process_life()},
-          ring_bytes(setup));
-    }
-    parts_->lanes.try_emplace(lane, std::move(setup));
+  if (exists(drain_mark(plant.hosts[host_index]))) set_presence(controller::Presence::draining);
+  std::map<std::uint32_t, Place> places = places_on(plant, host_index);
+  load_programs(plant, places);
+  std::map<std::uint32_t, LaneSetup> setups;
+  for (const auto& [id, place] : places) {
+    auto [spec, slot] = parts_->take_seat(plant, place);
+    setups[place.lane].specs.push_back(std::move(spec));
+    setups[place.lane].slots.push_back(slot);
   }
-  if (exists(drain_mark(host))) set_presence(controller::Presence::draining);
+  for (auto& [lane, setup] : setups) parts_->add_lane(plant, host_index, lane, std::move(setup));
   parts_->start();
 }
 
 Host::~Host() = default;
 
+void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
+  Parts& parts = *parts_;
+  std::map<std::uint32_t, Place> arriving = places_on(plant, host_index);
+  std::map<std::uint32_t, Reseating> changes;
+  for (const auto& [id, seated] : parts.seated) {
+    const auto found = arriving.find(id);
+    Reseating& change = changes[seated.place.lane];
+    if (found == arriving.end() || found->second.terms != seated.place.terms) {
+      change.removed.push_back(id);
+      continue;
+    }
+    change.moved.emplace_back(id, seat_places(plant, plant.controllers[found->second.index]));
+    arriving.erase(found);
+  }
+  load_programs(plant, arriving);
+
+  const std::scoped_lock lock(parts.mutex);
+  for (const auto& [id, place] : arriving) {
+    if (parts.lanes.contains(place.lane)) continue;
+    parts.add_lane(plant, host_index, place.lane, {}).start(*parts.flusher).get();
+  }
+  // The flusher's slots are fixed, so it is replaced. Its last flush has what the dropped seats
+  // saved.
+  for (auto& [number, lane] : parts.lanes) lane.reseat(changes[number]);
+  parts.flusher.reset();
+  for (auto& [number, change] : changes) {
+    for (const std::uint32_t id : change.removed) {
+      parts.unseated.insert(parts.seated.extract(id));
+      parts.slots.erase(id);
+    }
+    change = {};
+  }
+  for (const auto& [id, place] : arriving) {
+    changes[place.lane].added.push_back(parts.take_seat(plant, place));
+  }
+  parts.start_flusher();
+  for (auto& [number, lane] : parts.lanes) {
+    changes[number].flusher = &*parts.flusher;
+    lane.reseat(std::move(changes[number]));
+  }
+  parts.flusher->hurry();
+}
+
 Snapshot Host::snapshot() const {
+  const std::shared_lock lock(parts_->mutex);
   Snapshot snapshot{.alarms = parts_->flusher->alarms(), .disk_error = parts_->flusher->error()};
   for (const auto& [number, lane] : parts_->lanes) {
     lane.append_seats(snapshot.seats);
@@ -181,16 +273,28 @@ Snapshot Host::snapshot() const {
 }
 
 const plant::Loaded* Host::loaded(std::uint32_t controller) const {
+  const std::shared_lock seats_lock(parts_->mutex);
   const auto found = parts_->seated.find(controller);
   if (found == parts_->seated.end()) return nullptr;
   const Parts::Seated& seated = found->second;
   const std::scoped_lock lock(parts_->offers_mutex);
-  if (seated.offered.empty()) return &seated.loaded;
+  if (seated.offered.empty()) return &seated.place.loaded;
   std::vector<controller::SeatStatus> seats;
-  parts_->lanes.at(seated.lane).append_seats(seats);
+  parts_->lanes.at(seated.place.lane).append_seats(seats);
   const auto seat = std::ranges::find(seats, controller, &controller::SeatStatus::controller);
   const auto offered = seated.offered.find(seat->edition);
-  return offered != seated.offered.end() ? &offered->second : &seated.loaded;
+  return offered != seated.offered.end() ? &offered->second : &seated.place.loaded;
+}
+
+std::vector<std::uint64_t> Host::editions() const {
+  const std::shared_lock seats_lock(parts_->mutex);
+  const std::scoped_lock lock(parts_->offers_mutex);
+  std::set<std::uint64_t> ids;
+  for (const auto& [id, seated] : parts_->seated) {
+    ids.insert(seated.first_edition);
+    for (const auto& [edition, loaded] : seated.offered) ids.insert(edition);
+  }
+  return {ids.begin(), ids.end()};
 }
 
 void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_newest) {
@@ -207,7 +311,8 @@ void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_
   throw std::runtime_error("a lane was too busy to take a program");
 }
 
-const std::vector<std::string>& Host::retained_losses() const {
+std::vector<std::string> Host::retained_losses() const {
+  const std::shared_lock lock(parts_->mutex);
   return parts_->retained_losses;
 }
 
@@ -216,13 +321,14 @@ const os::Shortfalls& Host::shortfalls() const {
 }
 
 void Host::submit(std::uint32_t controller, const std::shared_ptr<Call>& call) {
+  const std::shared_lock lock(parts_->mutex);
   const auto found = parts_->seated.find(controller);
   if (found == parts_->seated.end()) return call->finish(controller::Outcome::not_owner);
-  parts_->lanes.at(found->second.lane).submit(controller, call);
+  parts_->lanes.at(found->second.place.lane).submit(controller, call);
 }
 
 void Host::set_presence(controller::Presence presence) {
-  const std::scoped_lock lock(parts_->presence_mutex);
+  const std::scoped_lock lock(parts_->mutex);
   if (parts_->presence == controller::Presence::shutting_down) return;
   parts_->presence = presence;
   for (auto& [number, lane] : parts_->lanes) lane.set_presence(presence);
@@ -233,6 +339,7 @@ controller::Presence Host::presence() const {
 }
 
 bool Host::vacated() const {
+  const std::shared_lock lock(parts_->mutex);
   return std::ranges::all_of(parts_->lanes, [&](const auto& numbered) {
     const LaneReport report = numbered.second.report();
     return report.presence == presence() && report.vacated;

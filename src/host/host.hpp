@@ -43,13 +43,20 @@ class Host {
   /// Stops the lanes where they are, and flushes the store.
   ~Host();
 
+  /// Takes the seats that it has in another plant, with the same `build_of` this host. A seat whose
+  /// number and build stay is not disturbed. Any other is dropped, or begins from what the disk
+  /// has. If this throws, no seat has changed. Not at the same time as `offer` or itself.
+  void reshape(const plant::Plant& plant, std::uint32_t host_index);
+
   [[nodiscard]] Snapshot snapshot() const;
   /// The program of the copy here, or else the newest. Null if the controller has no seat here.
   [[nodiscard]] const plant::Loaded* loaded(std::uint32_t controller) const;
+  /// The ids of the programs that its seats have.
+  [[nodiscard]] std::vector<std::uint64_t> editions() const;
   /// Lets a seat hold states of another program too. Throws if its lane does not answer.
   void offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_newest);
   /// A sentence for each stored value that a changed program cannot take as it is.
-  [[nodiscard]] const std::vector<std::string>& retained_losses() const;
+  [[nodiscard]] std::vector<std::string> retained_losses() const;
   /// The real-time rights that were not granted.
   [[nodiscard]] const os::Shortfalls& shortfalls() const;
 

@@ -107,6 +107,8 @@ Instant LaneThread::drain() {
 }
 
 void LaneThread::read_mail() {
+  // Read first, so that no call which was queued before it finds its seat gone.
+  Reseating* const change = reseating_;
   if (const controller::Presence wanted = wanted_presence_; wanted != presence_) {
     presence_ = wanted;
     lane_->set_presence(wanted);
@@ -122,6 +124,7 @@ void LaneThread::read_mail() {
     }
     if (const auto saved = slot->take_saved()) lane_->on_saved(slot->controller(), *saved);
   }
+  if (change != nullptr) apply(*change);
 }
 
 void LaneThread::publish() {
@@ -138,13 +141,13 @@ store::Slot& LaneThread::slot_of(std::uint32_t controller) {
 bool LaneThread::save(std::uint32_t controller, const controller::Checkpoint& checkpoint,
                       ByteView state) {
   if (!slot_of(controller).save(checkpoint, state, os::calendar_now())) return false;
-  if (checkpoint.urgent || checkpoint.final) flusher_->hurry();
+  if ((checkpoint.urgent || checkpoint.final) && flusher_ != nullptr) flusher_->hurry();
   return true;
 }
 
 void LaneThread::save_start(std::uint32_t controller, wire::Epoch epoch) {
   slot_of(controller).save_start(epoch);
-  flusher_->hurry();
+  if (flusher_ != nullptr) flusher_->hurry();
 }
 
 std::optional<controller::Restored> LaneThread::restore(std::uint32_t controller) {

@@ -36,6 +36,15 @@ struct LaneReport {
   bool vacated = false;
 };
 
+/// A change to a running lane's seats, made in this order.
+struct Reseating {
+  std::vector<std::uint32_t> removed;
+  std::vector<std::pair<std::uint32_t, std::vector<controller::SeatPlace>>> moved;
+  std::vector<std::pair<controller::Spec, store::Slot*>> added;
+  /// The one to use from then on. Null: none.
+  const store::Flusher* flusher = nullptr;
+};
+
 class LaneThread final : private controller::Platform {
  public:
   /// Opens the socket.
@@ -45,6 +54,9 @@ class LaneThread final : private controller::Platform {
   /// The result is ready once the lane is serving. `flusher` must last until `stop`.
   std::future<os::Shortfalls> start(const store::Flusher& flusher);
   void stop();
+  /// Waits until the lane has made the change, between two scans. No other thread may be in
+  /// `submit` or `append_seats` meanwhile.
+  void reseat(Reseating change);
 
   // The rest is safe from any thread.
   void submit(std::uint32_t controller, const std::shared_ptr<Call>& call);
@@ -76,6 +88,7 @@ class LaneThread final : private controller::Platform {
   Instant drain();
   void read_mail();
   void publish();
+  void apply(Reseating& change);
 
   LaneSetup setup_;
   os::UdpSocket socket_;
@@ -92,6 +105,7 @@ class LaneThread final : private controller::Platform {
   std::atomic<std::size_t> dequeued_ = 0;
 
   std::atomic<bool> has_mail_ = false;
+  std::atomic<Reseating*> reseating_ = nullptr;
   std::atomic<bool> stopping_ = false;
   std::atomic<controller::Presence> wanted_presence_ = controller::Presence::serving;
   controller::Presence presence_ = controller::Presence::serving;

@@ -9,7 +9,7 @@ namespace vplc::host {
 controller::Spec make_spec(const plant::Plant& plant, std::uint32_t controller,
                            wire::SeatIndex seat, const plant::Loaded& loaded, const Key& host_key) {
   const plant::Controller& described = plant.controllers[controller];
-  controller::Spec spec{
+  return {
       .id = described.id,
       .period = described.period,
       .phase = described.phase,
@@ -17,22 +17,30 @@ controller::Spec make_spec(const plant::Plant& plant, std::uint32_t controller,
       .initial_image = loaded.initial_image,
       .io = described.io,
       .coupler_key = plant::derive_coupler_key(host_key, described.id),
+      .seats = seat_places(plant, described),
       .seat = seat,
       .stop_on_standby_loss = described.stop_on_standby_loss,
       .standby_releases = plant.tuning.release == plant::Release::by_standby,
       .ship_whole_image = plant.tuning.changes == plant::ChangeDetection::whole_image,
       .suspicion = plant.tuning.suspicion,
   };
-  for (const std::uint32_t index : described.seats) {
-    const plant::Host& host = plant.hosts[index];
+}
+
+std::vector<controller::SeatPlace> seat_places(const plant::Plant& plant,
+                                               const plant::Controller& controller) {
+  std::vector<controller::SeatPlace> places;
+  for (const std::optional<std::uint32_t> index : controller.numbered_seats()) {
+    controller::SeatPlace& place = places.emplace_back();
+    if (!index) continue;
+    const plant::Host& host = plant.hosts[*index];
     // A rack is numbered by the first seat that is in it.
-    const auto first = std::ranges::find(described.seats, host.rack, [&](std::uint32_t other) {
+    const auto first = std::ranges::find(controller.seats, host.rack, [&](std::uint32_t other) {
       return std::string_view(plant.hosts[other].rack);
     });
-    spec.seats.push_back({plant::lane_address(host, described),
-                          static_cast<std::uint32_t>(first - described.seats.begin())});
+    place = {plant::lane_address(host, controller),
+             static_cast<std::uint32_t>(first - controller.seats.begin())};
   }
-  return spec;
+  return places;
 }
 
 }  // namespace vplc::host

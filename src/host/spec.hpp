@@ -9,4 +9,7 @@ namespace vplc::host {
 controller::Spec make_spec(const plant::Plant& plant, std::uint32_t controller,
                            wire::SeatIndex seat, const plant::Loaded& loaded, const Key& host_key);
 
+std::vector<controller::SeatPlace> seat_places(const plant::Plant& plant,
+                                               const plant::Controller& controller);
+
 }  // namespace vplc::host

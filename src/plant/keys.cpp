@@ -100,11 +100,15 @@ void create_if_missing(const fs::path& file, const std::function<std::string()>&
 
 }  // namespace
 
+bool has_host_key(const Plant& plant) {
+  return fs::exists(host_key_file(plant));
+}
+
 void create_keys(const Plant& plant) {
   start_sodium();
   const auto has_keys = [&](const Field& each) { return fs::exists(field_key_file(plant, each)); };
   // This is a field's machine. A new host key would match nothing in the plant.
-  if (!fs::exists(host_key_file(plant)) && std::ranges::any_of(plant.fields, has_keys)) return;
+  if (!has_host_key(plant) && std::ranges::any_of(plant.fields, has_keys)) return;
   if (fs::create_directories(plant.keys_folder)) {
     fs::permissions(plant.keys_folder, fs::perms::owner_all);
   }

@@ -12,6 +12,8 @@ namespace vplc::plant {
 /// up to date. Does nothing on a machine that has a field's keys and no host key.
 void create_keys(const Plant& plant);
 
+bool has_host_key(const Plant& plant);
+
 /// Each reader throws InputError if the file is missing, malformed or open to other users.
 Key read_host_key(const Plant& plant);
 Key derive_coupler_key(const Key& host_key, std::uint32_t controller_id);

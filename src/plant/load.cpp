@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <malloc.h>
 
 #include <algorithm>
 
@@ -17,8 +16,9 @@ constexpr std::size_t kMaxDescriptionBytes = 32U << 20;
 /// A shorter description is read in about 10 ms.
 constexpr std::size_t kLeastBytesToCache = 128U << 10;
 
-Plant find_or_read(const std::filesystem::path& file, const Resolver& resolve,
-                   const Wanted& wanted) {
+}  // namespace
+
+std::string read_text(const std::filesystem::path& file) {
   if (is_directory(file)) {
     throw InputError(fmt::format("{} is a folder: name the description, such as {}", file.string(),
                                  (file / "plant.toml").string()));
@@ -26,7 +26,11 @@ Plant find_or_read(const std::filesystem::path& file, const Resolver& resolve,
   if (file.extension() == ".st") {
     throw InputError(file.string() + " is a program: name the description, such as plant.toml");
   }
-  const std::string text = read_file(file, kMaxDescriptionBytes);
+  return read_file(file, kMaxDescriptionBytes);
+}
+
+Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,
+                const Resolver& resolve) {
   std::filesystem::path folder;
   std::optional<PlantCache> cache;
   if (text.size() >= kLeastBytesToCache) {
@@ -49,22 +53,23 @@ Plant find_or_read(const std::filesystem::path& file, const Resolver& resolve,
   return plant;
 }
 
-}  // namespace
+bool every_controller(const Plant& /*plant*/, const Controller& /*controller*/) {
+  return true;
+}
+
+Wanted seated_on(std::string_view host_name) {
+  return [name = std::string(host_name)](const Plant& plant, const Controller& controller) {
+    return std::ranges::any_of(controller.seats,
+                               [&](std::uint32_t host) { return plant.hosts[host].name == name; });
+  };
+}
 
 Plant load(const std::filesystem::path& file, const Resolver& resolve) {
-  return find_or_read(file, resolve, [](const Plant&, const Controller&) { return true; });
+  return load_text(file, read_text(file), every_controller, resolve);
 }
 
 Plant load_outline(const std::filesystem::path& file, std::string_view host_name) {
-  Plant outline =
-      find_or_read(file, resolve_by_system, [&](const Plant& plant, const Controller& controller) {
-        return std::ranges::any_of(controller.seats, [&](std::uint32_t host) {
-          return plant.hosts[host].name == host_name;
-        });
-      });
-  // What was freed is more than what is left, and a host goes on to lock its memory.
-  malloc_trim(0);
-  return outline;
+  return load_text(file, read_text(file), seated_on(host_name));
 }
 
 }  // namespace vplc::plant

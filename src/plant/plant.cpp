@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/bits.hpp"
 #include "base/error.hpp"
 #include "base/suggest.hpp"
 
@@ -24,6 +25,19 @@ std::uint32_t index_of(const std::vector<Named>& all, std::string_view name,
 }
 
 }  // namespace
+
+std::vector<std::optional<std::uint32_t>> Controller::numbered_seats() const {
+  std::vector<std::optional<std::uint32_t>> numbered(seats.begin(), seats.end());
+  for (const std::size_t seat : Bits(empty_seats)) {
+    numbered.emplace(numbered.begin() + static_cast<std::ptrdiff_t>(seat));
+  }
+  return numbered;
+}
+
+std::optional<std::uint32_t> Controller::host_at(std::size_t seat) const {
+  const std::vector<std::optional<std::uint32_t>> numbered = numbered_seats();
+  return seat < numbered.size() ? numbered[seat] : std::nullopt;
+}
 
 std::uint32_t Plant::host_index(std::string_view host_name) const {
   return index_of(hosts, host_name, "host");

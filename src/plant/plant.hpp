@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -79,6 +80,16 @@ struct Controller {
   std::vector<std::uint32_t> seats;
   /// Where the description declares it.
   std::uint32_t source_line = 0;
+  /// The description chose its hosts.
+  bool pinned = false;
+  /// A bit for each seat whose host has left the plant. `seats` leaves these out, but the protocol
+  /// still counts them, so that no other seat's number changes.
+  std::uint8_t empty_seats = 0;
+
+  /// For each seat's number, its host.
+  [[nodiscard]] std::vector<std::optional<std::uint32_t>> numbered_seats() const;
+  /// Nothing if the seat is empty, or there is no such seat.
+  [[nodiscard]] std::optional<std::uint32_t> host_at(std::size_t seat) const;
 };
 
 enum class Release : std::uint8_t { by_primary, by_standby };
@@ -126,6 +137,24 @@ Plant load(const std::filesystem::path& file, const Resolver& resolve = resolve_
 /// As `load`, but a controller with no seat on the named host has no program or initial
 /// values, and in place of its couplers just one, with their total sizes.
 Plant load_outline(const std::filesystem::path& file, std::string_view host_name = {});
+
+/// Throws InputError.
+std::string read_text(const std::filesystem::path& file);
+
+/// Given the hosts and a controller's outline, whether the rest of it is wanted.
+using Wanted = std::function<bool(const Plant&, const Controller&)>;
+bool every_controller(const Plant& plant, const Controller& controller);
+Wanted seated_on(std::string_view host_name);
+
+/// As `load_outline`, if `file` held this text.
+Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,
+                const Resolver& resolve = resolve_by_system);
+
+/// What a controller cannot change while it runs, as a text for each aspect, by that aspect's name.
+using Build = std::map<std::string, std::string>;
+Build build_of(const Plant& plant, const Controller& controller);
+/// The same for a host.
+Build build_of(const Plant& plant, const Host& host);
 
 /// The id of the controller with this name.
 std::uint32_t controller_id(std::string_view name);

@@ -88,7 +88,9 @@ Controller outline_of(const Controller& controller) {
           .field = controller.field,
           .model = controller.model,
           .seats = controller.seats,
-          .source_line = controller.source_line};
+          .source_line = controller.source_line,
+          .pinned = controller.pinned,
+          .empty_seats = controller.empty_seats};
 }
 
 PlantCache::PlantCache(const fs::path& folder, const fs::path& file, std::string_view text)

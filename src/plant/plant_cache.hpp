@@ -7,8 +7,6 @@ namespace vplc::plant {
 
 /// A machine's name, and the address that it had.
 using LookUp = std::pair<std::string, std::uint32_t>;
-/// Given the hosts and a controller's outline, whether the rest of it is wanted.
-using Wanted = std::function<bool(const Plant&, const Controller&)>;
 
 /// What `load_outline` keeps of a controller that runs elsewhere.
 Controller outline_of(const Controller& controller);

@@ -225,6 +225,7 @@ class Reader {
       controller.seats.push_back(index);
     }
     if (const auto hosts = table.find("hosts")) {
+      controller.pinned = true;
       if (controller.standbys == 0 && controller.seats.size() != 1) {
         hosts->expected("one host, since standbys is 0");
       }

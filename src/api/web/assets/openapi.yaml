@@ -211,6 +211,12 @@ paths:
       operationId: programs
       summary: Tells `vplc deploy` what a host runs, as the one entry of `values`
       responses: *reply
+  /v1/hosts/{host}/description:
+    parameters: *on_host
+    get:
+      operationId: description
+      summary: The description that a host was started from, or "" once a revision has replaced it
+      responses: *reply
   /v1/hosts/{host}/revision:
     parameters: *on_host
     put:
@@ -328,6 +334,7 @@ components:
             received: {type: array, items: *count, description: "Accepted, malformed, forged, replayed"}
             milestones: {type: array, items: *count, description: For drills. Prefer /metrics}
         seats: {type: array, items: {$ref: "#/components/schemas/Copy"}}
+        editions: {type: array, items: {type: integer}, description: The ids of the programs that it has}
     Copy:
       type: object
       required: [controller, role, epoch, cycle, owner, state, standby]
@@ -341,6 +348,7 @@ components:
         state: {enum: [starting, protected, degraded, faulted, stopped]}
         fault: {type: string}
         silent_couplers: *texts
+        edition: {type: integer, description: "From the owner: the id of the program that runs"}
         forces: *count
         scan_ns: *total
         late_gaps: *total

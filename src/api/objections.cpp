@@ -1,0 +1,107 @@
+#include "api/objections.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "plant/capacity.hpp"
+
+namespace vplc::api {
+namespace {
+
+class Objections {
+ public:
+  Objections(const deploy::Reshaping& change, const plant::Plant& plant, const PlantStatus& status)
+      : change_(change), plant_(plant), status_(status) {}
+
+  void require_halted(const std::string& name) {
+    const std::uint32_t index = plant_.controller_index(name);
+    const ControllerStatus& seen = status_.controllers[index];
+    if (seen.state == State::stopped || seen.state == State::faulted) return;
+    if (seen.primary || seen.state == State::degraded) {
+      lines.insert(name + " is running. Stop it first, with `vplc stop`");
+    } else {
+      require_hosts_of(name);  // It may be running on one that does not answer.
+    }
+  }
+
+  /// So that none of them is left with the old view of the controller.
+  void require_hosts_of(const std::string& name) {
+    for (const std::uint32_t host : plant_.controllers[plant_.controller_index(name)].seats) {
+      if (status_.hosts[host] || is_removed(host)) continue;
+      lines.insert(plant_.hosts[host].name +
+                   " does not answer, and has a seat in a controller that changes. Start it, or "
+                   "remove it too");
+    }
+  }
+
+  /// So that no start, which counts seats, is under way while a seat has two hosts.
+  void require_running_elsewhere(const std::string& name) {
+    const ControllerStatus& seen = status_.controllers[plant_.controller_index(name)];
+    if (!seen.primary) lines.insert(name + " has no primary. Resume it first");
+    for (const std::optional<std::uint32_t> host : {seen.primary, seen.standby}) {
+      if (host && is_removed(*host)) require_drained(*host);
+    }
+  }
+
+  void require_drained(std::uint32_t host) {
+    lines.insert(plant_.hosts[host].name + " is in service. Empty it first, with `vplc drain`");
+  }
+
+  void require_room(const plant::Plant& to) {
+    const auto load_of = [](const plant::HostForecast& host) {
+      return std::max(host.usual.cpu, host.usual.link);
+    };
+    std::map<std::string, double> before;
+    const std::vector<plant::HostForecast> old = plant::forecast(plant_);
+    for (std::size_t host = 0; host < old.size(); ++host) {
+      before[plant_.hosts[host].name] = load_of(old[host]);
+    }
+    const std::vector<plant::HostForecast> after = plant::forecast(to);
+    for (std::size_t host = 0; host < after.size(); ++host) {
+      const std::string& name = to.hosts[host].name;
+      if (load_of(after[host]) <= std::max(1.0, before[name])) continue;
+      lines.insert(fmt::format("{} would need {:.0f}% of its busiest core or of its link", name,
+                               100 * load_of(after[host])));
+    }
+  }
+
+  std::set<std::string> lines;
+
+ private:
+  [[nodiscard]] bool is_removed(std::uint32_t host) const {
+    return std::ranges::count(change_.removed_hosts, plant_.hosts[host].name) > 0;
+  }
+
+  const deploy::Reshaping& change_;
+  const plant::Plant& plant_;
+  const PlantStatus& status_;
+};
+
+}  // namespace
+
+std::vector<std::string> objections_to(const deploy::Reshaping& change, const plant::Plant& from,
+                                       const plant::Plant& to, const PlantStatus& status) {
+  Objections objections(change, from, status);
+  for (const std::string& what : change.need_stop) {
+    objections.lines.insert("only a stopped plant can change " + what);
+  }
+  for (const std::string& name : change.removed) objections.require_halted(name);
+  for (const std::string& name : change.rebuilt) {
+    objections.require_halted(name);
+    objections.require_hosts_of(name);
+  }
+  for (const std::string& name : change.reseated) {
+    objections.require_running_elsewhere(name);
+    objections.require_hosts_of(name);
+  }
+  for (const std::string& name : change.removed_hosts) {
+    const std::uint32_t host = from.host_index(name);
+    if (status.hosts[host] && !status.hosts[host]->vacated) objections.require_drained(host);
+  }
+  if (!change.text.empty()) objections.require_room(to);
+  return {objections.lines.begin(), objections.lines.end()};
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,43 @@
+#include "api/server.hpp"
+
+#include "deploy/installer.hpp"
+
+namespace vplc::api {
+
+/// All that is made for one plant. The requests that it is answering keep it alive.
+struct Server::Term {
+  Term(const plant::Plant& served, std::uint32_t host, std::unique_ptr<Backend> own, bool demo)
+      : plant(served), backend(std::move(own)), service(served, host, *backend, demo) {}
+
+  /// Null for the first.
+  std::shared_ptr<const plant::Plant> owner;
+  const plant::Plant& plant;
+  std::unique_ptr<Backend> backend;
+  Service service;
+};
+
+Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
+               bool demo)
+    : host_name_(plant.hosts[host].name),
+      demo_(demo),
+      term_(std::make_shared<Term>(plant, host, std::move(backend), demo)),
+      listener_(plant, plant.hosts[host], [this](const HttpRequest& request) {
+        return present_term()->service.answer(request);
+      }) {}
+
+std::shared_ptr<Server::Term> Server::present_term() {
+  const std::scoped_lock lock(mutex_);
+  deploy::Installer* const installer = term_->backend->installer();
+  const std::shared_ptr<const plant::Plant> plant = installer ? installer->plant() : nullptr;
+  if (!plant || plant.get() == &term_->plant) return term_;
+  try {
+    term_ = std::make_shared<Term>(*plant, plant->host_index(host_name_),
+                                   backend_of(*plant, installer->host(), installer), demo_);
+    term_->owner = plant;
+  } catch (const std::exception&) {
+    // Its tokens cannot be read just now. The old term serves until they can.
+  }
+  return term_;
+}
+
+}  // namespace vplc::api

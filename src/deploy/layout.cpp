@@ -1,0 +1,68 @@
+#include "deploy/layout.hpp"
+
+#include <algorithm>
+
+#include "base/bits.hpp"
+
+namespace vplc::deploy {
+
+Placement placement_of(const plant::Plant& plant, const plant::Controller& controller) {
+  Placement placement{.period_class = controller.period_class,
+                      .phase_ns = controller.phase.count()};
+  for (const std::optional<std::uint32_t> host : controller.numbered_seats()) {
+    placement.seats.push_back(host ? plant.hosts[*host].name : "");
+  }
+  if (controller.pinned) placement.pinned = placement.seats;
+  return placement;
+}
+
+void put(const Placement& placement, const plant::Plant& plant, plant::Controller& controller) {
+  controller.seats.clear();
+  controller.empty_seats = 0;
+  for (std::size_t seat = 0; seat < std::min(placement.seats.size(), kMaxSeats); ++seat) {
+    if (placement.seats[seat].empty()) {
+      controller.empty_seats |= bit(seat);
+    } else {
+      controller.seats.push_back(plant.host_index(placement.seats[seat]));
+    }
+  }
+  if (controller.seats.empty() || placement.period_class >= plant::kPeriodClasses) {
+    throw std::runtime_error("the revision's placement of " + controller.name + " is damaged");
+  }
+  controller.period_class = placement.period_class;
+  controller.phase = Duration(placement.phase_ns);
+}
+
+plant::Plant read_beside(const plant::Plant& local, std::string_view text,
+                         const plant::Wanted& wanted) {
+  plant::Plant plant = plant::load_text(local.file, text, wanted);
+  plant.name = local.name;
+  plant.keys_folder = local.keys_folder;
+  plant.cache_folder = local.cache_folder;
+  plant.revisions_folder = local.revisions_folder;
+  plant.etcd = local.etcd;
+  for (plant::Host& host : plant.hosts) {
+    const auto own = std::ranges::find(local.hosts, host.name, &plant::Host::name);
+    if (own != local.hosts.end()) host.data_folder = own->data_folder;
+  }
+  return plant;
+}
+
+plant::Plant plant_of(const Revision& revision, const plant::Plant& local,
+                      const plant::Wanted& wanted) {
+  if (revision.description.empty()) return local;
+  const auto place = [&](const plant::Plant& plant, plant::Controller& controller) {
+    const auto found = revision.placements.find(controller.name);
+    put(found != revision.placements.end() ? found->second : Placement{}, plant, controller);
+  };
+  plant::Plant plant = read_beside(local, revision.description,
+                                   [&](const plant::Plant& read, const plant::Controller& each) {
+                                     plant::Controller placed{.name = each.name};
+                                     place(read, placed);
+                                     return wanted(read, placed);
+                                   });
+  for (plant::Controller& controller : plant.controllers) place(plant, controller);
+  return plant;
+}
+
+}  // namespace vplc::deploy

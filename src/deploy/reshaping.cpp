@@ -1,0 +1,222 @@
+#include "deploy/reshaping.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "deploy/layout.hpp"
+#include "plant/placement.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+using Names = std::vector<std::string>;
+
+bool has(const Names& names, const std::string& name) {
+  return std::ranges::count(names, name) > 0;
+}
+
+template <typename Named>
+std::map<std::string, const Named*> by_name(const std::vector<Named>& all) {
+  std::map<std::string, const Named*> named;
+  for (const Named& each : all) named[each.name] = &each;
+  return named;
+}
+
+Names differences(const plant::Build& from, const plant::Build& to) {
+  Names aspects;
+  for (const auto& [aspect, text] : to) {
+    if (from.at(aspect) != text) aspects.push_back(aspect);
+  }
+  return aspects;
+}
+
+class Planner {
+ public:
+  Planner(const plant::Plant& from, const std::map<std::string, Placement>& placements,
+          plant::Plant& to)
+      : from_(from),
+        to_(to),
+        old_controllers_(by_name(from.controllers)),
+        hosts_(by_name(to.hosts)),
+        plan_{.placements = placements} {
+    for (const plant::Controller& controller : from.controllers) {
+      class_of_[controller.period] = controller.period_class;
+      for (const std::uint32_t host : controller.seats) ++seats_held_[from.hosts[host].name];
+    }
+  }
+
+  Reshaping run() && {
+    compare_hosts();
+    std::vector<plant::Controller*> unplaced;
+    for (plant::Controller& controller : to_.controllers) {
+      if (!carry_over(controller)) unplaced.push_back(&controller);
+    }
+    // Seats that are taken count as pinned, so new controllers go where there is room.
+    for (plant::Controller* controller : unplaced) {
+      if (!controller->pinned) controller->seats.clear();
+    }
+    plant::assign_seats(to_);
+    for (const plant::Controller* controller : unplaced) {
+      plan_.placements[controller->name] = placement_of(to_, *controller);
+    }
+    describe_controllers();
+    return std::move(plan_);
+  }
+
+ private:
+  void compare_hosts() {
+    const auto old_hosts = by_name(from_.hosts);
+    for (const auto& [name, host] : old_hosts) {
+      if (hosts_.contains(name)) continue;
+      plan_.removed_hosts.push_back(name);
+      plan_.text += fmt::format("- host {}\n", name);
+      plan_.strands_values = true;
+    }
+    for (const auto& [name, host] : hosts_) {
+      if (!old_hosts.contains(name)) {
+        plan_.added_hosts.push_back(name);
+        plan_.text += fmt::format("+ host {} at {}\n", name, format_address(host->address));
+        continue;
+      }
+      for (const std::string& aspect :
+           differences(plant::build_of(from_, *old_hosts.at(name)), plant::build_of(to_, *host))) {
+        need_stop(aspect == "tuning" ? "the tuning" : fmt::format("the {} of {}", aspect, name));
+      }
+    }
+  }
+
+  void need_stop(const std::string& what) {
+    if (has(plan_.need_stop, what)) return;
+    plan_.need_stop.push_back(what);
+    plan_.text += fmt::format("~ {}\n", what);
+  }
+
+  /// Gives the controller the placement that it had, if it had one and can keep it.
+  bool carry_over(plant::Controller& controller) {
+    if (class_of_.contains(controller.period))
+      controller.period_class = class_of_[controller.period];
+    const bool is_new = !old_controllers_.contains(controller.name);
+    if (is_new) plan_.added.push_back(controller.name);
+    const auto found = plan_.placements.find(controller.name);
+    if (found == plan_.placements.end()) return false;
+    if (is_new) plan_.returned.push_back(controller.name);
+
+    Placement& placement = found->second;
+    const Placement fresh = placement_of(to_, controller);
+    const std::optional<Names> seats = succeed(placement, fresh);
+    if (!seats) {
+      if (!is_new) {
+        need_stop(fmt::format("the seats of {}, which cannot stay as they are", controller.name));
+        plan_.strands_values = true;
+      }
+      return false;
+    }
+    if (!is_new) note_succession(controller.name, placement.seats, *seats);
+    const bool keeps_time =
+        !is_new && old_controllers_.at(controller.name)->period == controller.period;
+    const Placement& timing = keeps_time ? placement : fresh;
+    placement = {*seats, fresh.pinned, timing.period_class, timing.phase_ns};
+    put(placement, to_, controller);
+    return true;
+  }
+
+  /// Every host that stays keeps its seat, and the others' seats go to new hosts or stay empty.
+  /// Nothing if that does not give what the description asks for, or would not be safe.
+  std::optional<Names> succeed(const Placement& old, const Placement& fresh) {
+    Names seats = old.seats;
+    std::size_t vacated = 0;
+    for (std::string& host : seats) {
+      if (host.empty() || hosts_.contains(host)) continue;
+      host.clear();
+      ++vacated;
+    }
+    // Every majority that has recorded a start must keep a member.
+    if (2 * vacated > seats.size()) return std::nullopt;
+    for (std::string& host : seats) {
+      if (host.empty()) host = successor(seats, fresh.pinned);
+    }
+    Names taken = seats;
+    std::erase(taken, "");
+    const bool can_start = 2 * taken.size() > seats.size();
+    const bool same_standbys = (taken.size() > 1) == (fresh.seats.size() > 1);
+    const bool reordered =
+        fresh.pinned != old.pinned && seats == old.seats && taken != fresh.pinned;
+    const bool as_pinned =
+        fresh.pinned.empty() || (std::ranges::is_permutation(taken, fresh.pinned) && !reordered);
+    return can_start && same_standbys && as_pinned ? std::optional(seats) : std::nullopt;
+  }
+
+  /// Empty if every host that may have a seat has one.
+  std::string successor(const Names& seats, const Names& pinned) {
+    const auto drawbacks = [&](const std::string& name) {
+      const auto in_its_rack = std::ranges::count_if(seats, [&](const std::string& other) {
+        return !other.empty() && hosts_.at(other)->rack == hosts_.at(name)->rack;
+      });
+      return std::tuple(!has(plan_.added_hosts, name), in_its_rack, seats_held_[name]);
+    };
+    std::string best;
+    for (const auto& [name, host] : hosts_) {
+      if (has(seats, name) || !(pinned.empty() || has(pinned, name))) continue;
+      if (best.empty() || drawbacks(name) < drawbacks(best)) best = name;
+    }
+    ++seats_held_[best];
+    return best;
+  }
+
+  void note_succession(const std::string& controller, const Names& from, const Names& to) {
+    if (from != to) plan_.reseated.push_back(controller);
+    for (std::size_t seat = 0; seat < from.size(); ++seat) {
+      if (from[seat] != to[seat]) ++successions_[{from[seat], to[seat]}];
+    }
+  }
+
+  void describe_controllers() {
+    for (const auto& [hosts, count] : successions_) {
+      const auto& [old, next] = hosts;
+      plan_.text +=
+          fmt::format("  seats {} that {}: {}\n", old.empty() ? "with no host" : "of " + old,
+                      next.empty() ? "stay empty" : "go to " + next, count);
+    }
+    auto gone = old_controllers_;
+    for (const plant::Controller& controller : to_.controllers) {
+      const auto old = gone.extract(controller.name);
+      if (!old) {
+        Names hosts = plan_.placements.at(controller.name).seats;
+        std::erase(hosts, "");
+        plan_.text +=
+            fmt::format("+ controller {}, on {}\n", controller.name, fmt::join(hosts, ", "));
+        continue;
+      }
+      const Names aspects =
+          differences(plant::build_of(from_, *old.mapped()), plant::build_of(to_, controller));
+      if (aspects.empty()) continue;
+      plan_.rebuilt.push_back(controller.name);
+      plan_.text +=
+          fmt::format("~ controller {}: its {}\n", controller.name, fmt::join(aspects, ", "));
+    }
+    for (const auto& [name, controller] : gone) {
+      plan_.removed.push_back(name);
+      plan_.text += fmt::format("- controller {}\n", name);
+    }
+  }
+
+  const plant::Plant& from_;
+  plant::Plant& to_;
+  std::map<std::string, const plant::Controller*> old_controllers_;
+  std::map<std::string, const plant::Host*> hosts_;
+  std::map<Duration, std::uint32_t> class_of_;
+  std::map<std::string, std::size_t> seats_held_;
+  /// How many seats pass from one host to another.
+  std::map<std::pair<std::string, std::string>, std::size_t> successions_;
+  Reshaping plan_;
+};
+
+}  // namespace
+
+Reshaping reshape(const plant::Plant& from, const std::map<std::string, Placement>& placements,
+                  plant::Plant& to) {
+  return Planner(from, placements, to).run();
+}
+
+}  // namespace vplc::deploy

@@ -1,0 +1,35 @@
+// What a new description changes besides programs, and where its controllers then sit.
+// journal/reshaping.md argues why these changes of seats are safe.
+#pragma once
+
+#include "deploy/revision.hpp"
+
+namespace vplc::deploy {
+
+/// Hosts and controllers are named.
+struct Reshaping {
+  /// For people. Empty if nothing but programs changes.
+  std::string text;
+  std::vector<std::string> added_hosts;
+  std::vector<std::string> removed_hosts;
+  std::vector<std::string> added;
+  std::vector<std::string> removed;
+  /// Added again, so its hosts may still have its values.
+  std::vector<std::string> returned;
+  /// Its build changes, so its run has to end.
+  std::vector<std::string> rebuilt;
+  /// One of its seats gets another host, or none.
+  std::vector<std::string> reseated;
+  /// Each change that no running plant can take.
+  std::vector<std::string> need_stop;
+  /// Stored values may be left behind on a host that loses its seat, if the plant is not running.
+  bool strands_values = false;
+  std::map<std::string, Placement> placements;
+};
+
+/// `placements` are those of `from`'s revision. `to` comes placed as if it had no past, and is left
+/// with the result's placements.
+Reshaping reshape(const plant::Plant& from, const std::map<std::string, Placement>& placements,
+                  plant::Plant& to);
+
+}  // namespace vplc::deploy

@@ -1,0 +1,94 @@
+#include "deploy/watch.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <fstream>
+#include <utility>
+
+#include "deploy/archive.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kLookEvery = std::chrono::milliseconds(250);
+
+fs::path copy_of(const plant::Plant& local) {
+  return local.cache_folder / "revision.json";
+}
+
+/// A copy that cannot be written is no error. It makes no folder, which could be root's.
+void keep(const plant::Plant& local, const Revision& revision) {
+  if (local.etcd.empty()) return;
+  const fs::path draft = fmt::format("{}.{}", copy_of(local).native(), gettid());
+  std::ofstream file(draft);
+  file << encode(revision);
+  file.close();
+  std::error_code error;
+  if (file) fs::rename(draft, copy_of(local), error);
+  fs::remove(draft, error);
+}
+
+std::optional<Revision> kept(const plant::Plant& local) {
+  std::ifstream file(copy_of(local));
+  try {
+    return decode_revision(std::string(std::istreambuf_iterator<char>(file), {}));
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Revision newest_known(const plant::Plant& local) {
+  try {
+    const std::unique_ptr<Archive> archive = archive_of(local);
+    Revision revision = archive->get(archive->newest());
+    keep(local, revision);
+    return revision;
+  } catch (const std::runtime_error& error) {
+    if (std::optional<Revision> copy = kept(local)) return std::move(*copy);
+    fmt::print(stderr, "vplc: going by {}, which may not be what runs: {}\n",
+               local.file.filename().string(), error.what());
+    return {};
+  }
+}
+
+Watch::Watch(plant::Plant local) : local_(std::move(local)) {
+  std::error_code read_only;
+  if (!local_.etcd.empty()) fs::create_directories(local_.cache_folder, read_only);
+  first_ = newest_known(local_);
+  thread_ = repeat(kLookEvery, [this, number = first_.number]() mutable {
+    try {
+      const std::unique_ptr<Archive> archive = archive_of(local_);
+      const std::uint64_t newest = archive->newest();
+      if (newest <= number) return;
+      Revision revision = archive->get(newest);
+      keep(local_, revision);
+      number = newest;
+      const std::scoped_lock lock(mutex_);
+      news_ = std::move(revision);
+    } catch (const std::exception&) {
+      // The hosts raise the alarm, and the next look tries again.
+    }
+  });
+}
+
+std::optional<Revision> Watch::take() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(news_, std::nullopt);
+}
+
+std::jthread repeat(Duration interval, std::function<void()> action) {
+  return std::jthread([interval, action = std::move(action)](const std::stop_token& stop) {
+    std::mutex idle;
+    std::unique_lock lock(idle);
+    std::condition_variable_any never;
+    while (!never.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) action();
+  });
+}
+
+}  // namespace vplc::deploy

@@ -1,0 +1,42 @@
+// How commands, fields and `vplc up` learn the newest revision. With etcd they keep a copy of it in
+// the cache folder, and go by that while etcd is down.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "deploy/layout.hpp"
+
+namespace vplc::deploy {
+
+/// If it can get none, it says so on standard error, and gives revision 0.
+Revision newest_known(const plant::Plant& local);
+
+/// The plant as the hosts run it, where `local` is this machine's description.
+inline plant::Plant in_effect(const plant::Plant& local, const plant::Wanted& wanted) {
+  return plant_of(newest_known(local), local, wanted);
+}
+
+/// Looks for new revisions on a thread of its own.
+class Watch {
+ public:
+  explicit Watch(plant::Plant local);
+
+  [[nodiscard]] const plant::Plant& local() const { return local_; }
+  /// The newest when the watch began.
+  [[nodiscard]] const Revision& first() const { return first_; }
+  /// The newest, if there has been another since the last call. Never waits for the archive.
+  std::optional<Revision> take();
+
+ private:
+  plant::Plant local_;
+  Revision first_;
+  std::mutex mutex_;
+  std::optional<Revision> news_;
+  std::jthread thread_;
+};
+
+/// Calls `action` each time that `interval` has passed, until the result ends.
+std::jthread repeat(Duration interval, std::function<void()> action);
+
+}  // namespace vplc::deploy

@@ -1,0 +1,28 @@
+// The part of LaneThread that changes its seats while it runs.
+#include "host/lane_thread.hpp"
+
+namespace vplc::host {
+
+void LaneThread::reseat(Reseating change) {
+  reseating_ = &change;
+  notify();
+  while (reseating_ != nullptr) os::sleep_until(os::now() + std::chrono::milliseconds(1));
+}
+
+void LaneThread::apply(Reseating& change) {
+  for (const std::uint32_t controller : change.removed) {
+    lane_->remove(controller);
+    std::erase(setup_.slots, &slot_of(controller));
+  }
+  for (const auto& [controller, seats] : change.moved) lane_->move_seats(controller, seats);
+  for (auto& [spec, slot] : change.added) {
+    lane_->add(std::move(spec), slot->on_disk());
+    setup_.slots.push_back(slot);
+  }
+  if (seats_.size() != setup_.slots.size()) seats_ = decltype(seats_)(setup_.slots.size());
+  flusher_ = change.flusher;
+  publish();
+  reseating_ = nullptr;
+}
+
+}  // namespace vplc::host

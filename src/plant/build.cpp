@@ -1,0 +1,55 @@
+#include <fmt/ranges.h>
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+namespace {
+
+std::string describe(const ModbusDevice& device) {
+  std::string text =
+      fmt::format("{} {} {} {} {} {}", device.coupler, format_address(device.address), device.unit,
+                  device.poll.count(), device.watchdog_register ? *device.watchdog_register : -1,
+                  device.watchdog_value ? *device.watchdog_value : -1);
+  for (const auto* blocks : {&device.reads, &device.writes}) {
+    for (const ModbusBlock& block : *blocks) {
+      text += fmt::format(" {} {} {}", static_cast<int>(block.table), block.first, block.count);
+    }
+    text += ';';
+  }
+  for (const auto& [address, value] : device.setup) text += fmt::format("{} {};", address, value);
+  return text;
+}
+
+}  // namespace
+
+Build build_of(const Plant& plant, const Controller& controller) {
+  std::string couplers;
+  for (const CouplerMap& map : controller.io.couplers) {
+    couplers +=
+        fmt::format("{} {} {} {} {} {} {} {} {} {} {};", map.name, map.inputs.offset,
+                    map.inputs.size, map.outputs.offset, map.outputs.size, map.safe_outputs,
+                    map.substitute, map.watchdog.count(), map.status_offset.value_or(UINT32_MAX),
+                    map.latched_bits, map.stay_safe);
+  }
+  for (const SegmentMap& segment : controller.io.segments) {
+    couplers += fmt::format("{} {};", format_address(segment.address), segment.coupler_count);
+  }
+  for (const ModbusDevice& device : controller.io.devices) couplers += describe(device);
+  return {{"period", std::to_string(controller.period.count())},
+          {"couplers", couplers},
+          {"field", plant.fields[controller.field].name},
+          {"model", fmt::format("{} {}", controller.model.kind, controller.model.seed)},
+          {"standby rules",
+           fmt::format("{} {}", controller.standbys, controller.stop_on_standby_loss)}};
+}
+
+Build build_of(const Plant& plant, const Host& host) {
+  const Tuning& tuning = plant.tuning;
+  return {{"address", format_address(host.address)},
+          {"cores", std::to_string(host.cores)},
+          {"tuning", fmt::format("{} {} {} {} {}", static_cast<int>(tuning.release),
+                                 static_cast<int>(tuning.changes), tuning.suspicion,
+                                 tuning.share_datagrams, tuning.offload)}};
+}
+
+}  // namespace vplc::plant

@@ -1,0 +1,305 @@
+"""`vplc deploy` adds and removes controllers, couplers and hosts on a running plant."""
+
+import json
+import shutil
+import signal
+
+import test_deploy
+from plant_case import PlantCase, own_network
+
+PROGRAM = """PROGRAM Counter
+VAR Echo AT %IW0 : UINT; Ticks AT %QW0 : UINT; Run : DINT; END_VAR
+VAR RETAIN Scans : DINT; Setpoint : DINT; END_VAR
+    Scans := Scans + 1;
+    Run := Run + 1;
+    Ticks := Ticks + 1;
+END_PROGRAM
+"""
+
+
+class ReshapeCase(PlantCase):
+    """The controller `steady` is never concerned by a change."""
+
+    heading = 'name = "mill"\n'
+
+    def write_plant(self):
+        self.hosts = {"a": 1, "b": 2, "c": 3}
+        self.lines = {"steady": {"port": 1}}
+        (self.folder / "counter.st").write_text(PROGRAM)
+        self.describe()
+        self.run_vplc("check", self.plant)
+
+    def describe(self):
+        net = own_network(self.folder)
+        text = self.heading
+        for name, number in self.hosts.items():
+            text += f'[[host]]\nname = "{name}"\naddress = "{net}{number}:4100"\n'
+        for name, line in self.lines.items():
+            text += f'[[controller]]\nname = "{name}"\nprogram = "counter.st"\nmodel = "loopback"\n'
+            text += f'period = "{line.get("period", "50ms")}"\n'
+            text += f"hosts = {json.dumps(line['hosts'])}\n" if "hosts" in line else ""
+            text += f'[[controller.segment]]\naddress = "{net}100:{4200 + line["port"]}"\n'
+            text += f"couplers = {json.dumps(['2/2'] * line.get('couplers', 1))}\n"
+        self.plant.write_text(text)
+        self.controllers = list(self.lines)
+
+    def deploy(self, *options, status=0):
+        self.describe()
+        done = self.run_vplc("deploy", self.plant, *options, statuses=(status,))
+        return done.stdout + done.stderr
+
+    def start_apart(self):
+        self.field = self.start("field", self.plant, "field")
+        self.servers = {name: self.start("host", self.plant, name) for name in self.hosts}
+        self.wait_for_state("protected")
+
+    def kill(self, host):
+        self.servers[host].kill()
+        self.servers[host].wait()
+
+    def drain(self, host):
+        self.wait_for_state("protected")
+        self.run_vplc("drain", self.plant, host)
+
+    def wait_for_couplers(self, name):
+        """The couplers echo the outputs, so they have taken a frame since this call began."""
+        first = self.read(name, "Ticks")
+        self.wait_for(lambda: self.read(name, "Echo") > first, f"the couplers of {name}")
+
+    def wait_for_copy(self, name, host):
+        def holds():
+            found = self.status()["controllers"][name]
+            return found["state"] == "protected" and host in (found["primary"], found["standby"])
+
+        self.wait_for(holds, f"a copy of {name} on {host}")
+
+    def revive(self, name):
+        self.wait_for_state("lost", [name])
+        self.run_vplc("resume", self.plant, name)
+        self.run_vplc("start", self.plant, name)
+        self.wait_for_state("protected", [name])
+        self.wait_for_couplers(name)
+
+    def assert_steady_never_restarted(self):
+        self.wait_for_couplers("steady")
+        scans, run = self.run_vplc("read", self.plant, "steady", "Scans", "Run").stdout.split()
+        self.assertEqual(scans, run)
+
+    def assert_no_findings(self, description, record):
+        file = self.folder / "report.json"
+        self.run_vplc("verify", description, record, "--report", file, statuses=(0, 3, 4))
+        report = json.loads(file.read_text())
+        self.assertGreater(report["scans_checked"], 0)
+        for count in ("wrong_outputs", "order_violations", "lost_counts"):
+            self.assertEqual(report[count], 0, count)
+
+
+class UpTest(ReshapeCase):
+    def test_a_controller_is_added_removed_and_brought_back_with_its_values(self):
+        up = self.up("--record", self.folder / "record")
+        shutil.copy(self.plant, self.folder / "first.toml")
+        processes = set(self.processes())
+        self.lines["slow"] = {"port": 2, "period": "200ms"}  # It needs a new lane on every host.
+        self.assertIn("+ controller slow", self.deploy("--dry-run"))
+        self.assertFalse((self.folder / "revisions").exists())
+        self.deploy()
+        self.wait_for_state("protected")
+        self.wait_for_couplers("slow")
+        self.run_vplc("write", self.plant, "slow", "Setpoint", "7")
+
+        del self.lines["slow"]
+        self.assertIn("slow is running. Stop it first", self.deploy(status=1))
+        self.run_vplc("stop", self.plant, "slow")
+        self.wait_for_state("stopped", ["slow"])
+        self.assertIn("- controller slow", self.deploy())
+        self.assertEqual(list(self.status()["controllers"]), ["steady"])
+        self.assertIn("+ controller slow", self.deploy("--rollback"))
+        self.revive("slow")
+        self.assertEqual(self.read("slow", "Setpoint"), 7)
+        self.assertEqual(set(self.processes()), processes)
+        self.assert_steady_never_restarted()
+        self.assertEqual(self.interrupt(up), 0)
+        self.assert_no_findings(self.folder / "first.toml", self.folder / "record")
+
+        self.up()  # The file does not have `slow`.
+        self.wait_for_state("protected", ["slow"])
+        self.assertEqual(self.read("slow", "Setpoint"), 7)
+
+    def test_a_host_is_replaced_and_the_change_is_undone(self):
+        self.lines["steady"]["hosts"] = ["c", "a", "b"]
+        self.describe()
+        shutil.copy(self.plant, self.folder / "first.toml")
+        up = self.up("--record", self.folder / "record")
+        self.hosts = {"d": 4, "a": 1, "b": 2}
+        self.lines["steady"]["hosts"] = ["d", "a", "b"]
+        self.assertIn("c is in service", self.deploy(status=1))
+        self.drain("c")
+        self.assertIn("seats of c that go to d: 1", self.deploy())
+        self.wait_for_copy("steady", "d")
+        self.assertEqual(set(self.status()["hosts"]), {"a", "b", "d"})
+
+        self.drain("d")
+        self.deploy("--rollback")
+        self.wait_for(lambda: self.status()["hosts"]["c"]["up"], "c")
+        self.run_vplc("drain", self.plant, "c", "--undo")
+        self.wait_for_copy("steady", "c")
+        self.assert_steady_never_restarted()
+        self.assertEqual(self.interrupt(up), 0)
+        self.assert_no_findings(self.folder / "first.toml", self.folder / "record")
+
+    def test_only_a_stopped_plant_changes_an_address(self):
+        up = self.up()
+        self.deploy()
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "7")
+        self.hosts["c"] = 9
+        self.assertIn("only a stopped plant can change the address of c", self.deploy(status=1))
+        self.assertIn("some hosts answer", self.deploy("--stopped", status=1))
+        self.assertEqual(self.interrupt(up), 0)
+        self.assertIn("add --stopped", self.deploy(status=1))
+        self.deploy("--stopped")
+        self.up()
+        self.wait_for(lambda: self.status()["hosts"]["c"]["up"], "c")
+        self.assertEqual(self.read("steady", "Setpoint"), 7)
+
+
+class ApartTest(ReshapeCase):
+    def test_couplers_are_added_to_a_stopped_controller(self):
+        self.lines["other"] = {"port": 2}
+        self.describe()
+        self.run_vplc("check", self.plant)
+        self.start_apart()
+        self.run_vplc("write", self.plant, "other", "Setpoint", "7")
+        self.lines["other"]["couplers"] = 2
+        self.assertIn("other is running", self.deploy(status=1))
+        self.run_vplc("stop", self.plant, "other")
+        self.wait_for_state("stopped", ["other"])
+        self.assertIn("~ controller other: its couplers", self.deploy())
+        self.revive("other")
+        self.assertEqual(self.read("other", "Setpoint"), 7)
+        self.run_vplc("coupler", self.plant, "other", "c1", "off")
+        self.wait_for(lambda: "c1" in str(self.status()["controllers"]["other"]), "its silence")
+        self.assert_steady_never_restarted()
+
+    def test_a_seat_stays_empty_until_a_host_is_added(self):
+        self.lines["steady"]["hosts"] = ["a", "b", "c"]
+        self.describe()
+        self.start_apart()
+        self.drain("a")
+        del self.hosts["a"]
+        self.lines["steady"]["hosts"] = ["b", "c"]
+        self.assertIn("seats of a that stay empty", self.deploy())
+        self.assertEqual(self.servers["a"].wait(), 0)
+        self.wait_for_copy("steady", "b")
+        self.wait_for_copy("steady", "c")
+
+        self.hosts["d"] = 4
+        self.lines["steady"]["hosts"] = ["b", "c", "d"]
+        self.describe()
+        refused = self.run_vplc("host", self.plant, "d", statuses=(2,))
+        self.assertIn("`vplc deploy` first", refused.stderr)
+        self.deploy()
+        self.start("host", self.plant, "d")
+        self.wait_for_copy("steady", "d")
+        self.kill("b")
+        self.wait_for_copy("steady", "c")
+        self.assert_steady_never_restarted()
+
+    def test_a_host_that_dies_during_a_change_catches_up(self):
+        self.start_apart()
+        self.deploy()
+        self.lines["added"] = {"port": 2, "hosts": ["a", "b", "c"]}
+        self.describe()
+        deploy = self.start("deploy", self.plant)
+        self.wait_for((self.folder / "revisions" / "2.json").exists, "the revision")
+        self.kill("a")
+        deploy.wait()
+        self.deploy()
+        self.wait_for_state("protected")
+        self.start("host", self.plant, "a")
+        self.wait_for_copy("added", "a")
+        self.wait_for_couplers("added")
+        self.assert_steady_never_restarted()
+
+    def test_a_frozen_primary_is_replaced_and_leaves_when_it_thaws(self):
+        self.lines["steady"]["hosts"] = ["a", "b", "c"]
+        self.describe()
+        self.start_apart()
+        self.wait_for_copy("steady", "a")
+        self.servers["a"].send_signal(signal.SIGSTOP)
+        self.wait_for_copy("steady", "b")
+        self.wait_for_copy("steady", "c")
+        self.hosts = {"d": 4, "b": 2, "c": 3}
+        self.lines["steady"]["hosts"] = ["d", "b", "c"]
+        self.deploy()
+        self.start("host", self.plant, "d")
+        self.wait_for_copy("steady", "d")
+        self.servers["a"].send_signal(signal.SIGCONT)
+        self.assertEqual(self.servers["a"].wait(), 0)
+        self.assert_steady_never_restarted()
+
+    def test_a_host_that_starts_from_an_edited_program_has_an_alarm(self):
+        self.start_apart()
+        self.kill("c")
+        self.wait_for_state("protected")
+        (self.folder / "counter.st").write_text(PROGRAM.replace("Ticks + 1", "Ticks + 2"))
+        self.start("host", self.plant, "c")
+
+        def alarmed():
+            return "lacks the running program of steady" in str(self.status()["hosts"]["c"])
+
+        self.wait_for(alarmed, "the alarm")
+        self.deploy()
+        self.wait_for(lambda: not alarmed(), "its end")
+
+    def test_a_revision_of_the_first_format_is_built_on(self):
+        self.start_apart()
+        self.deploy()
+        self.field.kill()
+        self.field.wait()
+        for server in self.servers.values():
+            server.terminate()
+        for server in self.servers.values():
+            server.wait()
+        for file in self.folder.rglob("revisions/1.json"):
+            revision = json.loads(file.read_text())
+            del revision["description"], revision["placements"]
+            file.write_text(json.dumps({**revision, "format": 1}))
+        self.start_apart()
+        self.lines["added"] = {"port": 2}
+        self.assertIn("Revision 3 is in effect", self.deploy())
+        self.wait_for_state("protected")
+        self.wait_for_couplers("added")
+
+
+class EtcdTest(ReshapeCase):
+    start_etcd = test_deploy.EtcdTest.start_etcd
+    healthy = test_deploy.EtcdTest.healthy
+
+    def test_a_changed_plant_runs_and_restarts_without_etcd(self):
+        net = own_network(self.folder)
+        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
+        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.describe()
+        first = self.plant.read_text()
+        (etcd,) = self.start_etcd()
+        self.start_apart()
+        self.hosts["d"] = 4
+        self.lines["added"] = {"port": 2, "hosts": ["d", "a"]}
+        self.deploy()
+        self.servers["d"] = self.start("host", self.plant, "d")
+        self.wait_for_copy("added", "d")
+        self.wait_for_couplers("added")
+
+        etcd.kill()
+        etcd.wait()
+        self.plant.write_text(first)  # As on a machine to which nobody has copied the new one.
+        self.kill("a")
+        self.wait_for_state("degraded", ["added"])
+        self.start("host", self.plant, "a")
+        self.wait_for_copy("added", "a")
+        self.assert_steady_never_restarted()
+
+        self.kill("c")
+        shutil.rmtree(self.folder / "data" / "c")
+        refused = self.run_vplc("host", self.plant, "c", statuses=(1,))
+        self.assertIn("the other hosts run a revision", refused.stderr)
