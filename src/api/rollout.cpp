@@ -38,11 +38,14 @@ std::vector<Reply> call_each(const std::vector<std::uint32_t>& subjects,
 
 std::optional<std::string> running_description(const plant::Plant& local) {
   const Client client(local, plant::Access::operate);
-  const PlantStatus status = client.status(kSurveyTimeout);
-  for (std::uint32_t host = 0; host < local.hosts.size(); ++host) {
-    if (!status.hosts[host]) continue;
-    const Reply reply = client.description(host);
-    if (reply.done()) return reply.values.at(0);
+  // Any one will do, so a frozen host is waited for only if no other answers.
+  for (const Duration timeout : {kStatusTimeout, kSurveyTimeout}) {
+    const PlantStatus status = client.status(timeout);
+    for (std::uint32_t host = 0; host < local.hosts.size(); ++host) {
+      if (!status.hosts[host]) continue;
+      const Reply reply = client.description(host);
+      if (reply.done()) return reply.values.at(0);
+    }
   }
   return std::nullopt;
 }
@@ -100,7 +103,8 @@ deploy::Revision Rollout::running(const deploy::Revision& newest) const {
         "have been lost. Nothing was changed",
         plant_.hosts[host].name, holdings.revision, newest.number));
   }
-  deploy::Revision running{.description = newest.description, .placements = newest.placements};
+  deploy::Revision running{
+      .number = newest.number, .description = newest.description, .placements = newest.placements};
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
     const plant::Controller& controller = plant_.controllers[index];
     if (newest.controllers.contains(controller.name)) {

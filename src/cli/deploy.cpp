@@ -62,7 +62,7 @@ Revision with_description(Revision revision, const plant::Plant& local, const st
 }
 
 void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
-                    const plant::Plant& after, const api::PlantStatus& status) {
+                    const plant::Plant& after, const api::PlantStatus& status, bool recorded) {
   const bool silent =
       std::ranges::count(status.hosts, false, &std::optional<api::HostReport>::has_value) ==
       std::ssize(status.hosts);
@@ -70,9 +70,16 @@ void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
   if (stopped) return;
   const std::vector<std::string> objections = api::objections_to(change, before, after, status);
   if (objections.empty()) return;
-  throw std::runtime_error(fmt::format(
-      "nothing was changed:\n  {}{}", fmt::join(objections, "\n  "),
-      silent || !change.need_stop.empty() ? "\nOnce every host is stopped, add --stopped" : ""));
+  std::string advice;
+  if (silent || !change.need_stop.empty()) {
+    advice = "\nOnce every host is stopped, add --stopped";
+  } else if (!recorded && change.removed.size() + change.removed_hosts.size() > 0) {
+    advice =
+        "\nUntil the first deploy, commands know only what the file has, so do that before the "
+        "edit";
+  }
+  throw std::runtime_error(
+      fmt::format("nothing was changed:\n  {}{}", fmt::join(objections, "\n  "), advice));
 }
 
 void say_what_is_left(const deploy::Reshaping& change) {
@@ -110,7 +117,7 @@ bool review(const deploy::Reshaping& change, const plant::Plant& before, const p
   }
   fmt::print("{}", text.empty() ? "No changes.\n" : text);
   std::fflush(stdout);
-  require_safety(change, before, after, rollout.status());
+  require_safety(change, before, after, rollout.status(), running.number > 0);
   if ((preview.loses || strands) && !accept_loss) {
     throw std::runtime_error(
         "the lines marked ! lose retained values. Nothing was changed. To go ahead, add "
@@ -155,7 +162,7 @@ int run() {
   if (changes) {
     if (plant::has_host_key(after)) plant::create_keys(after);
     record(*archive, wanted, ++number);
-    changed = api::Rollout(after).finish(number);
+    changed = change.text.empty() ? rollout.finish(number) : api::Rollout(after).finish(number);
   }
   std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);

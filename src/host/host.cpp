@@ -252,7 +252,8 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     change = {};
   }
   for (const auto& [id, place] : arriving) {
-    changes[place.lane].added.push_back(parts.take_seat(plant, place));
+    auto& [spec, slot] = changes[place.lane].added.emplace_back(parts.take_seat(plant, place));
+    if (place.lane % plant::kPeriodClasses == 0) slot->prefault();
   }
   parts.start_flusher();
   for (auto& [number, lane] : parts.lanes) {

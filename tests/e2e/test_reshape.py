@@ -133,6 +133,7 @@ class UpTest(ReshapeCase):
         self.hosts = {"d": 4, "a": 1, "b": 2}
         self.lines["steady"]["hosts"] = ["d", "a", "b"]
         self.assertIn("c is in service", self.deploy(status=1))
+        shutil.copy(self.folder / "first.toml", self.plant)
         self.drain("c")
         self.assertIn("seats of c that go to d: 1", self.deploy())
         self.wait_for_copy("steady", "d")

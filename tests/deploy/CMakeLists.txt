@@ -1,0 +1,1 @@
+vplc_test(deploy vplc_deploy)

@@ -1,0 +1,119 @@
+#include "deploy/reshaping.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "deploy/layout.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Names = std::vector<std::string>;
+
+/// A host for each letter. Controller `i` is called "line-i", and `keys` goes into each.
+std::string describe(std::string_view hosts, int controllers, std::string_view keys = "") {
+  std::string text;
+  for (const char host : hosts) {
+    text += fmt::format("[[host]]\nname = '{}'\naddress = '127.0.0.{}:4100'\n", host, +host);
+  }
+  for (int index = 0; index < controllers; ++index) {
+    text += fmt::format(
+        "[[controller]]\nname = 'line-{}'\nperiod = '{}ms'\nprogram = 'x.st'\n{}\n"
+        "[[controller.segment]]\naddress = '127.0.1.1:{}'\ncouplers = '1/1'\n",
+        index, index % 2 == 0 ? 10 : 100, keys, 4200 + index);
+  }
+  return text;
+}
+
+class Reshape : public testing::Test {
+ protected:
+  void begin(const std::string& text) {
+    plant_ = plant::load_text("plant.toml", text, plant::every_controller);
+    for (const plant::Controller& controller : plant_.controllers) {
+      placements_[controller.name] = placement_of(plant_, controller);
+    }
+  }
+
+  Reshaping change_to(const std::string& text) {
+    plant::Plant next = read_beside(plant_, text, plant::every_controller);
+    Reshaping change = reshape(plant_, placements_, next);
+    placements_ = change.placements;
+    const Revision revision{.description = text, .placements = placements_};
+    plant_ = plant_of(decode_revision(encode(revision)), plant_, plant::every_controller);
+    return change;
+  }
+
+  Names seats() const { return placements_.at("line-0").seats; }
+
+  plant::Plant plant_;
+  std::map<std::string, Placement> placements_;
+};
+
+TEST_F(Reshape, NewControllersAndHostsMoveNothingElse) {
+  begin(describe("abcdefghij", 100));
+  const plant::Plant before = plant_;
+  const Reshaping change = change_to(describe("abcdefghijk", 104));
+  EXPECT_THAT(change.reseated, IsEmpty());
+  EXPECT_THAT(change.rebuilt, IsEmpty());
+  for (std::size_t index = 0; index < 100; ++index) {
+    EXPECT_EQ(shape_of(plant_, plant_.controllers[index]),
+              shape_of(before, before.controllers[index]));
+    EXPECT_EQ(plant_.controllers[index].phase, before.controllers[index].phase);
+  }
+  for (const std::string& name : change.added) EXPECT_EQ(placements_.at(name).seats[0], "k");
+}
+
+TEST_F(Reshape, OnlyTheSeatsOfARemovedHostChange) {
+  begin(describe("abcdefghij", 100));
+  const auto before = placements_;
+  EXPECT_THAT(change_to(describe("abdefghij", 100)).need_stop, IsEmpty());
+  for (const auto& [name, old] : before) {
+    const Names& now = placements_.at(name).seats;
+    ASSERT_EQ(now.size(), old.seats.size());
+    for (std::size_t seat = 0; seat < now.size(); ++seat) {
+      EXPECT_EQ(now[seat] == old.seats[seat], old.seats[seat] != "c");
+      EXPECT_EQ(std::ranges::count(now, now[seat]), 1);
+      EXPECT_NE(now[seat], "");
+    }
+  }
+}
+
+TEST_F(Reshape, ASeatWithNoSuccessorKeepsItsNumber) {
+  begin(describe("abc", 1, "hosts = ['a', 'b', 'c']"));
+  EXPECT_THAT(change_to(describe("bc", 1)).need_stop, IsEmpty());
+  EXPECT_THAT(seats(), ElementsAre("", "b", "c"));
+  EXPECT_EQ(plant_.controllers[0].host_at(0), std::nullopt);
+  EXPECT_EQ(plant_.controllers[0].host_at(2), plant_.host_index("c"));
+  EXPECT_THAT(change_to(describe("bcd", 1, "hosts = ['b', 'c', 'd']")).need_stop, IsEmpty());
+  EXPECT_THAT(seats(), ElementsAre("d", "b", "c"));
+  EXPECT_EQ(change_to(describe("bcd", 1, "hosts = ['b', 'c', 'd']")).text, "");
+}
+
+TEST_F(Reshape, AControllerThatReturnsHasItsOldSeats) {
+  begin(describe("abcdefghij", 40));
+  const Names old = placements_.at("line-39").seats;
+  EXPECT_THAT(change_to(describe("abcdefghij", 39)).removed, ElementsAre("line-39"));
+  EXPECT_THAT(change_to(describe("abcdefghijk", 40)).returned, ElementsAre("line-39"));
+  EXPECT_EQ(placements_.at("line-39").seats, old);
+}
+
+TEST_F(Reshape, WhatWouldBreakAMajorityOrRenumberSeatsNeedsAStop) {
+  const std::vector<std::pair<std::string, std::string>> changes{
+      {describe("abc", 1), describe("ade", 1)},
+      {describe("abcd", 1), describe("ab", 1)},
+      {describe("ab", 1), describe("a", 1)},
+      {describe("abc", 1), describe("abc", 1, "standbys = 0")},
+      {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['b', 'a']")},
+      {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['a', 'c']")},
+      {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['a', 'b', 'c']")},
+      {describe("abc", 1), "[tuning]\nsuspicion = 1\n" + describe("abc", 1)}};
+  for (const auto& [from, to] : changes) {
+    begin(from);
+    EXPECT_EQ(change_to(to).need_stop.size(), 1) << to;
+  }
+}
+
+}  // namespace
+}  // namespace vplc::deploy
