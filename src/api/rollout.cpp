@@ -63,15 +63,14 @@ Rollout::Rollout(const plant::Plant& plant)
   if (!refusals.empty()) throw std::runtime_error("nothing was changed:" + refusals);
 }
 
-void Rollout::require_agreement() const {
+void Rollout::require_agreement(const deploy::Revision& newest) const {
   for (const auto& [host, holdings] : holdings_) {
-    if (holdings.shapes.empty()) continue;
+    if (holdings.revision != newest.number && !newest.description.empty()) continue;
     if (const auto change = deploy::change_of_shape(plant_, host, holdings)) {
-      throw std::runtime_error(
-          fmt::format("the hosts were started from different descriptions. Against that of {}, "
-                      "another {}. Nothing was "
-                      "changed. Start them from the same one",
-                      plant_.hosts[host].name, *change));
+      throw std::runtime_error(fmt::format(
+          "{} does not run the plant as it is read here, which {}. It was started from another "
+          "description, or a name has another address now. Nothing was changed",
+          plant_.hosts[host].name, *change));
     }
   }
 }

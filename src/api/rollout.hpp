@@ -16,8 +16,8 @@ class Rollout {
   explicit Rollout(const plant::Plant& plant);
 
   [[nodiscard]] const PlantStatus& status() const { return status_; }
-  /// Throws if a host was started from a description that gives another plant.
-  void require_agreement() const;
+  /// Throws if a host runs another plant, unless it has yet to catch up with `newest`.
+  void require_agreement(const deploy::Revision& newest) const;
 
   /// `newest`, with the programs that hosts started from files. Leaves out removed controllers.
   /// Throws if a host is past it, since a number must never stand for two revisions.

@@ -142,7 +142,7 @@ int run() {
   const plant::Plant before = deploy::plant_of(base, local, plant::every_controller);
   api::Rollout rollout(before);
   const Revision running = rollout.running(base);
-  if (newest.description.empty()) rollout.require_agreement();
+  rollout.require_agreement(newest);
 
   Revision wanted = rollback ? rolled_back(*archive, number, running) : from_files(local, text);
   plant::Plant after = deploy::read_beside(local, wanted.description, plant::every_controller);

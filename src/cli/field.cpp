@@ -7,6 +7,7 @@
 #include "base/bits.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "deploy/archive.hpp"
 #include "deploy/watch.hpp"
 #include "field/panel.hpp"
 #include "os/stop_signals.hpp"
@@ -19,6 +20,7 @@ constexpr int kLookEveryMs = 250;
 std::string plant_file;
 std::string name;
 std::string record_folder;
+std::string revisions_folder;
 std::string cpus;
 bool spin = false;
 std::vector<std::string> words;
@@ -58,7 +60,7 @@ int run_field() {
   const os::Descriptor stop = os::catch_stop_signals();
   // A closed log must not end the process.
   std::signal(SIGPIPE, SIG_IGN);
-  deploy::Watch watch(plant::load(plant_file));
+  deploy::Watch watch(deploy::with_archive(plant::load(plant_file), revisions_folder));
   const plant::Plant plant =
       deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
   const std::uint32_t index = plant.field_index(name);
@@ -106,6 +108,7 @@ const Registration kField({
         plant_argument(plant_file),
         {"NAME", &name, "Which of its fields", true},
         {"--record", &record_folder, "Hand every coupler event to a recorder through this folder"},
+        {"--revisions", &revisions_folder, "Read revisions here, not where the description says"},
         {"--cpus", &cpus, "Run a thread on each of these, such as 2-5,8"},
         {"--poll", &spin, "Spin instead of sleeping"},
     },

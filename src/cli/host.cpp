@@ -79,7 +79,7 @@ int run() {
   // A closed log or a file size limit must not end the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  deploy::Installer installer(plant_file, host_name, data_folder);
+  deploy::Installer installer(plant_file, host_name, data_folder, revisions_folder);
   const std::shared_ptr<const plant::Plant> first_plant = installer.plant();
   const plant::Plant& plant = *first_plant;
   const std::uint32_t index = plant.host_index(host_name);

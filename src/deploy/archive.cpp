@@ -103,4 +103,11 @@ std::unique_ptr<Archive> archive_of(const plant::Plant& plant) {
                             : etcd_archive(plant.etcd, plant.name);
 }
 
+plant::Plant with_archive(plant::Plant plant, const fs::path& folder) {
+  if (folder.empty()) return plant;
+  plant.revisions_folder = folder;
+  plant.etcd.clear();
+  return plant;
+}
+
 }  // namespace vplc::deploy

@@ -32,5 +32,7 @@ std::unique_ptr<Archive> etcd_archive(const std::vector<std::string>& members,
                                       const std::string& plant_name);
 /// The one that the description names.
 std::unique_ptr<Archive> archive_of(const plant::Plant& plant);
+/// The plant with this folder in place of its own archive, unless it is empty.
+plant::Plant with_archive(plant::Plant plant, const std::filesystem::path& folder);
 
 }  // namespace vplc::deploy

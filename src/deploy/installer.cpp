@@ -25,10 +25,12 @@ std::size_t hash_of_layout(const Revision& revision) {
 }  // namespace
 
 Installer::Installer(const std::filesystem::path& file, std::string host_name,
-                     const std::filesystem::path& data_folder)
+                     const std::filesystem::path& data_folder,
+                     const std::filesystem::path& revisions_folder)
     : host_name_(std::move(host_name)),
       own_description_(plant::read_text(file)),
-      local_(plant::load_text(file, own_description_, plant::seated_on(host_name_))),
+      local_(with_archive(plant::load_text(file, own_description_, plant::seated_on(host_name_)),
+                          revisions_folder)),
       data_folder_(data_folder.empty() ? data_folder_of(local_, host_name_) : data_folder),
       folder_(data_folder_ / "revisions"),
       archive_(archive_of(local_)),
@@ -190,7 +192,7 @@ Holdings Installer::holdings() const {
   const std::scoped_lock lock(mutex_);
   for (const std::uint32_t index : seated_in(*plant_)) {
     const plant::Controller& controller = plant_->controllers[index];
-    if (!own_description_.empty()) holdings.shapes[controller.name] = shape_of(*plant_, controller);
+    holdings.shapes[controller.name] = shape_of(*plant_, controller);
     const auto seat = std::ranges::find(seats, controller.id, &controller::SeatStatus::controller);
     const auto target = targets_.find(controller.name);
     if (target == targets_.end() || seat == seats.end() || seat->role < controller::Role::learner)

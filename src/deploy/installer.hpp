@@ -21,10 +21,11 @@ struct Target {
 /// host can restart without the archive.
 class Installer {
  public:
-  /// `file` is this machine's description. An empty `data_folder` stands for the one named there.
+  /// `file` is this machine's description. An empty folder stands for what is named there.
   /// Throws InputError if the plant in effect has no such host.
   Installer(const std::filesystem::path& file, std::string host_name,
-            const std::filesystem::path& data_folder);
+            const std::filesystem::path& data_folder,
+            const std::filesystem::path& revisions_folder);
 
   /// The newest that has this host, with programs that name the revision's sources.
   [[nodiscard]] std::shared_ptr<const plant::Plant> plant() const;

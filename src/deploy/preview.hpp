@@ -17,7 +17,7 @@ struct Preview {
 /// Compiles both sides of every change. Throws InputError if the new side does not compile.
 Preview preview(const plant::Plant& plant, const Revision& from, const Revision& to);
 
-/// Says how the plant differs from the description that the host was started from, if it does.
+/// Says how the plant differs from what the host runs, if it does.
 std::optional<std::string> change_of_shape(const plant::Plant& plant, std::uint32_t host,
                                            const Holdings& holdings);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "deploy/layout.hpp"
+#include "plant/certificate.hpp"
 #include "plant/placement.hpp"
 
 namespace vplc::deploy {
@@ -66,6 +67,7 @@ class Planner {
 
  private:
   void compare_hosts() {
+    if (plant::uses_tls(from_) != plant::uses_tls(to_)) need_stop("whether the API uses TLS");
     const auto old_hosts = by_name(from_.hosts);
     for (const auto& [name, host] : old_hosts) {
       if (hosts_.contains(name)) continue;

@@ -58,7 +58,7 @@ struct Holdings {
   std::uint64_t revision = 0;
   /// The programs that it started from files, since no revision had them.
   Revision unrecorded;
-  /// The `shape_of` each controller that has a seat there, if it runs from its own description.
+  /// The `shape_of` each controller that has a seat there.
   std::map<std::string, plant::Build> shapes;
   /// The controllers of which it has a copy that runs an older program.
   std::vector<std::string> outdated;

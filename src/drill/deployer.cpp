@@ -62,7 +62,7 @@ void Deployer::change() const {
   const Instant give_up = os::now() + long_enough(plant_, kPatience);
   for (;; std::this_thread::sleep_for(kRetryPause)) {
     try {
-      api::Rollout(plant_, client_).finish(revision_);
+      api::Rollout(plant_).finish(revision_);
       return;
     } catch (const std::runtime_error&) {
       if (os::now() >= give_up) throw;

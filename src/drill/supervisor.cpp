@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "base/error.hpp"
-#include "deploy/watch.hpp"
 #include "field/panel.hpp"
 #include "plant/keys.hpp"
 
@@ -39,22 +38,6 @@ void require_loopback(const plant::Plant& plant) {
       require_loopback(plant, device.address, "a Modbus device of " + controller.name);
     }
   }
-}
-
-/// Hosts go by the newest revision, whatever the file says.
-void require_in_effect(const plant::Plant& plant) {
-  const plant::Plant deployed = deploy::in_effect(plant, plant::every_controller);
-  const auto alike = [&](const plant::Controller& own, const plant::Controller& other) {
-    return own.name == other.name && own.seats == other.seats &&
-           deploy::shape_of(plant, own) == deploy::shape_of(deployed, other);
-  };
-  if (plant.hosts.size() == deployed.hosts.size() &&
-      std::ranges::equal(plant.controllers, deployed.controllers, alike)) {
-    return;
-  }
-  throw InputError(plant.file.string() +
-                   ": its revisions give other controllers, hosts or seats than the file does. Use "
-                   "a copy that has no revisions");
 }
 
 /// The last few lines of a log, each on a line of its own.
@@ -95,7 +78,6 @@ std::filesystem::path Launch::fault_board(std::uint32_t host) const {
 
 std::vector<plant::Loaded> prepare(const plant::Plant& plant) {
   require_loopback(plant);
-  require_in_effect(plant);
   for (std::uint32_t index = 0; index < plant.fields.size(); ++index) {
     if (field::ask_counters(plant, index))
       throw std::runtime_error("this plant is running already");
@@ -165,6 +147,8 @@ std::vector<std::string> Supervisor::command(const std::string& role, const std:
                                              const os::CpuList& cpus) const {
   std::vector<std::string> words{program_, role, std::filesystem::absolute(plant_.file), name};
   if (!launch_.ring_folder.empty()) words.insert(words.end(), {"--record", launch_.ring_folder});
+  if (!launch_.sandbox.empty())
+    words.insert(words.end(), {"--revisions", launch_.revisions_folder()});
   if (!cpus.empty()) words.insert(words.end(), {"--cpus", fmt::to_string(fmt::join(cpus, ","))});
   return words;
 }
@@ -178,8 +162,7 @@ void Supervisor::start_host(std::uint32_t host) {
   if (launch_.demo) words.emplace_back("--demo");
   if (!launch_.sandbox.empty()) {
     words.insert(words.end(),
-                 {"--data", launch_.data_folder(host), "--fault-board", launch_.fault_board(host),
-                  "--revisions", launch_.revisions_folder()});
+                 {"--data", launch_.data_folder(host), "--fault-board", launch_.fault_board(host)});
   }
   hosts_[host].process = std::make_unique<Process>(std::move(words), hosts_[host].log);
 }

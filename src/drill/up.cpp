@@ -29,14 +29,15 @@ std::string page_address(const plant::Plant& plant, bool demo) {
                      demo ? "#token=" + plant::read_token(plant, plant::Access::operate) : "");
 }
 
-/// Until every controller is protected, or this process is asked to stop.
-void follow_start(const plant::Plant& plant, Supervisor& supervisor, Instant launched) {
+/// Until every controller is protected, or `look` returns false.
+void follow_start(const plant::Plant& plant, const Supervisor& supervisor, Instant launched,
+                  const std::function<bool()>& look) {
   const api::Client client(plant, plant::Access::read_only);
   const Watcher watcher(plant, client, supervisor.launch().cpus.spare);
   Instant next_report = os::now() + kReportEvery;
   std::string reported;
   while (!watcher.protected_since(launched)) {
-    if (!supervisor.wait_until(os::now() + kLookEvery)) return;
+    if (!look()) return;
     if (supervisor.failures() > 0) throw std::runtime_error("the plant did not start");
     if (os::now() < next_report) continue;
     next_report += kReportEvery;
@@ -77,11 +78,15 @@ bool can_record(const plant::Plant& recorded, const plant::Plant& revised) {
 }
 
 /// A revision that this machine cannot run is no reason to end the plant.
-void take_up(const deploy::Revision& revision, const plant::Plant& local, Supervisor& supervisor,
-             const std::function<void(const plant::Plant&)>& first) {
+void take_up(const deploy::Revision& revision, const plant::Plant& first, Supervisor& supervisor,
+             std::optional<verify::Monitor>& monitor) {
   try {
-    const plant::Plant revised = deploy::plant_of(revision, local, plant::every_controller);
-    first(revised);
+    const plant::Plant revised = deploy::plant_of(revision, first, plant::every_controller);
+    if (monitor && !can_record(first, revised)) {
+      monitor->finish(os::now());
+      monitor.reset();
+      say("The recording has ended, since its hosts or controllers have changed");
+    }
     supervisor.follow(revised);
   } catch (const std::exception& error) {
     say(fmt::format("Revision {}: {}", revision.number, error.what()));
@@ -114,18 +119,14 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
   const os::Descriptor note = leave_note(plant, launch.cpus);
   Supervisor supervisor(plant, launch, stop);
   say(fmt::format("The web page is at {}", page_address(plant, demo)));
-  follow_start(plant, supervisor, launched);
+  const auto look = [&] {
+    if (const auto revision = watch.take()) take_up(*revision, plant, supervisor, monitor);
+    return supervisor.wait_until(os::now() + kLookEvery);
+  };
+  follow_start(plant, supervisor, launched, look);
   bool full = false;
-  while (supervisor.wait_until(os::now() + kLookEvery)) {
+  while (look()) {
     if (demo) supervisor.revive_hosts(kDemoDowntime);
-    if (const std::optional<deploy::Revision> revision = watch.take()) {
-      take_up(*revision, described, supervisor, [&](const plant::Plant& revised) {
-        if (!monitor || can_record(plant, revised)) return;
-        monitor->finish(os::now());
-        monitor.reset();
-        say("The recording has ended, since its hosts or controllers have changed");
-      });
-    }
     if (monitor && monitor->progress().full && !std::exchange(full, true)) {
       say("The recording has reached its limit. The plant runs on");
     }

@@ -142,9 +142,9 @@ std::pair<controller::Spec, store::Slot*> Host::Parts::take_seat(const plant::Pl
                                                                  const Place& place) {
   const plant::Controller& controller = plant.controllers[place.index];
   const auto& [program, image] = place.loaded;
-  seated[controller.id] = {place, controller::make_edition(program, image).id};
   store::Slot& slot =
       slots.try_emplace(controller.id, controller.id, program, image, log).first->second;
+  seated[controller.id] = {place, controller::make_edition(program, image).id};
   for (const std::string& loss : slot.losses()) {
     retained_losses.push_back(fmt::format("{}: {}", controller.name, loss));
   }
@@ -251,9 +251,14 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     }
     change = {};
   }
+  std::exception_ptr failure;
   for (const auto& [id, place] : arriving) {
-    auto& [spec, slot] = changes[place.lane].added.emplace_back(parts.take_seat(plant, place));
-    if (place.lane % plant::kPeriodClasses == 0) slot->prefault();
+    try {
+      auto& [spec, slot] = changes[place.lane].added.emplace_back(parts.take_seat(plant, place));
+      if (place.lane % plant::kPeriodClasses == 0) slot->prefault();
+    } catch (const std::exception&) {
+      failure = std::current_exception();  // The other seats must get their flusher back.
+    }
   }
   parts.start_flusher();
   for (auto& [number, lane] : parts.lanes) {
@@ -261,6 +266,7 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     lane.reseat(std::move(changes[number]));
   }
   parts.flusher->hurry();
+  if (failure) std::rethrow_exception(failure);
 }
 
 Snapshot Host::snapshot() const {

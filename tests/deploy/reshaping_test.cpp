@@ -108,6 +108,7 @@ TEST_F(Reshape, WhatWouldBreakAMajorityOrRenumberSeatsNeedsAStop) {
       {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['b', 'a']")},
       {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['a', 'c']")},
       {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['a', 'b', 'c']")},
+      {describe("abc", 1), "[[host]]\nname = 'z'\naddress = '192.0.2.1:1'\n" + describe("abc", 1)},
       {describe("abc", 1), "[tuning]\nsuspicion = 1\n" + describe("abc", 1)}};
   for (const auto& [from, to] : changes) {
     begin(from);
