@@ -64,30 +64,10 @@ plant::Plant plant_to_start(const deploy::Watch& watch) {
   return plant;
 }
 
-/// A recording knows only the plant that it began with. It can leave out a new controller.
-bool can_record(const plant::Plant& recorded, const plant::Plant& revised) {
-  std::map<std::uint32_t, plant::Build> shapes;
-  for (const plant::Controller& each : revised.controllers) {
-    shapes[each.id] = deploy::shape_of(revised, each);
-  }
-  return std::ranges::equal(recorded.hosts, revised.hosts, {}, &plant::Host::name,
-                            &plant::Host::name) &&
-         std::ranges::all_of(recorded.controllers, [&](const plant::Controller& each) {
-           return shapes[each.id] == deploy::shape_of(recorded, each);
-         });
-}
-
 /// A revision that this machine cannot run is no reason to end the plant.
-void take_up(const deploy::Revision& revision, const plant::Plant& first, Supervisor& supervisor,
-             std::optional<verify::Monitor>& monitor) {
+void take_up(const deploy::Revision& revision, const plant::Plant& local, Supervisor& supervisor) {
   try {
-    const plant::Plant revised = deploy::plant_of(revision, first, plant::every_controller);
-    if (monitor && !can_record(first, revised)) {
-      monitor->finish(os::now());
-      monitor.reset();
-      say("The recording has ended, since its hosts or controllers have changed");
-    }
-    supervisor.follow(revised);
+    supervisor.follow(deploy::plant_of(revision, local, plant::every_controller));
   } catch (const std::exception& error) {
     say(fmt::format("Revision {}: {}", revision.number, error.what()));
   }
@@ -120,7 +100,7 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
   Supervisor supervisor(plant, launch, stop);
   say(fmt::format("The web page is at {}", page_address(plant, demo)));
   const auto look = [&] {
-    if (const auto revision = watch.take()) take_up(*revision, plant, supervisor, monitor);
+    if (const auto revision = watch.take()) take_up(*revision, described, supervisor);
     return supervisor.wait_until(os::now() + kLookEvery);
   };
   follow_start(plant, supervisor, launched, look);

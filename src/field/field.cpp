@@ -3,6 +3,10 @@
 #include <fmt/ranges.h>
 #include <sys/resource.h>
 
+#include <set>
+
+#include "record/hole.hpp"
+
 namespace vplc::field {
 namespace {
 
@@ -25,19 +29,25 @@ std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& co
 }  // namespace
 
 Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options)
-    : name_(plant.fields[index].name) {
+    : name_(plant.fields[index].name), record_folder_(options.record_folder) {
   take_up(plant, options);
 }
 
 void Field::reshape(const plant::Plant& plant) {
-  std::map<std::uint32_t, Served> staying;
+  std::set<std::uint32_t> staying;
   for (const plant::Controller& controller : plant.controllers) {
     const auto found = served_.find(controller.id);
     if (found == served_.end() || found->second.build != hash_of_build(plant, controller)) continue;
-    staying.insert(served_.extract(found));
+    staying.insert(controller.id);
   }
-  for (const auto& [id, leaving] : std::exchange(served_, std::move(staying))) {
-    leaving.bank->retire(id);
+  if (staying.size() < served_.size()) record::mark_hole(record_folder_, record::Role::field);
+  for (auto each = served_.begin(); each != served_.end();) {
+    if (staying.contains(each->first)) {
+      ++each;
+    } else {
+      each->second.bank->retire(each->first);
+      each = served_.erase(each);
+    }
   }
   banks_.remove_if([&](const Bank& bank) {
     return std::ranges::none_of(served_,

@@ -35,6 +35,7 @@ class Field {
   void take_up(const plant::Plant& plant, const Options& options);
 
   std::string name_;
+  std::filesystem::path record_folder_;
   std::list<Bank> banks_;
   /// By the controller's id.
   std::map<std::uint32_t, Served> served_;

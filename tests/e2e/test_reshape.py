@@ -90,6 +90,7 @@ class ReshapeCase(PlantCase):
         self.run_vplc("verify", description, record, "--report", file, statuses=(0, 3, 4))
         report = json.loads(file.read_text())
         self.assertGreater(report["scans_checked"], 0)
+        self.assertGreater(report["events_lost"], 0)
         for count in ("wrong_outputs", "order_violations", "lost_counts"):
             self.assertEqual(report[count], 0, count)
 
