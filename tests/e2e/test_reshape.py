@@ -87,10 +87,11 @@ class ReshapeCase(PlantCase):
 
     def assert_no_findings(self, description, record):
         file = self.folder / "report.json"
-        self.run_vplc("verify", description, record, "--report", file, statuses=(0, 3, 4))
+        self.run_vplc("verify", description, record, "--report", file, statuses=(1, 3))
         report = json.loads(file.read_text())
         self.assertGreater(report["scans_checked"], 0)
         self.assertGreater(report["events_lost"], 0)
+        self.assertNotEqual(report["verdict"], "broken")
         for count in ("wrong_outputs", "order_violations", "lost_counts"):
             self.assertEqual(report[count], 0, count)
 
