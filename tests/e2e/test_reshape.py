@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import test_deploy
+import test_modbus
 from plant_case import PlantCase, own_network
 
 PROGRAM = """PROGRAM Counter
@@ -91,9 +92,7 @@ class ReshapeCase(PlantCase):
         report = json.loads(file.read_text())
         self.assertGreater(report["scans_checked"], 0)
         self.assertGreater(report["events_lost"], 0)
-        self.assertNotEqual(report["verdict"], "broken")
-        for count in ("wrong_outputs", "order_violations", "lost_counts"):
-            self.assertEqual(report[count], 0, count)
+        self.assertEqual([name for name, count in report["violations"].items() if count], [])
 
 
 class UpTest(ReshapeCase):
@@ -272,6 +271,25 @@ class ApartTest(ReshapeCase):
         self.assertIn("Revision 3 is in effect", self.deploy())
         self.wait_for_state("protected")
         self.wait_for_couplers("added")
+
+
+class ModbusTest(test_modbus.ModbusCase):
+    delay_ms = 0
+
+    def test_a_device_that_is_taken_from_its_controller_is_left_safe(self):
+        self.start_all()
+        self.run_vplc("stop", self.plant, "line")
+        self.wait_for_state("stopped")
+        text = self.plant.read_text()
+        self.plant.write_text(text[: text.rindex("[[controller.segment.couplers]]")])
+        self.run_vplc("deploy", self.plant)
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: "has the couplers of revision 2" in log.read_text(), "the field")
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "line")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: self.first.outputs()[1] == test_modbus.RUNNING_COILS, "outputs")
+        self.assertIn(self.second.outputs(), (test_modbus.SAFE, test_modbus.DROPPED))
 
 
 class EtcdTest(ReshapeCase):
