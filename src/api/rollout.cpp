@@ -4,6 +4,7 @@
 
 #include <future>
 #include <set>
+#include <thread>
 
 #include "api/limits.hpp"
 #include "deploy/preview.hpp"
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kPrepareTimeout = std::chrono::minutes(2);
 /// Longer than for `vplc status`, since a host that is taken for down is left out.
 constexpr Duration kSurveyTimeout = std::chrono::seconds(3);
+constexpr Duration kLookEvery = std::chrono::milliseconds(100);
+constexpr int kMostLooks = 10;
 /// However the calls fall, no host gets more than it takes.
 constexpr std::size_t kCallsAtOnce = kMaxLocalCalls / 2;
 
@@ -61,6 +64,18 @@ Rollout::Rollout(const plant::Plant& plant)
   const std::string refusals =
       ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
   if (!refusals.empty()) throw std::runtime_error("nothing was changed:" + refusals);
+}
+
+const PlantStatus& Rollout::settled_status() {
+  const auto moving = [](const ControllerStatus& each) {
+    return !each.primary && each.state == State::degraded;
+  };
+  for (int looks = 0; looks < kMostLooks && std::ranges::any_of(status_.controllers, moving);
+       ++looks) {
+    std::this_thread::sleep_for(kLookEvery);
+    status_ = client_.status(kSurveyTimeout);
+  }
+  return status_;
 }
 
 void Rollout::require_agreement(const deploy::Revision& newest) const {

@@ -15,7 +15,8 @@ class Rollout {
   /// Asks the hosts what they run. `plant` must outlive it.
   explicit Rollout(const plant::Plant& plant);
 
-  [[nodiscard]] const PlantStatus& status() const { return status_; }
+  /// Looks again, a few times, while some controller is between two primaries.
+  [[nodiscard]] const PlantStatus& settled_status();
   /// Throws if a host runs another plant, unless it has yet to catch up with `newest`.
   void require_agreement(const deploy::Revision& newest) const;
 

@@ -105,7 +105,7 @@ void record(deploy::Archive& archive, Revision revision, std::uint64_t number) {
 
 /// Prints what would change, and throws if it must not go ahead. False if there is nothing.
 bool review(const deploy::Reshaping& change, const plant::Plant& before, const plant::Plant& after,
-            Revision running, const Revision& wanted, const api::Rollout& rollout) {
+            Revision running, const Revision& wanted, api::Rollout& rollout) {
   // A new controller has no program to compare with.
   for (const std::string& name : change.added) running.take(wanted, name);
   const deploy::Preview preview = deploy::preview(after, running, wanted);
@@ -117,7 +117,7 @@ bool review(const deploy::Reshaping& change, const plant::Plant& before, const p
   }
   fmt::print("{}", text.empty() ? "No changes.\n" : text);
   std::fflush(stdout);
-  require_safety(change, before, after, rollout.status(), running.number > 0);
+  require_safety(change, before, after, rollout.settled_status(), running.number > 0);
   if ((preview.loses || strands) && !accept_loss) {
     throw std::runtime_error(
         "the lines marked ! lose retained values. Nothing was changed. To go ahead, add "

@@ -216,8 +216,10 @@ class ApartTest(ReshapeCase):
         self.kill("a")
         deploy.wait()
         self.deploy()
-        self.wait_for_state("protected")
         self.start("host", self.plant, "a")
+        # It is lost if its first primary died before it had a standby.
+        resume = ("resume", self.plant, "added")
+        self.wait_for(lambda: self.run_vplc(*resume, statuses=(0, 1)).returncode == 0, "a start")
         self.wait_for_copy("added", "a")
         self.wait_for_couplers("added")
         self.assert_steady_never_restarted()
@@ -256,12 +258,11 @@ class ApartTest(ReshapeCase):
     def test_a_revision_of_the_first_format_is_built_on(self):
         self.start_apart()
         self.deploy()
-        self.field.kill()
-        self.field.wait()
         for server in self.servers.values():
             server.terminate()
         for server in self.servers.values():
             server.wait()
+        self.interrupt(self.field)
         for file in self.folder.rglob("revisions/1.json"):
             revision = json.loads(file.read_text())
             del revision["description"], revision["placements"]
