@@ -43,6 +43,38 @@ One wrong turn: small functions are copied into each file that calls them, so th
 inlined. That at first applied to the divided parts too, which put the 1,000 arms of the CASE back into
 one file, and took 55 s.
 
+10,000 lines still took 7.2 to 9.9 s on 2 busy cores. No pass of gcc stood out, so many were dropped:
+
+| Options | Time for one file | Scans, against matiec |
+|---|---|---|
+| `-O2` | 0.32 s | 0.48 |
+| `-O1` | 0.21 s | 0.54 |
+| `-O1` without 17 passes: taken | 0.15 s | 0.58 |
+| `-Og` | 0.14 s | 0.81 |
+
+Dropping 17 more options gained under a tenth. The rest came from less C: a plain heading for a `FOR`
+with a constant end, saturation out of line, and neighbouring arms of a CASE in one function. gcc is
+also started once for each core that may be used, not for each core of the machine. Together these
+halved the time.
+
+## Results that depended on gcc
+
+The fingerprint by which hosts pair first held gcc's version, so a host that had been patched could not
+pair with one that had not. The guess was that the version made no difference. Running the same programs
+through gcc 11, 12 and 16 showed that it did, twice:
+
+- **The bits of a not-a-number** follow the order of operands, which gcc may choose. Of 10 random programs,
+  3 differed between gcc 11 and 12, and 9 between 12 and 16. Now a computed one is replaced before it is
+  stored or passed. Testing every store of a real cost 8%. Testing only computed values costs 4%, and 20%
+  in the worst program. Without a branch, gcc's select lay on the critical path and cost 20% in the mean.
+- **`0.0 - DINT_TO_REAL(0)`** was -0.0 from gcc 12 on, which is wrong. No random program had shown it; one
+  written for the purpose did. `-frounding-math` cures it, but stops gcc from folding inexact constants.
+  Putting both operands in variables cures it too.
+
+Other such faults may exist in versions that were not tried. The fingerprint still covers the generated
+C, not the checked program: that refuses a pair after a harmless change to the emitter, but needs nobody
+to remember to raise a version after a harmful one.
+
 ## The cache
 
 An entry is named by a hash of the C, gcc's version, target and options, and the maths library. One

@@ -31,7 +31,8 @@ instructions. The `loops` benchmark went from about 1,290 to 970 ns.
 
 Counting loop rounds alone does not bound a scan. Sixty functions that each call the next twice have no
 loop at all, and a million rounds may each copy a megabyte. So the compiler adds up the operations in
-each POU, refuses too many outside loops, and charges a heavy round as several steps.
+each POU, refuses too many outside loops, and charges a heavy round as several steps. If the
+types and limits of all loops keep a scan within its budget, nothing is counted at run time.
 
 ## What the standard leaves open
 
