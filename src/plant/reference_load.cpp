@@ -43,10 +43,10 @@ struct Duty {
   std::uint32_t most_coupler_bytes;
 };
 
-constexpr Duty kMotion{"motion", "axis", 20us, 3.7, 64};
-constexpr Duty kFiller{"filler", "filler", 50us, 6.0, 64};
-constexpr Duty kConveyor{"conveyor", "conveyor", 50us, 4.1, 64};
-constexpr Duty kUtility{"utility", "tank", 500us, 9.0, 256};
+constexpr Duty kMotion{"motion", "axis", 20us, 4.5, 64};
+constexpr Duty kFiller{"filler", "filler", 50us, 6.6, 64};
+constexpr Duty kConveyor{"conveyor", "conveyor", 50us, 4.55, 64};
+constexpr Duty kUtility{"utility", "tank", 500us, 10.1, 256};
 
 const Duty& duty_of(Duration period, std::uint32_t index) {
   if (period < 10ms) return kMotion;
