@@ -39,6 +39,12 @@ void Context::move_seats(const std::vector<SeatPlace>& seats) {
   }
 }
 
+Instant Context::claim_time(SeatIndex partner, Instant earliest, Instant latest) const {
+  if (latest <= earliest || partner == wire::kNoSeat) return earliest;
+  const Instant heard = services.outbox.heard_at(seat_channels_[partner]);
+  return std::clamp(heard + timing.suspicion, earliest, latest);
+}
+
 Region Context::voters_at(wire::PostIndex post) const {
   if (post >= wire::kFirstWitness) return {post, 1};
   return {spec.io.segments[post].first_coupler, spec.io.segments[post].coupler_count};

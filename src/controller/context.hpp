@@ -47,12 +47,11 @@ class Context {
     to_posts(posts, wire::Frame{.scan = {.cycle = cycle}, .owner = address()});
   }
 
-  /// How long to wait for a late partner.
-  [[nodiscard]] Duration suspicion(Instant now) const {
-    return now < services.wary_until ? timing.wary_suspicion : timing.suspicion;
+  void note_heard(SeatIndex seat, Instant arrived) {
+    services.outbox.note_heard(seat_channels_[seat], arrived);
   }
-  /// A copy that was taken for dead has turned out to be alive.
-  void note_false_alarm(Instant now) { services.wary_until = now + 1s; }
+  /// When to claim from a partner: from `earliest` to `latest`, as soon as its lane is silent.
+  [[nodiscard]] Instant claim_time(SeatIndex partner, Instant earliest, Instant latest) const;
 
   /// The program that a copy's state belongs to. Only a damaged ledger names none of the seat's.
   [[nodiscard]] const st::Program& program_of(const Ledger& ledger) const {

@@ -26,6 +26,7 @@ void Lane::add(Spec spec, const OnDisk& on_disk) {
                         entry);
   seats_.push_back(std::make_unique<Seat>(std::move(spec), on_disk, *services_));
   deadlines_.push_back(seats_.back()->deadline());
+  stirred_.push_back(1);
 }
 
 const Lane::Entry* Lane::find(std::uint32_t controller) const {
@@ -39,6 +40,7 @@ bool Lane::with_seat(std::uint32_t controller, auto&& action) {
   Seat& seat = *seats_[entry->index];
   action(seat);
   deadlines_[entry->index] = seat.deadline();
+  stirred_[entry->index] = 1;
   return true;
 }
 
@@ -96,6 +98,7 @@ Instant Lane::poll(Instant drained) {
     Seat& seat = *seats_[next - deadlines_.begin()];
     seat.poll(drained);
     *next = seat.deadline();
+    stirred_[next - deadlines_.begin()] = 1;
     next = std::ranges::min_element(deadlines_);
     if (services_->platform.now() >= stop_at) break;
   }

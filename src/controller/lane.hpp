@@ -7,6 +7,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "controller/platform.hpp"
 #include "controller/request.hpp"
@@ -64,6 +65,8 @@ class Lane {
   [[nodiscard]] bool vacated() const;
   /// In the order of `add`.
   [[nodiscard]] SeatStatus status(std::size_t index) const;
+  /// Whether the seat has done anything since this was last asked.
+  bool take_stirred(std::size_t index) { return std::exchange(stirred_[index], 0) != 0; }
   [[nodiscard]] const Counters& counters() const;
   /// The bytes of a copy's program image, for tests that damage them. Empty if there is no copy.
   [[nodiscard]] ByteSpan memory_of(std::uint32_t controller);
@@ -82,6 +85,7 @@ class Lane {
   std::unique_ptr<Services> services_;
   std::vector<std::unique_ptr<Seat>> seats_;
   std::vector<Instant> deadlines_;
+  std::vector<std::uint8_t> stirred_;
   std::vector<Entry> by_controller_;
   std::vector<wire::ReplayFilter> replays_;
 };

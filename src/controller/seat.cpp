@@ -69,6 +69,7 @@ void Seat::on(const wire::Vote& vote, Instant arrived) {
 }
 
 void Seat::on(const wire::Sync& sync, Instant arrived) {
+  context_.note_heard(wire::seat_of(sync.epoch), arrived);
   if (sync.life != 0 && std::pair(sync.life, sync.owner_life) == dismissal_) {
     return context_.to_seat(wire::seat_of(sync.epoch), wire::Dismissed{sync.life});
   }
@@ -89,6 +90,7 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
 }
 
 void Seat::on(const wire::Ack& ack, Instant arrived) {
+  context_.note_heard(ack.seat, arrived);
   if (auto* owner = std::get_if<Owner>(&role_)) take(owner->on_ack(ack, arrived));
 }
 

@@ -21,6 +21,10 @@ struct Services {
   /// Never 0.
   std::uint32_t draw() { return static_cast<std::uint32_t>(random.next()) | 1; }
 
+  /// From half to one and a half times as long. Controllers that one stall has moved would
+  /// otherwise all move back in one period, which is as bad as another stall.
+  Duration about(Duration time) { return time / 2 + Duration(random.below(time.count())); }
+
   LaneConfig config;
   Platform& platform;
   Observer* observer;
@@ -32,7 +36,6 @@ struct Services {
   Pacer record_pacer;
   Pacer fill_pacer;
   SpareEffort spare_effort;
-  Instant wary_until = Instant::min();
   Presence presence = Presence::serving;
   Instant presence_since;
 };

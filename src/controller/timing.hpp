@@ -23,15 +23,17 @@ struct Timing {
   Duration period;
   /// How late a record or an acknowledgement may be.
   Duration suspicion;
-  /// The same, on a machine whose stalls have lately caused a needless takeover. Those add to the
-  /// load that causes more, and most stalls end within a millisecond.
-  Duration wary_suspicion = std::max<Duration>(suspicion, std::min<Duration>(period / 2, 1ms));
+  /// How much later still, if the partner's lane is heard meanwhile. It is then only behind, and a
+  /// takeover would add to its load.
+  Duration grace = period / 5;
   /// About what it takes to send to every segment twice, which a rival needs to finish a claim.
   Duration two_rounds;
   /// The most that a large record adds to the suspicion.
   Duration bulk_allowance = period * 3 / 10;
-  /// Two more tries of a record fit within the suspicion.
-  Duration record_retry = suspicion / 3;
+  /// One more try of a record fits within the suspicion, and another within the grace.
+  Duration record_retry = suspicion / 2;
+  /// Of many fragments, one is far more often lost, and asking for it takes a round trip more.
+  Duration fragments_retry = suspicion / 3;
   /// Three more tries of a frame fit within the period.
   Duration frame_retry = period / 5;
   Duration claim_retry = period / 12;

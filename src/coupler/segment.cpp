@@ -46,8 +46,8 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
     if (!will_answer(wiring, question, arrived, now)) return receipt;
     replies.answer = sample(wiring, frame->scan.cycle, now, terminals, replies.entries);
     replies.answer.needed_repeat = frame->repeat && is_news;
-    reply(wiring, frame->owner, replies.answer, replies);
-    if (frame->listener.port != 0) reply(wiring, frame->listener, replies.answer, replies);
+    reply(wiring, frame->owner, replies, replies.answer);
+    if (frame->listener.port != 0) reply(wiring, frame->listener, replies, replies.answer);
     return receipt;
   }
   const auto claim = wire::decode<wire::Claim>(parcel.body);
@@ -58,8 +58,10 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
   const wire::Vote vote = judge(wiring, *claim, ballots);
   // The inputs go first, so that the winner has them for its first scan.
   replies.answer = sample(wiring, claim->held.cycle, now, terminals, replies.entries);
-  reply(wiring, claim->claimant, replies.answer, replies);
-  reply(wiring, claim->claimant, vote, replies);
+  if (!reply(wiring, claim->claimant, replies, replies.answer, vote)) {
+    reply(wiring, claim->claimant, replies, replies.answer);
+    reply(wiring, claim->claimant, replies, vote);
+  }
   return receipt;
 }
 
@@ -73,18 +75,22 @@ bool Segment::will_answer(const Wiring& wiring, const Question& question, Instan
   return true;
 }
 
-template <typename Message>
-void Segment::reply(const Wiring& wiring, Address to, const Message& message, Replies& replies) {
+template <typename... Messages>
+bool Segment::reply(const Wiring& wiring, Address to, Replies& replies,
+                    const Messages&... messages) {
+  wire::Datagram& datagram = replies.datagrams[replies.count];
+  wire::Writer writer(datagram.payload_room());
+  (wire::write_parcel(writer, wiring.controller, messages), ...);
+  VPLC_INVARIANT(writer.ok() || sizeof...(messages) > 1);
+  if (!writer.ok()) return false;
+
   auto* session = std::ranges::find(sessions_, to, &wire::Envelope::destination);
   if (session == sessions_.end()) *--session = {wiring.controller, to, new_life(), 0};
   std::rotate(sessions_.begin(), session, session + 1);
   sessions_.front().advance();
-
-  wire::Datagram& datagram = replies.datagrams[replies.count++];
-  wire::Writer writer(datagram.payload_room());
-  wire::write_parcel(writer, wiring.controller, message);
-  VPLC_INVARIANT(writer.ok());
   wire::seal(datagram, writer.written().size(), sessions_.front(), wiring.key);
+  ++replies.count;
+  return true;
 }
 
 bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arrived,

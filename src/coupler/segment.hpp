@@ -107,8 +107,9 @@ class Segment {
   void expire(const Wiring& wiring, std::size_t index, Instant time, Terminals& terminals);
   void drive(const Wiring& wiring, std::size_t index, ByteView outputs, const wire::Frame& frame,
              Instant arrived, Terminals& terminals);
-  template <typename Message>
-  void reply(const Wiring& wiring, Address to, const Message& message, Replies& replies);
+  /// Adds one datagram with all of them. False if they do not fit.
+  template <typename... Messages>
+  bool reply(const Wiring& wiring, Address to, Replies& replies, const Messages&... messages);
 
   /// One session for each recent destination, so that each sees unbroken sequence numbers.
   std::array<wire::Envelope, 4> sessions_{};

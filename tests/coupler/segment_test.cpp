@@ -218,13 +218,13 @@ TEST_F(OneCoupler, VotesOnceOnARoundOfAClaimAndAgainOnTheNext) {
   waited = 100us;
   wire::Claim claim{.epoch = kEpoch, .ticket = 1, .claimant = kListener};
   deliver(claim);
-  EXPECT_EQ(replies.count, 2);
+  EXPECT_EQ(replies.count, 1);
   deliver(claim);
   EXPECT_EQ(replies.count, 0);
   claim.step = wire::Step::commit;
   claim.ticket = 2;
   deliver(claim);
-  EXPECT_EQ(replies.count, 2);
+  EXPECT_EQ(replies.count, 1);
 }
 
 TEST_F(OneCoupler, PromisesNothingToAClaimThatWaitedOverTwoPeriods) {

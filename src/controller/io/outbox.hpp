@@ -28,6 +28,10 @@ class Outbox {
 
   void flush();
 
+  /// When the lane at the far end last sent a record or an acknowledgement, of any controller.
+  [[nodiscard]] Instant heard_at(ChannelIndex channel) const { return channels_[channel].heard_at; }
+  void note_heard(ChannelIndex channel, Instant arrived) { channels_[channel].heard_at = arrived; }
+
  private:
   static constexpr std::size_t kBatch = 64;
   static constexpr std::size_t kNone = kBatch;
@@ -36,6 +40,7 @@ class Outbox {
     wire::Envelope envelope;
     Key key;
     std::size_t open_datagram = kNone;
+    Instant heard_at = Instant::min();
   };
 
   /// Until it is sealed, a datagram's size is that of its payload.

@@ -4,6 +4,8 @@ namespace vplc::controller {
 namespace {
 
 constexpr std::uint32_t kMostRetries = 3;
+constexpr std::uint8_t kDebtPerRepeat = 6;
+constexpr std::uint8_t kMostDebt = 6 * kDebtPerRepeat;
 
 }  // namespace
 
@@ -11,6 +13,9 @@ void Releaser::begin(ScanId scan) {
   const bool next_in_turn = scan.epoch == scan_.epoch && scan.cycle == scan_.cycle + 1;
   heard_earlier_ = heard_last_;
   heard_last_ = next_in_turn ? heard_ : UINT64_MAX;
+  for (const std::size_t post : Bits(indebted_)) {
+    if (debts_[post] == 0 || --debts_[post] == 0) indebted_ &= ~bit(post);
+  }
   heard_ = applied_ = 0;
   couplers_heard_ = retries_ = 0;
   retry_at_ = kNever;
@@ -37,7 +42,10 @@ void Releaser::on_answer(const wire::Answer& answer) {
   if (!has_bit(heard_, answer.post) && answer.post < wire::kFirstWitness) {
     couplers_heard_ += std::popcount(answer.present);
   }
-  if (answer.needed_repeat && retries_ > 0) context_.services.spare_effort.refund();
+  if (answer.needed_repeat && retries_ > 0) {
+    context_.services.spare_effort.refund();
+    debts_[answer.post] = 0;
+  }
   heard_ |= bit(answer.post);
   if (answer.applied >= scan_.cycle) applied_ |= bit(answer.post);
   if (pending() == 0) retry_at_ = kNever;
@@ -45,8 +53,16 @@ void Releaser::on_answer(const wire::Answer& answer) {
 
 void Releaser::poll(Instant now) {
   if (now < retry_at_) return;
-  if (context_.services.spare_effort.spend(std::popcount(pending()))) {
-    for (const wire::PostIndex post : Bits(pending())) send(post, true);
+  std::uint64_t posts = pending();
+  for (const std::size_t post : Bits(posts & indebted_)) {
+    if (debts_[post] >= kMostDebt) posts &= ~bit(post);
+  }
+  if (posts != 0 && context_.services.spare_effort.spend(std::popcount(posts))) {
+    indebted_ |= posts;
+    for (const wire::PostIndex post : Bits(posts)) {
+      send(post, true);
+      debts_[post] += kDebtPerRepeat;
+    }
     context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
   }
   retry_at_ = ++retries_ < kMostRetries ? now + context_.timing.frame_retry : kNever;

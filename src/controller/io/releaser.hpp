@@ -55,6 +55,10 @@ class Releaser {
   std::uint32_t couplers_heard_ = 0;
   std::uint32_t retries_ = 0;
   Instant retry_at_ = kNever;
+  /// By post: for how many scans its needless repeats still count against it. The lane's allowance
+  /// alone could all be spent on the few segments that are behind, and keep them there.
+  std::array<std::uint8_t, kMaxVoters> debts_{};
+  std::uint64_t indebted_ = 0;
 };
 
 }  // namespace vplc::controller

@@ -68,7 +68,7 @@ wire::Sync Copy::announcement(Rival to, wire::Standing standing, Instant now) co
           .standing = standing,
           .scan = held,
           .edition = {ledger().edition},
-          .next_scan = due - now,
+          .next_scan = due + usual_wait - now,
           .scan_allowance = scan_allowance};
 }
 

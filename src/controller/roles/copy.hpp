@@ -117,6 +117,8 @@ struct Copy {
 
   /// When the next scan starts, on this host's clock.
   Instant due;
+  /// How long after that it usually starts, because other scans come first.
+  Duration usual_wait{};
   /// Nearly all scans take less than this.
   Duration scan_allowance{};
   GapClock gap_clock;

@@ -9,10 +9,7 @@ using wire::Standing;
 Follower::Follower(Copy& copy, Turn turn) : copy_(copy), heard_at_(copy.context.now()) {
   const Timing& timing = copy.context.timing;
   copy.releaser.begin(copy.held);
-  if (turn == Turn::yield) {
-    claim_at_ = heard_at_ + timing.suspicion;
-    if (copy.has_base()) copy.context.note_false_alarm(heard_at_);
-  }
+  if (turn == Turn::yield) claim_at_ = heard_at_ + timing.suspicion;
   if (turn == Turn::give_up) heard_at_ -= timing.abandonment;
   if (turn == Turn::offer) {
     offer_ = copy.highest = wire::epoch_above(copy.highest, copy.rivals.first().seat);
@@ -70,19 +67,20 @@ void Follower::follow(const wire::Sync& sync) {
 void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   if (sync.scan.cycle < announced_) return;
   const Timing& timing = copy_.context.timing;
-  const Duration suspicion = copy_.context.suspicion(arrived);
   announced_ = sync.scan.cycle;
   heard_at_ = arrived;
   copy_.due = arrived + std::clamp(sync.next_scan, -timing.period, timing.period * 2);
   copy_.scan_allowance = std::clamp(sync.scan_allowance, Duration(), timing.period);
-  claim_at_ = std::max(copy_.due + copy_.scan_allowance, arrived) + suspicion;
+  claim_at_ = std::max(copy_.due + copy_.scan_allowance, arrived) + timing.suspicion;
+  grace_ends_ = claim_at_ + timing.grace;
   // If the owner dies in the middle of a record, its scan has to be computed here.
   if (paired() && sync.scan != copy_.held && sync.fragments > 1) {
     const Duration sending = copy_.context.services.record_pacer.time_for(
         static_cast<std::size_t>(sync.fragments) * wire::kFragmentBytes);
     copy_.due -= timing.period;
-    claim_at_ =
-        copy_.due + copy_.scan_allowance + suspicion + std::min(sending, timing.bulk_allowance);
+    grace_ends_ = copy_.due + copy_.scan_allowance + timing.suspicion + timing.grace;
+    claim_at_ = copy_.due + copy_.scan_allowance + timing.suspicion +
+                std::min(sending, timing.bulk_allowance);
   }
 }
 
@@ -95,7 +93,7 @@ Progress Follower::receive(const wire::Sync& sync) {
   if (!delta) return Progress::partial;
 
   if (undo) {
-    copy_.image.undo();
+    copy_.image.undo_captured();
     copy_.lineage.drop_last();
   }
   if (!copy_.image.apply(*delta, sync.scan.cycle, sync.checksum, whole)) {
@@ -184,7 +182,8 @@ Turn Follower::on_answer(const wire::Answer& answer) {
   if (is_standby() && owner_claims && answer.applied < copy_.held.cycle) {
     const Timing& timing = copy_.context.timing;
     claim_at_ =
-        std::min(claim_at_, copy_.context.now() + timing.record_retry + timing.two_rounds / 2);
+        std::min(claim_at_, copy_.context.now() + timing.fragments_retry + timing.two_rounds / 2);
+    grace_ends_ = claim_at_;
   }
   copy_.releaser.on_answer(answer);
   if (probing_ && answer.asked == copy_.held.cycle) acknowledge(Progress::probed, answer.asked);
@@ -195,8 +194,12 @@ void Follower::on_saved(const Checkpoint& checkpoint) {
   if (checkpoint.urgent && paired() && adopted_) acknowledge(Progress::holds, copy_.held.cycle);
 }
 
+Instant Follower::claim_time() const {
+  return copy_.context.claim_time(wire::seat_of(copy_.epoch), claim_at_, grace_ends_);
+}
+
 Turn Follower::poll(Instant drained) {
-  if (drained >= claim_at_) {
+  if (drained >= claim_time()) {
     claim_at_ = kNever;
     if (copy_.has_base()) return Turn::claim;
   }
@@ -206,7 +209,7 @@ Turn Follower::poll(Instant drained) {
 }
 
 Instant Follower::deadline() const {
-  return std::min({claim_at_, offer_again_at_, copy_.releaser.deadline()});
+  return std::min({claim_time(), offer_again_at_, copy_.releaser.deadline()});
 }
 
 }  // namespace vplc::controller

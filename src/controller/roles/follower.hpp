@@ -25,6 +25,7 @@ class Follower {
   [[nodiscard]] bool is_standby() const;
 
  private:
+  [[nodiscard]] Instant claim_time() const;
   [[nodiscard]] bool paired() const { return copy_.has_base() && copy_.base == copy_.epoch; }
   void follow(const wire::Sync& sync);
   void expect_next_scan(const wire::Sync& sync, Instant arrived);
@@ -43,6 +44,7 @@ class Follower {
   bool probing_ = false;
   Instant heard_at_;
   Instant claim_at_ = kNever;
+  Instant grace_ends_ = Instant::min();
   Epoch offer_{};
   Instant offer_again_at_ = kNever;
 };

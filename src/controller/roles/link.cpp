@@ -86,7 +86,8 @@ void Link::await_ack(Instant now) {
   const Duration unhurried =
       steady_scans_ > 0 ? timing.suspicion : std::min(timing.suspicion, timing.patience / 2);
   const Duration backed_off = std::clamp(now - silent_since_, unhurried, timing.abandonment);
-  next_at_ = now + (paired() ? timing.record_retry : backed_off);
+  const Duration hurried = transfer_.fragments > 1 ? timing.fragments_retry : timing.record_retry;
+  next_at_ = now + (paired() ? hurried : backed_off);
 }
 
 bool Link::on_ack(const wire::Ack& ack, Instant arrived) {

@@ -100,7 +100,8 @@ Turn Owner::scan() {
   review_at_ = kNever;
   if (paired) {
     const Duration sending = context.services.record_pacer.time_for(record->changes.size());
-    claim_at_ = now + context.suspicion(now) + std::min(sending, context.timing.bulk_allowance);
+    claim_at_ = now + context.timing.suspicion + std::min(sending, context.timing.bulk_allowance);
+    grace_ends_ = now + context.timing.suspicion + context.timing.grace;
   } else {
     ++context.services.counters.degraded_scans;
   }
@@ -238,7 +239,7 @@ void Owner::review(Instant now) {
   const bool due_to_move = now - copy_.context.timing.probation >= paired_since_ &&
                            copy_.planner.should_hand_over(partners_.partner());
   review_at_ = kNever;
-  next_review_ = now + kReviewInterval;
+  next_review_ = now + copy_.context.services.about(kReviewInterval);
   if (standby == nullptr || probing_ || (hears_all && !due_to_move)) return;
   SpareEffort& effort = copy_.context.services.spare_effort;
   const bool urgent = copy_.releaser.newly_silent() != 0;
@@ -262,9 +263,13 @@ Turn Owner::on_probed(std::uint32_t couplers_heard) {
   return better ? Turn::offer : Turn::stay;
 }
 
+Instant Owner::claim_time() const {
+  return copy_.context.claim_time(partners_.partner().seat, claim_at_, grace_ends_);
+}
+
 Turn Owner::poll(Instant drained) {
   clients_.expire(drained);
-  if (drained >= std::min({claim_at_, outbid_at_, deaf_at_})) {
+  if (drained >= std::min({claim_time(), outbid_at_, deaf_at_})) {
     partners_.blame_latecomers();
     return Turn::claim;
   }
@@ -281,7 +286,7 @@ Turn Owner::poll(Instant drained) {
 }
 
 Instant Owner::deadline() const {
-  return std::min({partners_.awaited() ? claim_at_ : copy_.due, partners_.deadline(),
+  return std::min({partners_.awaited() ? claim_time() : copy_.due, partners_.deadline(),
                    copy_.releaser.deadline(), review_at_, outbid_at_, deaf_at_,
                    clients_.deadline()});
 }

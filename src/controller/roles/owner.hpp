@@ -28,6 +28,7 @@ class Owner {
   void describe(SeatStatus& status) const;
 
  private:
+  [[nodiscard]] Instant claim_time() const;
   enum class Frames : std::uint8_t { withheld, left_to_standby, sent };
 
   [[nodiscard]] bool may_scan(Instant now) const;
@@ -52,6 +53,7 @@ class Owner {
   /// At the start of a run, the first scan waits until then for a standby.
   Instant first_scan_by_ = Instant::min();
   Instant claim_at_ = kNever;
+  Instant grace_ends_ = Instant::min();
   /// When to claim above a promise that a voter has given to another copy.
   Instant outbid_at_ = kNever;
   /// If it has heard neither the field nor the standby by then, another scan would use old inputs.

@@ -10,6 +10,8 @@ using wire::Standing;
 constexpr Duration kSurveyInterval = 100ms;
 /// How long a copy that is being filled may be silent before another is tried.
 constexpr int kLearnerPatiences = 3;
+constexpr std::uint32_t kProofScans = 2;
+constexpr int kMostProofPeriods = 8;
 
 }  // namespace
 
@@ -90,8 +92,7 @@ void Partners::find_standby(Instant now) {
                               !copy_.context.spec.stop_on_standby_loss &&
                               (now < alone_since_ + copy_.context.timing.patience ||
                                (best != wire::kNoSeat && !planner.shunned(best)));
-    if (!others_first) {
-      if (!sealed()) copy_.context.note_false_alarm(now);
+    if (!others_first && !must_prove_itself(now)) {
       standby_ = std::exchange(learner_, std::nullopt);
       copy_.rivals.set(standby_->peer());
       standby_->pair(now);
@@ -105,6 +106,14 @@ void Partners::find_standby(Instant now) {
   } else if (!learner_ || learner_->peer().seat != best) {
     need_seal(now);
   }
+}
+
+/// An overloaded heir would be late again at once, and each claim adds to its load.
+bool Partners::must_prove_itself(Instant now) const {
+  return !sealed() && !copy_.context.spec.stop_on_standby_loss &&
+         copy_.planner.late_again(learner_->peer().seat) &&
+         learner_->steady_scans() < kProofScans &&
+         now < alone_since_ + copy_.context.timing.period * kMostProofPeriods;
 }
 
 void Partners::find_better_standby(Instant now) {
@@ -200,8 +209,9 @@ void Partners::blame_latecomers() {
 void Partners::survey(Instant now) {
   const Timing& timing = copy_.context.timing;
   const bool settled = standby_ && copy_.planner.content(partner());
-  const Duration shortest = standby_ ? kSurveyInterval : std::min(timing.patience, kSurveyInterval);
-  const Duration interval = std::clamp(now - alone_since_, shortest, kSurveyInterval);
+  const Duration interval =
+      standby_ ? copy_.context.services.about(kSurveyInterval)
+               : std::min(std::max(now - alone_since_, timing.patience), kSurveyInterval);
   if (!settled) copy_.planner.survey(copy_.ledger().edition, interval);
   survey_at_ = now + interval;
   reconsider(now);

@@ -44,6 +44,7 @@ class Partners {
  private:
   void reconsider(Instant now);
   void find_standby(Instant now);
+  [[nodiscard]] bool must_prove_itself(Instant now) const;
   void find_better_standby(Instant now);
   void recruit(SeatIndex seat, Instant now);
   void ask_for_seal(Instant now);

@@ -25,6 +25,8 @@ class Planner {
   /// The seat's copy was late. One that is late again and again is shunned, for ever longer.
   void strike(SeatIndex seat);
   [[nodiscard]] bool shunned(SeatIndex seat) const;
+  /// Its last strike came soon after another.
+  [[nodiscard]] bool late_again(SeatIndex seat) const { return strikes_[seat].count > 1; }
 
   /// Asks the other seats whether they would take a copy, and gives them `interval` to answer.
   void survey(std::uint64_t edition, Duration interval);

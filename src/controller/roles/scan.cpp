@@ -59,6 +59,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
                   .sampled = std::span(ledger.sampled).first(context.spec.io.segments.size()),
                   .due = copy.due,
                   .began = now};
+  copy.usual_wait += (std::min(now - copy.due, context.spec.period / 4) - copy.usual_wait) / 8;
   input.missed = schedule_next_scan(copy, now);
   input.time = ledger.time + context.spec.period * (std::int64_t{input.missed} + 1);
   take_input_image(copy, clients, orders, input);

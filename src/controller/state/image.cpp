@@ -82,6 +82,11 @@ void Image::settle() {
 
 void Image::undo() {
   working_ = shadow_;
+  undo_captured();
+}
+
+void Image::undo_captured() {
+  for (const std::uint32_t index : unsettled_) working_[index] = shadow_[index];
   unsettled_.clear();
   checksum_ = settled_checksum_;
 }

@@ -44,6 +44,8 @@ class Image {
   void settle();
   /// Goes back to the last settled state.
   void undo();
+  /// The same, and quicker, if every change since then has been captured.
+  void undo_captured();
   /// Encodes the marked changes, as those of `cycle`.
   ByteView capture(Cycle cycle, ByteSpan buffer);
   /// Encodes the lines that changed after `cycle`, or all lines.
