@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numeric>
+
+#include "drill/dealing.hpp"
 
 namespace vplc::drill {
 namespace {
@@ -18,19 +19,27 @@ constexpr Duration kFieldCostPerSegment = 14us;
 constexpr Duration kCheckerCostPerScan = 12us;
 /// For the disks, the API and the drill's clients.
 constexpr double kBackgroundCpus = 1;
+/// The rest of the checker's work fits in the idle moments of the CPUs that spin.
+constexpr double kCheckerShareOnSpareCpus = 0.3;
+/// The checker may hold a spinning CPU for one period in so many.
+constexpr int kTurnsPerPeriod = 16;
 
-/// How busy a spinning CPU should be. Much above this, scans queue for longer than a partner waits.
-constexpr double kSpinningLoad = 0.63;
-/// Lower, because a wave of takeovers triples the field's work for a moment.
-constexpr double kFieldLoad = 0.45;
+/// How busy a spinning CPU should be. The rest is for the takeovers when another CPU stalls.
+constexpr double kSpinningLoad = 0.45;
+constexpr double kFieldLoad = 0.5;
 /// A lighter class is not worth CPUs of its own, unless it is the fastest.
 constexpr double kLightClass = 0.5;
 constexpr std::size_t kFewestCpusForTwoClasses = 16;
+/// A virtual machine may have a quota of as many CPUs as it shows, from which its disk and network
+/// are also paid. One that uses it up is paused for milliseconds, so one CPU in so many is left.
+constexpr std::size_t kCpusPerIdleOne = 16;
 /// A field needs two CPUs to ride through a stall of one. Hosts in three racks need three.
 constexpr std::size_t kFewestCpus = 2;
 constexpr std::size_t kFewestLaneCpus = 3;
 /// The spare CPUs and the fields' come before the lanes' among the shares.
 constexpr std::size_t kFirstLaneShare = 2;
+/// With a CPU too few, the field or the spare work shares the loss, but one lane CPU bears it all.
+constexpr double kLanePreference = 1.15;
 /// Longer than the stalls of a CPU, and than the time that it takes to wake.
 constexpr Duration kUndemandingPeriod = 20ms;
 
@@ -39,11 +48,12 @@ struct Demand {
   std::array<double, plant::kPeriodClasses> lanes{};
   double field = 0;
   double checker = 0;
-  Duration shortest_period = Duration::max();
+  std::array<Duration, plant::kPeriodClasses> shortest_period{};
 };
 
 Demand demand_of(const plant::Plant& plant) {
   Demand demand;
+  demand.shortest_period.fill(Duration::max());
   for (const plant::Controller& controller : plant.controllers) {
     const auto cpus = [&](Duration cost) { return to_ms(cost) / to_ms(controller.period); };
     const auto segments = static_cast<std::int64_t>(controller.io.segments.size());
@@ -51,7 +61,8 @@ Demand demand_of(const plant::Plant& plant) {
         cpus(controller.scan_cost + kHostCostPerScan + kHostCostPerSegment * segments);
     demand.field += cpus(kFieldCostPerSegment * segments);
     demand.checker += cpus(controller.scan_cost + kCheckerCostPerScan);
-    demand.shortest_period = std::min(demand.shortest_period, controller.period);
+    Duration& shortest = demand.shortest_period.at(controller.period_class);
+    shortest = std::min(shortest, controller.period);
   }
   return demand;
 }
@@ -66,7 +77,8 @@ std::vector<std::size_t> share_out(const std::vector<double>& wishes, std::size_
     shares[i] = std::max(fewest(i), static_cast<std::size_t>(std::ceil(wishes[i])));
   }
   const auto slack = [&](std::size_t i) {
-    return shares[i] > fewest(i) ? static_cast<double>(shares[i] - 1) / wishes[i] : 0;
+    const double wish = wishes[i] * (i < kFirstLaneShare ? 1 : kLanePreference);
+    return shares[i] > fewest(i) ? static_cast<double>(shares[i] - 1) / wish : 0;
   };
   while (std::reduce(shares.begin(), shares.end()) > total) {
     std::size_t most = 0;
@@ -76,29 +88,34 @@ std::vector<std::size_t> share_out(const std::vector<double>& wishes, std::size_
   return shares;
 }
 
-/// Adds `cores` of the CPUs to each host's list: the least used that none of its partners has.
-void deal_to_hosts(const plant::Plant& plant, const os::CpuList& cpus,
-                   std::vector<os::CpuList>& hosts) {
-  std::vector<std::map<std::uint32_t, std::uint32_t>> pairs(hosts.size());
-  for (const plant::Controller& controller : plant.controllers) {
-    if (controller.seats.size() < 2) continue;
-    ++pairs[controller.seats[0]][controller.seats[1]];
-    ++pairs[controller.seats[1]][controller.seats[0]];
+/// The CPUs wanted for the spare work, for the fields, and for each class that spins.
+std::vector<double> wish_for(const plant::Plant& plant, const Demand& demand,
+                             std::uint32_t polled_classes, std::size_t available) {
+  // When one of the field's CPUs stalls, the others must carry its share as well.
+  const std::size_t fewest_field_cpus =
+      std::max(available / 8, polled_classes > 0 ? kFewestCpus * plant.fields.size() : 0);
+  std::vector<double> wishes{
+      std::reduce(demand.lanes.begin() + polled_classes, demand.lanes.end()) + kBackgroundCpus +
+          demand.checker * (polled_classes > 0 ? kCheckerShareOnSpareCpus : 1),
+      std::max(demand.field / kFieldLoad, static_cast<double>(fewest_field_cpus))};
+  double lanes = 0;
+  for (const plant::Host& host : plant.hosts) lanes += host.cores;
+  for (std::uint32_t period_class = 0; period_class < polled_classes; ++period_class) {
+    // The fewer hosts share a CPU, the fewer controllers one stall moves.
+    const std::size_t fewest = period_class == 0 ? std::min(plant.hosts.size(), available / 2) : 0;
+    const double wanted =
+        std::max(demand.lanes.at(period_class) / kSpinningLoad, static_cast<double>(fewest));
+    // As many lanes on each, since the fullest CPU sets the pace.
+    wishes.push_back(lanes / std::max(1.0, std::round(lanes / wanted)));
   }
-  std::vector<os::CpuList> dealt(hosts.size());
-  std::map<std::uint32_t, std::uint32_t> users;
-  for (std::uint32_t host = 0; host < hosts.size(); ++host) {
-    std::map<std::uint32_t, std::uint32_t> conflicts;
-    for (const auto& [partner, controllers] : pairs[host]) {
-      for (const std::uint32_t cpu : dealt[partner]) conflicts[cpu] += controllers;
-    }
-    for (std::uint32_t core = 0; core < plant.hosts[host].cores; ++core) {
-      const std::uint32_t cpu = *std::ranges::min_element(
-          cpus, {}, [&](std::uint32_t each) { return std::pair(conflicts[each], users[each]); });
-      dealt[host].push_back(cpu);
-      hosts[host].push_back(cpu);
-      ++users[cpu];
-    }
+  return wishes;
+}
+
+void give_to_hosts(const plant::Plant& plant, std::uint32_t period_class, const os::CpuList& cpus,
+                   std::vector<os::CpuList>& hosts) {
+  const std::vector<os::CpuList> dealt = deal_lanes(plant, period_class, cpus);
+  for (std::size_t host = 0; host < hosts.size(); ++host) {
+    hosts[host].insert(hosts[host].end(), dealt[host].begin(), dealt[host].end());
   }
 }
 
@@ -107,8 +124,9 @@ void deal_to_hosts(const plant::Plant& plant, const os::CpuList& cpus,
 CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool with_checker) {
   CpuPlan plan{std::vector<os::CpuList>(plant.hosts.size()),
                std::vector<os::CpuList>(plant.fields.size())};
-  const Demand demand = demand_of(plant);
-  const bool polled = demand.shortest_period < kUndemandingPeriod;
+  Demand demand = demand_of(plant);
+  if (!with_checker) demand.checker = 0;
+  const bool polled = demand.shortest_period[0] < kUndemandingPeriod;
   // Such a plant gains nothing from pinning, and could not get away from a busy CPU.
   if (available.size() < kFewestCpusToPin || (!polled && plant.hosts.size() <= available.size())) {
     return plan;
@@ -118,38 +136,30 @@ CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool 
       demand.lanes[1] > kLightClass && available.size() >= kFewestCpusForTwoClasses;
   if (polled) plan.polled_classes = two_classes ? 2 : 1;
 
-  // When one of the field's CPUs stalls, the others must carry its share as well.
-  const std::size_t fewest_field_cpus =
-      std::max(available.size() / 8, polled ? kFewestCpus * plant.fields.size() : 0);
-  std::vector<double> wishes{
-      std::reduce(demand.lanes.begin() + plan.polled_classes, demand.lanes.end()) +
-          kBackgroundCpus + (with_checker ? demand.checker : 0),
-      std::max(demand.field / kFieldLoad, static_cast<double>(fewest_field_cpus))};
-  for (std::uint32_t period_class = 0; period_class < plan.polled_classes; ++period_class) {
-    wishes.push_back(demand.lanes.at(period_class) / kSpinningLoad);
-  }
-  // With a CPU each, a small plant's hosts stay apart wherever their copies move.
-  const auto one_each = static_cast<double>(std::min(plant.hosts.size(), available.size() / 4));
-  if (polled) wishes[kFirstLaneShare] = std::max(wishes[kFirstLaneShare], one_each);
-  const std::vector<std::size_t> shares = share_out(wishes, available.size());
-
-  // The first CPUs take most of the machine's interrupts, so they are the spare ones.
-  plan.spare = available;
-  const auto take = [&](std::size_t count) {
+  const auto idle = static_cast<std::ptrdiff_t>(polled ? available.size() / kCpusPerIdleOne : 0);
+  plan.spare.assign(available.begin() + idle, available.end());
+  const std::vector<std::size_t> shares =
+      share_out(wish_for(plant, demand, plan.polled_classes, available.size()), plan.spare.size());
+  const auto take = [&](std::size_t count, Duration period) {
     os::CpuList taken(plan.spare.end() - static_cast<std::ptrdiff_t>(count), plan.spare.end());
     plan.spare.resize(plan.spare.size() - count);
+    for (const std::uint32_t cpu : polled ? taken : os::CpuList{}) {
+      plan.lent.push_back({cpu, period / kTurnsPerPeriod});
+    }
     return taken;
   };
-  for (std::size_t i = kFirstLaneShare; i < shares.size(); ++i)
-    deal_to_hosts(plant, take(shares[i]), plan.hosts);
-  const os::CpuList field_cpus = take(shares[1]);
+  for (std::uint32_t i = 0; i < plan.polled_classes; ++i) {
+    give_to_hosts(plant, i, take(shares[kFirstLaneShare + i], demand.shortest_period.at(i)),
+                  plan.hosts);
+  }
+  const os::CpuList field_cpus = take(shares[1], demand.shortest_period[0]);
   std::size_t dealt = 0;
   for (os::CpuList& cpus : plan.fields) {
     cpus.resize(std::max(kFewestCpus, field_cpus.size() / plan.fields.size()));
     for (std::uint32_t& cpu : cpus) cpu = field_cpus[dealt++ % field_cpus.size()];
   }
   for (std::uint32_t i = plan.polled_classes; i < plant::kPeriodClasses; ++i) {
-    deal_to_hosts(plant, plan.spare, plan.hosts);
+    give_to_hosts(plant, i, plan.spare, plan.hosts);
   }
   // The CPUs after those of its lanes are for a host's other threads.
   for (os::CpuList& cpus : plan.hosts)

@@ -3,6 +3,7 @@
 
 #include "os/thread.hpp"
 #include "plant/plant.hpp"
+#include "verify/monitor.hpp"
 
 namespace vplc::drill {
 
@@ -12,6 +13,8 @@ struct CpuPlan {
   std::vector<os::CpuList> fields;
   /// For all that does not spin: slow lanes, disks, the checker, the supervisor and its clients.
   os::CpuList spare;
+  /// Those on which lanes or fields spin. The checker may use their idle moments.
+  std::vector<verify::BorrowedCpu> lent;
   /// What spins instead of sleeping: so many of the hosts' period classes, and the fields.
   std::uint32_t polled_classes = 0;
   bool poll_fields = false;
@@ -22,6 +25,7 @@ inline constexpr std::size_t kFewestCpusToPin = 8;
 
 /// Waking a CPU costs more than a scan, so fast lanes and the field spin, several hosts' lanes
 /// taking turns on one CPU. CPUs stall independently, so a controller's copies do not share one.
+/// The last of `available` are given to what spins, so the most disturbed should come first.
 CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool with_checker);
 
 }  // namespace vplc::drill

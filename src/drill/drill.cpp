@@ -54,7 +54,8 @@ verify::MonitorOptions monitor_options(const Options& options, const Launch& lau
   verify::MonitorOptions monitor = options.recording;
   if (changed) monitor.changed_programs = changed->loaded;
   monitor.ring_folder = launch.ring_folder;
-  monitor.cpus = {launch.cpus.spare.begin(), launch.cpus.spare.end()};
+  monitor.cpus = launch.cpus.spare;
+  monitor.borrowed_cpus = launch.cpus.lent;
   // With few spare CPUs, the further threads serve to work off the backlog at the end.
   monitor.threads = std::max(os::allowed_cpus().size() / 3, monitor.cpus.size());
   return monitor;
@@ -80,8 +81,8 @@ class Drill {
         changed_(options.deploys > 0 ? std::optional(ChangedPrograms(plant)) : std::nullopt),
         sandbox_(std::filesystem::temp_directory_path()),
         rings_(place_for_rings(plant)),
-        launch_{plan_cpus(plant, os::allowed_cpus(), true), sandbox_.path(), rings_.path(),
-                sandbox_.path()},
+        launch_{plan_cpus(plant, os::most_interrupted_first(os::allowed_cpus()), true),
+                sandbox_.path(), rings_.path(), sandbox_.path()},
         client_(plant, plant::Access::operate),
         monitor_(plant, monitor_options(options, launch_, changed_)),
         supervisor_(plant, launch_, stop),

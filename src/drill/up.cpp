@@ -82,13 +82,14 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
   deploy::Watch watch(described);
   const plant::Plant plant = plant_to_start(watch);
   prepare(plant);
-  Launch launch{plan_cpus(plant, os::allowed_cpus(), records), log_folder_of(plant)};
+  Launch launch{plan_cpus(plant, os::most_interrupted_first(os::allowed_cpus()), records),
+                log_folder_of(plant)};
   launch.demo = demo;
   std::optional<Scratch> rings;
   std::optional<verify::Monitor> monitor;
   if (records) {
     recording.ring_folder = launch.ring_folder = rings.emplace(place_for_rings(plant)).path();
-    recording.cpus = {launch.cpus.spare.begin(), launch.cpus.spare.end()};
+    recording.cpus = launch.cpus.spare;
     recording.check = false;
     monitor.emplace(plant, recording);
     say(fmt::format("Recording up to {} MB in {}", recording.keep_bytes >> 20,

@@ -118,11 +118,11 @@ void Bank::open_ports() {
 
 void Bank::start_threads(const Options& options) {
   for (std::size_t i = 0; i < workers_.size(); ++i) {
-    os::ThreadSetup setup{fmt::format("field-{}", i),
-                          {},
-                          options.poll ? 0 : kPriority,
-                          options.poll ? os::kSpinningNice : 0};
-    if (!options.cpus.empty()) setup.cpus = {options.cpus[i]};
+    os::ThreadSetup setup{fmt::format("field-{}", i), {}, options.poll ? 0 : kPriority};
+    if (!options.cpus.empty()) {
+      setup.cpus = {options.cpus[i]};
+      if (options.poll) setup = os::spinning_thread(setup.name, options.cpus[i]);
+    }
     threads_.push_back(start(setup, [this, i, spin = options.poll](const std::stop_token& stop) {
       workers_[i].run(stop, workers_, spin);
     }));

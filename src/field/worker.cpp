@@ -6,7 +6,12 @@
 namespace vplc::field {
 namespace {
 
-constexpr int kEventsAtOnce = 16;
+constexpr int kEventsAtOnce = Surplus::kMostPorts;
+/// A worker keeps this many ready ports to itself, since their state is in its cache.
+constexpr std::size_t kOwnShare = 4;
+/// With this many ports ready, a worker is behind.
+constexpr std::size_t kBacklog = 16;
+constexpr Duration kIdleBetweenLooks = std::chrono::microseconds(1);
 /// However slow the plant, the workers look around as often as for this period.
 constexpr Duration kSlowestPace = std::chrono::milliseconds(32);
 
@@ -48,7 +53,7 @@ void Worker::adopt(std::size_t rig, const std::vector<Port*>& ports) {
   ports_.insert(ports_.end(), ports.begin(), ports.end());
 }
 
-void Worker::run(const std::stop_token& stop, const std::deque<Worker>& crew, bool spin) {
+void Worker::run(const std::stop_token& stop, std::deque<Worker>& crew, bool spin) {
   for (const Worker& other : crew) sweep_.reserve(other.ports_.size());
   const os::Descriptor epoll(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
   for (Port* port : ports_) watch(epoll, port->socket().descriptor(), port);
@@ -58,6 +63,7 @@ void Worker::run(const std::stop_token& stop, const std::deque<Worker>& crew, bo
   bool covering = false;
   for (Instant next_look; !stop.stop_requested();) {
     const Round round = serve_ready(epoll, timer, !spin && !covering);
+    if (round.idle && !lend_a_hand(crew) && spin) os::pass_turn(kIdleBetweenLooks);
     const Instant now = beat();
     // A look drains the ports whose watchdogs are near. In a backlog that would starve the rest.
     const bool due = round.busy ? now >= next_look + pace_.longest_neglect
@@ -72,16 +78,34 @@ Worker::Round Worker::serve_ready(const os::Descriptor& epoll, const os::Descrip
                                   bool wait) {
   std::array<epoll_event, kEventsAtOnce> events;
   const int ready = epoll_wait(epoll.get(), events.data(), kEventsAtOnce, wait ? -1 : 0);
-  Round round{.busy = ready == kEventsAtOnce};
+  std::array<Port*, kEventsAtOnce> found;
+  std::size_t count = 0;
+  Round round;
   for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
     std::uint64_t ticks = 0;
     if (event.data.ptr != nullptr) {
-      serve(*static_cast<Port*>(event.data.ptr));
+      found[count++] = static_cast<Port*>(event.data.ptr);
     } else {
       round.ticked = read(timer.get(), &ticks, sizeof ticks) > 0;
     }
   }
+  round.busy = count >= kBacklog;
+  round.idle = count == 0;
+  const std::span ports = std::span(found).first(count);
+  if (count > kOwnShare) surplus_.offer(ports.subspan(kOwnShare));
+  for (Port* port : ports.first(std::min(count, kOwnShare))) serve(*port);
+  while (Port* port = surplus_.take()) serve(*port);
   return round;
+}
+
+bool Worker::lend_a_hand(std::deque<Worker>& crew) {
+  bool lent = false;
+  for (Worker& other : crew) {
+    Port* const port = other.surplus_.take();
+    if (port != nullptr) serve(*port);
+    lent = lent || port != nullptr;
+  }
+  return lent;
 }
 
 bool Worker::look_around(const std::deque<Worker>& crew) {

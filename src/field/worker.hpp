@@ -7,6 +7,7 @@
 #include "field/counters.hpp"
 #include "field/port.hpp"
 #include "field/rig.hpp"
+#include "field/surplus.hpp"
 #include "os/seqlock.hpp"
 
 namespace vplc::field {
@@ -30,7 +31,8 @@ struct Pace {
   Duration longest_neglect;
 };
 
-/// One thread of the field. It serves its own rigs, and those of any worker that has stalled.
+/// One thread of the field. It serves its own rigs, and those of any worker that has stalled or
+/// fallen behind.
 class Worker {
  public:
   /// `sink` may be null. Its answers leave from `ip`.
@@ -40,7 +42,7 @@ class Worker {
   void adopt(std::size_t rig, const std::vector<Port*>& ports);
 
   /// `crew` may include this worker. If it is to `spin`, it never sleeps.
-  void run(const std::stop_token& stop, const std::deque<Worker>& crew, bool spin);
+  void run(const std::stop_token& stop, std::deque<Worker>& crew, bool spin);
 
   /// Safe in any thread.
   [[nodiscard]] Counters counters() const { return published_.load(); }
@@ -56,6 +58,7 @@ class Worker {
   struct Round {
     /// More ports may be waiting.
     bool busy = false;
+    bool idle = false;
     bool ticked = false;
   };
 
@@ -65,6 +68,8 @@ class Worker {
   /// is another thread's turn.
   std::optional<Instant> serve(Port& port);
   Round serve_ready(const os::Descriptor& epoll, const os::Descriptor& timer, bool wait);
+  /// Serves one port of each worker that has a surplus. Whether any had.
+  bool lend_a_hand(std::deque<Worker>& crew);
   void note_wait(Instant arrived);
   void check_watchdogs(const Worker& owner);
   /// Whether there was anything to serve.
@@ -79,6 +84,7 @@ class Worker {
   std::vector<Port*> ports_;
 
   alignas(64) std::atomic<Instant> heartbeat_ = kNever;
+  alignas(64) Surplus surplus_;
   alignas(64) Draft draft_;
   Arrival arrival_;
   os::CalendarOffset calendar_;

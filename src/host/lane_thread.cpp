@@ -8,8 +8,11 @@ namespace vplc::host {
 namespace {
 
 constexpr Duration kPublishEvery = std::chrono::milliseconds(10);
+constexpr Duration kSweepEvery = std::chrono::milliseconds(100);
+constexpr Duration kIdleBetweenLooks = std::chrono::microseconds(3);
 /// Reads of the socket in one pass, so that a flood cannot keep scans from running.
 constexpr int kMaxReads = 32;
+constexpr Duration kPeriodWithTimeForFaults = std::chrono::milliseconds(50);
 /// A copy takes about this many times its image.
 constexpr std::size_t kHeapPerImageByte = 6;
 /// A host usually holds copies for a third of its seats, and more when a partner has died.
@@ -59,13 +62,16 @@ void LaneThread::stop() {
 
 os::Shortfalls LaneThread::prepare() {
   // On this thread, whose heap is its own, and before it has a priority that could delay others.
+  const Duration shortest_period =
+      std::ranges::min_element(setup_.specs, {}, &controller::Spec::period)->period;
   const std::size_t heap_bytes = heap_for_copies(setup_.specs);
   lane_.emplace(setup_.config, static_cast<Platform&>(*this), recorder_ ? &*recorder_ : nullptr);
   for (std::size_t seat = 0; seat < setup_.specs.size(); ++seat) {
     lane_->add(std::move(setup_.specs[seat]), setup_.slots[seat]->on_disk());
   }
-  // A slower lane has time for the page faults of a new copy, and takes memory only as needed.
-  if (setup_.config.fastest || setup_.poll) {
+  // A slow lane has time for the page faults of a new copy, and takes memory only as needed.
+  if (setup_.config.fastest || setup_.poll || shortest_period < kPeriodWithTimeForFaults) {
+    buffer_.prefault();
     for (store::Slot* slot : setup_.slots) slot->prefault();
     os::prefault(heap_bytes);
   }
@@ -76,8 +82,11 @@ os::Shortfalls LaneThread::prepare() {
 }
 
 void LaneThread::run() {
-  Instant publish_by;
-  while (!stopping_) {
+  // At an ordinary priority, a yield could give the CPU to anything.
+  const bool takes_turns = setup_.poll || os::runs_in_real_time();
+  for (Instant publish_by; !stopping_;) {
+    const std::uint64_t received = socket_.counters().received;
+    const std::uint64_t scans = lane_->counters().scans;
     const Instant drained = drain();
     if (has_mail_ && has_mail_.exchange(false)) read_mail();
     const Instant lane_due = lane_->poll(drained);
@@ -87,9 +96,14 @@ void LaneThread::run() {
       publish();
       publish_by = drained + kPublishEvery;
     }
-    if (next <= drained) continue;
-    if (setup_.poll) {
-      std::this_thread::yield();  // The spinning lanes of several hosts may share a CPU.
+    if (next <= drained) {
+      // The lanes of several hosts may share a CPU, and none should wait for another's backlog.
+      if (takes_turns) os::pass_turn();
+    } else if (setup_.poll) {
+      const bool worked =
+          lane_->counters().scans != scans || socket_.counters().received != received;
+      // Slower lanes are many to a CPU, and go round slowly enough.
+      os::pass_turn(worked || !setup_.config.fastest ? Duration{} : kIdleBetweenLooks);
     } else {
       wakeup_.wait(next, socket_.descriptor());
     }
@@ -128,7 +142,12 @@ void LaneThread::read_mail() {
 }
 
 void LaneThread::publish() {
-  for (std::size_t seat = 0; seat < seats_.size(); ++seat) seats_[seat].store(lane_->status(seat));
+  // A seat that does nothing can still change, as when its owner has been silent for long.
+  const bool sweep = os::now() >= sweep_by_;
+  if (sweep) sweep_by_ = os::now() + kSweepEvery;
+  for (std::size_t seat = 0; seat < seats_.size(); ++seat) {
+    if (lane_->take_stirred(seat) || sweep) seats_[seat].store(lane_->status(seat));
+  }
   report_.store({lane_->counters(), socket_.counters(), presence_, lane_->vacated()});
 }
 

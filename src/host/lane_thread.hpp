@@ -110,6 +110,7 @@ class LaneThread final : private controller::Platform {
   std::atomic<controller::Presence> wanted_presence_ = controller::Presence::serving;
   controller::Presence presence_ = controller::Presence::serving;
 
+  Instant sweep_by_;
   os::Seqlock<LaneReport> report_;
   std::vector<os::Seqlock<controller::SeatStatus>> seats_;
 

@@ -44,16 +44,17 @@ os::ThreadSetup lane_thread_setup(std::uint32_t lane, std::uint32_t cores, const
   const auto period_class = static_cast<int>(lane % plant::kPeriodClasses);
   const std::size_t reserved = spinning_cpus(cores, options);
   // A real-time lane would take the CPU from a faster lane that spins there.
-  const bool realtime = options.polled_classes == 0 || (reserved > 0 && !spins(lane, options));
+  const bool realtime = options.polled_classes == 0 || reserved > 0;
   // The fastest lanes pick first. Each gets one CPU, so the kernel never tries to move it.
   const std::size_t turn = period_class * cores + lane / plant::kPeriodClasses;
   os::CpuList cpus = turn < reserved ? options.cpus : shared_cpus(cores, options);
   if (!cpus.empty()) cpus = {cpus[(turn < reserved ? turn : turn - reserved) % cpus.size()]};
-  return {
-      .name = fmt::format("lane-{}", lane),
-      .cpus = cpus,
-      .realtime_priority = realtime ? kFastestPriority - kPriorityStep * period_class : 0,
-      .nice = spins(lane, options) && reserved > 0 ? os::kSpinningNice : kNiceStep * period_class};
+  std::string name = fmt::format("lane-{}", lane);
+  if (turn < reserved) return os::spinning_thread(std::move(name), cpus.front());
+  return {.name = std::move(name),
+          .cpus = cpus,
+          .realtime_priority = realtime ? kFastestPriority - kPriorityStep * period_class : 0,
+          .nice = kNiceStep * period_class};
 }
 
 }  // namespace vplc::host

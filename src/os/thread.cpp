@@ -14,8 +14,12 @@
 #include <array>
 #include <charconv>
 #include <cstring>
+#include <fstream>
+#include <map>
+#include <sstream>
 
 #include "base/error.hpp"
+#include "os/clock.hpp"
 #include "os/descriptor.hpp"
 
 namespace vplc::os {
@@ -71,6 +75,15 @@ bool may_lock_without_limit() {
   return exempt;
 }
 
+/// By default, older kernels pause a real-time thread that never sleeps for 50 ms in each second.
+bool realtime_may_spin() {
+  std::int64_t allowed = 0;
+  std::int64_t period = 1;
+  std::ifstream("/proc/sys/kernel/sched_rt_runtime_us") >> allowed;
+  std::ifstream("/proc/sys/kernel/sched_rt_period_us") >> period;
+  return allowed < 0 || allowed >= period;
+}
+
 }  // namespace
 
 void merge(Shortfalls& shortfalls, const Shortfalls& more) {
@@ -118,27 +131,78 @@ CpuList allowed_cpus() {
   return cpus;
 }
 
+CpuList most_interrupted_first(CpuList cpus) {
+  std::ifstream table("/proc/interrupts");
+  std::string line;
+  std::getline(table, line);
+  CpuList columns;
+  std::istringstream heading(line);
+  for (std::string name; heading >> name;)
+    columns.push_back(std::stoul(name.substr(strlen("CPU"))));
+  std::map<std::uint32_t, std::uint64_t> totals;
+  // Devices have numbers. The rows after them, such as the timer's, have names.
+  while (std::getline(table, line)) {
+    std::istringstream row(line);
+    std::uint64_t count = 0;
+    if (char colon = 0; !(row >> count >> colon)) break;
+    for (const std::uint32_t cpu : columns) totals[cpu] += row >> count ? count : 0;
+  }
+  std::ranges::stable_sort(cpus, std::greater{}, [&](std::uint32_t cpu) { return totals[cpu]; });
+  return cpus;
+}
+
+ThreadSetup spinning_thread(std::string name, std::uint32_t cpu) {
+  constexpr int kPriority = 40;
+  constexpr int kNice = -20;
+  return {std::move(name), {cpu}, realtime_may_spin() ? kPriority : 0, kNice};
+}
+
+bool runs_in_real_time() {
+  return sched_getscheduler(0) == SCHED_FIFO;
+}
+
+void pass_turn(Duration idle) {
+  constexpr int kPausesPerLook = 8;
+  for (const Instant end = now() + idle; now() < end;) {
+    for (int i = 0; i < kPausesPerLook; ++i) {
+#if defined(__x86_64__)
+      __builtin_ia32_pause();
+#elif defined(__aarch64__)
+      asm volatile("yield");
+#endif
+    }
+  }
+  sched_yield();
+}
+
 Shortfalls set_up_thread(const ThreadSetup& setup) {
   Shortfalls shortfalls;
   pthread_setname_np(pthread_self(), setup.name.substr(0, kMaxNameBytes).c_str());
-  if (!setup.cpus.empty() && !pin(setup.cpus)) {
-    shortfalls.emplace_back("the chosen CPUs: they are outside this process's cpuset");
-  }
-  if (setup.realtime_priority == 0) {
+  if (setup.nice == kIdleNice) {
+    schedule({.policy = SCHED_IDLE});
+  } else if (setup.realtime_priority == 0) {
     schedule_ordinarily(setup.nice);
   } else if (!schedule({.policy = SCHED_FIFO,
                         .priority = static_cast<std::uint32_t>(setup.realtime_priority)})) {
     shortfalls.emplace_back("real-time priority: grant CAP_SYS_NICE, or raise the rtprio limit");
     schedule_ordinarily(setup.nice);
   }
+  // Last, since a thread that spins there would keep it waiting at its old priority.
+  if (!setup.cpus.empty() && !pin(setup.cpus)) {
+    shortfalls.emplace_back("the chosen CPUs: they are outside this process's cpuset");
+  }
   prctl(PR_SET_TIMERSLACK, 1UL);
   return shortfalls;
 }
 
-Shortfalls lock_memory() {
-  malloc_trim(0);
+void keep_freed_memory() {
   mallopt(M_TRIM_THRESHOLD, -1);
   mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
+}
+
+Shortfalls lock_memory() {
+  malloc_trim(0);
+  keep_freed_memory();
   // A huge page would be zeroed in the middle of a scan, and make each thread's stack 2 MB.
   prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
   if (may_lock_without_limit() && mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0) return {};

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.hpp"
+
 namespace vplc::os {
 
 /// A sentence for each thing that was asked for and not granted, with its remedy.
@@ -21,26 +23,42 @@ using CpuList = std::vector<std::uint32_t>;
 CpuList parse_cpu_list(std::string_view text);
 /// The CPUs that the calling thread may use.
 CpuList allowed_cpus();
+/// Orders the CPUs by how many interrupts from devices each has taken since boot.
+CpuList most_interrupted_first(CpuList cpus);
 
-/// For a thread that spins. It keeps other work off the CPU, where it is allowed.
-inline constexpr int kSpinningNice = -20;
+/// Below every nice value. Linux counts a CPU that runs only such threads as idle, and so puts
+/// other work there first.
+inline constexpr int kIdleNice = 20;
 
 struct ThreadSetup {
   /// Cut to 15 bytes.
   std::string name;
   /// Empty: as inherited.
   CpuList cpus;
-  /// For SCHED_FIFO, from 1 to 99. 0: ordinary scheduling, which a thread that spins must use,
-  /// because the kernel pauses a real-time thread that never sleeps for 50 ms in each second.
+  /// For SCHED_FIFO, from 1 to 99. 0: ordinary scheduling.
   int realtime_priority = 0;
-  /// From -20 to 19. Applies under ordinary scheduling, whether chosen or fallen back on.
+  /// From -20 to kIdleNice. Applies under ordinary scheduling, whether chosen or fallen back on.
   int nice = 0;
 };
+
+/// For a thread that never sleeps, on a CPU that is set aside for such threads. They take turns by
+/// yielding, and keep other work off the CPU as far as the kernel allows.
+ThreadSetup spinning_thread(std::string name, std::uint32_t cpu);
+
+/// Whether the calling thread has a real-time priority.
+bool runs_in_real_time();
+
+/// Spins for `idle` in a way that leaves the core to its other hardware thread, and then yields.
+void pass_turn(Duration idle = {});
 
 /// Applies to the calling thread, and also makes its timers exact.
 Shortfalls set_up_thread(const ThreadSetup& setup);
 
-/// Keeps every page that the process touches in memory, and makes `malloc` keep what is freed.
+/// Makes `malloc` keep what is freed. Giving memory back interrupts every CPU that runs the
+/// process.
+void keep_freed_memory();
+
+/// Keeps every page that the process touches in memory, freed ones too.
 /// Call it when start-up's garbage has been freed, since it gives that back first.
 Shortfalls lock_memory();
 

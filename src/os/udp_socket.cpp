@@ -75,6 +75,10 @@ ReceiveBuffer::ReceiveBuffer()
   for (std::size_t slot = 0; slot < kSlots; ++slot) prepare(slot);
 }
 
+void ReceiveBuffer::prefault() {
+  for (Slot& slot : *slots_) slot.bytes.fill(0);
+}
+
 void ReceiveBuffer::prepare(std::size_t slot) {
   Slot& room = (*slots_)[slot];
   room.data = {room.bytes.data(), room.bytes.size()};

@@ -48,6 +48,9 @@ class ReceiveBuffer {
   ReceiveBuffer();
   ReceiveBuffer(const ReceiveBuffer&) = delete;
 
+  /// Takes all of its memory now, and not at the first long run of datagrams.
+  void prefault();
+
  private:
   friend class UdpSocket;
   static constexpr std::size_t kSlots = 16;

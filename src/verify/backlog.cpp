@@ -40,6 +40,11 @@ bool Backlog::is_full() const {
   return bytes_ > most_bytes_;
 }
 
+std::size_t Backlog::passes() const {
+  const std::scoped_lock lock(mutex_);
+  return waiting_.size();
+}
+
 std::uint64_t Backlog::peak_bytes() const {
   const std::scoped_lock lock(mutex_);
   return peak_bytes_;
@@ -58,18 +63,10 @@ void Backlog::push(Pass pass) {
   bytes_ += memory_of(pass);
   peak_bytes_ = std::max(peak_bytes_, bytes_);
   waiting_.push_back(std::move(pass));
-  changed_.notify_one();
-}
-
-void Backlog::close() {
-  const std::scoped_lock lock(mutex_);
-  closed_ = true;
-  changed_.notify_one();
 }
 
 std::optional<Pass> Backlog::pop() {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return closed_ || !waiting_.empty(); });
+  const std::scoped_lock lock(mutex_);
   if (waiting_.empty()) return std::nullopt;
   Pass pass = std::move(waiting_.front());
   waiting_.pop_front();

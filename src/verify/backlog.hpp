@@ -1,7 +1,6 @@
 // What has been read from the rings and is not judged yet.
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -29,7 +28,7 @@ struct Pass {
   void copy_bytes();
 };
 
-/// A queue from one reading thread to one judging thread. Passes are used again, so it allocates
+/// A queue from one reading thread to those that judge. Passes are used again, so it allocates
 /// only while it grows.
 class Backlog {
  public:
@@ -37,15 +36,14 @@ class Backlog {
 
   /// The reader should leave events in the rings for now.
   [[nodiscard]] bool is_full() const;
+  [[nodiscard]] std::size_t passes() const;
   [[nodiscard]] std::uint64_t peak_bytes() const;
 
   /// A pass with no messages and no batches.
   Pass blank();
   void push(Pass pass);
-  /// Nothing more will be pushed.
-  void close();
 
-  /// Waits for the oldest pass. None once the backlog is closed and empty.
+  /// The oldest pass, if there is one.
   std::optional<Pass> pop();
   /// Takes back a pass that has been judged.
   void recycle(Pass pass);
@@ -53,12 +51,10 @@ class Backlog {
  private:
   const std::uint64_t most_bytes_;
   mutable std::mutex mutex_;
-  std::condition_variable changed_;
   std::deque<Pass> waiting_;
   std::vector<Pass> spare_;
   std::uint64_t bytes_ = 0;
   std::uint64_t peak_bytes_ = 0;
-  bool closed_ = false;
 };
 
 }  // namespace vplc::verify

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <future>
-#include <numeric>
 #include <thread>
 #include <utility>
 
@@ -11,6 +10,8 @@
 #include "os/thread.hpp"
 #include "verify/call_log.hpp"
 #include "verify/shard.hpp"
+#include "verify/sharing.hpp"
+#include "verify/turns.hpp"
 
 namespace vplc::verify {
 namespace {
@@ -18,32 +19,13 @@ namespace {
 /// Twenty-five scans of a 2 ms controller then run while its image is in cache.
 constexpr Duration kPassInterval = std::chrono::milliseconds(50);
 constexpr int kPassesPerSweep = 10;
-/// Judging can wait, and shares its CPUs with the hosts' disk and API threads. Reading cannot.
-constexpr int kJudgeNice = 10;
+/// A thread on a borrowed CPU helps only with a shard that has more passes than this waiting.
+constexpr std::size_t kPassesWithoutHelp = 1;
 /// How long the field gets, after the end of a run, to write what happened before it.
 constexpr Duration kSettling = std::chrono::milliseconds(100);
 
-/// The share of a core that checking the controller is expected to take.
-double load_of(const plant::Controller& controller) {
-  constexpr Duration kCheckCost = std::chrono::microseconds(3);
-  return to_ms(controller.scan_cost + kCheckCost) / to_ms(controller.period);
-}
-
-/// Gives each controller, heaviest first, to the shard with the least load so far.
-std::vector<std::size_t> share_out(const plant::Plant& plant, std::size_t shards) {
-  std::vector<std::size_t> order(plant.controllers.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater{},
-                           [&](std::size_t index) { return load_of(plant.controllers[index]); });
-  std::vector<double> loads(shards);
-  std::vector<std::size_t> shard_of(order.size());
-  for (const std::size_t index : order) {
-    const auto lightest = std::ranges::min_element(loads);
-    *lightest += load_of(plant.controllers[index]);
-    shard_of[index] = lightest - loads.begin();
-  }
-  return shard_of;
-}
+/// How many passes are waiting, and in which shard.
+using Ranking = std::vector<std::pair<std::size_t, std::size_t>>;
 
 void prepare_thread(const os::ThreadSetup& setup) {
   os::block_all_signals();
@@ -63,17 +45,16 @@ class Monitor::Workings {
   Workings(const plant::Plant& plant, const MonitorOptions& options)
       : subjects_(options.check ? changing_subjects_of(plant, options.changed_programs)
                                 : std::vector<Subject>{}),
-        shared_{options, os::now(), RingFolder(options.ring_folder, options.threads)},
-        shard_of_(share_out(plant, options.threads)),
-        cpus_(options.cpus.begin(), options.cpus.end()) {
+        shared_{options, os::now(), RingFolder(options.ring_folder, shards_for(options))},
+        sharing_(share_out(plant, shards_for(options))) {
     if (options.keep != Keep::nothing)
       record::write_names(options.keep_folder, record::names_of(plant));
     if (options.keep == Keep::everything) calls_.emplace(options.keep_folder);
-    for (std::size_t shard = 0; shard < options.threads; ++shard) {
+    for (std::size_t shard = 0; shard < shards_for(options); ++shard) {
       std::vector<std::uint32_t> ids;
       std::vector<Subject> subjects;
-      for (std::size_t index = 0; index < shard_of_.size(); ++index) {
-        if (shard_of_[index] != shard) continue;
+      for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+        if (sharing_.shard_of[index] != shard) continue;
         ids.push_back(plant.controllers[index].id);
         if (options.check) subjects.push_back(subjects_[index]);
       }
@@ -81,13 +62,20 @@ class Monitor::Workings {
     }
     for (Shard& shard : shards_) {
       readers_.push_back(std::async(std::launch::async, [this, &shard] { follow(shard); }));
-      judges_.push_back(std::async(std::launch::async, [this, &shard] { judge(shard); }));
+    }
+    for (std::size_t thread = 0; thread < options.threads; ++thread) {
+      judges_.push_back(std::async(std::launch::async, [this] { judge(); }));
+    }
+    if (options.borrowed_cpus.empty()) return;
+    os::keep_freed_memory();
+    for (const BorrowedCpu& cpu : options.borrowed_cpus) {
+      borrowers_.push_back(std::async(std::launch::async, [this, cpu] { judge_in_turns(cpu); }));
     }
   }
 
   ~Workings() {
     abandoned_ = true;
-    close_backlogs();
+    end_reading();
   }
 
   void post_to_all(const Fault& fault) {
@@ -96,7 +84,7 @@ class Monitor::Workings {
 
   void post_call(const auto& call) {
     if (calls_) calls_->add({os::calendar_now(), call});
-    shards_[shard_of_.at(call.controller)].post(call);
+    shards_[sharing_.shard_of.at(call.controller)].post(call);
   }
 
   [[nodiscard]] MonitorProgress progress() const {
@@ -117,13 +105,14 @@ class Monitor::Workings {
   void stop_reading(Instant end) {
     if (stopping_) return;
     std::this_thread::sleep_until(std::min(end, os::now()) + kSettling);
-    close_backlogs();
+    end_reading();
     for (std::future<void>& reader : std::exchange(readers_, {})) reader.get();
     shared_.rings.remove_spent();
   }
 
   Report finish(Instant end) {
     stop_reading(end);
+    for (std::future<void>& thread : std::exchange(borrowers_, {})) thread.get();
     for (std::future<void>& thread : judges_) thread.get();
     Report report;
     for (Shard& shard : shards_) report.merge(shard.finish(end));
@@ -131,15 +120,15 @@ class Monitor::Workings {
   }
 
  private:
-  void close_backlogs() {
+  void end_reading() {
     stopping_ = true;
-    for (const std::future<void>& reader : readers_) reader.wait();
+    for (const std::future<void>& thread : readers_) thread.wait();
+    for (const std::future<void>& thread : borrowers_) thread.wait();
     closed_ = true;
-    for (Shard& shard : shards_) shard.backlog().close();
   }
 
   void follow(Shard& shard) {
-    prepare_thread({"checker-read", cpus_});
+    prepare_thread({"checker-read", shared_.options.cpus});
     for (int passes = 1; !stopping_; ++passes) {
       const Instant began = os::now();
       if (!shard.backlog().is_full()) shard.read(began);
@@ -151,19 +140,46 @@ class Monitor::Workings {
     shard.read(os::now());
   }
 
-  void judge(Shard& shard) {
-    prepare_thread({.name = "checker", .cpus = cpus_, .nice = kJudgeNice});
-    while (!closed_ && shard.judge_next()) {
+  /// Judges a pass of the shard that is furthest behind, of those that are free and have more than
+  /// `left` waiting. `ranking` is room to work in.
+  bool judge_one(Duration longest_scan, std::size_t left, Ranking& ranking) {
+    ranking.clear();
+    for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
+      if (sharing_.longest_scan[shard] > longest_scan) break;
+      const std::size_t waiting = shards_[shard].backlog().passes();
+      if (waiting > left) ranking.emplace_back(waiting, shard);
     }
-    prepare_thread({.name = "checker", .cpus = all_cpus_, .nice = kJudgeNice});
-    while (!abandoned_ && shard.judge_next()) {
+    // Of equals, the longer scans come first, since fewer threads can take them.
+    std::ranges::sort(ranking, std::greater{});
+    return std::ranges::any_of(ranking,
+                               [&](auto rank) { return shards_[rank.second].judge_next(); });
+  }
+
+  void judge() {
+    prepare_thread({.name = "checker", .cpus = shared_.options.cpus, .nice = os::kIdleNice});
+    Ranking ranking;
+    while (!closed_) {
+      if (!judge_one(Duration::max(), 0, ranking)) std::this_thread::sleep_for(kPassInterval / 4);
+    }
+    prepare_thread({.name = "checker", .cpus = all_cpus_, .nice = os::kIdleNice});
+    // A shard is never left behind, because the thread that is judging it looks again afterwards.
+    while (!abandoned_ && judge_one(Duration::max(), 0, ranking)) {
+    }
+  }
+
+  void judge_in_turns(const BorrowedCpu& borrowed) {
+    prepare_thread(os::spinning_thread("checker-turns", borrowed.cpu));
+    for (Ranking ranking; !stopping_;) {
+      turn_ends = os::now();
+      if (!judge_one(borrowed.longest_turn, kPassesWithoutHelp, ranking)) {
+        std::this_thread::sleep_for(kPassInterval / 10);
+      }
     }
   }
 
   std::vector<Subject> subjects_;
   Shard::Shared shared_;
-  std::vector<std::size_t> shard_of_;
-  os::CpuList cpus_;
+  Sharing sharing_;
   os::CpuList all_cpus_ = os::allowed_cpus();
   std::optional<CallLog> calls_;
   std::deque<Shard> shards_;
@@ -175,6 +191,7 @@ class Monitor::Workings {
   /// Last, so that the threads have ended before anything else is destroyed.
   std::vector<std::future<void>> readers_;
   std::vector<std::future<void>> judges_;
+  std::vector<std::future<void>> borrowers_;
 };
 
 Monitor::Monitor(const plant::Plant& plant, const MonitorOptions& options)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "os/memory.hpp"
+#include "os/thread.hpp"
 #include "verify/checker.hpp"
 
 namespace vplc::verify {
@@ -13,6 +14,13 @@ enum class Keep : std::uint8_t {
   windows,
 };
 
+/// One on which an os::spinning_thread yields whenever it is idle.
+struct BorrowedCpu {
+  std::uint32_t cpu = 0;
+  /// A scan cannot be interrupted, so no longer one is run there.
+  Duration longest_turn{};
+};
+
 struct MonitorOptions {
   /// Where the processes make their record::RingWriter. It is created if need be. A ring is
   /// removed once its writer is gone and it has been read.
@@ -21,10 +29,12 @@ struct MonitorOptions {
   bool check = true;
   /// For each controller, a program that it may be changed to. Empty: none.
   std::vector<plant::Loaded> changed_programs;
-  /// That many threads judge, at a low priority. Each has another that reads for it.
+  /// That many threads judge, at the lowest priority. Others read for them.
   std::uint32_t threads = 1;
   /// The CPUs that the threads share until reading stops. Empty: any.
-  std::vector<int> cpus;
+  os::CpuList cpus;
+  /// On each, one more thread judges in the idle moments.
+  std::vector<BorrowedCpu> borrowed_cpus;
   /// Events wait in memory to be judged, up to about this size. Past it they wait in the rings.
   std::uint64_t backlog_bytes = os::available_memory() / 2;
 

@@ -10,6 +10,7 @@
 #include "base/bits.hpp"
 #include "controller/force.hpp"
 #include "record/same_bytes.hpp"
+#include "verify/turns.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::verify {
@@ -259,6 +260,7 @@ const st::Tag* Reference::first_retained_difference(const Start& start) const {
 }
 
 void Reference::run_scan(const Reported& reported) {
+  make_way();
   const record::Scanned& scan = reported.scan;
   if (time_ && scan.time < *time_) {
     case_.found(Violation::wrong_time, "the scan time went back by {} in {}",

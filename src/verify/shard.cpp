@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "record/events.hpp"
+#include "verify/turns.hpp"
 
 namespace vplc::verify {
 
@@ -10,7 +11,7 @@ Shard::Shard(Shared& shared, std::size_t index, std::span<const std::uint32_t> c
              std::vector<Subject> subjects)
     : shared_(shared),
       index_(index),
-      backlog_(shared.options.backlog_bytes / shared.options.threads),
+      backlog_(shared.options.backlog_bytes / shards_for(shared.options)),
       keeper_(shared.options, shared.offered_bytes),
       rings_(shared.rings.list()),
       subjects_(std::move(subjects)),
@@ -84,7 +85,8 @@ void Shard::note_loss(Reading& reading, Pass& pass) {
 }
 
 bool Shard::judge_next() {
-  std::optional<Pass> pass = backlog_.pop();
+  const std::unique_lock judging(judging_, std::try_to_lock);
+  std::optional<Pass> pass = judging ? backlog_.pop() : std::nullopt;
   if (!pass) return false;
   const Progress before = checker_.progress();
   bool fault = false;
@@ -97,6 +99,7 @@ bool Shard::judge_next() {
   std::uint32_t controller = record::kNoController;
   for (const record::Batch& batch : pass->batches) {
     if (std::exchange(controller, batch.controller) != batch.controller) checker_.check();
+    make_way();
     checker_.feed(batch);
   }
   checker_.check();

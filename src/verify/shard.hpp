@@ -8,6 +8,11 @@
 
 namespace vplc::verify {
 
+/// A thread on a borrowed CPU is slow, and should not hold up much of the work.
+inline std::size_t shards_for(const MonitorOptions& options) {
+  return options.threads + options.borrowed_cpus.size() / 2;
+}
+
 /// A share of a Monitor: some controllers, and their batches in every ring. One thread reads and
 /// another judges, so slow judging does not leave the rings to overflow.
 class Shard {
@@ -27,7 +32,7 @@ class Shard {
 
   /// Moves what the rings hold now, and the messages so far, to the backlog.
   void read(Instant now);
-  /// Waits for the oldest pass of the backlog, and judges it. False once there will be no more.
+  /// Judges the oldest pass of the backlog. False if there is none, or another thread is judging.
   bool judge_next();
   Report finish(Instant end) { return checker_.finish(end); }
 
@@ -61,7 +66,8 @@ class Shard {
   /// The rings as the last pass listed them.
   RingFolder::Rings rings_;
 
-  // The judge's.
+  // The judge's, who holds `judging_`.
+  std::mutex judging_;
   std::vector<Subject> subjects_;
   Checker checker_;
 

@@ -86,6 +86,19 @@ TEST(CpuPlan, AnyPlantOnAnyMachineKeepsRealTimeLanesOffSpinningCpus) {
   }
 }
 
+TEST(CpuPlan, AStallOfOneCpuIsSpreadOverMostOfTheOthers) {
+  const plant::Plant plant = generated();
+  const CpuPlan plan = plan_cpus(plant, first_cpus(32), true);
+  std::map<std::uint32_t, std::set<std::uint32_t>> partners;
+  for (const plant::Controller& controller : plant.controllers) {
+    if (controller.period_class != 0) continue;
+    partners[plan.hosts[controller.seats[0]][0]].insert(plan.hosts[controller.seats[1]][0]);
+  }
+  EXPECT_EQ(partners.size(), 15U);
+  for (const auto& [cpu, others] : partners) EXPECT_GE(others.size(), 6U) << cpu;
+  EXPECT_EQ(plan.spare.size() + plan.lent.size(), 30U);
+}
+
 TEST(CpuPlan, NothingIsPinnedOnTwoCpus) {
   const CpuPlan plan = plan_cpus(small(), first_cpus(2), true);
   EXPECT_EQ(plan.hosts, std::vector<os::CpuList>(6));

@@ -12,6 +12,7 @@
 #include "verify/offline.hpp"
 #include "verify/script.hpp"
 #include "verify/shard.hpp"
+#include "verify/sharing.hpp"
 
 namespace vplc::verify {
 namespace {
@@ -99,6 +100,32 @@ TEST_F(Recorded, AMonitorFollowsRingsThatComeAndGo) {
   EXPECT_TRUE(fs::is_empty(rings));
 }
 
+TEST_F(Recorded, EveryScanIsJudgedWhenACpuIsBorrowed) {
+  const fs::path rings = folder_ / "rings";
+  const BorrowedCpu cpu{os::allowed_cpus().back(), Duration::max()};
+  Monitor monitor(plant_, {.ring_folder = rings, .borrowed_cpus = {cpu, cpu}});
+  now_ = os::now() - 10s;
+  use_rings(rings, rings);
+  start();
+  for (int pass = 0; pass < 10; ++pass) {
+    beats(50);
+    std::this_thread::sleep_for(20ms);
+  }
+  const Report report = monitor.finish(now_ + kPeriod / 2);
+  EXPECT_EQ(report.verdict(), Verdict::held) << to_text(report);
+  EXPECT_EQ(report.counts.scans_checked, 500);
+}
+
+TEST(Sharing, KeepsLongAndUnknownScansOutOfTheFirstShards) {
+  plant::Plant plant;
+  for (const Duration cost : {500us, 20us, 0us, 20us, 500us, 20us, 20us}) {
+    plant.controllers.push_back({.period = cost == 20us ? 2ms : 20ms, .scan_cost = cost});
+  }
+  const Sharing sharing = share_out(plant, 4);
+  EXPECT_THAT(sharing.shard_of, testing::ElementsAre(2, 0, 3, 0, 3, 1, 1));
+  EXPECT_THAT(sharing.longest_scan, testing::ElementsAre(20us, 20us, 500us, Duration::max()));
+}
+
 TEST_F(Recorded, AnOverflowFailsTheRunLiveAndInItsRecording) {
   MonitorOptions options = keeping("one");
   options.check = true;
@@ -128,7 +155,6 @@ TEST_F(Recorded, RingsAreEmptiedWhileNothingIsJudged) {
   EXPECT_EQ(shard.progress().scans_checked, 0);
   EXPECT_GT(shard.progress().peak_backlog_bytes, 20 * (16 << 10));
 
-  shard.backlog().close();
   while (shard.judge_next()) {
   }
   const Report report = shard.finish(now_ + kPeriod / 2);

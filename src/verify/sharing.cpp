@@ -1,0 +1,40 @@
+#include "verify/sharing.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace vplc::verify {
+namespace {
+
+/// The share of a core that checking the controller is expected to take.
+double load_of(const plant::Controller& controller) {
+  constexpr Duration kCheckCost = std::chrono::microseconds(5);
+  return to_ms(controller.scan_cost + kCheckCost) / to_ms(controller.period);
+}
+
+}  // namespace
+
+Sharing share_out(const plant::Plant& plant, std::size_t shards) {
+  const auto length_of = [&](std::size_t index) {
+    const Duration cost = plant.controllers[index].scan_cost;
+    return cost > Duration{} ? cost : Duration::max();
+  };
+  std::vector<std::size_t> order(plant.controllers.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, length_of);
+  const double total = std::transform_reduce(plant.controllers.begin(), plant.controllers.end(),
+                                             0.0, std::plus{}, load_of);
+  Sharing sharing{std::vector<std::size_t>(order.size()), std::vector<Duration>(shards)};
+  double dealt = 0;
+  for (const std::size_t index : order) {
+    const double load = load_of(plant.controllers[index]);
+    const double place = (dealt + load / 2) / total * static_cast<double>(shards);
+    const std::size_t shard = std::min(static_cast<std::size_t>(place), shards - 1);
+    sharing.shard_of[index] = shard;
+    std::ranges::fill(std::span(sharing.longest_scan).subspan(shard), length_of(index));
+    dealt += load;
+  }
+  return sharing;
+}
+
+}  // namespace vplc::verify
