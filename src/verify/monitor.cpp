@@ -64,7 +64,7 @@ class Monitor::Workings {
       readers_.push_back(std::async(std::launch::async, [this, &shard] { follow(shard); }));
     }
     for (std::size_t thread = 0; thread < options.threads; ++thread) {
-      judges_.push_back(std::async(std::launch::async, [this] { judge(); }));
+      judges_.push_back(std::async(std::launch::async, [this, thread] { judge(thread); }));
     }
     if (options.borrowed_cpus.empty()) return;
     os::keep_freed_memory();
@@ -155,11 +155,15 @@ class Monitor::Workings {
                                [&](auto rank) { return shards_[rank.second].judge_next(); });
   }
 
-  void judge() {
+  void judge(std::size_t thread) {
     prepare_thread({.name = "checker", .cpus = shared_.options.cpus, .nice = os::kIdleNice});
     Ranking ranking;
+    // More threads than CPUs would each hold a shard, and crawl. The rest are for the end.
+    const bool needed = shared_.options.cpus.empty() || thread < shared_.options.cpus.size();
     while (!closed_) {
-      if (!judge_one(Duration::max(), 0, ranking)) std::this_thread::sleep_for(kPassInterval / 4);
+      if (!needed || !judge_one(Duration::max(), 0, ranking)) {
+        std::this_thread::sleep_for(kPassInterval / 4);
+      }
     }
     prepare_thread({.name = "checker", .cpus = all_cpus_, .nice = os::kIdleNice});
     // A shard is never left behind, because the thread that is judging it looks again afterwards.
