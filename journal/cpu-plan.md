@@ -44,7 +44,7 @@ periods. A segment does not answer what is too old or has crossed its answer. Re
 sixth of the needed traffic. A field thread with a backlog serves its sockets evenly, where it had
 favoured those whose watchdogs were near.
 
-## Sharing out the CPUs
+## Sharing out the CPUs, at first
 
 Full load, as CPUs for the field, the 2 ms lanes and the 10 ms lanes. The checker has the rest. Each
 cell is one run. Runs in different rows were often on different physical machines, whose noise varies
@@ -59,14 +59,6 @@ more than the rows do.
 | 5, 15, 5 | 3, 6,475, 0 | 10,065, 2,563 | |
 | 6, 15, 5 | | 291, 769 | 4,160, 7,006, 10,812, 3,241 |
 
-The last row has the fewest trips, but leaves the checker six CPUs, shared with the slow lanes and the
-disks. We thought that it could fall behind and finish later. In three of those four runs the rings
-dropped events all the same, and we did not find out why. An unchecked run proves nothing, so the plan
-is 6, 12, 5, which leaves the checker nine CPUs. Taking one CPU from the 10 ms lanes instead looked good
-in short runs, and collapsed in a long one. Finding why the rings overflow is the cheapest gain left.
-
-## Not tried
-
-A segment's answer could stand in for the standby's acknowledgement, which would save about 8% of the
-lanes' work. An answer and a vote could share a datagram. A claim at a single segment could take one
-round.
+The last row had the fewest trips, but left the checker six CPUs, and the rings overflowed. With 6, 12, 5,
+commit 1147565 gave 77,941 to 291,346 trips in 120 s, and one run lost a controller. We blamed the machine.
+[Most of it was our own doing](overload.md).

@@ -34,6 +34,9 @@ at 2 ms and 27 µs at 10 ms: half the stated load. Measured on an AMD EPYC VM, o
 The constants are just under the medians, so that any error makes the load heavier. A compiler that
 makes these loops faster lightens it: `vplc check --measure` shows that, and the constants must then follow.
 
+They did not follow when the compiler changed, and the means drifted up to 26, 58 and 573 µs. The constants are now
+4.5, 6.6, 4.55 and 10.1 ns, which brings the means back to the stated load or just above it.
+
 ## Changed bytes
 
 The first version changed a median of 83 to 88 bytes a scan, over 32 s of simulated time. Four more

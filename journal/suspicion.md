@@ -20,9 +20,33 @@ We expected to trade gap against degraded time. Under load there is no trade: ea
 that makes other scans late, and both get worse. On a quiet plant the gap is simply 1 plus the wait plus
 two round trips: 1.42 to 1.45 periods at 0.35, and 0.5 cannot reach the goal of 1.5.
 
+## A wary second, and why it went
+
+The first adaptive rule was 0.35 of a period, and half a period for a second after any needless takeover. We
+did not time it against the fixed ones then. Later we did, with a real-time thread that took one lane CPU after another
+for 0.6 to 3 ms, 75 times in 8 s. The table counts gaps at couplers, in two runs each on a noisy machine:
+
+| Rule | Gaps of 1.7 to 2.0 periods | Unprovoked takeovers |
+|---|---|---|
+| 0.35 | 1,027, 2,176 | 2,688, 3,765 |
+| 0.35, with the wary second | 4,037, 7,071 | 2,410, 3,386 |
+| 0.35, and 0.2 more while the partner is heard | 1,901, 2,662 | 2,661, 2,787 |
+| 0.25 | 751, 550 | 5,238, 4,686 |
+| 0.25, and 0.25 more while the partner is heard | 1,167, 230 | 4,168, 2,349 |
+
+On a machine that stalls every second, every lane is always wary. That saved a tenth of the takeovers, and
+brought three times as many gaps near the limit. Trips in these runs went from 16 to 1,622 and
+followed the machine's noise, not the rule.
+
+The table favours 0.25. Under kills it lost: 20 s with four kills gave 1,858 and 1,457 unprovoked
+takeovers at 0.25, and 439 and 816 at 0.35, both with the grace. Most of those had no stall behind them. A CPU that
+shares its core was simply 0.5 ms behind, and the takeovers put it further behind.
+
 ## Choice
 
-0.35 of a period. For a second after a takeover turns out needless, the lane waits 1 ms or half a period,
-whichever is shorter, if that is longer. Periods of 3 ms and more are not affected. We did not time the
-adaptive rule against the fixed ones on one machine. The first full-load runs with it had 1,204 to 2,378
-unprovoked takeovers, on a quieter one.
+0.35 of a period from when the partner is usually heard, and up to 0.2 more while its lane is heard about other
+controllers. A dead or stalled host is silent, so it gets no grace. A busy one is not.
+
+The simulator found two mistakes in the first version. The grace was added to the allowance for a long record, so
+a primary that went deaf in a changeover cost 2.03 periods. And a slower repeat of records, which we wanted because repeats
+reach a standby just when it is behind, was too slow for a record of 47 fragments at 1% loss.
