@@ -62,8 +62,16 @@ Rollout::Rollout(const plant::Plant& plant)
     if (status_.hosts[host]) holdings_[host];
   }
   const std::string refusals =
-      ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
+      ask_hosts([&](std::uint32_t host) { return client_.programs(host); }).refusals;
   if (!refusals.empty()) throw std::runtime_error("nothing was changed:" + refusals);
+}
+
+Rollout::Rollout(const plant::Plant& plant, const Rollout& earlier) : Rollout(plant) {
+  for (const auto& [host, holdings] : earlier.holdings_) {
+    const auto found =
+        std::ranges::find(plant.hosts, earlier.plant_.hosts[host].name, &plant::Host::name);
+    if (found != plant.hosts.end()) holdings_[found - plant.hosts.begin()];
+  }
 }
 
 const PlantStatus& Rollout::settled_status() {
@@ -90,23 +98,25 @@ void Rollout::require_agreement(const deploy::Revision& newest) const {
   }
 }
 
-std::string Rollout::ask_hosts(const std::function<Reply(std::uint32_t)>& call) {
+Rollout::Failures Rollout::ask_hosts(const std::function<Reply(std::uint32_t)>& call) {
   std::vector<std::uint32_t> hosts;
   hosts.reserve(holdings_.size());
   for (const auto& [host, holdings] : holdings_) hosts.push_back(host);
   const std::vector<Reply> replies = call_each(hosts, call);
-  std::string refusals;
+  Failures failures;
   for (std::size_t at = 0; at < hosts.size(); ++at) {
     const Reply& reply = replies[at];
+    const std::string& name = plant_.hosts[hosts[at]].name;
     if (reply.done()) {
       holdings_[hosts[at]] = deploy::decode_holdings(reply.values.at(0));
     } else if (reply.result == Result::unavailable || reply.result == Result::unknown) {
-      holdings_.erase(hosts[at]);  // It catches up by itself when it is back.
+      holdings_.erase(hosts[at]);
+      failures.silences += fmt::format("\n  {}: it has stopped answering. See its log", name);
     } else {
-      refusals += fmt::format("\n  {}: {}", plant_.hosts[hosts[at]].name, reply.message);
+      failures.refusals += fmt::format("\n  {}: {}", name, reply.message);
     }
   }
-  return refusals;
+  return failures;
 }
 
 deploy::Revision Rollout::running(const deploy::Revision& newest) const {
@@ -147,8 +157,10 @@ void Rollout::require_no_forces(const std::vector<std::uint32_t>& controllers) c
 }
 
 std::size_t Rollout::finish(std::uint64_t revision) {
-  std::string failures = ask_hosts(
+  const Failures prepared = ask_hosts(
       [&](std::uint32_t host) { return client_.prepare(host, revision, kPrepareTimeout); });
+  // The revision itself may be what has silenced a host.
+  std::string failures = prepared.refusals + prepared.silences;
   std::set<std::uint32_t> outdated;
   for (const auto& [host, holdings] : holdings_) {
     for (const std::string& name : holdings.outdated)
@@ -176,6 +188,14 @@ std::size_t Rollout::finish(std::uint64_t revision) {
       "revision {} is recorded, but not in effect everywhere. Run `vplc deploy` again to finish "
       "it, or with --rollback to go back.{}",
       revision, failures));
+}
+
+std::vector<std::string> Rollout::absent() const {
+  std::vector<std::string> names;
+  for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {
+    if (!holdings_.contains(host)) names.push_back(plant_.hosts[host].name);
+  }
+  return names;
 }
 
 }  // namespace vplc::api

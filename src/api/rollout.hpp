@@ -14,6 +14,8 @@ class Rollout {
  public:
   /// Asks the hosts what they run. `plant` must outlive it.
   explicit Rollout(const plant::Plant& plant);
+  /// For a changed description. Its hosts that answered `earlier` still count as up.
+  Rollout(const plant::Plant& plant, const Rollout& earlier);
 
   /// Looks again, a few times, while some controller is between two primaries.
   [[nodiscard]] const PlantStatus& settled_status();
@@ -26,12 +28,21 @@ class Rollout {
   /// Throws if one of these controllers has a force, which names a place in its present program.
   void require_no_forces(const std::vector<std::uint32_t>& controllers) const;
   /// Has every host that is up compile the revision, and then changes each running controller that
-  /// has another program. Returns how many that were. Throws, after trying all, if any failed.
+  /// has another program. Returns how many that were. Throws, after trying all, if any failed
+  /// or if a host that was up has fallen silent. One that was down catches up when it is back.
   std::size_t finish(std::uint64_t revision);
+  /// The names of the hosts that do not answer.
+  [[nodiscard]] std::vector<std::string> absent() const;
 
  private:
-  /// Makes a call on each host that has answered so far. Returns a line for each refusal.
-  std::string ask_hosts(const std::function<Reply(std::uint32_t)>& call);
+  /// Each has a line for a host.
+  struct Failures {
+    std::string refusals;
+    std::string silences;
+  };
+
+  /// Makes a call on each host that has answered so far.
+  Failures ask_hosts(const std::function<Reply(std::uint32_t)>& call);
 
   const plant::Plant& plant_;
   const Client client_;

@@ -82,8 +82,13 @@ void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
       fmt::format("nothing was changed:\n  {}{}", fmt::join(objections, "\n  "), advice));
 }
 
-void say_what_is_left(const deploy::Reshaping& change) {
+void say_what_is_left(const deploy::Reshaping& change, std::vector<std::string> absent) {
   if (stopped) return;
+  for (const std::string& host : change.removed_hosts) std::erase(absent, host);
+  if (!absent.empty()) {
+    fmt::print("These hosts did not answer, and take it up when they are back: {}\n",
+               fmt::join(absent, ", "));
+  }
   for (const std::string& host : change.added_hosts) {
     fmt::print("Start {} with `vplc host`, unless `vplc up` runs the plant\n", host);
   }
@@ -162,11 +167,12 @@ int run() {
   if (changes) {
     if (plant::has_host_key(after)) plant::create_keys(after);
     record(*archive, wanted, ++number);
-    changed = change.text.empty() ? rollout.finish(number) : api::Rollout(after).finish(number);
+    changed =
+        change.text.empty() ? rollout.finish(number) : api::Rollout(after, rollout).finish(number);
   }
   std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
-  say_what_is_left(change);
+  say_what_is_left(change, rollout.absent());
   return kDone;
 }
 

@@ -66,8 +66,8 @@ std::jthread Installer::follow(host::Host& host) {
   host_ = &host;
   if (number_ > 0) {
     const std::scoped_lock work(work_mutex_);
-    attempt([&] { install(kept_->get(number_), true); });
-    attempt([&] { install(kept_->get(number_ - 1), false); });
+    supplied_ = false;
+    attempt([&] { take_up(number_, true); });
   }
   return repeat(kLookEvery, [this] { attempt([&] { catch_up(); }); });
 }
@@ -149,13 +149,17 @@ void Installer::catch_up() {
   const std::scoped_lock work(work_mutex_);
   fetch();
   const std::uint64_t newest = kept_->newest();
-  if (newest == number_) return;
-  const Revision revision = kept_->get(newest);
+  if (newest != number_ || !supplied_) take_up(newest, number_ + 1 < newest || !supplied_);
+}
+
+void Installer::take_up(std::uint64_t number, bool with_predecessor) {
+  const Revision revision = kept_->get(number);
   reshape(revision);
   install(revision, true);
-  const bool skipped = number_.exchange(newest) + 1 < newest;
+  number_ = number;
+  supplied_ = true;
   // A revision that did not compile here is no obstacle to the one that replaces it.
-  if (skipped) attempt([&] { install(kept_->get(newest - 1), false); });
+  if (with_predecessor) attempt([&] { install(kept_->get(number - 1), false); });
 }
 
 void Installer::install(const Revision& revision, bool newest) {
@@ -170,7 +174,7 @@ void Installer::install(const Revision& revision, bool newest) {
 }
 
 void Installer::reach(std::uint64_t number) {
-  if (number_ < number) catch_up();
+  if (number_ < number || !supplied_) catch_up();
   if (number_ == number) return;
   throw std::runtime_error(
       number_ > number

@@ -53,6 +53,7 @@ class Installer {
   /// Copies the archive's two newest revisions to the host's disk.
   void fetch();
   void catch_up();
+  void take_up(std::uint64_t number, bool with_predecessor);
   /// The plant as this host is to run it. Nothing if it is not in it.
   [[nodiscard]] std::shared_ptr<const plant::Plant> plant_for(const Revision& revision) const;
   [[nodiscard]] std::vector<std::uint32_t> seated_in(const plant::Plant& plant) const;
@@ -75,6 +76,8 @@ class Installer {
   /// Held while it fetches and compiles.
   std::mutex work_mutex_;
   std::atomic<std::uint64_t> number_ = 0;
+  /// False if the host started from a revision, and its seats have yet to be offered that.
+  std::atomic<bool> supplied_ = true;
   std::atomic<bool> dismissed_ = false;
   /// Of the description and placements that the host has been given.
   std::size_t layout_ = 0;

@@ -120,7 +120,7 @@ struct Host::Parts {
   /// Only while there is no flusher, since it reads the log.
   std::pair<controller::Spec, store::Slot*> take_seat(const plant::Plant& plant,
                                                       const Place& place);
-  /// `setup` has the lane's seats.
+  /// `setup` has at least one seat, since a lane prepares its memory by their periods.
   LaneThread& add_lane(const plant::Plant& plant, std::uint32_t host_index, std::uint32_t lane,
                        LaneSetup setup);
   void start_flusher();
@@ -252,10 +252,6 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
   }
 
   const std::scoped_lock lock(parts.mutex);
-  for (const auto& [id, place] : arriving) {
-    if (parts.lanes.contains(place.lane)) continue;
-    parts.add_lane(plant, host_index, place.lane, {}).start(*parts.flusher).get();
-  }
   // The flusher's slots are fixed, so it is replaced. Its last flush has what the dropped seats
   // saved.
   for (auto& [number, lane] : parts.lanes) lane.reseat(changes[number]);
@@ -268,15 +264,25 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     change = {};
   }
   std::exception_ptr failure;
+  std::vector<LaneThread*> new_lanes;
   for (const auto& [id, place] : arriving) {
     try {
-      auto& [spec, slot] = changes[place.lane].added.emplace_back(parts.take_seat(plant, place));
+      auto [spec, slot] = parts.take_seat(plant, place);
       if (place.lane % plant::kPeriodClasses == 0) slot->prefault();
+      if (parts.lanes.contains(place.lane)) {
+        changes[place.lane].added.emplace_back(std::move(spec), slot);
+      } else {
+        new_lanes.push_back(&parts.add_lane(plant, host_index, place.lane,
+                                            {.specs = {std::move(spec)}, .slots = {slot}}));
+      }
     } catch (const std::exception&) {
       failure = std::current_exception();  // The other seats must get their flusher back.
+      parts.seated.erase(id);
+      parts.slots.erase(id);
     }
   }
   parts.start_flusher();
+  for (LaneThread* lane : new_lanes) lane->start(*parts.flusher).get();
   for (auto& [number, lane] : parts.lanes) {
     changes[number].flusher = &*parts.flusher;
     lane.reseat(std::move(changes[number]));

@@ -1,8 +1,11 @@
 """`vplc deploy` adds and removes controllers, couplers and hosts on a running plant."""
 
+import hashlib
 import json
+import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import test_deploy
 import test_modbus
@@ -165,6 +168,34 @@ class UpTest(ReshapeCase):
 
 
 class ApartTest(ReshapeCase):
+    def test_a_host_that_dies_of_a_revision_is_not_passed_over_in_silence(self):
+        self.start_apart()
+        self.deploy()
+        self.lines["other"] = {"port": 2}
+        self.describe()
+        source = self.folder / "counter.st"
+        source.write_text(PROGRAM.replace("Run + 1", "1 + Run"))
+        # The host waits at its copy of the new source, so it dies while it takes up the revision.
+        digest = hashlib.blake2b(source.read_bytes(), digest_size=16).hexdigest()
+        self.wait_for(lambda: list(self.folder.glob("*/c/revisions")), "c to keep a revision")
+        (kept,) = self.folder.glob("*/c/revisions")
+        (kept / digest).mkdir()
+        os.mkfifo(kept / digest / source.name)
+        with ThreadPoolExecutor() as pool:
+            deploy = pool.submit(self.run_vplc, "deploy", self.plant, statuses=(0, 1))
+            self.wait_for((kept / "2.json").exists, "c to fetch the revision")
+            self.kill("c")
+        done = deploy.result()
+        if done.returncode == 0:  # It had stalled, and was taken for down from the start.
+            self.assertRegex(done.stdout, r"did not answer.*\bc\b")
+        else:
+            self.assertIn("revision 2 is recorded, but not in effect everywhere", done.stderr)
+
+        shutil.rmtree(kept / digest)
+        self.start("host", self.plant, "c")
+        self.wait_until_whole()
+        self.assertIn("Revision 2 is in effect", self.deploy())
+
     def test_couplers_are_added_to_a_stopped_controller(self):
         self.lines["other"] = {"port": 2}
         self.describe()
