@@ -19,6 +19,8 @@ namespace {
 /// Twenty-five scans of a 2 ms controller then run while its image is in cache.
 constexpr Duration kPassInterval = std::chrono::milliseconds(50);
 constexpr int kPassesPerSweep = 10;
+/// Judging can wait, and shares its CPUs with the hosts' disk and API threads. Reading cannot.
+constexpr int kJudgeNice = 10;
 /// A thread on a borrowed CPU helps only with a shard that has more passes than this waiting.
 constexpr std::size_t kPassesWithoutHelp = 1;
 /// How long the field gets, after the end of a run, to write what happened before it.
@@ -156,16 +158,19 @@ class Monitor::Workings {
   }
 
   void judge(std::size_t thread) {
-    prepare_thread({.name = "checker", .cpus = shared_.options.cpus, .nice = os::kIdleNice});
-    Ranking ranking;
+    const MonitorOptions& options = shared_.options;
     // More threads than CPUs would each hold a shard, and crawl. The rest are for the end.
-    const bool needed = shared_.options.cpus.empty() || thread < shared_.options.cpus.size();
+    const bool needed = options.cpus.empty() || thread < options.cpus.size();
+    // Other work is then drawn to these CPUs, and away from those that spin.
+    const bool seems_idle = needed && !options.borrowed_cpus.empty();
+    prepare_thread({"checker", options.cpus, 0, seems_idle ? os::kIdleNice : kJudgeNice});
+    Ranking ranking;
     while (!closed_) {
       if (!needed || !judge_one(Duration::max(), 0, ranking)) {
         std::this_thread::sleep_for(kPassInterval / 4);
       }
     }
-    prepare_thread({.name = "checker", .cpus = all_cpus_, .nice = os::kIdleNice});
+    prepare_thread({.name = "checker", .cpus = all_cpus_, .nice = kJudgeNice});
     // A shard is never left behind, because the thread that is judging it looks again afterwards.
     while (!abandoned_ && judge_one(Duration::max(), 0, ranking)) {
     }

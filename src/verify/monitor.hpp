@@ -29,7 +29,7 @@ struct MonitorOptions {
   bool check = true;
   /// For each controller, a program that it may be changed to. Empty: none.
   std::vector<plant::Loaded> changed_programs;
-  /// That many threads judge, at the lowest priority. Others read for them.
+  /// That many threads judge, at a low priority. Others read for them.
   std::uint32_t threads = 1;
   /// The CPUs that the threads share until reading stops. Empty: any.
   os::CpuList cpus;
