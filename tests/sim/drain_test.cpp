@@ -30,5 +30,18 @@ TEST(Drain, ARollingRestartCostsNoProtectionAndLittleOfAPeriod) {
   EXPECT_LT(longest, 1.1);
 }
 
+TEST(Drain, EveryMoveOfARollingRestartIsAHandover) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Scenario plant({.hosts = 6, .controllers = 6}, seed);
+    for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) {
+      restart_drained(plant, plant.host(host));
+    }
+    // Each controller leaves its first host, and comes back.
+    EXPECT_EQ(plant.count(Milestone::handed_over), 2 * plant.shape.controllers) << seed;
+    EXPECT_EQ(plant.count(Milestone::claimed), 0) << seed;
+    EXPECT_EQ(plant.count(Milestone::took_over), 0) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim
