@@ -121,7 +121,13 @@ void Injector::aim_at_both_copies(PlannedFault& fault) const {
   };
   const auto [primary, standby] = copies_of(fault.controllers.front());
   fault.hosts = {primary};
-  if (standby != primary) fault.hosts.push_back(standby);
+  if (standby != primary) {
+    fault.hosts.push_back(standby);
+  } else if (const plant::Controller& target = plant_.controllers[fault.controllers.front()];
+             target.standbys > 0 && target.seats.size() > 1) {
+    // A stall can hide the standby, or put it out for a moment. This is its usual host.
+    fault.hosts.push_back(target.seats[target.seats.front() == primary ? 1 : 0]);
+  }
   // Other controllers have both of their copies on these two hosts as well.
   fault.controllers.clear();
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
@@ -180,9 +186,37 @@ void Injector::heal(Active& fault) {
   if (plan.kind == Kind::reboot) switch_couplers(plan, true);
   if (plan.kind == Kind::drain) fault.errand = set_draining(client_, plan, false);
   if (const std::vector<std::uint32_t> lost = lost_by(plant_, plan); !lost.empty()) {
-    fault.errand =
-        std::async(std::launch::async, resume, std::cref(plant_), std::cref(client_), lost);
+    fault.errand = std::async(std::launch::async, [this, &fault, lost] {
+      std::string complaint = resume(plant_, client_, lost);
+      if (!complaint.empty() || fault.plan.kind != Kind::both) return complaint;
+      return resume_the_unforeseen(fault.told);
+    });
   }
+}
+
+std::string Injector::resume_the_unforeseen(verify::Fault& told) const {
+  const Instant give_up = os::now() + long_enough(plant_, kErrandTime);
+  for (bool waits = true; waits && os::now() < give_up; std::this_thread::sleep_for(kLookEvery)) {
+    const api::PlantStatus status = client_.status();
+    std::vector<std::uint32_t> lost;
+    waits = false;
+    for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
+      const plant::Controller& controller = plant_.controllers[index];
+      const api::ControllerStatus& seen = status.controllers[index];
+      const bool struck =
+          std::ranges::find_first_of(controller.seats, told.hosts) != controller.seats.end();
+      if (seen.primary || !struck) continue;
+      waits = true;
+      if (seen.state != api::State::lost) continue;
+      lost.push_back(index);
+      if (has(told.controllers, index)) continue;
+      told.controllers.push_back(index);
+      monitor_.tell(told);
+      say(os::now() - start_, controller.name + " is lost too, and counts as hit by that fault");
+    }
+    if (std::string complaint = resume(plant_, client_, lost); !complaint.empty()) return complaint;
+  }
+  return "";
 }
 
 bool Injector::finish_errand(Active& fault) {

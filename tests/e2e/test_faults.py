@@ -28,6 +28,20 @@ class FaultTest(PlantCase):
     def test_grey_failures_and_reboots(self):
         self.one_after_another("loss:all:5%", "delay:host01:30ms", "slow:host02:50x", "reboot:all")
 
+    def test_whatever_the_loss_of_two_hosts_takes_is_resumed(self):
+        self.one_after_another(f"both:{self.controllers[0]}")
+
+    def test_a_controller_that_the_aim_did_not_foresee_is_resumed_too(self):
+        # The second blow falls while the first controller's copies are dead.
+        faults = [f"--fault=0s:both:{name}:1s" for name in self.controllers[:2]]
+        self.drill("--duration", "2s", *faults)
+
+
+class TwoHostTest(PlantCase):
+    """With no spare, no stall can move a copy out of the way of the fault."""
+
+    size = ["--hosts", "2", "--controllers", "40ms=2", "--couplers", "4", "--segment", "3"]
+
     def test_couplers_stay_safe_from_the_loss_of_both_copies_until_the_resume(self):
         name, record = self.controllers[0], self.folder / "record"
         self.drill("--duration", "3s", "--fault", f"500ms:both:{name}:1s", "--record", record)
