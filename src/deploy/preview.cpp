@@ -75,19 +75,19 @@ Preview preview(const plant::Plant& plant, const Revision& from, const Revision&
     }
   }
   const st::TemporaryFolder folder;
-  const std::map<std::string, plant::Loaded> before = compile(plant, from, changed, folder.path());
+  const auto before = compile_programs(plant, from, changed, folder.path());
   Preview whole{.changed = changed};
   std::map<std::pair<const st::Program*, const st::Program*>, Preview> known;
   std::map<std::string, std::vector<std::string>> paragraphs;
-  for (const auto& [name, after] : compile(plant, to, changed, folder.path())) {
+  for (const auto& [name, after] : compile_programs(plant, to, changed, folder.path())) {
     if (!before.contains(name)) {
       paragraphs["  not compared: no revision has it, and none of its hosts answers\n"].push_back(
           name);
       continue;
     }
-    const st::Program& old = *before.at(name).program;
-    const auto [entry, fresh] = known.try_emplace({&old, after.program.get()});
-    if (fresh) entry->second = describe_programs(old, *after.program);
+    const st::Program& old = *before.at(name);
+    const auto [entry, fresh] = known.try_emplace({&old, after.get()});
+    if (fresh) entry->second = describe_programs(old, *after);
     whole.loses = whole.loses || entry->second.loses;
     paragraphs[describe_sources(from.controllers.at(name), to.controllers.at(name)) +
                entry->second.text]

@@ -37,6 +37,25 @@ Value decode(std::string_view text) {
   }
 }
 
+template <typename Compiled>
+std::map<std::string, Compiled> compile_with(
+    std::vector<Compiled> (*compiler)(const plant::Plant&, const std::vector<std::uint32_t>&),
+    const plant::Plant& plant, const Revision& revision, const std::vector<std::uint32_t>& indexes,
+    const fs::path& folder) {
+  plant::Plant part{.file = plant.file, .cache_folder = plant.cache_folder, .tuning = plant.tuning};
+  for (const std::uint32_t index : indexes) {
+    const plant::Controller& controller = plant.controllers[index];
+    if (revision.controllers.contains(controller.name)) part.controllers.push_back(controller);
+  }
+  apply(revision, folder, part.controllers);
+  std::vector<std::uint32_t> all(part.controllers.size());
+  std::iota(all.begin(), all.end(), 0);
+  const std::vector<Compiled> programs = compiler(part, all);
+  std::map<std::string, Compiled> by_name;
+  for (const std::uint32_t index : all) by_name[part.controllers[index].name] = programs[index];
+  return by_name;
+}
+
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sources, files, program_name, step_budget, initial_values)
@@ -154,18 +173,13 @@ void apply(const Revision& revision, const fs::path& folder,
 std::map<std::string, plant::Loaded> compile(const plant::Plant& plant, const Revision& revision,
                                              const std::vector<std::uint32_t>& indexes,
                                              const fs::path& folder) {
-  plant::Plant part{.file = plant.file, .cache_folder = plant.cache_folder, .tuning = plant.tuning};
-  for (const std::uint32_t index : indexes) {
-    const plant::Controller& controller = plant.controllers[index];
-    if (revision.controllers.contains(controller.name)) part.controllers.push_back(controller);
-  }
-  apply(revision, folder, part.controllers);
-  std::vector<std::uint32_t> all(part.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
-  const std::vector<plant::Loaded> programs = plant::load_programs(part, all);
-  std::map<std::string, plant::Loaded> by_name;
-  for (const std::uint32_t index : all) by_name[part.controllers[index].name] = programs[index];
-  return by_name;
+  return compile_with(plant::load_programs, plant, revision, indexes, folder);
+}
+
+std::map<std::string, std::shared_ptr<const st::Program>> compile_programs(
+    const plant::Plant& plant, const Revision& revision, const std::vector<std::uint32_t>& indexes,
+    const fs::path& folder) {
+  return compile_with(plant::compile_programs, plant, revision, indexes, folder);
 }
 
 std::string encode(const Revision& revision) {

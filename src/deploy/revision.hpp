@@ -74,6 +74,10 @@ void apply(const Revision& revision, const std::filesystem::path& folder,
 std::map<std::string, plant::Loaded> compile(const plant::Plant& plant, const Revision& revision,
                                              const std::vector<std::uint32_t>& indexes,
                                              const std::filesystem::path& folder);
+/// The same without the initial images, which take far longer in a large plant.
+std::map<std::string, std::shared_ptr<const st::Program>> compile_programs(
+    const plant::Plant& plant, const Revision& revision, const std::vector<std::uint32_t>& indexes,
+    const std::filesystem::path& folder);
 
 std::string encode(const Revision& revision);
 std::string encode(const Holdings& holdings);

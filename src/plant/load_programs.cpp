@@ -37,6 +37,8 @@ ProgramPointer compile(const Plant& plant, const Controller& controller) {
                       .cache_folder = plant.cache_folder});
 }
 
+}  // namespace
+
 std::vector<ProgramPointer> compile_programs(const Plant& plant,
                                              const std::vector<std::uint32_t>& controllers) {
   std::map<decltype(program_key(plant.controllers[0])), std::size_t> program_of;
@@ -57,8 +59,6 @@ std::vector<ProgramPointer> compile_programs(const Plant& plant,
   }
   return programs;
 }
-
-}  // namespace
 
 Bytes initial_image(const Plant& plant, const Controller& controller, const st::Program& program) {
   Bytes image(program.initial_image().begin(), program.initial_image().end());

@@ -174,6 +174,9 @@ struct Loaded {
 /// Compiles in parallel, each distinct program once. The result follows `controllers`.
 std::vector<Loaded> load_programs(const Plant& plant,
                                   const std::vector<std::uint32_t>& controllers);
+/// The same without the initial images, whose values it does not check.
+std::vector<std::shared_ptr<const st::Program>> compile_programs(
+    const Plant& plant, const std::vector<std::uint32_t>& controllers);
 
 /// Refuses whatever `load_programs` would for any controller, and keeps only the programs.
 std::vector<std::shared_ptr<const st::Program>> check_programs(const Plant& plant);
