@@ -69,3 +69,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.host }} has raised an alarm. vplc status says which."
+
+      # No host can see this alone. Just after a takeover, two hosts may both report as the primary.
+      - alert: VplcHostLacksProgram
+        expr: >
+          count by (host) (
+            vplc_controller_primary
+              * on (controller) group_left (program) topk by (controller) (1, vplc_controller_program)
+            unless on (host, program) vplc_host_program) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} lacks a running program, so it takes no copy. Run vplc deploy."

@@ -25,6 +25,13 @@ tests:
       - {series: 'vplc_controller_gap_periods_bucket{controller="quiet",le="2.0"}', values: 0+100x9}
       - {series: 'up{job="vplc"}', values: 1 0x9}
       - {series: 'vplc_host_alarms{host="b"}', values: 1x9}
+      - {series: 'vplc_controller_primary{controller="edited",host="a"}', values: 1x9}
+      - {series: 'vplc_controller_primary{controller="edited",host="b"}', values: 0x9}
+      - {series: 'vplc_controller_program{controller="edited",host="a",program="1"}', values: 1x9}
+      - {series: 'vplc_controller_program{controller="quiet",host="b",program="2"}', values: 1x9}
+      - {series: 'vplc_host_program{host="a",program="1"}', values: 1x9}
+      - {series: 'vplc_host_program{host="a",program="2"}', values: 1x9}
+      - {series: 'vplc_host_program{host="b",program="2"}', values: 1x9}
     promql_expr_test:
       - expr: count by (alertname, controller) (ALERTS{alertstate="firing"})
         eval_time: 80s
@@ -38,3 +45,4 @@ tests:
           - {value: 1, labels: '{alertname="VplcDeadlineMissed",controller="late"}'}
           - {value: 1, labels: '{alertname="VplcHostDown"}'}
           - {value: 1, labels: '{alertname="VplcHostAlarm"}'}
+          - {value: 1, labels: '{alertname="VplcHostLacksProgram"}'}

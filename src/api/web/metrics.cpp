@@ -52,6 +52,10 @@ class Exposition {
   std::string text_;
 };
 
+std::string program_label(std::uint64_t edition) {
+  return "," + label("program", fmt::format("{:016x}", edition));
+}
+
 /// A controller that this host may hold a copy of.
 struct Seat {
   const plant::Controller* controller;
@@ -81,6 +85,8 @@ void add_host(Exposition& out, const HostReport& report) {
   };
   out.single("host_draining", "1 while the host is draining.", report.draining);
   out.single("host_alarms", "Alarms that the host has raised.", report.alarms.size());
+  out.begin("host_program", "1 for each program that the host has.");
+  for (const std::uint64_t edition : report.editions) out.sample(1, program_label(edition));
   out.single("host_scans_total", "Scans run.", counters.scans);
   out.single("host_degraded_scans_total", "Scans run with no standby.", counters.degraded_scans);
   out.single("host_missed_periods_total", "Periods with no scan.", counters.missed_periods);
@@ -106,6 +112,9 @@ void add_states(Exposition& out, const std::vector<Seat>& primaries) {
   for (const Seat& seat : primaries) {
     out.sample(1, seat.labels + "," + label("state", name_of(state_of(seat.status.state))));
   }
+  out.begin("controller_program", "1 for the program that the primary runs.");
+  for (const Seat& seat : primaries)
+    out.sample(1, seat.labels + program_label(seat.status.edition));
   out.begin("controller_standbys_wanted", "Standbys that the description asks for.");
   for (const Seat& seat : primaries) out.sample(seat.controller->standbys, seat.labels);
   out.begin("controller_period_seconds", "The period.");
