@@ -4,6 +4,7 @@
 
 #include "api/client.hpp"
 #include "cli/command.hpp"
+#include "deploy/watch.hpp"
 #include "drill/clients.hpp"
 #include "os/clock.hpp"
 #include "os/stop_signals.hpp"
@@ -40,7 +41,7 @@ void run_clients(const plant::Plant& plant, const os::Descriptor& stop, verify::
 
 int run() {
   const os::Descriptor stop = os::catch_stop_signals();
-  const plant::Plant plant = plant::load(plant_file);
+  const plant::Plant plant = deploy::in_effect(plant::load(plant_file), plant::every_controller);
   verify::Monitor monitor(plant, {.ring_folder = ring_folder,
                                   .check = false,
                                   .keep = verify::Keep::everything,

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "cli/command.hpp"
+#include "deploy/watch.hpp"
 #include "drill/fault_plan.hpp"
 #include "verify/offline.hpp"
 #include "verify/recorded_editions.hpp"
@@ -36,11 +37,19 @@ verify::Circumstances read_circumstances(const plant::Plant& plant) {
   return circumstances;
 }
 
+/// The plant in effect, unless the recording is from before a deploy changed it, or of a drill.
+plant::Plant recorded_plant(const record::Names& names) {
+  plant::Plant described = plant::load(plant_file);
+  plant::Plant in_effect = deploy::in_effect(described, plant::every_controller);
+  if (record::names_of(in_effect) == names) return in_effect;
+  return described;
+}
+
 int run() {
-  const plant::Plant plant = plant::load(plant_file);
   const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
-  verify::Circumstances circumstances = read_circumstances(plant);
   const record::Recording recording(paths);
+  const plant::Plant plant = recorded_plant(recording.names());
+  verify::Circumstances circumstances = read_circumstances(plant);
   circumstances.calls = verify::read_calls(paths);
   std::vector<verify::Subject> subjects = verify::subjects_of(plant);
   fmt::print(stderr, "{}", verify::add_recorded_editions(subjects, recording, paths));

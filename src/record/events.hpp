@@ -23,7 +23,8 @@ enum class Kind : std::uint8_t {
   tallied,
   stalled,
   dropped,
-  last = dropped,
+  reshaped,
+  last = reshaped,
 };
 
 /// See controller::Observer::started.
@@ -181,9 +182,17 @@ struct Dropped {
   static void fields(auto& m, auto& io) { io(m.batches); }
 };
 
+/// A deploy has made the plant another than the one that the recording began with. It travels as
+/// Dropped does.
+struct Reshaped {
+  static constexpr Kind kKind = Kind::reshaped;
+
+  static void fields(auto& /*m*/, auto& /*io*/) {}
+};
+
 using HostEvent = std::variant<Started, Scanned, Reached>;
 using FieldEvent = std::variant<Applied, WentSafe, Powered, Sampled, Tallied>;
-using SourceEvent = std::variant<Stalled, Dropped>;
+using SourceEvent = std::variant<Stalled, Dropped, Reshaped>;
 
 /// The most bytes of an event, apart from the contents of its byte strings.
 inline constexpr std::size_t kEventHeaderBytes = 192;

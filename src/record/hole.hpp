@@ -12,7 +12,7 @@ inline void mark_hole(const std::filesystem::path& folder, Role role) {
   if (folder.empty()) return;
   RingWriter ring(folder, Source{role, 0, process_life()}, kRingBytes);
   write_batch(ring, kNoController, 0,
-              [](wire::Writer& writer) { writer(Dropped::kKind, Dropped{1}); });
+              [](wire::Writer& writer) { writer(Reshaped::kKind, Reshaped{}); });
 }
 
 }  // namespace vplc::record

@@ -53,6 +53,9 @@ void Checker::feed_source_event(const record::Batch& batch) {
   } else if (const auto* dropped = std::get_if<record::Dropped>(&event)) {
     dropped_ += dropped->batches;
     allow_for_loss(batch.source.role);
+  } else {
+    reshaped_ = true;
+    allow_for_loss(batch.source.role);
   }
 }
 
@@ -99,6 +102,11 @@ Report Checker::finish(Instant end) {
         report.holes.begin(),
         fmt::format("the rings had no room for {} batches, because their reader fell behind",
                     dropped_));
+  }
+  if (reshaped_) {
+    ++report.counts.events_lost;
+    report.holes.insert(report.holes.begin(),
+                        "a deploy changed the plant's hosts or controllers during the recording");
   }
   run_->stalls = joined(std::move(run_->stalls));
   for (const Interval& stall : run_->stalls) {

@@ -47,7 +47,7 @@ class Checker {
   void check();
 
   /// Some batches of such writers, about any controller, are lost. From now on, nothing that their
-  /// absence could explain is a violation. Feeding a record::Dropped implies this.
+  /// absence could explain is a violation. Feeding a record::Dropped or Reshaped implies this.
   void allow_for_loss(record::Role role);
 
   void tell(const Fault& fault);
@@ -70,6 +70,7 @@ class Checker {
   /// Those with batches from the field that are not yet judged.
   std::vector<ControllerCheck*> waiting_;
   std::uint64_t dropped_ = 0;
+  bool reshaped_ = false;
 };
 
 /// Has each batch judged as it is written, for a simulation in one thread.
