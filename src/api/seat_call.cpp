@@ -213,6 +213,9 @@ class SeatCall {
 
   Reply change_run_state() {
     if (Reply reply = refresh_seat(); !reply.done()) return reply;
+    // While a controller is starting, its state does not show whether it is stopped.
+    const bool may_be_stopped =
+        call_.verb == Verb::start && !await_seat([&] { return seat_.state != RunState::starting; });
     if (seat_.state == RunState::faulted) {
       if (call_.verb == Verb::resume || is_restart()) return clear_fault();
       return {.result = Result::refused,
@@ -222,7 +225,7 @@ class SeatCall {
     if (call_.verb == Verb::stop) {
       return saying(change({}, RunCommand::stop), "Stopped. Its outputs are at their safe values.");
     }
-    if (seat_.state == RunState::stopped) {
+    if (seat_.state == RunState::stopped || may_be_stopped) {
       return saying(change({}, RunCommand::run), "Started where it had stopped. Nothing is lost.");
     }
     // An earlier attempt of this call may have started it, and that is not done until it is saved.

@@ -94,7 +94,7 @@ class ReshapeCase(PlantCase):
         self.run_vplc("verify", description, record, "--report", file, statuses=(1, 3))
         report = json.loads(file.read_text())
         self.assertGreater(report["scans_checked"], 0)
-        self.assertGreater(report["events_lost"], 0)
+        self.assertIn("a deploy changed the plant", str(report["holes"]))
         self.assertEqual([name for name, count in report["violations"].items() if count], [])
 
 
@@ -151,6 +151,32 @@ class UpTest(ReshapeCase):
         self.assert_steady_never_restarted()
         self.assertEqual(self.interrupt(up), 0)
         self.assert_no_findings(self.folder / "first.toml", self.folder / "record")
+
+    def test_a_start_that_comes_before_the_first_scan_is_not_lost(self):
+        self.lines["steady"]["period"] = "500ms"
+        self.describe()
+        up = self.up()
+        self.run_vplc("stop", self.plant, "steady")
+        self.assertEqual(self.interrupt(up), 0)
+        self.start("up", self.plant)
+
+        def started():
+            if not self.status()["controllers"]["steady"]["primary"]:
+                self.run_vplc("resume", self.plant, "steady", statuses=(0, 1))
+            return self.run_vplc("start", self.plant, "steady", statuses=(0, 1)).returncode == 0
+
+        self.wait_for(started, "a start")
+        self.wait_for_state("protected")
+
+    def test_a_recording_is_verified_by_the_revision_and_not_by_an_edited_file(self):
+        self.deploy("--stopped")
+        self.lines["never_deployed"] = {"port": 2}
+        self.describe()
+        self.controllers = ["steady"]
+        up = self.up("--record", self.folder / "record")
+        self.wait_for_couplers("steady")
+        self.assertEqual(self.interrupt(up), 0)
+        self.verify(self.folder / "record")
 
     def test_only_a_stopped_plant_changes_an_address(self):
         up = self.up()
