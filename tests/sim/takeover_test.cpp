@@ -168,6 +168,23 @@ TEST(Takeover, AControllerDoesNotMoveBackToAHostThatIsCutFromTheField) {
   }
 }
 
+TEST(Takeover, AnOwnerThatHasOfferedAHandoverNeverGoesOnFromDamagedMemory) {
+  Scenario plant({.clients = 0, .large = true});
+  plant.world.excuse_deadlines();
+  plant.host(0).set_presence(controller::Presence::draining);
+  for (int step = 0; plant.count(Milestone::handed_over) == 0; ++step) {
+    ASSERT_LT(step, 1'000'000);
+    plant.run_periods(0.001);
+  }
+  plant.host(1).crash();
+  const st::Program& program = *plant.world.setup().programs[0].program;
+  plant.host(0).damage(0, program.find_tag("Recipe[16000]").region.offset);
+  plant.host(0).set_presence(controller::Presence::serving);
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_EQ(plant.count(Milestone::mismatch), 1);
+  EXPECT_EQ(plant.count(Milestone::went_on_alone), 0);
+}
+
 TEST(Takeover, AControllerThatMustNotRunUnprotectedWaitsForAStandby) {
   Scenario plant({.hosts = 2, .stop_on_standby_loss = true});
   plant.world.excuse_deadlines();

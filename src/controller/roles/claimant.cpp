@@ -100,9 +100,7 @@ Turn Claimant::judge_promises() {
     start_round(Step::commit);
     // The commit is on its way meanwhile. A damaged copy goes no further.
     copy_.context.services.outbox.flush();
-    // An owner that goes on alone takes over nothing: it has been running on this state.
-    const bool was_owner = wire::seat_of(copy_.epoch) == copy_.context.spec.seat;
-    return was_owner || copy_.audit(true) ? Turn::stay : Turn::give_up;
+    return copy_.audit(true) ? Turn::stay : Turn::give_up;
   }
   const bool may_be_current = in_both(
       [](const Roster& voters, const Tally& tally) { return voters.is_majority(~tally.ahead); });
