@@ -153,19 +153,14 @@ class UpTest(ReshapeCase):
         self.assert_no_findings(self.folder / "first.toml", self.folder / "record")
 
     def test_a_start_that_comes_before_the_first_scan_is_not_lost(self):
-        self.lines["steady"]["period"] = "500ms"
-        self.describe()
-        up = self.up()
+        self.up()
         self.run_vplc("stop", self.plant, "steady")
-        self.assertEqual(self.interrupt(up), 0)
-        self.start("up", self.plant)
-
-        def started():
-            if not self.status()["controllers"]["steady"]["primary"]:
-                self.run_vplc("resume", self.plant, "steady", statuses=(0, 1))
-            return self.run_vplc("start", self.plant, "steady", statuses=(0, 1)).returncode == 0
-
-        self.wait_for(started, "a start")
+        self.wait_for_state("stopped")
+        self.lines["steady"]["period"] = "700ms"
+        self.deploy()
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "steady")
+        self.run_vplc("start", self.plant, "steady")
         self.wait_for_state("protected")
 
     def test_a_recording_is_verified_by_the_revision_and_not_by_an_edited_file(self):
