@@ -62,15 +62,16 @@ void LaneThread::stop() {
 
 os::Shortfalls LaneThread::prepare() {
   // On this thread, whose heap is its own, and before it has a priority that could delay others.
-  const Duration shortest_period =
-      std::ranges::min_element(setup_.specs, {}, &controller::Spec::period)->period;
+  const bool hurried = std::ranges::any_of(setup_.specs, [](const controller::Spec& spec) {
+    return spec.period < kPeriodWithTimeForFaults;
+  });
   const std::size_t heap_bytes = heap_for_copies(setup_.specs);
   lane_.emplace(setup_.config, static_cast<Platform&>(*this), recorder_ ? &*recorder_ : nullptr);
   for (std::size_t seat = 0; seat < setup_.specs.size(); ++seat) {
     lane_->add(std::move(setup_.specs[seat]), setup_.slots[seat]->on_disk());
   }
   // A slow lane has time for the page faults of a new copy, and takes memory only as needed.
-  if (setup_.config.fastest || setup_.poll || shortest_period < kPeriodWithTimeForFaults) {
+  if (setup_.config.fastest || setup_.poll || hurried) {
     buffer_.prefault();
     for (store::Slot* slot : setup_.slots) slot->prefault();
     os::prefault(heap_bytes);
