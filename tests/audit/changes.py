@@ -69,7 +69,7 @@ class Changes(Faults):
         self.change_to(max(self.editions) + 1, self.fail_one)
 
     def rollback(self):
-        if len(self.editions) == 1:
+        if len(set(self.editions[-2:])) == 1:  # The newest revision changed no program.
             self.deploy()
         self.change_to(self.editions[-2], self.fail_one, "--rollback")
 
@@ -102,9 +102,9 @@ class Changes(Faults):
         with self.interrupting(self.copies["primary"], action, *words, *options) as running:
             fail()
         self.settle("both" if fail == self.both else "a deploy")
+        self.write_programs(edition)  # A rollback leaves the files as they were.
         if running.result().returncode != 0:
             # A second rollback would undo the first, if that got as far as its revision.
-            self.write_programs(edition)
             self.operate(*words)
         self.editions.append(edition)
         end = time.monotonic_ns()

@@ -25,6 +25,8 @@ def check(history):
         *check_editions(history, sights),
         *check_writes(history, sights),
         *check_reads(history, sights),
+        *check_forces(history, sights),
+        *check_backups(history, sights),
         *check_windows(history),
         *check_resumes(history),
     ]
@@ -183,6 +185,22 @@ def check_reads(history, sights):
         cycle = newest[bisect.bisect_left(known, (read.sent, 0))]
         if read.cycle < cycle:
             yield Finding("stale_read", f"{read} was sent after cycle {cycle} had been seen")
+
+
+def check_forces(history, sights):
+    for sight in (sight for sight in sights if sight.shown):
+        held = [force.value for force in history.forces if sight.cycle in force.held]
+        possible = [force.value for force in history.forces if sight.cycle in force.possible]
+        if sight.shown.lamp not in (held or [0, *possible]):
+            yield Finding("wrong_force", f"{sight} despite {history.forces}")
+
+
+def check_backups(history, sights):
+    """A backup has the values that couplers and readers saw in the scan that it names."""
+    seen = {sight.cycle: sight.shown for sight in sights}
+    for cycle, saved in history.backups:
+        if cycle in seen and saved != seen[cycle]._replace(since_start=None, lamp=None):
+            yield Finding("wrong_backup", f"cycle {cycle} has {saved}, but showed {seen[cycle]}")
 
 
 def check_windows(history):

@@ -11,17 +11,28 @@ import urllib.parse
 
 import ledger
 import record
+from plant import wait_for
 
 # Shorter than a host keeps trying, so that many writes are abandoned and repeated elsewhere.
 TIMEOUTS_SECONDS = (0.05, 0.3, 2, 2)
 REPEATED_SHARE = 0.2
+RESTORE_EVERY = 3  # A restore promises what a write does, so it stands in for some.
 PAUSE_SECONDS = 0.1
 TRANSIENT = (409, 429, 500, 503, 504)
 
 
+def await_clients(histories):
+    """Every controller must still serve its clients, and so show what it kept."""
+    counts = [(each, len(each.reads), len(each.writes)) for each in histories.values()]
+    wait_for(
+        lambda: all(len(h.reads) > reads and len(h.writes) > writes for h, reads, writes in counts),
+        "a read and a write of every controller",
+    )
+
+
 class Clients(contextlib.AbstractContextManager):
     def __init__(self, plant, histories, seed):
-        self.addresses = list(plant.addresses.values())
+        self.plant = plant
         self.token = (plant.folder / "keys" / "operate.token").read_text().strip()
         self.histories = histories
         self.random = random.Random(seed)
@@ -32,6 +43,8 @@ class Clients(contextlib.AbstractContextManager):
         for name, history in histories.items():
             is_ledger = history.controller.is_ledger
             self.launch(self.keep_reading, name)
+            if is_ledger:
+                self.launch(self.keep_backing_up, name)
             for tag in ("Mail[0]", "Mail[1]", "Recipe") if is_ledger else ("BatchTarget",):
                 self.launch(self.keep_writing, name, tag)
 
@@ -41,17 +54,28 @@ class Clients(contextlib.AbstractContextManager):
             thread.join()
 
     def launch(self, work, *arguments):
-        self.threads.append(threading.Thread(target=work, args=arguments))
+        def watched():
+            try:
+                work(*arguments)
+            except Exception as error:
+                # A client that ended early would otherwise leave nothing to find fault with.
+                self.findings.append(record.Finding("no_evidence", f"{arguments}: {error!r}"))
+                raise
+
+        self.threads.append(threading.Thread(target=watched))
         self.threads[-1].start()
 
-    def call(self, method, name, tags, body=None, key=None):
+    def connect(self, address, timeout):
+        return http.client.HTTPConnection(address, timeout=timeout)
+
+    def call(self, method, name, resource, body=None, key=None):
         """The answer of one attempt, or None if it did not succeed."""
         headers = {"Authorization": f"Bearer {self.token}"}
         if key:
             headers["Idempotency-Key"] = key
-        path = f"/v1/controllers/{name}/tags/{urllib.parse.quote(tags, safe=';')}"
+        path = f"/v1/controllers/{name}/{urllib.parse.quote(resource, safe='/;')}"
         timeout = self.random.choice(TIMEOUTS_SECONDS)
-        connection = http.client.HTTPConnection(self.random.choice(self.addresses), timeout=timeout)
+        connection = self.connect(self.random.choice(list(self.plant.addresses.values())), timeout)
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
@@ -69,9 +93,9 @@ class Clients(contextlib.AbstractContextManager):
             self.findings.append(record.Finding("wrong_refusal", complaint))
         return None
 
-    def pause(self):
+    def pause(self, times=1):
         """Waits a little, and says whether to go on."""
-        return not self.finished.wait(self.random.uniform(0, 2 * PAUSE_SECONDS))
+        return not self.finished.wait(self.random.uniform(0, 2 * times * PAUSE_SECONDS))
 
     def keep_reading(self, name):
         history = self.histories[name]
@@ -80,9 +104,15 @@ class Clients(contextlib.AbstractContextManager):
             tags = ";".join(f"Shown[{index}]" for index in range(len(ledger.Shown._fields)))
         while self.pause():
             sent = time.monotonic_ns()
-            if answer := self.call("GET", name, tags):
+            if answer := self.call("GET", name, f"tags/{tags}"):
                 answered, values = time.monotonic_ns(), tuple(map(int, answer["values"]))
                 history.reads.append(record.Read(sent, answered, answer["cycle"], values))
+
+    def keep_backing_up(self, name):
+        while self.pause(times=5):
+            if answer := self.call("GET", name, "retained"):
+                saved = ledger.from_backup(answer["values"][0])
+                self.histories[name].backups.append((answer["cycle"], saved))
 
     def keep_writing(self, name, tag):
         number = 0
@@ -105,4 +135,7 @@ class Clients(contextlib.AbstractContextManager):
             value = ledger.recipe(number)
         elif tag == "BatchTarget":
             value = record.BATCH_BASE + number
-        return self.call("PUT", name, tag, str(value), f"{tag}-{number}")
+        resource, body = f"tags/{tag}", str(value)
+        if number % RESTORE_EVERY == 0:
+            resource, body = "retained", f"{tag} := {value};"
+        return self.call("PUT", name, resource, body, f"{tag}-{number}")

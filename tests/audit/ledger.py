@@ -2,18 +2,21 @@
 
 import collections
 import functools
+import json
 import pathlib
+import re
 import struct
 
 MODULUS = 1000003
 RECIPE_LENGTH = 16000
 TABLE_LENGTH = 251
 FIRST_AGE = 1000
-OUTPUTS = struct.Struct("<12i")
+OUTPUTS = struct.Struct("<13i")
 
 Shown = collections.namedtuple(
     "Shown",
-    "scans since_start walk taken0 folded0 taken1 folded1 recipe digest edition changed_at age",
+    "scans since_start walk taken0 folded0 taken1 folded1 recipe digest edition changed_at age "
+    "lamp",
 )
 
 
@@ -26,6 +29,17 @@ def source(edition):
 
 def from_outputs(outputs):
     return Shown(*OUTPUTS.unpack(bytes.fromhex(outputs)))
+
+
+def from_backup(text):
+    """What the scan of that backup showed. What is not retained is None."""
+    kept = {name: json.loads(value) for name, value in re.findall(r"(\w+) := ([^;]*);", text)}
+    (taken0, taken1), (folded0, folded1) = kept["Taken"], kept["Folded"]
+    edition, table = kept["LastEdition"], kept["Recipe"]
+    return Shown(
+        kept["Scans"], None, kept["Walk"], taken0, folded0, taken1, folded1, table[0], fold(table),
+        edition, kept["ChangedAt"], kept[f"Age{edition}"], None,
+    )
 
 
 def recipe(number):

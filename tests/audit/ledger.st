@@ -5,10 +5,11 @@ VAR CONSTANT
     Edition : DINT := 0;
 END_VAR
 VAR
-    Shown AT %QB0 : ARRAY[0..11] OF DINT;
-    Copy AT %QB48 : ARRAY[0..11] OF DINT;    (* For a coupler in another segment. *)
+    Shown AT %QB0 : ARRAY[0..12] OF DINT;
+    Copy AT %QB52 : ARRAY[0..12] OF DINT;    (* For a coupler in another segment. *)
     SinceStart : DINT;
     Digest : DINT;
+    Lamp : DINT;                             (* 0, unless it is forced. *)
     I : DINT;
 END_VAR
 VAR RETAIN
@@ -63,5 +64,7 @@ END_VAR
     Shown[9] := Edition;
     Shown[10] := ChangedAt;
     Shown[11] := Age0;
+    Shown[12] := Lamp;
+    Lamp := 0;
     Copy := Shown;
 END_PROGRAM

@@ -5,7 +5,6 @@ import csv
 import json
 import os
 import pathlib
-import random
 import re
 import resource
 import select
@@ -13,6 +12,7 @@ import signal
 import subprocess
 import time
 import tomllib
+import zlib
 
 import ledger
 import record
@@ -26,7 +26,7 @@ LEDGERS = {"ledger-a": "continue", "ledger-b": "continue", "ledger-strict": "sto
 HOST = """
 [[host]]
 name = "{name}"
-address = "{network}.{number}:4100"
+address = "{network}{number}:4100"
 """
 
 LEDGER = """
@@ -36,11 +36,11 @@ period = "{period}"
 program = "ledger.st"
 on_standby_loss = "{on_standby_loss}"
 [[controller.segment]]
-address = "{network}.250:{port}"
-couplers = [{{ name = "left", inputs = 4, outputs = 48, safe = [0xde, 0xad] }}]
+address = "{network}250:{port}"
+couplers = [{{ name = "left", inputs = 4, outputs = 52, safe = [0xde, 0xad] }}]
 [[controller.segment]]
-address = "{network}.251:{port}"
-couplers = [{{ name = "right", inputs = 4, outputs = 48, safe = [1], watchdog = "1s" }}]
+address = "{network}251:{port}"
+couplers = [{{ name = "right", inputs = 4, outputs = 52, safe = [1], watchdog = "1s" }}]
 """
 
 
@@ -49,20 +49,26 @@ class Stuck(Exception):
 
 
 def write_description(folder, generate, ledger_period):
-    """The ledgers, beside what `vplc generate` makes of those options, or alone on three hosts."""
-    network = f"127.{random.randint(2, 250)}.{random.randint(2, 250)}"
+    """The ledgers, beside what `vplc generate` makes of those options, or alone on three hosts.
+
+    Returns the loopback network, such as "127.5.6.", which has every address of the plant.
+    """
     if generate is None:
+        checksum = zlib.crc32(bytes(folder))
+        network = f"127.{1 + checksum % 254}.{checksum >> 24}."
         hosts = enumerate(("a", "b", "c"), 1)
         text = "".join(HOST.format(name=name, network=network, number=n) for n, name in hosts)
     else:
         subprocess.run([VPLC, "generate", folder, *generate], check=True, capture_output=True)
         text = (folder / "plant.toml").read_text()
+        network = re.search(r'address = "((\d+\.){3})', text)[1]
     for port, (name, policy) in enumerate(LEDGERS.items(), 20000):
         text += LEDGER.format(
             name=name, period=ledger_period, on_standby_loss=policy, network=network, port=port
         )
     (folder / "plant.toml").write_text(text)
     (folder / "ledger.st").write_text(ledger.source(0))
+    return network
 
 
 def nanoseconds(text):
@@ -142,11 +148,21 @@ class Plant(contextlib.AbstractContextManager):
         wait_for(lambda: "protected" in log.read_text() or supervisor.poll(), "vplc up")
         if supervisor.poll():
             raise Stuck(log.read_text())
-        children = pathlib.Path(f"/proc/{supervisor.pid}/task").glob("*/children")
-        for pid in (int(pid) for file in children for pid in file.read_text().split()):
-            words = pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-            if words[1] == "host":
-                self.adopt(words[3], pid)
+        for host in self.addresses:
+            self.adopt_from_supervisor(host)
+
+    def adopt_from_supervisor(self, host):
+        def found():
+            children = pathlib.Path(f"/proc/{self.children[0].pid}/task").glob("*/children")
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                for pid in (int(pid) for file in children for pid in file.read_text().split()):
+                    words = pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                    if words[1:4:2] == ["host", host]:
+                        self.adopt(host, pid)
+                        return True
+            return False
+
+        wait_for(found, f"vplc up to start {host}")
 
     def down(self):
         self.end(list(self.handles), signal.SIGTERM)

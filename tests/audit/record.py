@@ -20,6 +20,9 @@ Resume = collections.namedtuple("Resume", "sent cycle")
 # A change of the ledgers' program, from the first command to the one that succeeded.
 Deploy = collections.namedtuple("Deploy", "start end edition")
 
+# Lamp was certainly forced in the range of cycles `held`, and in none outside `possible`.
+Force = collections.namedtuple("Force", "value held possible")
+
 # A time in which something was certainly so. `kind` is one of the names below.
 Window = collections.namedtuple("Window", "kind start end")
 NO_HOST, ONE_HOST, DISKS_FULL = "no host runs", "one host runs", "every disk is full"
@@ -43,6 +46,8 @@ class History:
     windows: list = dataclasses.field(default_factory=list)
     resumes: list = dataclasses.field(default_factory=list)
     deploys: list = dataclasses.field(default_factory=list)
+    forces: list = dataclasses.field(default_factory=list)
+    backups: list = dataclasses.field(default_factory=list)
     events_complete: bool = True
 
     def during(self, kind):

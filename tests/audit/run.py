@@ -16,35 +16,31 @@ import tempfile
 import changes
 import checks
 import faults
+import operations
 import record
-from clients import Clients
-from plant import LEDGERS, Plant, Stuck, wait_for, write_description
+from clients import Clients, await_clients
+from plant import LEDGERS, Plant, Stuck, write_description
 
 SMALL = ["--hosts", "5", "--controllers", "2ms=4,10ms=2", "--couplers", "4", "--segment", "3",
          "--stretch", "25"]
-PLANTS = {"ledgers": (None, "100ms"), "small": (SMALL, "50ms"), "full": ([], "10ms")}
+MEDIUM = ["--hosts", "9", "--controllers", "2ms=19,10ms=23,100ms=14", "--stretch", "25"]
+PLANTS = {"ledgers": (None, "100ms"), "small": (SMALL, "50ms"), "medium": (MEDIUM, "50ms"),
+          "full": ([], "10ms")}
+
+ONE_FAULT_IN_A_CHANGE = ("troubled_drain", "deploy", "rollback", *operations.KINDS)
 
 Audit = collections.namedtuple("Audit", "histories findings faults answers")
 
 
-def await_clients(histories):
-    """Every controller must still serve its clients, and so show what it kept."""
-    counts = [(each, len(each.reads), len(each.writes)) for each in histories.values()]
-    wait_for(
-        lambda: all(len(h.reads) > reads and len(h.writes) > writes for h, reads, writes in counts),
-        "a read and a write of every controller",
-    )
-
-
-def audit(folder, size, kinds, seed, watched=12, record_limit_mb=8192):
-    write_description(folder, *PLANTS[size])
+def audit(folder, kinds, seed, watched=12, record_limit_mb=8192):
+    """Runs the plant that `write_description` has put in the folder."""
     with Plant(folder) as plant:
         others = [name for name in plant.controllers if name not in LEDGERS]
         names = [*LEDGERS, *random.Random(seed).sample(others, min(watched, len(others)))]
         histories = {name: record.History(plant.controllers[name]) for name in names}
-        injector = changes.Changes(plant, histories, seed)
         plant.up(record_limit_mb)
         with Clients(plant, histories, seed) as clients:
+            injector = operations.Operations(plant, histories, seed, clients)
             try:
                 for kind in kinds:
                     await_clients(histories)
@@ -67,7 +63,7 @@ def audit(folder, size, kinds, seed, watched=12, record_limit_mb=8192):
 def late_outputs(result):
     """Gaps over two periods that one fault caused. Only a quiet machine can be held to this."""
     for fault in result.faults:
-        if fault.kind in faults.SINGLE + faults.SINGLE_NETWORK:
+        if fault.kind in faults.SINGLE + faults.SINGLE_NETWORK + ONE_FAULT_IN_A_CHANGE:
             for name, history in result.histories.items():
                 gap = checks.longest_gap(history, fault.start, fault.end)
                 if gap > 2 and not history.controller.needs_standby:
@@ -80,7 +76,8 @@ def report(result, findings):
         f"{len(result.faults)} faults. Checked on {len(histories)} controllers: "
         f"{sum(len(each.events) for each in histories)} coupler events, "
         f"{sum(len(each.reads) for each in histories)} reads, "
-        f"{sum(len(each.writes) for each in histories)} writes. HTTP: {dict(result.answers)}"
+        f"{sum(len(each.writes) for each in histories)} writes and restores, "
+        f"{sum(len(each.backups) for each in histories)} backups. HTTP: {dict(result.answers)}"
     )
     if not all(each.events_complete for each in histories):
         end = max(event.time for each in histories for event in each.events)
@@ -95,7 +92,9 @@ def report(result, findings):
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.set_defaults(size="small")
-    for size, text in (("ledgers", "only the hand-written plant"), ("full", "the reference load")):
+    sizes = {"ledgers": "only the ledgers", "medium": "a tenth of the reference load, stretched",
+             "full": "the reference load"}
+    for size, text in sizes.items():
         parser.add_argument(f"--{size}", dest="size", action="store_const", const=size, help=text)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=20, help="how many to inject")
@@ -105,7 +104,7 @@ def parse_options():
     parser.add_argument("--record-limit", type=int, default=8192, metavar="MB")
     parser.add_argument("--inside-namespace", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    known = faults.SINGLE + faults.SEVERE + changes.KINDS
+    known = faults.SINGLE + faults.SEVERE + changes.KINDS + operations.KINDS
     if options.network:
         known += faults.SINGLE_NETWORK + faults.SEVERE_NETWORK + changes.NETWORK_KINDS
     options.kinds = options.kinds.split(",") if options.kinds else known
@@ -125,10 +124,9 @@ def main():
         kinds += draw.sample(options.kinds, len(options.kinds))
     folder = pathlib.Path(tempfile.mkdtemp(prefix="vplc-audit-"))
     print(f"The plant, its logs and its recording are in {folder}, and stay if anything is found.")
-    result = audit(
-        folder, options.size, kinds[:options.faults], options.seed, options.watched,
-        options.record_limit,
-    )
+    write_description(folder, *PLANTS[options.size])
+    kinds = kinds[:options.faults]
+    result = audit(folder, kinds, options.seed, options.watched, options.record_limit)
     findings = [*result.findings, *late_outputs(result)]
     report(result, findings)
     if not findings:

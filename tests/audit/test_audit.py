@@ -1,19 +1,19 @@
 """Audits two small plants, and shows that the checks catch a doctored record."""
 
 import copy
-import pathlib
-import tempfile
 import unittest
 
 import checks
 import ledger
 import record
 import run
+from loopback import own_folder
+from plant import write_description
 
 
 def audit(size, kinds):
-    with tempfile.TemporaryDirectory() as folder:
-        return run.audit(pathlib.Path(folder), size, kinds, seed=1, watched=3)
+    with own_folder(lambda folder: write_description(folder, *run.PLANTS[size])) as folder:
+        return run.audit(folder, kinds, seed=1, watched=3)
 
 
 def wrong(result):
@@ -22,14 +22,16 @@ def wrong(result):
 
 class GeneratedPlant(unittest.TestCase):
     def test_keeps_every_promise(self):
-        kinds = ["kill", "freeze", "empty_disk", "troubled_drain", "reboot", "pause", "both"]
+        kinds = ["kill", "freeze", "empty_disk", "troubled_drain", "reboot", "pause", "both",
+                 "replace_host"]
         self.assertEqual(wrong(audit("small", kinds)), [])
 
 
 class Ledgers(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        kinds = ["rollback", "old_disk", "damaged_disk", "alone", "all_disks_full", "power_loss"]
+        kinds = ["rollback", "force", "old_disk", "damaged_disk", "alone", "all_disks_full",
+                 "power_loss"]
         cls.result = audit("ledgers", kinds)
 
     def setUp(self):
@@ -89,6 +91,7 @@ class Ledgers(unittest.TestCase):
             "not_once": {"taken0": 1},
             "lost_write": {"taken1": -1},
             "torn_write": {"digest": 1},
+            "wrong_force": {"lamp": 1},
             "wrong_program": {"edition": 9},
             "wrong_change": {"changed_at": 1, "age": 0},
         }.items():
@@ -115,6 +118,18 @@ class Ledgers(unittest.TestCase):
     def test_a_deploy_that_changed_nothing_is_found(self):
         self.history.deploys.append(record.Deploy(*[self.history.reads[-1].sent - 1] * 2, 9))
         self.assert_found("wrong_program")
+
+    def test_a_force_that_did_not_hold_is_found(self):
+        self.history.forces.append(record.Force(7, range(2**63), range(2**63)))
+        self.assert_found("wrong_force")
+
+    def test_a_backup_of_two_scans_is_found(self):
+        read = self.history.reads[-1]
+        saved = ledger.Shown(*read.values)._replace(since_start=None, lamp=None)
+        self.history.backups = [(read.cycle, saved)]
+        self.assertEqual(checks.check(self.history), [])
+        self.history.backups = [(read.cycle, saved._replace(scans=saved.scans + 1))]
+        self.assert_found("wrong_backup")
 
     def test_a_resume_that_hides_a_loss_is_found(self):
         self.history.resumes.append(record.Resume(self.events[self.last].time + 1, 1))
