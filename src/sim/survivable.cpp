@@ -140,7 +140,7 @@ void drain(Trial& trial, std::uint32_t victim) {
   // Two large changes of program on one slow link can be late enough to cause one themselves.
   const Shape& shape = trial.shape;
   const bool crowded = shape.deploys != Deploys::none && shape.large && shape.controllers > 1 &&
-                       shape.link_bits_per_second <= 1'000'000'000;
+                       shape.link_bits_per_second <= 1'000'000'000 && shape.period <= 2ms;
   trial.require(crowded || trial.world.auditor().count(Milestone::claimed) == 0,
                 "a drain caused a claim");
   host.start();

@@ -54,6 +54,16 @@ class OneCoupler : public testing::Test, Terminals {
     return segment.receive(wiring, datagram.bytes(), now - waited, now, *this, replies);
   }
 
+  /// What the last replies carry, in order.
+  std::vector<wire::Kind> replied() const {
+    std::vector<wire::Kind> kinds;
+    for (const wire::Datagram& datagram : std::span(replies.datagrams).first(replies.count)) {
+      wire::Reader reader(wire::payload_of(datagram.bytes()));
+      while (reader.ok() && !reader.complete()) kinds.push_back(wire::read_parcel(reader).kind);
+    }
+    return kinds;
+  }
+
   void wait(Duration duration) { segment.check_watchdogs(wiring, now += duration, *this); }
   void power_off() { segment.power_off(0, now, *this); }
 
@@ -219,12 +229,29 @@ TEST_F(OneCoupler, VotesOnceOnARoundOfAClaimAndAgainOnTheNext) {
   wire::Claim claim{.epoch = kEpoch, .ticket = 1, .claimant = kListener};
   deliver(claim);
   EXPECT_EQ(replies.count, 1);
+  EXPECT_THAT(replied(), ElementsAre(wire::Kind::answer, wire::Kind::vote));
   deliver(claim);
   EXPECT_EQ(replies.count, 0);
   claim.step = wire::Step::commit;
   claim.ticket = 2;
   deliver(claim);
   EXPECT_EQ(replies.count, 1);
+  EXPECT_THAT(replied(), ElementsAre(wire::Kind::answer, wire::Kind::vote));
+}
+
+TEST_F(OneCoupler, SendsTheVoteApartIfTheSegmentIsFull) {
+  map.inputs.size = kMaxSegmentBytes / kMaxCouplersPerSegment;
+  const std::vector<CouplerMap> full(kMaxCouplersPerSegment, map);
+  wiring.couplers = full;
+  segment = Segment(wiring, 1);
+  // Ballots grow with the numbers in them, so only those of an old plant are too long.
+  wire::Claim claim{.epoch = wire::Epoch{1U << 30}, .ticket = 1, .claimant = kListener};
+  deliver(claim);
+  claim.step = wire::Step::commit;
+  claim.ticket = 2;
+  deliver(claim);
+  EXPECT_EQ(replies.count, 2);
+  EXPECT_THAT(replied(), ElementsAre(wire::Kind::answer, wire::Kind::vote));
 }
 
 TEST_F(OneCoupler, PromisesNothingToAClaimThatWaitedOverTwoPeriods) {
