@@ -48,6 +48,7 @@ void Lane::remove(std::uint32_t controller) {
   const std::uint32_t index = find(controller)->index;
   seats_.erase(seats_.begin() + index);
   deadlines_.erase(deadlines_.begin() + index);
+  stirred_.erase(stirred_.begin() + index);
   std::erase_if(by_controller_, [&](const Entry& entry) { return entry.index == index; });
   for (Entry& entry : by_controller_) entry.index -= entry.index > index ? 1 : 0;
 }

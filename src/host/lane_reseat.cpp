@@ -21,6 +21,7 @@ void LaneThread::apply(Reseating& change) {
   }
   if (seats_.size() != setup_.slots.size()) seats_ = decltype(seats_)(setup_.slots.size());
   flusher_ = change.flusher;
+  sweep_by_ = {};
   publish();
   reseating_ = nullptr;
 }

@@ -79,7 +79,8 @@ class PlantCase(unittest.TestCase):
         done = subprocess.run(
             [VPLC, *words], capture_output=True, text=True, timeout=3 * PATIENCE_SECONDS
         )
-        self.assertIn(done.returncode, statuses, f"{words}\n{done.stdout}\n{done.stderr}")
+        if done.returncode not in statuses:
+            self.fail(f"{done}\n{self.last_words()}")
         return done
 
     def start(self, *words):

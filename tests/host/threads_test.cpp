@@ -36,7 +36,7 @@ TEST(Threads, FasterClassesRankHigher) {
 TEST(Threads, NoRealTimeLaneSharesACpuWithASpinningOne) {
   const Options roomy{.cpus = {4, 5, 6}, .polled_classes = 1};
   EXPECT_EQ(lane_thread_setup(3, 2, roomy).cpus, os::CpuList{5});
-  // Spinning threads take turns only if they have one priority, whatever their class.
+  // Spinning threads take turns only if they have one priority.
   EXPECT_EQ(lane_thread_setup(3, 2, roomy).realtime_priority,
             os::spinning_thread("any", 5).realtime_priority);
   EXPECT_EQ(lane_thread_setup(1, 2, roomy).cpus, os::CpuList{6});
