@@ -102,7 +102,8 @@ std::vector<double> wish_for(const plant::Plant& plant, const Demand& demand,
   for (const plant::Host& host : plant.hosts) lanes += host.cores;
   for (std::uint32_t period_class = 0; period_class < polled_classes; ++period_class) {
     // The fewer hosts share a CPU, the fewer controllers one stall moves.
-    const std::size_t fewest = period_class == 0 ? std::min(plant.hosts.size(), available / 2) : 0;
+    const std::size_t fewest =
+        std::min(plant.hosts.size(), available / (period_class == 0 ? 2 : 5));
     const double wanted =
         std::max(demand.lanes.at(period_class) / kSpinningLoad, static_cast<double>(fewest));
     // As many lanes on each, since the fullest CPU sets the pace.
