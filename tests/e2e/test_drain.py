@@ -32,3 +32,4 @@ class DrainTest(PlantCase):
         # allows none.
         moves = report["handovers"] + report["standby_took_over"]
         self.assertGreaterEqual(moves, 2 * len(self.controllers))
+        self.assertGreater(report["handovers"], 0)
