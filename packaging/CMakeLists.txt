@@ -1,14 +1,31 @@
 include(GNUInstallDirs)
+set(CPACK_DEBIAN_PACKAGE_MAINTAINER "The vplc project <maintainers@vplc.example>"
+    CACHE STRING "The package's Maintainer field")
+
+# Debian wants a changelog in its own format. This one only points to CHANGELOG.md.
+string(TIMESTAMP today "%a, %d %b %Y 00:00:00 +0000" UTC)
+configure_file(debian/changelog.in changelog @ONLY)
+
+add_custom_command(
+  OUTPUT vplc.1.gz completion.bash changelog.gz
+  COMMAND vplc manual > vplc.1
+  COMMAND vplc completion > completion.bash
+  COMMAND gzip --best --no-name --keep --force vplc.1 changelog
+  DEPENDS vplc ${CMAKE_CURRENT_BINARY_DIR}/changelog)
+add_custom_target(installable ALL DEPENDS vplc.1.gz completion.bash changelog.gz)
+
 install(TARGETS vplc)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/vplc.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/completion.bash RENAME vplc
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
-install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz
+              debian/copyright TYPE DOC)
 install(FILES systemd/vplc-host@.service systemd/vplc-field@.service DESTINATION lib/systemd/system)
 install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/vplc)
 install(FILES systemd/vplc.conf DESTINATION lib/sysusers.d)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "The vplc project" CACHE STRING "The package's Maintainer field")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Virtual controllers with hot standby")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "Runs Structured Text programs on ordinary servers. Each controller has a

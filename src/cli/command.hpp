@@ -12,6 +12,8 @@
 
 namespace vplc::cli {
 
+inline constexpr const char* kSummary = "Virtual controllers that keep running when a server dies";
+
 inline constexpr int kDone = 0;
 inline constexpr int kFailed = 1;
 inline constexpr int kBadInput = 2;
@@ -24,6 +26,14 @@ struct Argument {
       target;
   std::string help;
   bool required = false;
+
+  [[nodiscard]] bool is_option() const { return name.starts_with('-'); }
+  [[nodiscard]] bool is_flag() const { return std::holds_alternative<bool*>(target); }
+  [[nodiscard]] bool repeats() const {
+    return std::holds_alternative<std::vector<std::string>*>(target);
+  }
+  /// What the target holds before the command line is read. Empty for a flag or a list.
+  [[nodiscard]] std::string default_text() const;
 };
 
 inline Argument plant_argument(std::string& file) {

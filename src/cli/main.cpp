@@ -10,12 +10,6 @@
 #include "cli/command.hpp"
 
 namespace vplc::cli {
-
-std::vector<Command>& commands() {
-  static std::vector<Command> all;
-  return all;
-}
-
 namespace {
 
 CLI::Option* add(CLI::App& app, const Argument& argument, bool* target) {
@@ -28,13 +22,13 @@ CLI::Option* add(CLI::App& app, const Argument& argument, Duration* target) {
     if (!duration) throw CLI::ValidationError(name, text + " is not a time such as 10ms or 30s");
     *target = *duration;
   };
-  CLI::Option* option = app.add_option_function<std::string>(argument.name, store, argument.help);
-  return option->type_name("TIME")->default_str(format_duration(*target));
+  return app.add_option_function<std::string>(argument.name, store, argument.help)
+      ->type_name("TIME");
 }
 
 CLI::Option* add(CLI::App& app, const Argument& argument, std::vector<std::string>* target) {
-  const bool positional = !argument.name.starts_with('-');
-  return app.add_option(argument.name, *target, argument.help)->allow_extra_args(positional);
+  return app.add_option(argument.name, *target, argument.help)
+      ->allow_extra_args(!argument.is_option());
 }
 
 /// Returns what is wrong, if anything. The parser itself would read "010" as eight.
@@ -54,7 +48,7 @@ template <typename Value>
 CLI::Option* add(CLI::App& app, const Argument& argument, Value* target) {
   CLI::Option* option = app.add_option(argument.name, *target, argument.help);
   if constexpr (std::is_unsigned_v<Value>) option->transform(CLI::Validator(as_decimal<Value>, ""));
-  return option->capture_default_str();
+  return option;
 }
 
 void require_command(const std::string& word) {
@@ -76,7 +70,7 @@ std::string describe_mistake(const CLI::App* app, const CLI::Error& error) {
 }
 
 int run(int argc, char** argv) {
-  CLI::App app("Virtual controllers that keep running when a server dies", "vplc");
+  CLI::App app(kSummary, "vplc");
   app.set_version_flag("--version", "vplc " VPLC_VERSION);
   app.require_subcommand(1);
   app.failure_message(describe_mistake);
@@ -85,7 +79,8 @@ int run(int argc, char** argv) {
     CLI::App* subcommand = app.add_subcommand(command.name, command.help);
     for (const Argument& argument : command.arguments) {
       std::visit([&](auto* target) { return add(*subcommand, argument, target); }, argument.target)
-          ->required(argument.required);
+          ->required(argument.required)
+          ->default_str(argument.default_text());
     }
   }
   if (argc < 2) throw InputError(app.help());

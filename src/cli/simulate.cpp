@@ -14,7 +14,7 @@ namespace {
 
 std::string seeds = "1..1000";
 std::vector<std::string> family_names;
-std::uint32_t jobs = std::max(1U, std::thread::hardware_concurrency());
+std::uint32_t jobs = 0;
 bool trace = false;
 bool exposure = false;
 std::string plant_file;
@@ -32,12 +32,13 @@ std::uint64_t parse_seed(std::string_view text) {
 }
 
 sim::Campaign plan_campaign() {
+  if (jobs > 1024) throw InputError("--jobs must be at most 1024");
+  if (jobs == 0) jobs = std::max(1U, std::thread::hardware_concurrency());
   const std::size_t dots = seeds.find("..");
   sim::Campaign campaign{.first_seed = parse_seed(seeds.substr(0, dots)), .jobs = jobs};
   campaign.last_seed =
       dots == std::string::npos ? campaign.first_seed : parse_seed(seeds.substr(dots + 2));
   if (campaign.last_seed < campaign.first_seed) throw InputError("--seeds: the range is empty");
-  if (jobs < 1 || jobs > 1024) throw InputError("--jobs must be from 1 to 1024");
   for (const std::string& name : family_names)
     campaign.families.push_back(&sim::family_named(name));
   if (family_names.empty()) {
@@ -81,7 +82,7 @@ const Registration kSimulate({
         {"--seeds", &seeds, "One seed, or a range such as 1..1000"},
         {"--family", &family_names,
          "single, lossy, grey, storm, restart, deploy or upheaval; may be repeated"},
-        {"--jobs", &jobs, "Threads"},
+        {"--jobs", &jobs, "Threads; 0 for one on each CPU"},
         {"--trace", &trace, "Print every datagram and event of one history"},
         {"--exposure", &exposure,
          "Measure how often a kill during the partner's stall is survived"},

@@ -1,6 +1,7 @@
 """What a new user does: install vplc, and follow the tutorial outside the checkout."""
 
 import contextlib
+import gzip
 import os
 import pathlib
 import re
@@ -63,6 +64,32 @@ class InstallTest(unittest.TestCase):
         self.assertIn("Pause = T#100ms", output)
         owners = set(re.findall(r",beacon,c0,applied,\d+,\d+,(\w+),", output))
         self.assertGreater(len(owners), 1, output)
+
+    def test_the_manual_has_every_command_and_option(self):
+        packed = (self.prefix / "share/man/man1/vplc.1.gz").read_bytes()
+        sections = gzip.decompress(packed).decode().replace("\\-", "-").split("\n.SS vplc ")[1:]
+        _, listing = self.run_shell("vplc --help")
+        commands = re.findall(r"(?m)^  (\w+) ", listing)
+        self.assertEqual([section.split()[0] for section in sections], commands)
+        for command, section in zip(commands, sections):
+            _, usage = self.run_shell(f"vplc {command} --help")
+            self.assertEqual(
+                re.findall(r"(?m)^\.B (--[\w-]+)", section), re.findall(r"(?m)^  (--[\w-]+)", usage)
+            )
+
+    def test_bash_completes_commands_and_their_options(self):
+        for line, expected in (
+            ("dr", "drain drill"),
+            ("deploy plant.toml --r", "--rollback"),
+            ("deploy pl", ""),
+        ):
+            script = f"""
+                source {self.prefix}/share/bash-completion/completions/vplc
+                COMP_WORDS=(vplc {line}) COMP_CWORD={len(line.split())}
+                _vplc vplc "${{COMP_WORDS[-1]}}"
+                echo "${{COMPREPLY[*]}}"
+            """
+            self.assertEqual(self.run_shell(script), (0, expected + "\n"))
 
     @unittest.skipUnless(shutil.which("systemd-analyze"), "needs systemd")
     def test_systemd_accepts_the_units(self):
