@@ -1,10 +1,12 @@
 #include "api/listener.hpp"
 
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <mutex>
 #include <thread>
@@ -25,6 +27,8 @@ using TlsContext = Handle<SSL_CTX, SSL_CTX_free>;
 
 constexpr int kBacklog = 256;
 constexpr int kNice = 10;
+/// A client that has not closed by then is waiting for the end of the stream.
+constexpr Duration kPromptClose = 20ms;
 constexpr Duration kLinger = 200ms;
 
 TlsContext load_tls(const plant::Plant& plant) {
@@ -89,15 +93,30 @@ class SocketConnection final : public Connection {
   /// Closing with a refused body unread would reset the connection, and lose the refusal.
   void linger() {
     BIO_ssl_shutdown(stream_.get());
+    if (peer_closes_within(kPromptClose)) return leave_no_timer();
     shutdown(socket_.get(), SHUT_WR);
-    std::array<char, 16384> discarded;
-    const Instant deadline = os::now() + kLinger;
-    while (await(POLLIN, deadline)) {
-      if (::read(socket_.get(), discarded.data(), discarded.size()) <= 0) break;
-    }
+    peer_closes_within(kLinger);
   }
 
  private:
+  bool peer_closes_within(Duration time) {
+    std::array<char, 16384> discarded;
+    const Instant deadline = os::now() + time;
+    while (await(POLLIN, deadline)) {
+      if (::read(socket_.get(), discarded.data(), discarded.size()) <= 0) return true;
+    }
+    return false;
+  }
+
+  /// An orderly close leaves a TIME_WAIT timer at one end. Linux runs those in batches that stop
+  /// any thread for milliseconds, so a connection that has delivered everything is reset instead.
+  void leave_no_timer() {
+    int unacknowledged = 0;
+    if (ioctl(socket_.get(), SIOCOUTQ, &unacknowledged) != 0 || unacknowledged != 0) return;
+    const ::linger at_once{1, 0};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  }
+
   std::size_t transfer(auto operation, auto bytes, Instant deadline) {
     std::size_t count = 0;
     ERR_clear_error();

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <fstream>
 #include <numeric>
 
 #include "api/served_plant.hpp"
@@ -26,6 +27,23 @@ TEST_F(ClientTest, ReadsWhatItWrote) {
   const Reply read = client_.read(kMixer, {"Target", "Recipe[ 2 ]", "Target"});
   EXPECT_THAT(read.values, ElementsAre("-12", "0", "-12"));
   EXPECT_GT(read.scan, written.scan);
+}
+
+TEST_F(ClientTest, CallsLeaveNoKernelTimersBehind) {
+  constexpr int kCalls = 60;
+  for (int call = 0; call < kCalls; ++call) ASSERT_TRUE(client_.read(kMixer, {"Target"}).done());
+  int waiting = 0;
+  std::ifstream table("/proc/net/tcp");
+  for (std::string line; std::getline(table, line);) {
+    constexpr std::string_view kTimeWait = " 06 ";
+    for (const plant::Host& host : plant_.hosts) {
+      const std::string end =
+          fmt::format("{:08X}:{:04X}", htonl(host.address.ip), host.address.port);
+      waiting += line.find(end) != line.npos && line.find(kTimeWait) != line.npos ? 1 : 0;
+    }
+  }
+  // A client that was slow to close leaves one, and so does a call that it gave up.
+  EXPECT_LT(waiting, kCalls / 2);
 }
 
 TEST_F(ClientTest, WritingABitLeavesItsNeighbours) {
