@@ -55,9 +55,7 @@ struct Run {
 /// The size of a message that carries these couplers' inputs or outputs.
 std::size_t bytes_of(const IoMap& io, const SegmentMap& segment, Region CouplerMap::*side) {
   std::size_t bytes = kMessageBytes;
-  for (std::uint32_t i = 0; i < segment.coupler_count; ++i) {
-    bytes += (io.couplers[segment.first_coupler + i].*side).size;
-  }
+  for (const std::size_t index : Bits(segment.couplers)) bytes += (io.couplers[index].*side).size;
   return bytes;
 }
 

@@ -28,7 +28,7 @@ void fuzz(wire::Reader& input) {
   const std::array<CouplerMap, 2> couplers{
       CouplerMap{.inputs = {0, 1}, .outputs = {0, 1}, .watchdog = 2 * kPeriod, .latched_bits = {3}},
       CouplerMap{.inputs = {1, 8}, .outputs = {1, 3}, .watchdog = 2 * kPeriod, .stay_safe = true}};
-  const coupler::Wiring wiring{1, 0, kPeriod, couplers, {1, 1}, {1}};
+  const coupler::Wiring wiring{1, 0, kPeriod, {couplers.begin(), couplers.end()}, {1, 1}, {1}};
   coupler::Segment segment(wiring, 1);
   RisingCycles terminals;
   coupler::Replies replies;

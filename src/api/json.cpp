@@ -255,8 +255,7 @@ std::string encode_overview(const plant::Plant& plant, const PlantStatus& status
 std::string encode_seat(const plant::Controller& controller, const controller::SeatStatus& seat) {
   Json couplers = Json::array();
   for (const SegmentMap& segment : controller.io.segments) {
-    for (std::uint32_t place = 0; place < segment.coupler_count; ++place) {
-      const std::uint32_t index = segment.first_coupler + place;
+    for (const std::size_t index : Bits(segment.couplers)) {
       const CouplerMap& coupler = controller.io.couplers[index];
       couplers.push_back({{"name", coupler.name},
                           {"address", format_address(segment.address)},

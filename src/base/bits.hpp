@@ -30,4 +30,29 @@ class Bits {
   std::uint64_t rest_;
 };
 
+/// The mask's set bits are neighbours.
+constexpr bool is_run(std::uint64_t mask) {
+  return mask != 0 && ((mask + (mask & -mask)) & mask) == 0;
+}
+
+/// Bit `i` of `packed` selects the mask's set bit number `i`. Any beyond the last are dropped.
+constexpr std::uint64_t unpack_bits(std::uint64_t packed, std::uint64_t mask) {
+  if (is_run(mask)) return packed << std::countr_zero(mask) & mask;
+  std::uint64_t bits = 0;
+  for (const std::size_t index : Bits(mask)) {
+    bits |= (packed & 1) << index;
+    packed >>= 1;
+  }
+  return bits;
+}
+
+/// The reverse: those of `bits` that the mask has, with no gaps between them.
+constexpr std::uint64_t pack_bits(std::uint64_t bits, std::uint64_t mask) {
+  if (is_run(mask)) return (bits & mask) >> std::countr_zero(mask);
+  std::uint64_t packed = 0;
+  std::size_t place = 0;
+  for (const std::size_t index : Bits(mask)) packed |= (bits >> index & 1) << place++;
+  return packed;
+}
+
 }  // namespace vplc

@@ -2,11 +2,13 @@
 // which reads it, and by both ends of the protocol, which follow it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
 
 #include "base/address.hpp"
+#include "base/bits.hpp"
 #include "base/bytes.hpp"
 #include "base/modbus_device.hpp"
 #include "base/time.hpp"
@@ -45,11 +47,14 @@ struct CouplerMap {
   bool stay_safe = false;
 };
 
-/// Consecutive couplers of one controller that share an address.
+/// Couplers of one controller that share an address.
 struct SegmentMap {
   Address address;
-  std::uint32_t first_coupler = 0;
-  std::uint32_t coupler_count = 0;
+  /// A bit for each, by its number in the controller. On the wire they go by their place among
+  /// these.
+  std::uint64_t couplers = 0;
+
+  [[nodiscard]] std::size_t size() const { return std::popcount(couplers); }
 };
 
 struct IoMap {
@@ -57,6 +62,11 @@ struct IoMap {
   std::vector<SegmentMap> segments;
   /// The real devices behind some of the couplers. Only the field deals with them.
   std::vector<ModbusDevice> devices;
+
+  [[nodiscard]] std::size_t segment_of(std::size_t coupler) const {
+    const auto has_it = [&](const SegmentMap& each) { return has_bit(each.couplers, coupler); };
+    return std::ranges::find_if(segments, has_it) - segments.begin();
+  }
 };
 
 }  // namespace vplc

@@ -7,7 +7,7 @@ wire::Digest fingerprint_of(const Spec& spec) {
   std::uint64_t digest = 0;
   const auto mix = [&](auto... values) { ((digest = Random(digest + values).next()), ...); };
   mix(spec.period.count(), spec.seats.size());
-  for (const SegmentMap& segment : spec.io.segments) mix(segment.coupler_count);
+  for (const SegmentMap& segment : spec.io.segments) mix(segment.size());
   for (const CouplerMap& coupler : spec.io.couplers) {
     mix(coupler.inputs.offset, coupler.inputs.size, coupler.outputs.offset, coupler.outputs.size,
         coupler.status_offset.value_or(UINT32_MAX));
@@ -45,16 +45,10 @@ Instant Context::claim_time(SeatIndex partner, Instant earliest, Instant latest)
   return std::clamp(heard + timing.suspicion, earliest, latest);
 }
 
-Region Context::voters_at(wire::PostIndex post) const {
-  if (post >= wire::kFirstWitness) return {post, 1};
-  return {spec.io.segments[post].first_coupler, spec.io.segments[post].coupler_count};
-}
-
 std::uint64_t Context::posts_of(std::uint64_t voters) const {
   std::uint64_t posts = voters & witness_posts();
   for (const wire::PostIndex post : Bits(segment_posts())) {
-    const Region at_post = voters_at(post);
-    if ((voters >> at_post.offset & (bit(at_post.size) - 1)) != 0) posts |= bit(post);
+    if ((voters & voters_at(post)) != 0) posts |= bit(post);
   }
   return posts;
 }

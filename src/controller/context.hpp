@@ -22,8 +22,9 @@ class Context {
 
   [[nodiscard]] std::uint64_t segment_posts() const { return bit(spec.io.segments.size()) - 1; }
   [[nodiscard]] std::uint64_t witness_posts() const { return all_seats() << wire::kFirstWitness; }
-  /// The post's voters, as the first one and their number.
-  [[nodiscard]] Region voters_at(wire::PostIndex post) const;
+  [[nodiscard]] std::uint64_t voters_at(wire::PostIndex post) const {
+    return post >= wire::kFirstWitness ? bit(post) : spec.io.segments[post].couplers;
+  }
   [[nodiscard]] std::uint64_t posts_of(std::uint64_t voters) const;
 
   template <typename Message>

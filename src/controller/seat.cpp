@@ -20,7 +20,7 @@ bool Seat::is_other_seat(SeatIndex seat) const {
 
 bool Seat::is_post(wire::PostIndex post, wire::CouplerMask present, bool in_field) const {
   const std::uint64_t posts = in_field ? context_.segment_posts() : context_.witness_posts();
-  return post < kMaxVoters && has_bit(posts, post) && present >> context_.voters_at(post).size == 0;
+  return post < kMaxVoters && has_bit(posts, post) && (in_field || present <= 1);
 }
 
 template <typename Message>

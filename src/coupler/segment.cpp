@@ -11,9 +11,12 @@ namespace vplc::coupler {
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,
                  const Key& key) {
   const SegmentMap& map = io.segments[segment];
-  return {controller,  static_cast<wire::PostIndex>(segment),
-          period,      std::span(io.couplers).subspan(map.first_coupler, map.coupler_count),
-          map.address, key};
+  Wiring wiring{controller, static_cast<wire::PostIndex>(segment), period, {}, map.address, key};
+  for (const std::uint8_t number : Bits(map.couplers)) {
+    wiring.numbers.at(wiring.couplers.size()) = number;
+    wiring.couplers.push_back(io.couplers[number]);
+  }
+  return wiring;
 }
 
 Segment::Segment(const Wiring& wiring, std::uint64_t seed) : seed_(seed), clock_(new_life()) {

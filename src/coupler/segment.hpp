@@ -13,9 +13,11 @@ struct Wiring {
   std::uint32_t controller = 0;
   wire::PostIndex post = 0;
   Duration period{};
-  std::span<const CouplerMap> couplers;
+  std::vector<CouplerMap> couplers;
   Address address;
   Key key{};
+  /// By place, the coupler's number in its controller.
+  std::array<std::uint8_t, kMaxCouplersPerSegment> numbers{};
 };
 
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,

@@ -154,8 +154,7 @@ bool Bank::operate(std::uint32_t controller_id, std::uint64_t couplers, Switch p
     if (controller.id != controller_id) continue;
     for (std::size_t post = 0; post < controller.io.segments.size(); ++post) {
       const SegmentMap& segment = controller.io.segments[post];
-      const std::uint64_t here =
-          couplers >> segment.first_coupler & (bit(segment.coupler_count) - 1);
+      const std::uint64_t here = pack_bits(couplers, segment.couplers);
       if (here == 0) continue;
       operator_draft_.operate(rig, post, static_cast<wire::CouplerMask>(here), position, os::now());
     }

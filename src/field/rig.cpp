@@ -101,8 +101,7 @@ bool Draft::copy(const Rigs::Head& head, std::uint64_t seen, std::size_t post) {
 template <typename Work>
 void Draft::publish(std::size_t rig, std::size_t post, const Work& work) {
   spec_ = &rigs_.specs_[rig];
-  first_coupler_ = spec_->controller->io.segments[post].first_coupler;
-  const coupler::Wiring& wiring = spec_->wirings[post];
+  const coupler::Wiring& wiring = *(wiring_ = &spec_->wirings[post]);
   Rigs::Head& head = rigs_.heads_[rig];
   // A round fails only because another thread's has succeeded.
   for (;;) {
@@ -161,7 +160,7 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
         state.off ^= bit(i);
         if (has_bit(state.absent, i)) continue;
         position == Switch::on ? segment_->power_on(i) : segment_->power_off(i, time, *this);
-        batch_.powered(first_coupler_ + i, position == Switch::on, time);
+        batch_.powered(wiring.numbers[i], position == Switch::on, time);
       }
     }
     return true;
@@ -173,9 +172,8 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
 Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,
                  Instant now) {
   const IoMap& io = rigs_.spec(rig).controller->io;
-  const auto after = std::ranges::upper_bound(io.segments, coupler, {}, &SegmentMap::first_coupler);
-  const std::size_t post = after - io.segments.begin() - 1;
-  const std::size_t here = coupler - io.segments[post].first_coupler;
+  const std::size_t post = io.segment_of(coupler);
+  const std::size_t here = *Bits(pack_bits(bit(coupler), io.segments[post].couplers));
   Duty duty;
   publish(rig, post, [&](const coupler::Wiring& wiring, Rigs::Post& state) {
     // The workers may be behind, and real outputs cannot go safe in hindsight.
@@ -197,14 +195,14 @@ Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Readi
 }
 
 void Draft::follow_devices(const coupler::Wiring& wiring, Rigs::Post& state, Instant now) {
-  for (const std::size_t i :
-       Bits(spec_->device_couplers >> first_coupler_ & (bit(wiring.couplers.size()) - 1))) {
-    const bool absent = version_->readings[first_coupler_ + i].stale_at <= now;
+  const std::uint64_t couplers = spec_->controller->io.segments[wiring.post].couplers;
+  for (const std::size_t i : Bits(pack_bits(spec_->device_couplers, couplers))) {
+    const bool absent = version_->readings[wiring.numbers[i]].stale_at <= now;
     if (absent == has_bit(state.absent, i)) continue;
     state.absent ^= bit(i);
     if (has_bit(state.off, i)) continue;
     absent ? segment_->lose(wiring, i, state.time, *this) : segment_->regain(i);
-    batch_.powered(first_coupler_ + i, !absent, state.time);
+    batch_.powered(wiring.numbers[i], !absent, state.time);
   }
 }
 
@@ -228,25 +226,24 @@ void Draft::drive(std::size_t coupler, ByteView outputs, Instant time) {
 
 void Draft::apply(std::size_t coupler, ByteView outputs, const wire::Frame& frame,
                   Instant arrived) {
-  drive(first_coupler_ + coupler, outputs, arrived);
-  batch_.applied(first_coupler_ + coupler, outputs, frame, arrived);
+  drive(wiring_->numbers[coupler], outputs, arrived);
+  batch_.applied(wiring_->numbers[coupler], outputs, frame, arrived);
 }
 
 void Draft::go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when) {
-  const std::size_t index = first_coupler_ + coupler;
+  const std::size_t index = wiring_->numbers[coupler];
   drive(index, spec_->controller->io.couplers[index].safe_outputs, when);
   batch_.went_safe(index, cause, when);
 }
 
 void Draft::sense(std::size_t coupler, ByteSpan inputs, Instant now) {
-  if (has_bit(spec_->device_couplers, first_coupler_ + coupler)) {
-    const Reading& reading = version_->readings[first_coupler_ + coupler];
+  if (has_bit(spec_->device_couplers, wiring_->numbers[coupler])) {
+    const Reading& reading = version_->readings[wiring_->numbers[coupler]];
     std::copy_n(reading.inputs.begin(), inputs.size(), inputs.begin());
     return;
   }
   advance(now);
-  spec_->model->sense(version_->machine, static_cast<std::uint32_t>(first_coupler_ + coupler),
-                      inputs);
+  spec_->model->sense(version_->machine, wiring_->numbers[coupler], inputs);
 }
 
 }  // namespace vplc::field

@@ -148,7 +148,7 @@ class Draft final : private coupler::Terminals {
   Rigs::Version* version_;
   coupler::Segment* segment_;
   const RigSpec* spec_ = nullptr;
-  std::uint32_t first_coupler_ = 0;
+  const coupler::Wiring* wiring_ = nullptr;
   /// The couplers whose outputs this draft has set.
   std::uint64_t driven_ = 0;
   record::FieldBatch batch_;

@@ -32,7 +32,7 @@ Build build_of(const Plant& plant, const Controller& controller) {
                     map.latched_bits, map.stay_safe);
   }
   for (const SegmentMap& segment : controller.io.segments) {
-    couplers += fmt::format("{} {};", format_address(segment.address), segment.coupler_count);
+    couplers += fmt::format("{} {};", format_address(segment.address), segment.size());
   }
   for (const ModbusDevice& device : controller.io.devices) couplers += describe(device);
   return {{"period", std::to_string(controller.period.count())},

@@ -85,8 +85,7 @@ class IoReader {
                                couplers.size()));
     }
     io_.segments.push_back({.address = addresses.claim(table.require("address"), 1),
-                            .first_coupler = static_cast<std::uint32_t>(io_.couplers.size()),
-                            .coupler_count = static_cast<std::uint32_t>(couplers.size())});
+                            .couplers = (bit(couplers.size()) - 1) << io_.couplers.size()});
     io_.couplers.reserve(io_.couplers.size() + couplers.size());
     std::size_t input_bytes = 0;
     std::size_t output_bytes = 0;

@@ -27,7 +27,7 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
   Cabinet(Machine& machine, std::size_t index)
       : machine_(machine),
         timeline_(machine.around_.timeline),
-        first_(machine.described_.io.segments[index].first_coupler),
+        couplers_(machine.described_.io.segments[index].couplers),
         wiring_(coupler::wiring_of(machine.described_.id, machine.described_.period,
                                    machine.described_.io, index,
                                    plant::derive_coupler_key(kHostKey, machine.described_.id))),
@@ -37,12 +37,13 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
   }
 
   void set_power(std::size_t coupler, bool on) {
-    if (coupler - first_ >= wiring_.couplers.size()) return;
+    if (!has_bit(couplers_, coupler)) return;
+    const std::size_t place = *Bits(pack_bits(bit(coupler), couplers_));
     while (!backlog_.empty()) take_oldest();
     if (on) {
-      segment_.power_on(coupler - first_);
+      segment_.power_on(place);
     } else {
-      segment_.power_off(coupler - first_, now(), *this);
+      segment_.power_off(place, now(), *this);
     }
     batch().powered(coupler, on, now());
   }
@@ -118,22 +119,22 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
   void apply(std::size_t coupler, ByteView outputs, const wire::Frame& frame,
              Instant arrived) override {
     drive(coupler, outputs, arrived);
-    machine_.driving_ |= bit(first_ + coupler);
+    machine_.driving_ |= bit(wiring_.numbers[coupler]);
     machine_.around_.auditor.released(machine_.index_, frame.scan.cycle);
-    batch().applied(first_ + coupler, outputs, frame, arrived);
+    batch().applied(wiring_.numbers[coupler], outputs, frame, arrived);
     if (timeline_.trace && coupler == 0 && arrived - frame.sampled > 2 * wiring_.period) {
       timeline_.trace(timeline_.now(), fmt::format("!!! {} applies inputs {} old", node_.name,
                                                    format_duration(arrived - frame.sampled)));
     }
-    if (first_ + coupler != 0) return;
+    if (wiring_.numbers[coupler] != 0) return;
     const Duration gap = arrived - std::exchange(machine_.last_output_, arrived);
     machine_.longest_gap_ = std::max(machine_.longest_gap_, gap);
   }
 
   void go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when) override {
     drive(coupler, wiring_.couplers[coupler].safe_outputs, when);
-    machine_.driving_ &= ~bit(first_ + coupler);
-    batch().went_safe(first_ + coupler, cause, when);
+    machine_.driving_ &= ~bit(wiring_.numbers[coupler]);
+    batch().went_safe(wiring_.numbers[coupler], cause, when);
     if (cause != coupler::SafeCause::watchdog) return;
     ++machine_.trips_;
     if (timeline_.trace) {
@@ -143,13 +144,13 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
 
   void sense(std::size_t coupler, ByteSpan inputs, Instant time) override {
     machine_.model_->advance(machine_.state_, time.time_since_epoch(), machine_.outputs_);
-    machine_.model_->sense(machine_.state_, first_ + coupler, inputs);
-    if (first_ + coupler == 0 && machine_.switch_) inputs[0] = *machine_.switch_ ? 1 : 0;
+    machine_.model_->sense(machine_.state_, wiring_.numbers[coupler], inputs);
+    if (wiring_.numbers[coupler] == 0 && machine_.switch_) inputs[0] = *machine_.switch_ ? 1 : 0;
   }
 
   Machine& machine_;
   Timeline& timeline_;
-  std::size_t first_;
+  std::uint64_t couplers_;
   coupler::Wiring wiring_;
   coupler::Segment segment_;
   Node node_;

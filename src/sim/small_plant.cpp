@@ -112,9 +112,9 @@ IoMap io_for(const Shape& shape, std::uint32_t controller) {
                            .status_offset = i,
                            .stay_safe = shape.stay_safe});
     if (i % shape.segment == 0) {
-      io.segments.push_back({{0x0a010000 + controller, static_cast<std::uint16_t>(5000 + i)}, i});
+      io.segments.push_back({{0x0a010000 + controller, static_cast<std::uint16_t>(5000 + i)}});
     }
-    ++io.segments.back().coupler_count;
+    io.segments.back().couplers |= bit(i);
   }
   io.couplers.front().latched_bits = {0};
   return io;

@@ -21,8 +21,8 @@ constexpr std::int64_t kMostTimelineSteps = 6'048'000;
 DeadlineCheck::DeadlineCheck(Case& which, const HostNotes& notes)
     : case_(which), notes_(notes), report_(which.run.report.of_period(which.period)) {
   const IoMap& io = which.controller.io;
-  for (std::uint32_t segment = 0; segment < io.segments.size(); ++segment) {
-    couplers_.insert(couplers_.end(), io.segments[segment].coupler_count, {segment});
+  for (std::size_t index = 0; index < io.couplers.size(); ++index) {
+    couplers_.push_back({static_cast<std::uint32_t>(io.segment_of(index))});
   }
   ++report_.controllers;
   report_.couplers += couplers_.size();

@@ -75,17 +75,17 @@ void InputCheck::take(const record::Scanned& scan, ByteSpan area) {
 
 bool InputCheck::put_refreshed(const record::Scanned& scan, std::size_t segment, ByteSpan area) {
   const SegmentMap& map = case_.controller.io.segments[segment];
-  const std::uint64_t all = bit(map.coupler_count) - 1;
-  const std::uint64_t refreshed = scan.refreshed >> map.first_coupler & all;
+  const std::uint64_t refreshed = scan.refreshed & map.couplers;
   if (refreshed == 0) return true;
 
   Instant time;
   std::memcpy(static_cast<void*>(&time), &scan.sampled[segment * sizeof time], sizeof time);
   const Sample* sample = samples_[segment].find(time);
-  if (sample == nullptr || (refreshed & ~std::uint64_t{sample->present}) != 0) return false;
+  const std::uint64_t present = sample == nullptr ? 0 : unpack_bits(sample->present, map.couplers);
+  if (sample == nullptr || (refreshed & ~present) != 0) return false;
   wire::Reader entries(sample->entries);
-  for (const std::size_t i : Bits(sample->present & all)) {
-    const CouplerMap& coupler = case_.coupler(map.first_coupler + i);
+  for (const std::size_t i : Bits(present)) {
+    const CouplerMap& coupler = case_.coupler(i);
     entries.raw(sizeof(wire::Life));
     const ByteView status = entries.raw(1);
     const ByteView inputs = entries.raw(coupler.inputs.size);

@@ -97,10 +97,7 @@ PastScan* Reference::compare(const record::Applied& frame) {
     run_chain(link);
     scan = find_past(frame.scan);
   }
-  const std::vector<SegmentMap>& segments = case_.controller.io.segments;
-  const auto after = std::ranges::upper_bound(segments, std::uint32_t{*Bits(frame.couplers)}, {},
-                                              &SegmentMap::first_coupler);
-  applied_[after - segments.begin() - 1] = frame.scan.cycle;
+  applied_[case_.controller.io.segment_of(*Bits(frame.couplers))] = frame.scan.cycle;
 
   wire::Reader outputs(frame.outputs);
   for (const std::size_t index : Bits(frame.couplers)) {

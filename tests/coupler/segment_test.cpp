@@ -67,8 +67,8 @@ class OneCoupler : public testing::Test, Terminals {
   void wait(Duration duration) { segment.check_watchdogs(wiring, now += duration, *this); }
   void power_off() { segment.power_off(0, now, *this); }
 
-  CouplerMap map{"c", {0, 1}, {0, 1}, {0}, {}, 4ms};
-  Wiring wiring{7, 0, 2ms, {&map, 1}, {9, 9}, {1}};
+  Wiring wiring{7, 0, 2ms, {{"c", {0, 1}, {0, 1}, {0}, {}, 4ms}}, {9, 9}, {1}};
+  CouplerMap& map = wiring.couplers.front();
   Segment segment{wiring, 1};
   Replies replies;
   Instant now{1s};

@@ -24,7 +24,7 @@ inline plant::Plant small_plant(Duration watchdog = 2 * kPeriod) {
   for (std::uint32_t i = 0; i < 4; ++i) {
     controller.io.couplers.push_back({std::to_string(i), {i, 1}, {i, 1}, {0xee}, {}, watchdog});
   }
-  controller.io.segments = {{{kLoopback, 1}, 0, 2}, {{kLoopback, 2}, 2, 2}};
+  controller.io.segments = {{{kLoopback, 1}, 0b0011}, {{kLoopback, 2}, 0b1100}};
   return {.fields = {{"field"}}, .controllers = {controller}};
 }
 

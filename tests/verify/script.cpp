@@ -100,8 +100,8 @@ void Script::take_inputs(controller::ScanInput& input, ByteSpan area) {
     Sample& sample = samples_[segment];
     if (std::exchange(sample.used, true)) continue;
     const SegmentMap& map = io.segments[segment];
-    std::ranges::copy(sample.inputs, &area[map.first_coupler * kCouplerBytes]);
-    input.refreshed |= (bit(map.coupler_count) - 1) << map.first_coupler;
+    std::ranges::copy(sample.inputs, &area[std::size_t{*Bits(map.couplers)} * kCouplerBytes]);
+    input.refreshed |= map.couplers;
     sampled_[segment] = sample.time;
   }
   std::fill_n(&area[kCouplers * kCouplerBytes], kCouplers, kStatusValid);
@@ -169,7 +169,7 @@ void Script::release(std::size_t segment, Instant time, bool degraded) {
                           .sampled = sampled_[segment],
                           .owner = plant::lane_address(plant_.hosts[owner_], controller)};
   const SegmentMap& map = controller.io.segments[segment];
-  for (std::size_t i = map.first_coupler; i < map.first_coupler + map.coupler_count; ++i) {
+  for (const std::size_t i : Bits(map.couplers)) {
     batch_.applied(i, ByteView(outputs).subspan(i * kCouplerBytes, kCouplerBytes), frame, time);
   }
   applied_[segment] = time;
@@ -181,7 +181,7 @@ void Script::sample(std::size_t segment, Instant time) {
   samples_[segment] = {time};
   std::array<std::uint8_t, 64> room{};
   wire::Writer entries(room);
-  for (std::uint32_t i = map.first_coupler; i < map.first_coupler + map.coupler_count; ++i) {
+  for (const std::uint32_t i : Bits(map.couplers)) {
     const Bytes inputs =
         bytes_of(i == 0 ? counter_ : static_cast<std::uint32_t>(sequence_ % 251) * i);
     entries(wire::Life{1}, kStatusValid);
@@ -190,7 +190,7 @@ void Script::sample(std::size_t segment, Instant time) {
   }
   batch_.sampled({.post = static_cast<wire::PostIndex>(segment),
                   .sampled = time,
-                  .present = static_cast<wire::CouplerMask>(bit(map.coupler_count) - 1),
+                  .present = static_cast<wire::CouplerMask>(bit(map.size()) - 1),
                   .entries = entries.written()});
   flush();
 }

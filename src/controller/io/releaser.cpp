@@ -72,18 +72,17 @@ void Releaser::send(wire::PostIndex post, bool repeat) {
   const Ledger& ledger = image_.ledger();
   const Region area = context_.program_of(ledger).outputs();
   const ByteView outputs = image_.program().subspan(area.offset, area.size);
-  const Region voters = context_.voters_at(post);
+  const std::uint64_t voters = context_.voters_at(post);
   const bool witness = post >= wire::kFirstWitness;
-  const auto named = static_cast<wire::CouplerMask>(
-      (ledger.roster.members & terms_.voters) >> voters.offset & (bit(voters.size) - 1));
+  const std::uint64_t named = ledger.roster.members & terms_.voters & voters;
 
   std::array<std::uint8_t, wire::kMaxPayloadBytes> buffer;
   wire::Writer entries(buffer);
-  for (const std::size_t i : Bits(named)) {
-    entries(ledger.roster.lives[voters.offset + i]);
+  for (const std::size_t voter : Bits(named)) {
+    entries(ledger.roster.lives[voter]);
     if (witness) continue;
     // The program's %Q ends after its last variable. Outputs past that are zero.
-    const Region wanted = context_.spec.io.couplers[voters.offset + i].outputs;
+    const Region wanted = context_.spec.io.couplers[voter].outputs;
     const std::uint32_t begin = std::min(wanted.offset, area.size);
     const std::uint32_t end = std::min(wanted.end(), area.size);
     entries.raw(outputs.subspan(begin, end - begin));
@@ -98,7 +97,7 @@ void Releaser::send(wire::PostIndex post, bool repeat) {
                                 .sampled = witness ? Instant() : ledger.sampled[post],
                                 .owner = context_.address_of(wire::seat_of(terms_.epoch)),
                                 .listener = terms_.listener,
-                                .named = named,
+                                .named = static_cast<wire::CouplerMask>(pack_bits(named, voters)),
                                 .entries = entries.written(),
                                 .repeat = repeat});
 }

@@ -27,9 +27,8 @@ void put_status(Image& image, Region area, const CouplerMap& coupler, std::uint8
 Samples::Samples(Context& context) : context_(context), segments_(context.spec.io.segments.size()) {
   const std::vector<CouplerMap>& couplers = context.spec.io.couplers;
   for (const wire::PostIndex post : Bits(context.segment_posts())) {
-    const Region voters = context.voters_at(post);
     std::size_t most_bytes = 0;
-    for (std::size_t i = voters.offset; i < voters.end(); ++i) {
+    for (const std::size_t i : Bits(context.voters_at(post))) {
       most_bytes += kEntryHeaderBytes + couplers[i].inputs.size;
     }
     segments_[post].entries.reserve(most_bytes);
@@ -55,22 +54,28 @@ void Samples::on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle 
       is_recent(sample, cycle, arrived) && answer.clock != ledger.clocks[answer.post];
   if (answer.clock == sample.clock ? answer.sampled <= sample.sampled : outranked) return;
 
-  const std::uint32_t first = context_.voters_at(answer.post).offset;
+  const std::uint64_t voters = context_.voters_at(answer.post);
+  const std::uint64_t present = unpack_bits(answer.present, voters);
   std::array<Life, kMaxCouplersPerSegment> lives{};
-  for (const std::size_t i : Bits(answer.present)) {
-    entries(lives[i]);
-    entries.raw(1 + context_.spec.io.couplers[first + i].inputs.size);
+  Life* life = lives.data();
+  std::size_t known_bytes = 0;
+  for (const std::size_t i : Bits(present)) {
+    entries(*life++);
+    known_bytes += sizeof(Life) + entries.raw(1 + context_.spec.io.couplers[i].inputs.size).size();
   }
-  if (!entries.complete()) return;
+  // Couplers that this seat has not been told of come last, and are passed over.
+  const bool knows_all = pack_bits(present, voters) == answer.present;
+  if (knows_all ? !entries.complete() : !entries.ok()) return;
   sample.clock = answer.clock;
   sample.sampled = answer.sampled;
   sample.arrived = arrived;
   sample.asked = answer.asked;
   sample.applied = answer.applied;
   sample.silent_scans = 0;
-  sample.present = answer.present;
+  sample.present = present;
   sample.lives = lives;
-  sample.entries.assign(answer.entries.begin(), answer.entries.end());
+  const ByteView known = answer.entries.first(known_bytes);
+  sample.entries.assign(known.begin(), known.end());
 }
 
 bool Samples::is_recent(const Sample& sample, Cycle cycle, Instant now) const {
@@ -116,9 +121,10 @@ Roster Samples::propose(Roster roster, Cycle cycle, SeatIndex partner) const {
     // Only an answer since the last scan says what is there now.
     const bool recent = sample.silent_scans == 0 && sample.asked + kOldestAnswerCycles >= cycle;
     if (!silent && (!recent || sample.present == 0)) continue;
-    const Region voters = context_.voters_at(post);
-    for (std::size_t i = 0; i < voters.size; ++i) {
-      roster.set(voters.offset + i, silent ? 0 : sample.lives[i]);
+    const std::uint64_t present = silent ? 0 : sample.present;
+    const Life* life = sample.lives.data();
+    for (const std::size_t voter : Bits(context_.voters_at(post))) {
+      roster.set(voter, has_bit(present, voter) ? *life++ : 0);
     }
   }
   roster.abstaining = 0;
@@ -138,10 +144,8 @@ Roster Samples::propose(Roster roster, Cycle cycle, SeatIndex partner) const {
 /// Meanwhile no host could be replaced, unless the silent ones abstain.
 void Samples::keep_a_majority(Roster& roster, Cycle cycle, SeatIndex partner) const {
   std::uint64_t heard = 0;
-  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
-    const Sample& sample = segments_[post];
-    if (sample.asked < cycle) continue;
-    heard |= std::uint64_t{sample.present} << context_.voters_at(post).offset;
+  for (const Sample& sample : segments_) {
+    if (sample.asked >= cycle) heard |= sample.present;
   }
   if (roster.is_majority(heard)) return;
   if ((heard & roster.members) == 0) {
@@ -193,21 +197,20 @@ std::uint64_t Samples::take_sample(Image& image, wire::PostIndex post) const {
   const Ledger& ledger = image.ledger();
   const Sample& sample = segments_[post];
   const Region area = context_.program_of(ledger).inputs();
-  const std::uint32_t first = context_.voters_at(post).offset;
   std::uint64_t refreshed = 0;
   wire::Reader entries(sample.entries);
   for (const std::size_t i : Bits(sample.present)) {
-    const CouplerMap& coupler = context_.spec.io.couplers[first + i];
+    const CouplerMap& coupler = context_.spec.io.couplers[i];
     Life life = 0;
     std::uint8_t status = 0;
     entries(life, status);
     const ByteView inputs = entries.raw(coupler.inputs.size);
     if ((status & kStatusTripped) != 0) ++context_.activity.trips;
-    if (!ledger.roster.has(first + i, life)) continue;
+    if (!ledger.roster.has(i, life)) continue;
     put_inputs(image, area, coupler.inputs.offset, inputs);
     put_status(image, area, coupler, status);
-    image.set(ledger.valid_for[first + i], validity_[first + i]);
-    refreshed |= bit(first + i);
+    image.set(ledger.valid_for[i], validity_[i]);
+    refreshed |= bit(i);
   }
   if (refreshed != 0) {
     image.set(ledger.sampled[post], sample.sampled);

@@ -44,7 +44,8 @@ class Samples {
     Cycle asked = 0;
     Cycle applied = 0;
     std::uint32_t silent_scans = 0;
-    wire::CouplerMask present = 0;
+    /// By their numbers in the controller. `lives` has theirs, in that order.
+    std::uint64_t present = 0;
     std::array<Life, kMaxCouplersPerSegment> lives{};
     Bytes entries;
   };

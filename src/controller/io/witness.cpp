@@ -11,7 +11,7 @@ Witness::Witness(Context& context)
     : context_(context),
       wiring_{.controller = context.spec.id,
               .post = static_cast<wire::PostIndex>(wire::kFirstWitness + context.spec.seat),
-              .couplers = {&no_io_, 1}},
+              .couplers = {CouplerMap{}}},
       segment_(wiring_, context.services.random.next()) {}
 
 void Witness::reply(Address to, const auto& message) {

@@ -22,7 +22,6 @@ class Witness final : coupler::Terminals {
   void reply(Address to, const auto& message);
 
   Context& context_;
-  CouplerMap no_io_;
   coupler::Wiring wiring_;
   coupler::Segment segment_;
 };

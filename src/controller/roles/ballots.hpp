@@ -7,10 +7,10 @@ namespace vplc::controller {
 /// Calls `count(voter, ballot)` for each ballot of a vote.
 void for_each_ballot(const Context& context, const wire::Vote& vote, auto&& count) {
   wire::Reader entries(vote.entries);
-  for (const std::size_t i : Bits(vote.present)) {
+  for (const std::size_t voter : Bits(unpack_bits(vote.present, context.voters_at(vote.post)))) {
     wire::Ballot ballot;
     entries(ballot);
-    if (entries.ok()) count(context.voters_at(vote.post).offset + i, ballot);
+    if (entries.ok()) count(voter, ballot);
   }
 }
 
