@@ -6,6 +6,8 @@
 #include <map>
 #include <unordered_map>
 
+#include "base/bits.hpp"
+
 namespace vplc::api {
 namespace {
 
@@ -76,6 +78,22 @@ void note_missing_programs(const plant::Plant& plant, PlantStatus& status) {
   }
 }
 
+void note_closed_seats(const plant::Plant& plant, PlantStatus& status) {
+  std::map<std::uint32_t, std::size_t> closed;
+  for (const plant::Controller& controller : plant.controllers) {
+    for (const std::size_t seat : Bits(controller.closed_seats)) {
+      if (const std::optional<std::uint32_t> host = controller.host_at(seat)) ++closed[*host];
+    }
+  }
+  for (const auto& [host, count] : closed) {
+    if (std::optional<HostReport>& report = status.hosts[host]) {
+      report->alarms.push_back(fmt::format(
+          "a deploy has closed {} of its seats. If it was interrupted, run `vplc deploy` again",
+          count));
+    }
+  }
+}
+
 }  // namespace
 
 std::string_view name_of(State state) {
@@ -113,6 +131,7 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
     status.controllers.push_back(judge(controller, by_controller[controller.id]));
   }
   note_missing_programs(plant, status);
+  note_closed_seats(plant, status);
   return status;
 }
 

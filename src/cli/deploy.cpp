@@ -3,7 +3,9 @@
 #include <numeric>
 
 #include "api/objections.hpp"
+#include "api/rebalance.hpp"
 #include "api/rollout.hpp"
+#include "base/error.hpp"
 #include "cli/session.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/preview.hpp"
@@ -18,6 +20,8 @@ bool rollback = false;
 bool dry_run = false;
 bool accept_loss = false;
 bool stopped = false;
+bool rebalance = false;
+bool keep_seats = false;
 
 Revision from_files(const plant::Plant& plant, std::string description) {
   plant::check_programs(plant);  // Its messages name the user's own files.
@@ -99,6 +103,13 @@ void say_what_is_left(const deploy::Reshaping& change, std::vector<std::string> 
   }
 }
 
+void say_if_held_back(const api::Rebalancing& plan) {
+  if (!plan.held_back) return;
+  fmt::print(
+      "Some controllers do not move. Once all are protected and every host is in service, run "
+      "`vplc deploy --rebalance`\n");
+}
+
 void record(deploy::Archive& archive, Revision revision, std::uint64_t number) {
   revision.number = number;
   revision.user = api::login_name();
@@ -106,6 +117,29 @@ void record(deploy::Archive& archive, Revision revision, std::uint64_t number) {
   if (archive.put(revision)) return;
   throw std::runtime_error(fmt::format(
       "another deploy has recorded revision {} meanwhile, so this one changed nothing", number));
+}
+
+api::Takers takers() {
+  if (rebalance && (keep_seats || rollback || stopped)) {
+    throw InputError("--rebalance does not go with --keep-seats, --rollback or --stopped");
+  }
+  if (keep_seats || rollback || stopped) return api::Takers::none;
+  return rebalance ? api::Takers::all_hosts : api::Takers::added_hosts;
+}
+
+/// A seat may get another host only while it can hold no copy, so a revision of its own closes
+/// those seats first. Whatever then goes wrong only cancels moves: the next revision must still
+/// follow, to open the seats again.
+void vacate_seats(api::Rebalancing& plan, const plant::Plant& before, Revision running,
+                  deploy::Archive& archive, std::uint64_t& number, api::Rollout& rollout) {
+  if (!deploy::close_seats(plan.moves, running.placements)) return;
+  record(archive, running, ++number);
+  try {
+    rollout.finish(number);
+    api::confirm(plan, before, api::Rollout(before).settled_status());
+  } catch (const std::runtime_error&) {
+    plan = {.held_back = true};
+  }
 }
 
 /// Prints what would change, and throws if it must not go ahead. False if there is nothing.
@@ -151,12 +185,20 @@ int run() {
 
   Revision wanted = rollback ? rolled_back(*archive, number, running) : from_files(local, text);
   plant::Plant after = deploy::read_beside(local, wanted.description, plant::every_controller);
-  const deploy::Reshaping change = deploy::reshape(before, running.placements, after);
+  deploy::Reshaping change = deploy::reshape(before, running.placements, after);
+  api::Rebalancing plan =
+      api::plan_rebalancing(change, before, after, rollout.settled_status(), takers());
+  change.text += deploy::describe(plan.moves);
   wanted = narrowed(wanted, after);
   wanted.placements = change.placements;
   wanted.accepts_loss = accept_loss;
-  const bool changes = review(change, before, after, running, wanted, rollout);
-  if (dry_run) return kDone;
+  plant::Plant balanced = after;
+  deploy::carry_out(plan.moves, change.placements, balanced);
+  const bool changes = review(change, before, balanced, running, wanted, rollout);
+  if (dry_run) {
+    say_if_held_back(plan);
+    return kDone;
+  }
 
   // What runs now must be a revision, to go back to and for hosts that restart meanwhile.
   const bool unrecorded =
@@ -166,6 +208,8 @@ int run() {
   std::size_t changed = number > 0 && !(rollback && changes) ? rollout.finish(number) : 0;
   if (changes) {
     if (plant::has_host_key(after)) plant::create_keys(after);
+    vacate_seats(plan, before, running, *archive, number, rollout);
+    deploy::carry_out(plan.moves, wanted.placements, after);
     record(*archive, wanted, ++number);
     changed =
         change.text.empty() ? rollout.finish(number) : api::Rollout(after, rollout).finish(number);
@@ -173,6 +217,7 @@ int run() {
   std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
   say_what_is_left(change, rollout.absent());
+  say_if_held_back(plan);
   return kDone;
 }
 
@@ -185,6 +230,8 @@ const Registration kDeploy({
         {"--dry-run", &dry_run, "Only show what would change"},
         {"--accept-loss", &accept_loss, "Go ahead even if retained values are dropped or narrowed"},
         {"--stopped", &stopped, "Every host is stopped, so allow what a running plant cannot take"},
+        {"--keep-seats", &keep_seats, "Move no running controller to a host that is added"},
+        {"--rebalance", &rebalance, "Move running controllers to every host that lacks its share"},
         {"--rollback", &rollback, "Go back to the revision before the newest, not to the files"},
     },
     run,

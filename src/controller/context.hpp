@@ -17,6 +17,10 @@ class Context {
   [[nodiscard]] Address address() const { return address_of(spec.seat); }
   [[nodiscard]] std::uint64_t all_seats() const { return bit(spec.seats.size()) - 1; }
   [[nodiscard]] std::uint64_t other_seats() const { return all_seats() & ~bit(spec.seat); }
+  /// This seat would take a copy, and keep the one that it has.
+  [[nodiscard]] bool serving() const {
+    return services.presence == Presence::serving && !spec.seats[spec.seat].closed;
+  }
 
   // A post is where voters are reached: a segment, or a witness. See wire::PostIndex.
 
@@ -60,7 +64,7 @@ class Context {
     return *(edition != nullptr ? *edition : editions.newest()).program;
   }
 
-  /// Other seats have other hosts now. Their number stays.
+  /// Seats have other hosts or ranks now. Their number stays.
   void move_seats(const std::vector<SeatPlace>& seats);
 
   void note(Milestone milestone, Epoch epoch, Cycle cycle);

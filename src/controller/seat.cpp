@@ -124,7 +124,7 @@ void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
     drop_copy();
     storage_.note_start(survey.start);
   }
-  const bool willing = context_.services.presence == Presence::serving;
+  const bool willing = context_.serving();
   const bool able = context_.editions.find(survey.edition.value) != nullptr;
   const Checkpoint& stored = storage_.offered();
   context_.to_seat(survey.seat, wire::Report{.seat = context_.spec.seat,

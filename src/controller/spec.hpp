@@ -19,6 +19,10 @@ struct SeatPlace {
   /// Port 0: the seat is empty, which is like a host that is down for good.
   Address lane;
   std::uint32_t rack = 0;
+  /// 0 for the usual primary, 1 for the usual standby, and so on. Seats need not agree on it.
+  std::uint8_t rank = 0;
+  /// It behaves as if its host were draining.
+  bool closed = false;
 };
 
 struct Spec {
@@ -30,7 +34,7 @@ struct Spec {
   std::shared_ptr<const Bytes> initial_image;
   IoMap io;
   Key coupler_key{};
-  /// Best first. With a single seat the controller runs with no standby.
+  /// By number. With a single seat the controller runs with no standby.
   std::vector<SeatPlace> seats;
   SeatIndex seat = 0;
   bool stop_on_standby_loss = false;

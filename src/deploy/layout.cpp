@@ -17,17 +17,22 @@ Placement placement_of(const plant::Plant& plant, const plant::Controller& contr
 }
 
 void put(const Placement& placement, const plant::Plant& plant, plant::Controller& controller) {
+  if (placement.preferred().empty() || placement.seats.size() > kMaxSeats ||
+      placement.period_class >= plant::kPeriodClasses) {
+    throw std::runtime_error("the revision's placement of " + controller.name + " is damaged");
+  }
   controller.seats.clear();
+  controller.seat_numbers.clear();
   controller.empty_seats = 0;
-  for (std::size_t seat = 0; seat < std::min(placement.seats.size(), kMaxSeats); ++seat) {
+  controller.closed_seats = placement.closed;
+  for (std::size_t rank = 0; rank < placement.seats.size(); ++rank) {
+    const std::size_t seat = placement.order.empty() ? rank : placement.order[rank];
     if (placement.seats[seat].empty()) {
       controller.empty_seats |= bit(seat);
     } else {
       controller.seats.push_back(plant.host_index(placement.seats[seat]));
+      controller.seat_numbers.push_back(seat);
     }
-  }
-  if (controller.seats.empty() || placement.period_class >= plant::kPeriodClasses) {
-    throw std::runtime_error("the revision's placement of " + controller.name + " is damaged");
   }
   controller.period_class = placement.period_class;
   controller.phase = Duration(placement.phase_ns);

@@ -5,6 +5,7 @@
 
 namespace vplc::deploy {
 
+/// Of a plant that was placed as if it had no past.
 Placement placement_of(const plant::Plant& plant, const plant::Controller& controller);
 /// Throws std::runtime_error if the plant lacks one of its hosts.
 void put(const Placement& placement, const plant::Plant& plant, plant::Controller& controller);

@@ -118,7 +118,12 @@ class Planner {
     const bool keeps_time =
         !is_new && old_controllers_.at(controller.name)->period == controller.period;
     const Placement& timing = keeps_time ? placement : fresh;
-    placement = {*seats, fresh.pinned, timing.period_class, timing.phase_ns};
+    Placement next{*seats, fresh.pinned, timing.period_class, timing.phase_ns, placement.order};
+    if (!fresh.pinned.empty() && fresh.pinned != placement.pinned && *seats == placement.seats) {
+      next.prefer(fresh.pinned);
+    }
+    if (!is_new) note_preference(controller.name, placement, next);
+    placement = std::move(next);
     put(placement, to_, controller);
     return true;
   }
@@ -142,10 +147,7 @@ class Planner {
     std::erase(taken, "");
     const bool can_start = 2 * taken.size() > seats.size();
     const bool same_standbys = (taken.size() > 1) == (fresh.seats.size() > 1);
-    const bool reordered =
-        fresh.pinned != old.pinned && seats == old.seats && taken != fresh.pinned;
-    const bool as_pinned =
-        fresh.pinned.empty() || (std::ranges::is_permutation(taken, fresh.pinned) && !reordered);
+    const bool as_pinned = fresh.pinned.empty() || std::ranges::is_permutation(taken, fresh.pinned);
     return can_start && same_standbys && as_pinned ? std::optional(seats) : std::nullopt;
   }
 
@@ -173,7 +175,15 @@ class Planner {
     }
   }
 
+  void note_preference(const std::string& controller, const Placement& from, const Placement& to) {
+    reopens_ = reopens_ || from.closed != 0;
+    if (from.seats != to.seats || from.preferred() == to.preferred()) return;
+    plan_.text +=
+        fmt::format("> controller {}: prefers {}\n", controller, fmt::join(to.preferred(), ", "));
+  }
+
   void describe_controllers() {
+    if (reopens_) plan_.text += "~ the seats that an interrupted deploy left closed\n";
     for (const auto& [hosts, count] : successions_) {
       const auto& [old, next] = hosts;
       plan_.text +=
@@ -184,8 +194,7 @@ class Planner {
     for (const plant::Controller& controller : to_.controllers) {
       const auto old = gone.extract(controller.name);
       if (!old) {
-        Names hosts = plan_.placements.at(controller.name).seats;
-        std::erase(hosts, "");
+        const Names hosts = plan_.placements.at(controller.name).preferred();
         plan_.text +=
             fmt::format("+ controller {}, on {}\n", controller.name, fmt::join(hosts, ", "));
         continue;
@@ -211,6 +220,7 @@ class Planner {
   std::map<std::string, std::size_t> seats_held_;
   /// How many seats pass from one host to another.
   std::map<std::pair<std::string, std::string>, std::size_t> successions_;
+  bool reopens_ = false;
   Reshaping plan_;
 };
 

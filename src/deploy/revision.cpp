@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <set>
@@ -17,7 +18,9 @@ using Json = nlohmann::json;
 
 namespace {
 
-constexpr int kFormat = 2;
+/// A revision is written in the oldest format that holds it.
+constexpr int kFormat = 3;
+constexpr int kFormatWithoutOrder = 2;
 constexpr int kFormatWithoutDescription = 1;
 constexpr std::size_t kMaxFileBytes = 16U << 20;
 
@@ -26,6 +29,12 @@ std::string digest_of(std::string_view text) {
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
                      text.size(), nullptr, 0);
   return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+std::vector<std::uint8_t> numbers_of(const Placement& placement) {
+  std::vector<std::uint8_t> numbers(placement.seats.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
 }
 
 template <typename Value>
@@ -59,7 +68,28 @@ std::map<std::string, Compiled> compile_with(
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sources, files, program_name, step_budget, initial_values)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, seats, pinned, period_class, phase_ns)
+
+void to_json(Json& json, const Placement& placement) {
+  json = {{"seats", placement.seats},
+          {"pinned", placement.pinned},
+          {"period_class", placement.period_class},
+          {"phase_ns", placement.phase_ns}};
+  if (!placement.order.empty()) json["order"] = placement.order;
+  if (placement.closed != 0) json["closed"] = placement.closed;
+}
+
+void from_json(const Json& json, Placement& placement) {
+  json.at("seats").get_to(placement.seats);
+  json.at("pinned").get_to(placement.pinned);
+  json.at("period_class").get_to(placement.period_class);
+  json.at("phase_ns").get_to(placement.phase_ns);
+  if (json.contains("order")) json["order"].get_to(placement.order);
+  if (json.contains("closed")) json["closed"].get_to(placement.closed);
+  if (!placement.order.empty() &&
+      !std::ranges::is_permutation(placement.order, numbers_of(placement))) {
+    throw std::runtime_error("its order of seats is damaged");
+  }
+}
 
 // Source files come in several encodings, so JSON holds their bytes.
 void to_json(Json& json, const Revision& revision) {
@@ -75,12 +105,16 @@ void to_json(Json& json, const Revision& revision) {
   } else {
     json["description"] = revision.description;
     json["placements"] = revision.placements;
+    const auto plain = [](const auto& named) {
+      return named.second.order.empty() && named.second.closed == 0;
+    };
+    if (std::ranges::all_of(revision.placements, plain)) json["format"] = kFormatWithoutOrder;
   }
   for (const auto& [digest, text] : revision.texts) json["texts"].push_back(to_base64(text));
 }
 
 void from_json(const Json& json, Revision& revision) {
-  if (json.at("format") == kFormat) {
+  if (json.at("format") == kFormat || json.at("format") == kFormatWithoutOrder) {
     json.at("description").get_to(revision.description);
     json.at("placements").get_to(revision.placements);
   } else if (json.at("format") != kFormatWithoutDescription) {
@@ -104,6 +138,21 @@ void from_json(const Json& json, Revision& revision) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, revision, unrecorded, shapes, outdated)
+
+std::vector<std::string> Placement::preferred() const {
+  std::vector<std::string> hosts;
+  for (const std::uint8_t seat : order.empty() ? numbers_of(*this) : order) {
+    if (!seats[seat].empty()) hosts.push_back(seats[seat]);
+  }
+  return hosts;
+}
+
+void Placement::prefer(const std::vector<std::string>& hosts) {
+  order = numbers_of(*this);
+  std::ranges::stable_sort(
+      order, {}, [&](std::uint8_t seat) { return std::ranges::find(hosts, seats[seat]); });
+  if (std::ranges::is_sorted(order)) order.clear();
+}
 
 void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint32_t>& indexes) {
   std::map<fs::path, std::string> digests;

@@ -27,6 +27,15 @@ struct Placement {
   std::vector<std::string> pinned;
   std::uint32_t period_class = 0;
   std::int64_t phase_ns = 0;
+  /// The seats' numbers, best first. Empty if that is their own order.
+  std::vector<std::uint8_t> order;
+  /// See plant::Controller::closed_seats.
+  std::uint8_t closed = 0;
+
+  /// The hosts, best first.
+  [[nodiscard]] std::vector<std::string> preferred() const;
+  /// Puts the seats in the order of `hosts`, which has them all. Empty ones go last.
+  void prefer(const std::vector<std::string>& hosts);
 };
 
 struct Revision {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bits.hpp"
 #include "plant/keys.hpp"
 
 namespace vplc::host {
@@ -31,14 +32,17 @@ std::vector<controller::SeatPlace> seat_places(const plant::Plant& plant,
   std::vector<controller::SeatPlace> places;
   for (const std::optional<std::uint32_t> index : controller.numbered_seats()) {
     controller::SeatPlace& place = places.emplace_back();
+    // An empty seat comes last.
+    place.rank = std::ranges::find(controller.seats, index) - controller.seats.begin();
     if (!index) continue;
     const plant::Host& host = plant.hosts[*index];
     // A rack is numbered by the first seat that is in it.
     const auto first = std::ranges::find(controller.seats, host.rack, [&](std::uint32_t other) {
       return std::string_view(plant.hosts[other].rack);
     });
-    place = {plant::lane_address(host, controller),
-             static_cast<std::uint32_t>(first - controller.seats.begin())};
+    place.lane = plant::lane_address(host, controller);
+    place.rack = first - controller.seats.begin();
+    place.closed = has_bit(controller.closed_seats, places.size() - 1);
   }
   return places;
 }

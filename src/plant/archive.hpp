@@ -29,9 +29,10 @@ void visit_members(Part& part, auto& io) {
     io(couplers, segments, devices);
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, values, standbys,
-           stop, cost, bytes, wiring, field, model, seats, source_line, pinned, empty] = part;
+           stop, cost, bytes, wiring, field, model, seats, source_line, pinned, empty, numbers,
+           closed] = part;
     io(name, id, line, period, phase, period_class, files, program, steps, values, standbys, stop,
-       cost, bytes, wiring, field, model, seats, source_line, pinned, empty);
+       cost, bytes, wiring, field, model, seats, source_line, pinned, empty, numbers, closed);
   } else if constexpr (std::is_same_v<Type, Plant>) {
     auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd] = part;
     io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd);

@@ -27,9 +27,10 @@ std::uint32_t index_of(const std::vector<Named>& all, std::string_view name,
 }  // namespace
 
 std::vector<std::optional<std::uint32_t>> Controller::numbered_seats() const {
-  std::vector<std::optional<std::uint32_t>> numbered(seats.begin(), seats.end());
-  for (const std::size_t seat : Bits(empty_seats)) {
-    numbered.emplace(numbered.begin() + static_cast<std::ptrdiff_t>(seat));
+  std::vector<std::optional<std::uint32_t>> numbered(seats.size() + std::popcount(empty_seats));
+  Bits in_order(~std::uint64_t{empty_seats});
+  for (std::size_t rank = 0; rank < seats.size(); ++rank, ++in_order) {
+    numbered[seat_numbers.empty() ? *in_order : seat_numbers[rank]] = seats[rank];
   }
   return numbered;
 }

@@ -85,6 +85,10 @@ struct Controller {
   /// A bit for each seat whose host has left the plant. `seats` leaves these out, but the protocol
   /// still counts them, so that no other seat's number changes.
   std::uint8_t empty_seats = 0;
+  /// The number of each of `seats`. Empty if they are in the order of their numbers.
+  std::vector<std::uint8_t> seat_numbers;
+  /// A bit for each seat that is about to get another host, and so takes no copy.
+  std::uint8_t closed_seats = 0;
 
   /// For each seat's number, its host.
   [[nodiscard]] std::vector<std::optional<std::uint32_t>> numbered_seats() const;

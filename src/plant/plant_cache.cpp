@@ -90,7 +90,9 @@ Controller outline_of(const Controller& controller) {
           .seats = controller.seats,
           .source_line = controller.source_line,
           .pinned = controller.pinned,
-          .empty_seats = controller.empty_seats};
+          .empty_seats = controller.empty_seats,
+          .seat_numbers = controller.seat_numbers,
+          .closed_seats = controller.closed_seats};
 }
 
 PlantCache::PlantCache(const fs::path& folder, const fs::path& file, std::string_view text)

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "deploy/layout.hpp"
+#include "deploy/sharing.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -16,7 +17,8 @@ using Names = std::vector<std::string>;
 std::string describe(std::string_view hosts, int controllers, std::string_view keys = "") {
   std::string text;
   for (const char host : hosts) {
-    text += fmt::format("[[host]]\nname = '{}'\naddress = '127.0.0.{}:4100'\n", host, +host);
+    text += fmt::format("[[host]]\nname = '{}'\naddress = '127.0.0.{}:4100'\nrack = 'r{}'\n", host,
+                        +host, host % 3);
   }
   for (int index = 0; index < controllers; ++index) {
     text += fmt::format(
@@ -43,6 +45,25 @@ class Reshape : public testing::Test {
     const Revision revision{.description = text, .placements = placements_};
     plant_ = plant_of(decode_revision(encode(revision)), plant_, plant::every_controller);
     return change;
+  }
+
+  /// Gives the added hosts their share.
+  std::vector<Move> grow_to(const std::string& text) {
+    const Reshaping change = change_to(text);
+    std::vector<Move> moves = share_out(plant_, placements_, change.added_hosts,
+                                        [](const auto&, const auto&) { return true; });
+    carry_out(moves, placements_, plant_);
+    EXPECT_EQ(change_to(text).text, "");
+    return moves;
+  }
+
+  /// For each host, how many controllers of that period have it at that place in their order.
+  std::vector<int> counts_at(std::size_t place, Duration period) const {
+    std::vector<int> counts(plant_.hosts.size());
+    for (const plant::Controller& each : plant_.controllers) {
+      if (each.period == period) ++counts[each.seats[place]];
+    }
+    return counts;
   }
 
   Names seats() const { return placements_.at("line-0").seats; }
@@ -99,13 +120,70 @@ TEST_F(Reshape, AControllerThatReturnsHasItsOldSeats) {
   EXPECT_EQ(placements_.at("line-39").seats, old);
 }
 
+TEST_F(Reshape, AddedHostsTakeTheirShareFromSparesAndRacksStayApart) {
+  using namespace std::chrono_literals;
+  begin(describe("abcdefghi", 220));
+  const plant::Plant before = plant_;
+  EXPECT_EQ(grow_to(describe("abcdefghijk", 220)).size(), 80);
+  for (const Duration period : {10ms, 100ms}) {
+    EXPECT_THAT(counts_at(0, period), testing::Each(10));
+    EXPECT_THAT(counts_at(1, period),
+                testing::Each(testing::AllOf(testing::Ge(8), testing::Le(12))));
+  }
+  for (std::size_t index = 0; index < 220; ++index) {
+    const plant::Controller& old = before.controllers[index];
+    const plant::Controller& now = plant_.controllers[index];
+    EXPECT_EQ(now.host_at(0), old.seats[0]);
+    EXPECT_EQ(now.host_at(1), old.seats[1]);
+    EXPECT_EQ(now.seats.size(), old.seats.size());
+    EXPECT_NE(plant_.hosts[now.seats[0]].rack, plant_.hosts[now.seats[1]].rack);
+  }
+}
+
+TEST_F(Reshape, PinnedControllersAndThoseWithNoSpareDoNotMove) {
+  begin(describe("abc", 12, "hosts = ['a', 'b', 'c']"));
+  EXPECT_THAT(grow_to(describe("abcd", 12, "hosts = ['a', 'b', 'c']")), IsEmpty());
+  begin(describe("ab", 12));
+  EXPECT_THAT(grow_to(describe("abc", 12)), IsEmpty());
+}
+
+TEST_F(Reshape, PinnedHostsChangeTheirOrderAndKeepTheirNumbers) {
+  begin(describe("abc", 1, "hosts = ['a', 'b']"));
+  const Reshaping change = change_to(describe("abc", 1, "hosts = ['b', 'a']"));
+  EXPECT_EQ(change.text, "> controller line-0: prefers b, a\n");
+  EXPECT_THAT(plant_.controllers[0].seats, ElementsAre(1, 0));
+  EXPECT_THAT(plant_.controllers[0].numbered_seats(), ElementsAre(0, 1));
+}
+
+TEST_F(Reshape, TheNextDeployOpensSeatsThatWereLeftClosed) {
+  begin(describe("abc", 1));
+  const std::vector<Move> moves{{.controller = "line-0", .giver = seats()[2]}};
+  ASSERT_TRUE(close_seats(moves, placements_));
+  const Revision closing{.description = describe("abc", 1), .placements = placements_};
+  EXPECT_EQ(decode_revision(encode(closing)).placements.at("line-0").closed, 0b100);
+  EXPECT_THAT(change_to(describe("abc", 1)).text, testing::HasSubstr("left closed"));
+  EXPECT_EQ(plant_.controllers[0].closed_seats, 0);
+}
+
+TEST_F(Reshape, ARevisionWithNoOrderOfItsOwnStaysInTheSecondFormat) {
+  const std::string stored =
+      R"({"accepts_loss":false,"controllers":{},"description":"x","format":2,"number":1,)"
+      R"("placements":{"line":{"period_class":0,"phase_ns":5,"pinned":[],"seats":["a","","b"]}},)"
+      R"("texts":[],"time":"","user":""})"
+      "\n";
+  Revision revision = decode_revision(stored);
+  EXPECT_EQ(encode(revision), stored);
+  revision.placements.at("line").prefer({"b", "a"});
+  EXPECT_THAT(encode(revision), testing::HasSubstr(R"("format":3)"));
+  EXPECT_THAT(decode_revision(encode(revision)).placements.at("line").order, ElementsAre(2, 0, 1));
+}
+
 TEST_F(Reshape, WhatWouldBreakAMajorityOrRenumberSeatsNeedsAStop) {
   const std::vector<std::pair<std::string, std::string>> changes{
       {describe("abc", 1), describe("ade", 1)},
       {describe("abcd", 1), describe("ab", 1)},
       {describe("ab", 1), describe("a", 1)},
       {describe("abc", 1), describe("abc", 1, "standbys = 0")},
-      {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['b', 'a']")},
       {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['a', 'c']")},
       {describe("abc", 1, "hosts = ['a', 'b']"), describe("abc", 1, "hosts = ['a', 'b', 'c']")},
       {describe("abc", 1), "[[host]]\nname = 'z'\naddress = '192.0.2.1:1'\n" + describe("abc", 1)},

@@ -169,7 +169,7 @@ void Follower::acknowledge(Progress progress, Cycle asked) {
                 .held = copy_.held,
                 .fallback = copy_.fallback,
                 .paired = paired(),
-                .leaving = context.services.presence != Presence::serving,
+                .leaving = !context.serving(),
                 .unsaved = copy_.held.cycle - copy_.saved_cycle(),
                 .couplers_heard = static_cast<std::uint8_t>(copy_.releaser.couplers_heard()),
                 .missing = progress == Progress::partial ? reassembly_.missing() : ByteView()});

@@ -61,9 +61,11 @@ void Planner::on_report(const wire::Report& report) {
 }
 
 bool Planner::leaving() const {
-  const Services& services = context_.services;
-  return services.presence != Presence::serving &&
-         context_.now() - services.presence_since >= kNoticeTime;
+  return !context_.serving() && context_.now() - context_.services.presence_since >= kNoticeTime;
+}
+
+std::size_t Planner::rank(SeatIndex seat) const {
+  return seat == wire::kNoSeat ? SIZE_MAX : context_.spec.seats[seat].rank;
 }
 
 bool Planner::unfit(SeatIndex seat, Partner partner) const {
@@ -72,15 +74,18 @@ bool Planner::unfit(SeatIndex seat, Partner partner) const {
 }
 
 bool Planner::content(Partner partner) const {
-  return context_.spec.seat == 0 && partner.seat == 1 && !unfit(0, partner) && !unfit(1, partner);
+  const SeatIndex own = context_.spec.seat;
+  return rank(own) == 0 && rank(partner.seat) == 1 && !unfit(own, partner) &&
+         !unfit(partner.seat, partner);
 }
 
 SeatIndex Planner::best_owner(Partner partner) const {
+  SeatIndex best = wire::kNoSeat;
   for (const SeatIndex seat : Bits(context_.all_seats())) {
     const bool up = seat == context_.spec.seat || seat == partner.seat || has_bit(willing_, seat);
-    if (up && !unfit(seat, partner)) return seat;
+    if (up && rank(seat) < rank(best) && !unfit(seat, partner)) best = seat;
   }
-  return context_.spec.seat;
+  return best != wire::kNoSeat ? best : context_.spec.seat;
 }
 
 SeatIndex Planner::best_partner(Partner partner) const {
@@ -91,7 +96,7 @@ SeatIndex Planner::best_partner(Partner partner) const {
 
   const auto drawbacks = [&](SeatIndex seat) {
     return std::tuple(seat == partner.seat && partner.leaving, shunned(seat),
-                      spec.seats[seat].rack == spec.seats[spec.seat].rack, seat);
+                      spec.seats[seat].rack == spec.seats[spec.seat].rack, rank(seat));
   };
   SeatIndex best = partner.seat;
   for (const SeatIndex seat : Bits(willing_)) {

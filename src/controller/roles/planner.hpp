@@ -6,8 +6,8 @@
 
 namespace vplc::controller {
 
-/// Decides where an owner's controller should live: on the first seats that are up, willing and
-/// punctual, in different racks. It only advises, and has no part in safety.
+/// Decides where an owner's controller should live: on the best ranked seats that are up, willing
+/// and punctual, in different racks. It only advises, and has no part in safety.
 class Planner {
  public:
   /// The owner's present standby, if any.
@@ -46,6 +46,7 @@ class Planner {
 
  private:
   [[nodiscard]] bool leaving() const;
+  [[nodiscard]] std::size_t rank(SeatIndex seat) const;
   [[nodiscard]] bool unfit(SeatIndex seat, Partner partner) const;
   [[nodiscard]] SeatIndex best_owner(Partner partner) const;
   [[nodiscard]] Duration shun_time(std::uint64_t count) const;
