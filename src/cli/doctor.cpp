@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "os/housekeeping.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -84,6 +85,7 @@ int run() {
   for (const std::string& advice : host::tuning_advice("/sys")) {
     fmt::print("For shorter stalls: {}\n", advice);
   }
+  if (const auto backlog = os::timer_backlog("/proc")) fmt::print("For now: {}\n", *backlog);
   return holds ? kDone : kFailed;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -35,6 +36,21 @@ pid_t spawn(char* const* arguments, int log) {
   _exit(kCannotExecute);
 }
 
+/// The last thread to end frees the process's memory, which takes milliseconds. It must not do that
+/// on a CPU where another host spins.
+void bring_threads_here(pid_t process) {
+  cpu_set_t here;
+  if (sched_getaffinity(0, sizeof here, &here) != 0) return;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator each(fmt::format("/proc/{}/task", process), gone);
+       each != std::filesystem::directory_iterator(); each.increment(gone)) {
+    const pid_t thread = std::stoi(each->path().filename());
+    const sched_param ordinary{};
+    sched_setaffinity(thread, sizeof here, &here);
+    sched_setscheduler(thread, SCHED_OTHER, &ordinary);
+  }
+}
+
 }  // namespace
 
 void Usage::add(const Usage& other) {
@@ -52,6 +68,7 @@ Process::Process(std::vector<std::string> words, const std::filesystem::path& lo
 
 Process::~Process() {
   if (status_) return;
+  bring_threads_here(pid_);
   signal(SIGKILL);
   waitpid(pid_, nullptr, 0);
 }

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "field/panel.hpp"
+#include "os/housekeeping.hpp"
 #include "plant/keys.hpp"
 
 namespace vplc::drill {
@@ -96,6 +97,10 @@ Supervisor::Supervisor(const plant::Plant& plant, Launch launch, const os::Descr
   std::filesystem::create_directories(launch_.log_folder);
   // Children inherit this, so that one that is starting disturbs none that is running.
   os::set_up_thread({.name = "vplc", .cpus = launch_.cpus.spare});
+  if (launch_.cpus.poll_fields) {
+    os::return_cached_pages();
+    if (const auto backlog = os::timer_backlog("/proc")) say("Deadlines may suffer: " + *backlog);
+  }
   // A host that found no couplers would begin with witnesses.
   if (!start_fields()) return;
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
