@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "base/parallel.hpp"
 #include "cli/command.hpp"
@@ -44,6 +45,11 @@ std::vector<std::string> try_programs(plant::Plant& plant) {
       controller.scan_bytes = program.initial_image().size();
     }
   });
+  std::set<std::string> of_code;
+  for (const auto& program : programs) {
+    std::ranges::move(program->warnings(), std::inserter(of_code, of_code.end()));
+  }
+  warnings.insert(warnings.end(), of_code.begin(), of_code.end());
   warnings.insert(warnings.end(), faults.begin(), faults.end());
   std::erase(warnings, "");
   return warnings;

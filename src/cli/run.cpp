@@ -1,5 +1,7 @@
 #include "st/offline/run.hpp"
 
+#include <fmt/core.h>
+
 #include <iostream>
 
 #include "base/error.hpp"
@@ -19,7 +21,9 @@ int run() {
   if (options.period <= Duration::zero()) throw InputError("--period must be more than 0");
   offline.period = options.period;
   offline.inputs = inputs;
-  st::run_offline(*st::compile({files.begin(), files.end()}, options), offline, std::cout);
+  const auto program = st::compile({files.begin(), files.end()}, options);
+  for (const std::string& text : program->warnings()) fmt::print(stderr, "warning: {}\n", text);
+  st::run_offline(*program, offline, std::cout);
   if (!std::cout.flush()) throw std::runtime_error("cannot write the results");
   return kDone;
 }

@@ -33,6 +33,7 @@ class TimedProgram final : public st::Program {
   [[nodiscard]] Bytes parse(const st::Tag& tag, std::string_view text) const override {
     return program_->parse(tag, text);
   }
+  [[nodiscard]] std::vector<std::string> warnings() const override { return program_->warnings(); }
   [[nodiscard]] const std::string& layout() const override { return program_->layout(); }
 
  private:

@@ -23,6 +23,7 @@ class CompiledProgram final : public Program {
         module_(std::move(translation.module)),
         plan_(translation.plan),
         sites_(std::move(translation.emitted.fault_sites)),
+        warnings_(std::move(translation.warnings)),
         code_(translation.emitted.code, options.cache_folder),
         image_(st::initial_image(*module_, translation.emitted.image_size)),
         tags_(list_tags(*module_)),
@@ -49,6 +50,7 @@ class CompiledProgram final : public Program {
     std::ranges::for_each(tags, protect_references);
     return tags;
   }
+  [[nodiscard]] std::vector<std::string> warnings() const override { return warnings_; }
   [[nodiscard]] const std::string& layout() const override { return layout_; }
 
   [[nodiscard]] std::string describe(Fault fault) const override {
@@ -94,6 +96,7 @@ class CompiledProgram final : public Program {
   std::unique_ptr<const Module> module_;  ///< Owns the types that tags point to.
   ImagePlan plan_;
   std::vector<Position> sites_;
+  std::vector<std::string> warnings_;
   NativeCode code_;
   Bytes image_;
   std::vector<Tag> tags_;

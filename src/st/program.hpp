@@ -70,6 +70,9 @@ class Program {
   /// "file:line:column: cause".
   [[nodiscard]] virtual std::string describe(Fault fault) const = 0;
 
+  /// "file:line:column: cause" for code that is valid, but probably a mistake.
+  [[nodiscard]] virtual std::vector<std::string> warnings() const = 0;
+
   /// The PROGRAM's variables and the globals, in order of declaration.
   [[nodiscard]] virtual std::vector<Tag> tags() const = 0;
   /// Any letter case. Throws InputError, which suggests a near name.

@@ -28,6 +28,7 @@ Translation translate(std::vector<Source> sources, const CompileOptions& options
     result.emitted = Emitter(*result.module, result.plan, options).emit();
   });
   diagnostics.throw_if_any();
+  result.warnings = diagnostics.warnings();
   // Only the declarations are needed from here on, and a host keeps them for as long as it runs.
   for (Pou& pou : result.module->pous) pou.body = Block();
   return result;

@@ -9,6 +9,7 @@ struct Translation {
   std::unique_ptr<Module> module;
   ImagePlan plan;
   EmittedProgram emitted;
+  std::vector<std::string> warnings;
 };
 
 /// Parses, checks and emits. Throws InputError with every diagnostic.

@@ -108,7 +108,10 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
     instance = place(target);
     callee = instance->type->pou;
     if (callee == nullptr) fail(target.position, "{} cannot be called", instance->type->name);
-    if (const Variable* root = root_variable(*instance)) ++root->writes;
+    if (const Variable* root = root_variable(*instance)) {
+      ++root->writes;
+      called_.insert(root);
+    }
   } else if (const auto entry = definitions_.find(upper(target.text));
              entry != definitions_.end()) {
     callee = entry->second.pou;

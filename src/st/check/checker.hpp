@@ -110,12 +110,22 @@ class Checker {
   void plan_tasks(const syntax::Configuration& configuration, Duration period);
   void order_calls();
 
+  // warnings.cpp
+  void warn_of_operands(const syntax::Expression& source, const Expression& left,
+                        const Expression& right, const Type* hint);
+  void warn_of_statement(const syntax::Statement& source, const Statement& checked);
+  void warn_of_instances();
+  void warn_of_overlaps(Area area);
+
   Module& module_;
   Diagnostics& diagnostics_;
   std::map<std::string, Definition> definitions_;
   std::map<const Variable*, PendingVariable> pending_;
   /// The enumerations that have a value of this name.
   std::multimap<std::string, const Type*> enumerations_;
+  /// Variables that hold instances: those that are called, and where each has an output read first.
+  std::set<const Variable*> called_;
+  std::map<const Variable*, Position> consulted_;
   Pou* scope_ = nullptr;
   int resolve_depth_ = 0;
   int loop_depth_ = 0;

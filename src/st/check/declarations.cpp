@@ -119,6 +119,8 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
   diagnostics_.throw_if_any();
   diagnostics_.attempt([&] { plan_scan(user, options), order_calls(); });
   diagnostics_.throw_if_any();
+  warn_of_instances();
+  for (const Area area : {Area::input, Area::output, Area::memory}) warn_of_overlaps(area);
 }
 
 Checker::Definition& Checker::define(syntax::Name name) {

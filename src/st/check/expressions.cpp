@@ -225,10 +225,11 @@ Expression Checker::typed_literal(const syntax::Expression& source, const Type* 
 
 Expression Checker::binary(const syntax::Expression& source, const Type* hint) {
   const std::string sign = upper(source.text);
-  if (sign.find_first_of("=<>") != std::string::npos) hint = nullptr;
+  if (is_comparison(sign)) hint = nullptr;
   Expression left = expression(source.operands[0], hint);
   const bool guides = hint == nullptr && !left.type->is_untyped();
   Expression right = expression(source.operands[1], guides ? &left.declared_type() : hint);
+  warn_of_operands(source, left, right, hint);
   return apply_binary(sign, source.position, std::move(left), std::move(right), hint);
 }
 
@@ -256,6 +257,9 @@ Expression Checker::member(const syntax::Expression& source) {
     fail(source.position, "'{}' can be used only inside {}", field->name, type.name);
   }
   const Position position = whole.position;
+  if (field->section == Section::output && is_place(whole)) {
+    if (const Variable* root = root_variable(whole)) consulted_.try_emplace(root, position);
+  }
   Expression result =
       make_node(Op::member, *complete(*field).type, position, list_of(std::move(whole)));
   result.variable = field;

@@ -40,6 +40,7 @@ const Type& common_type(const std::vector<Expression>& operands, const Type* hin
 const Type& unify(std::vector<Expression>& operands, const Type* hint);
 
 // operators.cpp. A `sign` is in capitals.
+bool is_comparison(std::string_view sign);
 Expression apply_unary(std::string_view sign, Expression operand, const Type* hint);
 Expression apply_binary(std::string_view sign, Position position, Expression left, Expression right,
                         const Type* hint);

@@ -171,6 +171,10 @@ Expression require_real(Expression value, const Type* hint) {
   return convert(std::move(value), hinted ? *hint : elementary("LREAL"));
 }
 
+bool is_comparison(std::string_view sign) {
+  return kComparisons.contains(sign);
+}
+
 Expression apply_unary(std::string_view sign, Expression operand, const Type* hint) {
   if (sign == "NOT") {
     operand = settle(std::move(operand), hint);
@@ -203,7 +207,7 @@ Expression apply_binary(std::string_view sign, Position position, Expression lef
   std::optional<Expression> result;
   if (kArithmetic.contains(sign)) {
     result = arithmetic(kArithmetic.at(sign), operands, hint);
-  } else if (kComparisons.contains(sign)) {
+  } else if (is_comparison(sign)) {
     result = compare(kComparisons.at(sign), operands);
   } else {
     result = logic(sign, operands, hint);

@@ -58,6 +58,7 @@ Statement Checker::statement(const syntax::Statement& source) {
     result.size += (branch.condition ? branch.condition->size : 1) + size_of(branch.body);
   }
   result.size += size_of(result.body);
+  warn_of_statement(source, result);
   return result;
 }
 

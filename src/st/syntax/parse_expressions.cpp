@@ -90,6 +90,7 @@ Expression Parser::parse_primary() {
   if (accept("(")) {
     Expression inner = parse_expression();
     expect(")");
+    inner.bracketed = true;
     return inner;
   }
   if (at_any({"TRUE", "FALSE"})) return node(Form::boolean, take());

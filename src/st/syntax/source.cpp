@@ -56,6 +56,21 @@ void Diagnostics::throw_if_any() {
   throw InputError(fmt::to_string(fmt::join(lines, "\n")));
 }
 
+void Diagnostics::warn(Position position, std::string message) {
+  warnings_.try_emplace(position, std::move(message));
+  if (warnings_.size() > kMaxErrors) warnings_.erase(std::prev(warnings_.end()));
+}
+
+std::vector<std::string> Diagnostics::warnings() const {
+  std::vector<std::string> lines;
+  lines.reserve(warnings_.size());
+  for (const auto& [position, message] : warnings_) {
+    lines.push_back(fmt::format("{}:{}:{}: {}", sources_.at(position.file).name, position.line,
+                                position.column, message));
+  }
+  return lines;
+}
+
 std::string upper(std::string_view text) {
   std::string result(text);
   for (char& letter : result) letter = upper(letter);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -61,6 +62,11 @@ class Diagnostics {
 
   /// Throws InputError with each error, its line and a caret.
   void throw_if_any();
+  /// Keeps the first few, and only one for each position.
+  void warn(Position position, std::string message);
+  /// Each as "file:line:column: message", in the order of the text.
+  [[nodiscard]] std::vector<std::string> warnings() const;
+
   /// Throws the first CompileError again, if there is one.
   void throw_first() const {
     if (!errors_.empty()) throw CompileError(errors_.front());
@@ -69,6 +75,7 @@ class Diagnostics {
  private:
   const std::vector<Source>& sources_;
   std::vector<CompileError> errors_;
+  std::map<Position, std::string> warnings_;
 };
 
 /// Counts one level of recursion for as long as it lives, and refuses to go beyond `limit`.

@@ -61,6 +61,7 @@ struct Expression {
   std::string_view text;
   std::vector<Expression> operands;
   std::uint32_t depth = 1;
+  bool bracketed = false;
 };
 
 struct Statement;
