@@ -8,15 +8,13 @@
 #include "base/error.hpp"
 #include "model/catalog.hpp"
 #include "plant/read_io.hpp"
+#include "plant/toml_text.hpp"
 
 namespace vplc::plant {
 namespace {
 
 /// A long text is parsed in pieces, each of which stays in the CPU's cache.
 constexpr std::size_t kPieceBytes = 16U << 10;
-constexpr std::array<std::string_view, 4> kUnquotedTextCauses{
-    "Error while parsing value", "Error while parsing decimal integer",
-    "Error while parsing floating-point", "Error while parsing boolean"};
 constexpr std::string_view kControllerHeader = "\n[[controller]]";
 
 Tuning read_tuning(const Value& value) {
@@ -261,19 +259,6 @@ class Reader {
   Plant plant_;
 };
 
-toml::table parse(const std::filesystem::path& file, std::string_view text) {
-  try {
-    return toml::parse(text, file.string());
-  } catch (const toml::parse_error& error) {
-    const std::string_view cause = error.description();
-    // What the parser says of `period = 10ms` or `name = “a”` does not point to the quotes.
-    const bool in_value = std::ranges::any_of(
-        kUnquotedTextCauses, [&](std::string_view start) { return cause.starts_with(start); });
-    throw InputError(fmt::format("{}:{}: {}{}", file.string(), error.source().begin.line, cause,
-                                 in_value ? R"(. Text and times go in plain quotes: "10ms")" : ""));
-  }
-}
-
 /// Removes the next piece from `text`. It ends before a [[controller]] header, but not the first.
 std::string_view take_piece(std::string_view& text) {
   const std::size_t header = std::min(text.find(kControllerHeader), text.size());
@@ -291,7 +276,7 @@ Plant read_in_pieces(const std::filesystem::path& file, std::string_view text,
   Reader reader(file, resolve);
   for (std::uint32_t lines_before = 0; !text.empty();) {
     const std::string_view piece = take_piece(text);
-    const toml::table parsed = parse(file, piece);
+    const toml::table parsed = parse_toml(file, piece);
     const Value document(parsed, "the description");
     if (lines_before == 0) {
       reader.read(document);
@@ -313,14 +298,14 @@ Plant read_description(const std::filesystem::path& file, std::string_view text,
     // Only the whole text can tell whether it is wrong, and where.
   }
   Reader reader(file, resolve);
-  reader.read(Value(parse(file, text), "the description"));
+  reader.read(Value(parse_toml(file, text), "the description"));
   return std::move(reader).finish();
 }
 
 std::filesystem::path guess_cache_folder(const std::filesystem::path& file, std::string_view text) {
   std::string folder = "cache";
   try {
-    folder = parse(file, text.substr(0, text.find("\n[") + 1))["cache"].value_or(folder);
+    folder = parse_toml(file, text.substr(0, text.find("\n[") + 1))["cache"].value_or(folder);
   } catch (const InputError&) {
     // Reading the whole text reports it, if it is a mistake.
   }

@@ -81,6 +81,13 @@ TEST_F(Load, ReadsAFileSavedOnWindows) {
   EXPECT_EQ(described("\xEF\xBB\xBF" + text).controllers[0].io.couplers.size(), 3U);
 }
 
+TEST_F(Load, ABasedNumberMayStandInTextAndInComments) {
+  const Plant plant = described(
+      edited("Speed = 2.0",
+             "A = \"16#F\", B = '2#1', C = \"\"\"\n[8#7]\"\"\", D = [2, # It's 16#2\n2# Two\n]"));
+  EXPECT_EQ(plant.controllers[0].initial_values[2].text, "[8#7]");
+}
+
 TEST_F(Load, NamesTheLineAndCauseOfEachMistake) {
   struct Mistake {
     std::string from, to, message;
@@ -110,6 +117,9 @@ TEST_F(Load, NamesTheLineAndCauseOfEachMistake) {
       {"\"4/2\"", "'1/256','1/256','1/256','1/256','1/256'", "14: a segment carries at most 1100"},
       {"door", "c0", "18: this controller already has a coupler 'c0'"},
       {"0xff, 1", "1, 2, 3, 4", "18: 'safe' must be at most the coupler's 3 bytes"},
+      {"0xff, 1", "16#FF, 1", "18: '#' begins a comment here, so this would be 16"},
+      {"cores = 2", "cores = 2#10", "7: '#' begins a comment here, so this would be 2"},
+      {"cores = 2", "# Gr\xF6sse", "7: Encountered invalid utf-8 sequence. Save the file as UTF-8"},
       {"[9]", "[16]", "18: 'latch' must be a whole number from 0 to 15"},
       {"period", "hosts = ['a', 'z']\nperiod", "10: the plant has no host 'z'"},
       {"period", "hosts = ['a']\nperiod", "10: 'hosts' must be at least two hosts"},

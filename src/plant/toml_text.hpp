@@ -1,0 +1,13 @@
+// From a description's text to TOML, with messages for the mistakes that TOML itself words badly.
+#pragma once
+
+#include <filesystem>
+
+#include "plant/table.hpp"
+
+namespace vplc::plant {
+
+/// Throws InputError naming file, line and cause.
+toml::table parse_toml(const std::filesystem::path& file, std::string_view text);
+
+}  // namespace vplc::plant
