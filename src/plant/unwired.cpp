@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "st/types/type.hpp"
+
 namespace vplc::plant {
 namespace {
 
@@ -11,6 +13,15 @@ constexpr std::size_t kMostNamed = 5;
 
 bool overlap(Region one, Region other) {
   return std::max(one.offset, other.offset) < std::min(one.end(), other.end());
+}
+
+std::vector<std::uint32_t> unwired_bytes(Region place, const std::vector<Region>& wired) {
+  std::vector<std::uint32_t> bytes;
+  for (std::uint32_t byte = place.offset; byte < place.end(); ++byte) {
+    const auto has_it = [&](Region region) { return overlap(region, {byte, 1}); };
+    if (std::ranges::none_of(wired, has_it)) bytes.push_back(byte);
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -30,9 +41,11 @@ std::string warn_of_unwired(const Controller& controller, const st::Program& pro
     const bool is_input = overlap(tag.region, inputs);
     if (!is_input && !overlap(tag.region, outputs)) continue;
     const Region place{tag.region.offset - (is_input ? inputs : outputs).offset, tag.region.size};
-    if (std::ranges::none_of(is_input ? wired_inputs : wired_outputs,
-                             [&](Region wired) { return overlap(wired, place); })) {
-      unwired.push_back(fmt::format("{} (%{}B{})", tag.name, is_input ? 'I' : 'Q', place.offset));
+    const std::vector<std::uint32_t> bytes =
+        unwired_bytes(place, is_input ? wired_inputs : wired_outputs);
+    // An array may well have room to spare, but a number with a byte missing is wrong.
+    if (bytes.size() == place.size || (!bytes.empty() && tag.type->is_scalar())) {
+      unwired.push_back(fmt::format("{} (%{}B{})", tag.name, is_input ? 'I' : 'Q', bytes.front()));
     }
   }
   if (unwired.empty()) return "";

@@ -7,10 +7,11 @@ namespace {
 
 using Unwired = Scratch;
 
-TEST_F(Unwired, NamesOnlyVariablesThatNoCouplerReaches) {
+TEST_F(Unwired, NamesOnlyVariablesThatNoCouplerReachesAndNumbersThatAreCut) {
   write_file(folder_ / "p.st", R"(PROGRAM P VAR
     Partly AT %IB0 : ARRAY[0..3] OF BYTE; Online AT %IX8.0 : BOOL; Door AT %IX9.1 : BOOL;
     Pump AT %QX0.0 : BOOL; Valve AT %QW2 : INT; Marker AT %MW40 : INT; Plain : INT;
+    Cut AT %IW8 : INT;
     END_VAR END_PROGRAM)");
   const Plant plant = described(R"(
     host = [{ name = "a", address = "127.0.0.1:4100" }]
@@ -21,7 +22,7 @@ TEST_F(Unwired, NamesOnlyVariablesThatNoCouplerReaches) {
     status_at = "%IB8"
     segment = [{ address = "127.0.0.1:4200", couplers = "2/2" }])");
   EXPECT_EQ(warn_of_unwired(plant.controllers[0], *check_programs(plant)[0]),
-            "tank has no coupler for Door (%IB9), Valve (%QB2)");
+            "tank has no coupler for Door (%IB9), Valve (%QB2), Cut (%IB9)");
 }
 
 TEST_F(Unwired, AGeneratedPlantHasNone) {
