@@ -1,7 +1,10 @@
 // The commands that save a controller's retained values in a file, and put them back.
 #include <fmt/chrono.h>
 
+#include <fstream>
+
 #include "api/limits.hpp"
+#include "base/error.hpp"
 #include "base/file.hpp"
 #include "cli/session.hpp"
 #include "st/syntax/unicode.hpp"
@@ -9,18 +12,30 @@
 namespace vplc::cli {
 namespace {
 
+constexpr std::string_view kHeading = "// Retained values of";
+
 std::string plant_file;
 std::string controller_name;
 std::string file;
 bool partial = false;
 
+/// A backup's name ends as a program's does, so one slip could otherwise destroy a program.
+void require_no_other_file() {
+  std::string line;
+  if (std::filesystem::is_regular_file(file) && std::getline(std::ifstream(file), line) &&
+      line.find(kHeading) == std::string::npos) {
+    throw InputError(file + " exists, and is not a backup: choose another name");
+  }
+}
+
 int back_up() {
+  require_no_other_file();
   const Session session(plant_file, plant::Access::read_only);
   const api::Reply reply =
       require_done(session.client.backup(session.plant.controller_index(controller_name)));
-  write_file(file, fmt::format("// Retained values of {}, after cycle {}, at {:%F %T} UTC.\n{}",
-                               controller_name, reply.scan.cycle, fmt::gmtime(std::time(nullptr)),
-                               reply.values.at(0)));
+  write_file(file,
+             fmt::format("{} {}, after cycle {}, at {:%F %T} UTC.\n{}", kHeading, controller_name,
+                         reply.scan.cycle, fmt::gmtime(std::time(nullptr)), reply.values.at(0)));
   fmt::print("Saved cycle {} of {} in {}\n", reply.scan.cycle, controller_name, file);
   if (!reply.message.empty()) fmt::print(stderr, "{}\n", reply.message);
   return kDone;

@@ -13,6 +13,7 @@ class UsageTest(PlantCase):
             (["check", "tank.st"], "tank.st is a program"),
             (["drain", self.plant, "server"], "it has host01, host02, host03, host04"),
             (["stop", self.plant, "tank"], f"{self.controllers[4]} and 1 more"),
+            (["backup", self.plant, self.controllers[0], self.plant], "is not a backup"),
             (["check", self.folder], f"such as {self.plant}"),
             (["drill", self.plant, "--kills", "-1"], "--kills: -1 is not a number"),
             (["drill", self.plant, "--kills", "4294967296"], "--kills: 4294967296 is too large"),
