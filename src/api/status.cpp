@@ -19,7 +19,24 @@ struct Witness {
   const SeatReport* seat;
 };
 
-ControllerStatus believe_owner(const plant::Controller& controller, const Witness& owner) {
+/// The owner names only a seat. Until the first deploy, an edited description can give that seat
+/// to another host than the running plant does, so a standby's own word comes first.
+std::optional<std::uint32_t> standby_of(const plant::Controller& controller,
+                                        const controller::SeatStatus& owner,
+                                        const std::vector<Witness>& witnesses) {
+  const std::optional<std::uint32_t> named = controller.host_at(owner.standby);
+  if (owner.state != RunState::protected_) return named;
+  std::optional<std::uint32_t> found;
+  for (const Witness& each : witnesses) {
+    const controller::SeatStatus& seat = each.seat->status;
+    if (seat.role != Role::standby || seat.epoch != owner.epoch) continue;
+    if (!found || each.host == named) found = each.host;
+  }
+  return found ? found : named;
+}
+
+ControllerStatus believe_owner(const plant::Controller& controller, const Witness& owner,
+                               const std::vector<Witness>& witnesses) {
   const controller::SeatStatus& seat = owner.seat->status;
   ControllerStatus status{.state = state_of(seat.state),
                           .primary = owner.host,
@@ -30,7 +47,7 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
                           .fault = owner.seat->fault,
                           .silent_couplers = owner.seat->silent_couplers,
                           .totals = owner.seat->totals};
-  status.standby = controller.host_at(seat.standby);
+  status.standby = standby_of(controller, seat, witnesses);
   return status;
 }
 
@@ -43,7 +60,8 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
     }
     return found;
   };
-  if (const Witness* owner = newest(Role::owner)) return believe_owner(controller, *owner);
+  if (const Witness* owner = newest(Role::owner))
+    return believe_owner(controller, *owner, witnesses);
 
   ControllerStatus status;
   for (const Witness& each : witnesses) {

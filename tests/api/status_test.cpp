@@ -44,6 +44,14 @@ TEST_F(StatusTest, TheOwnerWithTheHighestEpochIsBelieved) {
   EXPECT_EQ(status.cycle, 80);
 }
 
+TEST_F(StatusTest, TheStandbyIsFoundWhateverSeatTheDescriptionGivesIt) {
+  const SeatStatus standby{.role = Role::standby, .epoch = wire::Epoch{8}};
+  SeatStatus owner{.role = Role::owner, .epoch = wire::Epoch{8}, .state = RunState::protected_};
+  for (owner.standby = 0; owner.standby < 3; ++owner.standby) {
+    EXPECT_EQ(seen_as({owner, {}, standby}).controllers[kMixer].standby, 2);
+  }
+}
+
 TEST_F(StatusTest, WithNoOwnerTheOtherSeatsDecide) {
   EXPECT_EQ(state_of({}), State::lost);
   EXPECT_EQ(state_of({Role::learner, Role::vacant}), State::lost);
