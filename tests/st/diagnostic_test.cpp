@@ -68,6 +68,10 @@ TEST(Diagnostics, AMisspeltKeywordIsNamedAndIsTheOnlyError) {
       {"PROGRAM P VAR n : INT; END_VAR n := 1; ENDPROGRAM", "did you mean 'END_PROGRAM'?"},
       {"FUNCTION_BLOCK B END FUNCTION_BLOCK", "did you mean 'END_FUNCTION_BLOCK'?"},
       {"TYPE S : STRUCT n : INT; ENDSTRUCT; END_TYPE", "did you mean 'END_STRUCT'?"},
+      {statement("IF n == 1 THEN n := 2; END_IF;"), "write '==' as '='"},
+      {statement("IF x || n > 1 THEN n := 2; END_IF;"), "write '||' as 'OR'"},
+      {statement("x := !x;"), "write '!' as 'NOT'"},
+      {statement("t(IN := x, PT := 500ms);"), "'500ms' is not a value; write a time like T#5s"},
       {"FUNCTION_BLOCK B VAR_INOUT n : INT; END_VAR END_FUNCTION_BLOCK",
        "did you mean 'VAR_IN_OUT'?"}};
   expect_errors(cases);

@@ -127,10 +127,7 @@ Checker::Definition& Checker::define(syntax::Name name) {
   const std::string key = upper(name.text);
   if (find_elementary(key) != nullptr) fail(name.position, "'{}' is a standard type", name.text);
   const auto [entry, added] = definitions_.try_emplace(key, Definition{name});
-  if (!added) {
-    fail(name.position, "'{}' is already declared on line {}", name.text,
-         entry->second.name.position.line);
-  }
+  if (!added) fail_declared_twice(name.text, name.position, entry->second.name.position);
   entry->second.type = &module_.types.emplace_back(Type{.name = std::string(name.text)});
   return entry->second;
 }

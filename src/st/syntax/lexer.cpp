@@ -1,5 +1,6 @@
 #include "st/syntax/lexer.hpp"
 
+#include <map>
 #include <set>
 
 #include "st/limits.hpp"
@@ -70,6 +71,9 @@ const std::set<std::string_view> kKeywords{"AND",
                                            "WHILE",
                                            "XOR"};
 const std::set<std::string_view> kPairs{":=", "=>", "<=", ">=", "<>", "**", ".."};
+/// Signs of other languages, and what Structured Text has for them.
+const std::map<std::string_view, std::string_view> kForeignSigns{
+    {"==", "="}, {"!=", "<>"}, {"&&", "AND"}, {"||", "OR"}, {"!", "NOT"}};
 constexpr std::string_view kSingles = "+-*/=<>()[],;:.^&";
 
 bool is_digit(char letter) {
@@ -174,7 +178,11 @@ class Lexer {
       while (is_word(peek()) || (!after_dot && peek() == '.' && is_digit(peek(1)))) advance();
       return TokenKind::address;
     }
-    advance(kPairs.contains(rest_.substr(0, 2)) ? 2 : 1);
+    const std::string_view pair = rest_.substr(0, 2);
+    const std::string_view sign =
+        kPairs.contains(pair) || kForeignSigns.contains(pair) ? pair : pair.substr(0, 1);
+    advance(sign.size());
+    if (kForeignSigns.contains(sign)) return TokenKind::symbol;
     if (kSingles.find(first) != std::string_view::npos) return TokenKind::symbol;
     if (first > ' ' && first <= '~') fail(start, "unexpected character '{}'", first);
     while (is_continuation(peek())) advance();
@@ -248,7 +256,14 @@ std::vector<Token> tokenize(std::string_view text, std::uint32_t file, Diagnosti
   std::vector<Token> tokens;
   while (tokens.empty() || tokens.back().kind != TokenKind::end) {
     const bool after_dot = !tokens.empty() && tokens.back().text == ".";
-    diagnostics.attempt([&] { tokens.push_back(lexer.next(after_dot)); });
+    if (!diagnostics.attempt([&] { tokens.push_back(lexer.next(after_dot)); })) continue;
+    // Going on with the right sign finds no false errors.
+    Token& token = tokens.back();
+    if (const auto meant = kForeignSigns.find(token.text); meant != kForeignSigns.end()) {
+      diagnostics.report(
+          {token.position, fmt::format("write '{}' as '{}'", token.text, meant->second)});
+      token.text = meant->second;
+    }
   }
   return tokens;
 }

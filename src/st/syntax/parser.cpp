@@ -58,6 +58,13 @@ Name Parser::expect_name() {
 void Parser::fail_expecting(std::string_view wanted) const {
   const Token& token = peek();
   if (token.kind == TokenKind::end) fail(token.position, "expected {}, but the text ends", wanted);
+  const Token& last = tokens_[next_ > 0 ? next_ - 1 : 0];
+  if (token.kind == TokenKind::name && last.kind == TokenKind::number &&
+      last.end == token.position) {
+    fail(last.position,
+         "'{}{:.40}' is not a value; write a time like T#5s, and hexadecimal like 16#FF", last.text,
+         token.text);
+  }
   fail(token.position, "expected {}, but found {}'{:.40}'", wanted,
        token.kind == TokenKind::keyword ? "the keyword " : "", token.text);
 }

@@ -40,6 +40,12 @@ template <typename... Arguments>
   throw CompileError{position, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+[[noreturn]] inline void fail_declared_twice(std::string_view name, Position position,
+                                             Position first) {
+  fail(position, "'{}' is already declared on line {}{}", name, first.line,
+       first.file == position.file ? "" : " of another file");
+}
+
 /// Collects errors, so that several are reported at once.
 class Diagnostics {
  public:

@@ -82,10 +82,7 @@ void include_part(Type& whole, const Type& part, Position position) {
 
 Variable& Variables::add(Variable variable) {
   const auto [entry, added] = index_.emplace(upper(variable.name), list_.size());
-  if (!added) {
-    fail(variable.position, "'{}' is already declared on line {}", variable.name,
-         list_[entry->second].position.line);
-  }
+  if (!added) fail_declared_twice(variable.name, variable.position, list_[entry->second].position);
   return list_.emplace_back(std::move(variable));
 }
 
