@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
-#include <charconv>
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/number.hpp"
 #include "cli/command.hpp"
 #include "sim/campaign.hpp"
 #include "sim/exposure.hpp"
@@ -22,13 +22,9 @@ std::string link;
 sim::Rehearsal rehearsal;
 
 std::uint64_t parse_seed(std::string_view text) {
-  std::uint64_t seed = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
-  if (error != std::errc() || end != text.end() || seed > UINT32_MAX) {
-    throw InputError(
-        fmt::format("--seeds: '{}' is not a number below 2^32, or two such as 1..500", seeds));
-  }
-  return seed;
+  if (const auto seed = parse_number<std::uint32_t>(text)) return *seed;
+  throw InputError(
+      fmt::format("--seeds: '{}' is not a number below 2^32, or two such as 1..500", seeds));
 }
 
 sim::Campaign plan_campaign() {

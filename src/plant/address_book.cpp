@@ -4,8 +4,9 @@
 #include <fmt/core.h>
 #include <netdb.h>
 
-#include <charconv>
 #include <cstring>
+
+#include "base/number.hpp"
 
 namespace vplc::plant {
 
@@ -27,10 +28,8 @@ std::optional<std::uint32_t> resolve_by_system(const std::string& name) {
 Address AddressBook::read(const Value& value) {
   const std::string& text = value.text();
   const std::size_t colon = text.find(':');
-  const char* const end = text.data() + text.size();
-  std::uint16_t port = 0;
-  if (colon == 0 || colon == std::string::npos ||
-      std::from_chars(text.data() + colon + 1, end, port).ptr != end || port == 0) {
+  const std::uint16_t port = parse_number<std::uint16_t>(text.substr(colon + 1)).value_or(0);
+  if (colon == 0 || colon == std::string::npos || port == 0) {
     value.expected(R"(an IPv4 address or a name, and a port, such as "10.0.0.5:4000")");
   }
   return {ip_of(value, text.substr(0, colon)), port};

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <charconv>
 
+#include "base/number.hpp"
 #include "plant/read_modbus.hpp"
 
 namespace vplc::plant {
@@ -15,10 +15,8 @@ constexpr int kWatchdogPeriods = 2;
 constexpr Duration kLongestWatchdog = std::chrono::minutes(10);
 
 std::optional<std::uint32_t> parse_count(std::string_view text, std::uint32_t most) {
-  std::uint32_t count = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
-  if (error != std::errc{} || end != text.end() || count > most) return std::nullopt;
-  return count;
+  const auto count = parse_number<std::uint32_t>(text);
+  return count && *count <= most ? count : std::nullopt;
 }
 
 /// A byte offset, written as 8 or as "%IB8".

@@ -3,13 +3,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <map>
 #include <set>
 #include <sstream>
 
 #include "base/error.hpp"
+#include "base/number.hpp"
 #include "base/random.hpp"
 #include "model/wiring.hpp"
 #include "plant/plant.hpp"
@@ -62,15 +62,12 @@ std::map<Duration, std::uint32_t> parse_counts(const std::string& text) {
   for (std::string entry; std::getline(entries, entry, ',');) {
     const std::size_t equals = entry.find('=');
     const std::optional<Duration> period = parse_duration(entry.substr(0, equals));
-    const char* const end = entry.data() + entry.size();
-    std::uint32_t count = 0;
-    if (!period || equals == std::string::npos ||
-        std::from_chars(entry.data() + equals + 1, end, count) !=
-            std::from_chars_result{end, std::errc{}}) {
+    const auto count = parse_number<std::uint32_t>(entry.substr(equals + 1));
+    if (!period || equals == std::string::npos || !count) {
       throw InputError(fmt::format("--controllers: '{}' is not like 10ms=250", entry));
     }
-    counts[*period] += count;
-    total += count;
+    counts[*period] += *count;
+    total += *count;
   }
   if (total == 0 || total > kMaxControllers) {
     throw InputError(fmt::format("--controllers must add up to 1 to {}", kMaxControllers));

@@ -1,10 +1,10 @@
 #include "st/image/tags.hpp"
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 
 #include "base/error.hpp"
+#include "base/number.hpp"
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/syntax/parser.hpp"
@@ -124,20 +124,15 @@ std::optional<Constant> plain_value(const Type& type, std::string_view text) {
   if (type.is(Kind::string) && type.character_size() == 1 && !text.starts_with('\'')) {
     return Constant{.bytes = std::string(text)};
   }
-  const char* const end = text.data() + text.size();
-  const auto whole = [&](std::from_chars_result result) {
-    return result.ec == std::errc{} && result.ptr == end;
-  };
-  if (float real = 0;
-      type.is_real() && type.size == 4 && whole(std::from_chars(text.data(), end, real))) {
-    return Constant{.real = real};
+  if (type.is_real()) {
+    const std::optional<double> real = type.size == 4
+                                           ? std::optional<double>(parse_number<float>(text))
+                                           : parse_number<double>(text);
+    return real ? std::optional(Constant{.real = *real}) : std::nullopt;
   }
-  if (double real = 0;
-      type.is_real() && type.size == 8 && whole(std::from_chars(text.data(), end, real))) {
-    return Constant{.real = real};
-  }
-  std::int64_t number = 0;
-  if (!whole(std::from_chars(text.data(), end, number))) return std::nullopt;
+  const std::optional<std::int64_t> whole = parse_number<std::int64_t>(text);
+  if (!whole) return std::nullopt;
+  const std::int64_t number = *whole;
   const bool is_value = std::ranges::count(type.enumerators, number, &Enumerator::value) > 0;
   if ((is_value || type.is_integer() || type.is(Kind::boolean)) && type.holds(number))
     return Constant{number};
