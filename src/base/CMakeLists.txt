@@ -1,1 +1,1 @@
-vplc_library(base fmt::fmt Threads::Threads)
+vplc_library(base fmt::fmt Threads::Threads PkgConfig::xxhash)

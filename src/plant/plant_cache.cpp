@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "base/digest.hpp"
 #include "plant/archive.hpp"
 
 namespace vplc::plant {
@@ -26,16 +27,11 @@ XXH128_hash_t hash_of(std::string_view bytes) {
   return XXH3_128bits(bytes.data(), bytes.size());
 }
 
-std::string digest(std::string_view bytes) {
-  const XXH128_hash_t hash = hash_of(bytes);
-  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
-
 std::string make_block(const std::string& key, const auto&... parts) {
   ArchiveWriter content;
   content(parts...);
   ArchiveWriter header;
-  header(BlockHeader{content.bytes.size(), hash_of(digest(content.bytes) + key)});
+  header(BlockHeader{content.bytes.size(), hash_of(hex_digest(content.bytes) + key)});
   return header.bytes + content.bytes;
 }
 
@@ -46,7 +42,7 @@ std::optional<std::string> read_block(std::istream& file, const std::string& key
   if (!file || header.size > kMaxBlockBytes) return std::nullopt;
   std::string content(header.size, '\0');
   file.read(content.data(), static_cast<std::streamsize>(content.size()));
-  if (!file || XXH128_isEqual(header.seal, hash_of(digest(content) + key)) == 0)
+  if (!file || XXH128_isEqual(header.seal, hash_of(hex_digest(content) + key)) == 0)
     return std::nullopt;
   return content;
 }
@@ -55,7 +51,7 @@ std::string key_of(const fs::path& file, std::string_view text) {
   // Another build may check or place differently.
   struct stat program {};
   if (stat("/proc/self/exe", &program) != 0) return "";
-  return fmt::format("{} {} {} {}.{} {}", digest(text), program.st_ino, program.st_size,
+  return fmt::format("{} {} {} {}.{} {}", hex_digest(text), program.st_ino, program.st_size,
                      program.st_ctim.tv_sec, program.st_ctim.tv_nsec, file.native());
 }
 

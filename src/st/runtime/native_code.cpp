@@ -5,10 +5,10 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <optional>
 
+#include "base/digest.hpp"
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "st/runtime/c_compiler.hpp"
@@ -21,11 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kDigestLength = 32;
 constexpr std::size_t kMaxLibraryBytes = 1U << 30;
-
-std::string digest(std::string_view content) {
-  const XXH128_hash_t hash = XXH3_128bits(content.data(), content.size());
-  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
 
 /// Held against other threads and processes. The kernel frees it if its holder dies.
 class FileLock {
@@ -46,7 +41,7 @@ class FileLock {
 
 /// An entry ends with a digest of its key and content, which the loader does not look at.
 std::string seal(const std::string& key, std::string_view library) {
-  return digest(key + digest(library));
+  return hex_digest(key + hex_digest(library));
 }
 
 bool is_intact(const fs::path& entry, const std::string& key) {
@@ -74,11 +69,11 @@ fs::path find_or_build(const CProgram& program, const std::string& key, const fs
 }  // namespace
 
 NativeCode::NativeCode(const CProgram& program, const fs::path& cache_folder)
-    : meaning_(digest(c_dialect() + services_identity() + program.header +
-                      fmt::to_string(fmt::join(program.units, "\f")))) {
+    : meaning_(hex_digest(c_dialect() + services_identity() + program.header +
+                          fmt::to_string(fmt::join(program.units, "\f")))) {
   std::optional<TemporaryFolder> own;
   if (cache_folder.empty()) own.emplace();
-  const std::string key = digest(meaning_ + c_compiler_identity());
+  const std::string key = hex_digest(meaning_ + c_compiler_identity());
   const fs::path entry = find_or_build(program, key, own ? own->path() : cache_folder);
   void* const handle = dlopen(entry.c_str(), RTLD_NOW | RTLD_LOCAL);
   if (handle == nullptr)
