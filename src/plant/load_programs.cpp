@@ -66,13 +66,7 @@ Bytes initial_image(const Plant& plant, const Controller& controller, const st::
     try {
       const st::Tag tag = program.find_tag(value.tag);
       if (!tag.writable) throw InputError(value.tag + ": it is a constant or an input");
-      const Bytes bytes = program.parse(tag, value.text);
-      if (tag.bit) {
-        std::uint8_t& byte = image[tag.region.offset];
-        byte = (byte & ~(1U << *tag.bit)) | (bytes[0] << *tag.bit);
-      } else {
-        std::ranges::copy(bytes, image.begin() + tag.region.offset);
-      }
+      st::put_value(tag, program.parse(tag, value.text), image);
     } catch (const InputError& error) {
       refuse(plant, controller, fmt::format("initial value of {}", error.what()));
     }

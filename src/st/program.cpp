@@ -108,6 +108,15 @@ class CompiledProgram final : public Program {
 
 }  // namespace
 
+void put_value(const Tag& tag, ByteView value, ByteSpan image) {
+  const ByteSpan target = image.subspan(tag.region.offset, tag.region.size);
+  if (tag.bit) {
+    target[0] = (target[0] & ~(1U << *tag.bit)) | value[0] << *tag.bit;
+  } else {
+    std::ranges::copy(value, target.begin());
+  }
+}
+
 std::shared_ptr<const Program> compile(const std::vector<std::filesystem::path>& files,
                                        const CompileOptions& options) {
   return std::make_shared<CompiledProgram>(files, translate(read_sources(files), options), options);

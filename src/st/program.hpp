@@ -49,6 +49,9 @@ struct Tag {
   bool constant = false;
 };
 
+/// Puts what `Program::parse` gave into an image.
+void put_value(const Tag& tag, ByteView value, ByteSpan image);
+
 class Program {
  public:
   virtual ~Program() = default;

@@ -84,13 +84,7 @@ class InputTable {
     const Tag& tag = *column.tag;
     if (cell.empty() && !tag.type->is(Kind::string)) throw InputError(tag.name + " has no value");
     if (tag.type->is_number() || tag.type->is(Kind::boolean)) cell = plain_number(tag, cell);
-    const Bytes value = program_.parse(tag, cell);
-    std::uint8_t* const target = &image[tag.region.offset];
-    if (tag.bit) {
-      *target = (*target & ~(1U << *tag.bit)) | value[0] << *tag.bit;
-    } else {
-      std::ranges::copy(value, target);
-    }
+    put_value(tag, program_.parse(tag, cell), image);
   }
 
   /// Spreadsheets that separate cells by semicolons write 1,5. Any may write 12.00 for 12.
