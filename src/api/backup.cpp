@@ -7,8 +7,8 @@
 #include "api/call.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
+#include "base/file.hpp"
 #include "st/syntax/lexer.hpp"
-#include "st/syntax/unicode.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::api {
@@ -122,7 +122,7 @@ std::string format_backup(const st::Program& program, ByteView image) {
 
 Restoration read_backup(const st::Program& program, const std::string& text) {
   const std::string name = "backup";
-  const std::vector<st::Source> sources{{name, std::string(st::plain_text(text, name))}};
+  const std::vector<st::Source> sources{{name, std::string(plain_text(text, name))}};
   Restoration restoration;
   std::size_t bytes = 0;
   Coverage coverage(program.initial_image().size());

@@ -29,6 +29,15 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_bytes) 
   return content;
 }
 
+std::string_view plain_text(std::string_view content, std::string_view file_name) {
+  constexpr std::string_view kMark = "\xEF\xBB\xBF";
+  if (content.find('\0') != std::string_view::npos) {
+    throw InputError(
+        fmt::format("{}: this is UTF-16 or not a text file; save it as UTF-8", file_name));
+  }
+  return content.substr(content.starts_with(kMark) ? kMark.size() : 0);
+}
+
 void write_file(const std::filesystem::path& path, std::string_view content) {
   std::ofstream file(path, std::ios::binary);
   file << content;

@@ -7,7 +7,6 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "cli/session.hpp"
-#include "st/syntax/unicode.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -42,7 +41,7 @@ int back_up() {
 }
 
 int restore() {
-  const std::string text(st::plain_text(read_file(file, api::kMaxValueBytes), file));
+  const std::string text(plain_text(read_file(file, api::kMaxValueBytes), file));
   const Session session(plant_file, plant::Access::operate);
   const std::uint32_t controller = session.plant.controller_index(controller_name);
   fmt::print("{}\n", require_done(session.client.restore(controller, text, partial)).message);

@@ -8,7 +8,6 @@
 #include "base/file.hpp"
 #include "cli/session.hpp"
 #include "cli/table.hpp"
-#include "st/syntax/unicode.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -74,7 +73,7 @@ int watch() {
 int write() {
   if (value.starts_with('@')) {
     const std::string file = value.substr(1);
-    value = st::plain_text(read_file(file, api::kMaxValueBytes), file);
+    value = plain_text(read_file(file, api::kMaxValueBytes), file);
   }
   const Session session(plant_file, plant::Access::operate);
   api::Reply reply = session.client.write(session.plant.controller_index(controller_name), tag,

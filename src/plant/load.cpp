@@ -26,7 +26,7 @@ std::string read_text(const std::filesystem::path& file) {
   if (file.extension() == ".st") {
     throw InputError(file.string() + " is a program: name the description, such as plant.toml");
   }
-  return read_file(file, kMaxDescriptionBytes);
+  return std::string(plain_text(read_file(file, kMaxDescriptionBytes), file.string()));
 }
 
 Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,

@@ -6,7 +6,6 @@
 #include "st/library/functions.hpp"
 #include "st/limits.hpp"
 #include "st/syntax/parser.hpp"
-#include "st/syntax/unicode.hpp"
 
 namespace vplc::st {
 

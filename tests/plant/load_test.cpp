@@ -79,6 +79,7 @@ TEST_F(Load, ReadsAFileSavedOnWindows) {
   std::string text;
   for (const char each : kDescription) text += each == '\n' ? "\r\n" : std::string(1, each);
   EXPECT_EQ(described("\xEF\xBB\xBF" + text).controllers[0].io.couplers.size(), 3U);
+  EXPECT_THAT([&] { described(std::string("\xFF\xFE#\0", 4)); }, refuses("this is UTF-16"));
 }
 
 TEST_F(Load, ABasedNumberMayStandInTextAndInComments) {

@@ -5,7 +5,6 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "st/offline/csv.hpp"
-#include "st/syntax/unicode.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::st {

@@ -1,9 +1,6 @@
 #include "st/syntax/unicode.hpp"
 
-#include <fmt/core.h>
 #include <iconv.h>
-
-#include "base/error.hpp"
 
 namespace vplc::st {
 
@@ -20,15 +17,6 @@ std::optional<std::string> to_utf16(std::string_view utf8) {
   if (unread != 0) return std::nullopt;
   output.resize(output.size() - room);
   return output;
-}
-
-std::string_view plain_text(std::string_view content, std::string_view file_name) {
-  constexpr std::string_view kMark = "\xEF\xBB\xBF";
-  if (content.find('\0') != std::string_view::npos) {
-    throw InputError(
-        fmt::format("{}: this is UTF-16 or not a text file; save it as UTF-8", file_name));
-  }
-  return content.substr(content.starts_with(kMark) ? kMark.size() : 0);
 }
 
 }  // namespace vplc::st
