@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.hpp"
-#include "plant/generate.hpp"
+#include "plant/starter.hpp"
 
 namespace vplc::cli {
 namespace {

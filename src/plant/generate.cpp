@@ -204,14 +204,4 @@ fs::path generate(const fs::path& folder, const GenerateOptions& options) {
   return file;
 }
 
-fs::path write_starter(const fs::path& folder) {
-  if (fs::exists(folder) && !(fs::is_directory(folder) && fs::is_empty(folder))) {
-    throw InputError(fmt::format("{} is not an empty folder: choose another", folder.string()));
-  }
-  write_embedded("starter", folder);
-  fs::path file = folder / "plant.toml";
-  create_keys(load(file));
-  return file;
-}
-
 }  // namespace vplc::plant

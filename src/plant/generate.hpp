@@ -33,8 +33,4 @@ struct GenerateOptions {
 /// replaces only a description that it wrote itself. Throws InputError.
 std::filesystem::path generate(const std::filesystem::path& folder, const GenerateOptions& options);
 
-/// Writes a small commented plant and its keys into an empty or new folder, and returns the path of
-/// its description. Throws InputError.
-std::filesystem::path write_starter(const std::filesystem::path& folder);
-
 }  // namespace vplc::plant

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "plant/scratch.hpp"
+#include "plant/starter.hpp"
 
 namespace vplc::plant {
 namespace {

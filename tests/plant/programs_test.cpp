@@ -6,6 +6,7 @@
 #include "base/random.hpp"
 #include "model/catalog.hpp"
 #include "plant/scratch.hpp"
+#include "plant/starter.hpp"
 #include "plant/trial.hpp"
 
 namespace vplc::plant {
