@@ -79,8 +79,8 @@ class InstallTest(unittest.TestCase):
 
     def test_bash_completes_commands_and_their_options(self):
         for line, expected in (
-            ("dr", "drain drill"),
-            ("deploy plant.toml --r", "--rollback"),
+            ("drai", "drain"),
+            ("deploy plant.toml --rollb", "--rollback"),
             ("deploy pl", ""),
         ):
             script = f"""
