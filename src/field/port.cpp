@@ -8,6 +8,8 @@ namespace {
 
 /// About a hundred frames, and within the limit that Linux sets by default.
 constexpr int kBufferBytes = 128 << 10;
+/// A second thread that is stuck here waits for the socket's lock, as every further one would.
+constexpr std::uint32_t kMostUsers = 2;
 
 }  // namespace
 
@@ -16,7 +18,8 @@ Port::Port(Address address, std::size_t rig, std::size_t post)
 
 bool Port::begin_turn(Instant now, Duration patience) {
   Instant began = turn_began_;
-  if (now - began < patience || !turn_began_.compare_exchange_strong(began, now)) return false;
+  if (now - began < patience || users_ >= kMostUsers) return false;
+  if (!turn_began_.compare_exchange_strong(began, now)) return false;
   ++users_;
   return true;
 }

@@ -21,7 +21,7 @@ class alignas(64) Port {
   Port(Address address, std::size_t rig, std::size_t post);
 
   /// Threads take turns, so that datagrams are handled in their order. A turn that has lasted
-  /// `patience` belongs to a stalled thread, and keeps nobody out.
+  /// `patience` belongs to a stalled thread, and lets one more in.
   [[nodiscard]] bool begin_turn(Instant now, Duration patience);
   /// `began` is what `begin_turn` was given.
   void end_turn(Instant began);

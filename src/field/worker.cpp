@@ -54,23 +54,35 @@ void Worker::adopt(std::size_t rig, const std::vector<Port*>& ports) {
 }
 
 void Worker::run(const std::stop_token& stop, std::deque<Worker>& crew, bool spin) {
-  for (const Worker& other : crew) sweep_.reserve(other.ports_.size());
+  std::size_t all_ports = 0;
+  for (const Worker& other : crew) all_ports += other.ports_.size();
+  sweep_.reserve(all_ports);
+  swept_.reserve(all_ports);
+  absent_.reserve(crew.size());
   const os::Descriptor epoll(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
   for (Port* port : ports_) watch(epoll, port->socket().descriptor(), port);
   // Started here, so that it fires on this thread's CPU and no other CPU's stall holds it up.
   const os::Descriptor timer = spin ? os::Descriptor() : start_ticking(pace_);
   if (!spin) watch(epoll, timer.get(), nullptr);
   bool covering = false;
-  for (Instant next_look; !stop.stop_requested();) {
+  for (Instant next_look, next_check; !stop.stop_requested();) {
     const Round round = serve_ready(epoll, timer, !spin && !covering);
-    if (round.idle && !lend_a_hand(crew) && spin) os::pass_turn(kIdleBetweenLooks);
+    if (round.idle && !covering && !lend_a_hand(crew) && spin) os::pass_turn(kIdleBetweenLooks);
     const Instant now = beat();
-    // A look drains the ports whose watchdogs are near. In a backlog that would starve the rest.
-    const bool due = round.busy ? now >= next_look + pace_.longest_neglect
-                                : now >= next_look || covering || round.ticked;
-    if (!due) continue;
-    covering = look_around(crew);
-    next_look = beat() + pace_.patience;
+    if (covering || round.ticked || now >= next_look) {
+      // In a crew that sleeps, the absent may be well, and the present may not look for a while.
+      const Share share = find_absent(crew);
+      covering = !absent_.empty() && (cover(spin ? share : Share{}) || spin);
+      next_look = now + pace_.patience;
+    }
+    // A check drains the ports whose watchdogs are near. In a backlog that would starve the rest.
+    if (round.busy ? now < next_check + pace_.longest_neglect : now < next_check && !round.ticked) {
+      continue;
+    }
+    check_watchdogs(*this);
+    for (const Worker* absent : absent_) check_watchdogs(*absent);
+    published_.store(counters_);
+    next_check = beat() + pace_.patience;
   }
 }
 
@@ -108,15 +120,19 @@ bool Worker::lend_a_hand(std::deque<Worker>& crew) {
   return lent;
 }
 
-bool Worker::look_around(const std::deque<Worker>& crew) {
-  bool covered = false;
+Worker::Share Worker::find_absent(const std::deque<Worker>& crew) {
   const Instant overdue = beat() - pace_.patience;
+  absent_.clear();
+  Share share{.step = 0};
   for (const Worker& other : crew) {
-    if (other.heartbeat_.load(std::memory_order_relaxed) < overdue) covered |= cover(other);
+    if (&other == this) share.first = share.step;
+    if (&other != this && other.heartbeat_.load(std::memory_order_relaxed) < overdue) {
+      absent_.push_back(&other);
+    } else {
+      ++share.step;
+    }
   }
-  check_watchdogs(*this);
-  published_.store(counters_);
-  return covered;
+  return share;
 }
 
 Instant Worker::beat() {
@@ -174,18 +190,21 @@ void Worker::check_watchdogs(const Worker& owner) {
   }
 }
 
-bool Worker::cover(const Worker& stalled) {
-  // The stalled thread may hold a lock of its epoll set. A poll with no timeout takes none.
+bool Worker::cover(Share share) {
   sweep_.clear();
-  for (const Port* port : stalled.ports_) sweep_.push_back({port->socket().descriptor(), POLLIN});
+  swept_.clear();
+  for (const Worker* absent : absent_) {
+    for (std::size_t i = share.first; i < absent->ports_.size(); i += share.step) {
+      swept_.push_back(absent->ports_[i]);
+      sweep_.push_back({swept_.back()->socket().descriptor(), POLLIN});
+    }
+  }
+  // A stalled thread may hold a lock of its epoll set. A poll with no timeout takes none.
   poll(sweep_.data(), sweep_.size(), 0);
   const std::uint64_t before = counters_.covered;
   for (std::size_t i = 0; i < sweep_.size(); ++i) {
-    if (sweep_[i].revents != 0 && serve(*stalled.ports_[i]).value_or(kNever) != kNever) {
-      ++counters_.covered;
-    }
+    if (sweep_[i].revents != 0 && serve(*swept_[i]).value_or(kNever) != kNever) ++counters_.covered;
   }
-  check_watchdogs(stalled);
   return counters_.covered > before;
 }
 

@@ -27,7 +27,7 @@ struct Pace {
   Duration offset;
   /// An answer that takes longer is recorded as a stall of the field.
   Duration slow_answer;
-  /// How long a worker with a backlog puts off its look at the watchdogs and the others.
+  /// How long a worker with a backlog puts off its look at the watchdogs.
   Duration longest_neglect;
 };
 
@@ -53,8 +53,12 @@ class Worker {
     std::vector<Port*> ports;
   };
 
-  /// Looks at the other workers and at the watchdogs. Returns whether to look again at once.
-  bool look_around(const std::deque<Worker>& crew);
+  /// Which of an absent worker's ports to serve. Racing for them all costs more than serving them.
+  struct Share {
+    std::size_t first = 0;
+    std::size_t step = 1;
+  };
+
   struct Round {
     /// More ports may be waiting.
     bool busy = false;
@@ -72,8 +76,10 @@ class Worker {
   bool lend_a_hand(std::deque<Worker>& crew);
   void note_wait(Instant arrived);
   void check_watchdogs(const Worker& owner);
+  /// Notes the workers that have not been seen lately, and divides their ports among the rest.
+  Share find_absent(const std::deque<Worker>& crew);
   /// Whether there was anything to serve.
-  bool cover(const Worker& stalled);
+  bool cover(Share share);
 
   const Rigs& rigs_;
   record::Sink* sink_;
@@ -88,7 +94,9 @@ class Worker {
   alignas(64) Draft draft_;
   Arrival arrival_;
   os::CalendarOffset calendar_;
+  std::vector<const Worker*> absent_;
   std::vector<pollfd> sweep_;
+  std::vector<Port*> swept_;
   Instant stall_recorded_until_;
   Counters counters_;
   os::Seqlock<Counters> published_;
