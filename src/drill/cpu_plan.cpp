@@ -5,28 +5,27 @@
 #include <numeric>
 
 #include "drill/dealing.hpp"
+#include "plant/capacity.hpp"
 
 namespace vplc::drill {
 namespace {
 
 using namespace std::chrono_literals;
 
-// What a scan costs besides its program, on loopback between CPUs that share no cache.
 // journal/cpu-plan.md has the measurements.
-constexpr Duration kHostCostPerScan = 35us;
-constexpr Duration kHostCostPerSegment = 12us;
 constexpr Duration kFieldCostPerSegment = 14us;
 constexpr Duration kCheckerCostPerScan = 12us;
 /// For the disks, the API and the drill's clients.
 constexpr double kBackgroundCpus = 1;
 /// The rest of the checker's work fits in the idle moments of the CPUs that spin.
-constexpr double kCheckerShareOnSpareCpus = 0.3;
+constexpr double kCheckerShareOnSpareCpus = 0.15;
 /// The checker may hold a spinning CPU for one period in so many.
 constexpr int kTurnsPerPeriod = 16;
 
 /// How busy a spinning CPU should be. The rest is for the takeovers when another CPU stalls.
 constexpr double kSpinningLoad = 0.45;
-constexpr double kFieldLoad = 0.5;
+/// Every takeover waits for the field, whose few CPUs must also carry one that has stalled.
+constexpr double kFieldLoad = 0.36;
 /// A lighter class is not worth CPUs of its own, unless it is the fastest.
 constexpr double kLightClass = 0.5;
 constexpr std::size_t kFewestCpusForTwoClasses = 16;
@@ -57,8 +56,8 @@ Demand demand_of(const plant::Plant& plant) {
   for (const plant::Controller& controller : plant.controllers) {
     const auto cpus = [&](Duration cost) { return to_ms(cost) / to_ms(controller.period); };
     const auto segments = static_cast<std::int64_t>(controller.io.segments.size());
-    demand.lanes.at(controller.period_class) +=
-        cpus(controller.scan_cost + kHostCostPerScan + kHostCostPerSegment * segments);
+    const plant::CopyLoads copies = plant::cpu_of_copies(plant, controller);
+    demand.lanes.at(controller.period_class) += copies.primary + copies.standby;
     demand.field += cpus(kFieldCostPerSegment * segments);
     demand.checker += cpus(controller.scan_cost + kCheckerCostPerScan);
     Duration& shortest = demand.shortest_period.at(controller.period_class);

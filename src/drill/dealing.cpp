@@ -3,18 +3,14 @@
 #include <map>
 
 #include "base/random.hpp"
+#include "plant/capacity.hpp"
 
 namespace vplc::drill {
 namespace {
 
 /// A spare seat holds a copy only after a failure.
 constexpr double kSpareSeatWeight = 0.25;
-// What a scan costs the two lanes besides its program, in microseconds.
-constexpr double kOwnerCost = 14;
-constexpr double kStandbyCost = 10;
-constexpr double kCostPerSegment = 6;
-constexpr double kCostPerByte = 0.004;
-/// A load of this many microseconds counts as much as a tie of one controller.
+/// So many microseconds in each period count as much as a tie of one controller.
 constexpr double kLoadUnit = 20;
 // What the square of a tie between two CPUs counts for, against 1 for most. CPUs with neighbouring
 // numbers often share a core, and then stall together.
@@ -41,11 +37,10 @@ std::vector<Lane> describe_lanes(const plant::Plant& plant, std::uint32_t period
       const std::uint32_t host = controller.seats[seat];
       return first_lane[host] + lane_of(plant.hosts[host], controller) / plant::kPeriodClasses;
     };
-    const double traffic = kCostPerSegment * static_cast<double>(controller.io.segments.size()) +
-                           kCostPerByte * controller.scan_bytes;
-    lanes[lane_at(0)].load +=
-        (1000 * to_ms(controller.scan_cost) + kOwnerCost + traffic) / kLoadUnit;
-    if (controller.seats.size() > 1) lanes[lane_at(1)].load += (kStandbyCost + traffic) / kLoadUnit;
+    const plant::CopyLoads copies = plant::cpu_of_copies(plant, controller);
+    const double units_per_core = 1000 * to_ms(controller.period) / kLoadUnit;
+    lanes[lane_at(0)].load += copies.primary * units_per_core;
+    if (controller.seats.size() > 1) lanes[lane_at(1)].load += copies.standby * units_per_core;
     for (std::size_t seat = 1; seat < controller.seats.size(); ++seat) {
       for (std::size_t usual = 0; usual < std::min<std::size_t>(seat, 2); ++usual) {
         const double weight = seat == 1 ? 1 : kSpareSeatWeight;

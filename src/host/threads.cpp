@@ -7,8 +7,6 @@
 namespace vplc::host {
 namespace {
 
-/// Below 50, where a PREEMPT_RT kernel runs the interrupt threads that bring the datagrams.
-constexpr int kFastestPriority = 40;
 constexpr int kPriorityStep = 10;
 constexpr int kNiceStep = 4;
 constexpr std::ptrdiff_t kMostRoamingHosts = 8;
@@ -53,7 +51,7 @@ os::ThreadSetup lane_thread_setup(std::uint32_t lane, std::uint32_t cores, const
   if (turn < reserved) return os::spinning_thread(std::move(name), cpus.front());
   return {.name = std::move(name),
           .cpus = cpus,
-          .realtime_priority = realtime ? kFastestPriority - kPriorityStep * period_class : 0,
+          .realtime_priority = realtime ? os::kScanPriority - kPriorityStep * period_class : 0,
           .nice = kNiceStep * period_class};
 }
 

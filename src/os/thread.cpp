@@ -152,9 +152,8 @@ CpuList most_interrupted_first(CpuList cpus) {
 }
 
 ThreadSetup spinning_thread(std::string name, std::uint32_t cpu) {
-  constexpr int kPriority = 40;
   constexpr int kNice = -20;
-  return {std::move(name), {cpu}, realtime_may_spin() ? kPriority : 0, kNice};
+  return {std::move(name), {cpu}, realtime_may_spin() ? kScanPriority : 0, kNice};
 }
 
 bool runs_in_real_time() {

@@ -29,6 +29,8 @@ CpuList most_interrupted_first(CpuList cpus);
 /// Below every nice value. Linux counts a CPU that runs only such threads as idle, and so puts
 /// other work there first.
 inline constexpr int kIdleNice = 20;
+/// Below 50, where a PREEMPT_RT kernel runs the interrupt threads that bring the datagrams.
+inline constexpr int kScanPriority = 40;
 
 struct ThreadSetup {
   /// Cut to 15 bytes.

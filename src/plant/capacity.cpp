@@ -9,11 +9,12 @@
 namespace vplc::plant {
 namespace {
 
-constexpr double kSecondsToSend = 4e-6;
-constexpr double kSecondsToReceive = 1e-6;
+// Fitted to the reference load on a virtual machine whose CPUs share no cache.
+constexpr double kSecondsToSend = 6e-6;
+constexpr double kSecondsToReceive = 2e-6;
 /// Finding or applying one scan's changes, and its checksum.
-constexpr double kSecondsPerRecord = 3e-6;
-constexpr double kSecondsPerRecordByte = 1e-9;
+constexpr double kSecondsPerRecord = 8e-6;
+constexpr double kSecondsPerRecordByte = 2e-9;
 /// Ethernet, IP, UDP, and vplc's own header and signature.
 constexpr double kHeaderBytes = 130;
 constexpr double kPayloadBytes = 1'400;
@@ -158,6 +159,12 @@ void assess_controllers(const Plant& plant, Assessment& result) {
 }
 
 }  // namespace
+
+CopyLoads cpu_of_copies(const Plant& plant, const Controller& controller) {
+  const auto cpu = [&](Role role) { return work_of(controller, role, plant.tuning.release).cpu; };
+  if (controller.seats.size() < 2) return {cpu(Role::alone)};
+  return {cpu(Role::primary), cpu(Role::standby)};
+}
 
 std::vector<HostForecast> forecast(const Plant& plant) {
   std::vector<HostForecast> hosts(plant.hosts.size());

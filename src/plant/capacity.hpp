@@ -12,6 +12,14 @@ struct Usage {
   double link = 0;  ///< In the busier direction.
 };
 
+/// In cores.
+struct CopyLoads {
+  double primary = 0;
+  double standby = 0;
+};
+
+CopyLoads cpu_of_copies(const Plant& plant, const Controller& controller);
+
 struct HostForecast {
   std::uint32_t primaries = 0;
   std::uint32_t standbys = 0;

@@ -95,6 +95,7 @@ TEST(CpuPlan, AStallOfOneCpuIsSpreadOverMostOfTheOthers) {
     partners[plan.hosts[controller.seats[0]][0]].insert(plan.hosts[controller.seats[1]][0]);
   }
   EXPECT_EQ(partners.size(), 15U);
+  EXPECT_EQ(plan.fields[0].size(), 6U);
   for (const auto& [cpu, others] : partners) EXPECT_GE(others.size(), 6U) << cpu;
   EXPECT_EQ(plan.spare.size() + plan.lent.size(), 30U);
 }
