@@ -25,7 +25,7 @@ constexpr int kTurnsPerPeriod = 16;
 /// How busy a spinning CPU should be. The rest is for the takeovers when another CPU stalls.
 constexpr double kSpinningLoad = 0.45;
 /// Every takeover waits for the field, whose few CPUs must also carry one that has stalled.
-constexpr double kFieldLoad = 0.36;
+constexpr double kFieldLoad = 0.42;
 /// A lighter class is not worth CPUs of its own, unless it is the fastest.
 constexpr double kLightClass = 0.5;
 constexpr std::size_t kFewestCpusForTwoClasses = 16;
