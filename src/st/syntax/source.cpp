@@ -56,8 +56,8 @@ void Diagnostics::throw_if_any() {
   throw InputError(fmt::to_string(fmt::join(lines, "\n")));
 }
 
-void Diagnostics::warn(Position position, std::string message) {
-  warnings_.try_emplace(position, std::move(message));
+void Diagnostics::warn(Position position, const std::string& message) {
+  warnings_.try_emplace(position, message);
   if (warnings_.size() > kMaxErrors) warnings_.erase(std::prev(warnings_.end()));
 }
 

@@ -69,7 +69,7 @@ class Diagnostics {
   /// Throws InputError with each error, its line and a caret.
   void throw_if_any();
   /// Keeps the first few, and only one for each position.
-  void warn(Position position, std::string message);
+  void warn(Position position, const std::string& message);
   /// Each as "file:line:column: message", in the order of the text.
   [[nodiscard]] std::vector<std::string> warnings() const;
 
