@@ -3,7 +3,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "st/check/checker.hpp"
-#include "st/library/functions.hpp"
+#include "st/library/blocks.hpp"
 #include "st/limits.hpp"
 #include "st/syntax/parser.hpp"
 

@@ -2,8 +2,8 @@
 
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
+#include "st/check/functions/functions.hpp"
 #include "st/check/operations.hpp"
-#include "st/library/functions.hpp"
 
 namespace vplc::st {
 namespace {

@@ -1,7 +1,7 @@
 // Functions of STRING and WSTRING.
 #include <algorithm>
 
-#include "st/library/functions.hpp"
+#include "st/check/functions/functions.hpp"
 
 namespace vplc::st {
 namespace {

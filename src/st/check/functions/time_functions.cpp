@@ -1,7 +1,7 @@
 // Functions of durations, dates and times of day.
 #include <array>
 
-#include "st/library/functions.hpp"
+#include "st/check/functions/functions.hpp"
 
 namespace vplc::st {
 namespace {

@@ -1,7 +1,7 @@
 // Conversion functions, which are recognised by the form of their names.
 #include <array>
 
-#include "st/library/functions.hpp"
+#include "st/check/functions/functions.hpp"
 
 namespace vplc::st {
 namespace {

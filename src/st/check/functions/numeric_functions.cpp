@@ -1,7 +1,7 @@
 // Arithmetic, bit, selection and comparison functions.
 #include <algorithm>
 
-#include "st/library/functions.hpp"
+#include "st/check/functions/functions.hpp"
 
 namespace vplc::st {
 namespace {

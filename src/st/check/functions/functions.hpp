@@ -39,8 +39,4 @@ FunctionTable time_functions();
 /// Such as INT_TO_REAL, TO_INT, REAL_TRUNC_INT and WORD_BCD_TO_UINT.
 std::optional<StandardFunction> find_conversion(std::string_view name);
 
-/// The standard function blocks in Structured Text, without the typed variants, such as CTU_DINT,
-/// that `sources` do not mention.
-std::string standard_blocks(const std::vector<Source>& sources);
-
 }  // namespace vplc::st
