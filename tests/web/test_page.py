@@ -103,6 +103,16 @@ class PageTest(WebCase):
             self.signal_host(host, signal.SIGCONT)
         self.wait_for_text("#tags tr", r"^Recipe\[3\]\d+")
 
+    def test_the_tags_follow_a_deploy_that_renames_one(self):
+        self.up()
+        self.visit("host01", f"token={self.token('read')}")
+        self.click(f'.cell[title^="{self.controllers[0]}:"]')
+        self.wait_for_text("#tags tr", "^BatchTarget")
+        for program in self.folder.glob("programs/*.st"):
+            program.write_text(program.read_text().replace("BatchTarget", "BatchGoal"))
+        self.run_vplc("deploy", self.plant, "--accept-loss")
+        self.wait_for_text("#tags tr", "^BatchGoal")
+
     def test_the_page_outlives_the_host_that_served_it(self):
         plant = self.up("--demo")
         victim = self.primary_of(self.controllers[0], seat=0)

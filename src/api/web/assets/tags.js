@@ -90,6 +90,11 @@ export function watchTags(controller, favourites) {
   const stop = repeat(async () => {
     const failure = await read().catch((error) => error);
     if (stopped) return;
+    // A deploy has taken one of the tags away.
+    if (failure?.status === BAD_INPUT) {
+      watched.clear();
+      listed = false;
+    }
     byId('tags').classList.toggle('unread', Boolean(failure));
     byId('tags-note').textContent = failure ? `Not read: ${failure.message}` : 'Up to the last minute';
   }, READ_EVERY_MS);
