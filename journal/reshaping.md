@@ -50,8 +50,9 @@ The one new case is that a seat has two hosts for a while, the old and the new.
 - **Memory.** A start is on the disks of a majority. At most half of the seats may lose their host in one deploy, so one of those disks
   stays. The new host stores the start as soon as a live copy answers its survey.
 
-What is left takes several faults: the old host and others must all miss the revision just after the check, stay cut off from the archive
-and from the new view, and the run must end meanwhile.
+The simulator later broke the first point: an owner that had yet to get the revision could fill the old host. So a seat is now
+[closed](sharing.md) first. What is left takes several faults: the old host and others must all miss the second revision, stay cut off from
+the archive and from the new view, and the run must end meanwhile.
 
 A host with no revision would work out seats from its file. So if it cannot reach the archive, it asks the other hosts, and refuses to
 start if they run one. If none of them answers either, it cannot know.

@@ -127,18 +127,27 @@ api::Takers takers() {
   return rebalance ? api::Takers::all_hosts : api::Takers::added_hosts;
 }
 
-/// A seat may get another host only while it can hold no copy, so a revision of its own closes
-/// those seats first. Whatever then goes wrong only cancels moves: the next revision must still
-/// follow, to open the seats again.
-void vacate_seats(api::Rebalancing& plan, const plant::Plant& before, Revision running,
+/// A seat may get another host only once no owner would give it a copy, so a revision of its own
+/// closes those seats first. A failure then cancels moves, or the whole deploy if it removes a
+/// host.
+void vacate_seats(const deploy::Reshaping& change, api::Rebalancing& plan,
+                  const plant::Plant& before, const plant::Plant& after, Revision running,
                   deploy::Archive& archive, std::uint64_t& number, api::Rollout& rollout) {
-  if (!deploy::close_seats(plan.moves, running.placements)) return;
+  // A rollback must not first finish the programs that it is to undo.
+  if (stopped || rollback || !deploy::close_seats(change, plan.moves, running.placements)) return;
   record(archive, running, ++number);
   try {
     rollout.finish(number);
-    api::confirm(plan, before, api::Rollout(before).settled_status());
-  } catch (const std::runtime_error&) {
+    const api::PlantStatus status = api::Rollout(before).settled_status();
+    api::confirm(plan, before, status);
+    require_safety(change, before, after, status, true);
+  } catch (const std::runtime_error& error) {
     plan = {.held_back = true};
+    if (change.removed_hosts.empty() && change.removed.empty() && change.rebuilt.empty()) return;
+    deploy::close_seats({}, {}, running.placements);
+    record(archive, running, ++number);
+    throw std::runtime_error(
+        fmt::format("seats could not be vacated, so the plant stays as it was: {}", error.what()));
   }
 }
 
@@ -157,7 +166,7 @@ bool review(const deploy::Reshaping& change, const plant::Plant& before, const p
   fmt::print("{}", text.empty() ? "No changes.\n" : text);
   std::fflush(stdout);
   require_safety(change, before, after, rollout.settled_status(), running.number > 0);
-  if ((preview.loses || strands) && !accept_loss) {
+  if ((preview.loses || strands || !change.bereft.empty()) && !accept_loss) {
     throw std::runtime_error(
         "the lines marked ! lose retained values. Nothing was changed. To go ahead, add "
         "--accept-loss");
@@ -208,7 +217,7 @@ int run() {
   std::size_t changed = number > 0 && !(rollback && changes) ? rollout.finish(number) : 0;
   if (changes) {
     if (plant::has_host_key(after)) plant::create_keys(after);
-    vacate_seats(plan, before, running, *archive, number, rollout);
+    vacate_seats(change, plan, before, after, running, *archive, number, rollout);
     deploy::carry_out(plan.moves, wanted.placements, after);
     record(*archive, wanted, ++number);
     changed =

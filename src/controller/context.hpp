@@ -17,10 +17,9 @@ class Context {
   [[nodiscard]] Address address() const { return address_of(spec.seat); }
   [[nodiscard]] std::uint64_t all_seats() const { return bit(spec.seats.size()) - 1; }
   [[nodiscard]] std::uint64_t other_seats() const { return all_seats() & ~bit(spec.seat); }
+  [[nodiscard]] bool closed() const { return spec.seats[spec.seat].closed; }
   /// This seat would take a copy, and keep the one that it has.
-  [[nodiscard]] bool serving() const {
-    return services.presence == Presence::serving && !spec.seats[spec.seat].closed;
-  }
+  [[nodiscard]] bool serving() const { return services.presence == Presence::serving && !closed(); }
 
   // A post is where voters are reached: a segment, or a witness. See wire::PostIndex.
 

@@ -21,7 +21,7 @@ struct SeatPlace {
   std::uint32_t rack = 0;
   /// 0 for the usual primary, 1 for the usual standby, and so on. Seats need not agree on it.
   std::uint8_t rank = 0;
-  /// It behaves as if its host were draining.
+  /// It hands on the copy that it has, as in a drain, and neither takes nor is given another.
   bool closed = false;
 };
 

@@ -32,6 +32,10 @@ Names differences(const plant::Build& from, const plant::Build& to) {
   return aspects;
 }
 
+bool keeps_hosts(const Placement& old, const Names& seats) {
+  return std::ranges::all_of(old.preferred(), [&](const auto& host) { return has(seats, host); });
+}
+
 class Planner {
  public:
   Planner(const plant::Plant& from, const std::map<std::string, Placement>& placements,
@@ -107,6 +111,9 @@ class Planner {
     Placement& placement = found->second;
     const Placement fresh = placement_of(to_, controller);
     const std::optional<Names> seats = succeed(placement, fresh);
+    if (is_new && !keeps_hosts(placement, seats.value_or(fresh.seats))) {
+      plan_.bereft.push_back(controller.name);
+    }
     if (!seats) {
       if (!is_new) {
         need_stop(fmt::format("the seats of {}, which cannot stay as they are", controller.name));
@@ -122,10 +129,22 @@ class Planner {
     if (!fresh.pinned.empty() && fresh.pinned != placement.pinned && *seats == placement.seats) {
       next.prefer(fresh.pinned);
     }
+    if (fresh.pinned.empty()) part_racks(next);
     if (!is_new) note_preference(controller.name, placement, next);
     placement = std::move(next);
     put(placement, to_, controller);
     return true;
+  }
+
+  /// The usual standby is the best seat in another rack, since that is where an owner puts it.
+  void part_racks(Placement& placement) const {
+    Names hosts = placement.preferred();
+    const auto apart = std::ranges::find_if(hosts, [&](const std::string& host) {
+      return hosts_.at(host)->rack != hosts_.at(hosts.front())->rack;
+    });
+    if (apart == hosts.end() || apart == hosts.begin() + 1) return;
+    std::rotate(hosts.begin() + 1, apart, apart + 1);
+    placement.prefer(hosts);
   }
 
   /// Every host that stays keeps its seat, and the others' seats go to new hosts or stay empty.
@@ -205,6 +224,10 @@ class Planner {
       plan_.rebuilt.push_back(controller.name);
       plan_.text +=
           fmt::format("~ controller {}: its {}\n", controller.name, fmt::join(aspects, ", "));
+    }
+    for (const std::string& name : plan_.bereft) {
+      plan_.text +=
+          fmt::format("! controller {} loses a host that may have its newest values\n", name);
     }
     for (const auto& [name, controller] : gone) {
       plan_.removed.push_back(name);

@@ -16,6 +16,8 @@ struct Reshaping {
   std::vector<std::string> removed;
   /// Added again, so its hosts may still have its values.
   std::vector<std::string> returned;
+  /// Of those, each that has lost such a host meanwhile, perhaps the one with the newest values.
+  std::vector<std::string> bereft;
   /// Its build changes, so its run has to end.
   std::vector<std::string> rebuilt;
   /// One of its seats gets another host, or none.

@@ -19,11 +19,6 @@ constexpr std::size_t kPrimary = 0;
 constexpr std::size_t kStandby = 1;
 constexpr std::size_t kFirstSpare = 2;
 
-std::uint8_t seat_of(const Placement& placement, const std::string& host) {
-  return static_cast<std::uint8_t>(std::ranges::find(placement.seats, host) -
-                                   placement.seats.begin());
-}
-
 class Sharing {
  public:
   Sharing(const plant::Plant& plant, const std::map<std::string, Placement>& placements,
@@ -179,14 +174,20 @@ std::vector<Move> share_out(const plant::Plant& plant,
   return std::move(sharing.moves);
 }
 
-bool close_seats(std::span<const Move> moves, std::map<std::string, Placement>& placements) {
+bool close_seats(const Reshaping& change, std::span<const Move> moves,
+                 std::map<std::string, Placement>& placements) {
   for (auto& [name, placement] : placements) placement.closed = 0;
   bool any = false;
-  for (const Move& move : moves) {
-    if (move.giver.empty()) continue;
-    Placement& placement = placements.at(move.controller);
-    placement.closed = bit(seat_of(placement, move.giver));
+  const auto close = [&](const std::string& controller, const std::string& host) {
+    Placement& placement = placements.at(controller);
+    const auto seat = std::ranges::find(placement.seats, host);
+    if (host.empty() || seat == placement.seats.end()) return;
+    placement.closed |= bit(seat - placement.seats.begin());
     any = true;
+  };
+  for (const Move& move : moves) close(move.controller, move.giver);
+  for (const std::string& controller : change.reseated) {
+    for (const std::string& host : change.removed_hosts) close(controller, host);
   }
   return any;
 }

@@ -5,7 +5,7 @@
 
 #include <span>
 
-#include "deploy/revision.hpp"
+#include "deploy/reshaping.hpp"
 
 namespace vplc::deploy {
 
@@ -29,8 +29,10 @@ std::vector<Move> share_out(const plant::Plant& plant,
                             const std::map<std::string, Placement>& placements,
                             std::span<const std::string> takers, const MayMove& may_move);
 
-/// The step before `carry_out`: only the givers' seats are closed. False if there is no giver.
-bool close_seats(std::span<const Move> moves, std::map<std::string, Placement>& placements);
+/// Closes each seat of the running plant that is to lose its host, by `change` or by a move, and
+/// opens all others. False if there is none.
+bool close_seats(const Reshaping& change, std::span<const Move> moves,
+                 std::map<std::string, Placement>& placements);
 /// Changes both `placements` and the plant that has them.
 void carry_out(std::span<const Move> moves, std::map<std::string, Placement>& placements,
                plant::Plant& plant);

@@ -40,6 +40,13 @@ std::optional<std::uint32_t> Controller::host_at(std::size_t seat) const {
   return seat < numbered.size() ? numbered[seat] : std::nullopt;
 }
 
+std::optional<std::uint8_t> Controller::seat_of(std::uint32_t host) const {
+  const std::vector<std::optional<std::uint32_t>> numbered = numbered_seats();
+  const auto found = std::ranges::find(numbered, host);
+  if (found == numbered.end()) return std::nullopt;
+  return found - numbered.begin();
+}
+
 std::uint32_t Plant::host_index(std::string_view host_name) const {
   return index_of(hosts, host_name, "host");
 }

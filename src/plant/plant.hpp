@@ -94,6 +94,8 @@ struct Controller {
   [[nodiscard]] std::vector<std::optional<std::uint32_t>> numbered_seats() const;
   /// Nothing if the seat is empty, or there is no such seat.
   [[nodiscard]] std::optional<std::uint32_t> host_at(std::size_t seat) const;
+  /// The number of that host's seat, if it has one.
+  [[nodiscard]] std::optional<std::uint8_t> seat_of(std::uint32_t host) const;
 };
 
 enum class Release : std::uint8_t { by_primary, by_standby };

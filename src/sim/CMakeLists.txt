@@ -1,1 +1,1 @@
-vplc_library(sim vplc_controller vplc_coupler vplc_host vplc_plant vplc_store vplc_verify)
+vplc_library(sim vplc_api vplc_controller vplc_coupler vplc_host vplc_plant vplc_store vplc_verify)

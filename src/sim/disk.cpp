@@ -22,6 +22,12 @@ const controller::OnDisk& Disk::open(std::uint32_t controller, const plant::Load
       .first->second.on_disk();
 }
 
+void Disk::close(std::uint32_t controller) {
+  write();
+  slots_.erase(controller);
+  flush_soon();
+}
+
 void Disk::after_delay(std::function<void()> action) {
   timeline_.after(between(random_, delay_ / 20, delay_ / 2),
                   [this, losses = power_losses_, action = std::move(action)] {

@@ -21,6 +21,8 @@ class Disk {
 
   void mount() { log_.emplace(medium_, kSlackBytes); }
   const controller::OnDisk& open(std::uint32_t controller, const plant::Loaded& loaded);
+  /// What the seat has saved still goes to the log.
+  void close(std::uint32_t controller);
   [[nodiscard]] store::Slot& slot(std::uint32_t controller) { return slots_.at(controller); }
   void flush_soon();
   /// As at a clean stop.

@@ -15,5 +15,9 @@ void run_grey_host(Trial& trial);
 void run_storm(Trial& trial);
 /// The plant stops, cleanly or not, and starts again on disks that may have suffered.
 void run_restarts(Trial& trial);
+/// Hosts come and go with no fault, which must cost no degraded scan.
+void run_growth(Trial& trial);
+/// Spells of storm, and stops of the whole plant, with time between them for seats to move.
+void run_squalls(Trial& trial);
 
 }  // namespace vplc::sim

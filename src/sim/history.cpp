@@ -14,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTakeoverCostPerSegment = 20us;
+/// So that one lane has time for the takeovers of all controllers.
+constexpr std::uint32_t kMostReshapedCouplers = 8;
 
 void any_plant(Shape& /*shape*/) {}
 
@@ -36,6 +38,21 @@ void with_hasty_deploys(Shape& shape) {
   shape.deploys = Deploys::hasty;
 }
 
+void with_careful_reshaping(Shape& shape) {
+  with_standby(shape);
+  shape.reshapes = Deploys::careful;
+  shape.hosts = std::max(shape.hosts + 1, 4U);
+  shape.controllers += 1;
+  shape.couplers = std::min(shape.couplers, kMostReshapedCouplers);
+}
+
+void with_hasty_reshaping(Shape& shape) {
+  const bool stops = shape.stop_on_standby_loss;
+  with_careful_reshaping(shape);
+  shape.reshapes = Deploys::hasty;
+  shape.stop_on_standby_loss = stops;
+}
+
 void run_storm_or_restarts(Trial& trial) {
   trial.world.random().chance(0.7) ? run_storm(trial) : run_restarts(trial);
 }
@@ -49,6 +66,8 @@ constexpr std::array kFamilies{
     Family{"restart", any_plant, run_restarts},
     Family{"deploy", with_careful_deploys, run_single_fault},
     Family{"upheaval", with_hasty_deploys, run_storm_or_restarts},
+    Family{"growth", with_careful_reshaping, run_growth},
+    Family{"reshape", with_hasty_reshaping, run_squalls},
 };
 
 Shape draw_shape(Random& random) {

@@ -8,9 +8,10 @@
 
 namespace vplc::sim {
 
-Host::Host(const Surroundings& surroundings, std::uint32_t index, std::uint64_t seed)
+Host::Host(const Surroundings& surroundings, std::uint32_t index, Layout layout, std::uint64_t seed)
     : around_(surroundings),
       index_(index),
+      layout_(std::move(layout)),
       random_(seed),
       clock_(random_, surroundings.setup.drift),
       disk_(surroundings.timeline, random_.next(), [this] {
@@ -21,11 +22,10 @@ Host::Host(const Surroundings& surroundings, std::uint32_t index, std::uint64_t 
   node_ = {host.name, host.link_bits_per_second};
   for (std::uint32_t controller = 0; controller < plant.controllers.size(); ++controller) {
     const plant::Controller& described = plant.controllers[controller];
-    const auto seat = std::ranges::find(described.seats, index);
-    if (seat == described.seats.end()) continue;
+    if (std::ranges::count(described.seats, index) == 0) continue;
     std::unique_ptr<Worker>& worker = workers_[plant::lane_of(host, described)];
     if (!worker) worker = std::make_unique<Worker>(*this, described);
-    worker->add(controller, static_cast<wire::SeatIndex>(seat - described.seats.begin()));
+    worker->add(controller);
   }
 }
 
@@ -40,6 +40,7 @@ void Host::start() {
   if (up_) return;
   note("starts");
   up_ = true;
+  draining_ = false;
   clock_ = Clock(random_, around_.setup.drift);
   disk_.mount();
   for (const auto& [lane, worker] : workers_) worker->start();
@@ -93,6 +94,7 @@ void Host::damage(std::uint32_t controller, std::size_t offset) {
 void Host::set_presence(controller::Presence presence) {
   if (!up_) return;
   note(presence == controller::Presence::serving ? "serves" : "is leaving");
+  draining_ = presence != controller::Presence::serving;
   for (const auto& [lane, worker] : workers_) {
     worker->post([presence](controller::Lane& target) { target.set_presence(presence); });
   }
@@ -107,6 +109,13 @@ void Host::install(const Revisions& revisions) {
   if (!up_) return;
   note("has a new revision");
   for (const auto& [lane, worker] : workers_) worker->offer(revisions);
+}
+
+void Host::adopt(Layout layout) {
+  layout_ = std::move(layout);
+  if (!up_) return;
+  note("has new seats");
+  for (const auto& [lane, worker] : workers_) worker->reseat();
 }
 
 bool Host::caught_up() const {

@@ -26,7 +26,7 @@ class Worker;
 /// Controllers are named by their index in the plant.
 class Host {
  public:
-  Host(const Surroundings& surroundings, std::uint32_t index, std::uint64_t seed);
+  Host(const Surroundings& surroundings, std::uint32_t index, Layout layout, std::uint64_t seed);
   ~Host();
 
   /// Does nothing if it is up.
@@ -52,7 +52,11 @@ class Host {
   void submit(Call call);
   /// Gives its seats these programs, now if it is up, and at every later start.
   void install(const Revisions& revisions);
+  /// The same for its seats.
+  void adopt(Layout layout);
 
+  [[nodiscard]] const Layout& layout() const { return layout_; }
+  [[nodiscard]] bool draining() const { return draining_; }
   [[nodiscard]] bool up() const { return up_; }
   [[nodiscard]] bool responsive() const { return up_ && around_.timeline.now() >= frozen_until_; }
   [[nodiscard]] bool vacated() const;
@@ -77,11 +81,13 @@ class Host {
 
   Surroundings around_;
   std::uint32_t index_;
+  Layout layout_;
   Random random_;
   Clock clock_;
   Node node_;
   Disk disk_;
   bool up_ = false;
+  bool draining_ = false;
   /// Counts crashes, which cancel whatever was under way.
   std::uint32_t incarnation_ = 0;
   Duration frozen_until_{};

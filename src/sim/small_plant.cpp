@@ -131,6 +131,7 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
     setup.plant.hosts.push_back({.name = fmt::format("h{}", i),
                                  .rack = fmt::format("r{}", i % 3),
                                  .address = {0x0a000001 + i, 4000},
+                                 .cores = shape.reshapes == Deploys::none ? 1 : i + 1,
                                  .link_bits_per_second = shape.link_bits_per_second});
   }
   for (std::uint32_t i = 0; i < shape.controllers; ++i) {

@@ -17,7 +17,7 @@ namespace vplc::sim {
 
 inline constexpr std::uint32_t kMostSmallCouplers = 40;
 
-/// See Deployer.
+/// See Deployer and Reshaper.
 enum class Deploys : std::uint8_t { none, careful, hasty };
 
 struct Shape {
@@ -40,6 +40,8 @@ struct Shape {
   /// Silent couplers' inputs take a substitute.
   bool substitute = false;
   Deploys deploys = Deploys::none;
+  /// Host `i` then has `i + 1` cores, so that even a few controllers are shared out unevenly.
+  Deploys reshapes = Deploys::none;
   plant::Tuning tuning;
 };
 

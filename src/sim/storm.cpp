@@ -40,6 +40,8 @@ class Storm {
   /// Ends all faults, and demands that the plant recovers.
   void recover();
   void stop_plant();
+  /// Runs until no segment lags.
+  void await_field();
   void revive(std::uint32_t host);
 
  private:
@@ -80,6 +82,8 @@ class Storm {
   std::uint32_t losses_ = 0;
   bool disks_sound_ = true;
   bool raging_ = true;
+  /// Some fault may still be at work.
+  bool struck_ = false;
 };
 
 std::uint32_t Storm::draw_host() {
@@ -93,7 +97,9 @@ std::uint32_t Storm::draw_host() {
 void Storm::revive(std::uint32_t host) {
   Host& target = world_.host(host);
   if (target.up()) return;
-  if (host == frail_ && world_.host_count() > 2 && random_.chance(0.5)) {
+  // A seat that gets another host has a disk that forgot already.
+  const bool may_forget = host == frail_ && trial_.shape.reshapes == Deploys::none;
+  if (may_forget && world_.host_count() > 2 && random_.chance(0.5)) {
     const std::uint64_t fate = random_.below(3);
     trial_.tell(fmt::format("h{}'s disk is {}", host, std::array{"empty", "old", "damaged"}[fate]));
     if (fate == 2) {
@@ -182,6 +188,8 @@ void Storm::overload_field(std::uint32_t /*host*/) {
 void Storm::spoil_disk(std::uint32_t host) {
   Disk& disk = world_.host(host).disk();
   random_.chance(0.5) ? disk.fill() : disk.set_delay(500ms);
+  // The only other disk with a write may then leave the plant.
+  if (trial_.shape.reshapes != Deploys::none) world_.auditor().excuse_lost_writes();
   disks_sound_ = false;
 }
 
@@ -245,6 +253,7 @@ void Storm::rage(std::uint64_t blows) {
       Blow{"damage", &Storm::damage, 1},
       Blow{"drain", &Storm::drain, 2},
   };
+  struck_ = true;
   // Each storm leaves some kinds out, so that the rest meet each other more often.
   const std::uint64_t kept = random_.next() | bit(random_.below(kinds.size()));
   for (const std::size_t i : Bits(~kept & (bit(kinds.size()) - 1))) kinds[i].weight = 0;
@@ -270,7 +279,7 @@ void Storm::stop_plant() {
     for (std::uint32_t i = 0; i < world_.host_count(); ++i) world_.host(i).crash();
     losses_ += 2;
   } else {
-    const bool healthy = world_.all_healthy() && losses_ == 0;
+    const bool healthy = world_.all_healthy() && losses_ == 0 && !struck_;
     const bool stopped = world_.stop_cleanly();
     if (!healthy || !stopped) losses_ += 2;
   }
@@ -281,12 +290,16 @@ void Storm::stop_plant() {
   if (!disks_sound_) losses_ += 2;
 }
 
+void Storm::await_field() {
+  for (std::uint32_t i = 0; i < world_.controller_count(); ++i)
+    world_.run_for(world_.machine(i).lag_left());
+}
+
 void Storm::calm() {
   trial_.tell("calm");
   world_.network().mend();
   for (std::uint32_t i = 0; i < world_.host_count(); ++i) world_.host(i).mend();
-  for (std::uint32_t i = 0; i < world_.controller_count(); ++i)
-    world_.run_for(world_.machine(i).lag_left());
+  await_field();
   // A strike that has fallen takes effect within its pass.
   world_.run_for(trial_.periods(1));
   raging_ = false;
@@ -309,22 +322,17 @@ void Storm::calm() {
 
 void Storm::recover() {
   calm();
+  if (trial_.finish_reshaping()) ++losses_;
   const Duration patience = 3s + trial_.periods(50);
   for (std::uint32_t i = 0; i < world_.controller_count(); ++i) {
     const auto healthy = [&] {
       world_.machine(i).reset_trips();
       return world_.healthy(i);
     };
-    const auto lost = [&] {
-      for (std::uint32_t host = 0; host < world_.host_count(); ++host) {
-        if (world_.host(host).status(i).role != Role::lost) return false;
-      }
-      return true;
-    };
     const auto steady = [&] {
       return healthy() && !world_.run_until([&] { return !healthy(); }, trial_.periods(25));
     };
-    world_.run_until([&] { return steady() || lost(); }, patience);
+    world_.run_until([&] { return steady() || world_.lost(i); }, patience);
     if (healthy()) continue;
     trial_.run_periods(3);
     trial_.require(losses_ > 0, "a controller that lost no copy did not come back");
@@ -341,6 +349,23 @@ void Storm::recover() {
 void run_storm(Trial& trial) {
   Storm storm(trial);
   storm.rage(2 + trial.world.random().below(20));
+  storm.recover();
+}
+
+void run_squalls(Trial& trial) {
+  Storm storm(trial);
+  Random& random = trial.world.random();
+  for (std::uint64_t rounds = 1 + random.below(4); rounds > 0; --rounds) {
+    trial.world.run_for(trial.draw_length(300));
+    storm.rage(1 + random.below(6));
+    if (!random.chance(0.15)) continue;
+    storm.await_field();  // The checker cannot place a frame that is applied after the next start.
+    storm.stop_plant();
+    for (std::uint32_t host = 0; host < trial.shape.hosts; ++host) {
+      trial.world.run_for(random.chance(0.1) ? 1200ms : trial.draw_length(5));
+      storm.revive(host);
+    }
+  }
   storm.recover();
 }
 

@@ -5,6 +5,9 @@
 
 namespace vplc::sim {
 
+/// The setup's plant with the seats of one revision. A controller that it lacks has none.
+using Layout = std::shared_ptr<const plant::Plant>;
+
 /// What all the machines of one run share.
 struct Surroundings {
   const Setup& setup;

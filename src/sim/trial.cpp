@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 bool Trial::start() {
   for (std::uint32_t i = 0; i < shape.controllers; ++i) world.machine(i).set_switch(false);
+  if (shape.reshapes != Deploys::none) reshaper_.emplace(world, shape.reshapes == Deploys::hasty);
   world.start_hosts();
   // If a spare answers first, the usual standby has to prove itself before it takes its place.
   const Duration limit = 2s + periods(40);
@@ -19,6 +20,7 @@ bool Trial::start() {
     clients_.emplace_back(world, i % shape.controllers);
   }
   if (shape.deploys != Deploys::none) deployer_.emplace(world, shape.deploys == Deploys::hasty);
+  if (reshaper_) reshaper_->begin();
   pulse();
   world.run_for(between(world.random(), periods(3), periods(12)));
   return true;
@@ -48,6 +50,12 @@ Duration Trial::draw_length(double most_periods) {
 bool Trial::await(const std::function<bool()>& condition, Duration limit,
                   std::string_view failure) {
   return require(world.run_until(condition, limit), failure);
+}
+
+bool Trial::finish_reshaping() {
+  if (!reshaper_) return false;
+  reshaper_->finish();
+  return reshaper_->destroyed_a_copy();
 }
 
 void Trial::drain_clients() {

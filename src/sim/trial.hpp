@@ -6,6 +6,7 @@
 
 #include "sim/client.hpp"
 #include "sim/deployer.hpp"
+#include "sim/reshaper.hpp"
 #include "sim/small_plant.hpp"
 
 namespace vplc::sim {
@@ -43,6 +44,8 @@ class Trial {
   bool require(bool condition, std::string_view failure) {
     return world.auditor().require(condition, failure);
   }
+  /// Ends the changes of the description, if there are any. True if they have destroyed a copy.
+  bool finish_reshaping();
   /// Ends the load, and demands that each client's last operation completes, and the last deploy.
   void drain_clients();
   /// Demands that every pulse so far was counted once. Ends the pulses.
@@ -63,6 +66,7 @@ class Trial {
 
   std::list<Client> clients_;
   std::optional<Deployer> deployer_;
+  std::optional<Reshaper> reshaper_;
   std::string story_;
   std::uint32_t pulses_ = 0;
   bool pulsing_ = true;

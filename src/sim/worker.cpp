@@ -74,24 +74,46 @@ Worker::Worker(Host& host, const plant::Controller& controller)
 Worker::~Worker() = default;
 
 void Worker::start() {
-  const Setup& setup = host_.around_.setup;
   time_ = timeline_.now();
   sink_.emplace(host_.around_.auditor.checker(),
                 record::Source{record::Role::host, host_.index_, host_.incarnation_ + 1});
   config_.seed = host_.random_.next();
   lane_ = std::make_unique<controller::Lane>(config_, static_cast<Platform&>(*this),
                                              static_cast<Observer*>(this));
-  for (const auto& [index, seat] : seats_) {
-    const plant::Controller& described = setup.plant.controllers[index];
+  seats_.clear();
+  take_seats(*host_.layout_);
+  wake_at(time_);
+  if (host_.revisions_) offer(*host_.revisions_);
+}
+
+void Worker::reseat() {
+  post([this, layout = host_.layout_](controller::Lane& /*lane*/) { take_seats(*layout); });
+}
+
+void Worker::take_seats(const plant::Plant& layout) {
+  const Setup& setup = host_.around_.setup;
+  for (const std::uint32_t index : controllers_) {
+    const plant::Controller& described = layout.controllers[index];
+    const std::optional<wire::SeatIndex> seat = described.seat_of(host_.index_);
+    const auto held = std::ranges::find(seats_, index, &decltype(seats_)::value_type::first);
+    if (held != seats_.end() && held->second == seat) {
+      lane_->move_seats(described.id, host::seat_places(layout, described));
+      continue;
+    }
+    if (held != seats_.end()) {
+      lane_->remove(described.id);
+      host_.disk_.close(described.id);
+      seats_.erase(held);
+    }
+    if (!seat) continue;
+    seats_.emplace_back(index, *seat);
     const plant::Loaded& loaded =
         host_.revisions_ ? host_.revisions_->newest : setup.programs[index];
-    controller::Spec spec = host::make_spec(setup.plant, index, seat, loaded, kHostKey);
+    controller::Spec spec = host::make_spec(layout, index, *seat, loaded, kHostKey);
     spec.program = std::make_shared<TimedProgram>(spec.program, described.scan_cost, time_);
     spec.first_cycle = setup.first_cycle;
     lane_->add(std::move(spec), host_.disk_.open(described.id, loaded));
   }
-  wake_at(time_);
-  if (host_.revisions_) offer(*host_.revisions_);
 }
 
 void Worker::end() {
@@ -113,7 +135,7 @@ void Worker::submit(Call call) {
   Pending& request = pending_.emplace_back(*this, std::move(call));
   request.deadline = deadline;
   post([this, id, &request](controller::Lane& lane) {
-    host_.disk_.slot(id).take_offer(request);
+    if (request.kind == controller::Request::Kind::offer) host_.disk_.slot(id).take_offer(request);
     lane.submit(id, request);
   });
 }

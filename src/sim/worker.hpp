@@ -19,15 +19,16 @@ class Worker final : Socket, controller::Platform, controller::Observer {
   /// For the lane that `controller` runs on.
   Worker(Host& host, const plant::Controller& controller);
   ~Worker() override;
-  void add(std::uint32_t controller, wire::SeatIndex seat) {
-    seats_.emplace_back(controller, seat);
-  }
+  /// The controller runs on this lane whenever the host's layout gives it a seat.
+  void add(std::uint32_t controller) { controllers_.push_back(controller); }
 
   void start();
   void end();
   /// Runs `action` in the lane's next pass.
   void post(std::function<void(controller::Lane&)> action);
   void submit(Call call);
+  /// Goes by the host's layout from its next pass on.
+  void reseat();
   void offer(const Revisions& revisions);
   [[nodiscard]] bool caught_up() const { return posted_.empty(); }
   /// Tells the lane what has reached the disk.
@@ -42,6 +43,7 @@ class Worker final : Socket, controller::Platform, controller::Observer {
  private:
   class Pending;
 
+  void take_seats(const plant::Plant& layout);
   void wake_at(Duration time);
   void pass();
   /// Runs `action` at the pass's present time, unless the host has crashed by then.
@@ -67,6 +69,8 @@ class Worker final : Socket, controller::Platform, controller::Observer {
   Host& host_;
   Timeline& timeline_;
   controller::LaneConfig config_;
+  std::vector<std::uint32_t> controllers_;
+  /// Those that the lane has, in its order.
   std::vector<std::pair<std::uint32_t, wire::SeatIndex>> seats_;
   /// How far the present or last pass has got.
   Duration time_{};

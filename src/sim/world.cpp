@@ -18,12 +18,13 @@ Path carrying(wire::Kind kind) {
 
 World::World(Setup setup)
     : setup_(std::move(setup)),
+      layout_(Layout(), &setup_.plant),
       random_(setup_.seed),
       network_(timeline_, random_.next(), setup_.latency),
       auditor_(setup_, timeline_) {
   const Surroundings surroundings{setup_, timeline_, network_, auditor_};
   for (std::uint32_t i = 0; i < setup_.plant.hosts.size(); ++i) {
-    hosts_.push_back(std::make_unique<Host>(surroundings, i, random_.next()));
+    hosts_.push_back(std::make_unique<Host>(surroundings, i, layout_, random_.next()));
   }
   for (const plant::Controller& each : setup_.plant.controllers) {
     machines_.push_back(std::make_unique<Machine>(surroundings, machines_.size(), random_.next()));
@@ -62,8 +63,10 @@ controller::SeatStatus World::status(std::uint32_t controller) const {
 std::optional<std::uint32_t> World::standby(std::uint32_t controller) const {
   const controller::SeatStatus view = status(controller);
   if (view.state != controller::RunState::protected_ || view.standby == wire::kNoSeat) return {};
-  const std::uint32_t found = setup_.plant.controllers[controller].seats[view.standby];
-  const controller::SeatStatus partner = hosts_[found]->status(controller);
+  const Layout& owners_layout = hosts_[owner(controller).value_or(0)]->layout();
+  const auto found = owners_layout->controllers[controller].host_at(view.standby);
+  if (!found) return {};
+  const controller::SeatStatus partner = hosts_[*found]->status(controller);
   if (partner.role != Role::standby || partner.epoch != view.epoch) return {};
   return found;
 }
@@ -74,6 +77,12 @@ const verify::Edition& World::edition_at(std::uint32_t host, std::uint32_t contr
   if (subject.editions.size() == 1) return subject.editions.front();
   const verify::Edition* edition = subject.find_edition(hosts_[host]->status(controller).edition);
   return edition != nullptr ? *edition : subject.editions.front();
+}
+
+bool World::lost(std::uint32_t controller) const {
+  return std::ranges::all_of(layout_->controllers[controller].seats, [&](std::uint32_t host) {
+    return hosts_[host]->status(controller).role == Role::lost;
+  });
 }
 
 bool World::healthy(std::uint32_t controller) const {
@@ -90,10 +99,12 @@ bool World::all_healthy() const {
 
 bool World::all_at_home() const {
   for (std::uint32_t i = 0; i < controller_count(); ++i) {
-    const std::vector<std::uint32_t>& seats = setup_.plant.controllers[i].seats;
+    const std::vector<std::uint32_t>& seats = layout_->controllers[i].seats;
+    if (seats.empty()) continue;
     if (owner(i) != seats[0] || (seats.size() > 1 && standby(i) != seats[1])) return false;
+    if (!healthy(i)) return false;
   }
-  return all_healthy();
+  return true;
 }
 
 Path World::from(std::uint32_t host) const {

@@ -17,6 +17,8 @@ class World {
   /// Every host is down.
   explicit World(Setup setup);
 
+  /// Makes it the newest. Each host has yet to adopt it.
+  void set_layout(Layout layout) { layout_ = std::move(layout); }
   void start_hosts();
   void run_for(Duration length) { timeline_.run_until(now() + length); }
   /// Looks once in each of the plant's shortest periods. False if `limit` passed first.
@@ -30,10 +32,12 @@ class World {
   /// The program in which that host looks up a client's names.
   [[nodiscard]] const verify::Edition& edition_at(std::uint32_t host,
                                                   std::uint32_t controller) const;
+  /// All its seats say so.
+  [[nodiscard]] bool lost(std::uint32_t controller) const;
   /// It drives all its couplers, and is protected unless it has a single seat.
   [[nodiscard]] bool healthy(std::uint32_t controller) const;
   [[nodiscard]] bool all_healthy() const;
-  /// Every controller is healthy, and on its first two seats.
+  /// Every controller of the newest layout is healthy, and on its best two seats.
   [[nodiscard]] bool all_at_home() const;
 
   [[nodiscard]] Path from(std::uint32_t host) const;
@@ -56,6 +60,7 @@ class World {
 
   [[nodiscard]] Duration now() const { return timeline_.now(); }
   [[nodiscard]] const Setup& setup() const { return setup_; }
+  [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] std::uint32_t host_count() const { return hosts_.size(); }
   [[nodiscard]] std::uint32_t controller_count() const { return machines_.size(); }
   [[nodiscard]] Host& host(std::uint32_t index) { return *hosts_[index]; }
@@ -67,6 +72,7 @@ class World {
 
  private:
   Setup setup_;
+  Layout layout_;
   Random random_;
   Timeline timeline_;
   Network network_;

@@ -158,11 +158,26 @@ TEST_F(Reshape, PinnedHostsChangeTheirOrderAndKeepTheirNumbers) {
 TEST_F(Reshape, TheNextDeployOpensSeatsThatWereLeftClosed) {
   begin(describe("abc", 1));
   const std::vector<Move> moves{{.controller = "line-0", .giver = seats()[2]}};
-  ASSERT_TRUE(close_seats(moves, placements_));
+  ASSERT_TRUE(close_seats({}, moves, placements_));
   const Revision closing{.description = describe("abc", 1), .placements = placements_};
   EXPECT_EQ(decode_revision(encode(closing)).placements.at("line-0").closed, 0b100);
   EXPECT_THAT(change_to(describe("abc", 1)).text, testing::HasSubstr("left closed"));
   EXPECT_EQ(plant_.controllers[0].closed_seats, 0);
+}
+
+TEST_F(Reshape, TheSeatsOfARemovedHostAreClosedFirst) {
+  begin(describe("abc", 1, "hosts = ['a', 'b', 'c']"));
+  auto closing = placements_;
+  ASSERT_TRUE(close_seats(change_to(describe("acd", 1)), {}, closing));
+  EXPECT_THAT(closing.at("line-0").seats, ElementsAre("a", "b", "c"));
+  EXPECT_EQ(closing.at("line-0").closed, 0b010);
+}
+
+TEST_F(Reshape, AControllerThatReturnsWithoutOneOfItsHostsMayLoseValues) {
+  begin(describe("abcd", 2));
+  change_to(describe("abcd", 1));
+  change_to(describe("abc", 1));
+  EXPECT_THAT(change_to(describe("abc", 2)).bereft, ElementsAre("line-1"));
 }
 
 TEST_F(Reshape, ARevisionWithNoOrderOfItsOwnStaysInTheSecondFormat) {

@@ -20,7 +20,7 @@ TEST_P(QuickSet, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Families, QuickSet,
                          testing::Values("single", "lossy", "grey", "storm", "restart", "deploy",
-                                         "upheaval"),
+                                         "upheaval", "growth", "reshape"),
                          [](const auto& family) { return std::string(family.param); });
 
 TEST(Histories, AreTheSameEveryTime) {

@@ -126,11 +126,13 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
     if (paired()) perform(sync.duty, arrived);
   }
   acknowledge(probing_ ? Progress::probed : Progress::holds, sync.scan.cycle);
-  if (just_applied && !copy_.audit(false)) {
+  // The next run may start from this copy of a final state, with nothing to compare it to.
+  const bool final = copy_.ledger().final != 0;
+  if ((just_applied || final) && !copy_.audit(final)) {
     adopted_ = false;
     return Turn::stay;
   }
-  if (copy_.ledger().final != 0 && paired()) {
+  if (final && paired()) {
     claim_at_ = kNever;
     heard_at_ -= copy_.context.timing.abandonment;
     copy_.storage.save(copy_.image, {copy_.held, copy_.highest, true, true});

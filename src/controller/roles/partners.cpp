@@ -70,7 +70,7 @@ void Partners::on_report(const wire::Report& report, Instant arrived) {
 void Partners::reconsider(Instant now) {
   const Duration patience = copy_.context.timing.patience * kLearnerPatiences;
   if (learner_ && learner_->standing() == Standing::learner &&
-      learner_->silent_since() <= now - patience) {
+      (learner_->silent_since() <= now - patience || is_closed(learner_->peer().seat))) {
     copy_.planner.forget(learner_->peer().seat);
     learner_.reset();
   }
@@ -81,7 +81,13 @@ void Partners::reconsider(Instant now) {
   }
 }
 
+bool Partners::is_closed(SeatIndex seat) const {
+  return copy_.context.spec.seats[seat].closed;
+}
+
 void Partners::find_standby(Instant now) {
+  // An heir that is about to lose its seat must not get the controller back.
+  if (!sealed() && is_closed(copy_.rivals.first().seat)) return need_seal(now);
   const Planner& planner = copy_.planner;
   const SeatIndex best = planner.best_partner({});
   if (learner_ && learner_->level() && (sealed() || learner_->standing() == Standing::heir)) {
@@ -128,6 +134,10 @@ void Partners::find_better_standby(Instant now) {
     // A host that is being emptied cannot wait for better times.
     const Services& services = copy_.context.services;
     if (services.spare_effort.ample() || standby_->leaving()) recruit(best, now);
+  } else if (learner_->leaving()) {
+    // Its host may have been reported as empty already, and is about to be switched off.
+    copy_.planner.forget(best);
+    learner_.reset();
   } else if (learner_->level() && !awaited() &&
              learner_->steady_scans() >= copy_.planner.trial_scans(partner())) {
     copy_.rivals.add(learner_->peer());

@@ -43,6 +43,7 @@ class Partners {
 
  private:
   void reconsider(Instant now);
+  [[nodiscard]] bool is_closed(SeatIndex seat) const;
   void find_standby(Instant now);
   [[nodiscard]] bool must_prove_itself(Instant now) const;
   void find_better_standby(Instant now);

@@ -64,6 +64,14 @@ bool Planner::leaving() const {
   return !context_.serving() && context_.now() - context_.services.presence_since >= kNoticeTime;
 }
 
+std::uint64_t Planner::candidates() const {
+  std::uint64_t seats = willing_;
+  for (const SeatIndex seat : Bits(willing_)) {
+    if (context_.spec.seats[seat].closed) seats &= ~bit(seat);
+  }
+  return seats;
+}
+
 std::size_t Planner::rank(SeatIndex seat) const {
   return seat == wire::kNoSeat ? SIZE_MAX : context_.spec.seats[seat].rank;
 }
@@ -82,7 +90,8 @@ bool Planner::content(Partner partner) const {
 SeatIndex Planner::best_owner(Partner partner) const {
   SeatIndex best = wire::kNoSeat;
   for (const SeatIndex seat : Bits(context_.all_seats())) {
-    const bool up = seat == context_.spec.seat || seat == partner.seat || has_bit(willing_, seat);
+    const bool up =
+        seat == context_.spec.seat || seat == partner.seat || has_bit(candidates(), seat);
     if (up && rank(seat) < rank(best) && !unfit(seat, partner)) best = seat;
   }
   return best != wire::kNoSeat ? best : context_.spec.seat;
@@ -99,7 +108,7 @@ SeatIndex Planner::best_partner(Partner partner) const {
                       spec.seats[seat].rack == spec.seats[spec.seat].rack, rank(seat));
   };
   SeatIndex best = partner.seat;
-  for (const SeatIndex seat : Bits(willing_)) {
+  for (const SeatIndex seat : Bits(candidates())) {
     if (best == wire::kNoSeat || drawbacks(seat) < drawbacks(best)) best = seat;
   }
   return best;

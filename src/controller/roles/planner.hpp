@@ -46,6 +46,8 @@ class Planner {
 
  private:
   [[nodiscard]] bool leaving() const;
+  /// The willing seats that are not closed. The host of a closed one may not know it.
+  [[nodiscard]] std::uint64_t candidates() const;
   [[nodiscard]] std::size_t rank(SeatIndex seat) const;
   [[nodiscard]] bool unfit(SeatIndex seat, Partner partner) const;
   [[nodiscard]] SeatIndex best_owner(Partner partner) const;

@@ -1,0 +1,52 @@
+# A new host's share
+
+## The problem
+
+A host that a deploy added got only new controllers and the seats of removed hosts. So a plant could not be relieved by
+giving it another server. Seats keep their numbers and their count while a controller runs ([reshaping](reshaping.md)), and
+an owner preferred them in the order of those numbers.
+
+## Options
+
+Only the last was built, so these are reasons and not measurements.
+
+| Option | Why not |
+|---|---|
+| A seat more for the new host | The count is in every majority for a start, and in the fingerprint. It would need agreement on when it changes |
+| Empty seat 0 by planned moves, give it away, and let the owner return to it | Each controller is handed over twice, and the deploy has to wait for the first. Until the new host is up, the standby's host carries the load |
+| Give away a spare seat in one revision, after a look at the status | The spare can become the standby, and then the owner, before its host has the revision. Dropping the seat then ends the run |
+| **Close a spare seat, give it away, and rank it first** | Chosen. The deploy waits for no handover, and nothing moves until the new host is up |
+
+A rank only advises the owner. Hosts that disagree on it hand a controller to and fro, with no degraded scan, until they agree.
+So no voting rule changed, and neither did the model.
+
+Closing is a revision, and not a call as a drain is, because a host stores a revision before it acts on it. A host that was away
+then comes back with its seat closed or gone, and the next deploy of any kind opens what a dead one left closed. The closing
+revision has the old description, so a rollback still goes back to what ran before.
+
+Each taker in turn takes the controller whose move most evens out its period, by count for each core. A fresh placement as the
+goal was not tried: one more host changes the ring, and with it the partners of others. The price is that a new host's
+partners are not four, and that a moved controller keeps a phase that was chosen for its old pair.
+
+## What the simulator found
+
+The family `reshape` was written after the above, and calls the same code to plan and refuse. Its first 5,000 histories had 11 failures, and the next
+25,000 had 12. These were the product's:
+
+| Found | Cause | Now |
+|---|---|---|
+| A removed host became the owner, and the run was lost with confirmed writes | Removal took one revision. An owner that had yet to get it filled the old host. [Reshaping](reshaping.md) had put this down to several unlikely faults, but if the command dies hosts take up to a second, which is 500 periods | A removed host's seats are closed first too, and *owners* shun a closed seat, since its host may not know |
+| The same, by a frozen primary that thawed between the two revisions | It was still the heir, and was paired again | An owner seals when its heir's seat is closed |
+| A drained host that had reported itself empty became a standby | It was on trial as a learner, and the owner paired it before its next survey | The owner drops a learner that says that it is leaving |
+| A controller came back without a confirmed write, and nothing had warned | While it was removed, so was the only host with its newest values | Bringing it back needs `--accept-loss` |
+| After a clean stop, a run started from a wrong retained value | It has nothing to do with seats. A standby with a flipped bit stored the final state before its spot checks got there. No other family stops a plant just after damage | It checks all of its memory first |
+
+The others were not:
+
+- The checker reported split histories when a field that was hundreds of periods behind applied frames of a run that had since been
+  stopped and started again. It forgets a segment's lag at each start. That false alarm is still there, and the family waits for the field before a stop.
+- A seat that changes host and one disk that forgets are a majority of three seats, so a run started from nothing. That is the stated limit on disks.
+- A write was on one disk because the other was full, and that one host then died and was removed.
+
+`growth` has no faults, and 28 of its first 400 histories failed. Besides the drain above, a successor could be in the rack of the other of the best two seats. The owner
+then rightly chose a third, and the forecast of load was for the wrong host. A deploy now ranks a seat in another rack second.

@@ -1,0 +1,69 @@
+// What the families that change the description have found.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using controller::Presence;
+using controller::Role;
+
+/// The first controller's seat is closed, as far as these hosts know.
+void close_seat(Scenario& plant, std::size_t seat, std::initializer_list<std::uint32_t> hosts) {
+  auto layout = std::make_shared<plant::Plant>(plant.world.setup().plant);
+  layout->controllers[0].closed_seats = bit(seat);
+  for (const std::uint32_t host : hosts) plant.host(host).adopt(layout);
+}
+
+bool ever_holds_a_copy(Scenario& plant, std::uint32_t host) {
+  return plant.world.run_until([&] { return plant.host(host).status(0).role >= Role::standby; },
+                               1s);
+}
+
+TEST(Seats, AClosedSeatGetsNoCopyIfOnlyOneSideKnows) {
+  for (const std::uint32_t knowing : {0, 2}) {
+    Scenario plant;
+    close_seat(plant, 2, {knowing});
+    plant.host(1).crash();
+    EXPECT_FALSE(ever_holds_a_copy(plant, 2)) << knowing;
+  }
+}
+
+TEST(Seats, AnHeirWhoseSeatWasClosedMeanwhileIsNotPairedAgain) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.host(0).freeze(100ms);
+  plant.world.run_for(50ms);
+  close_seat(plant, 0, {1});
+  EXPECT_FALSE(plant.world.run_until([&] { return plant.world.standby(0).has_value(); }, 1s));
+  EXPECT_EQ(plant.world.owner(0), 1);
+}
+
+TEST(Seats, AHostThatIsDrainedDuringItsTrialStaysEmpty) {
+  for (int scans = 0; scans < 18; ++scans) {
+    Scenario plant({.clients = 0}, scans);
+    plant.host(1).set_presence(Presence::draining);
+    ASSERT_TRUE(plant.world.run_until([&] { return plant.world.standby(0) == 2; }, 1s));
+    plant.world.run_for(1s);
+    plant.host(1).set_presence(Presence::serving);
+    ASSERT_TRUE(
+        plant.world.run_until([&] { return plant.host(1).status(0).role == Role::learner; }, 1s));
+    plant.run_periods(scans);
+    plant.host(1).set_presence(Presence::draining);
+    EXPECT_FALSE(ever_holds_a_copy(plant, 1)) << scans;
+  }
+}
+
+TEST(Seats, AStandbyDoesNotStoreDamagedMemoryAsTheEndOfARun) {
+  Scenario plant({.hosts = 2, .period = 100ms, .clients = 0, .large = true});
+  plant.world.excuse_deadlines();
+  const st::Program& program = *plant.world.setup().programs[0].program;
+  plant.host(1).damage(0, program.find_tag("Recipe[16000]").region.offset);
+  plant.host(0).disk().fill();  // So the next run starts from the standby's state.
+  ASSERT_TRUE(plant.world.stop_cleanly());
+  plant.host(0).mend();
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.becomes_healthy());
+  EXPECT_EQ(plant.count(Milestone::mismatch), 1);
+}
+
+}  // namespace
+}  // namespace vplc::sim
