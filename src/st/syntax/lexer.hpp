@@ -23,7 +23,8 @@ struct Token {
   Position end;  ///< Just after the token.
 };
 
-/// Drops comments and pragmas. The last token is `end`. Tokens point into `text`.
+/// Drops comments and pragmas. The last token is `end`. Unless there are errors, tokens point into
+/// `text`.
 std::vector<Token> tokenize(std::string_view text, std::uint32_t file, Diagnostics& diagnostics);
 
 }  // namespace vplc::st
