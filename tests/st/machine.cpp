@@ -59,10 +59,7 @@ std::string Machine::scan(int count) {
 
 void Machine::set(std::string_view tag, std::string_view text) {
   const Tag found = program().find_tag(tag);
-  Bytes value = program().parse(found, text);
-  if (const auto bit = found.bit)
-    value[0] = (image_[found.region.offset] & ~(1U << *bit)) | value[0] << *bit;
-  std::ranges::copy(value, image_.begin() + found.region.offset);
+  put_value(found, program().parse(found, text), image_);
 }
 
 std::string Machine::get(std::string_view tag) const {
