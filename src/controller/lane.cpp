@@ -127,6 +127,10 @@ void Lane::set_presence(Presence presence) {
   services_->presence_since = services_->platform.now();
 }
 
+Instant Lane::claimed_at() const {
+  return services_->claimed_at;
+}
+
 bool Lane::vacated() const {
   return std::ranges::all_of(seats_, &Seat::vacated);
 }

@@ -61,6 +61,8 @@ class Lane {
   void on_start_saved(std::uint32_t controller, Epoch epoch);
   void set_presence(Presence presence);
 
+  /// When a seat last asked for votes, which outputs that are already late wait for.
+  [[nodiscard]] Instant claimed_at() const;
   /// No controller depends on this lane any more.
   [[nodiscard]] bool vacated() const;
   /// In the order of `add`.

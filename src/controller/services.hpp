@@ -38,6 +38,8 @@ struct Services {
   SpareEffort spare_effort;
   Presence presence = Presence::serving;
   Instant presence_since;
+  /// When a seat last began a round of a claim.
+  Instant claimed_at;
 };
 
 }  // namespace vplc::controller
