@@ -9,6 +9,7 @@
 #include "os/clock.hpp"
 #include "os/stop_signals.hpp"
 #include "record/ring.hpp"
+#include "verify/sharing.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -23,7 +24,9 @@ bool with_clients = false;
 
 void wait_for_stop(const os::Descriptor& stop, const verify::Monitor& monitor) {
   while (!os::asked_to_stop(stop, kLookEvery)) {
-    if (monitor.progress().full) throw std::runtime_error("the recording has reached its limit");
+    if (const std::optional<verify::Cut> cut = monitor.progress().cut) {
+      throw std::runtime_error("the recording ends here: " + cut->reason);
+    }
   }
 }
 
@@ -44,6 +47,7 @@ int run() {
   const plant::Plant plant = deploy::in_effect(plant::load(plant_file), plant::every_controller);
   verify::Monitor monitor(plant, {.ring_folder = ring_folder,
                                   .check = false,
+                                  .threads = verify::threads_to_keep(plant),
                                   .keep = verify::Keep::everything,
                                   .keep_folder = keep_folder,
                                   .keep_bytes = std::uint64_t{megabytes} << 20});

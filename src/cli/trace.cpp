@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <system_error>
-
 #include "cli/command.hpp"
 
 namespace vplc::cli {
@@ -14,10 +12,9 @@ std::string controller;
 
 int run() {
   const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
-  const std::uint64_t holes = record::print_trace(record::Recording(paths), controller, stdout);
-  if (std::fflush(stdout) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write the trace");
-  }
+  const record::Recording recording(paths);
+  const std::uint64_t holes = record::print_trace(recording, controller, stdout);
+  fmt::print(stderr, "{}", recording.cuts());
   if (holes > 0) {
     fmt::print(stderr, "The recording lacks events in {} places, which look like long gaps here.\n",
                holes);

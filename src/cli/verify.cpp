@@ -54,7 +54,7 @@ int run() {
   std::vector<verify::Subject> subjects = verify::subjects_of(plant);
   fmt::print(stderr, "{}", verify::add_recorded_editions(subjects, recording, paths));
   const verify::Report report = verify::check_recording(subjects, recording, circumstances);
-  fmt::print("{}", verify::to_text(report));
+  fmt::print("{}{}", verify::to_text(report), recording.cuts());
   if (!report_file.empty()) write_file(report_file, verify::to_json(report));
   if (!html_file.empty()) write_file(html_file, verify::to_html(report));
   return report.exit_status();

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "drill/clients.hpp"
 #include "drill/meter.hpp"
+#include "drill/recording_news.hpp"
 #include "drill/rolling_restart.hpp"
 #include "drill/scratch.hpp"
 #include "os/clock.hpp"
@@ -110,6 +111,7 @@ class Drill {
   Launch launch_;
   api::Client client_;
   verify::Monitor monitor_;
+  RecordingNews news_{monitor_};
   /// What the report's times count from.
   Instant origin_ = os::now();
   Supervisor supervisor_;
@@ -169,6 +171,7 @@ std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign,
       injector.strike(std::move(script_.back()));
       script_.pop_back();
     }
+    news_.say_what_is_new();
     if (rolling_) rolling_->advance();
     if (rolling_ && !rolling_->complaint().empty()) return rolling_->complaint();
     Instant next = std::min(campaign.advance(), injector.advance());
@@ -213,6 +216,8 @@ Outcome Drill::run() {
   Outcome outcome{monitor_.finish(last.time), campaign.kills(), injector.complaints()};
   for (Kill& kill : outcome.kills) kill.at += start - origin_;
   if (!cut_short.empty()) outcome.complaints.push_back(cut_short);
+  news_.say_what_is_new();
+  if (news_.failed()) outcome.complaints.push_back(news_.summary());
   if (supervisor_.deaths() > 0) outcome.complaints.emplace_back("a host died unasked");
   outcome.report.replication_bytes = costs.replication_bytes;
   outcome.report.extra = costs.extra;

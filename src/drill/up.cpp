@@ -6,12 +6,14 @@
 
 #include "deploy/watch.hpp"
 #include "drill/cpu_note.hpp"
+#include "drill/recording_news.hpp"
 #include "drill/scratch.hpp"
 #include "drill/supervisor.hpp"
 #include "drill/watcher.hpp"
 #include "os/clock.hpp"
 #include "plant/certificate.hpp"
 #include "plant/keys.hpp"
+#include "verify/sharing.hpp"
 
 namespace vplc::drill {
 namespace {
@@ -87,11 +89,13 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
   launch.demo = demo;
   std::optional<Scratch> rings;
   std::optional<verify::Monitor> monitor;
+  std::optional<RecordingNews> news;
   if (records) {
     recording.ring_folder = launch.ring_folder = rings.emplace(place_for_rings(plant)).path();
     recording.cpus = launch.cpus.spare;
     recording.check = false;
-    monitor.emplace(plant, recording);
+    recording.threads = verify::threads_to_keep(plant);
+    news.emplace(monitor.emplace(plant, recording));
     say(fmt::format("Recording up to {} MB in {}", recording.keep_bytes >> 20,
                     recording.keep_folder.string()));
   }
@@ -102,20 +106,21 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
   say(fmt::format("The web page is at {}", page_address(plant, demo)));
   const auto look = [&] {
     if (const auto revision = watch.take()) take_up(*revision, described, supervisor);
+    if (news) news->say_what_is_new();
     return supervisor.wait_until(os::now() + kLookEvery);
   };
   follow_start(plant, supervisor, launched, look);
-  bool full = false;
   while (look()) {
     if (demo) supervisor.revive_hosts(kDemoDowntime);
-    if (monitor && monitor->progress().full && !std::exchange(full, true)) {
-      say("The recording has reached its limit. The plant runs on");
-    }
   }
   const bool clean = supervisor.stop_cleanly();
-  if (monitor) monitor->finish(os::now());
+  if (monitor && news) {
+    monitor->finish(os::now());
+    news->say_what_is_new();
+    say(news->summary());
+  }
   say(clean ? "Stopped" : "Stopped, but not cleanly");
-  return clean;
+  return clean && !(news && news->failed());
 }
 
 }  // namespace vplc::drill

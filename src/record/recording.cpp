@@ -1,74 +1,89 @@
 #include "record/recording.hpp"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
-#include <atomic>
+#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
+#include "record/event_file.hpp"
 #include "record/events.hpp"
-#include "record/ring.hpp"
 #include "record/same_bytes.hpp"
 
 namespace vplc::record {
 namespace {
 
-constexpr std::string_view kEventsExtension = ".events";
-constexpr wire::Digest kFormat{0x3374'7665'636c'7076};  // "vplcevt3"
+constexpr std::string_view kCutFile = "cut-short.txt";
 
-struct FileHeader {
-  wire::Digest format;
-  bool whole = false;
-  /// The kernel's boot id, which names the monotonic clock behind the file's times.
-  ByteView boot;
-  Duration calendar_offset{};
+std::string describe_cut(const std::filesystem::path& folder) {
+  std::ifstream file(folder / kCutFile);
+  if (!file) return "";
+  std::string reason;
+  std::getline(file, reason);
+  return fmt::format("The recording in {} ends before the run did: {}.\n", folder.string(),
+                     reason.empty() ? "its disk was full" : reason);
+}
 
-  static void fields(auto& m, auto& io) { io(m.format, m.whole, m.boot, m.calendar_offset); }
+/// A field's threads write a controller's batches a little out of order, and a recorder that was
+/// killed and started again may have kept some twice.
+class FieldOrder {
+ public:
+  explicit FieldOrder(const Recording::Visitor& visit) : visit_(visit) {}
+
+  void add(const Batch& batch, std::uint32_t file) {
+    const Place place{batch.source.life, FieldEvents(batch.bytes).sequence()};
+    if (next_ == Place{} && place.second == 1) next_ = place;
+    if (place == next_) {
+      visit_(batch, file);
+      ++next_.second;
+    } else if (place > next_) {
+      early_.try_emplace(place, Early{batch, file, Bytes(batch.bytes.begin(), batch.bytes.end())});
+    }
+    while (!early_.empty() && (early_.begin()->first == next_ || early_.size() > kMostEarly)) {
+      visit_earliest();
+    }
+  }
+
+  void finish() {
+    while (!early_.empty()) visit_earliest();
+  }
+
+ private:
+  /// With this many behind a missing one, it is not merely late.
+  static constexpr std::size_t kMostEarly = 32'768;
+  /// A life of the field, and a sequence number in it.
+  using Place = std::pair<std::uint64_t, std::uint64_t>;
+  struct Early {
+    Batch batch;
+    std::uint32_t file = 0;
+    Bytes bytes;
+  };
+
+  void visit_earliest() {
+    const auto earliest = early_.extract(early_.begin());
+    Early& early = earliest.mapped();
+    early.batch.bytes = early.bytes;
+    visit_(early.batch, early.file);
+    next_ = {earliest.key().first, earliest.key().second + 1};
+  }
+
+  const Recording::Visitor& visit_;
+  Place next_;
+  std::map<Place, Early> early_;
 };
 
-void append(Bytes& chunk, const auto& value, std::size_t content_bytes) {
-  constexpr std::size_t kMostHeaderBytes = 48;
-  const std::size_t start = chunk.size();
-  chunk.resize(start + kMostHeaderBytes + content_bytes);
-  wire::Writer writer(ByteSpan(chunk).subspan(start));
-  writer(value);
-  chunk.resize(start + writer.written().size());
-}
-
-std::filesystem::path new_file_name(const std::filesystem::path& folder) {
-  static std::atomic<unsigned> files_made = 0;
-  return folder /
-         fmt::format("{}-{}-{}{}", process_life(), ::getpid(), files_made++, kEventsExtension);
-}
-
-std::pair<std::uint64_t, std::uint64_t> field_order(const Recording::Entry& entry) {
-  return {entry.batch.source.life, FieldEvents(entry.batch.bytes).sequence()};
+void for_each_batch(ByteView batches, auto&& use) {
+  for (wire::Reader reader(batches); reader.more();) {
+    Batch batch;
+    reader(batch);
+    if (reader.ok()) use(batch);
+  }
 }
 
 }  // namespace
 
-void append_batch(Bytes& chunk, const Batch& batch) {
-  append(chunk, batch, batch.bytes.size());
-}
-
-EventFile::EventFile(const std::filesystem::path& folder, bool whole)
-    : path_(new_file_name(folder)), stream_(path_, std::ios::binary) {
-  std::ifstream boot_file("/proc/sys/kernel/random/boot_id");
-  const Bytes boot(std::istreambuf_iterator<char>(boot_file), {});
-  Bytes header;
-  const Duration calendar_offset = std::chrono::system_clock::now().time_since_epoch() -
-                                   Instant::clock::now().time_since_epoch();
-  append(header, FileHeader{kFormat, whole, boot, calendar_offset}, boot.size());
-  write(header);
-}
-
-void EventFile::write(ByteView chunk) {
-  stream_.write(reinterpret_cast<const char*>(chunk.data()),
-                static_cast<std::streamsize>(chunk.size()));
-  if (!stream_.flush()) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
-  }
+void mark_cut_short(const std::filesystem::path& folder, const std::string& reason) {
+  std::ofstream(folder / kCutFile) << reason << '\n';
 }
 
 Recording::Recording(std::span<const std::filesystem::path> folders)
@@ -79,6 +94,7 @@ Recording::Recording(std::span<const std::filesystem::path> folders)
       throw InputError(fmt::format("{} and {} are recordings of different plants",
                                    folders.front().string(), folder.string()));
     }
+    cuts_ += describe_cut(folder);
     for (const auto& entry : std::filesystem::directory_iterator(folder)) {
       if (entry.path().extension() == kEventsExtension) files.insert(canonical(entry.path()));
     }
@@ -88,11 +104,12 @@ Recording::Recording(std::span<const std::filesystem::path> folders)
 
 void Recording::index_file(const std::filesystem::path& path) {
   const auto file = static_cast<std::uint32_t>(files_.size());
-  const ByteView bytes = files_.emplace_back(path, Mapping::Access::read).bytes();
+  ByteView bytes = files_.emplace_back(path, Mapping::Access::read).bytes();
   wire::Reader reader(bytes);
   FileHeader header;
   reader(header);
-  if (!reader.ok() || header.format != kFormat) {
+  const bool packed = header.format == FileHeader::kFormat;
+  if (!reader.ok() || (!packed && header.format != FileHeader::kUnpackedFormat)) {
     throw InputError(path.string() + " is not an event file of this version of vplc");
   }
   if (file == 0) first_boot_.assign(header.boot.begin(), header.boot.end());
@@ -100,32 +117,47 @@ void Recording::index_file(const std::filesystem::path& path) {
   whole_ = whole_ && header.whole;
   calendar_offsets_.push_back(header.calendar_offset);
 
-  while (reader.more()) {
-    const auto offset = static_cast<std::size_t>(reader.raw(0).data() - bytes.data());
-    Batch batch;
-    reader(batch);
-    if (reader.ok()) places_[batch.controller].push_back({file, offset});
+  if (!packed) {
+    bytes = bytes.subspan(reader.raw(0).data() - bytes.data());
+    for (Run run = take_run(bytes); !run.batches.empty(); run = take_run(bytes)) {
+      places_[run.controller].push_back({file, {run.controller, 0, run.batches}});
+    }
+    return;
+  }
+  // After a loss of power, a file may end in zeros.
+  for (Block block; reader(block), reader.ok() && block.size > 0;) {
+    places_[block.controller].push_back({file, block});
   }
 }
 
-std::vector<Recording::Entry> Recording::entries_of(std::uint32_t controller) const {
-  std::vector<Entry> entries;
-  const auto places = places_.find(controller);
-  if (places == places_.end()) return entries;
-  for (const Place& place : places->second) {
-    wire::Reader reader(files_[place.file].bytes().subspan(place.offset));
-    reader(entries.emplace_back(Entry{{}, place.file}).batch);
+void Recording::read(std::uint32_t controller, const Visitor& visit) const {
+  const auto found = places_.find(controller);
+  if (found == places_.end()) return;
+  const std::vector<Place>& places = found->second;
+  Unpacker unpacker;
+  FieldOrder field(visit);
+  const auto sweep = [&](std::initializer_list<Role> roles) {
+    for (const Place& place : places) {
+      const Block& block = place.block;
+      const ByteView batches = block.size > 0 ? unpacker.unpack(block) : block.packed;
+      for (const Role role : roles) {
+        for_each_batch(batches, [&](const Batch& batch) {
+          if (batch.source.role != role) return;
+          const bool in_sequence = role == Role::field && controller != kNoController;
+          in_sequence ? field.add(batch, place.file) : visit(batch, place.file);
+        });
+      }
+    }
+  };
+  // One recorder's pass has all that hosts reported before its frames. Several have no common
+  // order.
+  if (places.front().file == places.back().file) {
+    sweep({Role::host, Role::field});
+  } else {
+    sweep({Role::host});
+    sweep({Role::field});
   }
-  if (controller == kNoController) return entries;
-
-  const auto field = std::stable_partition(entries.begin(), entries.end(), [](const Entry& entry) {
-    return entry.batch.source.role == Role::host;
-  });
-  std::sort(field, entries.end(),
-            [](const Entry& a, const Entry& b) { return field_order(a) < field_order(b); });
-  const auto same = [](const Entry& a, const Entry& b) { return field_order(a) == field_order(b); };
-  entries.erase(std::unique(field, entries.end(), same), entries.end());
-  return entries;
+  field.finish();
 }
 
 }  // namespace vplc::record

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
@@ -18,27 +19,57 @@ std::string csv_cell(std::string_view text) {
   return cell + '"';
 }
 
-std::string hex(ByteView bytes) {
-  constexpr std::string_view kDigits = "0123456789abcdef";
-  std::string text;
-  text.reserve(2 * bytes.size());
-  for (const std::uint8_t byte : bytes) text.append({kDigits[byte >> 4], kDigits[byte & 0xf]});
-  return text;
-}
+/// A full-size plant has two million rows a second, so they are put together by hand.
+class Output {
+ public:
+  explicit Output(std::FILE* file) : file_(file) {}
+
+  void add(std::string_view text) { std::memcpy(extend(text.size()), text.data(), text.size()); }
+  void add_hex(ByteView bytes) {
+    constexpr std::string_view kDigits = "0123456789abcdef";
+    char* next = extend(2 * bytes.size());
+    for (const std::uint8_t byte : bytes) {
+      *next++ = kDigits[byte >> 4];
+      *next++ = kDigits[byte & 0xf];
+    }
+  }
+  void end_row() {
+    add("\n");
+    if (text_.size() >= kBufferBytes) flush();
+  }
+  void flush() {
+    if (std::fwrite(text_.data(), 1, text_.size(), file_) != text_.size() ||
+        std::fflush(file_) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot write the trace");
+    }
+    text_.clear();
+  }
+
+ private:
+  static constexpr std::size_t kBufferBytes = 64 << 10;
+
+  char* extend(std::size_t size) {
+    text_.resize(text_.size() + size);
+    return text_.data() + text_.size() - size;
+  }
+
+  std::FILE* file_;
+  fmt::memory_buffer text_;
+};
 
 /// Prints the rows of one controller.
 class Tracer {
  public:
-  Tracer(const Names& names, const Names::Controller& controller, std::FILE* output)
+  Tracer(const Names& names, const Names::Controller& controller, Output& output)
       : names_(names), controller_(controller), output_(output) {
     for (const Names::Coupler& coupler : controller.couplers) {
-      rows_.push_back({csv_cell(controller.name) + "," + csv_cell(coupler.name)});
+      rows_.push_back({fmt::format(",{},{},", csv_cell(controller.name), csv_cell(coupler.name))});
     }
   }
 
   void operator()(const Applied& frame) {
-    const std::string origin = fmt::format("{},{},{}", wire::number(frame.epoch), frame.scan.cycle,
-                                           csv_cell(names_.host_at(frame.owner)));
+    const std::string origin = fmt::format(",{},{},{},", wire::number(frame.epoch),
+                                           frame.scan.cycle, csv_cell(names_.host_at(frame.owner)));
     wire::Reader outputs(frame.outputs);
     for (const std::size_t index : Bits(frame.couplers)) {
       const ByteView bytes = outputs.raw(coupler(index).safe_outputs.size());
@@ -58,9 +89,10 @@ class Tracer {
 
  private:
   struct Row {
+    /// Both have a comma on either side.
     std::string names;
     /// The epoch, cycle and host of the last output.
-    std::string origin = "0,0,";
+    std::string origin = ",0,0,,";
     Instant time = Instant::min();
   };
 
@@ -73,32 +105,38 @@ class Tracer {
     // A frame may wait in the socket while its coupler's power is switched.
     Row& row = rows_[index];
     row.time = std::max(row.time, time);
-    fmt::print(output_, "{},{},{},{},{}\n", row.time.time_since_epoch().count(), row.names, event,
-               row.origin, hex(outputs));
+    const fmt::format_int digits(row.time.time_since_epoch().count());
+    output_.add({digits.data(), digits.size()});
+    output_.add(row.names);
+    output_.add(event);
+    output_.add(row.origin);
+    output_.add_hex(outputs);
+    output_.end_row();
   }
 
   const Names& names_;
   const Names::Controller& controller_;
-  std::FILE* output_;
+  Output& output_;
   std::vector<Row> rows_;
 };
 
 }  // namespace
 
-std::uint64_t print_trace(const Recording& recording, std::string_view only, std::FILE* output) {
+std::uint64_t print_trace(const Recording& recording, std::string_view only, std::FILE* file) {
   const Names& names = recording.names();
   if (!only.empty() && std::ranges::count(names.controllers, only, &Names::Controller::name) == 0) {
     throw InputError(fmt::format("the recording has no controller named '{}'", only));
   }
-  fmt::print(output, "time_ns,controller,coupler,event,epoch,cycle,host,outputs\n");
+  Output output(file);
+  output.add("time_ns,controller,coupler,event,epoch,cycle,host,outputs\n");
   std::uint64_t holes = 0;
   for (const Names::Controller& controller : names.controllers) {
     if (!only.empty() && controller.name != only) continue;
     Tracer tracer(names, controller, output);
     std::uint64_t last_sequence = 0;
-    for (const Recording::Entry& entry : recording.entries_of(controller.id)) {
-      if (entry.batch.source.role != Role::field) continue;
-      FieldEvents events(entry.batch.bytes);
+    recording.read(controller.id, [&](const Batch& batch, std::uint32_t /*file*/) {
+      if (batch.source.role != Role::field) return;
+      FieldEvents events(batch.bytes);
       if (last_sequence != 0 && events.sequence() > last_sequence + 1) ++holes;
       last_sequence = events.sequence();
       for (FieldEvent event; events.next(event);) std::visit(tracer, event);
@@ -106,8 +144,9 @@ std::uint64_t print_trace(const Recording& recording, std::string_view only, std
         throw InputError("the recording is damaged: an event of " + controller.name +
                          " is malformed");
       }
-    }
+    });
   }
+  output.flush();
   return holes;
 }
 

@@ -1,5 +1,9 @@
 #include "verify/keeper.hpp"
 
+#include <fmt/core.h>
+
+#include "record/recording.hpp"
+
 namespace vplc::verify {
 namespace {
 
@@ -8,8 +12,29 @@ constexpr Duration kWindow = std::chrono::milliseconds(250);
 
 }  // namespace
 
-Keeper::Keeper(const MonitorOptions& options, std::atomic<std::uint64_t>& offered)
-    : options_(options), offered_(offered) {
+bool Allowance::take(std::uint64_t bytes, const MonitorOptions& options) {
+  if ((taken_ += bytes) > options.keep_bytes) {
+    end({fmt::format("it reached its limit of {} MB, which --record-limit sets",
+                     options.keep_bytes >> 20)},
+        options);
+  }
+  return !ended_;
+}
+
+void Allowance::end(Cut cut, const MonitorOptions& options) {
+  if (ended_.exchange(true)) return;
+  record::mark_cut_short(options.keep_folder, cut.reason);
+  const std::scoped_lock lock(mutex_);
+  cut_ = std::move(cut);
+}
+
+std::optional<Cut> Allowance::cut() const {
+  const std::scoped_lock lock(mutex_);
+  return cut_;
+}
+
+Keeper::Keeper(const MonitorOptions& options, Allowance& allowance)
+    : options_(options), allowance_(allowance) {
   if (options.keep == Keep::nothing) return;
   file_.emplace(options.keep_folder, options.keep == Keep::everything);
 }
@@ -34,9 +59,22 @@ void Keeper::end_pass(Instant now, bool notable) {
 }
 
 void Keeper::write(ByteView batches) {
-  if (!file_ || (offered_ += batches.size()) > options_.keep_bytes) return;
-  file_->write(batches);
-  kept_bytes_ += batches.size();
+  const ByteView blocks = packer_.pack(batches);
+  if (!allowance_.take(blocks.size(), options_)) return;
+  use_file([&](record::EventFile& file) { file.write(blocks); });
+  kept_bytes_ += blocks.size();
+}
+
+void Keeper::write_back() {
+  use_file(&record::EventFile::write_back);
+}
+
+void Keeper::use_file(const std::function<void(record::EventFile&)>& use) {
+  try {
+    if (file_) use(*file_);
+  } catch (const std::system_error& error) {
+    allowance_.end({error.what(), true}, options_);
+  }
 }
 
 }  // namespace vplc::verify

@@ -2,21 +2,42 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
 
-#include "record/recording.hpp"
+#include "record/block.hpp"
+#include "record/event_file.hpp"
 #include "verify/monitor.hpp"
 
 namespace vplc::verify {
 
+/// The room that a Monitor's keepers share. When it ends for one, it ends for all. Thread-safe.
+class Allowance {
+ public:
+  /// False if those bytes must not be written.
+  bool take(std::uint64_t bytes, const MonitorOptions& options);
+  /// Only the first call counts.
+  void end(Cut cut, const MonitorOptions& options);
+
+  [[nodiscard]] bool has_ended() const { return ended_; }
+  [[nodiscard]] std::optional<Cut> cut() const;
+
+ private:
+  std::atomic<std::uint64_t> taken_ = 0;
+  std::atomic<bool> ended_ = false;
+  mutable std::mutex mutex_;
+  std::optional<Cut> cut_;
+};
+
 /// Writes to disk what one thread of a Monitor reads, one whole pass over the rings at a time.
 class Keeper {
  public:
-  /// `offered` is shared by the monitor's keepers. Once it passes the limit, none writes more.
-  Keeper(const MonitorOptions& options, std::atomic<std::uint64_t>& offered);
+  Keeper(const MonitorOptions& options, Allowance& allowance);
 
   void add(const record::Batch& batch);
   /// `notable`: something happened that is worth a window.
   void end_pass(Instant now, bool notable);
+  /// See EventFile::write_back.
+  void write_back();
 
   [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_; }
 
@@ -26,12 +47,15 @@ class Keeper {
     Bytes batches;
   };
 
-  [[nodiscard]] bool is_active() const { return file_ && offered_ <= options_.keep_bytes; }
+  [[nodiscard]] bool is_active() const { return file_ && !allowance_.has_ended(); }
   void write(ByteView batches);
+  /// A disk that fails ends the keeping, and neither the checking nor the plant.
+  void use_file(const std::function<void(record::EventFile&)>& use);
 
   const MonitorOptions& options_;
-  std::atomic<std::uint64_t>& offered_;
+  Allowance& allowance_;
   std::optional<record::EventFile> file_;
+  record::Packer packer_;
   std::uint64_t kept_bytes_ = 0;
   Bytes batches_;
   /// Passes that a window may still reach back to.

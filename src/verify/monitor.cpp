@@ -8,6 +8,7 @@
 #include "os/clock.hpp"
 #include "os/stop_signals.hpp"
 #include "os/thread.hpp"
+#include "record/names.hpp"
 #include "verify/call_log.hpp"
 #include "verify/shard.hpp"
 #include "verify/sharing.hpp"
@@ -65,6 +66,9 @@ class Monitor::Workings {
     for (Shard& shard : shards_) {
       readers_.push_back(std::async(std::launch::async, [this, &shard] { follow(shard); }));
     }
+    if (options.keep != Keep::nothing) {
+      writer_ = std::async(std::launch::async, [this] { write_back(); });
+    }
     for (std::size_t thread = 0; thread < options.threads; ++thread) {
       judges_.push_back(std::async(std::launch::async, [this, thread] { judge(thread); }));
     }
@@ -100,7 +104,7 @@ class Monitor::Workings {
       sum.kept_bytes += part.kept_bytes;
       sum.peak_backlog_bytes += part.peak_backlog_bytes;
     }
-    sum.full = shared_.offered_bytes > shared_.options.keep_bytes;
+    sum.cut = shared_.allowance.cut();
     return sum;
   }
 
@@ -140,6 +144,14 @@ class Monitor::Workings {
     // A field's ring is read from the pass after the one that finds it.
     shard.read(os::now());
     shard.read(os::now());
+  }
+
+  /// Apart from the readers, which a slow disk must not hold up.
+  void write_back() {
+    prepare_thread({"checker-disk", shared_.options.cpus});
+    for (; !stopping_; std::this_thread::sleep_for(kPassInterval)) {
+      for (Shard& shard : shards_) shard.write_back();
+    }
   }
 
   /// Judges a pass of the shard that is furthest behind, of those that are free and have more than
@@ -199,6 +211,7 @@ class Monitor::Workings {
   std::atomic<bool> abandoned_ = false;
   /// Last, so that the threads have ended before anything else is destroyed.
   std::vector<std::future<void>> readers_;
+  std::future<void> writer_;
   std::vector<std::future<void>> judges_;
   std::vector<std::future<void>> borrowers_;
 };

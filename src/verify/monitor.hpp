@@ -45,13 +45,19 @@ struct MonitorOptions {
   std::uint64_t keep_bytes = std::uint64_t{2} << 30;
 };
 
+/// Why keeping has ended before the run.
+struct Cut {
+  std::string reason;
+  /// The disk failed. Otherwise `keep_bytes` was reached.
+  bool failed = false;
+};
+
 struct MonitorProgress : Progress {
   std::uint64_t events_lost = 0;
   std::uint64_t kept_bytes = 0;
   /// The sum of each thread's largest backlog.
   std::uint64_t peak_backlog_bytes = 0;
-  /// `keep_bytes` has been reached.
-  bool full = false;
+  std::optional<Cut> cut;
 };
 
 /// `tell` and `progress` are thread-safe, and do not wait.
@@ -69,7 +75,7 @@ class Monitor {
 
   [[nodiscard]] MonitorProgress progress() const;
   /// Reads the rings for the last time, shortly after `end`, so the plant may then be stopped.
-  /// Throws if a thread failed, as when the recording could not be written.
+  /// Throws if a thread failed.
   void stop_reading(Instant end);
   /// Stops reading if need be, works off the backlog, and judges deadlines up to `end`. Call once.
   Report finish(Instant end);

@@ -3,18 +3,15 @@
 #include <fmt/core.h>
 
 #include <atomic>
-#include <future>
 #include <set>
-#include <thread>
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/parallel.hpp"
 #include "record/events.hpp"
 
 namespace vplc::verify {
 namespace {
-
-using Entries = std::vector<record::Recording::Entry>;
 
 constexpr Duration kRaggedEnd = std::chrono::milliseconds(250);
 
@@ -29,26 +26,43 @@ struct TimeSpan {
   }
 };
 
+/// Who reported on one controller.
+struct Survey {
+  std::set<std::uint32_t> hosts;
+  /// The times of its couplers' events.
+  std::map<std::uint32_t, TimeSpan> by_file;
+};
+
+Survey survey_of(const Subject& subject, const record::Recording& recording) {
+  Survey survey;
+  recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t file) {
+    record::FieldEvent event;
+    if (batch.source.role == record::Role::host) {
+      survey.hosts.insert(batch.source.index);
+    } else if (record::FieldEvents(batch.bytes).next(event)) {
+      survey.by_file[file].cover({record::time_of(event), record::time_of(event)});
+    }
+  });
+  return survey;
+}
+
 /// The time that a recording covers. Each field has its own clock, and each file its own end.
 class Coverage {
  public:
   Coverage(std::span<const Subject> subjects, const record::Recording& recording) {
-    for (const Subject& subject : subjects) {
-      const std::uint32_t field = subject.controller->field;
-      for (const auto& [batch, file] : recording.entries_of(subject.controller->id)) {
-        if (batch.source.role == record::Role::host) hosts_.insert(batch.source.index);
-        record::FieldEvent event;
-        if (batch.source.role != record::Role::field ||
-            !record::FieldEvents(batch.bytes).next(event)) {
-          continue;
-        }
-        const Instant time = record::time_of(event);
-        by_field_[field].cover({time, time});
-        by_file_[{field, file}].cover({time, time});
-        files_of_[subject.index].insert(file);
+    std::vector<Survey> surveys(subjects.size());
+    in_parallel(subjects.size(),
+                [&](std::size_t index) { surveys[index] = survey_of(subjects[index], recording); });
+    for (std::size_t index = 0; index < subjects.size(); ++index) {
+      const std::uint32_t field = subjects[index].controller->field;
+      hosts_.merge(surveys[index].hosts);
+      for (const auto& [file, span] : surveys[index].by_file) {
+        by_field_[field].cover(span);
+        by_file_[{field, file}].cover(span);
+        files_of_[subjects[index].index].insert(file);
         const Duration offset =
             calendar_offsets_.try_emplace(field, recording.calendar_offset(file)).first->second;
-        calendar_.cover({time + offset, time + offset});
+        calendar_.cover({span.first + offset, span.last + offset});
       }
     }
   }
@@ -106,8 +120,7 @@ void tell_faults(Checker& checker, const Subject& subject, const Circumstances& 
 }
 
 Report check_controller(const Subject& subject, const record::Recording& recording,
-                        const Entries& source_events, const Coverage& coverage,
-                        const Circumstances& circumstances) {
+                        const Coverage& coverage, const Circumstances& circumstances) {
   const TimeSpan span = coverage.of(subject);
   const Instant end = std::max(span.first, span.last - kRaggedEnd);
   const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());
@@ -128,17 +141,17 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
         },
         call.call);
   }
-  for (const auto& [batch, file] : source_events) {
+  recording.read(record::kNoController, [&](const record::Batch& batch, std::uint32_t /*file*/) {
     if (!is_stall(batch)) checker.allow_for_loss(batch.source.role);
     // A stall counts for its own field's controllers, and a loss once for the whole plant.
     if (is_stall(batch) ? batch.source.index == subject.controller->field : subject.index == 0) {
       checker.feed(batch);
     }
-  }
-  for (const auto& [batch, file] : recording.entries_of(subject.controller->id)) {
+  });
+  recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t /*file*/) {
     checker.feed(batch);
     checker.check();
-  }
+  });
   return checker.finish(end);
 }
 
@@ -175,19 +188,14 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
         "the recording holds only windows around faults, and a check needs every scan");
   }
   const Coverage coverage(subjects, recording);
-  const Entries source_events = recording.entries_of(record::kNoController);
-
   std::vector<Report> reports(subjects.size());
+  // Controllers differ fiftyfold in their number of scans, so each thread takes the next.
   std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    for (std::size_t i = next++; i < subjects.size(); i = next++) {
-      reports[i] = check_controller(subjects[i], recording, source_events, coverage, circumstances);
+  in_parallel(subjects.size(), [&](std::size_t /*turn*/) {
+    for (std::size_t index = next++; index < subjects.size(); index = next++) {
+      reports[index] = check_controller(subjects[index], recording, coverage, circumstances);
     }
-  };
-  std::vector<std::future<void>> threads(
-      std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, subjects.size()));
-  for (std::future<void>& thread : threads) thread = std::async(std::launch::async, work);
-  for (std::future<void>& thread : threads) thread.get();
+  });
 
   Report sum;
   for (const Report& report : reports) sum.merge(report);

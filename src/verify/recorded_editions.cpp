@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/parallel.hpp"
 #include "controller/edition.hpp"
 #include "deploy/archive.hpp"
 #include "record/events.hpp"
@@ -15,13 +16,13 @@ namespace {
 std::set<std::uint64_t> unknown_editions(const Subject& subject,
                                          const record::Recording& recording) {
   std::set<std::uint64_t> ids;
-  for (const auto& [batch, file] : recording.entries_of(subject.controller->id)) {
+  recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t /*file*/) {
     wire::Reader reader(batch.bytes);
     record::HostEvent event;
-    if (batch.source.role != record::Role::host || !record::read_event(reader, event)) continue;
+    if (batch.source.role != record::Role::host || !record::read_event(reader, event)) return;
     if (const auto* start = std::get_if<record::Started>(&event)) ids.insert(start->edition.value);
     if (const auto* scan = std::get_if<record::Scanned>(&event)) ids.insert(scan->edition.value);
-  }
+  });
   std::erase_if(ids, [&](std::uint64_t id) { return subject.find_edition(id) != nullptr; });
   return ids;
 }
@@ -29,10 +30,11 @@ std::set<std::uint64_t> unknown_editions(const Subject& subject,
 class Search {
  public:
   Search(std::span<Subject> subjects, const record::Recording& recording) {
-    for (Subject& subject : subjects) {
-      std::set<std::uint64_t> ids = unknown_editions(subject, recording);
-      if (!ids.empty()) wants_.push_back({&subject, std::move(ids)});
-    }
+    wants_.resize(subjects.size());
+    in_parallel(subjects.size(), [&](std::size_t index) {
+      wants_[index] = {&subjects[index], unknown_editions(subjects[index], recording)};
+    });
+    forget_the_satisfied();
   }
 
   void look_in(const deploy::Archive& archive) {
@@ -45,7 +47,7 @@ class Search {
 
  private:
   struct Want {
-    Subject* subject;
+    Subject* subject = nullptr;
     std::set<std::uint64_t> ids;
   };
 
@@ -73,6 +75,10 @@ class Search {
         want.subject->add_edition(loaded);
       }
     }
+    forget_the_satisfied();
+  }
+
+  void forget_the_satisfied() {
     std::erase_if(wants_, [](const Want& want) { return want.ids.empty(); });
   }
 

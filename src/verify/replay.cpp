@@ -17,13 +17,13 @@ namespace {
 using wire::Cycle;
 using wire::ScanId;
 
-/// One controller's events. They point into the recording.
+/// One controller's events. They point into `batches`.
 struct History {
   History(const record::Recording& recording, std::uint32_t controller) {
-    for (const auto& [batch, file] : recording.entries_of(controller)) {
-      batch.source.role == record::Role::host ? add_host_event(batch.bytes)
-                                              : add_field_events(batch.bytes);
-    }
+    recording.read(controller, [this](const record::Batch& batch, std::uint32_t /*file*/) {
+      const Bytes& bytes = batches.emplace_back(batch.bytes.begin(), batch.bytes.end());
+      batch.source.role == record::Role::host ? add_host_event(bytes) : add_field_events(bytes);
+    });
   }
 
   void add_host_event(ByteView bytes) {
@@ -70,6 +70,7 @@ struct History {
     return chain;
   }
 
+  std::deque<Bytes> batches;
   /// By the scan that the run starts after.
   std::map<ScanId, record::Started> starts;
   std::map<ScanId, record::Scanned> scans;

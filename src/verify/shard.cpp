@@ -12,7 +12,7 @@ Shard::Shard(Shared& shared, std::size_t index, std::span<const std::uint32_t> c
     : shared_(shared),
       index_(index),
       backlog_(shared.options.backlog_bytes / shards_for(shared.options)),
-      keeper_(shared.options, shared.offered_bytes),
+      keeper_(shared.options, shared.allowance),
       rings_(shared.rings.list()),
       subjects_(std::move(subjects)),
       checker_(subjects_, {shared.start}) {

@@ -21,7 +21,7 @@ class Shard {
     MonitorOptions options;
     Instant start;
     RingFolder rings;
-    std::atomic<std::uint64_t> offered_bytes = 0;
+    Allowance allowance;
     /// By record::Role: a ring of such a writer has dropped a batch.
     std::array<std::atomic<bool>, 2> overflowed{};
   };
@@ -40,6 +40,8 @@ class Shard {
   Backlog& backlog() { return backlog_; }
   void post(Message message);
   [[nodiscard]] MonitorProgress progress() const;
+  /// From one thread. See record::EventFile::write_back.
+  void write_back() { keeper_.write_back(); }
 
  private:
   struct Reading {

@@ -37,4 +37,17 @@ Sharing share_out(const plant::Plant& plant, std::size_t shards) {
   return sharing;
 }
 
+std::uint32_t threads_to_keep(const plant::Plant& plant) {
+  /// About a sixth of a CPU.
+  constexpr double kOutputsPerSecondForOne = 500'000;
+  constexpr double kMostThreads = 16;
+  double outputs_per_second = 0;
+  for (const plant::Controller& controller : plant.controllers) {
+    outputs_per_second +=
+        static_cast<double>(controller.io.couplers.size()) * 1000 / to_ms(controller.period);
+  }
+  return 1 + static_cast<std::uint32_t>(
+                 std::min(outputs_per_second / kOutputsPerSecondForOne, kMostThreads - 1));
+}
+
 }  // namespace vplc::verify

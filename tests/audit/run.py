@@ -49,11 +49,10 @@ def audit(folder, kinds, seed, watched=12, record_limit_mb=8192):
             except Stuck as error:
                 injector.findings.append(record.Finding("stuck", str(error)))
         plant.down()
-        kept = sum(file.stat().st_size for file in (folder / "record").glob("*.events"))
         findings = injector.findings + clients.findings
         for name, history in histories.items():
             history.events = plant.trace(name)
-            history.events_complete = kept < 0.9 * record_limit_mb * 10**6
+            history.events_complete = not (folder / "record" / "cut-short.txt").exists()
             if not (checks.applied(history) and history.reads and history.writes):
                 findings.append(record.Finding("no_evidence", name))
             findings += [f._replace(text=f"{name}: {f.text}") for f in checks.check(history)]

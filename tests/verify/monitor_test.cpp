@@ -7,6 +7,7 @@
 
 #include "base/random.hpp"
 #include "os/clock.hpp"
+#include "record/append.hpp"
 #include "record/ring.hpp"
 #include "record/trace.hpp"
 #include "verify/offline.hpp"
@@ -202,11 +203,57 @@ TEST_F(Recorded, TheTraceNamesEverythingWithoutThePlant) {
   EXPECT_THAT([&] { trace(folder_ / "field", "filler"); }, refuses("no controller named 'filler'"));
 }
 
-TEST_F(Recorded, AFileThatACrashCutShortIsReadUpToTheCut) {
-  record_run();
-  const fs::path file = largest_event_file(folder_ / "field");
+TEST_F(Recorded, AFileThatACrashCutShortIsReadUpToItsLastWholeBlock) {
+  const MonitorOptions options = keeping("one");
+  use_rings(options.ring_folder, options.ring_folder);
+  {
+    start();
+    beats(100);
+    const Monitor monitor(plant_, options);
+    while (trace(options.keep_folder).find(",100,a,") == std::string::npos) {
+      std::this_thread::sleep_for(1ms);
+    }
+    trip();
+  }
+  EXPECT_EQ(std::ranges::count(trace(options.keep_folder), '\n'), 1 + 101 * kCouplers);
+  const fs::path file = largest_event_file(options.keep_folder);
   fs::resize_file(file, fs::file_size(file) - 3);
-  EXPECT_EQ(std::ranges::count(trace(folder_ / "field"), '\n'), 1 + 100 * kCouplers);
+  EXPECT_EQ(std::ranges::count(trace(options.keep_folder), '\n'), 1 + 100 * kCouplers);
+}
+
+TEST_F(Recorded, AFileOfTheFormatBeforeCompressionIsReadWhole) {
+  record_run();
+  const std::vector<fs::path> packed{folder_ / "hosts", folder_ / "field"};
+  Bytes bytes;
+  record::append(bytes, record::FileHeader{{0x3374'7665'636c'7076}, true}, 0);
+  record::Recording(packed).read(plant_.controllers[0].id, [&](const auto& batch, std::uint32_t) {
+    record::append_batch(bytes, batch);
+  });
+  const fs::path old = folder_ / "old";
+  record::write_names(old, record::names_of(plant_));
+  write_file(old / "1.events", std::string(bytes.begin(), bytes.end()));
+  EXPECT_EQ(check({old}).counts.scans_checked, 100);
+  EXPECT_EQ(check({old}).verdict(), Verdict::held);
+  EXPECT_EQ(trace(old), trace(folder_ / "field"));
+}
+
+TEST_F(Recorded, AFieldsBatchesAreReadInOrderAndOnceAcrossBlocks) {
+  const fs::path folder = folder_ / "shuffled";
+  record::write_names(folder, record::names_of(plant_));
+  record::EventFile file(folder, true);
+  record::Packer packer;
+  using Place = std::pair<std::uint64_t, std::uint8_t>;
+  for (const auto& [life, number] :
+       std::vector<Place>{{1, 2}, {1, 1}, {1, 4}, {2, 1}, {1, 3}, {1, 3}, {1, 6}}) {
+    Bytes batches;
+    record::append_batch(batches, {{record::Role::field, 0, life}, 7, {&number, 1}});
+    file.write(packer.pack(batches));
+  }
+  std::vector<Place> read;
+  record::Recording({&folder, 1}).read(7, [&](const record::Batch& batch, std::uint32_t) {
+    read.emplace_back(batch.source.life, batch.bytes[0]);
+  });
+  EXPECT_EQ(read, (std::vector<Place>{{1, 1}, {1, 2}, {1, 3}, {1, 4}, {1, 6}, {2, 1}}));
 }
 
 TEST_F(Recorded, ADamagedRecordingIsRefusedOrJudgedButNeverCrashes) {
@@ -241,8 +288,9 @@ TEST_F(Recorded, KeepingStopsAtTheStatedSize) {
   beats(100);
   Monitor monitor(plant_, options);
   monitor.finish(now_);
-  EXPECT_TRUE(monitor.progress().full);
+  EXPECT_FALSE(monitor.progress().cut.value_or(Cut{.failed = true}).failed);
   EXPECT_LE(monitor.progress().kept_bytes, options.keep_bytes);
+  EXPECT_THAT(record::Recording({&options.keep_folder, 1}).cuts(), HasSubstr("its limit"));
 }
 
 TEST_F(Recorded, WindowsAreKeptOnlyAroundSomethingNotable) {
