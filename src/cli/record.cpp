@@ -9,6 +9,7 @@
 #include "os/clock.hpp"
 #include "os/stop_signals.hpp"
 #include "record/ring.hpp"
+#include "verify/chronicle.hpp"
 #include "verify/sharing.hpp"
 
 namespace vplc::cli {
@@ -22,21 +23,26 @@ std::string keep_folder;
 std::uint32_t megabytes = verify::MonitorOptions{}.keep_bytes >> 20;
 bool with_clients = false;
 
-void wait_for_stop(const os::Descriptor& stop, const verify::Monitor& monitor) {
+void wait_for_stop(const os::Descriptor& stop, const verify::Monitor& monitor,
+                   deploy::Watch& watch) {
+  verify::Chronicle chronicle(watch.local(), keep_folder, watch.first());
   while (!os::asked_to_stop(stop, kLookEvery)) {
+    if (watch.take()) chronicle.catch_up();
     if (const std::optional<verify::Cut> cut = monitor.progress().cut) {
       throw std::runtime_error("the recording ends here: " + cut->reason);
     }
   }
+  chronicle.catch_up();
 }
 
-void run_clients(const plant::Plant& plant, const os::Descriptor& stop, verify::Monitor& monitor) {
+void run_clients(const plant::Plant& plant, verify::Monitor& monitor,
+                 const std::function<void()>& wait) {
   std::vector<std::uint32_t> all(plant.controllers.size());
   std::iota(all.begin(), all.end(), 0);
   const std::vector<plant::Loaded> programs = plant::load_programs(plant, all);
   const api::Client client(plant, plant::Access::operate);
   drill::Clients clients(plant, programs, client, monitor, record::process_life(), {});
-  wait_for_stop(stop, monitor);
+  wait();
   const drill::Clients::Totals calls = clients.stop();
   fmt::print("{} reads and {} writes were done, and {} calls failed\n", calls.reads, calls.writes,
              calls.failed);
@@ -44,14 +50,17 @@ void run_clients(const plant::Plant& plant, const os::Descriptor& stop, verify::
 
 int run() {
   const os::Descriptor stop = os::catch_stop_signals();
-  const plant::Plant plant = deploy::in_effect(plant::load(plant_file), plant::every_controller);
+  deploy::Watch watch(plant::load(plant_file));
+  const plant::Plant plant =
+      deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
   verify::Monitor monitor(plant, {.ring_folder = ring_folder,
                                   .check = false,
                                   .threads = verify::threads_to_keep(plant),
                                   .keep = verify::Keep::everything,
                                   .keep_folder = keep_folder,
                                   .keep_bytes = std::uint64_t{megabytes} << 20});
-  with_clients ? run_clients(plant, stop, monitor) : wait_for_stop(stop, monitor);
+  const auto wait = [&] { wait_for_stop(stop, monitor, watch); };
+  with_clients ? run_clients(plant, monitor, wait) : wait();
   monitor.finish(os::now());
   if (monitor.progress().events_lost == 0) return kDone;
   throw std::runtime_error("the recorder fell behind, so the recording has holes");

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.hpp"
+#include "verify/chronicle.hpp"
 #include "verify/recorded_editions.hpp"
 
 namespace vplc::cli {
@@ -15,12 +16,13 @@ std::vector<std::string> names;
 std::uint64_t cycle = 0;
 
 int run() {
-  const plant::Plant plant = plant::load(plant_file);
+  const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
+  const record::Recording recording(paths);
+  const verify::RecordedPlant recorded(plant::load(plant_file), recording, paths);
+  const plant::Plant& plant = recorded.lineage().plant;
   const std::uint32_t index = plant.controller_index(controller_name);
   verify::Subject subject{&plant, &plant.controllers[index], index};
   subject.add_edition(plant::load_programs(plant, {index}).front());
-  const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
-  const record::Recording recording(paths);
   fmt::print(stderr, "{}", verify::add_recorded_editions({&subject, 1}, recording, paths));
   const verify::Replayed replayed =
       verify::replay(recording, subject, cycle != 0 ? std::optional(cycle) : std::nullopt);

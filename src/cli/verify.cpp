@@ -3,8 +3,8 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "cli/command.hpp"
-#include "deploy/watch.hpp"
 #include "drill/fault_plan.hpp"
+#include "verify/chronicle.hpp"
 #include "verify/offline.hpp"
 #include "verify/recorded_editions.hpp"
 
@@ -37,21 +37,13 @@ verify::Circumstances read_circumstances(const plant::Plant& plant) {
   return circumstances;
 }
 
-/// The plant in effect, unless the recording is from before a deploy changed it, or of a drill.
-plant::Plant recorded_plant(const record::Names& names) {
-  plant::Plant described = plant::load(plant_file);
-  plant::Plant in_effect = deploy::in_effect(described, plant::every_controller);
-  if (record::names_of(in_effect) == names) return in_effect;
-  return described;
-}
-
 int run() {
   const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
   const record::Recording recording(paths);
-  const plant::Plant plant = recorded_plant(recording.names());
-  verify::Circumstances circumstances = read_circumstances(plant);
+  const verify::RecordedPlant recorded(plant::load(plant_file), recording, paths);
+  verify::Circumstances circumstances = read_circumstances(recorded.lineage().plant);
   circumstances.calls = verify::read_calls(paths);
-  std::vector<verify::Subject> subjects = verify::subjects_of(plant);
+  std::vector<verify::Subject> subjects = verify::subjects_of(recorded.lineage());
   fmt::print(stderr, "{}", verify::add_recorded_editions(subjects, recording, paths));
   const verify::Report report = verify::check_recording(subjects, recording, circumstances);
   fmt::print("{}{}", verify::to_text(report), recording.cuts());

@@ -50,21 +50,24 @@ Hit choose_victim(const plant::Plant& plant, const api::PlantStatus& status, Ran
 }
 
 Campaign::Campaign(const plant::Plant& plant, Injector& injector, Deployer* deployer,
-                   const Watcher& watcher, const Plan& plan)
+                   Reshaper* reshaper, const Watcher& watcher, const Plan& plan)
     : plant_(plant),
       injector_(injector),
       deployer_(deployer),
+      reshaper_(reshaper),
       watcher_(watcher),
       start_(plan.start),
-      slot_(plan.duration / std::max(plan.kills + plan.others + plan.deploys, 1U)),
+      slot_(plan.duration / std::max(plan.kills + plan.others + plan.deploys + plan.reshapes, 1U)),
       random_(plan.seed),
       kills_left_(plan.kills),
       others_left_(plan.others),
       deploys_left_(plan.deploys),
+      reshapes_left_(plan.reshapes),
       due_(plan.start + slot_ / 6) {}
 
 Instant Campaign::advance() {
   const Instant now = os::now();
+  if (reshaper_ != nullptr && reshaper_->idle_since() == kNever) return reshaper_->advance();
   if (quiet_since() == kNever) return deployer_->advance();
   if (left() == 0 || now < due_) return left() == 0 ? kNever : due_;
   if (chosen_ == kNever) {
@@ -81,7 +84,13 @@ Instant Campaign::advance() {
 }
 
 Instant Campaign::quiet_since() const {
-  return deployer_ != nullptr ? deployer_->idle_since() : start_;
+  return std::max(deployer_ != nullptr ? deployer_->idle_since() : start_,
+                  reshaper_ != nullptr ? reshaper_->idle_since() : start_);
+}
+
+std::string Campaign::complaint() const {
+  return (deployer_ != nullptr ? deployer_->complaint() : "") +
+         (reshaper_ != nullptr ? reshaper_->complaint() : "");
 }
 
 bool Campaign::primaries_are_home() const {
@@ -101,6 +110,10 @@ void Campaign::strike() {
     fault.length = length;
     injector_.strike(std::move(fault));
     return;
+  }
+  if (drawn >= left() - reshapes_left_) {
+    --reshapes_left_;
+    return reshaper_->begin(length, random_);
   }
   const Hit hit = choose_victim(plant_, watcher_.status(), random_);
   PlannedFault kill{.target = plant_.hosts[hit.host].name, .hosts = {hit.host}, .length = length};

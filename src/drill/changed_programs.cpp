@@ -23,8 +23,8 @@ ChangedPrograms::ChangedPrograms(const plant::Plant& plant) {
   loaded = plant::load_programs(edited, all);
 }
 
-deploy::Revision ChangedPrograms::revision(std::uint64_t number) const {
-  deploy::Revision revision = number % 2 == 1 ? original_ : changed_;
+deploy::Revision ChangedPrograms::revision(std::uint64_t number, bool changed) const {
+  deploy::Revision revision = changed ? changed_ : original_;
   revision.number = number;
   // Any new layout of a program with references needs it.
   revision.accepts_loss = true;

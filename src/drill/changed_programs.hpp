@@ -10,8 +10,8 @@ struct ChangedPrograms {
   /// Compiles them. Throws InputError.
   explicit ChangedPrograms(const plant::Plant& plant);
 
-  /// An odd one has the description's programs, and an even one the changed.
-  [[nodiscard]] deploy::Revision revision(std::uint64_t number) const;
+  /// With the description's programs, or the changed ones.
+  [[nodiscard]] deploy::Revision revision(std::uint64_t number, bool changed) const;
 
   /// Follows the plant's controllers.
   std::vector<plant::Loaded> loaded;

@@ -37,13 +37,15 @@ void Deployer::begin(PlannedFault kill, std::vector<std::uint32_t> primaries, Du
   primaries_.resize(std::min(primaries_.size(), kMostAimedAt));
   delay_ = delay;
   idle_since_ = kNever;
-  ++revision_;
+  changed_ = !changed_;
+  revision_ = std::max<std::uint64_t>(archive_->newest(), 1) + 1;
   preparing_ = std::async(std::launch::async, [this] { prepare(); });
 }
 
 void Deployer::prepare() {
   for (std::uint64_t number = archive_->newest() + 1; number <= revision_; ++number) {
-    if (!archive_->put(programs_.revision(number))) throw std::runtime_error("its number is taken");
+    const deploy::Revision revision = programs_.revision(number, changed_ && number == revision_);
+    if (!archive_->put(revision)) throw std::runtime_error("its number is taken");
   }
   // A host that does not answer is left to `change`, which asks again.
   for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {

@@ -35,7 +35,9 @@ class Deployer {
   std::unique_ptr<deploy::Archive> archive_;
   const api::Client& client_;
   Injector& injector_;
-  std::uint64_t revision_ = 1;
+  std::uint64_t revision_ = 0;
+  /// The programs are the changed ones, or are about to be.
+  bool changed_ = false;
   PlannedFault kill_;
   std::vector<std::uint32_t> primaries_;
   Duration delay_{};

@@ -11,7 +11,7 @@
 #include "drill/rolling_restart.hpp"
 #include "drill/scratch.hpp"
 #include "os/clock.hpp"
-#include "verify/recorded_editions.hpp"
+#include "verify/chronicle.hpp"
 
 namespace vplc::drill {
 namespace {
@@ -23,6 +23,8 @@ constexpr Duration kTimeToStart = 30s;
 constexpr Duration kTimeToRecover = 30s;
 constexpr int kProgressLines = 30;
 constexpr std::uint32_t kMostRandomFaults = 100'000;
+/// The checker knows the plant of each beforehand.
+constexpr std::uint32_t kMostReshapes = 100;
 /// The injector's ids begin at 1.
 constexpr std::uint32_t kStartUpId = 0;
 
@@ -33,9 +35,14 @@ std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& 
     throw InputError(
         fmt::format("--kills, --chaos and --deploys are at most {} each", kMostRandomFaults));
   }
-  if (options.rolling_restart && options.kills + options.chaos + options.deploys > 0) {
+  if (options.reshapes > kMostReshapes) {
+    throw InputError(fmt::format("--reshapes is at most {}", kMostReshapes));
+  }
+  if (options.rolling_restart &&
+      options.kills + options.chaos + options.deploys + options.reshapes > 0) {
     throw InputError(
-        "--rolling-restart goes with --fault, but not with --kills, --chaos or --deploys");
+        "--rolling-restart goes with --fault, but not with --kills, --chaos, --deploys or "
+        "--reshapes");
   }
   if (plant.controllers.empty()) throw InputError("the plant has no controller to drill");
   std::vector<PlannedFault> script;
@@ -51,8 +58,10 @@ std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& 
 }
 
 verify::MonitorOptions monitor_options(const Options& options, const Launch& launch,
-                                       const std::optional<ChangedPrograms>& changed) {
+                                       const std::optional<ChangedPrograms>& changed,
+                                       const Shapes* shapes) {
   verify::MonitorOptions monitor = options.recording;
+  if (shapes != nullptr) monitor.lineage = &shapes->lineage();
   if (changed) monitor.changed_programs = changed->loaded;
   monitor.ring_folder = launch.ring_folder;
   monitor.cpus = launch.cpus.spare;
@@ -78,6 +87,9 @@ class Drill {
       : plant_(plant),
         options_(options),
         script_(read_script(plant, options)),
+        shapes_(options.reshapes > 0
+                    ? std::make_unique<Shapes>(plant, options.reshapes, options.seed)
+                    : nullptr),
         programs_(prepare(plant)),
         changed_(options.deploys > 0 ? std::optional(ChangedPrograms(plant)) : std::nullopt),
         sandbox_(std::filesystem::temp_directory_path()),
@@ -85,9 +97,12 @@ class Drill {
         launch_{plan_cpus(plant, os::most_interrupted_first(os::allowed_cpus()), true),
                 sandbox_.path(), rings_.path(), sandbox_.path()},
         client_(plant, plant::Access::operate),
-        monitor_(plant, monitor_options(options, launch_, changed_)),
+        monitor_(plant, monitor_options(options, launch_, changed_, shapes_.get())),
         supervisor_(plant, launch_, stop),
-        watcher_(plant, client_, launch_.cpus.spare) {}
+        watcher_(plant, client_, launch_.cpus.spare) {
+    if (options.recording.keep == verify::Keep::nothing) return;
+    chronicle_.emplace(plant, options.recording.keep_folder, deploy::Revision{});
+  }
 
   Outcome run();
 
@@ -97,13 +112,13 @@ class Drill {
   std::unique_ptr<Deployer> make_deployer(Injector& injector);
   void show_progress(Duration elapsed) const;
   /// Returns what cut it short, if anything did.
-  std::string inject(Instant start, Injector& injector, Campaign& campaign,
-                     const Deployer* deployer);
+  std::string inject(Instant start, Injector& injector, Campaign& campaign);
 
   const plant::Plant& plant_;
   const Options& options_;
   Instant launched_ = os::now();
   std::vector<PlannedFault> script_;
+  std::unique_ptr<Shapes> shapes_;
   std::vector<plant::Loaded> programs_;
   std::optional<ChangedPrograms> changed_;
   Scratch sandbox_;
@@ -117,6 +132,7 @@ class Drill {
   Supervisor supervisor_;
   Watcher watcher_;
   std::optional<RollingRestart> rolling_;
+  std::optional<verify::Chronicle> chronicle_;
 };
 
 void Drill::await_protection() {
@@ -137,13 +153,7 @@ void Drill::await_protection() {
 
 std::unique_ptr<Deployer> Drill::make_deployer(Injector& injector) {
   if (!changed_) return nullptr;
-  if (options_.recording.keep != verify::Keep::nothing) {
-    // For `vplc verify`. A folder that has served an earlier drill keeps that one's too.
-    const auto kept = deploy::folder_archive(verify::revisions_in(options_.recording.keep_folder));
-    deploy::Revision revision = changed_->revision(2);
-    revision.number = kept->newest() + 1;
-    if (!kept->put(revision)) throw std::runtime_error("another drill records in that folder");
-  }
+  if (chronicle_) chronicle_->keep(changed_->revision(2, true));
   return std::make_unique<Deployer>(plant_, *changed_, launch_.revisions_folder(), client_,
                                     injector);
 }
@@ -157,8 +167,7 @@ void Drill::show_progress(Duration elapsed) const {
                            count_states(status), progress.scans_checked, progress.violations));
 }
 
-std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign,
-                          const Deployer* deployer) {
+std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign) {
   const Instant end = start + options_.duration;
   // A fault with no end, such as a dead host of two, may leave the plant no way back.
   const bool must_recover = std::ranges::all_of(
@@ -175,9 +184,9 @@ std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign,
     if (rolling_) rolling_->advance();
     if (rolling_ && !rolling_->complaint().empty()) return rolling_->complaint();
     Instant next = std::min(campaign.advance(), injector.advance());
-    if (deployer != nullptr && !deployer->complaint().empty()) return deployer->complaint();
+    if (!campaign.complaint().empty()) return campaign.complaint();
     if (!script_.empty()) next = std::min(next, start + script_.back().at);
-    const Instant healed = injector.healed_since();
+    const Instant healed = std::max(injector.healed_since(), campaign.quiet_since());
     const bool waits = (must_recover || !campaign.finished()) && !watcher_.protected_since(healed);
     const bool all_done =
         script_.empty() && campaign.finished() && (!rolling_ || rolling_->finished());
@@ -201,11 +210,16 @@ Outcome Drill::run() {
   Clients clients(plant_, programs_, client_, monitor_, options_.seed, launch_.cpus.spare);
   Injector injector(plant_, supervisor_, client_, monitor_, start);
   const std::unique_ptr<Deployer> deployer = make_deployer(injector);
-  Campaign campaign(
-      plant_, injector, deployer.get(), watcher_,
-      {start, options_.duration, options_.kills, options_.chaos, options_.deploys, options_.seed});
+  std::optional<Reshaper> reshaper;
+  if (shapes_) {
+    reshaper.emplace(plant_, *shapes_, supervisor_, injector, chronicle_ ? &*chronicle_ : nullptr,
+                     start);
+  }
+  Campaign campaign(plant_, injector, deployer.get(), reshaper ? &*reshaper : nullptr, watcher_,
+                    {start, options_.duration, options_.kills, options_.chaos, options_.deploys,
+                     options_.reshapes, options_.seed});
   if (options_.rolling_restart) rolling_.emplace(plant_, supervisor_, client_, watcher_, start);
-  const std::string cut_short = inject(start, injector, campaign, deployer.get());
+  const std::string cut_short = inject(start, injector, campaign);
 
   const Meter last(supervisor_, watcher_);
   const Clients::Totals calls = clients.stop();

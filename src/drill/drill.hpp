@@ -13,6 +13,8 @@ struct Options {
   std::uint32_t chaos = 0;
   /// Changes of every program and rollbacks, in turn, each with a host killed in the middle.
   std::uint32_t deploys = 0;
+  /// Rounds in which a controller is added, a host is replaced, and both changes are undone.
+  std::uint32_t reshapes = 0;
   std::vector<std::string> faults;
   /// Drain, stop, start and undrain every host in turn.
   bool rolling_restart = false;

@@ -102,9 +102,18 @@ void Injector::strike(PlannedFault fault, const std::string& remark) {
   active.told.blocks_replication = plan.board.to_hosts == os::kCut;
   if (plan.length) active.heal_at = active.told.from + *plan.length;
   if (active.told.blocks_replication) active.told.until = active.heal_at;
+  if (plan.kind == Kind::both) active.told.struck_by = active.told.from;
   monitor_.tell(active.told);
 
   if (stops_hosts(plan.kind)) stop_hosts(plan);
+  if (plan.kind == Kind::both) {
+    active.told.struck_by = os::now();
+    // One copy may have been on a host that another fault has stopped.
+    for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
+      if (hosts_[host].stopped_by > 0 && !has(plan.hosts, host)) active.told.hosts.push_back(host);
+    }
+    monitor_.tell(active.told);
+  }
   if (plan.kind == Kind::reboot) switch_couplers(plan, false);
   if (plan.kind == Kind::drain) active.errand = set_draining(client_, plan, true);
   say(active.told.from - start_,
@@ -189,12 +198,12 @@ void Injector::heal(Active& fault) {
     fault.errand = std::async(std::launch::async, [this, &fault, lost] {
       std::string complaint = resume(plant_, client_, lost);
       if (!complaint.empty() || fault.plan.kind != Kind::both) return complaint;
-      return resume_the_unforeseen(fault.told);
+      return resume_the_unforeseen(fault.plan.hosts);
     });
   }
 }
 
-std::string Injector::resume_the_unforeseen(verify::Fault& told) const {
+std::string Injector::resume_the_unforeseen(const std::vector<std::uint32_t>& hosts) const {
   const Instant give_up = os::now() + long_enough(plant_, kErrandTime);
   for (bool waits = true; waits && os::now() < give_up; std::this_thread::sleep_for(kLookEvery)) {
     const api::PlantStatus status = client_.status();
@@ -204,15 +213,10 @@ std::string Injector::resume_the_unforeseen(verify::Fault& told) const {
       const plant::Controller& controller = plant_.controllers[index];
       const api::ControllerStatus& seen = status.controllers[index];
       const bool struck =
-          std::ranges::find_first_of(controller.seats, told.hosts) != controller.seats.end();
+          std::ranges::find_first_of(controller.seats, hosts) != controller.seats.end();
       if (seen.primary || !struck) continue;
       waits = true;
-      if (seen.state != api::State::lost) continue;
-      lost.push_back(index);
-      if (has(told.controllers, index)) continue;
-      told.controllers.push_back(index);
-      monitor_.tell(told);
-      say(os::now() - start_, controller.name + " is lost too, and counts as hit by that fault");
+      if (seen.state == api::State::lost) lost.push_back(index);
     }
     if (std::string complaint = resume(plant_, client_, lost); !complaint.empty()) return complaint;
   }

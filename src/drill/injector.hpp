@@ -51,9 +51,9 @@ class Injector {
   void stop_hosts(const PlannedFault& fault);
   void release_hosts(const PlannedFault& fault);
   void heal(Active& fault);
-  /// Copies can move between the aim and the blow. Adds what else is lost to `told`, which is the
-  /// errand's alone while it runs. Returns a complaint, or nothing.
-  std::string resume_the_unforeseen(verify::Fault& told) const;
+  /// Copies can move between the aim and the blow. Resumes whatever else is lost with a seat on
+  /// these hosts, which excuses nothing. Returns a complaint, or nothing.
+  [[nodiscard]] std::string resume_the_unforeseen(const std::vector<std::uint32_t>& hosts) const;
   /// False while it still has to wait.
   bool finish_errand(Active& fault);
 

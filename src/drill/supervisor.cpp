@@ -220,6 +220,11 @@ void Supervisor::restart(std::uint32_t host, bool wipe_disk) {
   start_host(host);
 }
 
+void Supervisor::replace(std::uint32_t host, const std::string& name) {
+  hosts_[host].name = name;
+  restart(host, true);
+}
+
 void Supervisor::revive_hosts(Duration downtime) {
   for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
     if (hosts_[host].process || hosts_[host].removed || os::now() < hosts_[host].died + downtime)

@@ -50,6 +50,8 @@ class Supervisor {
   [[nodiscard]] bool runs(std::uint32_t host) const { return hosts_[host].process != nullptr; }
   /// Kills the host if need be, and starts it again.
   void restart(std::uint32_t host, bool wipe_disk);
+  /// Kills the host, and starts one of that name in its place, with its CPUs and an empty disk.
+  void replace(std::uint32_t host, const std::string& name);
   /// Starts again each host that died unasked at least this long ago.
   void revive_hosts(Duration downtime);
 

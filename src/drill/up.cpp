@@ -13,6 +13,7 @@
 #include "os/clock.hpp"
 #include "plant/certificate.hpp"
 #include "plant/keys.hpp"
+#include "verify/chronicle.hpp"
 #include "verify/sharing.hpp"
 
 namespace vplc::drill {
@@ -90,12 +91,14 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
   std::optional<Scratch> rings;
   std::optional<verify::Monitor> monitor;
   std::optional<RecordingNews> news;
+  std::optional<verify::Chronicle> chronicle;
   if (records) {
     recording.ring_folder = launch.ring_folder = rings.emplace(place_for_rings(plant)).path();
     recording.cpus = launch.cpus.spare;
     recording.check = false;
     recording.threads = verify::threads_to_keep(plant);
     news.emplace(monitor.emplace(plant, recording));
+    chronicle.emplace(described, recording.keep_folder, watch.first());
     say(fmt::format("Recording up to {} MB in {}", recording.keep_bytes >> 20,
                     recording.keep_folder.string()));
   }
@@ -105,7 +108,10 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
   Supervisor supervisor(plant, launch, stop);
   say(fmt::format("The web page is at {}", page_address(plant, demo)));
   const auto look = [&] {
-    if (const auto revision = watch.take()) take_up(*revision, described, supervisor);
+    if (const auto revision = watch.take()) {
+      if (chronicle) chronicle->catch_up();
+      take_up(*revision, described, supervisor);
+    }
     if (news) news->say_what_is_new();
     return supervisor.wait_until(os::now() + kLookEvery);
   };
@@ -114,7 +120,8 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
     if (demo) supervisor.revive_hosts(kDemoDowntime);
   }
   const bool clean = supervisor.stop_cleanly();
-  if (monitor && news) {
+  if (monitor && news && chronicle) {
+    chronicle->catch_up();
     monitor->finish(os::now());
     news->say_what_is_new();
     say(news->summary());

@@ -9,6 +9,7 @@
 
 #include "base/bits.hpp"
 #include "plant/keys.hpp"
+#include "record/names.hpp"
 
 namespace vplc::field {
 namespace {
@@ -90,9 +91,10 @@ Bank::~Bank() {
 record::Sink* Bank::add_ring(const Options& options, double bytes_per_second) {
   if (options.record_folder.empty()) return nullptr;
   const auto bytes = static_cast<std::size_t>(bytes_per_second * kRingSeconds);
-  return &rings_.emplace_back(options.record_folder,
-                              record::Source{record::Role::field, index_, record::process_life()},
-                              std::clamp(bytes, kSmallestRingBytes, record::kFieldRingBytes));
+  return &rings_.emplace_back(
+      options.record_folder,
+      record::Source{record::Role::field, record::source_id(plant_.fields[index_].name), life_},
+      std::clamp(bytes, kSmallestRingBytes, record::kFieldRingBytes));
 }
 
 void Bank::open_ports() {
@@ -166,6 +168,9 @@ bool Bank::operate(std::uint32_t controller_id, std::uint64_t couplers, Switch p
 void Bank::retire(std::uint32_t controller_id) {
   operate(controller_id, kAllCouplers, Switch::off);
   device_threads_.erase(controller_id);
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    if (rigs_.spec(rig).controller->id == controller_id) operator_draft_.retire(rig, os::now());
+  }
   for (const Port& port : ports_) {
     if (rigs_.spec(port.rig()).controller->id != controller_id) continue;
     // Workers hold the descriptor's number, so it is made to stand for a socket that hears nothing.

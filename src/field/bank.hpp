@@ -47,6 +47,8 @@ class Bank {
 
   plant::Plant plant_;
   std::uint32_t index_;
+  /// A controller that comes back has new rigs, which count their batches from 1 again.
+  std::uint64_t life_ = record::new_life();
   Rigs rigs_;
   std::deque<record::RingWriter> rings_;
   Draft operator_draft_;

@@ -5,8 +5,6 @@
 
 #include <set>
 
-#include "record/hole.hpp"
-
 namespace vplc::field {
 namespace {
 
@@ -40,7 +38,6 @@ void Field::reshape(const plant::Plant& plant) {
     if (found == served_.end() || found->second.build != hash_of_build(plant, controller)) continue;
     staying.insert(controller.id);
   }
-  if (staying.size() < served_.size()) record::mark_hole(record_folder_, record::Role::field);
   for (auto each = served_.begin(); each != served_.end();) {
     if (staying.contains(each->first)) {
       ++each;
@@ -53,7 +50,7 @@ void Field::reshape(const plant::Plant& plant) {
     return std::ranges::none_of(served_,
                                 [&](const auto& each) { return each.second.bank == &bank; });
   });
-  take_up(plant, {});
+  take_up(plant, {record_folder_});
 }
 
 void Field::take_up(const plant::Plant& plant, const Options& options) {

@@ -128,6 +128,12 @@ void operate(const plant::Plant& plant, const plant::Controller& controller, std
   }
 }
 
+bool may_have(const plant::Plant& plant, const plant::Controller& controller) {
+  const std::optional<Outcome> outcome =
+      call(plant, controller.field, {0, controller.id, static_cast<std::uint32_t>(Switch::on)});
+  return !outcome || outcome->done != 0;
+}
+
 bool has_couplers(const plant::Plant& plant, std::uint32_t field) {
   return address_of(plant, field).has_value();
 }

@@ -28,6 +28,9 @@ std::size_t coupler_index(const plant::Controller& controller, std::string_view 
 void operate(const plant::Plant& plant, const plant::Controller& controller, std::uint64_t couplers,
              Switch position);
 
+/// False if its field says that it has no coupler of the controller.
+bool may_have(const plant::Plant& plant, const plant::Controller& controller);
+
 /// A field with none has no panel.
 bool has_couplers(const plant::Plant& plant, std::uint32_t field);
 

@@ -167,6 +167,13 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
   });
 }
 
+void Draft::retire(std::size_t rig, Instant now) {
+  publish(rig, 0, [&](const coupler::Wiring& /*wiring*/, Rigs::Post& /*state*/) {
+    batch_.retired(now);
+    return true;
+  });
+}
+
 // A device's thread is one more writer of the rig. So neither it nor a worker ever waits for the
 // other, and it sees outputs only in the order in which they were published.
 Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,

@@ -123,6 +123,9 @@ class Draft final : private coupler::Terminals {
   void operate(std::size_t rig, std::size_t post, wire::CouplerMask couplers, Switch position,
                Instant now);
 
+  /// Records that its couplers, which are off, will not come on again.
+  void retire(std::size_t rig, Instant now);
+
   /// For the thread of the device behind `coupler`, which counts from the controller's first.
   Duty tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,
             Instant now);

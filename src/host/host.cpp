@@ -12,7 +12,8 @@
 #include "host/spec.hpp"
 #include "host/threads.hpp"
 #include "plant/keys.hpp"
-#include "record/hole.hpp"
+#include "record/names.hpp"
+#include "record/ring.hpp"
 #include "store/folder_disk.hpp"
 
 namespace vplc::host {
@@ -52,13 +53,6 @@ void load_programs(const plant::Plant& plant, std::map<std::uint32_t, Place>& pl
   const std::vector<plant::Loaded> programs = plant::load_programs(plant, indexes);
   auto program = programs.begin();
   for (auto& [id, place] : places) place.loaded = *program++;
-}
-
-std::vector<std::string> host_names(const plant::Plant& plant) {
-  std::vector<std::string> names;
-  names.reserve(plant.hosts.size());
-  for (const plant::Host& host : plant.hosts) names.push_back(host.name);
-  return names;
 }
 
 /// Hosts that share a disk and a load would otherwise all rewrite their logs together.
@@ -108,7 +102,6 @@ struct Host::Parts {
       : options(std::move(host_options)),
         host_key(plant::read_host_key(plant)),
         realtime(!options.cpus.empty() || !crowded(plant, host_index)),
-        hosts(host_names(plant)),
         disk(plant.hosts[host_index].data_folder),
         log(disk, random_slack_bytes()) {}
   ~Parts() {
@@ -129,8 +122,6 @@ struct Host::Parts {
   const Options options;
   const Key host_key;
   const bool realtime;
-  /// Recordings name a host by its place among these.
-  std::vector<std::string> hosts;
   store::FolderDisk disk;
   store::Log log;
   /// Whoever changes the seats, slots, lanes or flusher holds it alone. Lanes never take it.
@@ -180,7 +171,8 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
   if (!options.record_folder.empty()) {
     setup.record = std::make_unique<record::RingWriter>(
         options.record_folder,
-        record::Source{record::Role::host, host_index, record::process_life()}, ring_bytes(setup));
+        record::Source{record::Role::host, record::source_id(host.name), record::process_life()},
+        ring_bytes(setup));
   }
   LaneThread& thread = lanes.try_emplace(lane, std::move(setup)).first->second;
   if (presence != controller::Presence::serving) thread.set_presence(presence);
@@ -244,12 +236,6 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     arriving.erase(found);
   }
   load_programs(plant, arriving);
-  const bool drops =
-      std::ranges::any_of(changes, [](const auto& each) { return !each.second.removed.empty(); });
-  if (drops || parts.hosts != host_names(plant)) {
-    record::mark_hole(parts.options.record_folder, record::Role::host);
-    parts.hosts = host_names(plant);
-  }
 
   const std::scoped_lock lock(parts.mutex);
   // The flusher's slots are fixed, so it is replaced. Its last flush has what the dropped seats

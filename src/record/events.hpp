@@ -24,7 +24,8 @@ enum class Kind : std::uint8_t {
   stalled,
   dropped,
   reshaped,
-  last = reshaped,
+  retired,
+  last = retired,
 };
 
 /// See controller::Observer::started.
@@ -165,6 +166,14 @@ struct Tallied {
   static void fields(auto& m, auto& io) { io(m.produced, m.damage, m.time); }
 };
 
+/// A deploy has taken the couplers from the field. Nothing more happens to them in this life of it.
+struct Retired {
+  static constexpr Kind kKind = Kind::retired;
+  Instant time;
+
+  static void fields(auto& m, auto& io) { io(m.time); }
+};
+
 /// The field did not serve its couplers for a while. It is a batch alone, with kNoController.
 struct Stalled {
   static constexpr Kind kKind = Kind::stalled;
@@ -182,8 +191,8 @@ struct Dropped {
   static void fields(auto& m, auto& io) { io(m.batches); }
 };
 
-/// A deploy has made the plant another than the one that the recording began with. It travels as
-/// Dropped does.
+/// A deploy has changed the plant in a way that the recording does not tell. Only older recordings
+/// have it. It travels as Dropped does.
 struct Reshaped {
   static constexpr Kind kKind = Kind::reshaped;
 
@@ -191,7 +200,7 @@ struct Reshaped {
 };
 
 using HostEvent = std::variant<Started, Scanned, Reached>;
-using FieldEvent = std::variant<Applied, WentSafe, Powered, Sampled, Tallied>;
+using FieldEvent = std::variant<Applied, WentSafe, Powered, Sampled, Tallied, Retired>;
 using SourceEvent = std::variant<Stalled, Dropped, Reshaped>;
 
 /// The most bytes of an event, apart from the contents of its byte strings.

@@ -63,6 +63,11 @@ void FieldBatch::tallied(const model::Tally& tally, Instant now) {
   append(Tallied{tally.produced, tally.damage, now}, 0);
 }
 
+void FieldBatch::retired(Instant now) {
+  close_frame();
+  append(Retired{now}, 0);
+}
+
 void FieldBatch::clear() {
   size_ = 0;
   frame_.couplers = 0;

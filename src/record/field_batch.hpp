@@ -21,6 +21,7 @@ class FieldBatch {
   void sampled(const wire::Answer& answer);
   /// Call about ten times a second, or whenever the tally changes.
   void tallied(const model::Tally& tally, Instant now);
+  void retired(Instant now);
 
   [[nodiscard]] bool empty() const { return size_ == 0 && frame_.couplers == 0; }
   /// Forgets a step that did not take effect.

@@ -18,16 +18,57 @@ namespace {
 
 constexpr std::string_view kNamesFile = "names.json";
 constexpr std::size_t kMostNamesBytes = std::size_t{1} << 30;
+constexpr std::string_view kLaterExtension = ".names";
+
+void write_whole(const std::filesystem::path& file, const Names& names) {
+  // Several processes may record here at once.
+  const std::filesystem::path draft = file.string() + "." + std::to_string(::getpid());
+  write_file(draft, nlohmann::json(names).dump() + "\n");
+  std::filesystem::rename(draft, file);
+}
+
+Names parse(const std::filesystem::path& file) {
+  try {
+    return nlohmann::json::parse(read_file(file, kMostNamesBytes)).get<Names>();
+  } catch (const nlohmann::json::exception& error) {
+    throw InputError(file.string() + " is damaged: " + error.what());
+  }
+}
+
+void add_later(Names& all, const Names& later, Duration since) {
+  for (Names::Host host : later.hosts) {
+    const Address last_lane{host.ip, static_cast<std::uint16_t>(host.port + host.lanes - 1)};
+    if (all.host_at({host.ip, host.port}, since) == host.name &&
+        all.host_at(last_lane, since) == host.name) {
+      continue;
+    }
+    host.since = since;
+    all.hosts.push_back(std::move(host));
+  }
+  for (const Names::Controller& controller : later.controllers) {
+    const auto known = std::ranges::find(all.controllers, controller.id, &Names::Controller::id);
+    if (known == all.controllers.end()) {
+      all.controllers.push_back(controller);
+    } else if (known->couplers != controller.couplers) {
+      known->rewired = true;
+    }
+  }
+}
 
 }  // namespace
 
-std::string_view Names::host_at(Address lane) const {
+std::string_view Names::host_at(Address lane, Duration time) const {
+  std::string_view found;
   for (const Host& host : hosts) {
-    if (host.ip == lane.ip && lane.port >= host.port && lane.port < host.port + host.lanes) {
-      return host.name;
-    }
+    const bool there =
+        host.ip == lane.ip && lane.port >= host.port && lane.port < host.port + host.lanes;
+    if (there && (found.empty() || host.since <= time)) found = host.name;
   }
-  return {};
+  return found;
+}
+
+std::uint32_t source_id(std::string_view name) {
+  return plant::controller_id(name) | 0x8000'0000;
 }
 
 Names names_of(const plant::Plant& plant) {
@@ -53,11 +94,8 @@ void write_names(const std::filesystem::path& folder, const Names& names) {
     if (read_names(folder).controllers == names.controllers) return;
     throw InputError(folder.string() + " holds a recording of another plant");
   }
-  // Several processes may begin to record here at once.
   std::filesystem::create_directories(folder);
-  const std::filesystem::path draft = file.string() + "." + std::to_string(::getpid());
-  write_file(draft, nlohmann::json(names).dump() + "\n");
-  std::filesystem::rename(draft, file);
+  write_whole(file, names);
 }
 
 Names read_names(const std::filesystem::path& folder) {
@@ -65,11 +103,24 @@ Names read_names(const std::filesystem::path& folder) {
   if (!std::filesystem::exists(file)) {
     throw InputError(folder.string() + " is not a recording: it has no " + std::string(kNamesFile));
   }
-  try {
-    return nlohmann::json::parse(read_file(file, kMostNamesBytes)).get<Names>();
-  } catch (const nlohmann::json::exception& error) {
-    throw InputError(file.string() + " is damaged: " + error.what());
+  return parse(file);
+}
+
+void write_later_names(const std::filesystem::path& folder, const Names& names) {
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  write_whole(folder / std::to_string(now.count()).append(kLaterExtension), names);
+}
+
+Names with_later_names(Names first, std::span<const std::filesystem::path> folders) {
+  std::map<Duration, std::filesystem::path> files;
+  for (const std::filesystem::path& folder : folders) {
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      if (entry.path().extension() != kLaterExtension) continue;
+      files[Duration(std::strtoll(entry.path().stem().c_str(), nullptr, 10))] = entry.path();
+    }
   }
+  for (const auto& [since, file] : files) add_later(first, parse(file), since);
+  return first;
 }
 
 }  // namespace vplc::record

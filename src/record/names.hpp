@@ -18,6 +18,8 @@ struct Names {
     std::uint32_t id = 0;
     std::int64_t period_ns = 0;
     std::vector<Coupler> couplers;
+    /// Not stored: a later plant gave it other couplers.
+    bool rewired = false;
 
     bool operator==(const Controller&) const = default;
   };
@@ -27,22 +29,33 @@ struct Names {
     /// Its lanes are on this port and the next ones.
     std::uint16_t port = 0;
     std::uint32_t lanes = 0;
+    /// Not stored: when a later plant gave it the address, since 1970.
+    Duration since{};
 
     bool operator==(const Host&) const = default;
   };
 
-  /// Empty if no host has a lane there.
-  [[nodiscard]] std::string_view host_at(Address lane) const;
+  /// Empty if no host has a lane there. `time` is since 1970, and decides if several have had.
+  [[nodiscard]] std::string_view host_at(Address lane, Duration time) const;
   bool operator==(const Names&) const = default;
 
   std::vector<Controller> controllers;
   std::vector<Host> hosts;
 };
 
+/// Stands for a host or field in its batches. Unlike its index, no deploy changes it. No index is
+/// as high.
+std::uint32_t source_id(std::string_view name);
+
 Names names_of(const plant::Plant& plant);
 /// Creates the folder if need be. Throws InputError if it holds another plant's recording.
 void write_names(const std::filesystem::path& folder, const Names& names);
 /// Throws InputError.
 Names read_names(const std::filesystem::path& folder);
+
+/// Notes that a deploy has just made these the names.
+void write_later_names(const std::filesystem::path& folder, const Names& names);
+/// `first`, with all that the folders' later names add. Throws InputError.
+Names with_later_names(Names first, std::span<const std::filesystem::path> folders);
 
 }  // namespace vplc::record

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <fstream>
-#include <set>
 
 #include "base/error.hpp"
 #include "record/event_file.hpp"
@@ -99,7 +98,15 @@ Recording::Recording(std::span<const std::filesystem::path> folders)
       if (entry.path().extension() == kEventsExtension) files.insert(canonical(entry.path()));
     }
   }
+  all_names_ = with_later_names(names_, folders);
   for (const std::filesystem::path& file : files) index_file(file);
+}
+
+std::set<std::uint32_t> Recording::controllers() const {
+  std::set<std::uint32_t> ids;
+  for (const auto& [id, places] : places_) ids.insert(id);
+  ids.erase(kNoController);
+  return ids;
 }
 
 void Recording::index_file(const std::filesystem::path& path) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "record/block.hpp"
 #include "record/mapping.hpp"
@@ -23,7 +24,12 @@ class Recording {
   /// Throws InputError.
   explicit Recording(std::span<const std::filesystem::path> folders);
 
+  /// Those that it began with.
   [[nodiscard]] const Names& names() const { return names_; }
+  /// With what deploys added.
+  [[nodiscard]] const Names& all_names() const { return all_names_; }
+  /// The ids of the controllers that it has events of.
+  [[nodiscard]] std::set<std::uint32_t> controllers() const;
   /// No file holds only windows.
   [[nodiscard]] bool whole() const { return whole_; }
   /// For people: a line for each folder in which keeping ended before the run did.
@@ -50,6 +56,7 @@ class Recording {
   void index_file(const std::filesystem::path& path);
 
   Names names_;
+  Names all_names_;
   bool whole_ = true;
   std::string cuts_;
   bool shared_clock_ = true;

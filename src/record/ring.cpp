@@ -52,6 +52,12 @@ std::uint64_t process_life() {
   return std::chrono::duration_cast<std::chrono::microseconds>(start).count();
 }
 
+std::uint64_t new_life() {
+  using Clock = std::chrono::steady_clock;
+  static const Clock::time_point first = Clock::now();
+  return process_life() + (Clock::now() - first) / std::chrono::microseconds(1);
+}
+
 RingParts::RingParts(ByteSpan file)
     : header(reinterpret_cast<RingHeader*>(file.data())),
       index(reinterpret_cast<RingEntry*>(header + 1)),

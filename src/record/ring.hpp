@@ -17,6 +17,8 @@ inline constexpr std::string_view kRingExtension = ".ring";
 
 /// A Source::life for this process: the time of day at the first call.
 std::uint64_t process_life();
+/// One that rises from call to call, even if the time of day is set back.
+std::uint64_t new_life();
 
 struct RingHeader;
 struct RingEntry;

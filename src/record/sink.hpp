@@ -15,9 +15,10 @@ enum class Role : std::uint8_t { host, field, last = field };
 /// The process that wrote a batch.
 struct Source {
   Role role = Role::host;
-  /// Into the plant's hosts or fields.
+  /// The `source_id` of the host or field. In a simulation or an older recording, its index.
   std::uint32_t index = 0;
-  /// The same for all threads of one process, and higher after each restart. Below 2^63.
+  /// The same for all threads of one process, and higher after each restart. A field also has a
+  /// higher one for the couplers that it takes up later. Below 2^63.
   std::uint64_t life = 0;
 
   auto operator<=>(const Source&) const = default;

@@ -67,9 +67,26 @@ class Tracer {
     }
   }
 
+  void add(const Batch& batch, Duration calendar_offset) {
+    if (batch.source.role != Role::field || ended_) return;
+    calendar_offset_ = calendar_offset;
+    FieldEvents events(batch.bytes);
+    if (last_sequence_ != 0 && events.sequence() > last_sequence_ + 1) ++holes_;
+    last_sequence_ = events.sequence();
+    for (FieldEvent event; events.next(event);) std::visit(*this, event);
+    if (events.complete()) return;
+    throw InputError("the recording is damaged: an event of " + controller_.name + " is malformed");
+  }
+  [[nodiscard]] std::uint64_t holes() const { return holes_ + (ended_ ? 1 : 0); }
+
   void operator()(const Applied& frame) {
-    const std::string origin = fmt::format(",{},{},{},", wire::number(frame.epoch),
-                                           frame.scan.cycle, csv_cell(names_.host_at(frame.owner)));
+    if (frame.epoch != epoch_ || frame.owner != owner_) {
+      epoch_ = frame.epoch;
+      owner_ = frame.owner;
+      host_ = csv_cell(names_.host_at(owner_, frame.time.time_since_epoch() + calendar_offset_));
+    }
+    const std::string origin =
+        fmt::format(",{},{},{},", wire::number(frame.epoch), frame.scan.cycle, host_);
     wire::Reader outputs(frame.outputs);
     for (const std::size_t index : Bits(frame.couplers)) {
       const ByteView bytes = outputs.raw(coupler(index).safe_outputs.size());
@@ -86,6 +103,7 @@ class Tracer {
   }
   void operator()(const Sampled& /*sample*/) {}
   void operator()(const Tallied& /*tally*/) {}
+  void operator()(const Retired& /*event*/) { ended_ = controller_.rewired; }
 
  private:
   struct Row {
@@ -118,12 +136,21 @@ class Tracer {
   const Names::Controller& controller_;
   Output& output_;
   std::vector<Row> rows_;
+  Duration calendar_offset_{};
+  std::uint64_t last_sequence_ = 0;
+  std::uint64_t holes_ = 0;
+  /// Its later events are of other couplers than those named.
+  bool ended_ = false;
+  /// Of the last frame.
+  wire::Epoch epoch_{};
+  Address owner_;
+  std::string host_;
 };
 
 }  // namespace
 
 std::uint64_t print_trace(const Recording& recording, std::string_view only, std::FILE* file) {
-  const Names& names = recording.names();
+  const Names& names = recording.all_names();
   if (!only.empty() && std::ranges::count(names.controllers, only, &Names::Controller::name) == 0) {
     throw InputError(fmt::format("the recording has no controller named '{}'", only));
   }
@@ -133,18 +160,10 @@ std::uint64_t print_trace(const Recording& recording, std::string_view only, std
   for (const Names::Controller& controller : names.controllers) {
     if (!only.empty() && controller.name != only) continue;
     Tracer tracer(names, controller, output);
-    std::uint64_t last_sequence = 0;
-    recording.read(controller.id, [&](const Batch& batch, std::uint32_t /*file*/) {
-      if (batch.source.role != Role::field) return;
-      FieldEvents events(batch.bytes);
-      if (last_sequence != 0 && events.sequence() > last_sequence + 1) ++holes;
-      last_sequence = events.sequence();
-      for (FieldEvent event; events.next(event);) std::visit(tracer, event);
-      if (!events.complete()) {
-        throw InputError("the recording is damaged: an event of " + controller.name +
-                         " is malformed");
-      }
+    recording.read(controller.id, [&](const Batch& batch, std::uint32_t number) {
+      tracer.add(batch, recording.calendar_offset(number));
     });
+    holes += tracer.holes();
   }
   output.flush();
   return holes;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "record/names.hpp"
+
 namespace vplc::verify {
 namespace {
 
@@ -26,9 +28,16 @@ Case::Case(const Subject& about, Run& in)
       run(in),
       counts(in.report.counts),
       edition(&about.editions.front()),
-      now(in.options.start) {}
+      now(in.options.start) {
+  for (const std::uint32_t host : controller.seats) {
+    seat_ids_.push_back(record::source_id(subject.plant->hosts[host].name));
+  }
+}
 
 bool Case::is_named_by(const Fault& fault) const {
+  // A frame or a record that was on its way may arrive after the blow.
+  if (fault.struck_by)
+    return copies.were_all_on(fault.hosts, fault.from, *fault.struck_by + period);
   return fault.controllers.empty() || contains(fault.controllers, subject.index);
 }
 
@@ -64,6 +73,11 @@ std::uint32_t Case::host_at(Address lane) const {
     if (plant::lane_address(subject.plant->hosts[host], controller) == lane) return host;
   }
   return kNoHost;
+}
+
+std::uint32_t Case::host_of(record::Source source) const {
+  const auto seat = std::ranges::find(seat_ids_, source.index);
+  return seat == seat_ids_.end() ? source.index : controller.seats[seat - seat_ids_.begin()];
 }
 
 std::string Case::host_name(std::uint32_t host) const {

@@ -5,6 +5,7 @@
 
 #include "record/events.hpp"
 #include "verify/checker.hpp"
+#include "verify/copies.hpp"
 
 namespace vplc::verify {
 
@@ -64,6 +65,8 @@ class Case {
 
   /// The seat whose lane has this address, as an index of the plant's hosts, or kNoHost.
   [[nodiscard]] std::uint32_t host_at(Address lane) const;
+  /// The same for the host that wrote a batch. If it has no seat, a number that is its alone.
+  [[nodiscard]] std::uint32_t host_of(record::Source source) const;
   [[nodiscard]] std::string host_name(std::uint32_t host) const;
   [[nodiscard]] const CouplerMap& coupler(std::size_t index) const {
     return controller.io.couplers[index];
@@ -80,11 +83,15 @@ class Case {
   Instant now;
   /// Something is missing from this controller's record.
   bool has_hole = false;
+  Copies copies;
 
  private:
   static constexpr std::uint64_t kDescribed = 5;
 
   [[nodiscard]] bool is_named_by(const Fault& fault) const;
+
+  /// The record::source_id of each seat's host.
+  std::vector<std::uint32_t> seat_ids_;
 };
 
 /// As "cycle 17 of epoch 8".

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kMostWaitingBatches = 32'768;
 /// The same, once the field is known to have lost some.
 constexpr std::size_t kMostWaitingAfterLoss = 1024;
+constexpr const char* kRebuilt = "a deploy changed its couplers, period, field or standby rules";
 
 }  // namespace
 
@@ -19,7 +20,11 @@ ControllerCheck::ControllerCheck(const Subject& subject, Run& run)
       order_(case_),
       protection_(case_, notes_),
       watchdogs_(case_),
-      deadlines_(case_, notes_) {}
+      deadlines_(case_, notes_) {
+  if (subject.added) retired_in_ = 0;
+  // Its hosts may have changed before its field.
+  case_.has_hole = subject.rebuilt;
+}
 
 void ControllerCheck::feed_host(const record::Batch& batch) {
   if (given_up_) return;
@@ -33,9 +38,9 @@ void ControllerCheck::feed_host(const record::Batch& batch) {
     if (scan->sampled.size() < case_.controller.io.segments.size() * sizeof(Instant)) {
       return give_up("a host's scan does not fit the plant description");
     }
-    reference_.scanned(*scan, batch.bytes, batch.source.index);
+    reference_.scanned(*scan, batch.bytes, case_.host_of(batch.source));
   } else if (const auto* milestone = std::get_if<record::Reached>(&event)) {
-    notes_.add(*milestone, batch.source.index);
+    notes_.add(*milestone, case_.host_of(batch.source));
     protection_.reached(*milestone, batch.source);
     if (milestone->is(controller::Milestone::stopped_cleanly)) deadlines_.stopped_cleanly();
   }
@@ -81,6 +86,10 @@ void ControllerCheck::judge_batch(ByteView batch) {
   for (record::FieldEvent event; events.next(event);) {
     if (!fits(event)) return give_up("a coupler's event does not fit the plant description");
     case_.now = record::time_of(event);
+    if (retired_in_ && *retired_in_ < next_.first) {
+      retired_in_.reset();
+      deadlines_.arrived(case_.now);
+    }
     std::visit([this](const auto& which) { this->judge(which); }, event);
   }
   if (!events.complete()) give_up("a coupler's event is malformed");
@@ -134,8 +143,16 @@ void ControllerCheck::judge(const record::WentSafe& event) {
   deadlines_.went_safe(event);
 }
 
+void ControllerCheck::judge(const record::Retired& event) {
+  if (case_.subject.rebuilt) return give_up(kRebuilt);
+  retired_in_ = next_.first;
+  protection_.end_flagged_spell(event.time);
+  deadlines_.left(event.time);
+}
+
 void ControllerCheck::finish(Instant end) {
   check();
+  if (case_.subject.rebuilt) give_up(kRebuilt);
   if (is_waiting()) {
     // A hole after the end is only a batch that was still being written.
     record::FieldEvents events(batches_.entries().begin()->second);

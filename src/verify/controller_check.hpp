@@ -36,6 +36,7 @@ class ControllerCheck {
   void judge(const record::Powered& /*event*/) {}
   void judge(const record::Sampled& sample) { reference_.inputs().sent(sample, next_.first); }
   void judge(const record::Tallied& tally) { reference_.counts().tallied(tally, next_.first); }
+  void judge(const record::Retired& event);
 
   Case case_;
   Reference reference_;
@@ -46,6 +47,8 @@ class ControllerCheck {
   DeadlineCheck deadlines_;
   RecyclingMap<Place, Bytes> batches_;
   Place next_{0, 1};
+  /// While the field does not have the couplers, its life in which it last had them, or 0.
+  std::optional<std::uint64_t> retired_in_;
   std::uint32_t run_ = 0;
   /// The highest cycle that a coupler has applied.
   ScanId newest_;

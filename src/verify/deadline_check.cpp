@@ -19,7 +19,10 @@ constexpr std::int64_t kMostTimelineSteps = 6'048'000;
 }  // namespace
 
 DeadlineCheck::DeadlineCheck(Case& which, const HostNotes& notes)
-    : case_(which), notes_(notes), report_(which.run.report.of_period(which.period)) {
+    : case_(which),
+      notes_(notes),
+      report_(which.run.report.of_period(which.period)),
+      present_since_(which.subject.added ? kNever : which.run.options.start) {
   const IoMap& io = which.controller.io;
   for (std::size_t index = 0; index < io.couplers.size(); ++index) {
     couplers_.push_back({static_cast<std::uint32_t>(io.segment_of(index))});
@@ -67,6 +70,12 @@ void DeadlineCheck::applied(const record::Applied& frame, const PastScan* scan,
 
 void DeadlineCheck::went_safe(const record::WentSafe& event) {
   if (event.is(coupler::SafeCause::program_halted)) couplers_[event.coupler].halted = event.time;
+}
+
+void DeadlineCheck::left(Instant time) {
+  add_final_gaps(time, true);
+  for (Coupler& coupler : couplers_) coupler.fresh = coupler.halted = kNever;
+  present_since_ = kNever;
 }
 
 void DeadlineCheck::add_gap(Interval time, std::uint64_t couplers) {
@@ -134,11 +143,11 @@ void DeadlineCheck::judge_pace(Instant arrived, const PastScan& scan) {
   pace_ = {arrived, scan.time, scan.run, misses_.size()};
 }
 
-void DeadlineCheck::add_final_gaps(Instant end) {
+void DeadlineCheck::add_final_gaps(Instant end, bool on_purpose) {
   for (std::size_t index = 0; index < couplers_.size(); ++index) {
     const Coupler& coupler = couplers_[index];
-    const Interval time{coupler.fresh == kNever ? case_.run.options.start : coupler.fresh,
-                        stopped_cleanly_ ? std::min(end, coupler.halted) : end};
+    const Interval time{coupler.fresh == kNever ? present_since_ : coupler.fresh,
+                        on_purpose ? std::min(end, coupler.halted) : end};
     if (time.until <= time.from) continue;
     add_gap(time, 1);
     consider_for_worst(time, index, nullptr, nullptr, false);
@@ -173,7 +182,7 @@ void DeadlineCheck::judge_misses(Instant end) {
 }
 
 void DeadlineCheck::finish(Instant end, bool whole) {
-  if (whole) add_final_gaps(end);
+  if (whole) add_final_gaps(end, stopped_cleanly_);
   judge_misses(end);
   for (Gap& gap : worst_) {
     const Instant from = case_.run.options.start + gap.from;

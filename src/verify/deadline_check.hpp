@@ -15,6 +15,10 @@ class DeadlineCheck {
   void went_safe(const record::WentSafe& event);
   /// A host ended the run on purpose, so the couplers that it halted wait for no more outputs.
   void stopped_cleanly() { stopped_cleanly_ = true; }
+  /// A deploy has given the field these couplers, or taken them away. Only in between, and not
+  /// after the program was stopped for its removal, do they wait for outputs.
+  void arrived(Instant time) { present_since_ = time; }
+  void left(Instant time);
   /// `whole`: the couplers' record reaches the end.
   void finish(Instant end, bool whole);
 
@@ -42,7 +46,8 @@ class DeadlineCheck {
   void consider_for_worst(Interval time, std::size_t coupler, const record::Applied* frame,
                           const PastScan* scan, bool takeover);
   void judge_pace(Instant arrived, const PastScan& scan);
-  void add_final_gaps(Instant end);
+  /// `on_purpose`: a gap ends where its coupler was halted.
+  void add_final_gaps(Instant end, bool on_purpose);
   void judge_misses(Instant end);
   [[nodiscard]] bool field_stalled(Interval time) const;
 
@@ -55,6 +60,8 @@ class DeadlineCheck {
   /// Longest first.
   std::vector<Gap> worst_;
   PacePoint pace_;
+  /// kNever while the field does not have the couplers.
+  Instant present_since_;
   bool stopped_cleanly_ = false;
 };
 

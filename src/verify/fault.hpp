@@ -1,6 +1,7 @@
 // What a drill tells the checker about its own doings. Times are on the field's clock.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "wire/ids.hpp"
@@ -29,6 +30,9 @@ struct Fault {
   /// Nothing from `hosts` reaches another host at any moment from `from` to `until`, so no scan
   /// that they compute may leave unflagged. Tell of it as it begins, with its planned end.
   bool blocks_replication = false;
+  /// `hosts` had all been stopped by then. If it is given, the fault excuses not `controllers`, but
+  /// those that the record shows to have had no copy on any other host.
+  std::optional<Instant> struck_by;
 };
 
 /// A read that succeeded. It is checked if it lies within a watched tag.

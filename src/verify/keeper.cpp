@@ -10,6 +10,14 @@ namespace {
 /// On either side of a notable moment.
 constexpr Duration kWindow = std::chrono::milliseconds(250);
 
+/// Hosts may share the disk, and confirm no write once it is full.
+bool is_nearly_full(const std::filesystem::path& folder) {
+  constexpr std::uintmax_t kMostReserve = std::uintmax_t{512} << 20;
+  std::error_code unknown;  // The sizes are then the largest possible.
+  const std::filesystem::space_info space = std::filesystem::space(folder, unknown);
+  return space.available < std::min(space.capacity / 20, kMostReserve);
+}
+
 }  // namespace
 
 bool Allowance::take(std::uint64_t bytes, const MonitorOptions& options) {
@@ -18,6 +26,7 @@ bool Allowance::take(std::uint64_t bytes, const MonitorOptions& options) {
                      options.keep_bytes >> 20)},
         options);
   }
+  if (is_nearly_full(options.keep_folder)) end({"its disk is nearly full", true}, options);
   return !ended_;
 }
 

@@ -19,6 +19,8 @@ namespace {
 
 /// Twenty-five scans of a 2 ms controller then run while its image is in cache.
 constexpr Duration kPassInterval = std::chrono::milliseconds(50);
+/// When events are only kept, longer blocks pack better.
+constexpr Duration kKeepingInterval = std::chrono::milliseconds(200);
 constexpr int kPassesPerSweep = 10;
 /// Judging can wait, and shares its CPUs with the hosts' disk and API threads. Reading cannot.
 constexpr int kJudgeNice = 10;
@@ -46,19 +48,22 @@ MonitorOptions with_a_thread(MonitorOptions options) {
 class Monitor::Workings {
  public:
   Workings(const plant::Plant& plant, const MonitorOptions& options)
-      : subjects_(options.check ? changing_subjects_of(plant, options.changed_programs)
+      : lineage_(options.lineage != nullptr ? *options.lineage : Lineage(plant)),
+        subjects_(options.check ? changing_subjects_of(lineage_, options.changed_programs)
                                 : std::vector<Subject>{}),
         shared_{options, os::now(), RingFolder(options.ring_folder, shards_for(options))},
-        sharing_(share_out(plant, shards_for(options))) {
+        sharing_(share_out(lineage_.plant, shards_for(options))) {
     if (options.keep != Keep::nothing)
       record::write_names(options.keep_folder, record::names_of(plant));
     if (options.keep == Keep::everything) calls_.emplace(options.keep_folder);
+    const std::vector<plant::Controller>& controllers = lineage_.plant.controllers;
+    for (const plant::Controller& controller : controllers) shared_.dealt.insert(controller.id);
     for (std::size_t shard = 0; shard < shards_for(options); ++shard) {
       std::vector<std::uint32_t> ids;
       std::vector<Subject> subjects;
-      for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+      for (std::size_t index = 0; index < controllers.size(); ++index) {
         if (sharing_.shard_of[index] != shard) continue;
-        ids.push_back(plant.controllers[index].id);
+        ids.push_back(controllers[index].id);
         if (options.check) subjects.push_back(subjects_[index]);
       }
       shards_.emplace_back(shared_, shard, ids, std::move(subjects));
@@ -139,7 +144,8 @@ class Monitor::Workings {
       const Instant began = os::now();
       if (!shard.backlog().is_full()) shard.read(began);
       if (&shard == &shards_.front() && passes % kPassesPerSweep == 0) shared_.rings.remove_spent();
-      std::this_thread::sleep_until(began + kPassInterval);
+      std::this_thread::sleep_until(began +
+                                    (shared_.options.check ? kPassInterval : kKeepingInterval));
     }
     // A field's ring is read from the pass after the one that finds it.
     shard.read(os::now());
@@ -198,6 +204,7 @@ class Monitor::Workings {
     }
   }
 
+  Lineage lineage_;
   std::vector<Subject> subjects_;
   Shard::Shared shared_;
   Sharing sharing_;

@@ -29,6 +29,8 @@ struct MonitorOptions {
   bool check = true;
   /// For each controller, a program that it may be changed to. Empty: none.
   std::vector<plant::Loaded> changed_programs;
+  /// What deploys may make of the plant. Null: it stays as it is, or events are only kept.
+  const Lineage* lineage = nullptr;
   /// That many threads judge, at a low priority. Others read for them.
   std::uint32_t threads = 1;
   /// The CPUs that the threads share until reading stops. Empty: any.
@@ -42,13 +44,13 @@ struct MonitorOptions {
   /// For `vplc trace` and `vplc verify`. Several monitors may keep events in one folder.
   std::filesystem::path keep_folder;
   /// Keeping stops at this size. Checking goes on.
-  std::uint64_t keep_bytes = std::uint64_t{2} << 30;
+  std::uint64_t keep_bytes = std::uint64_t{8} << 30;
 };
 
 /// Why keeping has ended before the run.
 struct Cut {
   std::string reason;
-  /// The disk failed. Otherwise `keep_bytes` was reached.
+  /// The disk failed, or is nearly full. Otherwise `keep_bytes` was reached.
   bool failed = false;
 };
 
@@ -64,7 +66,6 @@ struct MonitorProgress : Progress {
 class Monitor {
  public:
   /// Compiles the programs and starts its threads, which block all signals. The run starts now.
-  /// `plant` must outlive the monitor.
   Monitor(const plant::Plant& plant, const MonitorOptions& options);
   /// Reads and keeps what is left in the rings, if `finish` has not.
   ~Monitor();

@@ -67,7 +67,12 @@ class Coverage {
     }
   }
 
-  [[nodiscard]] bool has_host(std::uint32_t host) const { return hosts_.contains(host); }
+  [[nodiscard]] bool has_host(const plant::Plant& plant, std::uint32_t host) const {
+    return hosts_.contains(host) || hosts_.contains(record::source_id(plant.hosts[host].name));
+  }
+  [[nodiscard]] bool has_couplers_of(const Subject& subject) const {
+    return files_of_.contains(subject.index);
+  }
   /// What all fields cover between them, as times since 1970.
   [[nodiscard]] TimeSpan calendar() const { return calendar_; }
   /// A time since 1970, on the clock of a field that recorded something.
@@ -121,6 +126,8 @@ void tell_faults(Checker& checker, const Subject& subject, const Circumstances& 
 
 Report check_controller(const Subject& subject, const record::Recording& recording,
                         const Coverage& coverage, const Circumstances& circumstances) {
+  // The recording may have ended before its field took it up.
+  if (subject.added && !coverage.has_couplers_of(subject)) return {};
   const TimeSpan span = coverage.of(subject);
   const Instant end = std::max(span.first, span.last - kRaggedEnd);
   const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());
@@ -141,12 +148,13 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
         },
         call.call);
   }
+  const std::uint32_t field = subject.controller->field;
+  const std::uint32_t field_id = record::source_id(subject.plant->fields[field].name);
   recording.read(record::kNoController, [&](const record::Batch& batch, std::uint32_t /*file*/) {
     if (!is_stall(batch)) checker.allow_for_loss(batch.source.role);
     // A stall counts for its own field's controllers, and a loss once for the whole plant.
-    if (is_stall(batch) ? batch.source.index == subject.controller->field : subject.index == 0) {
-      checker.feed(batch);
-    }
+    const bool of_its_field = batch.source.index == field || batch.source.index == field_id;
+    if (is_stall(batch) ? of_its_field : subject.index == 0) checker.feed(batch);
   });
   recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t /*file*/) {
     checker.feed(batch);
@@ -161,7 +169,7 @@ void allow_for_lost_hosts(const plant::Plant& plant, const Coverage& coverage, R
   std::uint64_t& early = report.violations.at(static_cast<std::size_t>(Violation::early_release));
   std::vector<std::string> holes;
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
-    if (coverage.has_host(host)) continue;
+    if (coverage.has_host(plant, host)) continue;
     holes.push_back("the recording has no events of " + plant.hosts[host].name);
   }
   // A spare host, or one that was down throughout, has nothing to report.
@@ -175,12 +183,29 @@ void allow_for_lost_hosts(const plant::Plant& plant, const Coverage& coverage, R
   report.trim();
 }
 
+bool began_with(std::span<const Subject> subjects, const record::Recording& recording) {
+  record::Names names = record::names_of(*subjects.front().plant);
+  names.controllers.resize(std::ranges::count(subjects, false, &Subject::added));
+  return names.controllers == recording.names().controllers;
+}
+
+void allow_for_strangers(std::span<const Subject> subjects, const record::Recording& recording,
+                         Report& report) {
+  std::set<std::uint32_t> strangers = recording.controllers();
+  for (const Subject& subject : subjects) strangers.erase(subject.controller->id);
+  if (strangers.empty()) return;
+  ++report.counts.events_lost;
+  report.holes.insert(
+      report.holes.begin(),
+      fmt::format("{} controllers were added by a revision that the recording lacks",
+                  strangers.size()));
+}
+
 }  // namespace
 
 Report check_recording(std::span<const Subject> subjects, const record::Recording& recording,
                        const Circumstances& circumstances) {
-  if (subjects.empty() ||
-      record::names_of(*subjects.front().plant).controllers != recording.names().controllers) {
+  if (subjects.empty() || !began_with(subjects, recording)) {
     throw InputError("the recording is of another plant: its controllers or couplers differ");
   }
   if (!recording.whole()) {
@@ -200,6 +225,7 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
   Report sum;
   for (const Report& report : reports) sum.merge(report);
   allow_for_lost_hosts(*subjects.front().plant, coverage, sum);
+  allow_for_strangers(subjects, recording, sum);
   return sum;
 }
 

@@ -8,6 +8,7 @@ namespace vplc::verify {
 using controller::Milestone;
 
 void ProtectionCheck::reached(const record::Reached& event, record::Source source) {
+  case_.copies.reached(event.time, static_cast<Milestone>(event.milestone), case_.host_of(source));
   if (event.is(Milestone::took_over) || event.is(Milestone::went_on_alone)) {
     alone_since_.try_emplace(source, event.time);
   } else if (event.is(Milestone::paired)) {
@@ -50,6 +51,7 @@ void ProtectionCheck::judge_unflagged(const record::Applied& frame, const PastSc
         case_.host_name(scan.host));
   } else {
     standby_ = holder;
+    if (frame.epoch == epoch_) case_.copies.released(frame.time, owner_, holder);
   }
   // This does not take the hosts' word: the scan came after its sample, so after the block began.
   for (const Fault& fault : case_.run.faults) {
@@ -78,11 +80,16 @@ void ProtectionCheck::note_epoch(const record::Applied& frame) {
 void ProtectionCheck::note_flag(const record::Applied& frame) {
   cycle_ = frame.scan.cycle;
   if (frame.degraded) {
+    case_.copies.released(frame.time, owner_, owner_);
     if (was_protected_ && !flagged_since_) flagged_since_ = frame.time;
     return;
   }
+  end_flagged_spell(frame.time);
+}
+
+void ProtectionCheck::end_flagged_spell(Instant time) {
   was_protected_ = true;
-  if (flagged_since_) flagged_.push_back({*flagged_since_, frame.time});
+  if (flagged_since_) flagged_.push_back({*flagged_since_, time});
   flagged_since_.reset();
 }
 

@@ -15,6 +15,8 @@ class ProtectionCheck {
   void applied(const record::Applied& frame, PastScan* scan);
   /// The next frame is the first of a new run.
   void run_began();
+  /// It is protected, or has been removed.
+  void end_flagged_spell(Instant time);
   /// `whole`: the couplers' record reaches the end of the run.
   void finish(Instant end, bool whole);
 

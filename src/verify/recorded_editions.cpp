@@ -9,6 +9,7 @@
 #include "deploy/archive.hpp"
 #include "record/events.hpp"
 #include "st/runtime/temporary_folder.hpp"
+#include "verify/chronicle.hpp"
 
 namespace vplc::verify {
 namespace {
@@ -87,10 +88,6 @@ class Search {
 };
 
 }  // namespace
-
-std::filesystem::path revisions_in(const std::filesystem::path& recording_folder) {
-  return recording_folder / "revisions";
-}
 
 std::string add_recorded_editions(std::span<Subject> subjects, const record::Recording& recording,
                                   std::span<const std::filesystem::path> folders) {

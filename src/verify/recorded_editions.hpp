@@ -6,9 +6,6 @@
 
 namespace vplc::verify {
 
-/// Where a recording keeps revisions that the plant's archive does not have, as a drill's.
-std::filesystem::path revisions_in(const std::filesystem::path& recording_folder);
-
 /// Compiles revisions, newest first, until the subjects know every program that the recording
 /// names. It looks in the recording's folders, and then in the plant's archive. Returns a line for
 /// each revision or archive that it needed and could not use.

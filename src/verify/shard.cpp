@@ -66,6 +66,8 @@ void Shard::gather(const Reading& reading, Pass& pass) {
       pass.batches.push_back({source, controller, ring.bytes_of(number)});
     } else if (const auto own = batches_.find(controller); own != batches_.end()) {
       own->second.push_back({source, controller, ring.bytes_of(number)});
+    } else if (index_ == 0 && !shared_.dealt.contains(controller)) {
+      batches_[controller].push_back({source, controller, ring.bytes_of(number)});
     }
   }
 }

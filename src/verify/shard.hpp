@@ -1,6 +1,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "verify/backlog.hpp"
 #include "verify/keeper.hpp"
@@ -22,6 +23,8 @@ class Shard {
     Instant start;
     RingFolder rings;
     Allowance allowance;
+    /// The controllers that the shards began with. Any other has been added by a deploy.
+    std::unordered_set<std::uint32_t> dealt;
     /// By record::Role: a ring of such a writer has dropped a batch.
     std::array<std::atomic<bool>, 2> overflowed{};
   };

@@ -31,9 +31,18 @@ std::vector<Subject> subjects_of(const plant::Plant& plant) {
   return subjects_of(plant, plant::load_programs(plant, all));
 }
 
-std::vector<Subject> changing_subjects_of(const plant::Plant& plant,
+std::vector<Subject> subjects_of(const Lineage& lineage) {
+  std::vector<Subject> subjects = subjects_of(lineage.plant);
+  for (Subject& subject : subjects) {
+    subject.added = subject.index >= lineage.first_controllers;
+    subject.rebuilt = lineage.rebuilt.contains(subject.index);
+  }
+  return subjects;
+}
+
+std::vector<Subject> changing_subjects_of(const Lineage& lineage,
                                           std::span<const plant::Loaded> changed) {
-  std::vector<Subject> subjects = subjects_of(plant);
+  std::vector<Subject> subjects = subjects_of(lineage);
   for (std::size_t index = 0; index < changed.size(); ++index) {
     subjects[index].add_edition(changed[index]);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "verify/edition.hpp"
+#include "verify/lineage.hpp"
 
 namespace vplc::verify {
 
@@ -21,6 +22,9 @@ struct Subject {
   std::vector<std::string> watched_tags;
   /// The description's comes first.
   std::vector<Edition> editions;
+  /// See Lineage.
+  bool added = false;
+  bool rebuilt = false;
 };
 
 /// `programs` follows `plant.controllers`. A program need not have the watched tags.
@@ -30,9 +34,10 @@ std::vector<Subject> subjects_of(const plant::Plant& plant, std::span<const plan
 
 /// Compiles the programs too.
 std::vector<Subject> subjects_of(const plant::Plant& plant);
-/// The same, where each controller may be changed to its program in `changed`, unless that is
-/// empty.
-std::vector<Subject> changing_subjects_of(const plant::Plant& plant,
+/// The same. `lineage` must outlive them.
+std::vector<Subject> subjects_of(const Lineage& lineage);
+/// The same, where each controller that has a program in `changed` may be changed to it.
+std::vector<Subject> changing_subjects_of(const Lineage& lineage,
                                           std::span<const plant::Loaded> changed);
 
 }  // namespace vplc::verify

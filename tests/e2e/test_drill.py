@@ -38,6 +38,18 @@ class DrillTest(PlantCase):
         self.assertFalse((self.folder / "revisions").exists())
         self.assertGreaterEqual(self.verify(record)["program_changes"], len(self.controllers))
 
+    def test_hosts_and_controllers_that_come_and_go_are_followed_live_and_from_the_recording(self):
+        record = self.folder / "record"
+        keys = {file: file.read_text() for file in self.folder.glob("keys/*")}
+        options = ["--duration", "3s", "--reshapes", "1", "--deploys", "1", "--record", record]
+        for report in (self.drill(*options), self.verify(record)):
+            checked = sum(period["controllers"] for period in report["periods"])
+            self.assertEqual(checked, len(self.controllers) + 1)
+        trace = self.trace(record)
+        self.assertIn(("added-by-drill-1", "head"), trace)
+        self.assertFalse((self.folder / "revisions").exists())
+        self.assertEqual({file: file.read_text() for file in keys}, keys)
+
     def test_any_signal_leaves_no_process_behind(self):
         for number in (signal.SIGINT, signal.SIGKILL):
             with self.subTest(number):

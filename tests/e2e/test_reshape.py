@@ -89,19 +89,16 @@ class ReshapeCase(PlantCase):
         scans, run = self.run_vplc("read", self.plant, "steady", "Scans", "Run").stdout.split()
         self.assertEqual(scans, run)
 
-    def assert_no_findings(self, description, record):
-        file = self.folder / "report.json"
-        self.run_vplc("verify", description, record, "--report", file, statuses=(1, 3))
-        report = json.loads(file.read_text())
-        self.assertGreater(report["scans_checked"], 0)
-        self.assertIn("a deploy changed the plant", str(report["holes"]))
-        self.assertEqual([name for name, count in report["violations"].items() if count], [])
+    def assert_every_scan_checks_out(self, controllers):
+        """By the recording's own revisions, whatever has become of the files."""
+        report = self.verify(self.folder / "record")
+        self.assertEqual(sum(period["controllers"] for period in report["periods"]), controllers)
+        return report
 
 
 class UpTest(ReshapeCase):
     def test_a_controller_is_added_removed_and_brought_back_with_its_values(self):
         up = self.up("--record", self.folder / "record")
-        shutil.copy(self.plant, self.folder / "first.toml")
         processes = set(self.processes())
         self.lines["slow"] = {"port": 2, "period": "200ms"}  # It needs a new lane on every host.
         self.assertIn("+ controller slow", self.deploy("--dry-run"))
@@ -123,7 +120,15 @@ class UpTest(ReshapeCase):
         self.assertEqual(set(self.processes()), processes)
         self.assert_steady_never_restarted()
         self.assertEqual(self.interrupt(up), 0)
-        self.assert_no_findings(self.folder / "first.toml", self.folder / "record")
+        self.assertGreater(self.assert_every_scan_checks_out(2)["restarts"], 0)
+        replayed = self.run_vplc("replay", self.plant, "slow", self.folder / "record").stdout
+        self.assertIn("Setpoint := 7;", replayed)
+        cycles = [
+            int(row["cycle"])
+            for row in self.trace(self.folder / "record")["slow", "c0"]
+            if row["event"] == "applied"
+        ]
+        self.assertEqual(cycles, sorted(set(cycles)))
 
         self.up()  # The file does not have `slow`.
         self.wait_for_state("protected", ["slow"])
@@ -142,6 +147,8 @@ class UpTest(ReshapeCase):
         self.assertIn("seats of c that go to d: 1", self.deploy())
         self.wait_for_copy("steady", "d")
         self.assertEqual(set(self.status()["hosts"]), {"a", "b", "d"})
+        self.wait_for(lambda: self.primary_of("steady") == "d", "d to be the primary")
+        self.wait_for_couplers("steady")
 
         self.drain("d")
         self.deploy("--rollback")
@@ -150,7 +157,25 @@ class UpTest(ReshapeCase):
         self.wait_for_copy("steady", "c")
         self.assert_steady_never_restarted()
         self.assertEqual(self.interrupt(up), 0)
-        self.assert_no_findings(self.folder / "first.toml", self.folder / "record")
+        self.assert_every_scan_checks_out(1)
+        hosts = {row["host"] for row in self.trace(self.folder / "record")["steady", "c0"]}
+        self.assertIn("d", hosts)
+        self.assertLessEqual(hosts, {"a", "b", "c", "d"})
+
+    def test_a_controller_that_gets_another_period_leaves_a_hole_and_no_finding(self):
+        up = self.up("--record", self.folder / "record")
+        self.wait_for_couplers("steady")
+        self.run_vplc("stop", self.plant, "steady")
+        self.wait_for_state("stopped")
+        self.lines["steady"]["period"] = "80ms"
+        self.deploy()
+        self.revive("steady")
+        self.assertEqual(self.interrupt(up), 0)
+        file = self.folder / "report.json"
+        self.run_vplc("verify", self.plant, self.folder / "record", "--report", file, statuses=(1,))
+        report = json.loads(file.read_text())
+        self.assertIn("steady: a deploy changed its couplers, period", str(report["holes"]))
+        self.assertEqual([name for name, count in report["violations"].items() if count], [])
 
     def test_a_start_that_comes_before_the_first_scan_is_not_lost(self):
         self.up()

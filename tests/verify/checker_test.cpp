@@ -186,6 +186,76 @@ TEST_F(Running, ExcusedMissesAreCountedApart) {
   EXPECT_EQ(report.periods[0].gap_max, kPeriod);
 }
 
+/// The copies are on hosts 0 and 1. The drill believes that the fault hits the controller.
+class TwoHostsDie : public Running {
+ protected:
+  void strike(std::vector<std::uint32_t> hosts) {
+    checker_->tell(Fault{.from = now_ + 5ms,
+                         .until = now_ + 1s,
+                         .hosts = std::move(hosts),
+                         .controllers = {0},
+                         .excuses_deadlines = true,
+                         .may_lose_state = true,
+                         .struck_by = now_ + 6ms});
+    pause(1s);
+    beats(2);
+  }
+};
+
+TEST_F(TwoHostsDie, AndExcuseAControllerThatHadBothCopiesOnThem) {
+  strike({1, 0});
+  EXPECT_EQ(expect(Verdict::held).periods[0].excused_trips, kCouplers);
+}
+
+TEST_F(TwoHostsDie, ButNotOneWhoseStandbyWasElsewhere) {
+  strike({0, 2});
+  EXPECT_EQ(expect(Verdict::late).periods[0].trips, kCouplers);
+}
+
+TEST_F(TwoHostsDie, ButNotOneWhosePrimaryWasElsewhere) {
+  strike({1, 2});
+  EXPECT_EQ(expect(Verdict::late).periods[0].trips, kCouplers);
+}
+
+TEST_F(TwoHostsDie, ButNotOneWhoseStandbyHadLeftThem) {
+  standby_ = 2;
+  beats(2);
+  strike({0, 1});
+  EXPECT_EQ(expect(Verdict::late).periods[0].trips, kCouplers);
+}
+
+TEST_F(TwoHostsDie, AndExcuseOneWhoseOnlyCopyWasOnThem) {
+  beats(2, {.held = false, .degraded = true});
+  strike({0, 2});
+  EXPECT_EQ(expect(Verdict::held).periods[0].excused_trips, kCouplers);
+}
+
+TEST_F(TwoHostsDie, AndExcuseOneThatHadJustShutOutItsPartner) {
+  reach(1, controller::Milestone::promised, now_ + 4ms);
+  strike({1, 2});
+  EXPECT_EQ(expect(Verdict::held).periods[0].excused_trips, kCouplers);
+}
+
+TEST_F(TwoHostsDie, AndLetNoOtherControllerLoseItsValues) {
+  const Bytes older = image_;
+  counter_ = 1;
+  beats(3);
+  strike({0, 2});
+  swap_roles();
+  image_ = older;
+  start(500);
+  beats(2);
+  EXPECT_THAT(violations_in(finish()), testing::Contains("lost_count"));
+}
+
+TEST_F(Running, CouplersThatADeployTookAwayWaitForNoOutput) {
+  trip();
+  batch_.retired(now_ + 2 * kPeriod);
+  flush();
+  now_ += 10s;
+  EXPECT_LT(finish().periods[0].gap_max, 3 * kPeriod);
+}
+
 TEST_F(Running, NoFaultExcusesAControllerThatDoesNotComeBack) {
   checker_->tell(Fault{.from = now_ + 1ms, .until = now_ + 1s, .excuses_deadlines = true});
   pause(7s);

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <set>
+
+#include "plant/plant.hpp"
+
+namespace vplc::verify {
+
+/// Everything that a plant has had while deploys changed it. The first plant's indexes stay.
+struct Lineage {
+  explicit Lineage(plant::Plant first)
+      : plant(std::move(first)), first_controllers(plant.controllers.size()) {}
+
+  void add(const plant::Plant& later);
+
+  /// It serves the checker, and could not run: a controller's seats are all that it ever had.
+  plant::Plant plant;
+  /// The controllers after so many were added.
+  std::size_t first_controllers;
+  /// The controllers that had another plant::Build later.
+  std::set<std::uint32_t> rebuilt;
+};
+
+}  // namespace vplc::verify
