@@ -27,7 +27,9 @@ std::string RecordingNews::summary() const {
   const std::string size =
       fmt::format("{:.1f} MB", static_cast<double>(said_.kept_bytes) / (1 << 20));
   const std::string holes = said_.events_lost > 0 ? ", with holes" : "";
-  if (!said_.cut) return fmt::format("Recorded the whole run in {}{}", size, holes);
+  if (!said_.cut) {
+    return fmt::format("Recorded the {}run in {}{}", holes.empty() ? "whole " : "", size, holes);
+  }
   return fmt::format("Recorded only the first {:.1f} s, in {}{}: {}", to_ms(covered_) / 1000, size,
                      holes, said_.cut->reason);
 }

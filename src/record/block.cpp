@@ -38,16 +38,14 @@ Packer::Packer() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_checksumFlag, 1);
 }
 
-ByteView Packer::pack(ByteView batches) {
-  blocks_.clear();
+void Packer::pack(ByteView batches, Bytes& blocks) {
   for (Run run = take_run(batches); !run.batches.empty(); run = take_run(batches)) {
     frame_.resize(std::max(frame_.size(), ZSTD_compressBound(run.batches.size())));
     const std::size_t size = ZSTD_compress2(context_.get(), frame_.data(), frame_.size(),
                                             run.batches.data(), run.batches.size());
     if (ZSTD_isError(size) != 0) throw std::runtime_error(ZSTD_getErrorName(size));
-    append(blocks_, Block{run.controller, run.batches.size(), ByteView(frame_).first(size)}, size);
+    append(blocks, Block{run.controller, run.batches.size(), ByteView(frame_).first(size)}, size);
   }
-  return blocks_;
 }
 
 Unpacker::Unpacker() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {

@@ -35,13 +35,12 @@ Run take_run(ByteView& batches);
 class Packer {
  public:
   Packer();
-  /// A block for each run. Valid until the next call.
-  ByteView pack(ByteView batches);
+  /// Adds a block for each run.
+  void pack(ByteView batches, Bytes& blocks);
 
  private:
   std::shared_ptr<ZSTD_CCtx_s> context_;
   Bytes frame_;
-  Bytes blocks_;
 };
 
 class Unpacker {

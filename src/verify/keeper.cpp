@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "record/recording.hpp"
 
 namespace vplc::verify {
@@ -49,7 +51,14 @@ Keeper::Keeper(const MonitorOptions& options, Allowance& allowance)
 }
 
 void Keeper::add(const record::Batch& batch) {
-  if (is_active()) record::append_batch(batches_, batch);
+  if (!is_active()) return;
+  // Packing each controller at once keeps its batches in cache, and the memory that is used small.
+  if (options_.keep == Keep::everything &&
+      std::exchange(controller_, batch.controller) != batch.controller) {
+    packer_.pack(batches_, blocks_);
+    batches_.clear();
+  }
+  record::append_batch(batches_, batch);
 }
 
 void Keeper::end_pass(Instant now, bool notable) {
@@ -68,10 +77,12 @@ void Keeper::end_pass(Instant now, bool notable) {
 }
 
 void Keeper::write(ByteView batches) {
-  const ByteView blocks = packer_.pack(batches);
-  if (!allowance_.take(blocks.size(), options_)) return;
-  use_file([&](record::EventFile& file) { file.write(blocks); });
-  kept_bytes_ += blocks.size();
+  packer_.pack(batches, blocks_);
+  if (allowance_.take(blocks_.size(), options_)) {
+    use_file([&](record::EventFile& file) { file.write(blocks_); });
+    kept_bytes_ += blocks_.size();
+  }
+  blocks_.clear();
 }
 
 void Keeper::write_back() {

@@ -57,7 +57,10 @@ class Keeper {
   std::optional<record::EventFile> file_;
   record::Packer packer_;
   std::uint64_t kept_bytes_ = 0;
+  /// Of this pass: those that are not packed yet, the last one's controller, and the rest.
   Bytes batches_;
+  std::uint32_t controller_ = record::kNoController;
+  Bytes blocks_;
   /// Passes that a window may still reach back to.
   std::deque<Pass> recent_;
   Instant window_ends_;

@@ -20,7 +20,7 @@ namespace {
 /// Twenty-five scans of a 2 ms controller then run while its image is in cache.
 constexpr Duration kPassInterval = std::chrono::milliseconds(50);
 /// When events are only kept, longer blocks pack better.
-constexpr Duration kKeepingInterval = std::chrono::milliseconds(200);
+constexpr Duration kKeepingInterval = std::chrono::milliseconds(100);
 constexpr int kPassesPerSweep = 10;
 /// Judging can wait, and shares its CPUs with the hosts' disk and API threads. Reading cannot.
 constexpr int kJudgeNice = 10;

@@ -44,11 +44,13 @@ void Shard::read(Instant now) {
     pass.batches.insert(pass.batches.end(), batches.begin(), batches.end());
     batches.clear();
   }
-  pass.copy_bytes();
+  // A copy would only wait for a judge with nothing to do, and fresh memory is what costs most.
+  const bool only_kept = shared_.options.keep == Keep::everything && !shared_.options.check;
+  if (!only_kept) pass.copy_bytes();
   if (shared_.options.keep == Keep::everything) keep(pass, false);
   // Only now, so that a monitor started after this one is killed finds all that was not kept.
   for (const Reading& reading : readings) reading.ring->advance(index_, reading.end);
-  backlog_.push(std::move(pass));
+  only_kept ? backlog_.recycle(std::move(pass)) : backlog_.push(std::move(pass));
 }
 
 void Shard::add_readings(record::Role role, std::vector<Reading>& readings) {

@@ -239,12 +239,11 @@ def check_resumes(history):
             yield Finding("hidden_loss", f"{resume} after {earlier[-1]}")
 
 
-def longest_gap(history, start, end):
-    """The longest wait for an output that any coupler began in that time, in periods."""
-    longest = 0
+def long_gaps(history):
+    """When each wait of over two periods for an output began, and its length in periods."""
+    period = history.controller.period
     for events in events_by_coupler(history).values():
         times = [event.time for event in events if event.kind == "applied"]
         for before, after in itertools.pairwise(times):
-            if start <= before <= end:
-                longest = max(longest, after - before)
-    return longest / history.controller.period
+            if after - before > 2 * period:
+                yield before, (after - before) / period

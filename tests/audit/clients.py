@@ -18,6 +18,7 @@ TIMEOUTS_SECONDS = (0.05, 0.3, 2, 2)
 REPEATED_SHARE = 0.2
 RESTORE_EVERY = 3  # A restore promises what a write does, so it stands in for some.
 PAUSE_SECONDS = 0.1
+BODY_TIMEOUT_SECONDS = 10
 TRANSIENT = (409, 429, 500, 503, 504)
 
 
@@ -76,6 +77,7 @@ class Clients(contextlib.AbstractContextManager):
         path = f"/v1/controllers/{name}/{urllib.parse.quote(resource, safe='/;')}"
         timeout = self.random.choice(TIMEOUTS_SECONDS)
         connection = self.connect(self.random.choice(list(self.plant.addresses.values())), timeout)
+        began = time.monotonic()
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
@@ -88,39 +90,46 @@ class Clients(contextlib.AbstractContextManager):
         self.answers[response.status] += 1
         if response.status == 200:
             return json.loads(text)
-        if response.status not in TRANSIENT:
+        # A client that stalls between its head and its body is rightly turned away.
+        stalled = time.monotonic() - began > BODY_TIMEOUT_SECONDS and response.status == 400
+        if response.status not in TRANSIENT and not stalled:
             complaint = f"{method} {path}: {response.status} {text}"
             self.findings.append(record.Finding("wrong_refusal", complaint))
         return None
 
-    def pause(self, times=1):
-        """Waits a little, and says whether to go on."""
-        return not self.finished.wait(self.random.uniform(0, 2 * times * PAUSE_SECONDS))
+    def pause(self, name, times=1):
+        """Waits a little, and says whether to go on.
+
+        An abandoned call keeps its place at the host until the next scan, so a slow controller's
+        clients could otherwise take all the places.
+        """
+        mean = max(PAUSE_SECONDS, self.histories[name].controller.period / 1e9 / 3)
+        return not self.finished.wait(self.random.uniform(0, 2 * times * mean))
 
     def keep_reading(self, name):
         history = self.histories[name]
         tags = "Produced;BatchTarget"
         if history.controller.is_ledger:
             tags = ";".join(f"Shown[{index}]" for index in range(len(ledger.Shown._fields)))
-        while self.pause():
+        while self.pause(name):
             sent = time.monotonic_ns()
             if answer := self.call("GET", name, f"tags/{tags}"):
                 answered, values = time.monotonic_ns(), tuple(map(int, answer["values"]))
                 history.reads.append(record.Read(sent, answered, answer["cycle"], values))
 
     def keep_backing_up(self, name):
-        while self.pause(times=5):
+        while self.pause(name, times=5):
             if answer := self.call("GET", name, "retained"):
                 saved = ledger.from_backup(answer["values"][0])
                 self.histories[name].backups.append((answer["cycle"], saved))
 
     def keep_writing(self, name, tag):
         number = 0
-        while self.pause():
+        while self.pause(name):
             number += 1
             sent = time.monotonic_ns()
             answer = self.put(name, tag, number)
-            while not answer and self.pause():
+            while not answer and self.pause(name):
                 answer = self.put(name, tag, number)
             outcome = (None, None, None)
             if answer:

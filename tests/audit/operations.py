@@ -83,7 +83,7 @@ class Operations(Changes):
         self.operate("deploy")
 
     def use(self, name):
-        """Judges an added ledger by its clients alone: the recording leaves it out."""
+        """Judges an added ledger by its clients alone."""
         history = record.History(self.plant.controllers["ledger-a"], events_complete=False)
         history.deploys.append(record.Deploy(0, 0, self.editions[-1]))
         with Clients(self.plant, {name: history}, len(self.log)) as clients:

@@ -5,13 +5,16 @@ Exit status: 0 nothing found, 3 only findings that a slow machine can cause, 1 a
 
 import argparse
 import collections
+import contextlib
 import os
 import pathlib
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
+import traceback
 
 import changes
 import checks
@@ -32,6 +35,19 @@ ONE_FAULT_IN_A_CHANGE = ("troubled_drain", "deploy", "rollback", *operations.KIN
 Audit = collections.namedtuple("Audit", "histories findings faults answers")
 
 
+@contextlib.contextmanager
+def noted(findings):
+    """Whatever cuts a stage short, all that was seen until then is still judged."""
+    try:
+        yield
+    except (Stuck, subprocess.TimeoutExpired) as error:
+        findings.append(record.Finding("stuck", str(error)))
+    except KeyboardInterrupt:
+        findings.append(record.Finding("unfinished", "the audit was told to stop"))
+    except Exception:
+        findings.append(record.Finding("unfinished", traceback.format_exc()))
+
+
 def audit(folder, kinds, seed, watched=12, record_limit_mb=8192):
     """Runs the plant that `write_description` has put in the folder."""
     with Plant(folder) as plant:
@@ -41,17 +57,18 @@ def audit(folder, kinds, seed, watched=12, record_limit_mb=8192):
         plant.up(record_limit_mb)
         with Clients(plant, histories, seed) as clients:
             injector = operations.Operations(plant, histories, seed, clients)
-            try:
+            with noted(injector.findings):
                 for kind in kinds:
                     await_clients(histories)
                     injector.inject(kind)
                 await_clients(histories)
-            except Stuck as error:
-                injector.findings.append(record.Finding("stuck", str(error)))
-        plant.down()
+        with noted(injector.findings):
+            plant.down()
         findings = injector.findings + clients.findings
+        print(f"Judging {len(histories)} controllers.", flush=True)
         for name, history in histories.items():
-            history.events = plant.trace(name)
+            with noted(findings):
+                history.events = plant.trace(name)
             history.events_complete = not (folder / "record" / "cut-short.txt").exists()
             if not (checks.applied(history) and history.reads and history.writes):
                 findings.append(record.Finding("no_evidence", name))
@@ -61,12 +78,13 @@ def audit(folder, kinds, seed, watched=12, record_limit_mb=8192):
 
 def late_outputs(result):
     """Gaps over two periods that one fault caused. Only a quiet machine can be held to this."""
-    for fault in result.faults:
-        if fault.kind in faults.SINGLE + faults.SINGLE_NETWORK + ONE_FAULT_IN_A_CHANGE:
-            for name, history in result.histories.items():
-                gap = checks.longest_gap(history, fault.start, fault.end)
-                if gap > 2 and not history.controller.needs_standby:
-                    yield record.Finding("gap", f"{name}: {gap:.2f} periods in {fault}", late=True)
+    kinds = faults.SINGLE + faults.SINGLE_NETWORK + ONE_FAULT_IN_A_CHANGE
+    for name, history in result.histories.items():
+        gaps = [] if history.controller.needs_standby else list(checks.long_gaps(history))
+        for fault in (fault for fault in result.faults if fault.kind in kinds):
+            if begun := [periods for start, periods in gaps if fault.start <= start <= fault.end]:
+                text = f"{name}: {max(begun):.2f} periods in {fault}"
+                yield record.Finding("gap", text, late=True)
 
 
 def report(result, findings):
@@ -114,6 +132,8 @@ def parse_options():
 
 def main():
     options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    sys.stdout.reconfigure(line_buffering=True)
     if options.network and not options.inside_namespace:
         os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--inside-namespace"])
     if options.network:
@@ -130,8 +150,13 @@ def main():
     report(result, findings)
     if not findings:
         shutil.rmtree(folder)
+        print("Verdict: nothing was found.")
         return 0
-    return 3 if all(finding.late for finding in findings) else 1
+    if all(finding.late for finding in findings):
+        print("Verdict: only findings that a slow machine can cause.")
+        return 3
+    print("Verdict: failed.")
+    return 1
 
 
 if __name__ == "__main__":

@@ -1,8 +1,9 @@
 """`vplc up`, judged from outside: by status, clients and the couplers' own record."""
 
 import signal
+import subprocess
 
-from plant_case import PlantCase
+from plant_case import VPLC, PlantCase
 
 
 class UpTest(PlantCase):
@@ -18,6 +19,20 @@ class UpTest(PlantCase):
             self.assertTrue(cycles, coupler)
             self.assertEqual(cycles, sorted(set(cycles)), coupler)
             self.assertEqual(events[-1]["event"], "safe", coupler)
+
+    def test_a_recording_that_reaches_its_limit_says_so_and_the_plant_runs_on(self):
+        record, log = self.folder / "record", self.folder / "up.log"
+        with open(log, "w") as output:
+            words = [VPLC, "up", self.plant, "--record", record, "--record-limit", "0"]
+            up = subprocess.Popen(words, stdout=output)
+        self.addCleanup(up.wait)
+        self.addCleanup(up.kill)
+        self.wait_for(lambda: "reached its limit of 0 MB" in log.read_text(), "the news")
+        self.wait_until_whole()
+        self.assert_production_goes_on(self.controllers[0])
+        self.assertEqual(self.interrupt(up), 0)
+        self.assertIn("Recorded only the first", log.read_text())
+        self.assertIn("ends before the run did", self.run_vplc("trace", record).stderr)
 
     def test_a_line_outlives_its_host_and_a_clean_restart(self):
         record = self.folder / "record"

@@ -247,7 +247,9 @@ TEST_F(Recorded, AFieldsBatchesAreReadInOrderAndOnceAcrossBlocks) {
        std::vector<Place>{{1, 2}, {1, 1}, {1, 4}, {2, 1}, {1, 3}, {1, 3}, {1, 6}}) {
     Bytes batches;
     record::append_batch(batches, {{record::Role::field, 0, life}, 7, {&number, 1}});
-    file.write(packer.pack(batches));
+    Bytes blocks;
+    packer.pack(batches, blocks);
+    file.write(blocks);
   }
   std::vector<Place> read;
   record::Recording({&folder, 1}).read(7, [&](const record::Batch& batch, std::uint32_t) {
