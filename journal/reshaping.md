@@ -70,7 +70,8 @@ start if they run one. If none of them answers either, it cannot know.
 
 - With a host replaced, `vplc verify` reported 43 scans as released too early. Recordings name a host by its place in the description, and
   the new host had taken the place of another. A rewired controller showed as a gap of 50 periods. Ending the recording from `vplc up` was
-  tried first, but it learns of a revision later than the hosts do, and `vplc record` was left out. Now the host or field that changes writes a hole.
+  tried first, but it learns of a revision later than the hosts do, and `vplc record` was left out. Then the host or field that changed wrote a hole, until
+  recordings came to [follow such changes](recording.md#following-a-plant-that-changes).
 - `vplc up` looked for revisions only once every controller was protected, which a controller that has just been brought back is not.
 - A deploy that added a lane once reported success, and no host ever logged the revision. It looked like a race, and the kernel's log showed
   that all three had crashed: the lane was started with no seat, and had come to look at its seats' periods. A new lane now starts with its first seat.
