@@ -65,3 +65,6 @@ The drill used to excuse every controller that it found lost with a seat on eith
 would have passed. Asking the status before the blow is a race, and asking afterwards takes the word of the thing under test. So the checker
 decides, from the owner and the holder of the frames. A copy can also move between two frames, or shut its partner
 out with a claim and die. Only the hosts' milestones show those, so they can excuse too.
+
+The first version knew one holder at a time. In 2 of 6 drills with six such faults each, it called a rightful loss a violation: the
+standby was on its way home, and the copy that was being filled held every scan too, though it could not take over yet.

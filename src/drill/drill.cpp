@@ -153,7 +153,9 @@ void Drill::await_protection() {
 
 std::unique_ptr<Deployer> Drill::make_deployer(Injector& injector) {
   if (!changed_) return nullptr;
-  if (chronicle_) chronicle_->keep(changed_->revision(2, true));
+  for (const bool changed : {false, true}) {
+    if (chronicle_) chronicle_->keep(changed_->revision(1, changed));
+  }
   return std::make_unique<Deployer>(plant_, *changed_, launch_.revisions_folder(), client_,
                                     injector);
 }

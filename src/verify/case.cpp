@@ -28,7 +28,8 @@ Case::Case(const Subject& about, Run& in)
       run(in),
       counts(in.report.counts),
       edition(&about.editions.front()),
-      now(in.options.start) {
+      now(in.options.start),
+      copies(period) {
   for (const std::uint32_t host : controller.seats) {
     seat_ids_.push_back(record::source_id(subject.plant->hosts[host].name));
   }

@@ -51,7 +51,6 @@ void ProtectionCheck::judge_unflagged(const record::Applied& frame, const PastSc
         case_.host_name(scan.host));
   } else {
     standby_ = holder;
-    if (frame.epoch == epoch_) case_.copies.released(frame.time, owner_, holder);
   }
   // This does not take the hosts' word: the scan came after its sample, so after the block began.
   for (const Fault& fault : case_.run.faults) {
@@ -79,8 +78,8 @@ void ProtectionCheck::note_epoch(const record::Applied& frame) {
 
 void ProtectionCheck::note_flag(const record::Applied& frame) {
   cycle_ = frame.scan.cycle;
+  case_.copies.released(frame.time, owner_, frame.degraded);
   if (frame.degraded) {
-    case_.copies.released(frame.time, owner_, owner_);
     if (was_protected_ && !flagged_since_) flagged_since_ = frame.time;
     return;
   }

@@ -224,6 +224,16 @@ TEST_F(TwoHostsDie, ButNotOneWhoseStandbyHadLeftThem) {
   EXPECT_EQ(expect(Verdict::late).periods[0].trips, kCouplers);
 }
 
+TEST_F(TwoHostsDie, AndExcuseOneWhoseNextStandbyWasStillBeingFilledElsewhere) {
+  standby_ = 2;
+  for (int scan = 0; scan < 3; ++scan) {
+    beat();
+    reach(1, controller::Milestone::held, now_ + 1ms);
+  }
+  strike({0, 2});
+  EXPECT_EQ(expect(Verdict::held).periods[0].excused_trips, kCouplers);
+}
+
 TEST_F(TwoHostsDie, AndExcuseOneWhoseOnlyCopyWasOnThem) {
   beats(2, {.held = false, .degraded = true});
   strike({0, 2});
