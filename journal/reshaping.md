@@ -75,7 +75,7 @@ start if they run one. If none of them answers either, it cannot know.
 - `vplc up` looked for revisions only once every controller was protected, which a controller that has just been brought back is not.
 - A deploy that added a lane once reported success, and no host ever logged the revision. It looked like a race, and the kernel's log showed
   that all three had crashed: the lane was started with no seat, and had come to look at its seats' periods. A new lane now starts with its first seat.
-  The deploy had taken the hosts' silence for being down, so a host that falls silent during a deploy now fails it.
+  The deploy had taken the hosts' silence for being down, so a deploy now fails if a controller is lost with a host that falls silent.
 - `vplc start` just after `vplc resume` was lost in 2 of 10 runs on two busy CPUs. Until its first scan a controller shows as starting even if it
   is stopped, and the command answered that it was running already.
 - Before the first deploy, commands know only the file. So a host that has already been deleted from it cannot be drained, and the refusal says so.

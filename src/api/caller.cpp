@@ -6,6 +6,7 @@
 #include <future>
 
 #include "api/json.hpp"
+#include "api/limits.hpp"
 #include "base/error.hpp"
 #include "plant/certificate.hpp"
 
@@ -19,6 +20,9 @@ using namespace std::chrono_literals;
 constexpr Duration kHedgeDelay = 50ms;
 /// The least time between two calls to one host.
 constexpr Duration kRetryDelay = 20ms;
+
+/// How often a host that is working on a call is asked whether it is still there.
+constexpr Duration kProbeEvery = 500ms;
 
 /// The handshakes of a large plant's status are shared between threads.
 constexpr std::size_t kHostsPerThread = 48;
@@ -37,9 +41,9 @@ class Search {
         places_(hosts.size()),
         next_(first) {}
 
-  Reply run(Instant deadline) {
+  Reply run(Instant deadline, const Caller::Wanted& wanted) {
     Instant ask_at = Instant::clock::now();
-    while (!std::ranges::all_of(places_, &Place::settled)) {
+    while (!std::ranges::all_of(places_, &Place::settled) && wanted()) {
       const Instant now = Instant::clock::now();
       if (now >= deadline) break;
       if (now >= ask_at) ask_at = ask_next(now);
@@ -220,7 +224,31 @@ bool Caller::has_no_copy(std::uint32_t controller) const {
   return !seen.primary && seen.state != State::degraded;
 }
 
-Reply Caller::call(Call call, Duration timeout) {
+bool Caller::answers(std::uint32_t host) const {
+  // The second look is for when it was this machine that stalled.
+  return std::ranges::any_of(std::array{kSilenceTimeout, kStatusTimeout}, [&](Duration timeout) {
+    const std::vector<Answer> answers = survey(host, host + 1, timeout);
+    return !answers.empty() && answers[0].body;
+  });
+}
+
+Reply Caller::call_host(const Call& call, Instant deadline, const Wanted& wanted) const {
+  const std::vector<std::uint32_t> host{call.subject};
+  Instant probe_at = Instant::clock::now() + kProbeEvery;
+  bool silent = false;
+  Reply reply = Search(plant_, credentials_, call, host, 0).run(deadline, [&] {
+    if (Instant::clock::now() >= probe_at) {
+      silent = !answers(call.subject);
+      probe_at = Instant::clock::now() + kProbeEvery;
+    }
+    return !silent && wanted();
+  });
+  const bool unanswered = reply.result == Result::unavailable || reply.result == Result::unknown;
+  reply.settled = unanswered && (silent || Instant::clock::now() < deadline);
+  return reply;
+}
+
+Reply Caller::call(Call call, Duration timeout, const Wanted& wanted) {
   const Instant deadline = Instant::clock::now() + timeout;
   // Seats that are cut off from a running copy would take it for lost, so they are not asked to
   // restart what this machine can see running.
@@ -230,12 +258,11 @@ Reply Caller::call(Call call, Duration timeout) {
   try {
     check(call);
     if (subject_of(call.verb) == Subject::host) {
-      const std::vector<std::uint32_t> host{call.subject};
-      reply = Search(plant_, credentials_, call, host, 0).run(deadline);
+      reply = call_host(call, deadline, wanted);
     } else {
       const plant::Controller& controller = plant_.controllers[call.subject];
       Search search(plant_, credentials_, call, controller.seats, owners_[call.subject]);
-      reply = search.run(deadline + 2 * controller.period);
+      reply = search.run(deadline + 2 * controller.period, wanted);
       if (reply.scan) owners_[call.subject] = static_cast<wire::SeatIndex>(search.answered());
     }
   } catch (const InputError& error) {

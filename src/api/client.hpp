@@ -60,6 +60,8 @@ class Client {
   /// The same, even from an old state or none while a host that may have a newer one is down.
   [[nodiscard]] Reply force_resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
 
+  /// A call on a host fails as `settled` if that host is gone or silent, and not merely slow.
+  ///
   /// The one value of these two is a deploy::Holdings. `prepare` has the host compile a revision.
   [[nodiscard]] Reply programs(std::uint32_t host) const;
   [[nodiscard]] Reply prepare(std::uint32_t host, std::uint64_t revision, Duration timeout) const;

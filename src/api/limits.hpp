@@ -19,6 +19,9 @@ inline constexpr Duration kHeadTimeout = std::chrono::seconds(2);
 inline constexpr Duration kBodyTimeout = std::chrono::seconds(10);
 /// How long a host looks for a controller's owner on a client's behalf, besides two periods.
 inline constexpr Duration kRelayTimeout = std::chrono::seconds(5);
+/// A host that gives no report for this long is given up. It is longer than for `vplc status`,
+/// since a deploy then leaves the host out.
+inline constexpr Duration kSilenceTimeout = std::chrono::seconds(3);
 
 /// For each token, at each host.
 inline constexpr std::uint32_t kRequestsPerSecond = 1000;

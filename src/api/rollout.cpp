@@ -3,37 +3,39 @@
 #include <fmt/core.h>
 
 #include <future>
-#include <set>
 #include <thread>
 
 #include "api/limits.hpp"
+#include "api/rollout_queue.hpp"
 #include "deploy/preview.hpp"
 
 namespace vplc::api {
 namespace {
 
-/// A host may have to compile every program of its seats.
-constexpr Duration kPrepareTimeout = std::chrono::minutes(2);
-/// Longer than for `vplc status`, since a host that is taken for down is left out.
-constexpr Duration kSurveyTimeout = std::chrono::seconds(3);
+/// For a host that goes on answering. It may have to compile every program of its seats.
+constexpr Duration kPrepareTimeout = std::chrono::minutes(10);
 constexpr Duration kLookEvery = std::chrono::milliseconds(100);
 constexpr int kMostLooks = 10;
-/// However the calls fall, no host gets more than it takes.
-constexpr std::size_t kCallsAtOnce = kMaxLocalCalls / 2;
+/// While controllers change, their copies may move.
+constexpr Duration kFollowEvery = std::chrono::milliseconds(500);
+/// Each call has a thread and a few descriptors. No two are meant for the same host.
+constexpr std::size_t kCallsAtOnce = 64;
 
-std::vector<Reply> call_each(const std::vector<std::uint32_t>& subjects,
+/// Runs `work` on as many threads as that many calls can use.
+std::vector<std::future<void>> start_workers(std::size_t calls, const std::function<void()>& work) {
+  std::vector<std::future<void>> workers(std::min(calls, kCallsAtOnce));
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, work);
+  return workers;
+}
+
+std::vector<Reply> call_each(const std::vector<std::uint32_t>& hosts,
                              const std::function<Reply(std::uint32_t)>& call) {
-  std::vector<Reply> replies(subjects.size());
+  std::vector<Reply> replies(hosts.size());
   std::atomic<std::size_t> next = 0;
-  std::array<std::future<void>, kCallsAtOnce> workers;
-  for (std::future<void>& worker : workers) {
-    worker = std::async(std::launch::async, [&] {
-      for (std::size_t at = next++; at < subjects.size(); at = next++) {
-        replies[at] = call(subjects[at]);
-      }
-    });
-  }
-  for (std::future<void>& worker : workers) worker.get();
+  const auto work = [&] {
+    for (std::size_t at = next++; at < hosts.size(); at = next++) replies[at] = call(hosts[at]);
+  };
+  for (std::future<void>& worker : start_workers(hosts.size(), work)) worker.get();
   return replies;
 }
 
@@ -42,7 +44,7 @@ std::vector<Reply> call_each(const std::vector<std::uint32_t>& subjects,
 std::optional<std::string> running_description(const plant::Plant& local) {
   const Client client(local, plant::Access::operate);
   // Any one will do, so a frozen host is waited for only if no other answers.
-  for (const Duration timeout : {kStatusTimeout, kSurveyTimeout}) {
+  for (const Duration timeout : {kStatusTimeout, kSilenceTimeout}) {
     const PlantStatus status = client.status(timeout);
     for (std::uint32_t host = 0; host < local.hosts.size(); ++host) {
       if (!status.hosts[host]) continue;
@@ -56,21 +58,47 @@ std::optional<std::string> running_description(const plant::Plant& local) {
 Rollout::Rollout(const plant::Plant& plant)
     : plant_(plant),
       client_(plant, plant::Access::operate),
-      status_(client_.status(kSurveyTimeout)) {
-  if (!status_.refusals.empty()) throw std::runtime_error(status_.refusals.front());
-  for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
-    if (status_.hosts[host]) holdings_[host];
+      status_(client_.status(kSilenceTimeout)) {
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    if (status_.controllers[index].primary) had_primary_.insert(plant.controllers[index].name);
   }
+  count_in_those_that_answer();
   const std::string refusals =
-      ask_hosts([&](std::uint32_t host) { return client_.programs(host); }).refusals;
+      ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
   if (!refusals.empty()) throw std::runtime_error("nothing was changed:" + refusals);
 }
 
-Rollout::Rollout(const plant::Plant& plant, const Rollout& earlier) : Rollout(plant) {
+Rollout::Rollout(const plant::Plant& plant, const Rollout& earlier)
+    : plant_(plant), client_(plant, plant::Access::operate), had_primary_(earlier.had_primary_) {
   for (const auto& [host, holdings] : earlier.holdings_) {
     const auto found =
         std::ranges::find(plant.hosts, earlier.plant_.hosts[host].name, &plant::Host::name);
     if (found != plant.hosts.end()) holdings_[found - plant.hosts.begin()];
+  }
+  survey();
+  count_in_those_that_answer();
+}
+
+void Rollout::count_in_those_that_answer() {
+  if (!status_.refusals.empty()) throw std::runtime_error(status_.refusals.front());
+  for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {
+    if (status_.hosts[host]) holdings_[host];
+  }
+}
+
+bool Rollout::has_gone(std::uint32_t host) const {
+  return silent_.contains(host) && !status_.hosts[host];
+}
+
+void Rollout::survey() {
+  const auto missing = [&](const auto& each) {
+    return !status_.hosts[each.first] && !silent_.contains(each.first);
+  };
+  status_ = client_.status(kStatusTimeout);
+  if (std::ranges::none_of(holdings_, missing)) return;
+  status_ = client_.status(kSilenceTimeout);
+  for (const auto& each : holdings_) {
+    if (missing(each)) silent_.insert(each.first);
   }
 }
 
@@ -81,7 +109,7 @@ const PlantStatus& Rollout::settled_status() {
   for (int looks = 0; looks < kMostLooks && std::ranges::any_of(status_.controllers, moving);
        ++looks) {
     std::this_thread::sleep_for(kLookEvery);
-    status_ = client_.status(kSurveyTimeout);
+    survey();
   }
   return status_;
 }
@@ -98,25 +126,26 @@ void Rollout::require_agreement(const deploy::Revision& newest) const {
   }
 }
 
-Rollout::Failures Rollout::ask_hosts(const std::function<Reply(std::uint32_t)>& call) {
+std::string Rollout::ask_hosts(const std::function<Reply(std::uint32_t)>& call) {
   std::vector<std::uint32_t> hosts;
   hosts.reserve(holdings_.size());
   for (const auto& [host, holdings] : holdings_) hosts.push_back(host);
-  const std::vector<Reply> replies = call_each(hosts, call);
-  Failures failures;
+  const std::vector<Reply> replies = call_each(hosts, [&](std::uint32_t host) {
+    return has_gone(host) ? Reply{.settled = true} : call(host);
+  });
+  std::string refusals;
   for (std::size_t at = 0; at < hosts.size(); ++at) {
     const Reply& reply = replies[at];
-    const std::string& name = plant_.hosts[hosts[at]].name;
     if (reply.done()) {
       holdings_[hosts[at]] = deploy::decode_holdings(reply.values.at(0));
-    } else if (reply.result == Result::unavailable || reply.result == Result::unknown) {
+    } else if (reply.settled) {
       holdings_.erase(hosts[at]);
-      failures.silences += fmt::format("\n  {}: it has stopped answering. See its log", name);
+      silent_.insert(hosts[at]);
     } else {
-      failures.refusals += fmt::format("\n  {}: {}", name, reply.message);
+      refusals += fmt::format("\n  {}: {}", plant_.hosts[hosts[at]].name, reply.message);
     }
   }
-  return failures;
+  return refusals;
 }
 
 deploy::Revision Rollout::running(const deploy::Revision& newest) const {
@@ -156,33 +185,78 @@ void Rollout::require_no_forces(const std::vector<std::uint32_t>& controllers) c
   }
 }
 
+std::string Rollout::losses() const {
+  std::string lines;
+  for (const std::uint32_t host : silent_) {
+    if (!has_gone(host)) continue;
+    for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
+      const plant::Controller& controller = plant_.controllers[index];
+      if (status_.controllers[index].state != State::lost ||
+          !had_primary_.contains(controller.name) ||
+          std::ranges::count(controller.seats, host) == 0) {
+        continue;
+      }
+      lines += fmt::format("\n  {}: it has stopped answering, and {} is lost. See its log",
+                           plant_.hosts[host].name, controller.name);
+      break;
+    }
+  }
+  return lines;
+}
+
+std::string Rollout::change(const std::set<std::uint32_t>& controllers, std::uint64_t revision) {
+  const std::vector<ControllerStatus> seen = status_.controllers;
+  RolloutQueue queue(plant_, controllers, status_);
+  std::vector<Reply> replies(plant_.controllers.size());
+  const auto work = [&] {
+    while (const std::optional<std::uint32_t> controller = queue.take()) {
+      try {
+        replies[*controller] = change_one(*controller, seen[*controller].standby, revision);
+      } catch (const std::exception& error) {
+        replies[*controller].message = error.what();  // Others are waiting for its hosts.
+      }
+      queue.release(*controller);
+    }
+  };
+  for (std::future<void>& worker : start_workers(controllers.size(), work)) {
+    while (worker.wait_for(kFollowEvery) != std::future_status::ready) {
+      survey();
+      queue.follow(status_);
+    }
+  }
+  std::string failures;
+  for (const std::uint32_t controller : controllers) {
+    if (replies[controller].done()) continue;
+    failures +=
+        fmt::format("\n  {}: {}", plant_.controllers[controller].name, replies[controller].message);
+  }
+  return failures;
+}
+
+Reply Rollout::change_one(std::uint32_t controller, std::optional<std::uint32_t> standby,
+                          std::uint64_t revision) const {
+  // The change would be safe without the standby, but it would cost the protection.
+  if (standby && !holdings_.contains(*standby)) {
+    const Reply prepared = client_.prepare(*standby, revision, kPrepareTimeout);
+    if (!prepared.done() && !prepared.settled) {
+      return {.message = "the host of its standby does not have the program"};
+    }
+  }
+  return client_.deploy(controller, revision);
+}
+
 std::size_t Rollout::finish(std::uint64_t revision) {
-  const Failures prepared = ask_hosts(
+  std::string failures = ask_hosts(
       [&](std::uint32_t host) { return client_.prepare(host, revision, kPrepareTimeout); });
-  // The revision itself may be what has silenced a host.
-  std::string failures = prepared.refusals + prepared.silences;
   std::set<std::uint32_t> outdated;
   for (const auto& [host, holdings] : holdings_) {
     for (const std::string& name : holdings.outdated)
       outdated.insert(plant_.controller_index(name));
   }
-  if (failures.empty() && !outdated.empty()) {
-    status_ = client_.status(kSurveyTimeout);
-    const std::vector<std::uint32_t> controllers(outdated.begin(), outdated.end());
-    const std::vector<Reply> replies = call_each(controllers, [&](std::uint32_t controller) {
-      // The change would be safe without the standby, but it would cost the protection.
-      const std::optional<std::uint32_t> standby = status_.controllers[controller].standby;
-      const bool ready = !standby || holdings_.contains(*standby) ||
-                         client_.prepare(*standby, revision, kPrepareTimeout).done();
-      return ready ? client_.deploy(controller, revision)
-                   : Reply{.message = "the host of its standby does not have the program"};
-    });
-    for (std::size_t at = 0; at < controllers.size(); ++at) {
-      if (replies[at].done()) continue;
-      failures +=
-          fmt::format("\n  {}: {}", plant_.controllers[controllers[at]].name, replies[at].message);
-    }
-  }
+  if (!outdated.empty() || !silent_.empty()) survey();
+  // The revision itself may be what has silenced a host.
+  failures += losses();
+  if (failures.empty()) failures = change(outdated, revision);
   if (failures.empty()) return outdated.size();
   throw std::runtime_error(fmt::format(
       "revision {} is recorded, but not in effect everywhere. Run `vplc deploy` again to finish "
@@ -193,7 +267,7 @@ std::size_t Rollout::finish(std::uint64_t revision) {
 std::vector<std::string> Rollout::absent() const {
   std::vector<std::string> names;
   for (std::uint32_t host = 0; host < plant_.hosts.size(); ++host) {
-    if (!holdings_.contains(host)) names.push_back(plant_.hosts[host].name);
+    if (has_gone(host) || !holdings_.contains(host)) names.push_back(plant_.hosts[host].name);
   }
   return names;
 }

@@ -1,6 +1,8 @@
 // The steps of `vplc deploy` that involve the hosts.
 #pragma once
 
+#include <set>
+
 #include "api/client.hpp"
 #include "deploy/revision.hpp"
 
@@ -28,27 +30,37 @@ class Rollout {
   /// Throws if one of these controllers has a force, which names a place in its present program.
   void require_no_forces(const std::vector<std::uint32_t>& controllers) const;
   /// Has every host that is up compile the revision, and then changes each running controller that
-  /// has another program. Returns how many that were. Throws, after trying all, if any failed
-  /// or if a host that was up has fallen silent. One that was down catches up when it is back.
+  /// has another program. Returns how many that were. Throws, after trying all, if any failed.
+  /// A host that is down or falls silent is left out, and catches up when it is back. But no
+  /// program changes if a controller was lost with it.
   std::size_t finish(std::uint64_t revision);
   /// The names of the hosts that do not answer.
   [[nodiscard]] std::vector<std::string> absent() const;
 
  private:
-  /// Each has a line for a host.
-  struct Failures {
-    std::string refusals;
-    std::string silences;
-  };
+  void count_in_those_that_answer();
+  [[nodiscard]] bool has_gone(std::uint32_t host) const;
+  /// Renews `status_`. It waits long only for a host that has never been silent.
+  void survey();
+  [[nodiscard]] Reply change_one(std::uint32_t controller, std::optional<std::uint32_t> standby,
+                                 std::uint64_t revision) const;
 
-  /// Makes a call on each host that has answered so far.
-  Failures ask_hosts(const std::function<Reply(std::uint32_t)>& call);
+  // These three return a line for each failure.
+  /// Makes a call on each host that has answered so far, and leaves out those that fall silent.
+  std::string ask_hosts(const std::function<Reply(std::uint32_t)>& call);
+  /// The hosts that have fallen silent and taken a controller with them.
+  [[nodiscard]] std::string losses() const;
+  std::string change(const std::set<std::uint32_t>& controllers, std::uint64_t revision);
 
   const plant::Plant& plant_;
   const Client client_;
   PlantStatus status_;
   /// By host, for those that answer.
   std::map<std::uint32_t, deploy::Holdings> holdings_;
+  /// The hosts that answered at first, and later did not.
+  std::set<std::uint32_t> silent_;
+  /// The controllers that had one when the deploy began.
+  std::set<std::string> had_primary_;
 };
 
 }  // namespace vplc::api

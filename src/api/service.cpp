@@ -96,11 +96,12 @@ HttpResponse Service::admit(const HttpRequest& request, Door& door) {
   }
   if (call.verb == Verb::status) return {.body = plant_status()};
   if (is_change(call.verb)) add_change_details(request, relayed, call);
-  if (relayed) return respond(door.caller.call(std::move(call), kRelayTimeout));
+  // A host that thaws finds requests that were given up long ago, and may have been overtaken.
+  const auto wanted = [&] { return !request.connection.abandoned(); };
+  if (!wanted()) return respond(Result::unavailable, "the caller has gone");
+  if (relayed) return respond(door.caller.call(std::move(call), kRelayTimeout, wanted));
 
   check(call);
-  // A host that thaws finds requests that were given up long ago, and may have been overtaken.
-  if (request.connection.abandoned()) return respond(Result::unavailable, "the caller has gone");
   return respond(answer_here(call));
 }
 

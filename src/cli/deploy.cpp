@@ -22,6 +22,9 @@ bool accept_loss = false;
 bool stopped = false;
 bool rebalance = false;
 bool keep_seats = false;
+bool sign = false;
+/// 0: all.
+std::uint64_t keep_revisions = 0;
 
 Revision from_files(const plant::Plant& plant, std::string description) {
   plant::check_programs(plant);  // Its messages name the user's own files.
@@ -88,7 +91,7 @@ void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
 
 void say_what_is_left(const deploy::Reshaping& change, std::vector<std::string> absent) {
   if (stopped) return;
-  for (const std::string& host : change.removed_hosts) std::erase(absent, host);
+  for (const std::string& host : change.added_hosts) std::erase(absent, host);
   if (!absent.empty()) {
     fmt::print("These hosts did not answer, and take it up when they are back: {}\n",
                fmt::join(absent, ", "));
@@ -138,7 +141,12 @@ void vacate_seats(const deploy::Reshaping& change, api::Rebalancing& plan,
   record(archive, running, ++number);
   try {
     rollout.finish(number);
-    const api::PlantStatus status = api::Rollout(before).settled_status();
+    api::PlantStatus status = api::Rollout(before).settled_status();
+    // A host that was left out may be back without this revision, so it still counts as down.
+    for (const std::string& host : rollout.absent()) {
+      if (std::ranges::count(change.removed_hosts, host) > 0) continue;
+      status.hosts[before.host_index(host)].reset();
+    }
     api::confirm(plan, before, status);
     require_safety(change, before, after, status, true);
   } catch (const std::runtime_error& error) {
@@ -180,10 +188,29 @@ bool review(const deploy::Reshaping& change, const plant::Plant& before, const p
   return !text.empty();
 }
 
+/// The newest is taken as it was compared with the files. Older ones cannot be checked.
+void sign_all(deploy::Archive& archive, const Revision& newest, bool differs) {
+  if (differs)
+    throw std::runtime_error("nothing was signed, since the files differ from the newest revision");
+  for (std::uint64_t number = archive.oldest(); number > 0 && number <= newest.number; ++number) {
+    const Revision revision = number == newest.number ? newest : archive.get(number);
+    if (!dry_run) archive.sign(revision);
+    fmt::print("{} revision {}, by {} at {}\n", dry_run ? "Would sign" : "Signed", number,
+               revision.user, revision.time);
+  }
+}
+
+std::unique_ptr<deploy::Archive> open_archive(const plant::Plant& local) {
+  if (keep_revisions == 1) throw InputError("--keep-revisions must be at least 2, for a rollback");
+  if (sign && rollback) throw InputError("--sign goes by the files, so it cannot roll back");
+  if (sign && local.etcd.empty()) throw InputError("--sign is for revisions in etcd");
+  return deploy::archive_of(local, sign ? deploy::Unsigned::accept : deploy::Unsigned::refuse);
+}
+
 int run() {
   const std::string text = plant::read_text(plant_file);
   const plant::Plant local = plant::load_text(plant_file, text, plant::every_controller);
-  const std::unique_ptr<deploy::Archive> archive = deploy::archive_of(local);
+  const std::unique_ptr<deploy::Archive> archive = open_archive(local);
   std::uint64_t number = archive->newest();
   const Revision newest = archive->get(number);
   const Revision base = with_description(newest, local, text);
@@ -204,6 +231,7 @@ int run() {
   plant::Plant balanced = after;
   deploy::carry_out(plan.moves, change.placements, balanced);
   const bool changes = review(change, before, balanced, running, wanted, rollout);
+  if (sign) sign_all(*archive, newest, changes);
   if (dry_run) {
     say_if_held_back(plan);
     return kDone;
@@ -213,20 +241,27 @@ int run() {
   const bool unrecorded =
       newest.description.empty() || running.controllers.size() > newest.controllers.size();
   if (unrecorded && !running.controllers.empty()) record(*archive, running, ++number);
+  const std::vector<std::string> absent_at_review = rollout.absent();
   // Hosts load only the two newest revisions, so none may be left behind on the one before.
   std::size_t changed = number > 0 && !(rollback && changes) ? rollout.finish(number) : 0;
+  std::vector<std::string> absent = rollout.absent();
   if (changes) {
+    if (absent != absent_at_review)
+      require_safety(change, before, balanced, rollout.settled_status(), true);
     if (plant::has_host_key(after)) plant::create_keys(after);
     vacate_seats(change, plan, before, after, running, *archive, number, rollout);
     deploy::carry_out(plan.moves, wanted.placements, after);
     record(*archive, wanted, ++number);
-    changed =
-        change.text.empty() ? rollout.finish(number) : api::Rollout(after, rollout).finish(number);
+    api::Rollout next(after, rollout);
+    changed = next.finish(number);
+    absent = next.absent();
   }
   std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
-  say_what_is_left(change, rollout.absent());
+  say_what_is_left(change, absent);
   say_if_held_back(plan);
+  if (keep_revisions > 0)
+    fmt::print("Old revisions deleted: {}\n", archive->keep_only(keep_revisions));
   return kDone;
 }
 
@@ -242,6 +277,9 @@ const Registration kDeploy({
         {"--keep-seats", &keep_seats, "Move no running controller to a host that is added"},
         {"--rebalance", &rebalance, "Move running controllers to every host that lacks its share"},
         {"--rollback", &rollback, "Go back to the revision before the newest, not to the files"},
+        {"--keep-revisions", &keep_revisions,
+         "Afterwards, delete all but this many of the newest revisions"},
+        {"--sign", &sign, "Sign the revisions in etcd, if the newest is the same as the files"},
     },
     run,
 });

@@ -1,14 +1,20 @@
+#include "api/drain.hpp"
+
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <thread>
 
+#include "api/limits.hpp"
 #include "cli/session.hpp"
 
 namespace vplc::cli {
 namespace {
 
 using namespace std::chrono_literals;
+
+/// After this long without progress, it looks for a cause.
+constexpr Duration kLongestPause = 2s;
 
 std::string plant_file;
 std::string host_name;
@@ -24,21 +30,44 @@ std::string progress_of(const api::HostReport& report) {
                      count(controller::Role::standby));
 }
 
-void await_vacancy(const api::Client& client, std::uint32_t host) {
+std::runtime_error stopped_answering() {
+  return std::runtime_error(host_name + " stopped answering. See `vplc status`");
+}
+
+[[noreturn]] void give_up(std::string_view why) {
+  throw std::runtime_error(fmt::format(
+      "{} still holds copies{}. It goes on draining unless you use --undo", host_name, why));
+}
+
+/// Another host may have died since the drain was accepted.
+void require_way_out(const Session& session, std::uint32_t host) {
+  const api::PlantStatus status = session.client.status(api::kSilenceTimeout);
+  if (!status.hosts[host]) throw stopped_answering();
+  if (status.hosts[host]->vacated) return;
+  if (const auto objection = api::objection_to_draining(session.plant, status, host)) {
+    give_up(", and " + *objection);
+  }
+}
+
+void await_vacancy(const Session& session, std::uint32_t host) {
   const Instant deadline = Instant::clock::now() + timeout;
+  Instant stuck_at = kNever;
   for (std::string shown; Instant::clock::now() < deadline; std::this_thread::sleep_for(100ms)) {
-    const std::optional<api::HostReport> report = client.report(host, api::kCallTimeout);
-    if (!report) throw std::runtime_error(host_name + " stopped answering. See `vplc status`");
+    const std::optional<api::HostReport> report = session.client.report(host, api::kSilenceTimeout);
+    if (!report) throw stopped_answering();
     if (!report->draining) throw std::runtime_error(host_name + " was put back into service");
     if (report->vacated) return;
     if (const std::string progress = progress_of(*report); progress != shown) {
       fmt::print("{}: {}\n", host_name, shown = progress);
       std::fflush(stdout);
+    } else if (Instant::clock::now() >= stuck_at) {
+      require_way_out(session, host);
+    } else {
+      continue;
     }
+    stuck_at = Instant::clock::now() + kLongestPause;
   }
-  throw std::runtime_error(
-      fmt::format("{} still holds copies after {}. It goes on draining unless you use --undo",
-                  host_name, format_duration(timeout)));
+  give_up(" after " + format_duration(timeout));
 }
 
 int run() {
@@ -51,7 +80,7 @@ int run() {
     fmt::print("{} is back in service\n", host_name);
     return kDone;
   }
-  await_vacancy(session.client, host);
+  await_vacancy(session, host);
   fmt::print("{} is drained, and may be stopped\n", host_name);
   return kDone;
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <utility>
 
 #include "api/rollout.hpp"
 #include "api/server.hpp"
@@ -20,6 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLogEvery = 50ms;
+constexpr Duration kTryEvery = 1s;
 constexpr Duration kLongestShutdown = 3s;
 /// For the log and the API: below every lane.
 constexpr int kBackgroundNice = 10;
@@ -50,8 +52,27 @@ void require_catching_up(const deploy::Installer& installer) {
   if (!installer.own_description() || installer.trouble().empty()) return;
   const std::optional<std::string> running = api::running_description(*installer.plant());
   if (!running || !running->empty()) return;
-  throw std::runtime_error("the other hosts run a revision, which this one cannot get: " +
-                           installer.trouble());
+  throw deploy::ArchiveDown("the other hosts run a revision, which this one cannot get: " +
+                            installer.trouble());
+}
+
+/// Keeps trying while the host needs a revision that it cannot get. Null if it is stopped first.
+std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
+  std::string said;
+  do {
+    try {
+      auto installer =
+          std::make_unique<deploy::Installer>(plant_file, host_name, data_folder, revisions_folder);
+      require_catching_up(*installer);
+      return installer;
+    } catch (const deploy::ArchiveDown& error) {
+      if (std::exchange(said, error.what()) == error.what()) continue;
+      std::fputs(
+          fmt::format("vplc: {} cannot start yet, and keeps trying: {}\n", host_name, said).c_str(),
+          stderr);
+    }
+  } while (!os::asked_to_stop(stop, kTryEvery));
+  return nullptr;
 }
 
 /// Until the host is asked to stop, or is removed from the plant.
@@ -79,11 +100,12 @@ int run() {
   // A closed log or a file size limit must not end the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  deploy::Installer installer(plant_file, host_name, data_folder, revisions_folder);
+  const std::unique_ptr<deploy::Installer> started = await_revision(stop);
+  if (!started) return kDone;
+  deploy::Installer& installer = *started;
   const std::shared_ptr<const plant::Plant> first_plant = installer.plant();
   const plant::Plant& plant = *first_plant;
   const std::uint32_t index = plant.host_index(host_name);
-  require_catching_up(installer);
   drill::follow_note(plant, index, options);
 
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});

@@ -6,6 +6,7 @@
 
 #include <charconv>
 #include <random>
+#include <set>
 
 #include "base/file.hpp"
 
@@ -29,20 +30,30 @@ class FolderArchive final : public Archive {
   explicit FolderArchive(fs::path folder) : folder_(std::move(folder)) {}
 
   [[nodiscard]] std::uint64_t newest() const override {
-    std::uint64_t highest = 0;
-    if (!fs::exists(folder_)) return highest;
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
-      const std::string name = entry.path().filename();
-      std::uint64_t number = 0;
-      std::from_chars(name.data(), name.data() + name.size(), number);
-      if (entry.path() == file_of(number)) highest = std::max(highest, number);
-    }
-    return highest;
+    const std::set<std::uint64_t> all = numbers();
+    return all.empty() ? 0 : *all.rbegin();
+  }
+
+  [[nodiscard]] std::uint64_t oldest() const override {
+    const std::set<std::uint64_t> all = numbers();
+    return all.empty() ? 0 : *all.begin();
   }
 
   [[nodiscard]] std::string place() const override { return folder_; }
 
  private:
+  [[nodiscard]] std::set<std::uint64_t> numbers() const {
+    std::set<std::uint64_t> all;
+    if (!fs::exists(folder_)) return all;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
+      const std::string name = entry.path().filename();
+      std::uint64_t number = 0;
+      std::from_chars(name.data(), name.data() + name.size(), number);
+      if (entry.path() == file_of(number)) all.insert(number);
+    }
+    return all;
+  }
+
   [[nodiscard]] fs::path file_of(std::uint64_t number) const {
     return folder_ / fmt::format("{}.json", number);
   }
@@ -67,6 +78,12 @@ class FolderArchive final : public Archive {
     fs::remove(draft);
     if (error && error != std::errc::file_exists) throw std::system_error(error, place());
     sync_to_disk(folder_);
+  }
+
+  void erase_before(std::uint64_t number) override {
+    for (const std::uint64_t each : numbers()) {
+      if (each < number) fs::remove(file_of(each));
+    }
   }
 
   fs::path folder_;
@@ -94,13 +111,20 @@ bool Archive::put(const Revision& revision) {
   return read(revision.number) == text;
 }
 
+std::uint64_t Archive::keep_only(std::uint64_t count) {
+  const std::uint64_t first = oldest();
+  const std::uint64_t end = newest() + 1;
+  if (first == 0 || end <= first || end - first <= count) return 0;
+  erase_before(end - count);
+  return end - count - first;
+}
+
 std::unique_ptr<Archive> folder_archive(const fs::path& folder) {
   return std::make_unique<FolderArchive>(folder);
 }
 
-std::unique_ptr<Archive> archive_of(const plant::Plant& plant) {
-  return plant.etcd.empty() ? folder_archive(plant.revisions_folder)
-                            : etcd_archive(plant.etcd, plant.name);
+std::unique_ptr<Archive> archive_of(const plant::Plant& plant, Unsigned policy) {
+  return plant.etcd.empty() ? folder_archive(plant.revisions_folder) : etcd_archive(plant, policy);
 }
 
 plant::Plant with_archive(plant::Plant plant, const fs::path& folder) {

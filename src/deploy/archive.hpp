@@ -5,6 +5,11 @@
 
 namespace vplc::deploy {
 
+/// The revisions cannot be had just now, and it is worth trying again.
+struct ArchiveDown : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 /// Every call throws std::runtime_error if the archive cannot be reached or is damaged.
 class Archive {
  public:
@@ -12,6 +17,8 @@ class Archive {
 
   /// The highest number, or 0 if there is no revision.
   [[nodiscard]] virtual std::uint64_t newest() const = 0;
+  /// The same for the lowest.
+  [[nodiscard]] virtual std::uint64_t oldest() const = 0;
   /// For messages.
   [[nodiscard]] virtual std::string place() const = 0;
 
@@ -20,18 +27,25 @@ class Archive {
   /// Stores it durably, whole or not at all. False if another revision has its number, so of two
   /// deploys that build on the same revision only one goes ahead.
   [[nodiscard]] bool put(const Revision& revision);
+  /// Deletes all but the newest `count`, which must not be 0. Returns how many it deleted.
+  std::uint64_t keep_only(std::uint64_t count);
+  /// Stores a revision that was read here again, signed, so that the signature is for what the
+  /// caller has seen. A folder is guarded by its permissions, and needs no signature.
+  virtual void sign(const Revision& /*revision*/) {}
 
  private:
   [[nodiscard]] virtual std::string read(std::uint64_t number) const = 0;
   /// Does nothing if the number is taken.
   virtual void create(std::uint64_t number, const std::string& text) = 0;
+  virtual void erase_before(std::uint64_t number) = 0;
 };
 
 std::unique_ptr<Archive> folder_archive(const std::filesystem::path& folder);
-std::unique_ptr<Archive> etcd_archive(const std::vector<std::string>& members,
-                                      const std::string& plant_name);
+/// Whether etcd is believed without a signature that the plant knows.
+enum class Unsigned : std::uint8_t { refuse, accept };
+std::unique_ptr<Archive> etcd_archive(const plant::Plant& plant, Unsigned policy);
 /// The one that the description names.
-std::unique_ptr<Archive> archive_of(const plant::Plant& plant);
+std::unique_ptr<Archive> archive_of(const plant::Plant& plant, Unsigned policy = Unsigned::refuse);
 /// The plant with this folder in place of its own archive, unless it is empty.
 plant::Plant with_archive(plant::Plant plant, const std::filesystem::path& folder);
 

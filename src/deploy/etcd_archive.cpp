@@ -1,115 +1,136 @@
-// Revisions in etcd, through the JSON gateway of its v3 API. Revision 7 of the plant "mill" is the
-// key "/vplc/mill/00000000000000000007". Reads are linearizable, which is etcd's default.
-#include <curl/curl.h>
+// Revisions in etcd. Revision 7 of the plant "mill" is the key "/vplc/mill/00000000000000000007",
+// and "/vplc/mill/signature/00000000000000000007" signs that key and its value. Reads are
+// linearizable, which is etcd's default.
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
 
-#include "base/handle.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/base64.hpp"
+#include "deploy/etcd_gateway.hpp"
+#include "plant/signature.hpp"
 
 namespace vplc::deploy {
 namespace {
 
 using Json = nlohmann::json;
 
-/// For each member. It is longer than an election with etcd's default timers.
-constexpr long kTimeoutMs = 3000;
-constexpr long kConnectTimeoutMs = 500;
-constexpr long kHttpOk = 200;
+std::string name_of(const std::string& prefix, std::uint64_t number) {
+  return fmt::format("{}{:020}", prefix, number);
+}
 
-/// Throws std::runtime_error with the cause.
-std::string post(const std::string& url, const std::string& request) {
-  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
-  const Handle<CURL, curl_easy_cleanup> easy(started == CURLE_OK ? curl_easy_init() : nullptr);
-  if (!easy) throw std::runtime_error("libcurl did not start");
-  std::string answer;
-  const curl_write_callback append = [](char* data, std::size_t, std::size_t size, void* target) {
-    static_cast<std::string*>(target)->append(data, size);
-    return size;
-  };
-  curl_easy_setopt(easy.get(), CURLOPT_URL, url.c_str());
-  curl_easy_setopt(easy.get(), CURLOPT_PROXY, "");
-  curl_easy_setopt(easy.get(), CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(easy.get(), CURLOPT_TIMEOUT_MS, kTimeoutMs);
-  curl_easy_setopt(easy.get(), CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
-  curl_easy_setopt(easy.get(), CURLOPT_POSTFIELDS, request.c_str());
-  curl_easy_setopt(easy.get(), CURLOPT_WRITEFUNCTION, append);
-  curl_easy_setopt(easy.get(), CURLOPT_WRITEDATA, &answer);
-  if (const CURLcode code = curl_easy_perform(easy.get()); code != CURLE_OK) {
-    throw std::runtime_error(curl_easy_strerror(code));
-  }
-  long status = 0;
-  curl_easy_getinfo(easy.get(), CURLINFO_RESPONSE_CODE, &status);
-  if (status != kHttpOk) throw std::runtime_error(fmt::format("HTTP {}: {:.200}", status, answer));
-  return answer;
+std::string key_of(const std::string& prefix, std::uint64_t number) {
+  return to_base64(name_of(prefix, number));
+}
+
+Json range_of(const std::string& prefix, std::uint64_t first, std::uint64_t end) {
+  return {{"key", key_of(prefix, first)}, {"range_end", key_of(prefix, end)}};
+}
+
+Json put_of(const std::string& prefix, std::uint64_t number, const std::string& value) {
+  return {{"request_put", {{"key", key_of(prefix, number)}, {"value", to_base64(value)}}}};
+}
+
+/// Empty if the range is.
+std::string first_of(const Json& range, const char* field) {
+  return range.contains("kvs") ? from_base64(range.at("kvs").at(0).value(field, "")) : "";
 }
 
 class EtcdArchive final : public Archive {
  public:
-  EtcdArchive(std::vector<std::string> members, const std::string& plant_name)
-      : members_(std::move(members)), prefix_("/vplc/" + plant_name + "/") {}
+  EtcdArchive(const plant::Plant& plant, Unsigned policy)
+      : gateway_(plant),
+        keys_{.keys_folder = plant.keys_folder},
+        policy_(policy),
+        prefix_("/vplc/" + plant.name + "/"),
+        signatures_(prefix_ + "signature/") {}
 
-  [[nodiscard]] std::uint64_t newest() const override {
-    const Json answer = ask("range", {{"key", key_of(0)},
-                                      {"range_end", key_of(UINT64_MAX)},
-                                      {"sort_order", "DESCEND"},
-                                      {"sort_target", "KEY"},
-                                      {"limit", 1},
-                                      {"keys_only", true}});
-    if (!answer.contains("kvs")) return 0;
-    return std::stoull(first_of(answer, "key").substr(prefix_.size()));
-  }
-
+  [[nodiscard]] std::uint64_t newest() const override { return first_number("DESCEND"); }
+  [[nodiscard]] std::uint64_t oldest() const override { return first_number("ASCEND"); }
   [[nodiscard]] std::string place() const override { return "etcd under " + prefix_; }
 
- private:
-  [[nodiscard]] std::string key_of(std::uint64_t number) const {
-    return to_base64(fmt::format("{}{:020}", prefix_, number));
+  void sign(const Revision& revision) override {
+    const std::string text = encode(revision);
+    const Json puts =
+        Json::array({put_of(prefix_, revision.number, text), put_signature(revision.number, text)});
+    std::ignore = ask("txn", {{"success", puts}});
   }
 
-  static std::string first_of(const Json& answer, const char* field) {
-    return from_base64(answer.at("kvs").at(0).at(field).get<std::string>());
+ private:
+  [[nodiscard]] Json ask(std::string_view call, const Json& request) const {
+    return Json::parse(gateway_.post(call, request.dump()));
+  }
+
+  [[nodiscard]] std::uint64_t first_number(std::string_view order) const {
+    Json request = range_of(prefix_, 0, UINT64_MAX);
+    request.update(
+        {{"sort_order", order}, {"sort_target", "KEY"}, {"limit", 1}, {"keys_only", true}});
+    const std::string name = first_of(ask("range", request), "key");
+    return name.empty() ? 0 : std::stoull(name.substr(prefix_.size()));
+  }
+
+  [[nodiscard]] std::string signed_part(std::uint64_t number, const std::string& text) const {
+    return name_of(prefix_, number) + '\n' + text;
+  }
+
+  [[nodiscard]] Json put_signature(std::uint64_t number, const std::string& text) const {
+    return put_of(signatures_, number, plant::sign(keys_, signed_part(number, text)));
   }
 
   [[nodiscard]] std::string read(std::uint64_t number) const override {
-    const Json answer = ask("range", {{"key", key_of(number)}});
-    if (answer.contains("kvs")) return first_of(answer, "value");
-    throw std::runtime_error(fmt::format("{} has no revision {}", place(), number));
+    const auto get = [&](const std::string& prefix) {
+      return Json{{"request_range", {{"key", key_of(prefix, number)}}}};
+    };
+    const Json answer = ask("txn", {{"success", Json::array({get(prefix_), get(signatures_)})}});
+    const auto value = [&](std::size_t at) {
+      return first_of(answer.at("responses").at(at).at("response_range"), "value");
+    };
+    std::string text = value(0);
+    const std::string signature = value(1);
+    if (text.empty())
+      throw std::runtime_error(fmt::format("{} has no revision {}", place(), number));
+    if (policy_ == Unsigned::accept ||
+        plant::is_signed(keys_, signed_part(number, text), signature)) {
+      return text;
+    }
+    const std::string cause =
+        signature.empty()
+            ? "is not signed. If an earlier release stored it, run `vplc deploy --sign`"
+            : fmt::format(
+                  "is not signed with a key that this machine knows. Either {} is missing or "
+                  "old, or the revision was not stored by this plant's `vplc deploy`",
+                  plant::signers_file(keys_).string());
+    throw std::runtime_error(fmt::format("revision {} in {} {}", number, place(), cause));
   }
 
   void create(std::uint64_t number, const std::string& text) override {
-    const Json absent{
-        {"key", key_of(number)}, {"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", 0}};
-    const Json put{{"request_put", {{"key", key_of(number)}, {"value", to_base64(text)}}}};
-    std::ignore = ask("txn", {{"compare", Json::array({absent})}, {"success", Json::array({put})}});
+    const Json absent{{"key", key_of(prefix_, number)},
+                      {"target", "CREATE"},
+                      {"result", "EQUAL"},
+                      {"create_revision", 0}};
+    const Json puts = Json::array({put_of(prefix_, number, text), put_signature(number, text)});
+    std::ignore = ask("txn", {{"compare", Json::array({absent})}, {"success", puts}});
   }
 
-  /// Tries each member in turn. Every request may be repeated.
-  [[nodiscard]] Json ask(std::string_view call, const Json& request) const {
-    std::string failures;
-    for (const std::string& member : members_) {
-      try {
-        Json answer = Json::parse(post(fmt::format("{}/v3/kv/{}", member, call), request.dump()));
-        if (answer.contains("header")) return answer;
-        throw std::runtime_error("not an answer of etcd's");
-      } catch (const std::exception& error) {
-        failures += fmt::format("{}{}: {}", failures.empty() ? "" : "; ", member, error.what());
-      }
-    }
-    throw std::runtime_error(fmt::format("etcd does not serve ({})", failures));
+  void erase_before(std::uint64_t number) override {
+    const auto erase = [&](const std::string& prefix) {
+      return Json{{"request_delete_range", range_of(prefix, 0, number)}};
+    };
+    std::ignore = ask("txn", {{"success", Json::array({erase(prefix_), erase(signatures_)})}});
   }
 
-  std::vector<std::string> members_;
+  EtcdGateway gateway_;
+  /// Only its folder is set.
+  plant::Plant keys_;
+  Unsigned policy_;
   std::string prefix_;
+  std::string signatures_;
 };
 
 }  // namespace
 
-std::unique_ptr<Archive> etcd_archive(const std::vector<std::string>& members,
-                                      const std::string& plant_name) {
-  return std::make_unique<EtcdArchive>(members, plant_name);
+std::unique_ptr<Archive> etcd_archive(const plant::Plant& plant, Unsigned policy) {
+  return std::make_unique<EtcdArchive>(plant, policy);
 }
 
 }  // namespace vplc::deploy

@@ -13,7 +13,8 @@ constexpr Duration kLookEvery = std::chrono::seconds(1);
 
 std::filesystem::path data_folder_of(const plant::Plant& local, const std::string& host_name) {
   const bool known = std::ranges::count(local.hosts, host_name, &plant::Host::name) > 0;
-  const plant::Plant plant = known ? local : in_effect(local, plant::seated_on({}));
+  const plant::Plant plant =
+      known ? local : plant_of(newest_or_kept(local), local, plant::seated_on({}));
   return plant.hosts[plant.host_index(host_name)].data_folder;
 }
 
@@ -41,6 +42,7 @@ Installer::Installer(const std::filesystem::path& file, std::string host_name,
   layout_ = hash_of_layout(revision);
   plant_ = plant_for(revision);
   if (!plant_) {
+    if (!trouble_.empty()) throw ArchiveDown(trouble_);
     std::ignore = local_.host_index(host_name_);
     throw InputError(fmt::format("revision {} has no host '{}'. Add it with `vplc deploy` first",
                                  revision.number, host_name_));
@@ -160,6 +162,22 @@ void Installer::take_up(std::uint64_t number, bool with_predecessor) {
   supplied_ = true;
   // A revision that did not compile here is no obstacle to the one that replaces it.
   if (with_predecessor) attempt([&] { install(kept_->get(number - 1), false); });
+  // What is left over does no harm, so a failure to delete it is no reason to refuse a revision.
+  attempt([&] { discard_older(revision); });
+}
+
+void Installer::discard_older(const Revision& newest) {
+  std::error_code missing;
+  const bool is_archive = std::filesystem::equivalent(folder_, local_.revisions_folder, missing);
+  if (is_archive || kept_->keep_only(2) == 0) return;
+  const Revision previous = kept_->get(newest.number - 1);
+  for (const auto& entry : std::filesystem::directory_iterator(folder_)) {
+    const std::string digest = entry.path().filename();
+    if (!entry.is_directory() || newest.texts.contains(digest) || previous.texts.contains(digest)) {
+      continue;
+    }
+    std::filesystem::remove_all(entry.path());
+  }
 }
 
 void Installer::install(const Revision& revision, bool newest) {

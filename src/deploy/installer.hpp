@@ -22,7 +22,8 @@ struct Target {
 class Installer {
  public:
   /// `file` is this machine's description. An empty folder stands for what is named there.
-  /// Throws InputError if the plant in effect has no such host.
+  /// Throws InputError if the plant in effect has no such host, or ArchiveDown if that cannot be
+  /// told yet.
   Installer(const std::filesystem::path& file, std::string host_name,
             const std::filesystem::path& data_folder,
             const std::filesystem::path& revisions_folder);
@@ -54,6 +55,8 @@ class Installer {
   void fetch();
   void catch_up();
   void take_up(std::uint64_t number, bool with_predecessor);
+  /// Deletes the copies of all but the two newest revisions, and the sources that only they had.
+  void discard_older(const Revision& newest);
   /// The plant as this host is to run it. Nothing if it is not in it.
   [[nodiscard]] std::shared_ptr<const plant::Plant> plant_for(const Revision& revision) const;
   [[nodiscard]] std::vector<std::uint32_t> seated_in(const plant::Plant& plant) const;

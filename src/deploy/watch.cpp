@@ -41,16 +41,34 @@ std::optional<Revision> kept(const plant::Plant& local) {
   }
 }
 
+/// The hosts raise the alarm for that. Any other failure may be this machine's alone.
+bool is_outage(const std::exception& error) {
+  return dynamic_cast<const ArchiveDown*>(&error) != nullptr;
+}
+
 }  // namespace
 
-Revision newest_known(const plant::Plant& local) {
+Revision newest_or_kept(const plant::Plant& local) {
   try {
     const std::unique_ptr<Archive> archive = archive_of(local);
     Revision revision = archive->get(archive->newest());
     keep(local, revision);
     return revision;
   } catch (const std::runtime_error& error) {
-    if (std::optional<Revision> copy = kept(local)) return std::move(*copy);
+    std::optional<Revision> copy = kept(local);
+    if (!copy) throw;
+    if (!is_outage(error)) {
+      fmt::print(stderr, "vplc: going by revision {} as it was last read: {}\n", copy->number,
+                 error.what());
+    }
+    return std::move(*copy);
+  }
+}
+
+Revision newest_known(const plant::Plant& local) {
+  try {
+    return newest_or_kept(local);
+  } catch (const std::runtime_error& error) {
     fmt::print(stderr, "vplc: going by {}, which may not be what runs: {}\n",
                local.file.filename().string(), error.what());
     return {};
@@ -61,9 +79,10 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
   std::error_code read_only;
   if (!local_.etcd.empty()) fs::create_directories(local_.cache_folder, read_only);
   first_ = newest_known(local_);
-  thread_ = repeat(kLookEvery, [this, number = first_.number]() mutable {
+  const std::shared_ptr<const Archive> archive = archive_of(local_);
+  thread_ = repeat(kLookEvery, [this, archive, number = first_.number,
+                                said = std::string()]() mutable {
     try {
-      const std::unique_ptr<Archive> archive = archive_of(local_);
       const std::uint64_t newest = archive->newest();
       if (newest <= number) return;
       Revision revision = archive->get(newest);
@@ -71,8 +90,9 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
       number = newest;
       const std::scoped_lock lock(mutex_);
       news_ = std::move(revision);
-    } catch (const std::exception&) {
-      // The hosts raise the alarm, and the next look tries again.
+    } catch (const std::exception& error) {
+      if (is_outage(error) || std::exchange(said, error.what()) == error.what()) return;
+      std::fputs(fmt::format("vplc: staying at revision {}: {}\n", number, said).c_str(), stderr);
     }
   });
 }

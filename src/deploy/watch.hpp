@@ -9,6 +9,8 @@
 
 namespace vplc::deploy {
 
+/// Throws std::runtime_error if the archive fails and there is no copy.
+Revision newest_or_kept(const plant::Plant& local);
 /// If it can get none, it says so on standard error, and gives revision 0.
 Revision newest_known(const plant::Plant& local);
 

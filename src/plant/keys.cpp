@@ -12,6 +12,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "plant/certificate.hpp"
+#include "plant/signature.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -115,6 +116,7 @@ void create_keys(const Plant& plant) {
   create_if_missing(host_key_file(plant));
   create_if_missing(token_file(plant, Access::read_only));
   create_if_missing(token_file(plant, Access::operate));
+  if (!plant.etcd.empty()) list_signer(plant);
   if (uses_tls(plant) && !fs::exists(certificate_file(plant))) {
     create_if_missing(tls_key_file(plant), make_tls_key);
     create_if_missing(certificate_file(plant), [&] { return make_certificate(plant); });
@@ -166,8 +168,16 @@ std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field) {
   return keys;
 }
 
+void check_secret(const fs::path& file) {
+  read_secret(file);
+}
+
 void check_tls_key(const Plant& plant) {
   read_secret(tls_key_file(plant));
+}
+
+bool has_token(const Plant& plant, Access access) {
+  return fs::exists(token_file(plant, access));
 }
 
 std::string read_token(const Plant& plant, Access access) {

@@ -20,9 +20,11 @@ Key derive_coupler_key(const Key& host_key, std::uint32_t controller_id);
 /// By controller index. Entries of other fields' controllers are zero.
 std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field);
 
+void check_secret(const std::filesystem::path& file);
 void check_tls_key(const Plant& plant);
 
 enum class Access : std::uint8_t { read_only, operate };
+bool has_token(const Plant& plant, Access access);
 std::string read_token(const Plant& plant, Access access);
 
 }  // namespace vplc::plant

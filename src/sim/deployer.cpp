@@ -50,10 +50,12 @@ void Deployer::press() {
 void Deployer::ask(std::uint32_t controller) {
   const std::optional<std::uint32_t> standby = world_.standby(controller);
   if (!hasty_ && (behind_ != 0 || (standby && !world_.host(*standby).caught_up()))) return;
+  if (!hasty_ && !has_turn(controller)) return;
   // A deposed copy is only found out by a client that asks it.
   const auto any = static_cast<std::uint32_t>(random_.below(world_.host_count()));
   const std::uint32_t host = random_.chance(0.2) ? any : world_.owner(controller).value_or(any);
   if (has_bit(behind_, host)) return;
+  changing_.insert(controller);
 
   const bool forced = world_.host(host).status(controller).forces > 0;
   const auto prepare = [&](Request& request) {
@@ -74,10 +76,30 @@ void Deployer::ask(std::uint32_t controller) {
                                                                         const Request& request) {
     if (outcome != Outcome::done) return;
     world_.auditor().confirmed(controller, request.scan.cycle);
-    if (final && revision == revision_) unconfirmed_.erase(controller);
+    if (!final || revision != revision_) return;
+    unconfirmed_.erase(controller);
+    changing_.erase(controller);
+    for (const auto& [next, id] : unconfirmed_) {
+      if (!changing_.contains(next)) ask(next);
+    }
   };
   const Duration period = world_.setup().plant.controllers[controller].period;
   world_.host(host).submit({controller, prepare, 10 * period + 50ms, answered});
+}
+
+std::uint64_t Deployer::holders_of(std::uint32_t controller) const {
+  std::uint64_t hosts = 0;
+  for (const std::uint32_t host : world_.setup().plant.controllers[controller].seats) {
+    if (world_.host(host).status(controller).role >= controller::Role::learner) hosts |= bit(host);
+  }
+  return hosts;
+}
+
+bool Deployer::has_turn(std::uint32_t controller) const {
+  if (changing_.contains(controller)) return true;
+  std::uint64_t busy = 0;
+  for (const std::uint32_t other : changing_) busy |= holders_of(other);
+  return (busy & holders_of(controller)) == 0;
 }
 
 const st::CarryPlan& Deployer::plan_from(const verify::Edition& running) {

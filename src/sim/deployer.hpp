@@ -2,6 +2,8 @@
 // of `vplc deploy`: hosts get the revision, and then each controller is asked until it confirms.
 #pragma once
 
+#include <set>
+
 #include "sim/world.hpp"
 
 namespace vplc::sim {
@@ -9,7 +11,8 @@ namespace vplc::sim {
 class Deployer {
  public:
   /// Starts at once. The world must not run once the deployer is gone. If it is `hasty`, some hosts
-  /// get a revision late, and it does not wait for a standby to have it.
+  /// get a revision late, it does not wait for a standby to have it, and it changes all controllers
+  /// at once.
   Deployer(World& world, bool hasty);
   Deployer(const Deployer&) = delete;
 
@@ -26,6 +29,10 @@ class Deployer {
   /// Asks each controller that has not confirmed, and comes back until all have.
   void press();
   void ask(std::uint32_t controller);
+  /// The hosts that have a copy or are being given one, by bit.
+  [[nodiscard]] std::uint64_t holders_of(std::uint32_t controller) const;
+  /// A host takes part in one change at a time.
+  [[nodiscard]] bool has_turn(std::uint32_t controller) const;
   const st::CarryPlan& plan_from(const verify::Edition& running);
 
   World& world_;
@@ -40,6 +47,8 @@ class Deployer {
   std::uint64_t behind_ = 0;
   /// The id of each controller's request.
   std::map<std::uint32_t, std::uint64_t> unconfirmed_;
+  /// Those of them that have been asked.
+  std::set<std::uint32_t> changing_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, st::CarryPlan> plans_;
   bool stopping_ = false;
 };

@@ -137,12 +137,7 @@ void drain(Trial& trial, std::uint32_t victim) {
   trial.await([&] { return host.vacated(); }, 5s, "a draining host kept a copy");
   host.stop();
   trial.run_periods(3);
-  // Two large changes of program on one slow link can be late enough to cause one themselves.
-  const Shape& shape = trial.shape;
-  const bool crowded = shape.deploys != Deploys::none && shape.large && shape.controllers > 1 &&
-                       shape.link_bits_per_second <= 1'000'000'000 && shape.period <= 2ms;
-  trial.require(crowded || trial.world.auditor().count(Milestone::claimed) == 0,
-                "a drain caused a claim");
+  trial.require(trial.world.auditor().count(Milestone::claimed) == 0, "a drain caused a claim");
   host.start();
 }
 

@@ -40,8 +40,15 @@ class Search {
 
   void look_in(const deploy::Archive& archive) {
     std::uint64_t number = 0;
-    if (!wants_.empty()) attempt([&] { number = archive.newest(); });
-    for (; number > 0 && !wants_.empty(); --number) attempt([&] { take(archive.get(number)); });
+    std::uint64_t oldest = 0;
+    if (wants_.empty()) return;
+    attempt([&] {
+      oldest = archive.oldest();
+      number = archive.newest();
+    });
+    for (; number > 0 && number >= oldest && !wants_.empty(); --number) {
+      attempt([&] { take(archive.get(number)); });
+    }
   }
 
   [[nodiscard]] std::string troubles() const { return wants_.empty() ? "" : troubles_; }

@@ -140,6 +140,15 @@ TEST_F(ClientTest, GivesUpWithoutWaitingOnALostControllerOrADeadPlant) {
               fails(Result::unavailable, "connect"));
 }
 
+TEST_F(ClientTest, ACallOnASilentOrDeadHostEndsLongBeforeItsTimeout) {
+  freeze(0);
+  servers_[1].reset();
+  for (const std::uint32_t host : {0, 1}) EXPECT_TRUE(client_.prepare(host, 1, 1h).settled);
+  const Reply refused = client_.prepare(2, 1, kPatient);
+  EXPECT_THAT(refused, fails(Result::refused, "follows no revisions"));
+  EXPECT_FALSE(refused.settled);
+}
+
 TEST_F(ClientTest, StatusCountsFrozenAndDeadHostsAsDown) {
   freeze(0);
   servers_[2].reset();

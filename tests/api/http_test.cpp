@@ -63,8 +63,18 @@ TEST_F(HttpTest, AWriteWhoseCallerHasGoneIsDropped) {
   Service thawed(plant_, 0, owner);
   const std::string text = put_target("Content-Length: 1\r\nVplc-Direct: 1\r\n", "1");
   MemoryConnection connection(text);
-  connection.gone = true;
+  connection.gone = [] { return true; };
   EXPECT_THAT(connection.serve(thawed), answers(503, "gone"));
+  EXPECT_EQ(writes_applied(), 0);
+}
+
+TEST_F(HttpTest, ARelayStopsTryingWhenItsCallerGoes) {
+  with_mixer([](FakeController& mixer) { mixer.outcomes.assign(10, controller::Outcome::busy); });
+  const std::string text = put_target("Content-Length: 1\r\n", "1");
+  MemoryConnection connection(text);
+  connection.gone = [&] { return with_mixer([](auto& mixer) { return mixer.cycle > 0; }); };
+  connection.serve(unseated_);
+  EXPECT_EQ(with_mixer([](FakeController& mixer) { return mixer.cycle; }), 1);
   EXPECT_EQ(writes_applied(), 0);
 }
 

@@ -17,7 +17,7 @@ class MemoryConnection final : public Connection {
     response.append(from.data(), from.size());
     return from.size();
   }
-  [[nodiscard]] bool abandoned() const override { return gone; }
+  [[nodiscard]] bool abandoned() const override { return gone(); }
   [[nodiscard]] std::string peer() const override { return "127.0.0.9"; }
 
   const std::string& serve(Service& service) {
@@ -27,7 +27,7 @@ class MemoryConnection final : public Connection {
 
   std::string_view unread;
   std::string response;
-  bool gone = false;
+  std::function<bool()> gone = [] { return false; };
 };
 
 }  // namespace vplc::api

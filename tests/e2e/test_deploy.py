@@ -190,8 +190,23 @@ class FolderTest(DeployCase):
         (file, _), = json.loads(newest.read_text())["controllers"][self.name]["files"]
         self.assert_runs(int(file[0]))
 
+    def test_old_revisions_are_deleted_on_request_and_from_the_hosts(self):
+        self.up()
+        for version in (2, 3, 4):
+            self.edit(version)
+            self.deploy()
+        self.assertEqual(len(list((self.folder / "revisions").iterdir())), 4)
+        kept = self.folder / "data" / self.primary_of(self.name) / "revisions"
+        self.assertEqual(sorted(file.name for file in kept.glob("*.json")), ["3.json", "4.json"])
+        self.assertEqual(len(list(kept.glob("*/counter.st"))), 2)
+        self.assertIn("at least 2", self.deploy("--keep-revisions", "1", status=2))
+        self.assertIn("Old revisions deleted: 2", self.deploy("--keep-revisions", "2"))
+        self.assertEqual(sorted(os.listdir(self.folder / "revisions")), ["3.json", "4.json"])
+        self.deploy("--rollback")
+        self.assert_runs(3)
 
-class EtcdTest(DeployCase):
+
+class EtcdCase(DeployCase):
     def setUp(self):
         super().setUp()
         with socket.socket() as probe:
@@ -202,28 +217,30 @@ class EtcdTest(DeployCase):
         self.peers = [f"http://{net}.{member + 11}:{port}" for member in range(3)]
         self.plant.write_text(f"etcd = {json.dumps(self.clients)}\n{self.plant.read_text()}")
 
-    def start_etcd(self):
+    def start_etcd(self, *options):
         cluster = ",".join(f"m{member}={url}" for member, url in enumerate(self.peers))
         members = []
         for member, (client, peer) in enumerate(zip(self.clients, self.peers)):
             words = ["etcd", "--name", f"m{member}", "--data-dir", self.folder / f"etcd{member}"]
             words += ["--listen-client-urls", client, "--advertise-client-urls", client]
             words += ["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]
-            words += ["--initial-cluster", cluster]
+            words += ["--initial-cluster", cluster, *options]
             members.append(subprocess.Popen(words, stderr=subprocess.DEVNULL))
             self.addCleanup(members[-1].wait)
             self.addCleanup(members[-1].kill)
         self.wait_for(lambda: all(map(self.healthy, self.clients)), "etcd")
         return members
 
-    def healthy(self, url):
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    def healthy(self, url, *handlers):
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), *handlers)
         try:
             with direct.open(f"{url}/health", timeout=5) as answer:
                 return json.load(answer)["health"] == "true"
         except OSError:
             return False
 
+
+class EtcdTest(EtcdCase):
     def test_only_changes_need_etcd(self):
         members = self.start_etcd()
         self.up()

@@ -371,8 +371,8 @@ class ModbusTest(test_modbus.ModbusCase):
 
 
 class EtcdTest(ReshapeCase):
-    start_etcd = test_deploy.EtcdTest.start_etcd
-    healthy = test_deploy.EtcdTest.healthy
+    start_etcd = test_deploy.EtcdCase.start_etcd
+    healthy = test_deploy.EtcdCase.healthy
 
     def test_a_changed_plant_runs_and_restarts_without_etcd(self):
         net = own_network(self.folder)
@@ -400,5 +400,9 @@ class EtcdTest(ReshapeCase):
 
         self.kill("c")
         shutil.rmtree(self.folder / "data" / "c")
-        refused = self.run_vplc("host", self.plant, "c", statuses=(1,))
-        self.assertIn("the other hosts run a revision", refused.stderr)
+        stopped, waiting = (self.start("host", self.plant, "c") for _ in range(2))
+        log, complaint = self.folder / "errors.log", "keeps trying: the other hosts run a revision"
+        self.wait_for(lambda: log.read_text().count(complaint) >= 2, "their complaints")
+        self.assertEqual(self.interrupt(stopped), 0)
+        self.start_etcd()
+        self.wait_for(lambda: self.status()["hosts"]["c"]["pid"] == waiting.pid, "its start")

@@ -240,5 +240,28 @@ TEST(OnlineChange, IsOnTheDisksUnderItsOwnLayoutOnceConfirmed) {
   EXPECT_EQ(seen["SmallScans"] + seen["LargeScans"], seen["Scans"]);
 }
 
+TEST(Deployer, ChangesOneControllerOfAHostAtATime) {
+  // On three hosts, any two controllers share one.
+  Scenario plant({.controllers = 3, .clients = 0, .deploys = Deploys::careful});
+  std::array<std::uint64_t, 3> editions{};
+  const auto count_changes = [&] {
+    int changes = 0;
+    for (std::uint32_t i = 0; i < editions.size(); ++i) {
+      const std::uint64_t edition = plant.world.status(i).edition;
+      if (std::exchange(editions[i], edition) != edition) ++changes;
+    }
+    return changes;
+  };
+  count_changes();
+  int total = 0;
+  for (int step = 0; step < 2000; ++step) {
+    plant.run_periods(0.5);
+    const int changes = count_changes();
+    ASSERT_LE(changes, 1) << "step " << step;
+    total += changes;
+  }
+  EXPECT_GE(total, 30);
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -1,0 +1,28 @@
+// Requests to an etcd cluster, through the JSON gateway of its v3 API.
+#pragma once
+
+#include <atomic>
+
+#include "plant/plant.hpp"
+
+namespace vplc::deploy {
+
+/// Thread-safe. For `https` members it uses `etcd-ca.crt` of the keys folder in place of the
+/// system's authorities, and presents `etcd.crt` and `etcd.key`, each if it is there.
+class EtcdGateway {
+ public:
+  explicit EtcdGateway(const plant::Plant& plant)
+      : members_(plant.etcd), keys_folder_(plant.keys_folder) {}
+
+  /// The first answer of any member. The request must bear repeating, since a member that is slow
+  /// is not waited for before the next is asked. Throws ArchiveDown.
+  [[nodiscard]] std::string post(std::string_view call, const std::string& request) const;
+
+ private:
+  std::vector<std::string> members_;
+  std::filesystem::path keys_folder_;
+  /// The member that answered last.
+  mutable std::atomic<std::size_t> first_ = 0;
+};
+
+}  // namespace vplc::deploy

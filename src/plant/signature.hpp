@@ -1,0 +1,18 @@
+// Ed25519 signatures that show a revision to come from a holder of the plant's operate token. The
+// signing key derives from that token. Machines without it check against the public keys that
+// `revisions.pub` lists, which also keeps old revisions good when the token is replaced.
+#pragma once
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+
+std::filesystem::path signers_file(const Plant& plant);
+/// Adds the present token's public key to that file, unless it is there.
+void list_signer(const Plant& plant);
+
+/// Throws InputError if the token cannot be read.
+std::string sign(const Plant& plant, std::string_view message);
+bool is_signed(const Plant& plant, std::string_view message, std::string_view signature);
+
+}  // namespace vplc::plant

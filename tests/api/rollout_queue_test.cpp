@@ -1,0 +1,84 @@
+#include "api/rollout_queue.hpp"
+
+#include <future>
+
+#include "plant/scratch.hpp"
+
+namespace vplc::api {
+namespace {
+
+using controller::Role;
+
+/// The reference load, with every copy on its usual host.
+class RolloutQueueTest : public plant::Scratch {
+ protected:
+  RolloutQueueTest() {
+    status_.hosts.resize(plant_.hosts.size(), HostReport{});
+    for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
+      all_.insert(index);
+      seat(index, plant_.controllers[index].seats[0], Role::owner);
+      seat(index, plant_.controllers[index].seats[1], Role::standby);
+    }
+  }
+
+  void seat(std::uint32_t index, std::uint32_t host, Role role) {
+    status_.hosts[host]->seats.push_back(
+        {{.controller = plant_.controllers[index].id, .role = role}});
+  }
+
+  [[nodiscard]] bool share_a_host(std::uint32_t one, std::uint32_t other) const {
+    const auto pair = [&](std::uint32_t index) {
+      return std::span(plant_.controllers[index].seats).first(2);
+    };
+    return std::ranges::find_first_of(pair(one), pair(other)) != pair(one).end();
+  }
+
+  plant::Plant plant_ = generated();
+  PlantStatus status_;
+  std::set<std::uint32_t> all_;
+};
+
+TEST_F(RolloutQueueTest, ChangesOneControllerOfAHostAtATimeInFewRounds) {
+  RolloutQueue queue(plant_, all_, status_);
+  int rounds = 0;
+  for (; !all_.empty(); ++rounds) {
+    std::vector<std::uint32_t> round;
+    const auto is_free = [&](std::uint32_t index) {
+      return std::ranges::none_of(round,
+                                  [&](std::uint32_t other) { return share_a_host(index, other); });
+    };
+    while (std::ranges::any_of(all_, is_free)) {
+      const std::uint32_t next = queue.take().value();
+      ASSERT_TRUE(is_free(next));
+      ASSERT_EQ(all_.erase(next), 1);
+      round.push_back(next);
+    }
+    for (const std::uint32_t index : round) queue.release(index);
+  }
+  EXPECT_EQ(queue.take(), std::nullopt);
+  // Each host has 40 copies, so no order takes fewer than 40.
+  EXPECT_LE(rounds, 60);
+}
+
+TEST_F(RolloutQueueTest, FollowsCopiesThatMove) {
+  for (std::optional<HostReport>& host : status_.hosts) host = HostReport{};
+  seat(0, 0, Role::owner);
+  seat(1, 1, Role::owner);
+  seat(2, 2, Role::owner);
+  RolloutQueue queue(plant_, {0, 1, 2}, status_);
+  EXPECT_EQ(queue.take(), 0);
+  seat(0, 1, Role::learner);
+  queue.follow(status_);
+  EXPECT_EQ(queue.take(), 2);
+
+  std::array<std::future<std::optional<std::uint32_t>>, 3> takers;
+  for (auto& taker : takers) taker = std::async(std::launch::async, [&] { return queue.take(); });
+  queue.release(0);
+  std::vector<std::optional<std::uint32_t>> taken;
+  taken.reserve(takers.size());
+  for (auto& taker : takers) taken.push_back(taker.get());
+  EXPECT_THAT(taken, testing::UnorderedElementsAre(1, std::nullopt, std::nullopt));
+}
+
+}  // namespace
+}  // namespace vplc::api

@@ -1,0 +1,132 @@
+"""Who can choose the programs through a real etcd, and how vplc shows etcd who it is."""
+
+import base64
+import json
+import shutil
+import signal
+import ssl
+import subprocess
+import tomllib
+import urllib.parse
+import urllib.request
+
+import test_deploy
+
+
+def encoded(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+class SignatureTest(test_deploy.EtcdCase):
+    def setUp(self):
+        super().setUp()
+        self.members = self.start_etcd()
+        self.run_vplc("check", self.plant)
+        self.plant_process = self.up()
+        self.edit(2)
+        self.deploy()
+
+    def ask(self, call, name, **fields):
+        key = encoded(f"/vplc/{self.plant_name()}/{name}")
+        request = json.dumps({"key": key, **fields}).encode()
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(f"{self.clients[0]}/v3/kv/{call}", request, timeout=30) as answer:
+            return json.load(answer)
+
+    def plant_name(self):
+        return tomllib.loads(self.plant.read_text())["name"]
+
+    def value(self, name):
+        return self.ask("range", name)["kvs"][0]["value"]
+
+    def test_a_revision_that_the_plant_did_not_sign_is_not_taken_up(self):
+        first = json.loads(base64.b64decode(self.value(f"{1:020}")))
+        self.ask("put", f"{3:020}", value=encoded(json.dumps({**first, "number": 3})))
+        self.wait_for(lambda: "revision 3 in etcd" in str(self.status()), "the alarm")
+        self.assertIn("is not signed. If an earlier", self.deploy(status=1))
+        self.assertIn("nothing was signed", self.deploy("--sign", status=1))
+        self.ask("put", f"signature/{3:020}", value=self.value(f"signature/{1:020}"))
+        self.assertIn("not signed with a key", self.deploy(status=1))
+        self.wait_for(lambda: "staying at revision 2" in self.last_words(), "the field to say so")
+        self.bring_back(self.kill_primary())
+        self.assert_runs(2)
+        self.assertEqual(list(self.folder.glob("data/*/revisions/3.json")), [])
+
+        self.ask("deleterange", f"{3:020}")
+        self.edit(3)
+        self.assertIn("Old revisions deleted: 1", self.deploy("--keep-revisions", "2"))
+        self.assert_runs(3)
+        for name in (f"{1:020}", f"signature/{1:020}"):
+            self.assertNotIn("kvs", self.ask("range", name))
+
+    def test_revisions_from_before_signatures_run_on_and_can_be_signed(self):
+        stored = self.value(f"{2:020}")
+        for number in (1, 2):
+            self.ask("deleterange", f"signature/{number:020}")
+        self.interrupt(self.plant_process)
+        self.up()
+        self.assert_runs(2)
+        self.assertIn("Would sign revision 2", self.deploy("--sign", "--dry-run"))
+        self.assertIn("vplc deploy --sign", self.deploy(status=1))
+        self.assertIn("Signed revision 1", self.deploy("--sign"))
+        self.assertEqual(self.value(f"{2:020}"), stored)
+        self.deploy("--rollback")
+        self.assert_runs(1)
+
+    def test_a_machine_without_the_operate_token_checks_with_the_public_keys(self):
+        keys, viewer = self.folder / "keys", self.folder / "viewer"
+        (keys / "operate.token").unlink()
+        self.run_vplc("check", self.plant)  # A new token, whose key is listed after the old one's.
+        (viewer / "keys").mkdir(parents=True)
+        shutil.copy(self.plant, viewer)
+        shutil.copy(keys / "read.token", viewer / "keys")
+        status = ("status", viewer / "plant.toml")
+        self.assertIn("revisions.pub is missing", self.run_vplc(*status).stderr)
+        shutil.copy(keys / "revisions.pub", viewer / "keys")
+        self.assertEqual(self.run_vplc(*status).stderr, "")
+
+    def test_a_frozen_member_is_passed_over(self):
+        self.members[0].send_signal(signal.SIGSTOP)
+        self.wait_for(lambda: all(map(self.healthy, self.clients[1:])), "a leader")
+        self.edit(3)
+        self.deploy()
+        self.assert_runs(3)
+
+
+class TlsTest(test_deploy.EtcdCase):
+    def issue(self, name, *options):
+        words = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
+        words += ["-noenc", "-subj", f"/CN={name}", "-out", f"{name}.crt", "-keyout", f"{name}.key"]
+        words += options
+        subprocess.run(words, cwd=self.folder / "keys", check=True, capture_output=True)
+
+    def healthy(self, url):
+        keys = self.folder / "keys"
+        context = ssl.create_default_context(cafile=keys / "etcd-ca.crt")
+        context.load_cert_chain(keys / "member.crt", keys / "member.key")
+        return super().healthy(url, urllib.request.HTTPSHandler(context=context))
+
+    def test_hosts_and_commands_present_the_client_certificate(self):
+        self.plant.write_text(self.plant.read_text().replace('"http://', '"https://'))
+        self.clients = [url.replace("http:", "https:") for url in self.clients]
+        self.run_vplc("check", self.plant)
+        keys = self.folder / "keys"
+        names = ",".join(f"IP:{urllib.parse.urlsplit(url).hostname}" for url in self.clients)
+        by_authority = ("-CA", "etcd-ca.crt", "-CAkey", "etcd-ca.key")
+        self.issue("etcd-ca")
+        self.issue("member", *by_authority, "-addext", f"subjectAltName={names}")
+        self.start_etcd(
+            *("--cert-file", keys / "member.crt", "--key-file", keys / "member.key"),
+            *("--client-cert-auth", "--trusted-ca-file", keys / "etcd-ca.crt"),
+        )
+        self.assertIn("etcd does not serve", self.deploy(status=1))
+        self.issue("etcd", *by_authority)
+        (keys / "etcd.key").chmod(0o644)
+        self.assertIn("etcd.key: open to other users", self.deploy(status=2))
+        (keys / "etcd.key").chmod(0o600)
+        self.up()
+        self.edit(2)
+        self.deploy()
+        self.assert_runs(2)
+        self.issue("etcd-ca")
+        self.assertIn("certificate", self.deploy(status=1))
