@@ -115,9 +115,11 @@ const PlantStatus& Rollout::settled_status() {
 }
 
 void Rollout::require_agreement(const deploy::Revision& newest) const {
+  if (holdings_.empty()) return;
+  const deploy::Shapes shapes(plant_);
   for (const auto& [host, holdings] : holdings_) {
     if (holdings.revision != newest.number && !newest.description.empty()) continue;
-    if (const auto change = deploy::change_of_shape(plant_, host, holdings)) {
+    if (const auto change = shapes.change_from(host, holdings)) {
       throw std::runtime_error(fmt::format(
           "{} does not run the plant as it is read here, which {}. It was started from another "
           "description, or a name has another address now. Nothing was changed",
@@ -131,14 +133,16 @@ std::string Rollout::ask_hosts(const std::function<Reply(std::uint32_t)>& call) 
   hosts.reserve(holdings_.size());
   for (const auto& [host, holdings] : holdings_) hosts.push_back(host);
   const std::vector<Reply> replies = call_each(hosts, [&](std::uint32_t host) {
-    return has_gone(host) ? Reply{.settled = true} : call(host);
+    Reply reply = has_gone(host) ? Reply{.settled = true} : call(host);
+    // Decoded here, on many threads. Each has an entry of its own.
+    if (reply.done()) holdings_.at(host) = deploy::decode_holdings(reply.values.at(0));
+    return reply;
   });
   std::string refusals;
   for (std::size_t at = 0; at < hosts.size(); ++at) {
     const Reply& reply = replies[at];
-    if (reply.done()) {
-      holdings_[hosts[at]] = deploy::decode_holdings(reply.values.at(0));
-    } else if (reply.settled) {
+    if (reply.done()) continue;
+    if (reply.settled) {
       holdings_.erase(hosts[at]);
       silent_.insert(hosts[at]);
     } else {

@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include <future>
 #include <numeric>
 
 #include "api/objections.hpp"
@@ -211,6 +212,10 @@ int run() {
   const std::string text = plant::read_text(plant_file);
   const plant::Plant local = plant::load_text(plant_file, text, plant::every_controller);
   const std::unique_ptr<deploy::Archive> archive = open_archive(local);
+  // None of this depends on what runs, and in a large plant each part takes a while.
+  const std::launch when = rollback ? std::launch::deferred : std::launch::async;
+  auto files = std::async(when, from_files, std::cref(local), text);
+  auto described = std::async(when, [&] { return local; });
   std::uint64_t number = archive->newest();
   const Revision newest = archive->get(number);
   const Revision base = with_description(newest, local, text);
@@ -219,8 +224,10 @@ int run() {
   const Revision running = rollout.running(base);
   rollout.require_agreement(newest);
 
-  Revision wanted = rollback ? rolled_back(*archive, number, running) : from_files(local, text);
-  plant::Plant after = deploy::read_beside(local, wanted.description, plant::every_controller);
+  Revision wanted = rollback ? rolled_back(*archive, number, running) : files.get();
+  plant::Plant after = rollback
+                           ? deploy::read_beside(local, wanted.description, plant::every_controller)
+                           : described.get();
   deploy::Reshaping change = deploy::reshape(before, running.placements, after);
   api::Rebalancing plan =
       api::plan_rebalancing(change, before, after, rollout.settled_status(), takers());

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
+#include "base/parallel.hpp"
 #include "st/carry_plan.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
@@ -68,18 +70,23 @@ std::string heading(const std::vector<std::string>& names) {
 
 Preview preview(const plant::Plant& plant, const Revision& from, const Revision& to) {
   std::vector<std::uint32_t> changed;
-  for (const auto& [name, sources] : to.controllers) {
-    const auto old = from.controllers.find(name);
-    if (old == from.controllers.end() || old->second != sources) {
-      changed.push_back(plant.controller_index(name));
-    }
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    const auto next = to.controllers.find(plant.controllers[index].name);
+    if (next == to.controllers.end()) continue;
+    const auto old = from.controllers.find(next->first);
+    if (old == from.controllers.end() || old->second != next->second) changed.push_back(index);
   }
-  const st::TemporaryFolder folder;
-  const auto before = compile_programs(plant, from, changed, folder.path());
+  const auto compile_side = [&](const Revision& side) {
+    const st::TemporaryFolder folder;
+    return compile_programs(plant, side, changed, folder.path());
+  };
+  auto old_side = std::async(std::launch::async, compile_side, std::cref(from));
+  const auto new_side = compile_side(to);
+  const auto before = old_side.get();
   Preview whole{.changed = changed};
   std::map<std::pair<const st::Program*, const st::Program*>, Preview> known;
   std::map<std::string, std::vector<std::string>> paragraphs;
-  for (const auto& [name, after] : compile_programs(plant, to, changed, folder.path())) {
+  for (const auto& [name, after] : new_side) {
     if (!before.contains(name)) {
       paragraphs["  not compared: no revision has it, and none of its hosts answers\n"].push_back(
           name);
@@ -97,17 +104,26 @@ Preview preview(const plant::Plant& plant, const Revision& from, const Revision&
   return whole;
 }
 
-std::optional<std::string> change_of_shape(const plant::Plant& plant, std::uint32_t host,
-                                           const Holdings& holdings) {
-  const std::string& host_name = plant.hosts[host].name;
+Shapes::Shapes(const plant::Plant& plant)
+    : plant_(plant), shapes_(plant.controllers.size()), seated_(plant.hosts.size()) {
+  in_parallel(shapes_.size(), [&](std::size_t index) {
+    shapes_[index] = shape_of(plant, plant.controllers[index]);
+  });
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    for (const std::uint32_t host : plant.controllers[index].seats) seated_[host].push_back(index);
+  }
+}
+
+std::optional<std::string> Shapes::change_from(std::uint32_t host, const Holdings& holdings) const {
+  const std::string& host_name = plant_.hosts[host].name;
   auto unmatched = holdings.shapes;
-  for (const plant::Controller& controller : plant.controllers) {
-    if (std::ranges::count(controller.seats, host) == 0) continue;
-    auto running = unmatched.extract(controller.name);
-    if (!running) return fmt::format("adds {} to {}", controller.name, host_name);
-    for (const auto& [aspect, digest] : shape_of(plant, controller)) {
+  for (const std::uint32_t index : seated_[host]) {
+    const std::string& name = plant_.controllers[index].name;
+    auto running = unmatched.extract(name);
+    if (!running) return fmt::format("adds {} to {}", name, host_name);
+    for (const auto& [aspect, digest] : shapes_[index]) {
       if (running.mapped()[aspect] == digest) continue;
-      return fmt::format("changes the {} of {} on {}", aspect, controller.name, host_name);
+      return fmt::format("changes the {} of {} on {}", aspect, name, host_name);
     }
   }
   if (unmatched.empty()) return std::nullopt;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/parallel.hpp"
 #include "deploy/layout.hpp"
 #include "plant/certificate.hpp"
 #include "plant/placement.hpp"
@@ -201,6 +202,19 @@ class Planner {
         fmt::format("> controller {}: prefers {}\n", controller, fmt::join(to.preferred(), ", "));
   }
 
+  /// For each controller of the new plant, the aspects of its build that change.
+  [[nodiscard]] std::vector<Names> compare_builds() const {
+    std::vector<Names> aspects(to_.controllers.size());
+    in_parallel(aspects.size(), [&](std::size_t index) {
+      const plant::Controller& controller = to_.controllers[index];
+      const auto old = old_controllers_.find(controller.name);
+      if (old == old_controllers_.end()) return;
+      aspects[index] =
+          differences(plant::build_of(from_, *old->second), plant::build_of(to_, controller));
+    });
+    return aspects;
+  }
+
   void describe_controllers() {
     if (reopens_) plan_.text += "~ the seats that an interrupted deploy left closed\n";
     for (const auto& [hosts, count] : successions_) {
@@ -209,6 +223,7 @@ class Planner {
           fmt::format("  seats {} that {}: {}\n", old.empty() ? "with no host" : "of " + old,
                       next.empty() ? "stay empty" : "go to " + next, count);
     }
+    const std::vector<Names> changed_aspects = compare_builds();
     auto gone = old_controllers_;
     for (const plant::Controller& controller : to_.controllers) {
       const auto old = gone.extract(controller.name);
@@ -218,8 +233,7 @@ class Planner {
             fmt::format("+ controller {}, on {}\n", controller.name, fmt::join(hosts, ", "));
         continue;
       }
-      const Names aspects =
-          differences(plant::build_of(from_, *old.mapped()), plant::build_of(to_, controller));
+      const Names& aspects = changed_aspects[&controller - to_.controllers.data()];
       if (aspects.empty()) continue;
       plan_.rebuilt.push_back(controller.name);
       plan_.text +=

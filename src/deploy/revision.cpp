@@ -54,7 +54,11 @@ std::map<std::string, Compiled> compile_with(
   plant::Plant part{.file = plant.file, .cache_folder = plant.cache_folder, .tuning = plant.tuning};
   for (const std::uint32_t index : indexes) {
     const plant::Controller& controller = plant.controllers[index];
-    if (revision.controllers.contains(controller.name)) part.controllers.push_back(controller);
+    if (!revision.controllers.contains(controller.name)) continue;
+    // `apply` gives it the rest of what a program is made from.
+    part.controllers.push_back({.name = controller.name,
+                                .period = controller.period,
+                                .source_line = controller.source_line});
   }
   apply(revision, folder, part.controllers);
   std::vector<std::uint32_t> all(part.controllers.size());
