@@ -26,6 +26,8 @@ constexpr int kPassesPerSweep = 10;
 constexpr int kJudgeNice = 10;
 /// A thread on a borrowed CPU helps only with a shard that has more passes than this waiting.
 constexpr std::size_t kPassesWithoutHelp = 1;
+/// Its usual turn is this much shorter than the longest that it may take.
+constexpr int kTurnsInLongest = 4;
 /// How long the field gets, after the end of a run, to write what happened before it.
 constexpr Duration kSettling = std::chrono::milliseconds(100);
 
@@ -197,7 +199,7 @@ class Monitor::Workings {
   void judge_in_turns(const BorrowedCpu& borrowed) {
     prepare_thread(os::spinning_thread("checker-turns", borrowed.cpu));
     for (Ranking ranking; !stopping_;) {
-      turn_ends = os::now();
+      turns = {borrowed.longest_turn / kTurnsInLongest, os::now()};
       if (!judge_one(borrowed.longest_turn, kPassesWithoutHelp, ranking)) {
         std::this_thread::sleep_for(kPassInterval / 10);
       }

@@ -6,21 +6,29 @@
 
 namespace vplc::verify {
 
-/// When the calling thread's turn ends. Never, for a thread that has a CPU to itself.
-inline thread_local Instant turn_ends = kNever;
+struct Turns {
+  /// Longer than an idle round of the other threads, or this one would never go on.
+  Duration length{};
+  /// Never, for a thread that has a CPU to itself.
+  Instant ends = kNever;
+};
+
+/// The calling thread's.
+inline thread_local Turns turns;
 
 /// Call between any two pieces of work that take more than a few microseconds.
 inline void make_way() {
-  constexpr Duration kTurn = std::chrono::microseconds(30);
-  if (turn_ends == kNever || os::now() < turn_ends) return;
-  // A yield that takes long has let somebody work, who may have more to do.
-  Instant now = os::now();
-  do {
-    turn_ends = now + kTurn;
+  if (turns.ends == kNever || os::now() < turns.ends) return;
+  // A yield that takes long has let somebody work, who may have more to do. Patience grows, because
+  // no other thread can judge this one's shard meanwhile.
+  constexpr int kPatienceGrowth = 32;
+  const Instant began = os::now();
+  Instant now = began;
+  for (Instant prompt; now > prompt; now = os::now()) {
+    prompt = now + turns.length + (now - began) / kPatienceGrowth;
     os::pass_turn();
-    now = os::now();
-  } while (now > turn_ends);
-  turn_ends = now + kTurn;
+  }
+  turns.ends = now + turns.length;
 }
 
 }  // namespace vplc::verify
