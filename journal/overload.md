@@ -1,0 +1,91 @@
+# Leaving a takeover enough time
+
+## The problem
+
+A 2 ms controller has 2 ms to spare. Suspicion uses 0.7 to 1.1 ms of that, and the rest must cover two rounds of votes and a scan.
+One stalled CPU starts about 26 claims at once. On the test machine about 40% of the virtual CPUs share a core with
+something else at any time, and run at little over half speed. So a wave of claims often meets a CPU that is nearly full.
+
+## The CPU plan
+
+[The first plan](cpu-plan.md) gave 77,941 to 291,346 trips in 120 s. These changes, with [the timers](suspicion.md), brought
+that to between 0 and 289. They were measured together, and with [lighter programs](reference-load.md).
+
+| Change | Why |
+|---|---|
+| The checker runs in the idle moments of the CPUs that spin | It no longer needs six CPUs of its own, so the fast lanes get 15, with two hosts on each |
+| Hosts are dealt to CPUs by their load and by the controllers that they share | A stall then spreads its takeovers over most of the other CPUs |
+| Two CPUs stay idle | The machine has a quota of as many CPUs as it shows, and is paused when it uses that up |
+| Spinning at real-time priority, where the kernel allows it | No other task can take the CPU for a whole slice |
+
+These did not help: huge pages, keeping idle CPUs awake, and one thread sweeping a stalled field thread's sockets. All were
+judged on a machine with [stalls of another cause](stalls.md), so the verdicts are weak. Skipping the check of a copy's memory
+during a claim saves about 7 µs, and over 100 µs when the image is cold. The simulator then found a wrong output, and it was put back.
+
+## Stalls on demand
+
+Real stalls are too rare and too uneven to compare designs by. A real-time thread therefore took chosen CPUs for 1.5 to 1.8 ms, ten
+times a second. A throwaway build imitated slow CPUs by spinning for a share of each piece of work. Each figure is one run of 8
+to 10 s at full load, and the machine's own speed still varied between them.
+
+### The field was the weakest part
+
+It had five CPUs, half busy. One real run showed a stall of 1.5 ms turning into a backlog of 14 ms. With the field slowed by half, and
+one field CPU and one lane CPU stalled together:
+
+| Field CPUs | Longest gap, in periods | Trips | Gaps of 1.7 periods or more |
+|---|---|---|---|
+| 5 | 2.14 | 30 | 1,432 |
+| 6 | 1.94 | 0 | 229 |
+| 7, with one fewer for the 10 ms lanes | 1.81 | 0 | 48 |
+
+We chose six, which loads the three classes of spinning CPU about equally. The sixth came from the checker.
+
+Every thread also swept all the sockets of a stalled one, in the same order, and so they raced for each datagram. Now
+each takes its share. With two field CPUs and a lane CPU stalled:
+
+| | Trips with 5 CPUs | With 6 | Median wait for a vote with 5 | With 6 |
+|---|---|---|---|---|
+| All sweep all | 23,948 | 588 | 449 µs | 222 µs |
+| Each takes a share | 705, 3,270, 25,030 | 433 | 88, 255 µs | 99 µs |
+
+The trips say little, because five slowed CPUs less two are past saturation. We kept it for the shorter wait. Polling the sockets in place of epoll gave
+90,020 and 697 trips in the same test, and was dropped.
+
+### Votes waited for the other host's turn
+
+A vote comes back in about 25 µs, but the lane had by then yielded to the other host on its CPU. A lane now keeps the CPU for 70 µs after it asks. With
+lanes slowed by 60%, and one of their CPUs stalled, in alternating runs:
+
+| | Wait from a vote's arrival to its handling, median and 99% | Longest gap | Trips |
+|---|---|---|---|
+| Yield at once | 38 and 315 µs, 45 and 343 µs | 2.22, 3.39 | 37, 24 |
+| Keep the CPU | 16 and 162 µs, 15 and 153 µs | 1.92, 1.87 | 0, 0 |
+
+Holding back the lane's own scans as well would gain more here, but cost a real host a round trip of idleness for each round. It was not built.
+
+### Earlier suspicion, again
+
+With lanes and field both slowed:
+
+| Suspicion and grace, in periods | Trips with stalls | Degraded scans per million with none |
+|---|---|---|
+| 0.35 and 0.2 | 66, 43, 0 | 248 |
+| 0.35 and 0.1 | 117, 184 | |
+| 0.28 and 0.15 | 0, 1 | |
+| 0.28 and 0.2 | 0 | 1,650 |
+| 0.22 and 0.25 | 139 | 2,445 |
+
+0.28 rides stalls better, but on slow CPUs it breaks the limit of 1,000 degraded scans per million. We kept 0.35.
+
+## The checker's turns
+
+A borrowing thread went on only after a yield that took under 30 µs. Five idle lanes can take longer than that to go round, and the thread then
+held its shard and did nothing. Its turn now follows the CPU's period, and its patience grows as it waits. The checker's work on the spare CPUs
+fell from 1.9 cores to 0.9.
+
+## Not tried
+
+- Taking a segment's answer as the standby's acknowledgement. It saves one datagram in five, but makes a stalled field look like a stalled standby.
+- One round of votes where a single segment is the majority.
+- Polling by the slowest lanes. Waking one from a spinning CPU stalled the waker for about 1 ms, a few times a minute.
