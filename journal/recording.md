@@ -40,6 +40,10 @@ The third was meant only to pack better. Each pass was still copied twice, and q
 do. The likely cause is that a late pass needs larger buffers, which a VM is slow to supply, so the next is later still. That was not
 profiled. The copies were removed, and a reader now needs room for one controller's pass.
 
+A full-size drill that recorded, checked and deployed at once still lost events: 300,000 batches, while 30 hosts took up a revision on the
+same three CPUs. Running the readers at nice -15 was tried once. It lost 1.4 million, and the drill's own thread made no progress for
+12 s, so that was taken back. More spare CPUs were not tried.
+
 ## Reading
 
 `vplc verify` read every batch three times on one thread before it began on all: 24.6 s for the first recording, of which 11 s could be
