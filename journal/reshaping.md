@@ -47,8 +47,8 @@ The one new case is that a seat has two hosts for a while, the old and the new.
 - **Starts.** Here seats are counted, and one seat could vote twice. So the controller must have a primary, which means that no start
   is under way, and all its other hosts must answer, so that they get the revision at once. From then on they answer that seat at the new address.
   The old host hears nobody, and stops when it reads the revision.
-- **Memory.** A start is on the disks of a majority. At most half of the seats may lose their host in one deploy, so one of those disks
-  stays. The new host stores the start as soon as a live copy answers its survey.
+- **Memory.** A start is on the disks of a majority. At most half of the seats get a new host in one deploy, and all
+  the others must have heard of the run, so every majority knows of it. The new host stores the start as soon as a live copy answers its survey.
 
 The simulator later broke the first point: an owner that had yet to get the revision could fill the old host. So a seat is now
 [closed](sharing.md) first. What is left takes several faults: the old host and others must all miss the second revision, stay cut off from

@@ -30,8 +30,8 @@ partners are not four, and that a moved controller keeps a phase that was chosen
 
 ## What the simulator found
 
-The family `reshape` was written after the above, and calls the same code to plan and refuse. Its first 5,000 histories had 11 failures, and the next
-25,000 had 12. These were the product's:
+The family `reshape` was written after the above, and calls the same code to plan and refuse. Its first 5,000 histories had 11 failures. After
+each round of mending, longer runs found rarer ones. These were the product's:
 
 | Found | Cause | Now |
 |---|---|---|
@@ -39,6 +39,8 @@ The family `reshape` was written after the above, and calls the same code to pla
 | The same, by a frozen primary that thawed between the two revisions | It was still the heir, and was paired again | An owner seals when its heir's seat is closed |
 | A drained host that had reported itself empty became a standby | It was on trial as a learner, and the owner paired it before its next survey | The owner drops a learner that says that it is leaving |
 | A controller came back without a confirmed write, and nothing had warned | While it was removed, so was the only host with its newest values | Bringing it back needs `--accept-loss` |
+| Two runs of one controller at once | A partition had kept two of five seats from hearing of the start. Both answered the deploy, and with a new host they were a majority that knew of no run. The argument had been that one disk with the start stays, but every *majority* needs one | Refused while any host of the controller has not heard of its run. New hosts get at most half of the seats, empty ones included |
+| `vplc resume` refused, to wait for a silent host | It was an empty seat | Empty seats are not waited for |
 | After a clean stop, a run started from a wrong retained value | It has nothing to do with seats. A standby with a flipped bit stored the final state before its spot checks got there. No other family stops a plant just after damage | It checks all of its memory first |
 
 The others were not:
@@ -47,6 +49,10 @@ The others were not:
   stopped and started again. It forgets a segment's lag at each start. That false alarm is still there, and the family waits for the field before a stop.
 - A seat that changes host and one disk that forgets are a majority of three seats, so a run started from nothing. That is the stated limit on disks.
 - A write was on one disk because the other was full, and that one host then died and was removed.
+
+One fault is still there, and has nothing to do with seats either. A primary that thaws after seconds stores its old state with the present time. If the
+other copy's disk is full, the run ends and the couplers reboot, `vplc resume` starts from that state, and may reuse cycle numbers in its new epoch.
+Dating a state by when its next scan was due cured that history. It was not kept, since an owner that scans once after its thaw is due afresh.
 
 `growth` has no faults, and 28 of its first 400 histories failed. Besides the drain above, a successor could be in the rack of the other of the best two seats. The owner
 then rightly chose a third, and the forecast of load was for the wrong host. A deploy now ranks a seat in another rack second.

@@ -36,10 +36,15 @@ class Objections {
     }
   }
 
-  /// So that no start, which counts seats, is under way while a seat has two hosts.
+  /// So that no start, which counts seats, is under way while a seat has two hosts, and the
+  /// seats that know of no run are no majority afterwards.
   void require_running_elsewhere(const std::string& name) {
     const ControllerStatus& seen = status_.controllers[plant_.controller_index(name)];
     if (!seen.primary) lines.insert(name + " has no primary. Resume it first");
+    if (seen.unaware) {
+      lines.insert(fmt::format("{} has not heard that {} runs. Check its network, and try again",
+                               plant_.hosts[*seen.unaware].name, name));
+    }
     for (const std::optional<std::uint32_t> host : {seen.primary, seen.standby}) {
       if (host && is_removed(*host)) require_drained(*host);
     }

@@ -18,7 +18,8 @@ bool may_move(const plant::Plant& plant, const PlantStatus& status, std::uint32_
   const plant::Controller& controller = plant.controllers[index];
   const ControllerStatus& seen = status.controllers[index];
   const auto serves = [&](std::uint32_t host) { return in_service(status.hosts[host]); };
-  if (!seen.primary || !seen.standby || !std::ranges::all_of(controller.seats, serves))
+  if (!seen.primary || !seen.standby || seen.unaware ||
+      !std::ranges::all_of(controller.seats, serves))
     return false;
   if (giver.empty()) return true;
   const std::uint32_t host = plant.host_index(giver);

@@ -104,7 +104,7 @@ void Rollout::survey() {
 
 const PlantStatus& Rollout::settled_status() {
   const auto moving = [](const ControllerStatus& each) {
-    return !each.primary && each.state == State::degraded;
+    return each.unaware || (!each.primary && each.state == State::degraded);
   };
   for (int looks = 0; looks < kMostLooks && std::ranges::any_of(status_.controllers, moving);
        ++looks) {

@@ -19,7 +19,8 @@ class Rollout {
   /// For a changed description. Its hosts that answered `earlier` still count as up.
   Rollout(const plant::Plant& plant, const Rollout& earlier);
 
-  /// Looks again, a few times, while some controller is between two primaries.
+  /// Looks again, a few times, while some controller is between two primaries, or has an unaware
+  /// host.
   [[nodiscard]] const PlantStatus& settled_status();
   /// Throws if a host runs another plant, unless it has yet to catch up with `newest`.
   void require_agreement(const deploy::Revision& newest) const;

@@ -60,8 +60,16 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
     }
     return found;
   };
-  if (const Witness* owner = newest(Role::owner))
-    return believe_owner(controller, *owner, witnesses);
+  if (const Witness* owner = newest(Role::owner)) {
+    ControllerStatus status = believe_owner(controller, *owner, witnesses);
+    const auto unaware = std::ranges::find_if(witnesses, [](const Witness& each) {
+      const controller::SeatStatus& seat = each.seat->status;
+      return (seat.role == Role::starting || seat.role == Role::lost) &&
+             seat.epoch == wire::Epoch::none;
+    });
+    if (unaware != witnesses.end()) status.unaware = unaware->host;
+    return status;
+  }
 
   ControllerStatus status;
   for (const Witness& each : witnesses) {

@@ -61,6 +61,8 @@ struct ControllerStatus {
   std::string fault;
   std::vector<std::string> silent_couplers;
   Totals totals;
+  /// A host that has yet to hear of the primary's run, and would help to start another.
+  std::optional<std::uint32_t> unaware;
 };
 
 /// The first two lists follow the plant's.

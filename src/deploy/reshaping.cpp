@@ -158,10 +158,13 @@ class Planner {
       host.clear();
       ++vacated;
     }
-    // Every majority that has recorded a start must keep a member.
+    // New hosts know of no run, so they must be no majority. Further seats wait for a later deploy.
     if (2 * vacated > seats.size()) return std::nullopt;
+    std::size_t room = seats.size() / 2;
     for (std::string& host : seats) {
-      if (host.empty()) host = successor(seats, fresh.pinned);
+      if (!host.empty() || room == 0) continue;
+      host = successor(seats, fresh.pinned);
+      room -= host.empty() ? 0 : 1;
     }
     Names taken = seats;
     std::erase(taken, "");

@@ -277,6 +277,7 @@ void Reshaper::finish() {
 void Reshaper::restart(std::uint32_t controller) {
   const auto started = [&] {
     world_.run_until([&] { return world_.owner(controller) || world_.lost(controller); }, 3s);
+    world_.machine(controller).reset_trips();
     if (!world_.owner(controller)) world_.resume(controller);
     return world_.owner(controller) &&
            write_tag(world_, controller, "Churn", 1, controller::RunCommand::run) ==

@@ -112,6 +112,15 @@ TEST_F(Reshape, ASeatWithNoSuccessorKeepsItsNumber) {
   EXPECT_EQ(change_to(describe("bcd", 1, "hosts = ['b', 'c', 'd']")).text, "");
 }
 
+TEST_F(Reshape, NewHostsNeverGetAMajorityOfSeatsAtOnce) {
+  begin(describe("abcde", 1));
+  change_to(describe("abc", 1));
+  EXPECT_THAT(change_to(describe("abxyz", 1)).need_stop, IsEmpty());
+  EXPECT_THAT(seats(), testing::Contains("").Times(1));
+  change_to(describe("abxyz", 1));
+  EXPECT_THAT(seats(), testing::UnorderedElementsAre("a", "b", "x", "y", "z"));
+}
+
 TEST_F(Reshape, AControllerThatReturnsHasItsOldSeats) {
   begin(describe("abcdefghij", 40));
   const Names old = placements_.at("line-39").seats;

@@ -118,8 +118,12 @@ bool Starter::provably_last(const wire::Report& newest) const {
 
 bool Starter::misses_a_disk(const wire::Report& newest) const {
   const Cycle recent = context_.timing.scans_in(kRestartMargin, 2);
-  return reported_ != context_.all_seats() &&
-         (!newest.stored || last_applied_ > newest.stored.cycle + recent);
+  // The disk of an empty seat has left the plant, and no waiting brings it back.
+  bool silent = false;
+  for (const SeatIndex seat : Bits(context_.all_seats() & ~reported_)) {
+    silent = silent || context_.address_of(seat).port != 0;
+  }
+  return silent && (!newest.stored || last_applied_ > newest.stored.cycle + recent);
 }
 
 void Starter::conclude(Instant now, Storage& storage) {
