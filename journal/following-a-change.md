@@ -50,8 +50,7 @@ Only the chosen ones were built, so these are reasons and not measurements.
 | A drill of 48 controllers at 50 and 200 ms on 6 hosts, for 60 s on a busy machine, with `--deploys 10 --chaos 5` | All 480 changes were followed and all 37,338 scans checked, with no violation. Its 32 trips came from the cut above. The longest other gap was 1.37 periods |
 
 Both failures were a claim during a drain. Two 2 ms controllers had each shipped a 64 KB change over one 1 Gbit/s link at once, and one
-record came late. No deadline was missed. That is not fixed: the family no longer blames the drain for it in such plants. Changing
-one controller of a host at a time should avoid it, and has not been tried.
+record came late. No deadline was missed. A host now takes part in [one change at a time](rollout.md#one-change-to-a-host).
 
 ## A wrong guess
 
