@@ -215,7 +215,7 @@ int run() {
   // None of this depends on what runs, and in a large plant each part takes a while.
   const std::launch when = rollback ? std::launch::deferred : std::launch::async;
   auto files = std::async(when, from_files, std::cref(local), text);
-  auto described = std::async(when, [&] { return local; });
+  auto described = std::async(when, [&] { return plant::Plant(local); });
   std::uint64_t number = archive->newest();
   const Revision newest = archive->get(number);
   const Revision base = with_description(newest, local, text);
