@@ -81,10 +81,9 @@ class HostBackend final : public Backend {
     const plant::Loaded* const loaded = host_.loaded(seat.controller);
     if (loaded == nullptr || !wiring_.contains(seat.controller)) return report;
     if (seat.fault) report.fault = loaded->program->describe(seat.fault);
-    const std::vector<CouplerMap>& couplers = wiring_.at(seat.controller)->couplers;
-    for (std::size_t index = 0; index < couplers.size(); ++index) {
-      if (has_bit(seat.valid_couplers, index)) continue;
-      report.silent_couplers.push_back(couplers[index].name);
+    const IoMap& io = *wiring_.at(seat.controller);
+    for (const std::size_t index : Bits(io.driven_by(loaded->rewired) & ~seat.valid_couplers)) {
+      report.silent_couplers.push_back(io.couplers[index].name);
     }
     return report;
   }

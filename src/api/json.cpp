@@ -255,7 +255,7 @@ std::string encode_overview(const plant::Plant& plant, const PlantStatus& status
 std::string encode_seat(const plant::Controller& controller, const controller::SeatStatus& seat) {
   Json couplers = Json::array();
   for (const SegmentMap& segment : controller.io.segments) {
-    for (const std::size_t index : Bits(segment.couplers)) {
+    for (const std::size_t index : Bits(segment.couplers & controller.io.in_use())) {
       const CouplerMap& coupler = controller.io.couplers[index];
       couplers.push_back({{"name", coupler.name},
                           {"address", format_address(segment.address)},

@@ -1,6 +1,7 @@
 #include "api/online_change.hpp"
 
 #include "deploy/installer.hpp"
+#include "host/spec.hpp"
 
 namespace vplc::api {
 namespace {
@@ -48,9 +49,8 @@ Reply plan_change(const Backend& backend, const plant::Controller& controller,
     const std::optional<deploy::Target> target = installer.target(revision, controller.name);
     if (!target) return refusal("that revision does not have " + controller.name);
     const plant::Loaded& next = target->loaded;
-    const controller::ProgramChange& change = request.change.emplace(
-        controller::ProgramChange{controller::make_edition(next.program, next.initial_image).id,
-                                  st::plan_online_change(*running.program, *next.program)});
+    const controller::ProgramChange& change = request.change.emplace(controller::ProgramChange{
+        host::edition_of(next).id, st::plan_online_change(*running.program, *next.program)});
     if (change.to == request.edition) return Reply{.result = Result::done};
     if (seat.forces > 0) return refusal(controller.name + " has forces. Release them first");
     if (!change.plan.risks().empty() && !target->accepts_loss) {

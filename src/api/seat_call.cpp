@@ -12,6 +12,7 @@
 #include "api/online_change.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
+#include "host/spec.hpp"
 #include "os/clock.hpp"
 #include "wire/patch.hpp"
 
@@ -317,7 +318,7 @@ class SeatCall {
   [[nodiscard]] std::shared_ptr<host::Call> new_request(Kind kind) const {
     auto request = std::make_shared<host::Call>();
     request->kind = kind;
-    request->edition = controller::make_edition(loaded_.program, loaded_.initial_image).id;
+    request->edition = host::edition_of(loaded_).id;
     request->deadline = deadline();
     return request;
   }

@@ -45,6 +45,8 @@ struct CouplerMap {
   std::vector<std::uint16_t> latched_bits;
   /// After a trip it stays safe until an operator resets it.
   bool stay_safe = false;
+
+  bool operator==(const CouplerMap&) const = default;
 };
 
 /// Couplers of one controller that share an address.
@@ -55,18 +57,43 @@ struct SegmentMap {
   std::uint64_t couplers = 0;
 
   [[nodiscard]] std::size_t size() const { return std::popcount(couplers); }
+  bool operator==(const SegmentMap&) const = default;
 };
 
+/// While a controller runs, its map only grows: a new coupler or segment comes last, and one that
+/// is removed keeps its number and its place.
 struct IoMap {
   std::vector<CouplerMap> couplers;
   std::vector<SegmentMap> segments;
   /// The real devices behind some of the couplers. Only the field deals with them.
   std::vector<ModbusDevice> devices;
+  /// A bit for each coupler that came, and that has gone, since the controller was built.
+  std::uint64_t added = 0;
+  std::uint64_t removed = 0;
 
+  [[nodiscard]] std::uint64_t all() const { return bit(couplers.size()) - 1; }
+  [[nodiscard]] std::uint64_t original() const { return all() & ~added; }
+  [[nodiscard]] std::uint64_t in_use() const { return all() & ~removed; }
+  /// The couplers in which `in_use` differs from `original`. An edition names its own in this way.
+  [[nodiscard]] std::uint64_t rewired() const { return added ^ removed; }
+  [[nodiscard]] std::uint64_t driven_by(std::uint64_t rewired) const {
+    return (original() ^ rewired) & all();
+  }
   [[nodiscard]] std::size_t segment_of(std::size_t coupler) const {
     const auto has_it = [&](const SegmentMap& each) { return has_bit(each.couplers, coupler); };
     return std::ranges::find_if(segments, has_it) - segments.begin();
   }
+  bool operator==(const IoMap&) const = default;
 };
+
+/// The map as it was when it had only so many couplers.
+IoMap first_couplers(IoMap io, std::size_t count);
+
+/// Whether a running controller can go from one map to the other.
+bool extends(const IoMap& later, const IoMap& earlier);
+
+/// For the field, which gives each coupler's outputs a place of their own: one that is being
+/// removed may share its part of %Q with the one that replaces it.
+IoMap with_outputs_apart(IoMap io);
 
 }  // namespace vplc

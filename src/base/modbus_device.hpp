@@ -28,12 +28,15 @@ struct ModbusBlock {
   }
   /// What it takes of the coupler's inputs or outputs.
   [[nodiscard]] std::uint32_t bytes() const { return holds_bits() ? (count + 7) / 8 : 2 * count; }
+  bool operator==(const ModbusBlock&) const = default;
 };
 
 /// A value for one holding register.
 struct ModbusSetting {
   std::uint16_t address = 0;
   std::uint16_t value = 0;
+
+  bool operator==(const ModbusSetting&) const = default;
 };
 
 struct ModbusDevice {
@@ -51,6 +54,8 @@ struct ModbusDevice {
   std::optional<std::uint16_t> watchdog_register;
   /// Nothing: a count that changes each time.
   std::optional<std::uint16_t> watchdog_value;
+
+  bool operator==(const ModbusDevice&) const = default;
 };
 
 }  // namespace vplc

@@ -7,8 +7,12 @@ wire::Digest fingerprint_of(const Spec& spec) {
   std::uint64_t digest = 0;
   const auto mix = [&](auto... values) { ((digest = Random(digest + values).next()), ...); };
   mix(spec.period.count(), spec.seats.size());
-  for (const SegmentMap& segment : spec.io.segments) mix(segment.size());
-  for (const CouplerMap& coupler : spec.io.couplers) {
+  for (const SegmentMap& segment : spec.io.segments) {
+    const int count = std::popcount(segment.couplers & spec.io.original());
+    if (count > 0) mix(count);
+  }
+  for (const std::size_t index : Bits(spec.io.original())) {
+    const CouplerMap& coupler = spec.io.couplers[index];
     mix(coupler.inputs.offset, coupler.inputs.size, coupler.outputs.offset, coupler.outputs.size,
         coupler.status_offset.value_or(UINT32_MAX));
   }
@@ -21,13 +25,32 @@ Context::Context(Spec controller_spec, Services& lane_services)
     : spec(std::move(controller_spec)),
       timing(spec),
       fingerprint(fingerprint_of(spec)),
-      editions(make_edition(spec.program, spec.initial_image)),
+      editions(wired(make_edition(spec.program, spec.initial_image, spec.rewired))),
       services(lane_services) {
   move_seats(spec.seats);
-  for (const SegmentMap& segment : spec.io.segments) {
+  open_segment_channels();
+}
+
+void Context::open_segment_channels() {
+  for (const SegmentMap& segment : std::span(spec.io.segments).subspan(segment_channels_.size())) {
     segment_channels_.push_back(
         services.outbox.channel(segment.address, spec.id, spec.coupler_key, services.random));
   }
+}
+
+Edition Context::wired(Edition edition) const {
+  edition.couplers = spec.io.driven_by(edition.rewired);
+  edition.posts = posts_of(edition.couplers);
+  return edition;
+}
+
+void Context::take_offer(const Request& offer) {
+  if (offer.io && offer.io->couplers.size() > spec.io.couplers.size()) {
+    spec.io = *offer.io;
+    timing = Timing(spec);
+    open_segment_channels();
+  }
+  editions.add(wired(offer.offered), offer.as_newest);
 }
 
 void Context::move_seats(const std::vector<SeatPlace>& seats) {

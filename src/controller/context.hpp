@@ -57,27 +57,35 @@ class Context {
   /// When to claim from a partner: from `earliest` to `latest`, as soon as its lane is silent.
   [[nodiscard]] Instant claim_time(SeatIndex partner, Instant earliest, Instant latest) const;
 
-  /// The program that a copy's state belongs to. Only a damaged ledger names none of the seat's.
-  [[nodiscard]] const st::Program& program_of(const Ledger& ledger) const {
+  /// What a copy's state belongs to. Only a damaged ledger names none of the seat's editions.
+  [[nodiscard]] const Edition& edition_of(const Ledger& ledger) const {
     const Edition* edition = editions.find(ledger.edition);
-    return *(edition != nullptr ? *edition : editions.newest()).program;
+    return edition != nullptr ? *edition : editions.newest();
+  }
+  [[nodiscard]] const st::Program& program_of(const Ledger& ledger) const {
+    return *edition_of(ledger).program;
   }
 
+  /// Takes up another edition, and any new couplers that come with it.
+  void take_offer(const Request& offer);
   /// Seats have other hosts or ranks now. Their number stays.
   void move_seats(const std::vector<SeatPlace>& seats);
 
   void note(Milestone milestone, Epoch epoch, Cycle cycle);
 
-  /// Only `move_seats` changes it.
+  /// Only `take_offer` and `move_seats` change these two.
   Spec spec;
-  const Timing timing;
-  /// Covers what two copies must agree on besides the program: the period and the wiring.
+  Timing timing;
+  /// Covers what two copies must agree on besides the edition: the period and the original wiring.
   const wire::Digest fingerprint;
   Editions editions;
   Services& services;
   Activity activity;
 
  private:
+  [[nodiscard]] Edition wired(Edition edition) const;
+  void open_segment_channels();
+
   std::array<Outbox::ChannelIndex, kMaxSeats> seat_channels_{};
   std::vector<Outbox::ChannelIndex> segment_channels_;
 };

@@ -7,16 +7,21 @@
 
 namespace vplc::controller {
 
-/// A program with the initial values of one controller.
+/// A program with the initial values of one controller, and the couplers that it drives.
 struct Edition {
   std::shared_ptr<const st::Program> program;
   std::shared_ptr<const Bytes> initial_image;
-  /// Covers both, and is never 0.
+  /// As IoMap::rewired.
+  std::uint64_t rewired = 0;
+  /// Covers all three, and is never 0.
   std::uint64_t id = 0;
+  /// What `rewired` comes to, as voters and as their posts. The seat that takes it fills these in.
+  std::uint64_t couplers = 0;
+  std::uint64_t posts = 0;
 };
 
 Edition make_edition(std::shared_ptr<const st::Program> program,
-                     std::shared_ptr<const Bytes> initial_image);
+                     std::shared_ptr<const Bytes> initial_image, std::uint64_t rewired = 0);
 
 /// None is ever removed, so a state that a seat once accepted stays usable.
 class Editions {

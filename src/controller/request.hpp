@@ -74,6 +74,8 @@ class Request {
   /// Offer: the program, and whether it is the one that runs should start with or change to.
   Edition offered;
   bool as_newest = true;
+  /// Offer: extends the seat's map, if it has more couplers. May be null.
+  std::shared_ptr<const IoMap> io;
 
   /// Restart: take an old state, or none, rather than wait for a silent host.
   bool force = false;

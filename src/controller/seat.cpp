@@ -228,7 +228,7 @@ Instant Seat::deadline() const {
 
 void Seat::submit(Request& request) {
   if (request.kind == Request::Kind::offer) {
-    context_.editions.add(request.offered, request.as_newest);
+    context_.take_offer(request);
     if (copy_) copy_->reserve();
     return request.finish(Outcome::done);
   }

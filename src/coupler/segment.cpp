@@ -194,6 +194,20 @@ wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant no
   return answer;
 }
 
+wire::Cycle Segment::newest_cycle() const {
+  wire::Cycle newest = 0;
+  for (const std::size_t i : Bits(powered_)) {
+    newest = std::max(newest, couplers_[i].arbiter.applied().cycle);
+  }
+  return newest;
+}
+
+bool Segment::is_left_behind(std::size_t coupler, wire::Cycle newest) const {
+  constexpr wire::Cycle kScansToLeaveTheRoster = 8;
+  return is_safe(coupler) &&
+         couplers_[coupler].arbiter.applied().cycle + kScansToLeaveTheRoster <= newest;
+}
+
 void Segment::notice_inputs(const Wiring& wiring, std::size_t coupler, ByteView inputs) {
   couplers_[coupler].latch.notice(wiring.couplers[coupler].latched_bits, inputs);
 }

@@ -72,6 +72,12 @@ class Segment {
   void reset(std::size_t coupler) { couplers_[coupler].locked = false; }
 
   [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
+  /// The highest cycle that any of its couplers has applied.
+  [[nodiscard]] wire::Cycle newest_cycle() const;
+  /// Whether a removed coupler may be switched off, now that another has applied cycle `newest`.
+  /// Until the controller has gone on without it, it may still be driven, or be needed for its
+  /// vote.
+  [[nodiscard]] bool is_left_behind(std::size_t coupler, wire::Cycle newest) const;
 
   // The steps of `receive`, for a witness, whose messages travel in its host's datagrams.
 

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "deploy/watch.hpp"
+#include "host/spec.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -220,7 +221,7 @@ Holdings Installer::holdings() const {
     if (target == targets_.end() || seat == seats.end() || seat->role < controller::Role::learner)
       continue;
     const plant::Loaded& wanted = target->second.loaded;
-    if (seat->edition != controller::make_edition(wanted.program, wanted.initial_image).id) {
+    if (seat->edition != host::edition_of(wanted).id) {
       holdings.outdated.push_back(controller.name);
     }
   }

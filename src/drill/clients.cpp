@@ -1,7 +1,7 @@
 #include "drill/clients.hpp"
 
 #include "base/error.hpp"
-#include "controller/edition.hpp"
+#include "host/spec.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::drill {
@@ -38,13 +38,12 @@ Clients::Clients(const plant::Plant& plant, const std::vector<plant::Loaded>& pr
   for (std::uint32_t index = 0; index < programs.size(); ++index) {
     const st::Program& program = *programs[index].program;
     // Of the generated programs' recipes, these two entries set a zone and a fixed output.
-    Target target{
-        index,
-        &program,
-        controller::make_edition(programs[index].program, programs[index].initial_image).id,
-        kTimeout + kTimeoutPeriods * plant.controllers[index].period,
-        find_integers(program, {"Produced", "BatchTarget"}, false),
-        find_integers(program, {"BatchTarget", "Recipe[1]", "Recipe[59]"}, true)};
+    Target target{index,
+                  &program,
+                  host::edition_of(programs[index]).id,
+                  kTimeout + kTimeoutPeriods * plant.controllers[index].period,
+                  find_integers(program, {"Produced", "BatchTarget"}, false),
+                  find_integers(program, {"BatchTarget", "Recipe[1]", "Recipe[59]"}, true)};
     if (!target.readable.empty()) targets_.push_back(std::move(target));
   }
   Random seeds(seed);

@@ -25,8 +25,9 @@ struct Place {
   std::uint32_t index = 0;
   wire::SeatIndex seat = 0;
   std::uint32_t lane = 0;
-  /// A seat can carry on only while this stays the same.
+  /// A seat can carry on only while this stays the same, and its map is only extended.
   std::size_t terms = 0;
+  std::shared_ptr<const IoMap> io;
   plant::Loaded loaded;
 };
 
@@ -39,9 +40,10 @@ std::map<std::uint32_t, Place> places_on(const plant::Plant& plant, std::uint32_
     const auto seats = controller.numbered_seats();
     const auto seat = static_cast<wire::SeatIndex>(std::ranges::find(seats, host) - seats.begin());
     const std::uint32_t lane = plant::lane_of(plant.hosts[host], controller);
-    const std::string terms =
-        fmt::format("{} {} {} {}", seat, seats.size(), lane, plant::build_of(plant, controller));
-    places[controller.id] = {index, seat, lane, std::hash<std::string>{}(terms)};
+    const std::string terms = fmt::format("{} {} {} {}", seat, seats.size(), lane,
+                                          plant::lasting_build_of(plant, controller));
+    places[controller.id] = {index, seat, lane, std::hash<std::string>{}(terms),
+                             std::make_shared<IoMap>(controller.io)};
   }
   return places;
 }
@@ -142,10 +144,10 @@ struct Host::Parts {
 std::pair<controller::Spec, store::Slot*> Host::Parts::take_seat(const plant::Plant& plant,
                                                                  const Place& place) {
   const plant::Controller& controller = plant.controllers[place.index];
-  const auto& [program, image] = place.loaded;
+  const auto& [program, image, rewired] = place.loaded;
   store::Slot& slot =
-      slots.try_emplace(controller.id, controller.id, program, image, log).first->second;
-  seated[controller.id] = {place, controller::make_edition(program, image).id};
+      slots.try_emplace(controller.id, controller.id, program, image, log, rewired).first->second;
+  seated[controller.id] = {place, edition_of(place.loaded).id};
   for (const std::string& loss : slot.losses()) {
     retained_losses.push_back(fmt::format("{}: {}", controller.name, loss));
   }
@@ -225,13 +227,15 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
   Parts& parts = *parts_;
   std::map<std::uint32_t, Place> arriving = places_on(plant, host_index);
   std::map<std::uint32_t, Reseating> changes;
-  for (const auto& [id, seated] : parts.seated) {
+  for (auto& [id, seated] : parts.seated) {
     const auto found = arriving.find(id);
     Reseating& change = changes[seated.place.lane];
-    if (found == arriving.end() || found->second.terms != seated.place.terms) {
+    if (found == arriving.end() || found->second.terms != seated.place.terms ||
+        !extends(*found->second.io, *seated.place.io)) {
       change.removed.push_back(id);
       continue;
     }
+    seated.place.io = found->second.io;
     change.moved.emplace_back(id, seat_places(plant, plant.controllers[found->second.index]));
     arriving.erase(found);
   }
@@ -316,10 +320,12 @@ void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_
   const auto call = std::make_shared<Call>();
   call->kind = Call::Kind::offer;
   call->as_newest = as_newest;
-  call->offered = controller::make_edition(loaded.program, loaded.initial_image);
+  call->offered = edition_of(loaded);
   {
     const std::scoped_lock lock(parts_->offers_mutex);
-    parts_->seated.at(controller).offered.try_emplace(call->offered.id, loaded);
+    Parts::Seated& seated = parts_->seated.at(controller);
+    seated.offered.try_emplace(call->offered.id, loaded);
+    call->io = seated.place.io;
   }
   call->deadline = os::now() + std::chrono::seconds(5);
   if (submit_and_wait(controller, call) == controller::Outcome::done) return;

@@ -44,7 +44,8 @@ class Host {
   ~Host();
 
   /// Takes the seats that it has in another plant, with the same `build_of` this host. A seat whose
-  /// number and build stay is not disturbed. Any other is dropped, or begins from the disk. If this
+  /// number and lasting build stay is not disturbed, and learns of new couplers with the next
+  /// `offer`. Any other is dropped, or begins from the disk. If this
   /// throws, it may be called again. Not at the same time as `offer` or itself.
   void reshape(const plant::Plant& plant, std::uint32_t host_index);
 

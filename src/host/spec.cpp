@@ -7,6 +7,10 @@
 
 namespace vplc::host {
 
+controller::Edition edition_of(const plant::Loaded& loaded) {
+  return controller::make_edition(loaded.program, loaded.initial_image, loaded.rewired);
+}
+
 controller::Spec make_spec(const plant::Plant& plant, std::uint32_t controller,
                            wire::SeatIndex seat, const plant::Loaded& loaded, const Key& host_key) {
   const plant::Controller& described = plant.controllers[controller];
@@ -16,6 +20,7 @@ controller::Spec make_spec(const plant::Plant& plant, std::uint32_t controller,
       .phase = described.phase,
       .program = loaded.program,
       .initial_image = loaded.initial_image,
+      .rewired = loaded.rewired,
       .io = described.io,
       .coupler_key = plant::derive_coupler_key(host_key, described.id),
       .seats = seat_places(plant, described),

@@ -1,9 +1,12 @@
 #pragma once
 
+#include "controller/edition.hpp"
 #include "controller/spec.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::host {
+
+controller::Edition edition_of(const plant::Loaded& loaded);
 
 /// What the host in `seat` needs to know about `plant.controllers[controller]`.
 controller::Spec make_spec(const plant::Plant& plant, std::uint32_t controller,

@@ -25,8 +25,8 @@ void visit_members(Part& part, auto& io) {
     auto& [coupler, address, unit, poll, reads, writes, setup, watchdog, watchdog_value] = part;
     io(coupler, address, unit, poll, reads, writes, setup, watchdog, watchdog_value);
   } else if constexpr (std::is_same_v<Type, IoMap>) {
-    auto& [couplers, segments, devices] = part;
-    io(couplers, segments, devices);
+    auto& [couplers, segments, devices, added, removed] = part;
+    io(couplers, segments, devices, added, removed);
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, values, standbys,
            stop, cost, bytes, wiring, field, model, seats, source_line, pinned, empty, numbers,

@@ -35,8 +35,14 @@ Build build_of(const Plant& plant, const Controller& controller) {
     couplers += fmt::format("{} {};", format_address(segment.address), segment.size());
   }
   for (const ModbusDevice& device : controller.io.devices) couplers += describe(device);
+  if (controller.io.removed != 0) couplers += fmt::format("without {}", controller.io.removed);
+  Build build = lasting_build_of(plant, controller);
+  build["couplers"] = std::move(couplers);
+  return build;
+}
+
+Build lasting_build_of(const Plant& plant, const Controller& controller) {
   return {{"period", std::to_string(controller.period.count())},
-          {"couplers", couplers},
           {"field", plant.fields[controller.field].name},
           {"model", fmt::format("{} {}", controller.model.kind, controller.model.seed)},
           {"standby rules",

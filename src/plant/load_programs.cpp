@@ -96,7 +96,7 @@ std::vector<Loaded> load_programs(const Plant& plant,
       values.insert(values.end(), {tag, text});
     std::shared_ptr<const Bytes>& image = images[{program, std::move(values)}];
     if (!image) image = std::make_shared<Bytes>(initial_image(plant, controller, *program));
-    loaded.push_back({program, image});
+    loaded.push_back({program, image, controller.io.rewired()});
   }
   return loaded;
 }

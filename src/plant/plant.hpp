@@ -156,9 +156,11 @@ Wanted seated_on(std::string_view host_name);
 Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,
                 const Resolver& resolve = resolve_by_system);
 
-/// What a controller cannot change while it runs, as a text for each aspect, by that aspect's name.
+/// What a controller is apart from its program, as a text for each aspect, by that aspect's name.
 using Build = std::map<std::string, std::string>;
 Build build_of(const Plant& plant, const Controller& controller);
+/// The aspects that cannot change while it runs, which are all but its couplers.
+Build lasting_build_of(const Plant& plant, const Controller& controller);
 /// The same for a host.
 Build build_of(const Plant& plant, const Host& host);
 
@@ -175,6 +177,8 @@ struct Loaded {
   std::shared_ptr<const st::Program> program;
   /// Shared by controllers that have the same program and initial values.
   std::shared_ptr<const Bytes> initial_image;
+  /// Which couplers it drives, as IoMap::rewired.
+  std::uint64_t rewired = 0;
 };
 
 /// Compiles in parallel, each distinct program once. The result follows `controllers`.

@@ -30,6 +30,7 @@ struct Totals {
   std::uint64_t client_calls = 0;
   std::uint64_t restarts = 0;
   std::uint64_t program_changes = 0;
+  std::uint64_t coupler_changes = 0;
   double longest_gap = 0;
 
   void add(const History& history) {
@@ -41,6 +42,7 @@ struct Totals {
     client_calls += report.counts.reads_checked + report.counts.writes_checked;
     restarts += report.counts.restarts;
     program_changes += report.counts.program_changes;
+    coupler_changes += report.counts.coupler_changes;
     const verify::PeriodReport& timing = report.periods.at(0);
     longest_gap = std::max(longest_gap, timing.in_periods(timing.gap_max));
   }
@@ -77,15 +79,16 @@ bool run_campaign(const Campaign& campaign) {
   for (std::future<void>& worker : workers) worker = std::async(std::launch::async, work);
   for (std::future<void>& worker : workers) worker.get();
 
-  constexpr std::string_view kRow = "{:8} {:>9} {:>7} {:>12} {:>10} {:>12} {:>9} {:>9} {:>12}\n";
+  constexpr std::string_view kRow =
+      "{:8} {:>9} {:>7} {:>12} {:>10} {:>12} {:>9} {:>9} {:>12} {:>12}\n";
   fmt::print(kRow, "family", "histories", "failed", "scans", "takeovers", "client calls",
-             "restarts", "changes", "longest gap");
+             "restarts", "changes", "of couplers", "longest gap");
   bool passed = true;
   for (std::size_t i = 0; i < totals.size(); ++i) {
     const Totals& row = totals[i];
     fmt::print(kRow, campaign.families[i]->name, row.histories, row.failed, row.scans,
                row.takeovers, row.client_calls, row.restarts, row.program_changes,
-               fmt::format("{:.2f}", row.longest_gap));
+               row.coupler_changes, fmt::format("{:.2f}", row.longest_gap));
     passed = passed && row.failed == 0;
   }
   return passed;

@@ -14,8 +14,10 @@ Deployer::Deployer(World& world, bool hasty)
       random_(world.random().next()),
       editions_(world.auditor().subject(0).editions),
       newest_(editions_.data()),
-      previous_(newest_) {
+      previous_(newest_),
+      couplers_(std::popcount(world.setup().plant.controllers.front().io.original())) {
   begin();
+  sweep();
 }
 
 void Deployer::soon(double most_periods, std::function<void()> action) {
@@ -28,16 +30,36 @@ void Deployer::begin() {
   const bool rollback = revision_++ > 0 && random_.chance(0.5);
   const std::size_t other = newest_ - editions_.data() + 1 + random_.below(editions_.size() - 1);
   previous_ = std::exchange(newest_, rollback ? previous_ : &editions_[other % editions_.size()]);
+  tell_field();
   behind_ = bit(world_.host_count()) - 1;
   for (const std::uint32_t host : Bits(behind_)) {
     soon(hasty_ && random_.chance(0.1) ? 50 : 1, [this, host] {
-      world_.host(host).install({newest_->loaded, previous_->loaded});
+      world_.host(host).install({newest_->loaded, previous_->loaded, couplers_});
       behind_ &= ~bit(host);
     });
   }
   for (std::uint32_t i = 0; i < world_.controller_count(); ++i)
     unconfirmed_[i] = random_.next() | 1;
   press();
+}
+
+void Deployer::tell_field() {
+  const IoMap& io = world_.setup().plant.controllers.front().io;
+  const std::uint64_t in_use = io.driven_by(newest_->loaded.rewired);
+  couplers_ = std::max<std::size_t>(couplers_, std::bit_width(in_use));
+  fields_behind_ = bit(world_.controller_count()) - 1;
+  for (const std::uint32_t controller : Bits(fields_behind_)) {
+    soon(hasty_ && random_.chance(0.2) ? 50 : 1, [this, controller, in_use, revision = revision_] {
+      if (revision != revision_) return;
+      world_.machine(controller).rewire(couplers_, in_use);
+      fields_behind_ &= ~bit(controller);
+    });
+  }
+}
+
+void Deployer::sweep() {
+  for (std::uint32_t i = 0; i < world_.controller_count(); ++i) world_.machine(i).sweep();
+  soon(10, [this] { sweep(); });
 }
 
 void Deployer::press() {
@@ -49,7 +71,9 @@ void Deployer::press() {
 
 void Deployer::ask(std::uint32_t controller) {
   const std::optional<std::uint32_t> standby = world_.standby(controller);
-  if (!hasty_ && (behind_ != 0 || (standby && !world_.host(*standby).caught_up()))) return;
+  if (!hasty_ &&
+      ((behind_ | fields_behind_) != 0 || (standby && !world_.host(*standby).caught_up())))
+    return;
   if (!hasty_ && !has_turn(controller)) return;
   // A deposed copy is only found out by a client that asks it.
   const auto any = static_cast<std::uint32_t>(random_.below(world_.host_count()));

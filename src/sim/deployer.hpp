@@ -1,5 +1,6 @@
-// Changes the program of every controller of a small plant, and often changes it back, in the steps
-// of `vplc deploy`: hosts get the revision, and then each controller is asked until it confirms.
+// Changes the program and couplers of every controller of a small plant, and often changes them
+// back, in the steps of `vplc deploy`: hosts and the field get the revision, and then each
+// controller is asked until it confirms.
 #pragma once
 
 #include <set>
@@ -11,7 +12,7 @@ namespace vplc::sim {
 class Deployer {
  public:
   /// Starts at once. The world must not run once the deployer is gone. If it is `hasty`, some hosts
-  /// get a revision late, it does not wait for a standby to have it, and it changes all controllers
+  /// or fields get a revision late, it does not wait for a standby to have it, and it changes all controllers
   /// at once.
   Deployer(World& world, bool hasty);
   Deployer(const Deployer&) = delete;
@@ -26,6 +27,9 @@ class Deployer {
   /// Within so many periods.
   void soon(double most_periods, std::function<void()> action);
   void begin();
+  void tell_field();
+  /// Has the field switch off the couplers that it may, again and again.
+  void sweep();
   /// Asks each controller that has not confirmed, and comes back until all have.
   void press();
   void ask(std::uint32_t controller);
@@ -45,6 +49,10 @@ class Deployer {
   std::uint64_t revision_ = 0;
   /// Hosts that have not been given the newest revision, by bit.
   std::uint64_t behind_ = 0;
+  /// Controllers whose field has not been given it, by bit.
+  std::uint64_t fields_behind_ = 0;
+  /// How many couplers the revisions so far have numbered.
+  std::size_t couplers_;
   /// The id of each controller's request.
   std::map<std::uint32_t, std::uint64_t> unconfirmed_;
   /// Those of them that have been asked.

@@ -18,7 +18,9 @@ std::error_code Disk::Medium::replace(const Pieces& pieces) {
 
 const controller::OnDisk& Disk::open(std::uint32_t controller, const plant::Loaded& loaded) {
   VPLC_INVARIANT(log_);
-  return slots_.try_emplace(controller, controller, loaded.program, loaded.initial_image, *log_)
+  return slots_
+      .try_emplace(controller, controller, loaded.program, loaded.initial_image, *log_,
+                   loaded.rewired)
       .first->second.on_disk();
 }
 

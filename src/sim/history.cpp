@@ -96,12 +96,13 @@ Shape draw_shape(Random& random) {
 }
 
 std::string describe(const Shape& shape) {
-  return fmt::format("{} hosts, {} x {}, {} couplers by {}, {} Gbit/s, {} releases{}{}{}",
+  return fmt::format("{} hosts, {} x {}, {} couplers by {}, {} Gbit/s, {} releases{}{}{}{}",
                      shape.hosts, shape.controllers, format_duration(shape.period), shape.couplers,
                      shape.segment, shape.link_bits_per_second / 1'000'000'000,
                      shape.tuning.release == plant::Release::by_standby ? "standby" : "primary",
                      shape.large ? ", 64 KB" : "", shape.stay_safe ? ", stay safe" : "",
-                     shape.stop_on_standby_loss ? ", stop on standby loss" : "");
+                     shape.stop_on_standby_loss ? ", stop on standby loss" : "",
+                     shape.rewires ? ", couplers change" : "");
 }
 
 }  // namespace
@@ -124,6 +125,7 @@ History run_history(const Family& family, std::uint64_t seed, const Trace& trace
   Random random(Random(seed).next() + (&family - kFamilies.data()));
   Shape shape = draw_shape(random);
   family.restrict(shape);
+  shape.rewires = shape.deploys != Deploys::none && random.chance(0.7);
   Setup setup = small_plant(shape, random.next());
   setup.wake_delay = between(random, {}, 40us);
   if (random.chance(0.2)) setup.first_cycle = (wire::Cycle{1} << 32) - random.below(60);

@@ -19,6 +19,8 @@ struct Call {
 struct Revisions {
   plant::Loaded newest;
   plant::Loaded previous;
+  /// How many couplers the newest one's maps have.
+  std::size_t couplers = 0;
 };
 
 class Worker;

@@ -27,18 +27,18 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
   Cabinet(Machine& machine, std::size_t index)
       : machine_(machine),
         timeline_(machine.around_.timeline),
-        couplers_(machine.described_.io.segments[index].couplers),
-        wiring_(coupler::wiring_of(machine.described_.id, machine.described_.period,
-                                   machine.described_.io, index,
-                                   plant::derive_coupler_key(kHostKey, machine.described_.id))),
+        wiring_(wiring_for(index)),
         segment_(wiring_, machine.random_.next()),
         node_{fmt::format("{}/{}", machine.described_.name, index), kLinkBitsPerSecond} {
     machine.around_.network.bind(wiring_.address, node_, *this);
+    switch_off_the_unpowered();
   }
 
+  /// Its new couplers are off.
+  void rewire() { wiring_ = wiring_for(wiring_.post); }
+
   void set_power(std::size_t coupler, bool on) {
-    if (!has_bit(couplers_, coupler)) return;
-    const std::size_t place = *Bits(pack_bits(bit(coupler), couplers_));
+    const std::size_t place = place_of(coupler);
     while (!backlog_.empty()) take_oldest();
     if (on) {
       segment_.power_on(place);
@@ -48,7 +48,15 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
     batch().powered(coupler, on, now());
   }
 
-  void replace() { segment_ = coupler::Segment(wiring_, machine_.random_.next()); }
+  void replace() {
+    segment_ = coupler::Segment(wiring_, machine_.random_.next());
+    switch_off_the_unpowered();
+  }
+
+  [[nodiscard]] wire::Cycle newest_cycle() const { return segment_.newest_cycle(); }
+  [[nodiscard]] bool is_left_behind(std::size_t coupler, wire::Cycle newest) const {
+    return segment_.is_left_behind(place_of(coupler), newest);
+  }
 
   void set_lag(Duration lag, Duration until) {
     lag_ = lag;
@@ -67,6 +75,22 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
 
  private:
   [[nodiscard]] Instant now() const { return Instant(timeline_.now()); }
+
+  [[nodiscard]] coupler::Wiring wiring_for(std::size_t post) const {
+    const plant::Controller& described = machine_.described_;
+    return coupler::wiring_of(described.id, described.period, machine_.io_, post,
+                              plant::derive_coupler_key(kHostKey, described.id));
+  }
+
+  [[nodiscard]] std::size_t place_of(std::size_t coupler) const {
+    return std::ranges::find(wiring_.numbers, coupler) - wiring_.numbers.begin();
+  }
+
+  void switch_off_the_unpowered() {
+    for (std::size_t i = 0; i < wiring_.couplers.size(); ++i) {
+      if (!has_bit(machine_.powered_, wiring_.numbers[i])) segment_.power_off(i, now(), *this);
+    }
+  }
 
   /// A cabinet's link is never busy for long, so it takes a datagram as soon as it begins to come.
   void deliver(const Packet& packet) override {
@@ -136,6 +160,7 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
     machine_.driving_ &= ~bit(wiring_.numbers[coupler]);
     batch().went_safe(wiring_.numbers[coupler], cause, when);
     if (cause != coupler::SafeCause::watchdog) return;
+    if (!has_bit(machine_.permanent_, wiring_.numbers[coupler])) return;
     ++machine_.trips_;
     if (timeline_.trace) {
       timeline_.trace(timeline_.now(), fmt::format("!!! {} coupler {} trips", node_.name, coupler));
@@ -150,7 +175,6 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
 
   Machine& machine_;
   Timeline& timeline_;
-  std::uint64_t couplers_;
   coupler::Wiring wiring_;
   coupler::Segment segment_;
   Node node_;
@@ -165,19 +189,21 @@ Machine::Machine(const Surroundings& surroundings, std::uint32_t controller, std
     : around_(surroundings),
       index_(controller),
       described_(surroundings.setup.plant.controllers[controller]),
+      io_(first_couplers(with_outputs_apart(described_.io),
+                         std::popcount(described_.io.original()))),
       random_(seed),
-      model_(model::make_model(described_.model.kind, described_.model.seed, described_.io,
-                               described_.period)),
+      model_(model::make_model(described_.model.kind, described_.model.seed,
+                               with_outputs_apart(described_.io), described_.period)),
       state_(model_->initial_state()),
-      outputs_(surroundings.setup.programs[controller].program->outputs().size),
-      powered_(bit(coupler_count()) - 1),
+      in_service_(io_.all()),
+      powered_(in_service_),
+      permanent_(in_service_),
       sink_(surroundings.auditor.checker(), {record::Role::field, described_.field, 1}) {
   for (const CouplerMap& map : described_.io.couplers) {
-    // A program need not declare every output that is wired.
-    outputs_.resize(std::max<std::size_t>(outputs_.size(), map.outputs.end()));
-    std::ranges::copy(map.safe_outputs, outputs_.begin() + map.outputs.offset);
+    outputs_.insert(outputs_.end(), map.safe_outputs.begin(), map.safe_outputs.end());
   }
-  for (std::size_t i = 0; i < described_.io.segments.size(); ++i) {
+  for (const plant::Loaded& other : surroundings.setup.other_programs) permanent_ &= ~other.rewired;
+  for (std::size_t i = 0; i < io_.segments.size(); ++i) {
     cabinets_.push_back(std::make_unique<Cabinet>(*this, i));
   }
 }
@@ -189,17 +215,46 @@ void Machine::record() {
 }
 
 void Machine::set_power(std::size_t coupler, bool on) {
-  if (has_bit(powered_, coupler) == on) return;
-  if (const Timeline& timeline = around_.timeline; timeline.trace) {
-    timeline.trace(timeline.now(), fmt::format("*** {} coupler {} is {}", described_.name, coupler,
-                                               on ? "on" : "off"));
+  switched_on_ = on ? switched_on_ | bit(coupler) : switched_on_ & ~bit(coupler);
+  follow_switches();
+}
+
+void Machine::follow_switches() {
+  for (const std::size_t coupler : Bits(powered_ ^ (switched_on_ & in_service_))) {
+    powered_ ^= bit(coupler);
+    const bool on = has_bit(powered_, coupler);
+    if (const Timeline& timeline = around_.timeline; timeline.trace) {
+      timeline.trace(timeline.now(), fmt::format("*** {} coupler {} is {}", described_.name,
+                                                 coupler, on ? "on" : "off"));
+    }
+    cabinets_[io_.segment_of(coupler)]->set_power(coupler, on);
+    record();
   }
-  powered_ ^= bit(coupler);
-  for (const auto& cabinet : cabinets_) cabinet->set_power(coupler, on);
-  record();
+}
+
+void Machine::rewire(std::size_t numbered, std::uint64_t in_use) {
+  io_ = first_couplers(with_outputs_apart(described_.io), numbered);
+  io_.removed = io_.all() & ~in_use;
+  for (const auto& cabinet : cabinets_) cabinet->rewire();
+  while (cabinets_.size() < io_.segments.size()) {
+    cabinets_.push_back(std::make_unique<Cabinet>(*this, cabinets_.size()));
+  }
+  in_service_ |= in_use;
+  follow_switches();
+}
+
+void Machine::sweep() {
+  wire::Cycle newest = 0;
+  for (const auto& cabinet : cabinets_) newest = std::max(newest, cabinet->newest_cycle());
+  for (const std::size_t coupler : Bits(in_service_ & io_.removed)) {
+    if (cabinets_[io_.segment_of(coupler)]->is_left_behind(coupler, newest))
+      in_service_ &= ~bit(coupler);
+  }
+  follow_switches();
 }
 
 void Machine::reboot() {
+  in_service_ = io_.in_use();
   for (const bool on : {false, true}) {
     for (std::size_t i = 0; i < coupler_count(); ++i) set_power(i, on);
   }
@@ -221,8 +276,8 @@ void Machine::set_switch(bool closed) {
   cabinets_.front()->notice_switch();
 }
 
-bool Machine::driven() const {
-  return driving_ == powered_;
+bool Machine::driven(std::uint64_t couplers) const {
+  return (driving_ & couplers) == (powered_ & couplers);
 }
 
 }  // namespace vplc::sim

@@ -9,6 +9,8 @@ inline constexpr Key kHostKey{1};
 
 /// Everything that a simulated plant is made from. The same setup gives the same run.
 struct Setup {
+  /// Its maps have every coupler that any program drives. Hosts and the field begin with the
+  /// original ones.
   plant::Plant plant;
   /// In the order of the plant's controllers.
   std::vector<plant::Loaded> programs;

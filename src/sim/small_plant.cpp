@@ -100,24 +100,72 @@ plant::Loaded program_for(const Shape& shape, std::size_t version) {
   return loaded;
 }
 
-IoMap io_for(const Shape& shape, std::uint32_t controller) {
-  IoMap io;
-  for (std::uint32_t i = 0; i < shape.couplers; ++i) {
-    io.couplers.push_back({.name = fmt::format("io{}", i),
-                           .inputs = {kMostSmallCouplers + i * kCouplerBytes, kCouplerBytes},
-                           .outputs = {i * kCouplerBytes, kCouplerBytes},
-                           .safe_outputs = Bytes(kCouplerBytes),
-                           .substitute = Bytes(shape.substitute && i > 0 ? kCouplerBytes : 0, 0x5a),
-                           .watchdog = 2 * shape.period,
-                           .status_offset = i,
-                           .stay_safe = shape.stay_safe});
-    if (i % shape.segment == 0) {
-      io.segments.push_back({{0x0a010000 + controller, static_cast<std::uint16_t>(5000 + i)}});
-    }
-    io.segments.back().couplers |= bit(i);
+/// A coupler that deploys add.
+struct Extra {
+  /// Which part of %I and %Q it has. If an original has it too, the one replaces the other.
+  std::uint32_t slot = 0;
+  /// It joins this segment if that exists and has room, and otherwise gets its own.
+  std::size_t segment = 0;
+};
+
+void append(IoMap& io, const Shape& shape, std::uint32_t controller, Extra where) {
+  const std::size_t number = io.couplers.size();
+  const std::uint32_t slot = where.slot;
+  // A coupler that is removed trips, so it would come back locked.
+  const bool stay_safe = shape.stay_safe && (number == 0 || !shape.rewires);
+  io.couplers.push_back(
+      {.name = fmt::format("io{}", number),
+       .inputs = {kMostSmallCouplers + slot * kCouplerBytes, kCouplerBytes},
+       .outputs = {slot * kCouplerBytes, kCouplerBytes},
+       .safe_outputs = Bytes(kCouplerBytes),
+       .substitute = Bytes(shape.substitute && slot > 0 ? kCouplerBytes : 0, 0x5a),
+       .watchdog = 2 * shape.period,
+       .status_offset = slot,
+       .stay_safe = stay_safe});
+  if (where.segment < io.segments.size() &&
+      io.segments[where.segment].size() < kMaxCouplersPerSegment) {
+    io.segments[where.segment].couplers |= bit(number);
+  } else {
+    io.segments.push_back(
+        {{0x0a010000 + controller, static_cast<std::uint16_t>(5000 + number)}, bit(number)});
   }
+}
+
+IoMap io_for(const Shape& shape, std::uint32_t controller, std::span<const Extra> extras) {
+  IoMap io;
+  for (std::uint32_t i = 0; i < shape.couplers; ++i)
+    append(io, shape, controller, {i, i / shape.segment});
   io.couplers.front().latched_bits = {0};
+  for (const Extra extra : extras) {
+    io.added |= bit(io.couplers.size());
+    append(io, shape, controller, extra);
+  }
+  io.removed = io.added;
   return io;
+}
+
+std::vector<Extra> draw_extras(const Shape& shape, Random& random) {
+  std::vector<Extra> extras(1 + random.below(3));
+  const std::size_t segments = (shape.couplers + shape.segment - 1) / shape.segment;
+  for (std::uint32_t free_slot = shape.couplers; Extra & extra : extras) {
+    const bool replaces = free_slot == kMostSmallCouplers || (free_slot > 1 && random.chance(0.3));
+    extra.slot = replaces ? 1 + random.below(free_slot - 1) : free_slot++;
+    extra.segment = random.chance(0.5) ? random.below(segments + 1) : SIZE_MAX;
+  }
+  return extras;
+}
+
+/// Any couplers that do not overlap, and always the first.
+std::uint64_t draw_rewiring(const IoMap& io, Random& random) {
+  const double kept = std::min(1.0, 0.2 + random.fraction());
+  std::map<std::uint32_t, std::size_t> by_slot{{0, 0}};
+  for (std::size_t number = 1; number < io.couplers.size(); ++number) {
+    if (!random.chance(has_bit(io.added, number) ? 0.6 : kept)) continue;
+    by_slot[*io.couplers[number].status_offset] = number;
+  }
+  std::uint64_t couplers = 0;
+  for (const auto& [slot, number] : by_slot) couplers |= bit(number);
+  return couplers ^ io.original();
 }
 
 }  // namespace
@@ -127,6 +175,8 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
               .seed = seed,
               .latency = shape.latency};
   Random random(seed);
+  const std::vector<Extra> extras =
+      shape.rewires ? draw_extras(shape, random) : std::vector<Extra>();
   for (std::uint32_t i = 0; i < shape.hosts; ++i) {
     setup.plant.hosts.push_back({.name = fmt::format("h{}", i),
                                  .rack = fmt::format("r{}", i % 3),
@@ -142,7 +192,7 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
                                  .standbys = shape.hosts > 1 ? 1U : 0U,
                                  .stop_on_standby_loss = shape.stop_on_standby_loss,
                                  .scan_cost = shape.scan_cost,
-                                 .io = io_for(shape, i),
+                                 .io = io_for(shape, i, extras),
                                  .model = {"loopback"}};
     for (std::uint32_t seat = 0; seat < shape.hosts; ++seat) {
       controller.seats.push_back((i + seat) % shape.hosts);
@@ -152,6 +202,11 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
   }
   for (std::size_t i = 1; shape.deploys != Deploys::none && i < kVersions.size(); ++i) {
     setup.other_programs.push_back(program_for(shape, i));
+  }
+  if (!shape.rewires) return setup;
+  setup.other_programs.push_back(setup.programs.front());
+  for (plant::Loaded& loaded : setup.other_programs) {
+    loaded.rewired = draw_rewiring(setup.plant.controllers.front().io, random);
   }
   return setup;
 }

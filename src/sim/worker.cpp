@@ -111,6 +111,9 @@ void Worker::take_seats(const plant::Plant& layout) {
         host_.revisions_ ? host_.revisions_->newest : setup.programs[index];
     controller::Spec spec = host::make_spec(layout, index, *seat, loaded, kHostKey);
     spec.program = std::make_shared<TimedProgram>(spec.program, described.scan_cost, time_);
+    spec.io =
+        first_couplers(described.io, host_.revisions_ ? host_.revisions_->couplers
+                                                      : std::popcount(described.io.original()));
     spec.first_cycle = setup.first_cycle;
     lane_->add(std::move(spec), host_.disk_.open(described.id, loaded));
   }
@@ -142,13 +145,16 @@ void Worker::submit(Call call) {
 
 void Worker::offer(const Revisions& revisions) {
   for (const auto& [index, seat] : seats_) {
-    const Duration cost = host_.around_.setup.plant.controllers[index].scan_cost;
+    const plant::Controller& described = host_.around_.setup.plant.controllers[index];
+    const auto io = std::make_shared<IoMap>(first_couplers(described.io, revisions.couplers));
     for (const plant::Loaded* loaded : {&revisions.newest, &revisions.previous}) {
       const auto prepare = [&](controller::Request& request) {
         request.kind = controller::Request::Kind::offer;
         request.as_newest = loaded == &revisions.newest;
         request.offered = controller::make_edition(
-            std::make_shared<TimedProgram>(loaded->program, cost, time_), loaded->initial_image);
+            std::make_shared<TimedProgram>(loaded->program, described.scan_cost, time_),
+            loaded->initial_image, loaded->rewired);
+        request.io = io;
       };
       submit({index, prepare, 1s, [](controller::Outcome, const controller::Request&) {}});
     }

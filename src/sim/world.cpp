@@ -87,7 +87,13 @@ bool World::lost(std::uint32_t controller) const {
 
 bool World::healthy(std::uint32_t controller) const {
   const bool alone = setup_.plant.controllers[controller].seats.size() == 1;
-  return machines_[controller]->driven() && (alone ? owner(controller) : standby(controller));
+  const IoMap& io = setup_.plant.controllers[controller].io;
+  std::uint64_t couplers = io.all();
+  if (const auto host = io.added != 0 ? owner(controller) : std::nullopt) {
+    couplers = io.driven_by(edition_at(*host, controller).loaded.rewired);
+  }
+  return machines_[controller]->driven(couplers) &&
+         (alone ? owner(controller) : standby(controller));
 }
 
 bool World::all_healthy() const {

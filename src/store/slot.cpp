@@ -13,9 +13,9 @@ using controller::kLedgerBytes;
 using wire::Epoch;
 
 Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
-           std::shared_ptr<const Bytes> initial_image, const Log& log)
+           std::shared_ptr<const Bytes> initial_image, const Log& log, std::uint64_t rewired)
     : controller_(controller),
-      editions_(controller::make_edition(std::move(program), std::move(initial_image))),
+      editions_(controller::make_edition(std::move(program), std::move(initial_image), rewired)),
       program_(editions_.newest().program.get()) {
   state_.reserve(state_bytes());
   const Entry* const entry = log.find(controller);

@@ -12,9 +12,10 @@ namespace vplc::store {
 /// confirmations back. Neither side ever waits for the other. Times are by the calendar.
 class Slot {
  public:
-  /// Takes up what `log` holds for the controller, converted to the present program.
+  /// Takes up what `log` holds for the controller, converted to the present program. `rewired` is
+  /// that edition's.
   Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
-       std::shared_ptr<const Bytes> initial_image, const Log& log);
+       std::shared_ptr<const Bytes> initial_image, const Log& log, std::uint64_t rewired = 0);
 
   [[nodiscard]] std::uint32_t controller() const { return controller_; }
   [[nodiscard]] const controller::OnDisk& on_disk() const { return on_disk_; }

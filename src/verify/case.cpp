@@ -35,6 +35,29 @@ Case::Case(const Subject& about, Run& in)
   }
 }
 
+void Case::change_to(const Edition& next, Cycle from) {
+  const std::uint64_t before = couplers();
+  edition = &next;
+  if (couplers() == before) return;
+  rewirings_.push_back({from, now, couplers() & ~before, before & ~couplers()});
+}
+
+std::optional<Cycle> Case::removal_after(std::size_t coupler, Cycle cycle) const {
+  std::optional<Cycle> first;
+  for (auto each = rewirings_.rbegin(); each != rewirings_.rend() && each->cycle > cycle; ++each) {
+    if (has_bit(each->removed, coupler)) first = each->cycle;
+  }
+  return first;
+}
+
+Instant Case::added_at(std::size_t coupler) const {
+  Instant last = run.options.start;
+  for (const Rewiring& each : rewirings_) {
+    if (has_bit(each.added, coupler)) last = each.time;
+  }
+  return last;
+}
+
 bool Case::is_named_by(const Fault& fault) const {
   // A frame or a record that was on its way may arrive after the blow.
   if (fault.struck_by)

@@ -72,6 +72,17 @@ class Case {
     return controller.io.couplers[index];
   }
 
+  /// The history goes on with this edition from that cycle.
+  void change_to(const Edition& next, Cycle from);
+  /// Those that the history's newest scan drove.
+  [[nodiscard]] std::uint64_t couplers() const {
+    return controller.io.driven_by(edition->loaded.rewired);
+  }
+  /// The first cycle after that one from which the history went on without the coupler.
+  [[nodiscard]] std::optional<Cycle> removal_after(std::size_t coupler, Cycle cycle) const;
+  /// When the coupler last joined the history, or else when the run began.
+  [[nodiscard]] Instant added_at(std::size_t coupler) const;
+
   const Subject& subject;
   const plant::Controller& controller;
   const Duration period;
@@ -88,10 +99,19 @@ class Case {
  private:
   static constexpr std::uint64_t kDescribed = 5;
 
+  struct Rewiring {
+    Cycle cycle = 0;
+    Instant time;
+    std::uint64_t added = 0;
+    std::uint64_t removed = 0;
+  };
+
   [[nodiscard]] bool is_named_by(const Fault& fault) const;
 
   /// The record::source_id of each seat's host.
   std::vector<std::uint32_t> seat_ids_;
+  /// Oldest first.
+  std::vector<Rewiring> rewirings_;
 };
 
 /// As "cycle 17 of epoch 8".

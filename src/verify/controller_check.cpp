@@ -11,6 +11,14 @@ constexpr std::size_t kMostWaitingBatches = 32'768;
 constexpr std::size_t kMostWaitingAfterLoss = 1024;
 constexpr const char* kRebuilt = "a deploy changed its couplers, period, field or standby rules";
 
+/// Its host may not have been told yet of segments that were added.
+bool lacks_samples(const record::Scanned& scan, const IoMap& io) {
+  const std::size_t known = std::min(scan.sampled.size() / sizeof(Instant), io.segments.size());
+  return std::ranges::any_of(std::span(io.segments).subspan(known), [&](const SegmentMap& segment) {
+    return (segment.couplers & (io.original() | scan.refreshed)) != 0;
+  });
+}
+
 }  // namespace
 
 ControllerCheck::ControllerCheck(const Subject& subject, Run& run)
@@ -35,7 +43,7 @@ void ControllerCheck::feed_host(const record::Batch& batch) {
   if (const auto* start = std::get_if<record::Started>(&event)) {
     reference_.started(*start);
   } else if (const auto* scan = std::get_if<record::Scanned>(&event)) {
-    if (scan->sampled.size() < case_.controller.io.segments.size() * sizeof(Instant)) {
+    if (lacks_samples(*scan, case_.controller.io)) {
       return give_up("a host's scan does not fit the plant description");
     }
     reference_.scanned(*scan, batch.bytes, case_.host_of(batch.source));

@@ -52,7 +52,13 @@ void DeadlineCheck::applied(const record::Applied& frame, const PastScan* scan,
   Late gap{{kNever, frame.time}};
   for (const std::size_t index : Bits(frame.couplers)) {
     Coupler& coupler = couplers_[index];
-    const bool is_new = std::exchange(coupler.cycle, frame.scan.cycle) < frame.scan.cycle;
+    const Cycle before = std::exchange(coupler.cycle, frame.scan.cycle);
+    const bool is_new = before < frame.scan.cycle;
+    // No outputs were due while it was removed.
+    if (frame.scan.cycle > before + 1 &&
+        case_.removal_after(index, before).value_or(UINT64_MAX) < frame.scan.cycle) {
+      coupler.fresh = kNever;
+    }
     coupler.halted = kNever;
     if (coupler.fresh == kNever) coupler.fresh = frame.time;
     if (!is_new || !within_age || coupler.fresh >= frame.time) continue;
@@ -144,9 +150,10 @@ void DeadlineCheck::judge_pace(Instant arrived, const PastScan& scan) {
 }
 
 void DeadlineCheck::add_final_gaps(Instant end, bool on_purpose) {
-  for (std::size_t index = 0; index < couplers_.size(); ++index) {
+  for (const std::size_t index : Bits(case_.couplers())) {
     const Coupler& coupler = couplers_[index];
-    const Interval time{coupler.fresh == kNever ? present_since_ : coupler.fresh,
+    const Instant last = coupler.fresh == kNever ? present_since_ : coupler.fresh;
+    const Interval time{std::max(last, case_.added_at(index)),
                         on_purpose ? std::min(end, coupler.halted) : end};
     if (time.until <= time.from) continue;
     add_gap(time, 1);

@@ -2,13 +2,13 @@
 
 #include <strings.h>
 
-#include "controller/edition.hpp"
+#include "host/spec.hpp"
 
 namespace vplc::verify {
 
 Edition::Edition(plant::Loaded program_and_values, const std::vector<std::string>& watched_tags)
     : loaded(std::move(program_and_values)),
-      id(controller::make_edition(loaded.program, loaded.initial_image).id),
+      id(host::edition_of(loaded).id),
       tags(loaded.program->tags()) {
   const st::Tag* count = tag_named("Produced");
   if (count != nullptr && count->retained && count->type_name == "DINT") produced = count->region;

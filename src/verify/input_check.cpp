@@ -44,6 +44,14 @@ void InputCheck::forget_old_samples() {
   for (auto& samples : samples_) samples.remove_below(case_.now - kKeptPeriods * case_.period);
 }
 
+void InputCheck::unwire(std::uint64_t couplers, ByteSpan area) const {
+  for (const std::size_t index : Bits(couplers)) {
+    const CouplerMap& coupler = case_.coupler(index);
+    put(area, coupler.inputs.offset, Bytes(coupler.inputs.size));
+    if (coupler.status_offset) put(area, *coupler.status_offset, Bytes(1));
+  }
+}
+
 void InputCheck::take(const record::Scanned& scan, ByteSpan area) {
   reported_.assign(scan.inputs.begin(), scan.inputs.end());
   reported_.resize(area.size());
@@ -53,8 +61,7 @@ void InputCheck::take(const record::Scanned& scan, ByteSpan area) {
   for (std::size_t segment = 0; segment < samples_.size(); ++segment) {
     sent = put_refreshed(scan, segment, area) && sent;
   }
-  const std::uint64_t all = bit(case_.controller.io.couplers.size()) - 1;
-  for (const std::size_t coupler : Bits(all & ~scan.refreshed)) {
+  for (const std::size_t coupler : Bits(case_.couplers() & ~scan.refreshed)) {
     put_silent(area, case_.coupler(coupler), has_bit(scan.valid, coupler));
   }
   if (!sent) {
@@ -75,7 +82,7 @@ void InputCheck::take(const record::Scanned& scan, ByteSpan area) {
 
 bool InputCheck::put_refreshed(const record::Scanned& scan, std::size_t segment, ByteSpan area) {
   const SegmentMap& map = case_.controller.io.segments[segment];
-  const std::uint64_t refreshed = scan.refreshed & map.couplers;
+  const std::uint64_t refreshed = scan.refreshed & map.couplers & case_.couplers();
   if (refreshed == 0) return true;
 
   Instant time;

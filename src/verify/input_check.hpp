@@ -17,6 +17,8 @@ class InputCheck {
   /// Judges the next scan of the history. `area` is the %I area that the scan before it left, and
   /// becomes the one that this scan used.
   void take(const record::Scanned& scan, ByteSpan area);
+  /// These couplers are removed, so their inputs and status bytes become 0.
+  void unwire(std::uint64_t couplers, ByteSpan area) const;
 
   /// For each segment, when it took the newest sample that the history has used.
   [[nodiscard]] std::span<const Instant> used() const { return used_; }

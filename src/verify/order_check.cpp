@@ -16,8 +16,10 @@ void OrderCheck::applied(const record::Applied& frame) {
     if (frame.scan.cycle <= last.cycle) {
       case_.found(Violation::repeated_cycle, "{} applied cycle {} after cycle {}",
                   case_.coupler(index).name, frame.scan.cycle, last.cycle);
-    } else if (last.run == run_) {
-      case_.counts.skipped_cycles += frame.scan.cycle - last.cycle - 1;
+    } else if (last.run == run_ && frame.scan.cycle > last.cycle + 1) {
+      const Cycle next = std::min(
+          frame.scan.cycle, case_.removal_after(index, last.cycle).value_or(frame.scan.cycle));
+      case_.counts.skipped_cycles += next - last.cycle - 1;
     }
     if (frame.epoch < last.epoch) {
       case_.found(Violation::epoch_went_back, "{} followed epoch {} after epoch {}",

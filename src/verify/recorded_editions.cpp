@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/parallel.hpp"
-#include "controller/edition.hpp"
 #include "deploy/archive.hpp"
+#include "host/spec.hpp"
 #include "record/events.hpp"
 #include "st/runtime/temporary_folder.hpp"
 #include "verify/chronicle.hpp"
@@ -79,7 +79,7 @@ class Search {
       const auto found = programs.find(want.subject->controller->name);
       if (found == programs.end()) continue;
       const plant::Loaded& loaded = found->second;
-      if (want.ids.erase(controller::make_edition(loaded.program, loaded.initial_image).id) > 0) {
+      if (want.ids.erase(host::edition_of(loaded).id) > 0) {
         want.subject->add_edition(loaded);
       }
     }

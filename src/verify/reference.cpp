@@ -99,6 +99,10 @@ PastScan* Reference::compare(const record::Applied& frame) {
   }
   applied_[case_.controller.io.segment_of(*Bits(frame.couplers))] = frame.scan.cycle;
 
+  for (const std::size_t index : Bits(frame.couplers & ~scan->couplers)) {
+    case_.found(Violation::wrong_output, "{} applied {}, whose program does not drive it",
+                case_.coupler(index).name, describe(frame.scan));
+  }
   wire::Reader outputs(frame.outputs);
   for (const std::size_t index : Bits(frame.couplers)) {
     const CouplerMap& coupler = case_.coupler(index);
@@ -170,8 +174,8 @@ void Reference::begin_runs(ScanId from) {
   }
 }
 
-void Reference::take_image(const Edition& edition, Bytes image) {
-  case_.edition = &edition;
+void Reference::take_image(const Edition& edition, Bytes image, Cycle from) {
+  case_.change_to(edition, from);
   image_ = std::move(image);
   marks_.resize(image_.size() / st::kLineBytes + 1);
 }
@@ -183,7 +187,7 @@ void Reference::begin_run(ScanId from, Start start) {
   } else if (!initial && from.cycle == 0) {
     case_.found(Violation::wrong_start, "the first run did not start from the initial values");
   }
-  take_image(*start.edition, std::move(start.image));
+  take_image(*start.edition, std::move(start.image), from.cycle + 1);
   inputs_.run_began();
   counts_.began(image_, initial && runs_ == 0);
   head_ = from;
@@ -265,14 +269,19 @@ void Reference::run_scan(const Reported& reported) {
   }
   time_ = scan.time;
 
+  const std::uint64_t couplers_before = case_.couplers();
   if (reported.edition != case_.edition) {
-    take_image(*reported.edition, carry_across(*case_.edition, image_, *reported.edition));
+    take_image(*reported.edition, carry_across(*case_.edition, image_, *reported.edition),
+               scan.scan.cycle);
     counts_.began(image_, false);
     ++case_.counts.program_changes;
+    if (case_.couplers() != couplers_before) ++case_.counts.coupler_changes;
   }
   const st::Program& program = case_.edition->program();
   const Region inputs = program.inputs();
-  inputs_.take(scan, ByteSpan(image_).subspan(inputs.offset, inputs.size));
+  const ByteSpan area = ByteSpan(image_).subspan(inputs.offset, inputs.size);
+  inputs_.unwire(couplers_before & ~case_.couplers(), area);
+  inputs_.take(scan, area);
   scan.for_each_write([&](ByteView patches) {
     wire::apply_patches(patches, image_, [&](Region part) { counts_.written(part, image_); });
     clients_.entered(patches, scan.scan.cycle);
@@ -315,6 +324,7 @@ void Reference::remember(const Reported& reported) {
   past.began = scan.began;
   past.ended = scan.ended;
   past.run = runs_;
+  past.couplers = case_.couplers();
   past.left_flagged = past.left_unflagged = false;
   past.sampled.assign(inputs_.used().begin(), inputs_.used().end());
   past.outputs.resize(wired_output_bytes_);

@@ -1,7 +1,7 @@
 // The reference run: one fault-free copy of a controller, fed the input images that its scans
 // used. The couplers decide which scans are the history. A scan joins it when a coupler applies
 // it, or applies one that builds on it. Where the history changes program, the reference carries
-// its own variables over.
+// its own variables over, and follows the couplers that come and go.
 #pragma once
 
 #include "verify/client_check.hpp"
@@ -23,6 +23,8 @@ struct PastScan {
   std::uint32_t run = 0;
   /// See InputCheck::used.
   std::vector<Instant> sampled;
+  /// Those that its edition drives.
+  std::uint64_t couplers = 0;
   /// As much of %Q as is wired.
   Bytes outputs;
   /// Whether a coupler has applied it with the degraded flag, and without.
@@ -82,7 +84,7 @@ class Reference {
   /// The scans after the head that the run before `from` most likely ended with, newest first.
   [[nodiscard]] Chain last_scans_before(ScanId from) const;
   [[nodiscard]] const st::Tag* first_retained_difference(const Start& start) const;
-  void take_image(const Edition& edition, Bytes image);
+  void take_image(const Edition& edition, Bytes image, Cycle from);
   void run_scan(const Reported& reported);
   void deepen();
   void remember(const Reported& reported);

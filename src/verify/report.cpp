@@ -45,6 +45,7 @@ constexpr auto kNamedCounts = std::to_array<NamedCount>({
     {"produced", &Counts::produced},
     {"model_damage", &Counts::model_damage},
     {"program_changes", &Counts::program_changes},
+    {"coupler_changes", &Counts::coupler_changes},
     {"standby_took_over", &Counts::standby_took_over},
     {"primary_went_on_alone", &Counts::primary_went_on_alone},
     {"handovers", &Counts::handovers},

@@ -142,6 +142,8 @@ struct Counts {
   std::uint64_t model_damage = 0;
   /// Online changes of one controller's program that the reference run followed.
   std::uint64_t program_changes = 0;
+  /// Those of them that added or removed couplers.
+  std::uint64_t coupler_changes = 0;
   /// Changes of epoch, by kind. A handover is planned, so never unprovoked.
   std::uint64_t standby_took_over = 0;
   std::uint64_t primary_went_on_alone = 0;

@@ -22,6 +22,7 @@ void WatchdogCheck::applied(const record::Applied& frame) {
   for (const std::size_t index : Bits(frame.couplers)) {
     judge_hold(index, frame.time);
     driving_since_[index] = frame.time;
+    cycles_[index] = frame.scan.cycle;
     const CouplerMap& coupler = case_.coupler(index);
     if (age > coupler.watchdog + case_.period) {
       case_.found(Violation::stale_output, "{} applied {}, whose inputs were {:.3f} ms old",
@@ -36,10 +37,10 @@ void WatchdogCheck::went_safe(const record::WentSafe& event) {
   driving_since_[event.coupler] = kNever;
   if (!event.is(coupler::SafeCause::watchdog)) return;
   if (trips_.empty() || trips_.back().time.from != since ||
-      trips_.back().time.until != event.time) {
-    trips_.push_back({{since, event.time}});
+      trips_.back().time.until != event.time || trips_.back().cycle != cycles_[event.coupler]) {
+    trips_.push_back({{since, event.time}, cycles_[event.coupler]});
   }
-  ++trips_.back().couplers;
+  trips_.back().couplers |= bit(event.coupler);
 }
 
 void WatchdogCheck::field_restarted() {
@@ -53,7 +54,10 @@ void WatchdogCheck::finish(Instant end) {
   PeriodReport& report = case_.run.report.of_period(case_.period);
   for (const Trips& trips : trips_) {
     if (trips.time.until > end) continue;
-    (case_.excused(trips.time) ? report.excused_trips : report.trips) += trips.couplers;
+    std::uint64_t& count = case_.excused(trips.time) ? report.excused_trips : report.trips;
+    for (const std::size_t index : Bits(trips.couplers)) {
+      if (case_.removal_after(index, trips.cycle) != trips.cycle + 1) ++count;
+    }
   }
 }
 

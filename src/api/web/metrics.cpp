@@ -121,7 +121,7 @@ void add_states(Exposition& out, const std::vector<Seat>& primaries) {
   for (const Seat& seat : primaries) out.sample(to_ms(seat.controller->period) / 1000, seat.labels);
   out.begin("controller_silent_couplers", "Couplers that the primary does not hear.");
   for (const Seat& seat : primaries) {
-    out.sample(seat.controller->io.couplers.size() - std::popcount(seat.status.valid_couplers),
+    out.sample(std::popcount(seat.controller->io.in_use() & ~seat.status.valid_couplers),
                seat.labels);
   }
 }

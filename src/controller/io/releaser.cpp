@@ -23,7 +23,8 @@ void Releaser::begin(ScanId scan) {
 }
 
 std::uint64_t Releaser::posts() const {
-  return context_.segment_posts() | (image_.ledger().roster.members & context_.witness_posts());
+  const Ledger& ledger = image_.ledger();
+  return context_.edition_of(ledger).posts | (ledger.roster.members & context_.witness_posts());
 }
 
 void Releaser::release(const Terms& terms, Instant now) {
@@ -70,11 +71,13 @@ void Releaser::poll(Instant now) {
 
 void Releaser::send(wire::PostIndex post, bool repeat) {
   const Ledger& ledger = image_.ledger();
-  const Region area = context_.program_of(ledger).outputs();
+  const Edition& edition = context_.edition_of(ledger);
+  const Region area = edition.program->outputs();
   const ByteView outputs = image_.program().subspan(area.offset, area.size);
   const std::uint64_t voters = context_.voters_at(post);
   const bool witness = post >= wire::kFirstWitness;
-  const std::uint64_t named = ledger.roster.members & terms_.voters & voters;
+  const std::uint64_t driven = witness ? voters : voters & edition.couplers;
+  const std::uint64_t named = ledger.roster.members & terms_.voters & driven;
 
   std::array<std::uint8_t, wire::kMaxPayloadBytes> buffer;
   wire::Writer entries(buffer);

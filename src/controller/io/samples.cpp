@@ -24,17 +24,19 @@ void put_status(Image& image, Region area, const CouplerMap& coupler, std::uint8
 
 }  // namespace
 
-Samples::Samples(Context& context) : context_(context), segments_(context.spec.io.segments.size()) {
-  const std::vector<CouplerMap>& couplers = context.spec.io.couplers;
-  for (const wire::PostIndex post : Bits(context.segment_posts())) {
+void Samples::reserve() {
+  const std::vector<CouplerMap>& couplers = context_.spec.io.couplers;
+  segments_.resize(context_.spec.io.segments.size());
+  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
     std::size_t most_bytes = 0;
-    for (const std::size_t i : Bits(context.voters_at(post))) {
+    for (const std::size_t i : Bits(context_.voters_at(post))) {
       most_bytes += kEntryHeaderBytes + couplers[i].inputs.size;
     }
     segments_[post].entries.reserve(most_bytes);
   }
-  for (const CouplerMap& coupler : couplers) {
-    validity_.push_back(std::min<std::int64_t>(coupler.watchdog / context.spec.period, UINT16_MAX));
+  for (const CouplerMap& coupler : std::span(couplers).subspan(validity_.size())) {
+    validity_.push_back(
+        std::min<std::int64_t>(coupler.watchdog / context_.spec.period, UINT16_MAX));
   }
 }
 
@@ -114,7 +116,9 @@ void Samples::probe_witnesses(Cycle cycle, Instant now) {
   context_.probe(context_.witness_posts(), cycle);
 }
 
-Roster Samples::propose(Roster roster, Cycle cycle, SeatIndex partner) const {
+Roster Samples::propose(Roster roster, std::uint64_t couplers, Cycle cycle,
+                        SeatIndex partner) const {
+  const std::uint64_t before = roster.members;
   for (const wire::PostIndex post : Bits(context_.segment_posts())) {
     const Sample& sample = segments_[post];
     const bool silent = sample.silent_scans > context_.timing.silent_scans;
@@ -126,6 +130,12 @@ Roster Samples::propose(Roster roster, Cycle cycle, SeatIndex partner) const {
     for (const std::size_t voter : Bits(context_.voters_at(post))) {
       roster.set(voter, has_bit(present, voter) ? *life++ : 0);
     }
+  }
+  // Removed couplers go on voting for as long as no other coupler does.
+  const std::uint64_t lingering =
+      (roster.members & couplers) == 0 ? before & context_.spec.io.all() : 0;
+  for (const std::size_t voter : Bits(roster.members & kCouplerVoters & ~couplers & ~lingering)) {
+    roster.set(voter, 0);
   }
   roster.abstaining = 0;
   const bool has_couplers = (roster.members & kCouplerVoters) != 0;
@@ -178,25 +188,28 @@ SeatIndex Samples::best_witness(SeatIndex partner) const {
 
 Samples::Taken Samples::take(Image& image, Cycle cycle, Instant now) const {
   const Ledger& ledger = image.ledger();
+  const Edition& edition = context_.edition_of(ledger);
   Taken taken;
-  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
+  for (const wire::PostIndex post : Bits(edition.posts)) {
     const Sample& sample = segments_[post];
     const bool unused =
         sample.clock != ledger.clocks[post] || sample.sampled > ledger.sampled[post];
-    if (unused && is_recent(sample, cycle, now)) taken.refreshed |= take_sample(image, post);
+    if (unused && is_recent(sample, cycle, now))
+      taken.refreshed |= take_sample(image, edition, post);
   }
   taken.valid = taken.refreshed;
-  for (const std::size_t coupler : Bits((bit(validity_.size()) - 1) & ~taken.refreshed)) {
+  for (const std::size_t coupler : Bits(edition.couplers & ~taken.refreshed)) {
     age(image, coupler);
     if (ledger.valid_for[coupler] > 0) taken.valid |= bit(coupler);
   }
   return taken;
 }
 
-std::uint64_t Samples::take_sample(Image& image, wire::PostIndex post) const {
+std::uint64_t Samples::take_sample(Image& image, const Edition& edition,
+                                   wire::PostIndex post) const {
   const Ledger& ledger = image.ledger();
   const Sample& sample = segments_[post];
-  const Region area = context_.program_of(ledger).inputs();
+  const Region area = edition.program->inputs();
   std::uint64_t refreshed = 0;
   wire::Reader entries(sample.entries);
   for (const std::size_t i : Bits(sample.present)) {
@@ -205,6 +218,7 @@ std::uint64_t Samples::take_sample(Image& image, wire::PostIndex post) const {
     std::uint8_t status = 0;
     entries(life, status);
     const ByteView inputs = entries.raw(coupler.inputs.size);
+    if (!has_bit(edition.couplers, i)) continue;
     if ((status & kStatusTripped) != 0) ++context_.activity.trips;
     if (!ledger.roster.has(i, life)) continue;
     put_inputs(image, area, coupler.inputs.offset, inputs);
@@ -217,6 +231,17 @@ std::uint64_t Samples::take_sample(Image& image, wire::PostIndex post) const {
     image.set(ledger.clocks[post], sample.clock);
   }
   return refreshed;
+}
+
+void Samples::unwire(Image& image, std::uint64_t couplers) const {
+  static constexpr std::array<std::uint8_t, kMaxCouplerBytes> kZeros{};
+  const Region area = context_.program_of(image.ledger()).inputs();
+  for (const std::size_t coupler : Bits(couplers)) {
+    const CouplerMap& map = context_.spec.io.couplers[coupler];
+    image.set(image.ledger().valid_for[coupler], 0);
+    put_status(image, area, map, 0);
+    put_inputs(image, area, map.inputs.offset, ByteView(kZeros).first(map.inputs.size));
+  }
 }
 
 void Samples::age(Image& image, std::size_t coupler) const {

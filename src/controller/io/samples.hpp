@@ -8,7 +8,10 @@ namespace vplc::controller {
 /// The newest answer from each post: inputs for the next scan, and which voters are alive.
 class Samples {
  public:
-  explicit Samples(Context& context);
+  explicit Samples(Context& context) : context_(context) {}
+
+  /// Makes room for every coupler of the seat.
+  void reserve();
 
   /// Keeps the answer if it is well-formed, and the newest. The rest is the copy's own.
   void on_answer(const wire::Answer& answer, const Ledger& ledger, Cycle cycle, Instant arrived);
@@ -26,15 +29,19 @@ class Samples {
   /// The segments that have said that they applied this cycle.
   [[nodiscard]] std::uint64_t posts_at(Cycle cycle) const;
 
-  /// `roster` with the silent dropped and the new admitted, for the scan after `cycle`.
-  [[nodiscard]] Roster propose(Roster roster, Cycle cycle, SeatIndex partner) const;
+  /// `roster` with the silent dropped and the new admitted, for the scan after `cycle`. It is to
+  /// have only those `couplers`.
+  [[nodiscard]] Roster propose(Roster roster, std::uint64_t couplers, Cycle cycle,
+                               SeatIndex partner) const;
 
   struct Taken {
     std::uint64_t refreshed = 0;
     std::uint64_t valid = 0;
   };
-  /// Writes the unused samples of the roster's couplers into %I, with their status bytes.
+  /// Writes the unused samples of the edition's admitted couplers into %I, with their status bytes.
   Taken take(Image& image, Cycle cycle, Instant now) const;
+  /// Makes the inputs and status bytes of these couplers 0, as those of no coupler are.
+  void unwire(Image& image, std::uint64_t couplers) const;
 
  private:
   struct Sample {
@@ -56,7 +63,8 @@ class Samples {
   };
 
   [[nodiscard]] bool is_recent(const Sample& sample, Cycle cycle, Instant now) const;
-  [[nodiscard]] std::uint64_t take_sample(Image& image, wire::PostIndex post) const;
+  [[nodiscard]] std::uint64_t take_sample(Image& image, const Edition& edition,
+                                          wire::PostIndex post) const;
   void age(Image& image, std::size_t coupler) const;
   void keep_a_majority(Roster& roster, Cycle cycle, SeatIndex partner) const;
   [[nodiscard]] SeatIndex best_witness(SeatIndex partner) const;

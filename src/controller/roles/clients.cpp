@@ -16,6 +16,13 @@ bool fits(const Request& request, const Ledger& ledger) {
   return request.edition == 0 || request.edition == ledger.edition;
 }
 
+bool can_change(const Request& request, const Ledger& ledger, const Edition& newest) {
+  // Each force names a place in the present program.
+  if (!request.change || request.edition != ledger.edition || ledger.force_count != 0) return false;
+  // A change that a later revision has overtaken is not made.
+  return request.change->to == newest.id && newest.id != ledger.edition;
+}
+
 }  // namespace
 
 void Clients::finish_where(auto&& outcome_of) {
@@ -39,17 +46,24 @@ void Clients::submit(Request& request) {
   entries_[count_++] = {&request};
 }
 
+bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, bool hold, Instant now) {
+  bool any = false;
+  for (Entry& entry : entries()) {
+    if (entry.stage > Stage::waiting) continue;
+    entry.stage = Stage::waiting;
+    if (!can_change(*entry.request, ledger, newest)) continue;
+    any = true;
+    entry.held_until = std::min(entry.held_until, now + (entry.request->deadline - now) / 2);
+    if (hold && now < entry.held_until) entry.stage = Stage::held;
+  }
+  return any;
+}
+
 void Clients::change_program(Image& image, const Editions& editions) {
   const Ledger& ledger = image.ledger();
   for (const Entry& entry : entries()) {
-    if (ledger.force_count != 0) break;  // Each names a place in the present program.
     const Request& request = *entry.request;
-    if (entry.stage != Stage::waiting || !request.change || request.edition != ledger.edition) {
-      continue;
-    }
-    // A change that a later revision has overtaken is not made.
-    if (request.change->to != editions.newest().id || request.change->to == ledger.edition)
-      continue;
+    if (entry.stage != Stage::waiting || !can_change(request, ledger, editions.newest())) continue;
     image.change_program(editions.newest(), request.change->plan);
     image.set(ledger.fault_site, UINT32_MAX);  // It names a place in the old program.
     break;

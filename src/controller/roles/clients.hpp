@@ -17,6 +17,9 @@ class Clients {
 
   void submit(Request& request);
 
+  /// Whether a change to `newest` waits. If told to `hold` it, keeps it out of the next scan, until
+  /// it has used up half of its time.
+  bool hold_changes(const Ledger& ledger, const Edition& newest, bool hold, Instant now);
   /// Makes the first waiting change of program that fits the settled image, and turns away the
   /// writes that were meant for another program than the image has then.
   void change_program(Image& image, const Editions& editions);
@@ -37,10 +40,11 @@ class Clients {
  private:
   static constexpr std::size_t kMostWaiting = 64;
 
-  enum class Stage : std::uint8_t { waiting, in_scan, secure };
+  enum class Stage : std::uint8_t { held, waiting, in_scan, secure };
   struct Entry {
     Request* request = nullptr;
     Stage stage = Stage::waiting;
+    Instant held_until = kNever;
   };
 
   [[nodiscard]] std::span<Entry> entries() { return {entries_.data(), count_}; }

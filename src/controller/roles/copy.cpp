@@ -14,6 +14,7 @@ Copy::Copy(Context& seat_context, Storage& seat_storage)
 }
 
 void Copy::reserve() {
+  samples.reserve();
   for (const Edition& edition : context.editions.all())
     image.reserve(edition.initial_image->size());
   for (Bytes* buffer : {&record_buffer, &bulk_buffer}) {

@@ -67,19 +67,30 @@ Releaser::Terms Owner::terms() const {
   return terms;
 }
 
+/// The couplers that a waiting change adds. They become voters first, so that they have inputs for
+/// the scan of the change, and get its outputs whichever copy is left to send them.
+std::uint64_t Owner::await_couplers(const Edition& running, Instant now) {
+  const Edition& newest = copy_.context.editions.newest();
+  const std::uint64_t joining = newest.couplers & ~running.couplers;
+  const bool admitted = (joining & ~(copy_.agreed.members & copy_.ledger().roster.members)) == 0;
+  return clients_.hold_changes(copy_.ledger(), newest, !admitted, now) ? joining : 0;
+}
+
 Turn Owner::scan() {
   Context& context = copy_.context;
   const Instant began = context.now();
   const bool final = should_end_run(began);
+  const Edition& edition = context.edition_of(copy_.ledger());
   if (!final && !may_scan(began)) {
     // Keeps the inputs fresh for the moment when it may.
     schedule_next_scan(copy_, began);
-    context.probe(context.segment_posts(), copy_.held.cycle);
+    context.probe(edition.posts, copy_.held.cycle);
     return Turn::stay;
   }
   const bool paired = partners_.standby() != nullptr;
-  Roster roster =
-      copy_.samples.propose(copy_.ledger().roster, copy_.held.cycle, partners_.partner().seat);
+  const std::uint64_t joining = clients_.empty() ? 0 : await_couplers(edition, began);
+  Roster roster = copy_.samples.propose(copy_.ledger().roster, edition.couplers | joining,
+                                        copy_.held.cycle, partners_.partner().seat);
   if (!partners_.may_change_roster()) {
     if (roster.lives != copy_.ledger().roster.lives) partners_.need_seal(began);
     roster = copy_.ledger().roster;
@@ -94,6 +105,10 @@ Turn Owner::scan() {
   const Duty duty = delegate ? Duty::release : partners_.replacing() ? Duty::none : Duty::watch;
   partners_.send_record(*record, duty, now);
   copy_.samples.count_scan(copy_.held.cycle, now);
+  if (joining != 0) {
+    const std::uint64_t framed = context.edition_of(copy_.ledger()).posts;
+    context.probe(context.posts_of(joining) & ~framed, copy_.held.cycle);
+  }
   first_scan_by_ = Instant::min();
   frames_ = delegate ? Frames::left_to_standby : Frames::withheld;
   secure_ = probing_ = false;
@@ -234,7 +249,7 @@ void Owner::repeat_frames(Instant now) {
 /// Has the standby try the couplers, if it might be the better owner.
 void Owner::review(Instant now) {
   Link* standby = partners_.standby();
-  const std::uint64_t segments = copy_.context.segment_posts();
+  const std::uint64_t segments = copy_.context.edition_of(copy_.ledger()).posts;
   const bool hears_all = (copy_.releaser.heard() & segments) == segments;
   const bool due_to_move = now - copy_.context.timing.probation >= paired_since_ &&
                            copy_.planner.should_hand_over(partners_.partner());

@@ -34,6 +34,7 @@ class Owner {
   [[nodiscard]] bool may_scan(Instant now) const;
   [[nodiscard]] bool should_end_run(Instant now) const;
   [[nodiscard]] Releaser::Terms terms() const;
+  std::uint64_t await_couplers(const Edition& running, Instant now);
   Turn scan();
   Turn proceed(Instant now);
   Turn check_secure();

@@ -9,7 +9,12 @@ namespace {
 void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, ScanInput& input) {
   Image& image = copy.image;
   const Ledger& ledger = image.ledger();
-  clients.change_program(image, copy.context.editions);
+  if (!clients.empty()) {
+    const Context& context = copy.context;
+    const std::uint64_t couplers = context.edition_of(ledger).couplers;
+    clients.change_program(image, context.editions);
+    copy.samples.unwire(image, couplers & ~context.edition_of(ledger).couplers);
+  }
   input.edition = ledger.edition;
   image.set(ledger.time, input.time);
   image.set(ledger.roster, orders.roster);

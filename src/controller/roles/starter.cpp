@@ -29,7 +29,8 @@ bool Starter::is_majority(std::uint64_t seats) const {
 }
 
 bool Starter::heard_everyone() const {
-  return reported_ == context_.all_seats() && answered_ == context_.segment_posts();
+  const std::uint64_t posts = context_.editions.newest().posts;
+  return reported_ == context_.all_seats() && (answered_ & posts) == posts;
 }
 
 void Starter::restart(Request& request) {

@@ -1,0 +1,34 @@
+#include "base/io_map.hpp"
+
+namespace vplc {
+
+IoMap first_couplers(IoMap io, std::size_t count) {
+  io.couplers.resize(std::min(count, io.couplers.size()));
+  for (SegmentMap& segment : io.segments) segment.couplers &= io.all();
+  std::erase_if(io.segments, [](const SegmentMap& segment) { return segment.couplers == 0; });
+  std::erase_if(io.devices, [&](const ModbusDevice& device) { return device.coupler >= count; });
+  io.added &= io.all();
+  io.removed &= io.all();
+  return io;
+}
+
+bool extends(const IoMap& later, const IoMap& earlier) {
+  if (later.original() != earlier.original()) return false;
+  IoMap part = first_couplers(later, earlier.couplers.size());
+  part.removed = earlier.removed;
+  for (std::size_t i = 0; i < part.couplers.size(); ++i) {
+    part.couplers[i].name = earlier.couplers[i].name;
+  }
+  return part == earlier;
+}
+
+IoMap with_outputs_apart(IoMap io) {
+  std::uint32_t offset = 0;
+  for (CouplerMap& coupler : io.couplers) {
+    coupler.outputs.offset = offset;
+    offset = coupler.outputs.end();
+  }
+  return io;
+}
+
+}  // namespace vplc
