@@ -2,6 +2,21 @@
 
 namespace vplc {
 
+const ModbusDevice* IoMap::device_of(std::size_t coupler) const {
+  const auto found = std::ranges::find(devices, coupler, &ModbusDevice::coupler);
+  return found != devices.end() ? &*found : nullptr;
+}
+
+bool IoMap::has_room(const SegmentMap& segment) const {
+  std::size_t inputs = 0;
+  std::size_t outputs = 0;
+  for (const std::size_t number : Bits(segment.couplers)) {
+    inputs += couplers[number].inputs.size;
+    outputs += couplers[number].outputs.size;
+  }
+  return segment.size() <= kMaxCouplersPerSegment && std::max(inputs, outputs) <= kMaxSegmentBytes;
+}
+
 IoMap first_couplers(IoMap io, std::size_t count) {
   io.couplers.resize(std::min(count, io.couplers.size()));
   for (SegmentMap& segment : io.segments) segment.couplers &= io.all();

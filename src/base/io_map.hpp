@@ -57,6 +57,9 @@ struct SegmentMap {
   std::uint64_t couplers = 0;
 
   [[nodiscard]] std::size_t size() const { return std::popcount(couplers); }
+  [[nodiscard]] std::size_t place_of(std::size_t coupler) const {
+    return std::popcount(couplers & (bit(coupler) - 1));
+  }
   bool operator==(const SegmentMap&) const = default;
 };
 
@@ -83,6 +86,11 @@ struct IoMap {
     const auto has_it = [&](const SegmentMap& each) { return has_bit(each.couplers, coupler); };
     return std::ranges::find_if(segments, has_it) - segments.begin();
   }
+  /// Null if it has none.
+  [[nodiscard]] const ModbusDevice* device_of(std::size_t coupler) const;
+  /// Whether the segment is within the limits. Removed couplers count, since they stay in its
+  /// answers until the field switches them off.
+  [[nodiscard]] bool has_room(const SegmentMap& segment) const;
   bool operator==(const IoMap&) const = default;
 };
 

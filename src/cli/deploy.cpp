@@ -233,7 +233,7 @@ int run() {
       api::plan_rebalancing(change, before, after, rollout.settled_status(), takers());
   change.text += deploy::describe(plan.moves);
   wanted = narrowed(wanted, after);
-  wanted.placements = change.placements;
+  change.settle(wanted);
   wanted.accepts_loss = accept_loss;
   plant::Plant balanced = after;
   deploy::carry_out(plan.moves, change.placements, balanced);

@@ -42,6 +42,7 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
     poll(sources.data(), sources.size(), kLookEveryMs);
     if (sources[0].revents != 0) return;
     if (sources[1].revents != 0) panel->serve_one();
+    field.sweep();
     if (std::optional<deploy::Revision> news = watch.take()) pending = std::move(news);
     if (!pending) continue;
     std::string line = fmt::format("{} has the couplers of revision {}", name, pending->number);

@@ -50,6 +50,8 @@ void Context::take_offer(const Request& offer) {
     timing = Timing(spec);
     open_segment_channels();
   }
+  // One that names other couplers is from before the controller was rebuilt, so no copy runs it.
+  if ((offer.offered.rewired & ~spec.io.all()) != 0) return;
   editions.add(wired(offer.offered), offer.as_newest);
 }
 

@@ -66,7 +66,12 @@ plant::Plant plant_of(const Revision& revision, const plant::Plant& local,
                                      place(read, placed);
                                      return wanted(read, placed);
                                    });
-  for (plant::Controller& controller : plant.controllers) place(plant, controller);
+  for (plant::Controller& controller : plant.controllers) {
+    place(plant, controller);
+    const auto sources = revision.controllers.find(controller.name);
+    if (sources == revision.controllers.end()) continue;
+    if (const std::optional<IoMap>& io = sources->second.io) controller.io = *io;
+  }
   return plant;
 }
 

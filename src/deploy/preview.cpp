@@ -100,6 +100,7 @@ Preview preview(const plant::Plant& plant, const Revision& from, const Revision&
                entry->second.text]
         .push_back(name);
   }
+  paragraphs.erase("");  // Only their couplers change.
   for (const auto& [text, names] : paragraphs) whole.text += heading(names) + text;
   return whole;
 }

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/parallel.hpp"
 #include "deploy/layout.hpp"
+#include "deploy/rewiring.hpp"
 #include "plant/certificate.hpp"
 #include "plant/placement.hpp"
 
@@ -205,19 +205,6 @@ class Planner {
         fmt::format("> controller {}: prefers {}\n", controller, fmt::join(to.preferred(), ", "));
   }
 
-  /// For each controller of the new plant, the aspects of its build that change.
-  [[nodiscard]] std::vector<Names> compare_builds() const {
-    std::vector<Names> aspects(to_.controllers.size());
-    in_parallel(aspects.size(), [&](std::size_t index) {
-      const plant::Controller& controller = to_.controllers[index];
-      const auto old = old_controllers_.find(controller.name);
-      if (old == old_controllers_.end()) return;
-      aspects[index] =
-          differences(plant::build_of(from_, *old->second), plant::build_of(to_, controller));
-    });
-    return aspects;
-  }
-
   void describe_controllers() {
     if (reopens_) plan_.text += "~ the seats that an interrupted deploy left closed\n";
     for (const auto& [hosts, count] : successions_) {
@@ -226,9 +213,8 @@ class Planner {
           fmt::format("  seats {} that {}: {}\n", old.empty() ? "with no host" : "of " + old,
                       next.empty() ? "stay empty" : "go to " + next, count);
     }
-    const std::vector<Names> changed_aspects = compare_builds();
     auto gone = old_controllers_;
-    for (const plant::Controller& controller : to_.controllers) {
+    for (plant::Controller& controller : to_.controllers) {
       const auto old = gone.extract(controller.name);
       if (!old) {
         const Names hosts = plan_.placements.at(controller.name).preferred();
@@ -236,11 +222,7 @@ class Planner {
             fmt::format("+ controller {}, on {}\n", controller.name, fmt::join(hosts, ", "));
         continue;
       }
-      const Names& aspects = changed_aspects[&controller - to_.controllers.data()];
-      if (aspects.empty()) continue;
-      plan_.rebuilt.push_back(controller.name);
-      plan_.text +=
-          fmt::format("~ controller {}: its {}\n", controller.name, fmt::join(aspects, ", "));
+      compare_builds(*old.mapped(), controller);
     }
     for (const std::string& name : plan_.bereft) {
       plan_.text +=
@@ -250,6 +232,25 @@ class Planner {
       plan_.removed.push_back(name);
       plan_.text += fmt::format("- controller {}\n", name);
     }
+  }
+
+  void compare_builds(const plant::Controller& old, plant::Controller& controller) {
+    Rewiring rewiring = old.io == controller.io ? Rewiring{old.io} : rewire(old, controller.io);
+    Names aspects =
+        differences(plant::lasting_build_of(from_, old), plant::lasting_build_of(to_, controller));
+    if (aspects.empty() && rewiring.obstacle.empty()) {
+      plan_.text += rewiring.text;
+      if (rewiring.io != controller.io) plan_.maps[controller.name] = rewiring.io;
+      controller.io = std::move(rewiring.io);
+      return;
+    }
+    const bool only_couplers = aspects.empty();
+    if (old.io != controller.io) aspects.insert(aspects.begin(), "couplers");
+    plan_.rebuilt.push_back(controller.name);
+    plan_.text +=
+        fmt::format("~ controller {}: its {}\n", controller.name, fmt::join(aspects, ", "));
+    if (only_couplers)
+      plan_.text += fmt::format("  It has to stop, because {}\n", rewiring.obstacle);
   }
 
   const plant::Plant& from_;
@@ -265,6 +266,13 @@ class Planner {
 };
 
 }  // namespace
+
+void Reshaping::settle(Revision& revision) const {
+  revision.placements = placements;
+  for (auto& [name, sources] : revision.controllers) {
+    sources.io = maps.contains(name) ? std::optional(maps.at(name)) : std::nullopt;
+  }
+}
 
 Reshaping reshape(const plant::Plant& from, const std::map<std::string, Placement>& placements,
                   plant::Plant& to) {

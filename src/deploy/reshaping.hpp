@@ -27,10 +27,15 @@ struct Reshaping {
   /// Stored values may be left behind on a host that loses its seat, if the plant is not running.
   bool strands_values = false;
   std::map<std::string, Placement> placements;
+  /// For Sources::io.
+  std::map<std::string, IoMap> maps;
+
+  /// Gives the revision these placements and maps.
+  void settle(Revision& revision) const;
 };
 
 /// `placements` are those of `from`'s revision. `to` comes placed as if it had no past, and is left
-/// with the result's placements.
+/// with the result's placements and maps.
 Reshaping reshape(const plant::Plant& from, const std::map<std::string, Placement>& placements,
                   plant::Plant& to);
 

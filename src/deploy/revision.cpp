@@ -10,6 +10,7 @@
 
 #include "base/file.hpp"
 #include "deploy/base64.hpp"
+#include "deploy/io_map_json.hpp"
 
 namespace vplc::deploy {
 
@@ -19,7 +20,8 @@ using Json = nlohmann::json;
 namespace {
 
 /// A revision is written in the oldest format that holds it.
-constexpr int kFormat = 3;
+constexpr int kFormat = 4;
+constexpr int kFormatWithoutMaps = 3;
 constexpr int kFormatWithoutOrder = 2;
 constexpr int kFormatWithoutDescription = 1;
 constexpr std::size_t kMaxFileBytes = 16U << 20;
@@ -71,7 +73,21 @@ std::map<std::string, Compiled> compile_with(
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sources, files, program_name, step_budget, initial_values)
+void to_json(Json& json, const Sources& sources) {
+  json = {{"files", sources.files},
+          {"program_name", sources.program_name},
+          {"step_budget", sources.step_budget},
+          {"initial_values", sources.initial_values}};
+  if (sources.io) json["io"] = json_of(*sources.io);
+}
+
+void from_json(const Json& json, Sources& sources) {
+  json.at("files").get_to(sources.files);
+  json.at("program_name").get_to(sources.program_name);
+  json.at("step_budget").get_to(sources.step_budget);
+  json.at("initial_values").get_to(sources.initial_values);
+  if (json.contains("io")) sources.io = io_map_of(json["io"]);
+}
 
 void to_json(Json& json, const Placement& placement) {
   json = {{"seats", placement.seats},
@@ -112,13 +128,18 @@ void to_json(Json& json, const Revision& revision) {
     const auto plain = [](const auto& named) {
       return named.second.order.empty() && named.second.closed == 0;
     };
-    if (std::ranges::all_of(revision.placements, plain)) json["format"] = kFormatWithoutOrder;
+    const auto has_map = [](const auto& named) { return named.second.io.has_value(); };
+    if (std::ranges::none_of(revision.controllers, has_map)) {
+      json["format"] = std::ranges::all_of(revision.placements, plain) ? kFormatWithoutOrder
+                                                                       : kFormatWithoutMaps;
+    }
   }
   for (const auto& [digest, text] : revision.texts) json["texts"].push_back(to_base64(text));
 }
 
 void from_json(const Json& json, Revision& revision) {
-  if (json.at("format") == kFormat || json.at("format") == kFormatWithoutOrder) {
+  if (json.at("format") == kFormat || json.at("format") == kFormatWithoutMaps ||
+      json.at("format") == kFormatWithoutOrder) {
     json.at("description").get_to(revision.description);
     json.at("placements").get_to(revision.placements);
   } else if (json.at("format") != kFormatWithoutDescription) {
@@ -226,7 +247,14 @@ void apply(const Revision& revision, const fs::path& folder,
 std::map<std::string, plant::Loaded> compile(const plant::Plant& plant, const Revision& revision,
                                              const std::vector<std::uint32_t>& indexes,
                                              const fs::path& folder) {
-  return compile_with(plant::load_programs, plant, revision, indexes, folder);
+  std::map<std::string, plant::Loaded> programs =
+      compile_with(plant::load_programs, plant, revision, indexes, folder);
+  // The plant may be that of a later revision.
+  for (auto& [name, loaded] : programs) {
+    const std::optional<IoMap>& io = revision.controllers.at(name).io;
+    loaded.rewired = io ? io->rewired() : 0;
+  }
+  return programs;
 }
 
 std::map<std::string, std::shared_ptr<const st::Program>> compile_programs(

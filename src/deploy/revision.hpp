@@ -8,13 +8,16 @@
 
 namespace vplc::deploy {
 
-/// All that one controller's program and initial image are made from, apart from its period.
+/// All that one controller's edition is made from, apart from its period.
 struct Sources {
   /// The name of each file without its folder, and the digest of its text.
   std::vector<std::pair<std::string, std::string>> files;
   std::string program_name;
   std::uint32_t step_budget = 0;
   std::vector<std::pair<std::string, std::string>> initial_values;
+  /// Its couplers, if changes to the running controller have numbered them otherwise than the
+  /// description does.
+  std::optional<IoMap> io;
 
   bool operator==(const Sources&) const = default;
 };

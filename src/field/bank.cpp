@@ -31,16 +31,15 @@ struct Load {
   Duration shortest_period = plant::kLongestPeriod;
 };
 
-Load load_of(const Rigs& rigs) {
+Load load_of(const Rigs& rigs, const std::deque<Port>& ports) {
   Load load;
-  for (std::size_t rig = 0; rig < rigs.size(); ++rig) {
-    const plant::Controller& controller = *rigs.spec(rig).controller;
-    const std::size_t segments = controller.io.segments.size();
-    std::size_t bytes = segments * kRecordedBytesPerFrame;
-    for (const CouplerMap& map : controller.io.couplers)
+  for (const Port& port : ports) {
+    const plant::Controller& controller = rigs.spec(port.rig()).controller;
+    std::size_t bytes = kRecordedBytesPerFrame;
+    for (const CouplerMap& map : rigs.spec(port.rig()).wirings[port.post()].couplers)
       bytes += map.inputs.size + map.outputs.size;
     const double scans_per_second = 1000 / to_ms(controller.period);
-    load.frames_per_second += scans_per_second * static_cast<double>(segments);
+    load.frames_per_second += scans_per_second;
     load.recorded_bytes_per_second += scans_per_second * static_cast<double>(bytes);
     load.shortest_period = std::min(load.shortest_period, controller.period);
   }
@@ -59,82 +58,118 @@ std::uint64_t fresh_seed() {
 
 }  // namespace
 
-Bank::Bank(plant::Plant plant, std::uint32_t index, const Options& options)
-    : plant_(std::move(plant)),
-      index_(index),
-      rigs_(plant_, index, plant::read_coupler_keys(plant_, index), fresh_seed(), os::now()),
-      operator_draft_(rigs_, add_ring(options, 0)) {
-  const Load load = load_of(rigs_);
-  const std::size_t threads = options.cpus.empty() ? threads_for(load) : options.cpus.size();
-  const double bytes_per_second = load.recorded_bytes_per_second / static_cast<double>(threads);
-  const std::uint32_t ip = rigs_.size() > 0 ? rigs_.spec(0).wirings[0].address.ip : INADDR_LOOPBACK;
-  for (std::size_t i = 0; i < threads; ++i) {
-    workers_.emplace_back(rigs_, add_ring(options, bytes_per_second),
-                          Pace(load.shortest_period, i, threads, !options.cpus.empty()), ip);
-  }
-  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
-    const plant::Controller& controller = *rigs_.spec(rig).controller;
-    for (const ModbusDevice& device : controller.io.devices) {
-      devices_[controller.id].emplace_back(rigs_, add_ring(options, 0), rig, device);
-    }
-  }
-  open_ports();
-  os::merge(shortfalls_, os::lock_memory());
-  start_threads(options);
+Bank::Bank(const plant::Plant& plant, std::uint32_t index, const Options& options)
+    : source_{record::Role::field, record::source_id(plant.fields[index].name), record::new_life()},
+      record_folder_(options.record_folder),
+      rigs_(plant, index, plant::read_coupler_keys(plant, index), fresh_seed(), os::now()),
+      operator_draft_(rigs_, add_ring(0)),
+      services_(rigs_.size()) {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig)
+    set_switches(rig, io_of(rig).removed, Switch::off);
+  serve(options);
 }
 
 Bank::~Bank() {
-  for (std::jthread& thread : threads_) thread.request_stop();
-  for (auto& [id, thread] : device_threads_) thread.request_stop();
-}
-
-record::Sink* Bank::add_ring(const Options& options, double bytes_per_second) {
-  if (options.record_folder.empty()) return nullptr;
-  const auto bytes = static_cast<std::size_t>(bytes_per_second * kRingSeconds);
-  return &rings_.emplace_back(
-      options.record_folder,
-      record::Source{record::Role::field, record::source_id(plant_.fields[index_].name), life_},
-      std::clamp(bytes, kSmallestRingBytes, record::kFieldRingBytes));
-}
-
-void Bank::open_ports() {
-  // Rigs whose frames come together go to different workers.
-  std::vector<std::size_t> order(rigs_.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](std::size_t rig) {
-    const plant::Controller& controller = *rigs_.spec(rig).controller;
-    return std::pair(controller.period, controller.phase);
-  });
-  std::vector<std::size_t> sockets(workers_.size());
-  for (const std::size_t rig : order) {
-    std::vector<Port*> ports;
-    for (const coupler::Wiring& wiring : rigs_.spec(rig).wirings) {
-      ports.push_back(&ports_.emplace_back(wiring.address, rig, wiring.post));
-      os::merge(shortfalls_, ports.back()->socket().shortfalls());
-    }
-    const auto fewest = std::ranges::min_element(sockets);
-    *fewest += ports.size();
-    workers_[fewest - sockets.begin()].adopt(rig, ports);
+  for (Crew& crew : crews_) {
+    for (std::jthread& thread : crew.threads) thread.request_stop();
+  }
+  for (Service& service : services_) {
+    for (auto& [coupler, device] : service.devices) device.thread.request_stop();
   }
 }
 
-void Bank::start_threads(const Options& options) {
-  for (std::size_t i = 0; i < workers_.size(); ++i) {
+std::optional<std::size_t> Bank::rig_of(std::uint32_t controller_id) const {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    if (rigs_.spec(rig).controller.id == controller_id) return rig;
+  }
+  return std::nullopt;
+}
+
+std::uint64_t Bank::unserved(std::size_t rig) const {
+  return services_[rig].retired ? 0 : io_of(rig).in_use() & ~services_[rig].couplers;
+}
+
+record::Sink* Bank::add_ring(double bytes_per_second) {
+  if (record_folder_.empty()) return nullptr;
+  const auto bytes = static_cast<std::size_t>(bytes_per_second * kRingSeconds);
+  return &rings_.emplace_back(record_folder_, source_,
+                              std::clamp(bytes, kSmallestRingBytes, record::kFieldRingBytes));
+}
+
+void Bank::serve(const Options& options) {
+  std::list<Crew> added(1);
+  Crew& crew = added.front();
+  open_ports(crew);
+  if (!crew.ports.empty()) {
+    start_workers(crew, options);
+    for (const Port& port : crew.ports) services_[port.rig()].ports[port.post()] = {&crew, &port};
+    crew.open_ports = crew.ports.size();
+    crews_.splice(crews_.end(), added);
+  }
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    for (const std::size_t coupler : Bits(unserved(rig))) {
+      if (const ModbusDevice* device = io_of(rig).device_of(coupler)) start_device(rig, *device);
+      services_[rig].couplers |= bit(coupler);
+    }
+  }
+}
+
+void Bank::open_ports(Crew& crew) {
+  // Rigs whose frames come together are to go to different workers.
+  std::vector<std::size_t> order(rigs_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t rig) {
+    const plant::Controller& controller = rigs_.spec(rig).controller;
+    return std::pair(controller.period, controller.phase);
+  });
+  for (const std::size_t rig : order) {
+    for (const coupler::Wiring& wiring : rigs_.spec(rig).wirings) {
+      const bool wanted = (io_of(rig).segments[wiring.post].couplers & unserved(rig)) != 0;
+      if (!wanted || services_[rig].ports.contains(wiring.post)) continue;
+      os::merge(shortfalls_,
+                crew.ports.emplace_back(wiring.address, rig, wiring.post).socket().shortfalls());
+    }
+  }
+}
+
+void Bank::start_workers(Crew& crew, const Options& options) {
+  const Load load = load_of(rigs_, crew.ports);
+  const std::size_t threads = options.cpus.empty() ? threads_for(load) : options.cpus.size();
+  const double bytes_per_second = load.recorded_bytes_per_second / static_cast<double>(threads);
+  const std::uint32_t ip = crew.ports.front().socket().address().ip;
+  for (std::size_t i = 0; i < threads; ++i) {
+    crew.workers.emplace_back(rigs_, add_ring(bytes_per_second),
+                              Pace(load.shortest_period, i, threads, !options.cpus.empty()), ip);
+  }
+  std::vector<std::size_t> sockets(threads);
+  for (auto port = crew.ports.begin(); port != crew.ports.end();) {
+    const std::size_t rig = port->rig();
+    std::vector<Port*> ports;
+    for (; port != crew.ports.end() && port->rig() == rig; ++port) ports.push_back(&*port);
+    const auto fewest = std::ranges::min_element(sockets);
+    *fewest += ports.size();
+    crew.workers[fewest - sockets.begin()].adopt(rig, ports);
+  }
+  os::merge(shortfalls_, os::lock_memory());
+  for (std::size_t i = 0; i < threads; ++i) {
     os::ThreadSetup setup{fmt::format("field-{}", i), {}, options.poll ? 0 : kPriority};
     if (!options.cpus.empty()) {
       setup.cpus = {options.cpus[i]};
       if (options.poll) setup = os::spinning_thread(setup.name, options.cpus[i]);
     }
-    threads_.push_back(start(setup, [this, i, spin = options.poll](const std::stop_token& stop) {
-      workers_[i].run(stop, workers_, spin);
-    }));
+    crew.threads.push_back(
+        start(setup, [&crew, i, spin = options.poll](const std::stop_token& stop) {
+          crew.workers[i].run(stop, crew.workers, spin);
+        }));
   }
-  for (auto& [id, devices] : devices_) {
-    for (DeviceThread& device : devices) {
-      device_threads_.emplace(id, start({"device", {}, kDevicePriority},
-                                        [&](const std::stop_token& stop) { device.run(stop); }));
-    }
-  }
+}
+
+void Bank::start_device(std::size_t rig, const ModbusDevice& device) {
+  auto work = std::make_unique<DeviceThread>(rigs_, add_ring(0), rig, device);
+  std::jthread thread =
+      start({"device", {}, kDevicePriority},
+            [work = work.get()](const std::stop_token& stop) { work->run(stop); });
+  services_[rig].devices[device.coupler] = {std::move(work), std::move(thread)};
 }
 
 std::jthread Bank::start(const os::ThreadSetup& setup,
@@ -150,39 +185,83 @@ std::jthread Bank::start(const os::ThreadSetup& setup,
   return thread;
 }
 
+void Bank::set_switches(std::size_t rig, std::uint64_t couplers, Switch position) {
+  const std::vector<SegmentMap>& segments = io_of(rig).segments;
+  for (std::size_t post = 0; post < segments.size(); ++post) {
+    const auto here = static_cast<wire::CouplerMask>(pack_bits(couplers, segments[post].couplers));
+    if (here != 0) operator_draft_.operate(rig, post, here, position, os::now());
+  }
+}
+
 bool Bank::operate(std::uint32_t controller_id, std::uint64_t couplers, Switch position) {
+  const std::optional<std::size_t> rig = rig_of(controller_id);
+  if (rig) set_switches(*rig, couplers & services_[*rig].couplers, position);
+  return rig.has_value();
+}
+
+void Bank::take_out_of_service(std::size_t rig, std::uint64_t couplers) {
+  Service& service = services_[rig];
+  set_switches(rig, couplers, Switch::off);
+  for (const std::size_t coupler : Bits(couplers)) service.devices.erase(coupler);
+  service.couplers &= ~couplers;
+  for (const std::size_t coupler : Bits(couplers)) {
+    const std::size_t post = io_of(rig).segment_of(coupler);
+    if ((io_of(rig).segments[post].couplers & service.couplers) != 0) continue;
+    const auto open = service.ports.extract(post);
+    if (!open) continue;
+    const auto [crew, port] = open.mapped();
+    // Workers hold the descriptor's number, so it is made to stand for a socket that hears nothing.
+    const os::Descriptor deaf(
+        os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+    os::checked(dup3(deaf.get(), port->socket().descriptor(), O_CLOEXEC), "dup3");
+    if (--crew->open_ports == 0) crew->threads.clear();
+  }
+}
+
+void Bank::retire(std::uint32_t controller_id) {
+  const std::size_t rig = rig_of(controller_id).value();
+  services_[rig].retired = true;
+  take_out_of_service(rig, services_[rig].couplers);
+  operator_draft_.retire(rig, os::now());
+}
+
+void Bank::rewire(const plant::Controller& controller) {
+  const std::size_t rig = rig_of(controller.id).value();
+  const std::uint64_t returning = io_of(rig).removed & controller.io.in_use();
+  operator_draft_.rewire(rig, controller);
+  set_switches(rig, returning, Switch::reset);  // They tripped as they were removed.
+}
+
+void Bank::serve_added() {
+  std::vector<std::uint64_t> added(rigs_.size());
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) added[rig] = unserved(rig);
+  serve({});
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) set_switches(rig, added[rig], Switch::on);
+}
+
+void Bank::sweep() {
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
-    const plant::Controller& controller = *rigs_.spec(rig).controller;
-    if (controller.id != controller_id) continue;
-    for (std::size_t post = 0; post < controller.io.segments.size(); ++post) {
-      const SegmentMap& segment = controller.io.segments[post];
-      const std::uint64_t here = pack_bits(couplers, segment.couplers);
-      if (here == 0) continue;
-      operator_draft_.operate(rig, post, static_cast<wire::CouplerMask>(here), position, os::now());
+    const std::uint64_t leaving = services_[rig].couplers & io_of(rig).removed;
+    if (leaving != 0) take_out_of_service(rig, operator_draft_.left_behind(rig, leaving));
+  }
+}
+
+bool Bank::is_leaving(const ModbusDevice& device) const {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    for (const std::size_t coupler : Bits(services_[rig].couplers & io_of(rig).removed)) {
+      const ModbusDevice* other = io_of(rig).device_of(coupler);
+      if (other != nullptr && other->address == device.address && other->unit == device.unit)
+        return true;
     }
-    return true;
   }
   return false;
 }
 
-void Bank::retire(std::uint32_t controller_id) {
-  operate(controller_id, kAllCouplers, Switch::off);
-  device_threads_.erase(controller_id);
-  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
-    if (rigs_.spec(rig).controller->id == controller_id) operator_draft_.retire(rig, os::now());
-  }
-  for (const Port& port : ports_) {
-    if (rigs_.spec(port.rig()).controller->id != controller_id) continue;
-    // Workers hold the descriptor's number, so it is made to stand for a socket that hears nothing.
-    const os::Descriptor deaf(
-        os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-    os::checked(dup3(deaf.get(), port.socket().descriptor(), O_CLOEXEC), "dup3");
-  }
-}
-
 Counters Bank::counters() const {
   Counters total;
-  for (const Worker& worker : workers_) total.add(worker.counters());
+  for (const Crew& crew : crews_) {
+    for (const Worker& worker : crew.workers) total.add(worker.counters());
+  }
   return total;
 }
 

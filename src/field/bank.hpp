@@ -1,6 +1,7 @@
 // The rigs that a field took up at one time, and the threads that serve them.
 #pragma once
 
+#include <list>
 #include <thread>
 
 #include "field/device_thread.hpp"
@@ -20,45 +21,83 @@ struct Options {
   bool poll = false;
 };
 
+/// For one thread at a time. A coupler is *in service* if it has a socket, and a thread for its
+/// device if it has one. Any other is off.
 class Bank {
  public:
   /// Opens a socket for each segment, and starts serving.
-  Bank(plant::Plant plant, std::uint32_t index, const Options& options);
+  Bank(const plant::Plant& plant, std::uint32_t index, const Options& options);
   /// Sends the real devices safe, all at once.
   ~Bank();
 
   /// Bit `i` of `couplers` is the controller's coupler `i`. False if this field has no coupler of
-  /// that controller. For one thread at a time.
+  /// that controller.
   bool operate(std::uint32_t controller_id, std::uint64_t couplers, Switch position);
 
   /// Switches that controller's couplers off for good, and frees their addresses and devices.
   void retire(std::uint32_t controller_id);
+
+  /// Gives a controller a map that extends its own. Its couplers and its machine carry on.
+  void rewire(const plant::Controller& controller);
+  /// Puts the couplers into service that `rewire` has added. Their segments, if new, get threads
+  /// that do not spin. If this throws, it may be called again.
+  void serve_added();
+  /// Takes the removed couplers out of service that their controllers have left behind.
+  void sweep();
+  /// Whether a removed coupler that is still in service has this device's address and unit.
+  [[nodiscard]] bool is_leaving(const ModbusDevice& device) const;
 
   [[nodiscard]] Counters counters() const;
   /// The real-time rights that were not granted.
   [[nodiscard]] const os::Shortfalls& shortfalls() const { return shortfalls_; }
 
  private:
-  record::Sink* add_ring(const Options& options, double bytes_per_second);
-  void open_ports();
-  void start_threads(const Options& options);
+  /// The sockets that were opened at one time, and their threads.
+  struct Crew {
+    std::deque<Port> ports;
+    std::deque<Worker> workers;
+    std::vector<std::jthread> threads;
+    std::size_t open_ports = 0;
+  };
+  struct Device {
+    std::unique_ptr<DeviceThread> work;
+    std::jthread thread;
+  };
+  /// What one rig has in service.
+  struct Service {
+    std::uint64_t couplers = 0;
+    bool retired = false;
+    /// By post.
+    std::map<std::size_t, std::pair<Crew*, const Port*>> ports;
+    /// By coupler.
+    std::map<std::size_t, Device> devices;
+  };
+
+  [[nodiscard]] const IoMap& io_of(std::size_t rig) const { return rigs_.spec(rig).controller.io; }
+  [[nodiscard]] std::optional<std::size_t> rig_of(std::uint32_t controller_id) const;
+  /// The couplers in use that are not in service.
+  [[nodiscard]] std::uint64_t unserved(std::size_t rig) const;
+  record::Sink* add_ring(double bytes_per_second);
+  void serve(const Options& options);
+  void open_ports(Crew& crew);
+  void start_workers(Crew& crew, const Options& options);
+  void start_device(std::size_t rig, const ModbusDevice& device);
   std::jthread start(const os::ThreadSetup& setup,
                      std::function<void(const std::stop_token&)> body);
+  void set_switches(std::size_t rig, std::uint64_t couplers, Switch position);
+  void take_out_of_service(std::size_t rig, std::uint64_t couplers);
 
-  plant::Plant plant_;
-  std::uint32_t index_;
-  /// A controller that comes back has new rigs, which count their batches from 1 again.
-  std::uint64_t life_ = record::new_life();
+  /// Each bank has its own life, since a controller that comes back counts its batches from 1
+  /// again.
+  record::Source source_;
+  std::filesystem::path record_folder_;
   Rigs rigs_;
   std::deque<record::RingWriter> rings_;
   Draft operator_draft_;
-  std::deque<Port> ports_;
-  std::deque<Worker> workers_;
-  /// By their controller's id, like their threads.
-  std::map<std::uint32_t, std::deque<DeviceThread>> devices_;
   os::Shortfalls shortfalls_;
-  std::vector<std::jthread> threads_;
-  std::multimap<std::uint32_t, std::jthread> device_threads_;
+  std::list<Crew> crews_;
+  /// By rig.
+  std::vector<Service> services_;
 };
 
 }  // namespace vplc::field

@@ -26,9 +26,9 @@ DeviceThread::DeviceThread(Rigs& rigs, record::Sink* sink, std::size_t rig,
                            const ModbusDevice& device)
     : rig_(rig),
       device_(device),
-      controller_(*rigs.spec(rig).controller),
+      controller_(rigs.spec(rig).controller),
       coupler_(controller_.io.couplers[device.coupler]),
-      bell_(rigs.spec(rig).bells.at(device.coupler)),
+      bell_(*rigs.spec(rig).bells.at(device.coupler)),
       draft_(rigs, sink) {}
 
 void DeviceThread::run(const std::stop_token& stop) {

@@ -10,7 +10,7 @@ namespace vplc::field {
 /// Keeps one Modbus device in step with its coupler. Only this thread ever waits for the device.
 class DeviceThread {
  public:
-  /// `sink` may be null. Make it before any thread uses a draft.
+  /// `sink` may be null. It makes a draft.
   DeviceThread(Rigs& rigs, record::Sink* sink, std::size_t rig, const ModbusDevice& device);
 
   /// Ends by writing the safe values.

@@ -21,7 +21,7 @@ void allow_sockets(std::size_t sockets) {
 }
 
 std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& controller) {
-  return std::hash<std::string>{}(fmt::to_string(plant::build_of(plant, controller)));
+  return std::hash<std::string>{}(fmt::to_string(plant::lasting_build_of(plant, controller)));
 }
 
 }  // namespace
@@ -36,7 +36,14 @@ void Field::reshape(const plant::Plant& plant) {
   for (const plant::Controller& controller : plant.controllers) {
     const auto found = served_.find(controller.id);
     if (found == served_.end() || found->second.build != hash_of_build(plant, controller)) continue;
+    Served& served = found->second;
+    if (!extends(controller.io, served.io)) continue;
     staying.insert(controller.id);
+    if (controller.io == served.io) continue;
+    // One that comes back needs a new socket.
+    sockets_ += controller.io.segments.size();
+    served.bank->rewire(controller);
+    served.io = controller.io;
   }
   for (auto each = served_.begin(); each != served_.end();) {
     if (staying.contains(each->first)) {
@@ -50,7 +57,27 @@ void Field::reshape(const plant::Plant& plant) {
     return std::ranges::none_of(served_,
                                 [&](const auto& each) { return each.second.bank == &bank; });
   });
+  require_free_devices(plant);
+  allow_sockets(sockets_);
+  for (Bank& bank : banks_) bank.serve_added();
   take_up(plant, {record_folder_});
+}
+
+void Field::sweep() {
+  for (Bank& bank : banks_) bank.sweep();
+}
+
+void Field::require_free_devices(const plant::Plant& plant) const {
+  for (const plant::Controller& controller : plant.controllers) {
+    for (const ModbusDevice& device : controller.io.devices) {
+      const auto holds_it = [&](const Bank& bank) { return bank.is_leaving(device); };
+      if (has_bit(controller.io.removed, device.coupler) || std::ranges::none_of(banks_, holds_it))
+        continue;
+      throw std::runtime_error(
+          fmt::format("the device at {} still has the coupler that is being removed",
+                      format_address(device.address)));
+    }
+  }
 }
 
 void Field::take_up(const plant::Plant& plant, const Options& options) {
@@ -60,12 +87,12 @@ void Field::take_up(const plant::Plant& plant, const Options& options) {
   for (const plant::Controller& controller : plant.controllers) {
     if (plant.fields[controller.field].name != name_ || served_.contains(controller.id)) continue;
     part.controllers.push_back(controller);
-    arriving[controller.id].build = hash_of_build(plant, controller);
+    arriving[controller.id] = {hash_of_build(plant, controller), controller.io};
     segments += controller.io.segments.size();
   }
   if (arriving.empty()) return;
   allow_sockets(sockets_ + segments);
-  Bank& bank = banks_.emplace_back(std::move(part), plant.field_index(name_), options);
+  Bank& bank = banks_.emplace_back(part, plant.field_index(name_), options);
   sockets_ += segments;
   for (auto& [id, served] : arriving) served.bank = &bank;
   served_.merge(arriving);

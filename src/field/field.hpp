@@ -14,9 +14,12 @@ class Field {
   Field(const plant::Plant& plant, std::uint32_t index, const Options& options);
 
   /// Takes up the couplers that another plant gives this field, and switches off those that it
-  /// does not. A controller whose build stays the same is not touched. New couplers get threads of
-  /// their own, which do not spin and are not recorded. If this throws, it may be called again.
+  /// does not. A controller whose lasting build stays the same, and whose map is only extended,
+  /// carries on. New segments get threads of their own, which do not spin. If this throws, it may
+  /// be called again.
   void reshape(const plant::Plant& plant);
+  /// Call now and then. It switches off the couplers that a running controller has lost.
+  void sweep();
 
   /// As Bank::operate.
   bool operate(std::uint32_t controller_id, std::uint64_t couplers, Switch position);
@@ -27,11 +30,14 @@ class Field {
 
  private:
   struct Served {
-    /// A hash of the controller's build.
+    /// A hash of the controller's lasting build.
     std::size_t build = 0;
+    IoMap io;
     Bank* bank = nullptr;
   };
 
+  /// Throws while a device is still with the coupler that it is taken from.
+  void require_free_devices(const plant::Plant& plant) const;
   void take_up(const plant::Plant& plant, const Options& options);
 
   std::string name_;

@@ -104,9 +104,9 @@ void Panel::serve_one() {
 
 std::size_t coupler_index(const plant::Controller& controller, std::string_view name) {
   std::vector<std::string> names;
-  for (const CouplerMap& coupler : controller.io.couplers) {
-    if (coupler.name == name) return names.size();
-    names.push_back(coupler.name);
+  for (const std::size_t number : Bits(controller.io.in_use())) {
+    names.push_back(controller.io.couplers[number].name);
+    if (names.back() == name) return number;
   }
   throw InputError(fmt::format("{} has no coupler '{}'{}", controller.name, name,
                                suggestion_or_list(name, names)));

@@ -15,20 +15,25 @@ constexpr std::uint32_t block_of(std::uint64_t head) {
   return static_cast<std::uint32_t>(head);
 }
 
+/// Room for the threads that deploys add.
+constexpr std::size_t kSpareVersions = 16'384;
+
 RigSpec make_spec(const plant::Controller& controller, const Key& key) {
-  const IoMap& io = controller.io;
-  RigSpec spec{&controller};
+  RigSpec spec{{.name = controller.name,
+                .id = controller.id,
+                .period = controller.period,
+                .phase = controller.phase,
+                .io = with_outputs_apart(controller.io)}};
+  const IoMap& io = spec.controller.io;
   for (std::size_t post = 0; post < io.segments.size(); ++post) {
     spec.wirings.push_back(coupler::wiring_of(controller.id, controller.period, io, post, key));
   }
   spec.model =
       model::make_model(controller.model.kind, controller.model.seed, io, controller.period);
-  for (const CouplerMap& map : io.couplers) {
-    spec.output_bytes = std::max<std::size_t>(spec.output_bytes, map.outputs.end());
-  }
+  spec.output_bytes = io.couplers.back().outputs.end();
   for (const ModbusDevice& device : io.devices) {
     spec.device_couplers |= bit(device.coupler);
-    spec.bells.try_emplace(device.coupler);
+    spec.bells[device.coupler] = std::make_shared<os::Wakeup>();
   }
   return spec;
 }
@@ -37,46 +42,83 @@ RigSpec make_spec(const plant::Controller& controller, const Key& key) {
 
 Rigs::Rigs(const plant::Plant& plant, std::uint32_t field, const std::vector<Key>& keys,
            std::uint64_t seed, Instant start)
-    : start_(start) {
+    : start_(start), random_(seed) {
   for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
     const plant::Controller& controller = plant.controllers[index];
     if (controller.field != field || controller.io.segments.empty()) continue;
-    specs_.push_back(make_spec(controller, keys[index]));
-    most_output_bytes_ = std::max(most_output_bytes_, specs_.back().output_bytes);
-    most_readings_ =
-        std::max<std::size_t>(most_readings_, std::bit_width(specs_.back().device_couplers));
+    add_spec(make_spec(controller, keys[index]));
   }
   heads_ = std::vector<Head>(specs_.size());
-  Random random(seed);
+  versions_.resize(specs_.size() + kSpareVersions);
   for (std::size_t rig = 0; rig < specs_.size(); ++rig) {
     const RigSpec& spec = specs_[rig];
+    heads_[rig].spec = &spec;
     heads_[rig].value = add_version();
-    Version& version = versions_.back();
+    Version& version = *versions_[rig];
     version.machine = spec.model->initial_state();
-    for (const CouplerMap& map : spec.controller->io.couplers) {
-      std::ranges::copy(map.safe_outputs, version.outputs.begin() + map.outputs.offset);
-    }
-    for (const coupler::Wiring& wiring : spec.wirings) {
-      version.posts[wiring.post].segment = &segments_.emplace_back(wiring, random.next());
-    }
+    furnish(version, spec, add_segments(spec, 0));
   }
+}
+
+const RigSpec& Rigs::add_spec(RigSpec spec) {
+  most_output_bytes_ = std::max(most_output_bytes_, spec.output_bytes);
+  most_readings_ = std::max<std::size_t>(most_readings_, std::bit_width(spec.device_couplers));
+  return specs_.emplace_back(std::move(spec));
 }
 
 std::uint32_t Rigs::add_version() {
-  versions_.emplace_back().outputs.resize(most_output_bytes_);
-  versions_.back().readings.resize(most_readings_);
-  return static_cast<std::uint32_t>(versions_.size() - 1);
+  if (version_count_ == versions_.size()) {
+    throw std::runtime_error("it has started too many threads, and must be restarted");
+  }
+  versions_[version_count_] = std::make_unique<Version>();
+  versions_[version_count_]->make_room(most_output_bytes_, most_readings_);
+  return version_count_++;
+}
+
+std::vector<coupler::Segment*> Rigs::add_segments(const RigSpec& spec, std::size_t first_post) {
+  std::vector<coupler::Segment*> added;
+  for (const coupler::Wiring& wiring : std::span(spec.wirings).subspan(first_post)) {
+    // A later segment begins with no coupler on.
+    added.push_back(
+        &segments_.emplace_back(first_post == 0 ? wiring : coupler::Wiring{}, random_.next()));
+  }
+  return added;
+}
+
+void Rigs::furnish(Version& version, const RigSpec& spec,
+                   std::span<coupler::Segment* const> added) {
+  const std::uint64_t known = version.spec != nullptr ? version.spec->controller.io.all() : 0;
+  const IoMap& io = spec.controller.io;
+  for (std::size_t post = io.segments.size() - added.size(); coupler::Segment * segment : added) {
+    version.posts[post++] = {segment};
+  }
+  for (const std::size_t number : Bits(io.all() & ~known)) {
+    const CouplerMap& map = io.couplers[number];
+    std::ranges::copy(map.safe_outputs, version.outputs.begin() + map.outputs.offset);
+    if (has_bit(spec.device_couplers, number)) version.readings[number] = {};
+    const std::size_t post = io.segment_of(number);
+    if (known != 0) version.posts[post].off |= bit(io.segments[post].place_of(number));
+  }
+  version.spec = &spec;
+}
+
+void Rigs::Version::make_room(std::size_t output_bytes, std::size_t reading_count) {
+  if (output_bytes <= outputs.size() && reading_count <= readings.size()) return;
+  auto& [old_outputs, old_readings] = outgrown.emplace_back(
+      std::max(output_bytes, outputs.size()), std::max(reading_count, readings.size()));
+  outputs.swap(old_outputs);
+  readings.swap(old_readings);
 }
 
 Instant Rigs::watchdog_due(std::size_t rig) const {
-  return versions_[block_of(heads_[rig].value.load(std::memory_order_acquire))].watchdog_due;
+  return versions_[block_of(heads_[rig].value.load(std::memory_order_acquire))]->watchdog_due;
 }
 
 Draft::Draft(Rigs& rigs, record::Sink* sink)
     : rigs_(rigs),
       sink_(sink),
       block_(rigs.add_version()),
-      version_(&rigs.versions_.back()),
+      version_(rigs.versions_[block_].get()),
       segment_(&rigs.segments_.emplace_back(coupler::Wiring{}, 0)) {}
 
 // As with a sequence lock, the blocks may be reused while they are read. They are never freed, and
@@ -86,13 +128,18 @@ bool Draft::copy(const Rigs::Head& head, std::uint64_t seen, std::size_t post) {
     std::atomic_thread_fence(std::memory_order_acquire);
     return head.value.load(std::memory_order_relaxed) == seen;
   };
-  const Rigs::Version& current = rigs_.versions_[block_of(seen)];
+  const Rigs::Version& current = *rigs_.versions_[block_of(seen)];
+  spec_ = current.spec;
+  const std::uint8_t* const outputs = current.outputs.data();
+  const Reading* const readings = current.readings.data();
+  if (!still_current()) return false;
+  version_->make_room(spec_->output_bytes, std::bit_width(spec_->device_couplers));
+  version_->spec = spec_;
   version_->number = current.number;
   version_->machine = current.machine;
-  std::copy_n(current.outputs.begin(), spec_->output_bytes, version_->outputs.begin());
+  std::copy_n(outputs, spec_->output_bytes, version_->outputs.begin());
   std::copy_n(current.posts.begin(), spec_->wirings.size(), version_->posts.begin());
-  for (const std::size_t i : Bits(spec_->device_couplers))
-    version_->readings[i] = current.readings[i];
+  for (const std::size_t i : Bits(spec_->device_couplers)) version_->readings[i] = readings[i];
   if (!still_current()) return false;
   *segment_ = *version_->posts[post].segment;
   return still_current();
@@ -100,13 +147,13 @@ bool Draft::copy(const Rigs::Head& head, std::uint64_t seen, std::size_t post) {
 
 template <typename Work>
 void Draft::publish(std::size_t rig, std::size_t post, const Work& work) {
-  spec_ = &rigs_.specs_[rig];
-  const coupler::Wiring& wiring = *(wiring_ = &spec_->wirings[post]);
   Rigs::Head& head = rigs_.heads_[rig];
   // A round fails only because another thread's has succeeded.
   for (;;) {
     std::uint64_t seen = head.value.load(std::memory_order_acquire);
     if (!copy(head, seen, post)) continue;
+    wiring_ = &spec_->wirings[post];
+    const coupler::Wiring& wiring = *wiring_;
     batch_.clear();
     driven_ = 0;
     const std::span posts(version_->posts.data(), spec_->wirings.size());
@@ -118,8 +165,8 @@ void Draft::publish(std::size_t rig, std::size_t post, const Work& work) {
     if (!head.value.compare_exchange_strong(seen, number << 32 | block_)) continue;
     segment_ = displaced;
     block_ = block_of(seen);
-    version_ = &rigs_.versions_[block_];
-    for (const std::size_t i : Bits(driven_ & spec_->device_couplers)) spec_->bells.at(i).ring();
+    version_ = rigs_.versions_[block_].get();
+    for (const std::size_t i : Bits(driven_ & spec_->device_couplers)) spec_->bells.at(i)->ring();
     if (sink_ != nullptr) batch_.write(*sink_, wiring.controller, number);
     return;
   }
@@ -174,13 +221,46 @@ void Draft::retire(std::size_t rig, Instant now) {
   });
 }
 
+void Draft::rewire(std::size_t rig, const plant::Controller& controller) {
+  const RigSpec& old = rigs_.spec(rig);
+  RigSpec made = make_spec(controller, old.wirings.front().key);
+  for (const auto& [coupler, bell] : old.bells) made.bells[coupler] = bell;
+  const RigSpec& spec = rigs_.add_spec(std::move(made));
+  const std::vector<coupler::Segment*> added = rigs_.add_segments(spec, old.wirings.size());
+  version_->make_room(spec.output_bytes, std::bit_width(spec.device_couplers));
+  publish(rig, 0, [&](const coupler::Wiring& /*wiring*/, Rigs::Post& /*state*/) {
+    Rigs::furnish(*version_, spec, added);
+    return true;
+  });
+  rigs_.heads_[rig].spec = &spec;
+}
+
+std::uint64_t Draft::left_behind(std::size_t rig, std::uint64_t couplers) {
+  const IoMap& io = rigs_.spec(rig).controller.io;
+  const auto look_at = [&](std::size_t post) -> const coupler::Segment& {
+    publish(rig, post,
+            [](const coupler::Wiring& /*wiring*/, Rigs::Post& /*state*/) { return false; });
+    return *segment_;
+  };
+  wire::Cycle newest = 0;
+  for (std::size_t post = 0; post < io.segments.size(); ++post) {
+    newest = std::max(newest, look_at(post).newest_cycle());
+  }
+  for (const std::size_t number : Bits(couplers)) {
+    const std::size_t post = io.segment_of(number);
+    if (!look_at(post).is_left_behind(io.segments[post].place_of(number), newest))
+      couplers &= ~bit(number);
+  }
+  return couplers;
+}
+
 // A device's thread is one more writer of the rig. So neither it nor a worker ever waits for the
 // other, and it sees outputs only in the order in which they were published.
 Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,
                  Instant now) {
-  const IoMap& io = rigs_.spec(rig).controller->io;
+  const IoMap& io = rigs_.spec(rig).controller.io;
   const std::size_t post = io.segment_of(coupler);
-  const std::size_t here = *Bits(pack_bits(bit(coupler), io.segments[post].couplers));
+  const std::size_t here = io.segments[post].place_of(coupler);
   Duty duty;
   publish(rig, post, [&](const coupler::Wiring& wiring, Rigs::Post& state) {
     // The workers may be behind, and real outputs cannot go safe in hindsight.
@@ -202,7 +282,7 @@ Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Readi
 }
 
 void Draft::follow_devices(const coupler::Wiring& wiring, Rigs::Post& state, Instant now) {
-  const std::uint64_t couplers = spec_->controller->io.segments[wiring.post].couplers;
+  const std::uint64_t couplers = spec_->controller.io.segments[wiring.post].couplers;
   for (const std::size_t i : Bits(pack_bits(spec_->device_couplers, couplers))) {
     const bool absent = version_->readings[wiring.numbers[i]].stale_at <= now;
     if (absent == has_bit(state.absent, i)) continue;
@@ -226,7 +306,7 @@ void Draft::advance(Instant time) {
 
 void Draft::drive(std::size_t coupler, ByteView outputs, Instant time) {
   advance(time);
-  const Region region = spec_->controller->io.couplers[coupler].outputs;
+  const Region region = spec_->controller.io.couplers[coupler].outputs;
   std::ranges::copy(outputs, version_->outputs.begin() + region.offset);
   driven_ |= bit(coupler);
 }
@@ -239,7 +319,7 @@ void Draft::apply(std::size_t coupler, ByteView outputs, const wire::Frame& fram
 
 void Draft::go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when) {
   const std::size_t index = wiring_->numbers[coupler];
-  drive(index, spec_->controller->io.couplers[index].safe_outputs, when);
+  drive(index, spec_->controller.io.couplers[index].safe_outputs, when);
   batch_.went_safe(index, cause, when);
 }
 

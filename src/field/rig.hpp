@@ -4,13 +4,16 @@
 // A rig is one controller's couplers and the machine behind them. Its state is a version that
 // nobody changes. A thread copies the part that it needs into its own draft, works on that, and
 // publishes the draft by compare-and-swap. The blocks that this displaces become its next draft, so
-// nothing is allocated or freed. If another thread published first, the work is done again.
+// nothing is freed, or allocated unless a rig has grown. If another thread published first, the
+// work is done again.
 #pragma once
 
 #include <atomic>
 #include <deque>
+#include <list>
 #include <map>
 
+#include "base/random.hpp"
 #include "coupler/segment.hpp"
 #include "model/model.hpp"
 #include "os/wakeup.hpp"
@@ -22,15 +25,16 @@ namespace vplc::field {
 /// What an operator can do to a coupler.
 enum class Switch : std::uint8_t { off, on, reset, last = reset };
 
-/// What never changes about a rig.
+/// What only a deploy changes about a rig, by giving it another.
 struct RigSpec {
-  const plant::Controller* controller = nullptr;
+  /// Its map has the outputs apart.
+  plant::Controller controller;
   std::vector<coupler::Wiring> wirings;
   std::unique_ptr<model::Model> model;
   std::size_t output_bytes = 0;
   /// A bit for each coupler that has a real device, and by coupler what wakes that device's thread.
   std::uint64_t device_couplers = 0;
-  std::map<std::size_t, os::Wakeup> bells;
+  std::map<std::size_t, std::shared_ptr<os::Wakeup>> bells;
 };
 
 /// The inputs of a real device.
@@ -56,8 +60,9 @@ class Rigs {
   Rigs(const plant::Plant& plant, std::uint32_t field, const std::vector<Key>& keys,
        std::uint64_t seed, Instant start);
 
-  [[nodiscard]] std::size_t size() const { return specs_.size(); }
-  [[nodiscard]] const RigSpec& spec(std::size_t rig) const { return specs_[rig]; }
+  [[nodiscard]] std::size_t size() const { return heads_.size(); }
+  /// The newest. Every spec lasts as long as the rigs do.
+  [[nodiscard]] const RigSpec& spec(std::size_t rig) const { return *heads_[rig].spec; }
 
   /// When a watchdog of the rig may next expire. Only a hint, if a draft is being published.
   [[nodiscard]] Instant watchdog_due(std::size_t rig) const;
@@ -78,31 +83,45 @@ class Rigs {
     /// Counts the rig's versions with no holes, and so orders its recorded batches.
     std::uint64_t number = 0;
     Instant watchdog_due = kNever;
+    const RigSpec* spec = nullptr;
     model::State machine;
     Bytes outputs;
     std::array<Post, kMaxCouplersPerController> posts;
     /// By coupler, as far as the field's last with a device.
     std::vector<Reading> readings;
+    /// Buffers that became too small. A thread that is behind may still be reading one.
+    std::list<std::pair<Bytes, std::vector<Reading>>> outgrown;
+
+    void make_room(std::size_t output_bytes, std::size_t reading_count);
   };
 
   /// The low half names a block of `versions_`. The high half counts, so that a block which comes
   /// back to the same rig is not mistaken for its former self.
   struct alignas(64) Head {
     std::atomic<std::uint64_t> value;
+    std::atomic<const RigSpec*> spec;
   };
 
+  const RigSpec& add_spec(RigSpec spec);
   std::uint32_t add_version();
+  /// Fills in the couplers and segments that the spec has and the version lacks.
+  static void furnish(Version& version, const RigSpec& spec,
+                      std::span<coupler::Segment* const> added);
+  std::vector<coupler::Segment*> add_segments(const RigSpec& spec, std::size_t first_post);
 
   Instant start_;
   std::size_t most_output_bytes_ = 0;
   std::size_t most_readings_ = 0;
-  std::vector<RigSpec> specs_;
+  Random random_;
+  std::deque<RigSpec> specs_;
   std::vector<Head> heads_;
-  std::deque<Version> versions_;
+  /// Its size is fixed, so that blocks can be added while threads use others.
+  std::vector<std::unique_ptr<Version>> versions_;
+  std::uint32_t version_count_ = 0;
   std::deque<coupler::Segment> segments_;
 };
 
-/// One thread's working copy. Make every draft before any thread uses one. `post` is a segment's
+/// One thread's working copy. Only one thread may make drafts and `rewire`. `post` is a segment's
 /// place in its controller.
 class Draft final : private coupler::Terminals {
  public:
@@ -125,6 +144,10 @@ class Draft final : private coupler::Terminals {
 
   /// Records that its couplers, which are off, will not come on again.
   void retire(std::size_t rig, Instant now);
+  /// Gives the rig a map that extends its own. The couplers that are new to it are off.
+  void rewire(std::size_t rig, const plant::Controller& controller);
+  /// Those of these couplers that Segment::is_left_behind.
+  std::uint64_t left_behind(std::size_t rig, std::uint64_t couplers);
 
   /// For the thread of the device behind `coupler`, which counts from the controller's first.
   Duty tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,

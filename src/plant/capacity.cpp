@@ -43,9 +43,9 @@ Work work_of(const Controller& controller, Role role, Release release) {
   const double rate = 1000 / to_ms(controller.period);
   double inputs = 0;
   double outputs = 0;
-  for (const CouplerMap& coupler : controller.io.couplers) {
-    inputs += rate * coupler.inputs.size;
-    outputs += rate * coupler.outputs.size;
+  for (const std::size_t number : Bits(controller.io.in_use())) {
+    inputs += rate * controller.io.couplers[number].inputs.size;
+    outputs += rate * controller.io.couplers[number].outputs.size;
   }
   const double segments = rate * static_cast<double>(controller.io.segments.size());
   const double record = inputs + rate * controller.scan_bytes;

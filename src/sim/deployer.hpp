@@ -12,8 +12,8 @@ namespace vplc::sim {
 class Deployer {
  public:
   /// Starts at once. The world must not run once the deployer is gone. If it is `hasty`, some hosts
-  /// or fields get a revision late, it does not wait for a standby to have it, and it changes all controllers
-  /// at once.
+  /// or fields get a revision late, it does not wait for a standby to have it, and it changes all
+  /// controllers at once.
   Deployer(World& world, bool hasty);
   Deployer(const Deployer&) = delete;
 

@@ -83,7 +83,7 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
   }
 
   [[nodiscard]] std::size_t place_of(std::size_t coupler) const {
-    return std::ranges::find(wiring_.numbers, coupler) - wiring_.numbers.begin();
+    return machine_.io_.segments[wiring_.post].place_of(coupler);
   }
 
   void switch_off_the_unpowered() {

@@ -1,0 +1,89 @@
+#include "deploy/io_map_json.hpp"
+
+#include <nlohmann/json.hpp>
+
+using Json = nlohmann::json;
+
+template <>
+struct nlohmann::adl_serializer<vplc::Duration> {
+  static void to_json(Json& json, vplc::Duration time) { json = time.count(); }
+  static void from_json(const Json& json, vplc::Duration& time) {
+    time = vplc::Duration(json.get<vplc::Duration::rep>());
+  }
+};
+
+template <typename Value>
+struct nlohmann::adl_serializer<std::optional<Value>> {
+  static void to_json(Json& json, const std::optional<Value>& value) {
+    json = value ? Json(*value) : Json();
+  }
+  static void from_json(const Json& json, std::optional<Value>& value) {
+    value = json.is_null() ? std::nullopt : std::optional(json.get<Value>());
+  }
+};
+
+namespace vplc {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Region, offset, size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CouplerMap, name, inputs, outputs, safe_outputs, substitute,
+                                   watchdog, status_offset, latched_bits, stay_safe)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentMap, address, couplers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ModbusBlock, table, first, count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ModbusSetting, address, value)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ModbusDevice, coupler, address, unit, poll, reads, writes, setup,
+                                   watchdog_register, watchdog_value)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IoMap, couplers, segments, devices, added, removed)
+
+namespace deploy {
+namespace {
+
+bool is_sound(const CouplerMap& coupler) {
+  const auto is_input = [&](std::uint16_t index) { return index / 8U < coupler.inputs.size; };
+  return std::max(coupler.inputs.size, coupler.outputs.size) <= kMaxCouplerBytes &&
+         std::max(coupler.inputs.offset, coupler.outputs.offset) <= UINT16_MAX + 1U &&
+         coupler.safe_outputs.size() == coupler.outputs.size &&
+         coupler.substitute.size() <= coupler.inputs.size &&
+         coupler.latched_bits.size() <= kMaxLatchedBits &&
+         std::ranges::all_of(coupler.latched_bits, is_input);
+}
+
+std::size_t bytes_of(const std::vector<ModbusBlock>& blocks) {
+  std::size_t bytes = 0;
+  for (const ModbusBlock& block : blocks) bytes += block.bytes();
+  return bytes;
+}
+
+/// As far as hosts and fields rely on it for the sizes of their buffers.
+bool is_sound(const IoMap& io) {
+  if (io.couplers.size() > kMaxCouplersPerController) return false;
+  std::uint64_t unplaced = io.all();
+  for (const SegmentMap& segment : io.segments) {
+    if (segment.couplers == 0 || (segment.couplers & ~unplaced) != 0 || !io.has_room(segment))
+      return false;
+    unplaced &= ~segment.couplers;
+  }
+  const auto fits = [&](const ModbusDevice& device) {
+    return device.coupler < io.couplers.size() &&
+           bytes_of(device.reads) == io.couplers[device.coupler].inputs.size &&
+           bytes_of(device.writes) == io.couplers[device.coupler].outputs.size;
+  };
+  return unplaced == 0 && io.in_use() != 0 && ((io.added | io.removed) & ~io.all()) == 0 &&
+         std::ranges::all_of(io.couplers, [](const CouplerMap& each) { return is_sound(each); }) &&
+         std::ranges::all_of(io.devices, fits);
+}
+
+}  // namespace
+
+Json json_of(const IoMap& io) {
+  return io;
+}
+
+IoMap io_map_of(const Json& json) {
+  IoMap io = json.get<IoMap>();
+  if (!is_sound(io)) throw std::runtime_error("its map of couplers is damaged");
+  return io;
+}
+
+}  // namespace deploy
+}  // namespace vplc
