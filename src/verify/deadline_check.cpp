@@ -60,7 +60,10 @@ void DeadlineCheck::applied(const record::Applied& frame, const PastScan* scan,
       coupler.fresh = kNever;
     }
     coupler.halted = kNever;
-    if (coupler.fresh == kNever) coupler.fresh = frame.time;
+    if (coupler.fresh == kNever) {
+      coupler.fresh = frame.time;
+      pace_ = {};  // It cannot say whether scans paused before it came.
+    }
     if (!is_new || !within_age || coupler.fresh >= frame.time) continue;
     const Instant since = std::exchange(coupler.fresh, frame.time);
     if (since != gap.time.from) {

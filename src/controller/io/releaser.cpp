@@ -1,5 +1,7 @@
 #include "controller/io/releaser.hpp"
 
+#include <utility>
+
 namespace vplc::controller {
 namespace {
 
@@ -12,7 +14,9 @@ constexpr std::uint8_t kMostDebt = 6 * kDebtPerRepeat;
 void Releaser::begin(ScanId scan) {
   const bool next_in_turn = scan.epoch == scan_.epoch && scan.cycle == scan_.cycle + 1;
   heard_earlier_ = heard_last_;
-  heard_last_ = next_in_turn ? heard_ : UINT64_MAX;
+  // A segment that this scan is the first to drive has had no chance to answer.
+  const std::uint64_t before = std::exchange(segments_, context_.edition_of(image_.ledger()).posts);
+  heard_last_ = next_in_turn ? heard_ | (segments_ & ~before) : UINT64_MAX;
   for (const std::size_t post : Bits(indebted_)) {
     if (debts_[post] == 0 || --debts_[post] == 0) indebted_ &= ~bit(post);
   }
@@ -23,8 +27,7 @@ void Releaser::begin(ScanId scan) {
 }
 
 std::uint64_t Releaser::posts() const {
-  const Ledger& ledger = image_.ledger();
-  return context_.edition_of(ledger).posts | (ledger.roster.members & context_.witness_posts());
+  return segments_ | (image_.ledger().roster.members & context_.witness_posts());
 }
 
 void Releaser::release(const Terms& terms, Instant now) {

@@ -131,9 +131,10 @@ Roster Samples::propose(Roster roster, std::uint64_t couplers, Cycle cycle,
       roster.set(voter, has_bit(present, voter) ? *life++ : 0);
     }
   }
-  // Removed couplers go on voting for as long as no other coupler does.
+  const std::uint64_t heard = heard_at(cycle);
+  // Removed couplers go on voting until another coupler answers.
   const std::uint64_t lingering =
-      (roster.members & couplers) == 0 ? before & context_.spec.io.all() : 0;
+      (roster.members & couplers & heard) == 0 ? before & context_.spec.io.all() : 0;
   for (const std::size_t voter : Bits(roster.members & kCouplerVoters & ~couplers & ~lingering)) {
     roster.set(voter, 0);
   }
@@ -143,20 +144,25 @@ Roster Samples::propose(Roster roster, std::uint64_t couplers, Cycle cycle,
   if (!has_couplers && witness == wire::kNoSeat) return roster;
   for (const std::size_t voter : Bits(roster.members & ~kCouplerVoters)) roster.set(voter, 0);
   if (has_couplers) {
-    keep_a_majority(roster, cycle, partner);
+    keep_a_majority(roster, heard, cycle, partner);
   } else {
     roster.set(wire::kFirstWitness + witness, witnesses_[witness].life);
   }
   return roster;
 }
 
-/// Dropping a coupler that is only late would cost it its outputs, so that takes several scans.
-/// Meanwhile no host could be replaced, unless the silent ones abstain.
-void Samples::keep_a_majority(Roster& roster, Cycle cycle, SeatIndex partner) const {
+std::uint64_t Samples::heard_at(Cycle cycle) const {
   std::uint64_t heard = 0;
   for (const Sample& sample : segments_) {
     if (sample.asked >= cycle) heard |= sample.present;
   }
+  return heard;
+}
+
+/// Dropping a coupler that is only late would cost it its outputs, so that takes several scans.
+/// Meanwhile no host could be replaced, unless the silent ones abstain.
+void Samples::keep_a_majority(Roster& roster, std::uint64_t heard, Cycle cycle,
+                              SeatIndex partner) const {
   if (roster.is_majority(heard)) return;
   if ((heard & roster.members) == 0) {
     // A witness that would die with a copy is worse than couplers that may only be late.

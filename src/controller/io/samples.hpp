@@ -29,6 +29,9 @@ class Samples {
   /// The segments that have said that they applied this cycle.
   [[nodiscard]] std::uint64_t posts_at(Cycle cycle) const;
 
+  /// The couplers that have answered for this cycle.
+  [[nodiscard]] std::uint64_t heard_at(Cycle cycle) const;
+
   /// `roster` with the silent dropped and the new admitted, for the scan after `cycle`. It is to
   /// have only those `couplers`.
   [[nodiscard]] Roster propose(Roster roster, std::uint64_t couplers, Cycle cycle,
@@ -66,7 +69,7 @@ class Samples {
   [[nodiscard]] std::uint64_t take_sample(Image& image, const Edition& edition,
                                           wire::PostIndex post) const;
   void age(Image& image, std::size_t coupler) const;
-  void keep_a_majority(Roster& roster, Cycle cycle, SeatIndex partner) const;
+  void keep_a_majority(Roster& roster, std::uint64_t heard, Cycle cycle, SeatIndex partner) const;
   [[nodiscard]] SeatIndex best_witness(SeatIndex partner) const;
 
   Context& context_;

@@ -72,8 +72,17 @@ Releaser::Terms Owner::terms() const {
 std::uint64_t Owner::await_couplers(const Edition& running, Instant now) {
   const Edition& newest = copy_.context.editions.newest();
   const std::uint64_t joining = newest.couplers & ~running.couplers;
-  const bool admitted = (joining & ~(copy_.agreed.members & copy_.ledger().roster.members)) == 0;
-  return clients_.hold_changes(copy_.ledger(), newest, !admitted, now) ? joining : 0;
+  const std::uint64_t ready = copy_.agreed.members & copy_.ledger().roster.members &
+                              copy_.samples.heard_at(copy_.held.cycle);
+  return clients_.hold_changes(copy_.ledger(), newest, (joining & ~ready) != 0, now) ? joining : 0;
+}
+
+/// Couplers that are about to be added, or have just been removed, get no frame to answer.
+void Owner::probe_undriven(std::uint64_t couplers) {
+  Context& context = copy_.context;
+  const Edition& edition = context.edition_of(copy_.ledger());
+  if ((couplers & ~edition.couplers) == 0) return;
+  context.probe(context.posts_of(couplers) & ~edition.posts, copy_.held.cycle);
 }
 
 Turn Owner::scan() {
@@ -105,10 +114,7 @@ Turn Owner::scan() {
   const Duty duty = delegate ? Duty::release : partners_.replacing() ? Duty::none : Duty::watch;
   partners_.send_record(*record, duty, now);
   copy_.samples.count_scan(copy_.held.cycle, now);
-  if (joining != 0) {
-    const std::uint64_t framed = context.edition_of(copy_.ledger()).posts;
-    context.probe(context.posts_of(joining) & ~framed, copy_.held.cycle);
-  }
+  probe_undriven(joining | (roster.members & kCouplerVoters));
   first_scan_by_ = Instant::min();
   frames_ = delegate ? Frames::left_to_standby : Frames::withheld;
   secure_ = probing_ = false;

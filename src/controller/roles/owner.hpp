@@ -35,6 +35,7 @@ class Owner {
   [[nodiscard]] bool should_end_run(Instant now) const;
   [[nodiscard]] Releaser::Terms terms() const;
   std::uint64_t await_couplers(const Edition& running, Instant now);
+  void probe_undriven(std::uint64_t couplers);
   Turn scan();
   Turn proceed(Instant now);
   Turn check_secure();
