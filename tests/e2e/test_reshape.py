@@ -8,7 +8,6 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import test_deploy
-import test_modbus
 from plant_case import PlantCase, own_network
 
 PROGRAM = """PROGRAM Counter
@@ -242,14 +241,16 @@ class ApartTest(ReshapeCase):
         self.wait_until_whole()
         self.assertIn("Revision 2 is in effect", self.deploy())
 
-    def test_couplers_are_added_to_a_stopped_controller(self):
+    def test_only_a_stopped_controller_has_its_couplers_moved(self):
         self.lines["other"] = {"port": 2}
         self.describe()
         self.run_vplc("check", self.plant)
         self.start_apart()
         self.run_vplc("write", self.plant, "other", "Setpoint", "7")
-        self.lines["other"]["couplers"] = 2
-        self.assertIn("other is running", self.deploy(status=1))
+        self.lines["other"] = {"port": 3, "couplers": 2}
+        refusal = self.deploy(status=1)
+        self.assertIn("coupler c0 gets other settings or addresses", refusal)
+        self.assertIn("other is running", refusal)
         self.run_vplc("stop", self.plant, "other")
         self.wait_for_state("stopped", ["other"])
         self.assertIn("~ controller other: its couplers", self.deploy())
@@ -349,25 +350,6 @@ class ApartTest(ReshapeCase):
         self.assertIn("Revision 3 is in effect", self.deploy())
         self.wait_for_state("protected")
         self.wait_for_couplers("added")
-
-
-class ModbusTest(test_modbus.ModbusCase):
-    delay_ms = 0
-
-    def test_a_device_that_is_taken_from_its_controller_is_left_safe(self):
-        self.start_all()
-        self.run_vplc("stop", self.plant, "line")
-        self.wait_for_state("stopped")
-        text = self.plant.read_text()
-        self.plant.write_text(text[: text.rindex("[[controller.segment.couplers]]")])
-        self.run_vplc("deploy", self.plant)
-        log = self.folder / "errors.log"
-        self.wait_for(lambda: "has the couplers of revision 2" in log.read_text(), "the field")
-        self.wait_for_state("lost")
-        self.run_vplc("resume", self.plant, "line")
-        self.run_vplc("start", self.plant, "line")
-        self.wait_for(lambda: self.first.outputs()[1] == test_modbus.RUNNING_COILS, "outputs")
-        self.assertIn(self.second.outputs(), (test_modbus.SAFE, test_modbus.DROPPED))
 
 
 class EtcdTest(ReshapeCase):

@@ -43,6 +43,39 @@ TEST_F(RigTest, TheMachineSeesSafeValuesThenOutputsThenSafeValues) {
   EXPECT_EQ(look(1, kStart + 31ms)[1].input, 0xee);
 }
 
+TEST_F(RigTest, CouplersAndMachineCarryOnWhenOthersAreAdded) {
+  Draft worker(rigs_, nullptr);
+  const std::vector<Seen> before = look(0, kStart + 1ms);
+  send(worker, 0, before, 5, kStart + 2ms);
+  IoMap& io = plant_.controllers[0].io;
+  io.couplers.insert(io.couplers.end(), 2, io.couplers[0]);
+  io.segments[0].couplers |= bit(4);
+  io.segments.push_back({{kLoopback, 3}, bit(5)});
+  draft_.rewire(0, plant_.controllers[0]);
+  EXPECT_EQ(send(worker, 0, {}, 0, kStart + 3ms).size(), 2);
+
+  draft_.operate(0, 0, 0b100, Switch::on, kStart + 4ms);
+  draft_.operate(0, 2, 0b1, Switch::on, kStart + 4ms);
+  const std::vector<Seen> after = send(worker, 0, {}, 0, kStart + 5ms);
+  ASSERT_EQ(after.size(), 3);
+  EXPECT_EQ(after[0].life, before[0].life);
+  EXPECT_EQ(after[0].input, 5);
+  EXPECT_EQ(after[2].input, 0xee);  // Although it has the first one's place in %Q.
+  send(worker, 2, look(2, kStart + 6ms), 6, kStart + 7ms);
+  EXPECT_EQ(look(2, kStart + 8ms)[0].input, 6);
+  EXPECT_EQ(look(0, kStart + 9ms)[0].input, 5);
+}
+
+TEST_F(RigTest, ACouplerIsLeftBehindOnceItIsSafeAndOthersHaveGoneOn) {
+  const std::vector<Seen> others = look(0, kStart + 1ms);
+  send(draft_, 1, look(1, kStart + 1ms), 5, kStart + 2ms);
+  send(draft_, 0, others, 6, kStart + 3ms);
+  draft_.check_watchdogs(0, 1, kStart + 30ms);
+  EXPECT_EQ(draft_.left_behind(0, 0b1100), 0);
+  send(draft_, 0, others, 20, kStart + 31ms);
+  EXPECT_EQ(draft_.left_behind(0, 0b1111), 0b1100);
+}
+
 TEST_F(RigTest, ATripIsRecordedAtItsExpiryHoweverLateItIsNoticed) {
   send(draft_, 1, look(1), 1, kStart + 1ms);
   EXPECT_EQ(rigs_.watchdog_due(0), kStart + 21ms + 1ns);

@@ -14,8 +14,10 @@ constexpr std::uint8_t kMostDebt = 6 * kDebtPerRepeat;
 void Releaser::begin(ScanId scan) {
   const bool next_in_turn = scan.epoch == scan_.epoch && scan.cycle == scan_.cycle + 1;
   heard_earlier_ = heard_last_;
+  const Edition& edition = context_.edition_of(image_.ledger());
+  const std::uint64_t before = std::exchange(segments_, edition.posts);
+  couplers_ = edition.couplers;
   // A segment that this scan is the first to drive has had no chance to answer.
-  const std::uint64_t before = std::exchange(segments_, context_.edition_of(image_.ledger()).posts);
   heard_last_ = next_in_turn ? heard_ | (segments_ & ~before) : UINT64_MAX;
   for (const std::size_t post : Bits(indebted_)) {
     if (debts_[post] == 0 || --debts_[post] == 0) indebted_ &= ~bit(post);
@@ -44,7 +46,11 @@ void Releaser::watch(const Terms& terms, Instant by) {
 void Releaser::on_answer(const wire::Answer& answer) {
   if (answer.asked != scan_.cycle) return;
   if (!has_bit(heard_, answer.post) && answer.post < wire::kFirstWitness) {
-    couplers_heard_ += std::popcount(answer.present);
+    // A removed coupler that is still on must not hide the silence of the others.
+    const std::uint64_t present = unpack_bits(answer.present, context_.voters_at(answer.post)) &
+                                  (couplers_ | image_.ledger().roster.members);
+    if (present == 0) return;
+    couplers_heard_ += std::popcount(present);
   }
   if (answer.needed_repeat && retries_ > 0) {
     context_.services.spare_effort.refund();
@@ -74,12 +80,11 @@ void Releaser::poll(Instant now) {
 
 void Releaser::send(wire::PostIndex post, bool repeat) {
   const Ledger& ledger = image_.ledger();
-  const Edition& edition = context_.edition_of(ledger);
-  const Region area = edition.program->outputs();
+  const Region area = context_.program_of(ledger).outputs();
   const ByteView outputs = image_.program().subspan(area.offset, area.size);
   const std::uint64_t voters = context_.voters_at(post);
   const bool witness = post >= wire::kFirstWitness;
-  const std::uint64_t driven = witness ? voters : voters & edition.couplers;
+  const std::uint64_t driven = witness ? voters : voters & couplers_;
   const std::uint64_t named = ledger.roster.members & terms_.voters & driven;
 
   std::array<std::uint8_t, wire::kMaxPayloadBytes> buffer;

@@ -47,7 +47,8 @@ class Releaser {
   Context& context_;
   Image& image_;
   ScanId scan_;
-  /// The posts that its edition drives.
+  /// Those that its edition drives, and their posts.
+  std::uint64_t couplers_ = 0;
   std::uint64_t segments_ = 0;
   Terms terms_;
   std::uint64_t applied_ = 0;

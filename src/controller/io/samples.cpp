@@ -98,10 +98,11 @@ void Samples::forgive() {
   for (Witness& witness : witnesses_) witness.unanswered = 0;
 }
 
-void Samples::count_scan(Cycle cycle, Instant now) {
+void Samples::count_scan(std::uint64_t couplers, Cycle cycle, Instant now) {
   bool answered = false;
   for (Sample& sample : segments_) {
-    answered = answered || sample.silent_scans < context_.timing.silent_scans / 2;
+    const bool counts = sample.present == 0 || (sample.present & couplers) != 0;
+    answered = answered || (counts && sample.silent_scans < context_.timing.silent_scans / 2);
     if (sample.silent_scans <= context_.timing.silent_scans) ++sample.silent_scans;
   }
   if (!answered) probe_witnesses(cycle, now);

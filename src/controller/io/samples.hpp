@@ -20,8 +20,8 @@ class Samples {
   void forgive();
 
   /// Counts another scan in which the posts could have answered, and looks for a witness while
-  /// no segment does.
-  void count_scan(Cycle cycle, Instant now);
+  /// none of those `couplers` does.
+  void count_scan(std::uint64_t couplers, Cycle cycle, Instant now);
 
   /// Asks the witnesses to answer for this cycle, unless they have just been asked.
   void probe_witnesses(Cycle cycle, Instant now);

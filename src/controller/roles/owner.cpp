@@ -113,7 +113,7 @@ Turn Owner::scan() {
   const bool delegate = paired && context.spec.standby_releases && !partners_.replacing();
   const Duty duty = delegate ? Duty::release : partners_.replacing() ? Duty::none : Duty::watch;
   partners_.send_record(*record, duty, now);
-  copy_.samples.count_scan(copy_.held.cycle, now);
+  copy_.samples.count_scan(edition.couplers | roster.members, copy_.held.cycle, now);
   probe_undriven(joining | (roster.members & kCouplerVoters));
   first_scan_by_ = Instant::min();
   frames_ = delegate ? Frames::left_to_standby : Frames::withheld;

@@ -1,0 +1,151 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "deploy/layout.hpp"
+#include "deploy/reshaping.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// One byte each way, at that place in %I and %Q.
+std::string coupler(std::string_view name, int at, std::string_view more = "") {
+  return fmt::format("{{name='{0}', inputs=1, outputs=1, inputs_at={1}, outputs_at={1}{2}}},", name,
+                     at, more);
+}
+
+std::string segment(int port, const std::string& couplers) {
+  return fmt::format("[[controller.segment]]\naddress='127.0.1.1:{}'\ncouplers=[{}]\n", 4200 + port,
+                     couplers);
+}
+
+class Rewire : public testing::Test {
+ protected:
+  void begin(const std::string& segments) {
+    plant_ = plant::load_text("plant.toml", describe(segments, "10ms"), plant::every_controller);
+    revision_.controllers["line"];
+    revision_.placements["line"] = placement_of(plant_, plant_.controllers[0]);
+  }
+
+  Reshaping change_to(const std::string& segments, std::string_view period = "10ms") {
+    const IoMap before = io();
+    revision_.description = describe(segments, period);
+    plant::Plant next = read_beside(plant_, revision_.description, plant::every_controller);
+    Reshaping change = reshape(plant_, revision_.placements, next);
+    change.settle(revision_);
+    plant_ = plant_of(decode_revision(encode(revision_)), plant_, plant::every_controller);
+    EXPECT_EQ(io(), next.controllers[0].io);
+    // Hosts and fields must come to the same view as the command.
+    EXPECT_EQ(extends(io(), before), change.rebuilt.empty());
+    return change;
+  }
+
+  [[nodiscard]] const IoMap& io() const { return plant_.controllers[0].io; }
+
+  plant::Plant plant_;
+  Revision revision_;
+  const std::string a_ = coupler("a", 0);
+  const std::string b_ = coupler("b", 1);
+  const std::string c_ = coupler("c", 2);
+
+ private:
+  static std::string describe(const std::string& segments, std::string_view period) {
+    return fmt::format(
+        "[[host]]\nname='h'\naddress='127.0.0.1:4100'\n"
+        "[[controller]]\nname='line'\nperiod='{}'\nprogram='x.st'\nstandbys=0\n{}",
+        period, segments);
+  }
+};
+
+TEST_F(Rewire, ANewCouplerComesLastWhereverItIsDescribed) {
+  begin(segment(1, a_) + segment(2, b_));
+  EXPECT_EQ(change_to(segment(3, coupler("d", 3)) + segment(1, c_ + a_) + segment(2, b_)).text,
+            "+ coupler line/d at 127.0.1.1:4203, post 2, place 0\n"
+            "+ coupler line/c at 127.0.1.1:4201, post 0, place 1\n");
+  EXPECT_EQ(io().segments[0].couplers, 0b1001);
+  EXPECT_EQ(io().rewired(), 0b1100);
+}
+
+TEST_F(Rewire, ARemovedCouplerLeavesAGapAndComesBackToIt) {
+  begin(segment(1, a_ + b_ + c_));
+  EXPECT_EQ(change_to(segment(1, a_ + c_)).text, "- coupler line/b\n");
+  EXPECT_EQ(io().in_use(), 0b101);
+  EXPECT_EQ(change_to(segment(1, a_ + c_)).text, "");
+  EXPECT_THAT(change_to(segment(1, a_ + b_ + c_)).text, HasSubstr("post 0, place 1"));
+  EXPECT_EQ(io().rewired(), 0);
+  // So a host that knows nothing of maps can read it.
+  EXPECT_THAT(encode(revision_), HasSubstr("\"format\":2"));
+}
+
+TEST_F(Rewire, ANewNameIsNoNewCoupler) {
+  begin(segment(1, a_ + b_));
+  EXPECT_EQ(change_to(segment(1, a_ + coupler("door", 1))).text, "~ coupler line/door, was b\n");
+  EXPECT_EQ(io().rewired(), 0);
+}
+
+TEST_F(Rewire, ACouplerMayTakeTheAddressesAndDeviceOfAnother) {
+  const std::string device =
+      ", modbus={address='127.0.1.2:502', read={table='coils', first=0, count=8}, "
+      "write={table='coils', first=0, count=8}, watchdog_register='none'}";
+  begin(segment(1, a_ + coupler("b", 1, device)));
+  EXPECT_THAT(change_to(segment(1, a_ + coupler("c", 1, ", safe=1" + device))).rebuilt, IsEmpty());
+  EXPECT_EQ(io().in_use(), 0b101);
+  EXPECT_NE(io().device_of(2), nullptr);
+}
+
+TEST_F(Rewire, ACouplerChangesOnlyInTwoStepsOrWithAStop) {
+  begin(segment(1, a_ + b_));
+  const Reshaping moved = change_to(segment(1, a_ + coupler("b", 5)));
+  EXPECT_THAT(moved.rebuilt, ElementsAre("line"));
+  EXPECT_THAT(moved.text, HasSubstr("coupler b gets other settings or addresses"));
+  EXPECT_THAT(change_to(segment(1, a_)).rebuilt, IsEmpty());
+  EXPECT_THAT(change_to(segment(1, a_ + b_)).rebuilt, IsEmpty());
+}
+
+TEST_F(Rewire, CouplersThatWouldShiftAreNotTakenForNewOnes) {
+  begin(segment(1, "'1/1'") + segment(2, "'1/1'"));
+  EXPECT_THAT(change_to(segment(1, "'1/1','1/1'") + segment(2, "'1/1'")).text,
+              HasSubstr("coupler c1 gets other"));
+}
+
+TEST_F(Rewire, OneCouplerMustStay) {
+  begin(segment(1, a_));
+  EXPECT_THAT(change_to(segment(1, b_)).text, HasSubstr("none of its couplers stays"));
+}
+
+TEST_F(Rewire, GapsUseUpASegmentUntilTheControllerIsRebuilt) {
+  begin(segment(1, a_ + b_));
+  const auto with = [&](int at) { return segment(1, a_ + coupler(fmt::format("n{}", at), at)); };
+  for (int at = 2; at < 16; ++at) EXPECT_THAT(change_to(with(at)).rebuilt, IsEmpty());
+  EXPECT_THAT(change_to(with(16)).text, HasSubstr("Use a new segment"));
+  EXPECT_EQ(io().couplers.size(), 2);
+}
+
+TEST_F(Rewire, GapsUseUpTheControllersNumbers) {
+  begin(segment(0, a_));
+  const auto with = [&](int at) {
+    return segment(0, a_) + segment(at, coupler(fmt::format("n{}", at), at));
+  };
+  for (int at = 1; at < 56; ++at) EXPECT_THAT(change_to(with(at)).rebuilt, IsEmpty());
+  EXPECT_THAT(change_to(with(56)).text, HasSubstr("used up its 56 coupler numbers"));
+}
+
+TEST_F(Rewire, ANewPeriodNumbersThemAfresh) {
+  begin(segment(1, a_ + b_));
+  change_to(segment(1, b_));
+  EXPECT_THAT(change_to(segment(1, b_), "20ms").rebuilt, ElementsAre("line"));
+  EXPECT_EQ(io().in_use(), 1);
+}
+
+TEST_F(Rewire, ADamagedMapIsRefused) {
+  begin(segment(1, a_));
+  change_to(segment(1, a_ + b_));
+  revision_.controllers["line"].io.value().segments[0].couplers = 0b111;
+  EXPECT_THROW(decode_revision(encode(revision_)), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace vplc::deploy

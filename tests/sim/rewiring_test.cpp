@@ -1,0 +1,185 @@
+// Couplers come and go while a controller runs, with a fault at every point of the change.
+#include "host/spec.hpp"
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using controller::Request;
+
+// Couplers 0 and 1 share a segment, and 2 has its own. Of those that come, 3 joins the first
+// segment, and 4 has a new one and takes the place of 2 in %I and %Q.
+constexpr std::uint64_t kBefore = 0b00111;
+constexpr std::uint64_t kAfter = 0b11001;
+constexpr std::size_t kNumbered = 5;
+
+Shape shape_for(plant::Release release) {
+  return {.segment = 2, .clients = 0, .tuning = {.release = release}};
+}
+
+Setup setup_for(const Shape& shape, std::uint64_t after) {
+  Setup setup = small_plant(shape, 1);
+  IoMap& io = setup.plant.controllers[0].io;
+  io.couplers.insert(io.couplers.end(), {io.couplers[1], io.couplers[2]});
+  io.couplers[3].inputs.offset += 4;
+  io.couplers[3].outputs.offset += 4;
+  io.couplers[3].status_offset = 3;
+  io.segments[0].couplers |= bit(3);
+  io.segments.push_back({{io.segments[0].address.ip, 6000}, bit(4)});
+  io.added = io.removed = bit(3) | bit(4);
+  setup.other_programs = setup.programs;
+  setup.other_programs[0].rewired = kBefore ^ after;
+  return setup;
+}
+
+class Rewired : public Scenario {
+ public:
+  explicit Rewired(plant::Release release = plant::Release::by_standby,
+                   std::uint64_t after = kAfter)
+      : Scenario(shape_for(release), setup_for(shape_for(release), after)),
+        from_(world.setup().programs[0]),
+        to_(world.setup().other_programs[0]) {
+    demand_every_cycle();
+  }
+
+  void tell_field() { machine().rewire(kNumbered, kBefore ^ to_.rewired); }
+  void tell_hosts() {
+    for (std::uint32_t i = 0; i < world.host_count(); ++i) host(i).install({to_, from_, kNumbered});
+    run_periods(1);
+  }
+  void turn_back() { std::swap(from_, to_); }
+
+  void ask() {
+    const auto prepare = [&](Request& request) {
+      request.kind = Request::Kind::write;
+      request.id = world.random().next() | 1;
+      request.edition = host::edition_of(from_).id;
+      request.change = {host::edition_of(to_).id,
+                        st::plan_online_change(*from_.program, *to_.program)};
+    };
+    host(world.owner(0).value_or(0)).submit({0, prepare, periods(40), [](Outcome, const Request&) {
+                                             }});
+  }
+  bool changed() { return world.status(0).edition == host::edition_of(to_).id; }
+  /// Stops before the scan after the change.
+  bool changes_within(int limit) {
+    for (int step = 0; step < 10 * limit && !changed(); ++step) run_periods(0.1);
+    return changed();
+  }
+  std::uint64_t valid() { return world.status(0).valid_couplers; }
+
+ private:
+  plant::Loaded from_;
+  plant::Loaded to_;
+};
+
+TEST(Rewiring, TakesEffectAtOneScanAndCanBeUndone) {
+  Rewired plant;
+  for (const std::uint64_t couplers : {kAfter, kBefore, kAfter}) {
+    plant.tell_field();
+    plant.tell_hosts();
+    plant.ask();
+    ASSERT_TRUE(plant.changes_within(5));
+    EXPECT_EQ(plant.valid(), couplers);
+    plant.run_periods(0.5);
+    EXPECT_TRUE(plant.machine().driven(couplers));
+    plant.run_periods(2);
+    for (const std::size_t gone : Bits((kBefore | kAfter) & ~couplers)) {
+      EXPECT_FALSE(plant.machine().driven(bit(gone)));
+    }
+    plant.run_periods(10);
+    plant.machine().sweep();
+    EXPECT_TRUE(plant.machine().driven());
+    plant.turn_back();
+  }
+  EXPECT_EQ(plant.count(Milestone::claimed), 0);
+  EXPECT_LT(plant.longest_gap(), 1.1);
+}
+
+TEST(Rewiring, SurvivesAKillOrAStallBetweenAnyTwoDatagrams) {
+  for (const auto release : {plant::Release::by_standby, plant::Release::by_primary}) {
+    for (std::uint32_t number = 0; number < 4 * 24; ++number) {
+      SCOPED_TRACE(number);
+      Rewired plant(release);
+      plant.tell_field();
+      plant.tell_hosts();
+      Host& victim = plant.host(number % 2);
+      const bool kill = number / 2 % 2 == 0;
+      kill ? victim.crash_after(number / 4) : victim.freeze_after(number / 4, plant.periods(1.2));
+      for (int tries = 0; tries < 10 && !plant.changed(); ++tries) {
+        plant.ask();
+        plant.run_periods(4);
+      }
+      plant.run_periods(30);
+      EXPECT_TRUE(plant.becomes_healthy());
+      EXPECT_EQ(plant.valid(), kAfter);
+    }
+  }
+}
+
+TEST(Rewiring, AFieldThatIsAheadDisturbsNoHost) {
+  Rewired plant;
+  plant.tell_field();
+  plant.run_periods(20);
+  plant.machine().sweep();
+  plant.host(0).crash();
+  EXPECT_TRUE(plant.becomes_healthy());
+  EXPECT_EQ(plant.valid(), kBefore);
+}
+
+TEST(Rewiring, WaitsForAFieldThatIsBehind) {
+  Rewired plant;
+  plant.tell_hosts();
+  plant.ask();
+  EXPECT_FALSE(plant.changes_within(10));
+  plant.tell_field();
+  ASSERT_TRUE(plant.changes_within(5));
+  EXPECT_EQ(plant.valid(), kAfter);
+}
+
+TEST(Rewiring, GoesAheadWithoutCouplersThatNeverAnswer) {
+  Rewired plant;
+  plant.tell_hosts();
+  plant.ask();
+  ASSERT_TRUE(plant.changes_within(25));
+  EXPECT_EQ(plant.valid(), kBefore & kAfter);
+  plant.tell_field();
+  plant.run_periods(4);
+  EXPECT_EQ(plant.valid(), kAfter);
+}
+
+TEST(Rewiring, ARemovedCouplerVotesWhileTheOthersAreOff) {
+  for (const double wait : {0.5, 1.5, 4.0, 30.0}) {
+    SCOPED_TRACE(wait);
+    Rewired plant(plant::Release::by_standby, bit(0));
+    plant.world.excuse_deadlines();
+    plant.machine().set_power(0, false);
+    plant.machine().set_power(1, false);
+    plant.run_periods(3);
+    plant.tell_field();
+    plant.tell_hosts();
+    plant.ask();
+    ASSERT_TRUE(plant.changes_within(5));
+    plant.run_periods(wait);
+    plant.machine().sweep();
+    plant.host(0).crash();
+    EXPECT_TRUE(plant.becomes_healthy());
+  }
+}
+
+TEST(Rewiring, ARemovedCouplerThatIsStillOnKeepsNoWitnessAway) {
+  Rewired plant(plant::Release::by_standby, bit(0));
+  plant.tell_field();
+  plant.tell_hosts();
+  plant.ask();
+  ASSERT_TRUE(plant.changes_within(5));
+  plant.run_periods(4);
+  plant.world.excuse_deadlines();
+  plant.machine().set_power(0, false);
+  plant.run_periods(3);
+  plant.host(0).crash();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+}  // namespace
+}  // namespace vplc::sim
