@@ -61,9 +61,7 @@ start if they run one. If none of them answers either, it cannot know.
 
 - **A seat more, for a new host.** The count is in the fingerprint that copies compare before they pair, and in every majority. It needs
   agreement on when the count changes.
-- **Couplers of a running controller.** The roster, the samples and the frames go by a coupler's position, and the standby sends the frames.
-  Both copies and the field would have to change at one scan, with the wiring in the replicated state as the program is. Stopping that one
-  controller needs nothing new.
+- **Other settings for a running controller's coupler.** It can [gain and lose couplers](couplers.md), but one that changes must reboot.
 - **Removing a running controller.** A table deleted by mistake must not stop a line.
 
 ## What went wrong

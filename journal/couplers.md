@@ -1,0 +1,71 @@
+# Adding and removing couplers while a controller runs
+
+## The problem
+
+The roster, the samples and the frames all went by a coupler's position in the description. One more coupler
+moved the others, so the controller had to stop and every coupler rebooted. A coupler is also a voter, the standby
+sends the frames, and hosts and fields each read a revision in their own time.
+
+## Options
+
+Only the last was built, so these are reasons and not measurements.
+
+| Option | Why not |
+|---|---|
+| Number the couplers afresh in the scan of the change | A claim during that scan counts the old and the new roster, so one ballot would need two numbers. Each segment would have to change at that scan too, and nothing tells it |
+| Add and remove only whole segments | The usual change is one more module in a cabinet |
+| Keep spare numbers in each segment | It changes the numbers of every plant that runs already, and somebody has to guess how many |
+| **A coupler keeps its number, and an edition names those that it drives** | Chosen |
+
+A controller's map only grows. A segment became a mask of numbers, where it was a range, so any segment can take
+the next number. On the wire a coupler still goes by its place in its segment, and a new one comes last. A host that
+does not know it reads the front of the answer and ignores the rest. So no datagram changed.
+
+An edition holds the couplers in which it differs from the original set. For a controller that was never changed that is none, and
+its id and its fingerprint are what they were. The change itself is the [change of program](online-change.md): whatever decides
+which scans survive decides the couplers too.
+
+## Why no rule changed
+
+The [model](../docs/model.md) lets an owner choose any roster of voters that are on or already in it, and loses any
+frame. So a voter that gets no frames is nothing new, and the roster need not change in the same scan as the edition.
+
+Changing both in one scan was the first plan. But until the standby acknowledges a new roster, an owner that is left alone sends frames
+only to voters of both. A standby that sent the new coupler its first outputs and then died would have left it to trip. So the request waits
+while the new couplers are admitted. That also gives the new program inputs in its first scan, although a field looks for revisions
+only four times a second.
+
+A removed coupler goes safe by its watchdog. A frame that halts it would be one period sooner by default, but needs repeats of its own
+and must outlive a takeover, and the watchdog does both already.
+
+## The field
+
+A new bank of rigs would have meant moving sockets and restarting the devices' threads, which write safe values when they end. Instead a
+rig's version points to its wiring, and a deploy publishes a new one by the same compare-and-swap as a frame.
+
+- The field kept one copy of `%Q` for each rig. With a replacement at the same address, a removed Modbus device would have been given the new
+  coupler's outputs. Each coupler now has a place of its own there.
+- The field cannot switch a coupler off when it reads the revision: the change may not have been made, and the coupler may be needed for
+  a majority. It waits until the coupler is safe and another is 8 cycles ahead.
+
+## What the simulator found
+
+The first 1,500 histories of `deploy` passed. The next 25,000 had 19 failures, none of them a wrong output.
+
+| Failure | Cause | Now |
+|---|---|---|
+| Old inputs behind a new segment's first outputs | The standby steps in only for segments that it has heard lately, so it left out the new one when the owner stalled | A segment counts as heard in its first scan |
+| The same | The new couplers were admitted, but their last answer was lost, and probes are not repeated | The change waits for an answer to the last scan |
+| A lost controller | The coupler that stayed was off but not yet dropped, and the only one that answered was removed | Removed couplers vote until another answers |
+| The same | All that stayed went off, but a removed coupler still answered for their segment, so no witness was sought | Only driven couplers and voters count as heard |
+
+The checker had two false alarms in `upheaval`. It forgot old scans that a lagging, removed segment still had to apply. And it took a pause for
+slow scan time when no coupler had been there on both sides of it.
+
+After those, 45,000 fresh histories of `deploy` with 112,548 changes of couplers had no failure, nor had 5,000 of `upheaval` with 35,819.
+
+## Not done
+
+- Gaps are not reused, since a field or host may be any number of revisions behind. A segment that has had 16 different couplers is full
+  until its controller is next rebuilt.
+- Nothing has been timed at 2 ms on real hosts. A lane copies the map when it gains a coupler.
