@@ -1,5 +1,6 @@
 """`vplc deploy` adds couplers to a running controller, and takes them from it."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import test_modbus
@@ -75,7 +76,10 @@ class RewireTest(PlantCase):
         self.assertEqual(self.echo("door"), 0)
         self.assert_never_restarted()
         self.assertEqual(self.interrupt(up), 0)
-        self.run_vplc("verify", self.plant, record, statuses=(0, 1, 3))
+        self.describe(FIRST)
+        report = self.folder / "report.json"
+        self.run_vplc("verify", self.plant, record, "--report", report, statuses=(1,))
+        self.assertFalse(any(json.loads(report.read_text())["violations"].values()))
 
     def test_a_host_dies_during_the_change_and_all_restart_after_it(self):
         field = self.start("field", self.plant, "field")
