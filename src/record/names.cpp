@@ -35,6 +35,15 @@ Names parse(const std::filesystem::path& file) {
   }
 }
 
+/// Couplers that a running controller gains come last, and those that it loses stay listed.
+bool continues(const std::vector<Names::Coupler>& later,
+               const std::vector<Names::Coupler>& earlier) {
+  const auto same = [](const Names::Coupler& one, const Names::Coupler& other) {
+    return one.input_bytes == other.input_bytes && one.safe_outputs == other.safe_outputs;
+  };
+  return std::ranges::mismatch(earlier, later, same).in1 == earlier.end();
+}
+
 void add_later(Names& all, const Names& later, Duration since) {
   for (Names::Host host : later.hosts) {
     const Address last_lane{host.ip, static_cast<std::uint16_t>(host.port + host.lanes - 1)};
@@ -49,7 +58,11 @@ void add_later(Names& all, const Names& later, Duration since) {
     const auto known = std::ranges::find(all.controllers, controller.id, &Names::Controller::id);
     if (known == all.controllers.end()) {
       all.controllers.push_back(controller);
-    } else if (known->couplers != controller.couplers) {
+    } else if (continues(controller.couplers, known->couplers)) {
+      known->couplers.insert(known->couplers.end(),
+                             controller.couplers.begin() + std::ssize(known->couplers),
+                             controller.couplers.end());
+    } else {
       known->rewired = true;
     }
   }

@@ -9,7 +9,8 @@ namespace {
 constexpr std::size_t kMostWaitingBatches = 32'768;
 /// The same, once the field is known to have lost some.
 constexpr std::size_t kMostWaitingAfterLoss = 1024;
-constexpr const char* kRebuilt = "a deploy changed its couplers, period, field or standby rules";
+constexpr const char* kRebuilt =
+    "a deploy changed its couplers' settings, period, field or standby rules";
 
 /// Its host may not have been told yet of segments that were added.
 bool lacks_samples(const record::Scanned& scan, const IoMap& io) {

@@ -14,6 +14,18 @@ std::uint32_t index_in(std::vector<Item>& list, const Item& item, const auto& ke
   return index;
 }
 
+/// Gives the map the other's further couplers, as ones that are not in use. False if a running
+/// controller cannot have had both maps.
+bool unite(IoMap& ours, const IoMap& other) {
+  if (extends(ours, other)) return true;
+  if (!extends(other, ours)) return false;
+  IoMap both = other;
+  std::ranges::copy(ours.couplers, both.couplers.begin());  // With the names that they began with.
+  both.removed = both.all() & ~ours.in_use();
+  ours = std::move(both);
+  return true;
+}
+
 }  // namespace
 
 void Lineage::add(const plant::Plant& later) {
@@ -35,7 +47,10 @@ void Lineage::add(const plant::Plant& later) {
     for (const std::uint32_t host : controller.seats) {
       index_in(ours.seats, hosts[host], std::identity{});
     }
-    if (plant::build_of(plant, ours) != plant::build_of(later, controller)) rebuilt.insert(index);
+    if (plant::lasting_build_of(plant, ours) != plant::lasting_build_of(later, controller) ||
+        !unite(ours.io, controller.io)) {
+      rebuilt.insert(index);
+    }
   }
 }
 

@@ -13,11 +13,12 @@ struct Lineage {
 
   void add(const plant::Plant& later);
 
-  /// It serves the checker, and could not run: a controller's seats are all that it ever had.
+  /// It serves the checker, and could not run: a controller's seats and couplers are all that it
+  /// ever had.
   plant::Plant plant;
   /// The controllers after so many were added.
   std::size_t first_controllers;
-  /// The controllers that had another plant::Build later.
+  /// The controllers that a deploy changed in a way that ends a run.
   std::set<std::uint32_t> rebuilt;
 };
 

@@ -186,7 +186,16 @@ void allow_for_lost_hosts(const plant::Plant& plant, const Coverage& coverage, R
 bool began_with(std::span<const Subject> subjects, const record::Recording& recording) {
   record::Names names = record::names_of(*subjects.front().plant);
   names.controllers.resize(std::ranges::count(subjects, false, &Subject::added));
-  return names.controllers == recording.names().controllers;
+  const std::vector<record::Names::Controller>& first = recording.names().controllers;
+  if (names.controllers.size() != first.size()) return false;
+  for (std::size_t index = 0; index < first.size(); ++index) {
+    // Deploys may have added the others since.
+    const IoMap& io = subjects.front().plant->controllers[index].io;
+    const std::size_t count = first[index].couplers.size();
+    if (count < io.couplers.size() && has_bit(io.added, count))
+      names.controllers[index].couplers.resize(count);
+  }
+  return names.controllers == first;
 }
 
 void allow_for_strangers(std::span<const Subject> subjects, const record::Recording& recording,

@@ -6,6 +6,7 @@
 namespace vplc::verify {
 
 void Subject::add_edition(const plant::Loaded& loaded) {
+  if ((loaded.rewired & ~controller->io.all()) != 0) return;
   Edition edition(loaded, watched_tags);
   if (find_edition(edition.id) == nullptr) editions.push_back(std::move(edition));
 }

@@ -8,7 +8,8 @@ namespace vplc::verify {
 /// What the checker needs to know of one controller. It is worked out once, and may serve any
 /// number of checkers.
 struct Subject {
-  /// Makes known a program that the controller may run. Call it before any checker is made.
+  /// Makes known a program that the controller may run. Call it before any checker is made. One
+  /// that drives couplers which the plant lacks stays unknown.
   void add_edition(const plant::Loaded& loaded);
   /// Null if it is not known. 0 stands for the description's.
   [[nodiscard]] const Edition* find_edition(std::uint64_t id) const;

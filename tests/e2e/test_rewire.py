@@ -1,6 +1,5 @@
 """`vplc deploy` adds couplers to a running controller, and takes them from it."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 
 import test_modbus
@@ -76,10 +75,19 @@ class RewireTest(PlantCase):
         self.assertEqual(self.echo("door"), 0)
         self.assert_never_restarted()
         self.assertEqual(self.interrupt(up), 0)
-        self.describe(FIRST)
-        report = self.folder / "report.json"
-        self.run_vplc("verify", self.plant, record, "--report", report, statuses=(1,))
-        self.assertFalse(any(json.loads(report.read_text())["violations"].values()))
+
+        self.assertEqual(self.verify(record)["coupler_changes"], 2)
+        trace = self.trace(record)
+        events = {name: [row["event"] for row in trace["line", name]] for name in PLACES}
+        self.assertNotIn("power_off", events["head"])
+        driven = {
+            name: {int(row["cycle"]) for row in trace["line", name] if row["event"] == "applied"}
+            for name in PLACES
+        }
+        self.assertFalse(driven["old"] & (driven["door"] | driven["valve"] | driven["new"]))
+        last = str(max(driven["new"]))
+        replayed = self.run_vplc("replay", self.plant, record, "line", "--cycle", last).stdout
+        self.assertRegex(replayed, rf"Run\b.*\b{last}\b")
 
     def test_a_host_dies_during_the_change_and_all_restart_after_it(self):
         field = self.start("field", self.plant, "field")
