@@ -20,7 +20,10 @@ std::filesystem::path data_folder_of(const plant::Plant& local, const std::strin
 }
 
 std::size_t hash_of_layout(const Revision& revision) {
-  const Revision layout{.description = revision.description, .placements = revision.placements};
+  Revision layout{.description = revision.description, .placements = revision.placements};
+  for (const auto& [name, sources] : revision.controllers) {
+    if (sources.io) layout.controllers[name].io = sources.io;
+  }
   return std::hash<std::string>{}(encode(layout));
 }
 
