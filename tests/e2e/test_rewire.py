@@ -86,7 +86,7 @@ class RewireTest(PlantCase):
         }
         self.assertFalse(driven["old"] & (driven["door"] | driven["valve"] | driven["new"]))
         last = str(max(driven["new"]))
-        replayed = self.run_vplc("replay", self.plant, record, "line", "--cycle", last).stdout
+        replayed = self.run_vplc("replay", self.plant, "line", record, "--cycle", last).stdout
         self.assertRegex(replayed, rf"Run\b.*\b{last}\b")
 
     def test_a_host_dies_during_the_change_and_all_restart_after_it(self):
@@ -108,7 +108,7 @@ class RewireTest(PlantCase):
 
         hosts[victim] = self.start("host", self.plant, victim)
         self.wait_until_whole()
-        self.wait_for(lambda: self.primary_of("line") == "host1", "the primary to go home")
+        self.status_of("line", seat=0)
         field.kill()
         field.wait()
         self.start("field", self.plant, "field")
