@@ -173,7 +173,7 @@ class UpTest(ReshapeCase):
         file = self.folder / "report.json"
         self.run_vplc("verify", self.plant, self.folder / "record", "--report", file, statuses=(1,))
         report = json.loads(file.read_text())
-        self.assertIn("steady: a deploy changed its couplers, period", str(report["holes"]))
+        self.assertIn("steady: a deploy changed its couplers' settings", str(report["holes"]))
         self.assertEqual([name for name, count in report["violations"].items() if count], [])
 
     def test_a_start_that_comes_before_the_first_scan_is_not_lost(self):
