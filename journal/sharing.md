@@ -56,3 +56,16 @@ Dating a state by when its next scan was due cured that history. It was not kept
 
 `growth` has no faults, and 28 of its first 400 histories failed. Besides the drain above, a successor could be in the rack of the other of the best two seats. The owner
 then rightly chose a third, and the forecast of load was for the wrong host. A deploy now ranks a seat in another rack second.
+
+## Evidence
+
+Two runs under `vplc up` added a ninth host to `vplc generate --hosts 8 --controllers 2ms=16,10ms=20,100ms=12 --stretch 10`. They ran at the lowest
+priority on a shared 32-core VM, whose load average was between 100 and 400. In both, the new host took 5 primaries and 5 standbys, and every host was left with 5 or 6
+primaries. The moves ended within 1.6 s at 20 ms, 3.4 s at 100 ms and 26 s at 1 s, counted from the start of the command.
+
+| Run | `vplc deploy` took | Degraded scans in the 25 s before | In the 50 s after | Trips |
+|---|---|---|---|---|
+| First | 0.50 s | 2 | 10, with 7 takeovers whose cause was not traced | 0 |
+| Second | 0.24 s | 0 | 0 | 0 |
+
+Nothing has been timed at 2 ms. There, only `growth` shows that a move costs no degraded scan.
