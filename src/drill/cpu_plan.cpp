@@ -161,6 +161,7 @@ CpuPlan plan_cpus(const plant::Plant& plant, const os::CpuList& available, bool 
   for (std::uint32_t i = plan.polled_classes; i < plant::kPeriodClasses; ++i) {
     give_to_hosts(plant, i, plan.spare, plan.hosts);
   }
+  plan.readers.assign(available.begin(), available.begin() + idle + std::ssize(plan.spare));
   // The CPUs after those of its lanes are for a host's other threads.
   for (os::CpuList& cpus : plan.hosts)
     cpus.insert(cpus.end(), plan.spare.begin(), plan.spare.end());

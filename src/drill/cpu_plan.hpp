@@ -13,6 +13,9 @@ struct CpuPlan {
   std::vector<os::CpuList> fields;
   /// For all that does not spin: slow lanes, disks, the checker, the supervisor and its clients.
   os::CpuList spare;
+  /// The same and the idle ones, for reading events: slow lanes can leave the spare CPUs too
+  /// little.
+  os::CpuList readers;
   /// Those on which lanes or fields spin. The checker may use their idle moments.
   std::vector<verify::BorrowedCpu> lent;
   /// What spins instead of sleeping: so many of the hosts' period classes, and the fields.

@@ -65,6 +65,7 @@ verify::MonitorOptions monitor_options(const Options& options, const Launch& lau
   if (changed) monitor.changed_programs = changed->loaded;
   monitor.ring_folder = launch.ring_folder;
   monitor.cpus = launch.cpus.spare;
+  monitor.reader_cpus = launch.cpus.readers;
   monitor.borrowed_cpus = launch.cpus.lent;
   // With few spare CPUs, the further threads serve to work off the backlog at the end.
   monitor.threads = std::max(os::allowed_cpus().size() / 3, monitor.cpus.size());

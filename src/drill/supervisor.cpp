@@ -100,6 +100,9 @@ Supervisor::Supervisor(const plant::Plant& plant, Launch launch, const os::Descr
   if (launch_.cpus.poll_fields) {
     os::return_cached_pages();
     if (const auto backlog = os::timer_backlog("/proc")) say("Deadlines may suffer: " + *backlog);
+    if (!os::realtime_may_spin()) {
+      say("Deadlines may suffer: to spin in real time, set kernel.sched_rt_runtime_us to -1");
+    }
   }
   // A host that found no couplers would begin with witnesses.
   if (!start_fields()) return;

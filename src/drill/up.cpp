@@ -95,6 +95,7 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, bool de
   if (records) {
     recording.ring_folder = launch.ring_folder = rings.emplace(place_for_rings(plant)).path();
     recording.cpus = launch.cpus.spare;
+    recording.reader_cpus = launch.cpus.readers;
     recording.check = false;
     recording.threads = verify::threads_to_keep(plant);
     news.emplace(monitor.emplace(plant, recording));

@@ -75,15 +75,6 @@ bool may_lock_without_limit() {
   return exempt;
 }
 
-/// By default, older kernels pause a real-time thread that never sleeps for 50 ms in each second.
-bool realtime_may_spin() {
-  std::int64_t allowed = 0;
-  std::int64_t period = 1;
-  std::ifstream("/proc/sys/kernel/sched_rt_runtime_us") >> allowed;
-  std::ifstream("/proc/sys/kernel/sched_rt_period_us") >> period;
-  return allowed < 0 || allowed >= period;
-}
-
 }  // namespace
 
 void merge(Shortfalls& shortfalls, const Shortfalls& more) {
@@ -149,6 +140,14 @@ CpuList most_interrupted_first(CpuList cpus) {
   }
   std::ranges::stable_sort(cpus, std::greater{}, [&](std::uint32_t cpu) { return totals[cpu]; });
   return cpus;
+}
+
+bool realtime_may_spin() {
+  std::int64_t allowed = 0;
+  std::int64_t period = 1;
+  std::ifstream("/proc/sys/kernel/sched_rt_runtime_us") >> allowed;
+  std::ifstream("/proc/sys/kernel/sched_rt_period_us") >> period;
+  return allowed < 0 || allowed >= period;
 }
 
 ThreadSetup spinning_thread(std::string name, std::uint32_t cpu) {

@@ -43,6 +43,9 @@ struct ThreadSetup {
   int nice = 0;
 };
 
+/// By default, older kernels pause a real-time thread that never sleeps for 50 ms in each second.
+bool realtime_may_spin();
+
 /// For a thread that never sleeps, on a CPU that is set aside for such threads. They take turns by
 /// yielding, and keep other work off the CPU as far as the kernel allows.
 ThreadSetup spinning_thread(std::string name, std::uint32_t cpu);

@@ -141,7 +141,7 @@ class Monitor::Workings {
   }
 
   void follow(Shard& shard) {
-    prepare_thread({"checker-read", shared_.options.cpus});
+    prepare_thread({"checker-read", shared_.options.reader_cpus});
     for (int passes = 1; !stopping_; ++passes) {
       const Instant began = os::now();
       if (!shard.backlog().is_full()) shard.read(began);
@@ -156,7 +156,7 @@ class Monitor::Workings {
 
   /// Apart from the readers, which a slow disk must not hold up.
   void write_back() {
-    prepare_thread({"checker-disk", shared_.options.cpus});
+    prepare_thread({"checker-disk", shared_.options.reader_cpus});
     for (; !stopping_; std::this_thread::sleep_for(kPassInterval)) {
       for (Shard& shard : shards_) shard.write_back();
     }

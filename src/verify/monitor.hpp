@@ -33,8 +33,10 @@ struct MonitorOptions {
   const Lineage* lineage = nullptr;
   /// That many threads judge, at a low priority. Others read for them.
   std::uint32_t threads = 1;
-  /// The CPUs that the threads share until reading stops. Empty: any.
+  /// The CPUs on which they judge until reading stops, and those on which the others read. Empty:
+  /// any.
   os::CpuList cpus;
+  os::CpuList reader_cpus;
   /// On each, one more thread judges in the idle moments.
   std::vector<BorrowedCpu> borrowed_cpus;
   /// Events wait in memory to be judged, up to about this size. Past it they wait in the rings.

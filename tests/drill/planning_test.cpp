@@ -98,6 +98,7 @@ TEST(CpuPlan, AStallOfOneCpuIsSpreadOverMostOfTheOthers) {
   EXPECT_EQ(plan.fields[0].size(), 6U);
   for (const auto& [cpu, others] : partners) EXPECT_GE(others.size(), 6U) << cpu;
   EXPECT_EQ(plan.spare.size() + plan.lent.size(), 30U);
+  EXPECT_EQ(plan.readers, first_cpus(plan.spare.size() + 2));
 }
 
 TEST(CpuPlan, NothingIsPinnedOnTwoCpus) {
