@@ -62,8 +62,10 @@ class Rewired : public Scenario {
   }
   bool changed() { return world.status(0).edition == host::edition_of(to_).id; }
   /// Stops before the scan after the change.
-  bool changes_within(int limit) {
-    for (int step = 0; step < 10 * limit && !changed(); ++step) run_periods(0.1);
+  bool changes_within(int limit, Duration step = 200us) {
+    for (const Duration end = world.now() + periods(limit); world.now() < end && !changed();) {
+      world.run_for(step);
+    }
     return changed();
   }
   std::uint64_t valid() { return world.status(0).valid_couplers; }
@@ -114,6 +116,20 @@ TEST(Rewiring, SurvivesAKillOrAStallBetweenAnyTwoDatagrams) {
       EXPECT_TRUE(plant.becomes_healthy());
       EXPECT_EQ(plant.valid(), kAfter);
     }
+  }
+}
+
+TEST(Rewiring, SurvivesACutFromTheFieldAtAnyMoment) {
+  for (int step = 0; step < 120; ++step) {
+    SCOPED_TRACE(step);
+    Rewired plant(plant::Release::by_standby, bit(0));
+    plant.tell_field();
+    plant.tell_hosts();
+    plant.ask();
+    ASSERT_TRUE(plant.changes_within(5, 2us));
+    plant.world.run_for(step * 2us);
+    plant.world.cut(plant.world.between_host_and_field(0), plant.periods(3));
+    EXPECT_TRUE(plant.becomes_healthy());
   }
 }
 

@@ -1,7 +1,5 @@
 #include "controller/io/releaser.hpp"
 
-#include <utility>
-
 namespace vplc::controller {
 namespace {
 
@@ -14,11 +12,8 @@ constexpr std::uint8_t kMostDebt = 6 * kDebtPerRepeat;
 void Releaser::begin(ScanId scan) {
   const bool next_in_turn = scan.epoch == scan_.epoch && scan.cycle == scan_.cycle + 1;
   heard_earlier_ = heard_last_;
-  const Edition& edition = context_.edition_of(image_.ledger());
-  const std::uint64_t before = std::exchange(segments_, edition.posts);
-  couplers_ = edition.couplers;
-  // A segment that this scan is the first to drive has had no chance to answer.
-  heard_last_ = next_in_turn ? heard_ | (segments_ & ~before) : UINT64_MAX;
+  heard_last_ = next_in_turn ? heard_ : UINT64_MAX;
+  if (image_.ledger().edition != edition_) follow_edition();
   for (const std::size_t post : Bits(indebted_)) {
     if (debts_[post] == 0 || --debts_[post] == 0) indebted_ &= ~bit(post);
   }
@@ -26,6 +21,23 @@ void Releaser::begin(ScanId scan) {
   couplers_heard_ = retries_ = 0;
   retry_at_ = kNever;
   scan_ = scan;
+}
+
+void Releaser::follow_edition() {
+  const Edition& edition = context_.edition_of(image_.ledger());
+  // A segment that this scan is the first to drive has had no chance to answer.
+  heard_last_ |= edition.posts & ~segments_;
+  edition_ = edition.id;
+  couplers_ = edition.couplers;
+  segments_ = edition.posts;
+  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
+    places_[post] = static_cast<wire::CouplerMask>(pack_bits(couplers_, context_.voters_at(post)));
+  }
+}
+
+bool Releaser::has_voter(const wire::Answer& answer) const {
+  return (unpack_bits(answer.present, context_.voters_at(answer.post)) &
+          image_.ledger().roster.members) != 0;
 }
 
 std::uint64_t Releaser::posts() const {
@@ -47,10 +59,9 @@ void Releaser::on_answer(const wire::Answer& answer) {
   if (answer.asked != scan_.cycle) return;
   if (!has_bit(heard_, answer.post) && answer.post < wire::kFirstWitness) {
     // A removed coupler that is still on must not hide the silence of the others.
-    const std::uint64_t present = unpack_bits(answer.present, context_.voters_at(answer.post)) &
-                                  (couplers_ | image_.ledger().roster.members);
-    if (present == 0) return;
-    couplers_heard_ += std::popcount(present);
+    if ((answer.present & places_[answer.post]) == 0 && !has_voter(answer)) return;
+    // The copies compare their counts, and only the owner asks segments that are not driven.
+    if (has_bit(segments_, answer.post)) couplers_heard_ += std::popcount(answer.present);
   }
   if (answer.needed_repeat && retries_ > 0) {
     context_.services.spare_effort.refund();

@@ -39,6 +39,8 @@ class Releaser {
   [[nodiscard]] std::uint64_t newly_silent() const { return posts() & ~heard_ & lively(); }
 
  private:
+  void follow_edition();
+  [[nodiscard]] bool has_voter(const wire::Answer& answer) const;
   [[nodiscard]] std::uint64_t posts() const;
   [[nodiscard]] std::uint64_t lively() const { return heard_ | heard_last_ | heard_earlier_; }
   [[nodiscard]] std::uint64_t pending() const { return posts() & ~applied_ & lively(); }
@@ -47,9 +49,11 @@ class Releaser {
   Context& context_;
   Image& image_;
   ScanId scan_;
-  /// Those that its edition drives, and their posts.
+  /// Its edition, the couplers that this drives, their posts, and by post their places.
+  std::uint64_t edition_ = 0;
   std::uint64_t couplers_ = 0;
   std::uint64_t segments_ = 0;
+  std::array<wire::CouplerMask, wire::kFirstWitness> places_{};
   Terms terms_;
   std::uint64_t applied_ = 0;
   std::uint64_t heard_ = 0;

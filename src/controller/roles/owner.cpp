@@ -114,7 +114,8 @@ Turn Owner::scan() {
   const Duty duty = delegate ? Duty::release : partners_.replacing() ? Duty::none : Duty::watch;
   partners_.send_record(*record, duty, now);
   copy_.samples.count_scan(edition.couplers | roster.members, copy_.held.cycle, now);
-  probe_undriven(joining | (roster.members & kCouplerVoters));
+  const std::uint64_t voting = joining | (roster.members & kCouplerVoters);
+  if (!clients_.empty() || (voting & ~edition.couplers) != 0) probe_undriven(voting);
   first_scan_by_ = Instant::min();
   frames_ = delegate ? Frames::left_to_standby : Frames::withheld;
   secure_ = probing_ = false;
