@@ -62,7 +62,14 @@ The first 1,500 histories of `deploy` passed. The next 25,000 had 19 failures, n
 The checker had two false alarms in `upheaval`. It forgot old scans that a lagging, removed segment still had to apply. And it took a pause for
 slow scan time when no coupler had been there on both sides of it.
 
-After those, 45,000 fresh histories of `deploy` with 112,548 changes of couplers had no failure, nor had 5,000 of `upheaval` with 35,819.
+The next 140,000 histories of `deploy` had no failure, and then one had a gap of 2.24 periods. The owner was cut from the field just after
+removed couplers had answered its probe. It counted those, seemed to hear as many couplers as its standby, and handed over a scan late. Now only
+driven segments count. After that, 40,000 fresh histories with 95,042 changes of couplers had no failure.
+
+## Cost
+
+Callgrind counted the instructions in `vplc::controller` over 20 histories of `lossy`, in which no coupler changes: 38,115 a scan for all copies
+together before, and 38,207 after. Both runs had the masks. Looking up the edition for each answer had cost 120 more.
 
 ## Not done
 
