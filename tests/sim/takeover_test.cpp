@@ -150,6 +150,18 @@ TEST(Takeover, AStandbyWithDamagedMemoryRepairsItBeforeAHandover) {
   plant.run_periods(5);
 }
 
+TEST(Takeover, AStandbyNeverSendsOutputsThatWereDamagedInItsMemory) {
+  Scenario plant({.clients = 0, .tuning = {.release = plant::Release::by_primary}});
+  // The standby then repeats the frames that the owner sent in vain.
+  plant.world.cut(plant.world.between_host_and_field(0), 1s);
+  const wire::Cycle held = plant.host(1).status(0).cycle;
+  while (plant.host(1).status(0).cycle == held) plant.world.run_for(20us);
+  plant.host(1).damage(0, plant.world.setup().programs[0].program->outputs().offset);
+  plant.run_periods(3);
+  EXPECT_EQ(plant.count(Milestone::mismatch), 1);
+  EXPECT_LE(plant.longest_gap(), 2);
+}
+
 TEST(Takeover, AControllerDoesNotMoveBackToAHostThatIsCutFromTheField) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Scenario plant({.hosts = 4, .period = 50ms, .clients = 0}, seed);

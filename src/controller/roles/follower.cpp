@@ -113,14 +113,12 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
   expect_next_scan(sync, arrived);
   if (paired() && sync.handover > sync.epoch &&
       wire::seat_of(sync.handover) == copy_.context.spec.seat) {
-    if (!copy_.audit(true)) {
-      adopted_ = false;
-      return Turn::stay;
-    }
+    if (!audit(true)) return Turn::stay;
     copy_.base = sync.handover;
     return Turn::inherit;
   }
   if (just_applied || sync.fragments == 0) {
+    if (!audit_outputs()) return Turn::stay;
     copy_.context.note(Milestone::held, copy_.held.epoch, copy_.held.cycle);
     copy_.gap_clock.mark(copy_.held.cycle, arrived);
     if (paired()) perform(sync.duty, arrived);
@@ -128,10 +126,7 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
   acknowledge(probing_ ? Progress::probed : Progress::holds, sync.scan.cycle);
   // The next run may start from this copy of a final state, with nothing to compare it to.
   const bool final = copy_.ledger().final != 0;
-  if ((just_applied || final) && !copy_.audit(final)) {
-    adopted_ = false;
-    return Turn::stay;
-  }
+  if ((just_applied || final) && !audit(final)) return Turn::stay;
   if (final && paired()) {
     claim_at_ = kNever;
     heard_at_ -= copy_.context.timing.abandonment;
@@ -140,6 +135,18 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
     copy_.storage.keep(copy_.image, copy_.held, copy_.highest, arrived);
   }
   return Turn::stay;
+}
+
+bool Follower::audit(bool thorough) {
+  const bool sound = copy_.audit(thorough);
+  adopted_ = adopted_ && sound;
+  return sound;
+}
+
+/// A record's checksum vouches only for the lines that it changes.
+bool Follower::audit_outputs() {
+  return copy_.image.matches_shadow(copy_.context.program_of(copy_.ledger()).outputs()) ||
+         audit(true);
 }
 
 void Follower::perform(Duty duty, Instant arrived) {
@@ -206,7 +213,7 @@ Turn Follower::poll(Instant drained) {
     if (copy_.has_base()) return Turn::claim;
   }
   if (drained >= offer_again_at_) send_offer(copy_.context.now());
-  copy_.releaser.poll(drained);
+  if (drained >= copy_.releaser.deadline() && audit_outputs()) copy_.releaser.poll(drained);
   return Turn::stay;
 }
 

@@ -31,6 +31,9 @@ class Follower {
   void expect_next_scan(const wire::Sync& sync, Instant arrived);
   wire::Progress receive(const wire::Sync& sync);
   Turn on_holding(const wire::Sync& sync, bool just_applied, Instant arrived);
+  /// False if the copy was damaged beyond repair, and is gone.
+  bool audit(bool thorough);
+  bool audit_outputs();
   void perform(wire::Duty duty, Instant arrived);
   void acknowledge(wire::Progress progress, Cycle asked);
   void send_offer(Instant now);

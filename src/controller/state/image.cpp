@@ -147,6 +147,12 @@ bool Image::spot_check() {
   return same;
 }
 
+bool Image::matches_shadow(Region in_program) const {
+  const std::size_t offset = kLedgerBytes + in_program.offset;
+  return std::memcmp(working_.front().bytes.data() + offset, shadow_.front().bytes.data() + offset,
+                     in_program.size) == 0;
+}
+
 bool Image::repair() {
   if (intact()) {
     shadow_ = working_;

@@ -56,6 +56,7 @@ class Image {
 
   /// Compares the next few lines with their shadow. Only for a settled image.
   [[nodiscard]] bool spot_check();
+  [[nodiscard]] bool matches_shadow(Region in_program) const;
   /// Checks every line against the checksum.
   [[nodiscard]] bool intact() const { return sum_of(working_) == checksum_; }
   /// Restores a settled image from whichever half is intact. False if neither is.
