@@ -26,6 +26,8 @@ constexpr int kTurnsPerPeriod = 16;
 constexpr double kSpinningLoad = 0.45;
 /// Every takeover waits for the field, whose few CPUs must also carry one that has stalled.
 constexpr double kFieldLoad = 0.42;
+/// A class that asked for more would starve the field, and still not get its wish.
+constexpr double kMostShareOfAClass = 0.65;
 /// A lighter class is not worth CPUs of its own, unless it is the fastest.
 constexpr double kLightClass = 0.5;
 constexpr std::size_t kFewestCpusForTwoClasses = 16;
@@ -37,8 +39,9 @@ constexpr std::size_t kFewestCpus = 2;
 constexpr std::size_t kFewestLaneCpus = 3;
 /// The spare CPUs and the fields' come before the lanes' among the shares.
 constexpr std::size_t kFirstLaneShare = 2;
-/// With a CPU too few, the field or the spare work shares the loss, but one lane CPU bears it all.
-constexpr double kLanePreference = 1.15;
+/// With a CPU too few, the field shares the loss and slower lanes have time, but one CPU of the
+/// fastest lanes bears it all.
+constexpr double kFastestPreference = 1.3;
 /// Longer than the stalls of a CPU, and than the time that it takes to wake.
 constexpr Duration kUndemandingPeriod = 20ms;
 
@@ -76,7 +79,7 @@ std::vector<std::size_t> share_out(const std::vector<double>& wishes, std::size_
     shares[i] = std::max(fewest(i), static_cast<std::size_t>(std::ceil(wishes[i])));
   }
   const auto slack = [&](std::size_t i) {
-    const double wish = wishes[i] * (i < kFirstLaneShare ? 1 : kLanePreference);
+    const double wish = wishes[i] * (i == kFirstLaneShare ? kFastestPreference : 1);
     return shares[i] > fewest(i) ? static_cast<double>(shares[i] - 1) / wish : 0;
   };
   while (std::reduce(shares.begin(), shares.end()) > total) {
@@ -106,7 +109,8 @@ std::vector<double> wish_for(const plant::Plant& plant, const Demand& demand,
     const double wanted =
         std::max(demand.lanes.at(period_class) / kSpinningLoad, static_cast<double>(fewest));
     // As many lanes on each, since the fullest CPU sets the pace.
-    wishes.push_back(lanes / std::max(1.0, std::round(lanes / wanted)));
+    const double most = kMostShareOfAClass * static_cast<double>(available);
+    wishes.push_back(lanes / std::max(std::ceil(lanes / most), std::round(lanes / wanted)));
   }
   return wishes;
 }

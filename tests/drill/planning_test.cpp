@@ -101,6 +101,12 @@ TEST(CpuPlan, AStallOfOneCpuIsSpreadOverMostOfTheOthers) {
   EXPECT_EQ(plan.readers, first_cpus(plan.spare.size() + 2));
 }
 
+TEST(CpuPlan, AHeavierPlantDoesNotTakeTheFieldsCpus) {
+  const plant::Plant plant = generated({.controllers = "2ms=280,10ms=350,100ms=210"});
+  const CpuPlan plan = plan_cpus(plant, first_cpus(32), true);
+  EXPECT_GE(plan.fields.size() * plan.fields[0].size(), 6U);
+}
+
 TEST(CpuPlan, NothingIsPinnedOnTwoCpus) {
   const CpuPlan plan = plan_cpus(small(), first_cpus(2), true);
   EXPECT_EQ(plan.hosts, std::vector<os::CpuList>(6));
