@@ -9,13 +9,12 @@
 #include <set>
 
 #include "base/file.hpp"
+#include "deploy/packing.hpp"
 
 namespace vplc::deploy {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::size_t kMaxRevisionBytes = 256U << 20;
 
 void sync_to_disk(const fs::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -24,7 +23,7 @@ void sync_to_disk(const fs::path& path) {
   if (error != 0) throw std::system_error(error, std::generic_category(), path.string());
 }
 
-/// Revision 7 is the file `7.json`.
+/// Revision 7 is the file `7.json` in every format, so that a number can be taken only once.
 class FolderArchive final : public Archive {
  public:
   explicit FolderArchive(fs::path folder) : folder_(std::move(folder)) {}
@@ -92,8 +91,17 @@ class FolderArchive final : public Archive {
 }  // namespace
 
 Revision Archive::get(std::uint64_t number) const {
-  if (number == 0) return {};
+  return number == 0 ? Revision{} : decode(number, read(number));
+}
+
+Revision Archive::copy_to(Archive& other, std::uint64_t number) const {
   const std::string text = read(number);
+  Revision revision = decode(number, text);
+  other.create(number, text);
+  return revision;
+}
+
+Revision Archive::decode(std::uint64_t number, std::string_view text) const {
   try {
     Revision revision = decode_revision(text);
     if (revision.number == number) return revision;

@@ -24,6 +24,9 @@ class Archive {
 
   /// Number 0 is a revision with no controllers.
   [[nodiscard]] Revision get(std::uint64_t number) const;
+  /// As `get`, for a number above 0. It also stores the same bytes in `other`, unless that has the
+  /// number.
+  Revision copy_to(Archive& other, std::uint64_t number) const;
   /// Stores it durably, whole or not at all. False if another revision has its number, so of two
   /// deploys that build on the same revision only one goes ahead.
   [[nodiscard]] bool put(const Revision& revision);
@@ -34,6 +37,7 @@ class Archive {
   virtual void sign(const Revision& /*revision*/) {}
 
  private:
+  [[nodiscard]] Revision decode(std::uint64_t number, std::string_view text) const;
   [[nodiscard]] virtual std::string read(std::uint64_t number) const = 0;
   /// Does nothing if the number is taken.
   virtual void create(std::uint64_t number, const std::string& text) = 0;

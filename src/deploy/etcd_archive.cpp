@@ -15,6 +15,9 @@ namespace {
 
 using Json = nlohmann::json;
 
+/// For the keys and the signature, and for the revision to grow a little.
+constexpr std::size_t kRoomInRequest = 64U << 10;
+
 std::string name_of(const std::string& prefix, std::uint64_t number) {
   return fmt::format("{}{:020}", prefix, number);
 }
@@ -50,10 +53,7 @@ class EtcdArchive final : public Archive {
   [[nodiscard]] std::string place() const override { return "etcd under " + prefix_; }
 
   void sign(const Revision& revision) override {
-    const std::string text = encode(revision);
-    const Json puts =
-        Json::array({put_of(prefix_, revision.number, text), put_signature(revision.number, text)});
-    std::ignore = ask("txn", {{"success", puts}});
+    store(revision.number, encode(revision), Json::array());
   }
 
  private:
@@ -108,8 +108,19 @@ class EtcdArchive final : public Archive {
                       {"target", "CREATE"},
                       {"result", "EQUAL"},
                       {"create_revision", 0}};
+    store(number, text, Json::array({absent}));
+  }
+
+  void store(std::uint64_t number, const std::string& text, const Json& conditions) {
     const Json puts = Json::array({put_of(prefix_, number, text), put_signature(number, text)});
-    std::ignore = ask("txn", {{"compare", Json::array({absent})}, {"success", puts}});
+    try {
+      std::ignore = ask("txn", {{"compare", conditions}, {"success", puts}});
+    } catch (const RequestTooLarge&) {
+      throw std::runtime_error(fmt::format(
+          "revision {} was not recorded, since its {} bytes are more than etcd takes in one "
+          "request. Start every member with --max-request-bytes={} or more",
+          number, text.size(), text.size() + kRoomInRequest));
+    }
   }
 
   void erase_before(std::uint64_t number) override {

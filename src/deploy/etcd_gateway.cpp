@@ -55,6 +55,12 @@ class Attempt {
   [[nodiscard]] std::size_t member() const { return member_; }
   std::string take_answer() { return std::move(answer_); }
 
+  /// The first is etcd's own limit, and the second that of its gRPC, which is a little higher.
+  [[nodiscard]] bool was_too_large() const {
+    return answer_.find("request is too large") != std::string::npos ||
+           answer_.find("message larger than max") != std::string::npos;
+  }
+
   /// Given how it ended. Empty if etcd has answered.
   [[nodiscard]] std::string failure(CURLcode code) const {
     if (code != CURLE_OK) return curl_easy_strerror(code);
@@ -118,6 +124,7 @@ std::string EtcdGateway::post(std::string_view call, const std::string& request)
       first_ = attempt->member();
       return attempt->take_answer();
     }
+    if (attempt->was_too_large()) throw RequestTooLarge(failure);
     failures[attempt->member()] = fmt::format("{}: {}", members_[attempt->member()], failure);
     ++failed;
     ask_at = Instant::min();

@@ -7,6 +7,11 @@
 
 namespace vplc::deploy {
 
+/// A member has refused a request for its size, so nothing was stored.
+struct RequestTooLarge : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 /// Thread-safe. For `https` members it uses `etcd-ca.crt` of the keys folder in place of the
 /// system's authorities, and presents `etcd.crt` and `etcd.key`, each if it is there.
 class EtcdGateway {
@@ -15,7 +20,7 @@ class EtcdGateway {
       : members_(plant.etcd), keys_folder_(plant.keys_folder) {}
 
   /// The first answer of any member. The request must bear repeating, since a member that is slow
-  /// is not waited for before the next is asked. Throws ArchiveDown.
+  /// is not waited for before the next is asked. Throws ArchiveDown or RequestTooLarge.
   [[nodiscard]] std::string post(std::string_view call, const std::string& request) const;
 
  private:

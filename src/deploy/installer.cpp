@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include "base/error.hpp"
+#include "deploy/packing.hpp"
 #include "deploy/watch.hpp"
 #include "host/spec.hpp"
 
@@ -19,14 +20,6 @@ std::filesystem::path data_folder_of(const plant::Plant& local, const std::strin
   return plant.hosts[plant.host_index(host_name)].data_folder;
 }
 
-std::size_t hash_of_layout(const Revision& revision) {
-  Revision layout{.description = revision.description, .placements = revision.placements};
-  for (const auto& [name, sources] : revision.controllers) {
-    if (sources.io) layout.controllers[name].io = sources.io;
-  }
-  return std::hash<std::string>{}(encode(layout));
-}
-
 }  // namespace
 
 Installer::Installer(const std::filesystem::path& file, std::string host_name,
@@ -40,10 +33,11 @@ Installer::Installer(const std::filesystem::path& file, std::string host_name,
       folder_(data_folder_ / "revisions"),
       archive_(archive_of(local_)),
       kept_(folder_archive(folder_)) {
-  attempt([&] { fetch(); });
-  const Revision revision = kept_->get(kept_->newest());
+  std::optional<Revision> fetched;
+  attempt([&] { fetched = fetch(); });
+  const Revision revision = fetched ? std::move(*fetched) : kept_->get(kept_->newest());
   number_ = revision.number;
-  layout_ = hash_of_layout(revision);
+  layout_ = layout_digest(revision);
   plant_ = plant_for(revision);
   if (!plant_) {
     if (!trouble_.empty()) throw ArchiveDown(trouble_);
@@ -73,7 +67,7 @@ std::jthread Installer::follow(host::Host& host) {
   if (number_ > 0) {
     const std::scoped_lock work(work_mutex_);
     supplied_ = false;
-    attempt([&] { take_up(number_, true); });
+    attempt([&] { take_up(kept_->get(number_), true); });
   }
   return repeat(kLookEvery, [this] { attempt([&] { catch_up(); }); });
 }
@@ -99,7 +93,8 @@ std::vector<std::uint32_t> Installer::seated_in(const plant::Plant& plant) const
 }
 
 void Installer::reshape(const Revision& revision) {
-  if (revision.description.empty() || hash_of_layout(revision) == layout_) return;
+  const std::string layout = layout_digest(revision);
+  if (revision.description.empty() || layout == layout_) return;
   const std::shared_ptr<const plant::Plant> next = plant_for(revision);
   if (!next) {
     dismissed_ = true;
@@ -112,7 +107,7 @@ void Installer::reshape(const Revision& revision) {
     throw std::runtime_error(fmt::format("revision {} needs it to restart", revision.number));
   }
   host_->reshape(*next, next->host_index(host_name_));
-  layout_ = hash_of_layout(revision);
+  layout_ = layout;
   const std::scoped_lock lock(mutex_);
   plant_ = next;
   own_description_ = {};
@@ -139,27 +134,29 @@ void Installer::attempt(const std::function<void()>& action) {
   trouble_ = std::move(trouble);
 }
 
-void Installer::fetch() {
+std::optional<Revision> Installer::fetch() {
   const std::uint64_t newest = archive_->newest();
   const std::uint64_t had = kept_->newest();
   if (newest < had) {
     throw std::runtime_error(fmt::format("{} ends at revision {}, but {} has revision {}",
                                          archive_->place(), newest, kept_->place(), had));
   }
-  for (std::uint64_t number = std::max(had + 2, newest) - 1; number <= newest; ++number) {
-    std::ignore = kept_->put(archive_->get(number));
-  }
+  if (newest == had) return std::nullopt;
+  if (newest > had + 1) archive_->copy_to(*kept_, newest - 1);
+  return archive_->copy_to(*kept_, newest);
 }
 
 void Installer::catch_up() {
   const std::scoped_lock work(work_mutex_);
-  fetch();
-  const std::uint64_t newest = kept_->newest();
-  if (newest != number_ || !supplied_) take_up(newest, number_ + 1 < newest || !supplied_);
+  std::optional<Revision> revision = fetch();
+  const std::uint64_t newest = revision ? revision->number : kept_->newest();
+  if (newest == number_ && supplied_) return;
+  if (!revision) revision = kept_->get(newest);
+  take_up(*revision, number_ + 1 < newest || !supplied_);
 }
 
-void Installer::take_up(std::uint64_t number, bool with_predecessor) {
-  const Revision revision = kept_->get(number);
+void Installer::take_up(const Revision& revision, bool with_predecessor) {
+  const std::uint64_t number = revision.number;
   reshape(revision);
   install(revision, true);
   number_ = number;
@@ -167,29 +164,53 @@ void Installer::take_up(std::uint64_t number, bool with_predecessor) {
   // A revision that did not compile here is no obstacle to the one that replaces it.
   if (with_predecessor) attempt([&] { install(kept_->get(number - 1), false); });
   // What is left over does no harm, so a failure to delete it is no reason to refuse a revision.
-  attempt([&] { discard_older(revision); });
+  attempt([&] { discard_older(number); });
 }
 
-void Installer::discard_older(const Revision& newest) {
+void Installer::discard_older(std::uint64_t newest) {
+  std::erase_if(last_uses_, [&](const auto& use) { return use.second + 1 < newest; });
   std::error_code missing;
   const bool is_archive = std::filesystem::equivalent(folder_, local_.revisions_folder, missing);
   if (is_archive || kept_->keep_only(2) == 0) return;
-  const Revision previous = kept_->get(newest.number - 1);
   for (const auto& entry : std::filesystem::directory_iterator(folder_)) {
-    const std::string digest = entry.path().filename();
-    if (!entry.is_directory() || newest.texts.contains(digest) || previous.texts.contains(digest)) {
-      continue;
+    if (entry.is_directory() && !last_uses_.contains(entry.path().filename())) {
+      std::filesystem::remove_all(entry.path());
     }
-    std::filesystem::remove_all(entry.path());
   }
 }
 
-void Installer::install(const Revision& revision, bool newest) {
-  std::map<std::string, Target> targets;
+std::map<std::string, Target> Installer::targets_in(const Revision& revision) const {
   const std::shared_ptr<const plant::Plant> now = plant();
-  for (const auto& [name, loaded] : compile(*now, revision, seated_in(*now), folder_)) {
-    host_->offer(plant::controller_id(name), loaded, newest);
-    targets[name] = {loaded, revision.accepts_loss};
+  std::map<std::string, Target> targets;
+  std::vector<std::uint32_t> changed;
+  for (const std::uint32_t index : seated_in(*now)) {
+    const plant::Controller& controller = now->controllers[index];
+    const auto sources = revision.controllers.find(controller.name);
+    if (sources == revision.controllers.end()) continue;
+    Target& target = targets[controller.name] = {.accepts_loss = revision.accepts_loss,
+                                                 .sources = sources->second,
+                                                 .period = controller.period};
+    const auto had = targets_.find(controller.name);
+    if (had != targets_.end() && had->second.sources == target.sources &&
+        had->second.period == target.period) {
+      target.loaded = had->second.loaded;
+    } else {
+      changed.push_back(index);
+    }
+  }
+  for (const auto& [name, loaded] : compile(*now, revision, changed, folder_)) {
+    targets.at(name).loaded = loaded;
+  }
+  return targets;
+}
+
+void Installer::install(const Revision& revision, bool newest) {
+  for (const auto& [digest, text] : revision.texts) {
+    last_uses_[digest] = std::max(last_uses_[digest], revision.number);
+  }
+  std::map<std::string, Target> targets = targets_in(revision);
+  for (const auto& [name, target] : targets) {
+    host_->offer(plant::controller_id(name), target.loaded, newest);
   }
   const std::scoped_lock lock(mutex_);
   if (newest) targets_ = std::move(targets);

@@ -15,6 +15,9 @@ namespace vplc::deploy {
 struct Target {
   plant::Loaded loaded;
   bool accepts_loss = false;
+  /// What `loaded` was made from.
+  Sources sources;
+  Duration period{};
 };
 
 /// Thread-safe. A revision is on the host's own disk before any seat is given its programs, so a
@@ -51,16 +54,19 @@ class Installer {
   [[nodiscard]] std::string trouble() const;
 
  private:
-  /// Copies the archive's two newest revisions to the host's disk.
-  void fetch();
+  /// Copies the archive's two newest revisions to the host's disk. Gives the newest, if that is
+  /// new.
+  std::optional<Revision> fetch();
   void catch_up();
-  void take_up(std::uint64_t number, bool with_predecessor);
+  void take_up(const Revision& revision, bool with_predecessor);
   /// Deletes the copies of all but the two newest revisions, and the sources that only they had.
-  void discard_older(const Revision& newest);
+  void discard_older(std::uint64_t newest);
   /// The plant as this host is to run it. Nothing if it is not in it.
   [[nodiscard]] std::shared_ptr<const plant::Plant> plant_for(const Revision& revision) const;
   [[nodiscard]] std::vector<std::uint32_t> seated_in(const plant::Plant& plant) const;
   void reshape(const Revision& revision);
+  /// Compiles only what differs from `targets_`.
+  [[nodiscard]] std::map<std::string, Target> targets_in(const Revision& revision) const;
   void install(const Revision& revision, bool newest);
   /// Makes a failure the `trouble`.
   void attempt(const std::function<void()>& action);
@@ -83,10 +89,13 @@ class Installer {
   std::atomic<bool> supplied_ = true;
   std::atomic<bool> dismissed_ = false;
   /// Of the description and placements that the host has been given.
-  std::size_t layout_ = 0;
+  std::string layout_;
+  /// For the digest of each source text, the newest revision that has it.
+  std::map<std::string, std::uint64_t> last_uses_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const plant::Plant> plant_;
+  /// Changed only with both mutexes held, so either will do to read it.
   std::map<std::string, Target> targets_;
   std::string trouble_;
 };

@@ -1,10 +1,36 @@
 #include "deploy/layout.hpp"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/bits.hpp"
 
 namespace vplc::deploy {
+namespace {
+
+void put_by(const Placement& placement, const auto& index_of_host, plant::Controller& controller) {
+  if (std::ranges::all_of(placement.seats, &std::string::empty) ||
+      placement.seats.size() > kMaxSeats || placement.period_class >= plant::kPeriodClasses) {
+    throw std::runtime_error("the revision's placement of " + controller.name + " is damaged");
+  }
+  controller.seats.clear();
+  controller.seat_numbers.clear();
+  controller.empty_seats = 0;
+  controller.closed_seats = placement.closed;
+  for (std::size_t rank = 0; rank < placement.seats.size(); ++rank) {
+    const std::size_t seat = placement.order.empty() ? rank : placement.order[rank];
+    if (placement.seats[seat].empty()) {
+      controller.empty_seats |= bit(seat);
+    } else {
+      controller.seats.push_back(index_of_host(placement.seats[seat]));
+      controller.seat_numbers.push_back(seat);
+    }
+  }
+  controller.period_class = placement.period_class;
+  controller.phase = Duration(placement.phase_ns);
+}
+
+}  // namespace
 
 Placement placement_of(const plant::Plant& plant, const plant::Controller& controller) {
   Placement placement{.period_class = controller.period_class,
@@ -17,25 +43,8 @@ Placement placement_of(const plant::Plant& plant, const plant::Controller& contr
 }
 
 void put(const Placement& placement, const plant::Plant& plant, plant::Controller& controller) {
-  if (placement.preferred().empty() || placement.seats.size() > kMaxSeats ||
-      placement.period_class >= plant::kPeriodClasses) {
-    throw std::runtime_error("the revision's placement of " + controller.name + " is damaged");
-  }
-  controller.seats.clear();
-  controller.seat_numbers.clear();
-  controller.empty_seats = 0;
-  controller.closed_seats = placement.closed;
-  for (std::size_t rank = 0; rank < placement.seats.size(); ++rank) {
-    const std::size_t seat = placement.order.empty() ? rank : placement.order[rank];
-    if (placement.seats[seat].empty()) {
-      controller.empty_seats |= bit(seat);
-    } else {
-      controller.seats.push_back(plant.host_index(placement.seats[seat]));
-      controller.seat_numbers.push_back(seat);
-    }
-  }
-  controller.period_class = placement.period_class;
-  controller.phase = Duration(placement.phase_ns);
+  put_by(
+      placement, [&](const std::string& host) { return plant.host_index(host); }, controller);
 }
 
 plant::Plant read_beside(const plant::Plant& local, std::string_view text,
@@ -56,9 +65,16 @@ plant::Plant read_beside(const plant::Plant& local, std::string_view text,
 plant::Plant plant_of(const Revision& revision, const plant::Plant& local,
                       const plant::Wanted& wanted) {
   if (revision.description.empty()) return local;
+  // A search for each seat would cost the number of hosts times the number of controllers.
+  std::unordered_map<std::string, std::uint32_t> indexes;
   const auto place = [&](const plant::Plant& plant, plant::Controller& controller) {
+    const auto index_of_host = [&](const std::string& host) {
+      const auto known = indexes.find(host);
+      return known != indexes.end() ? known->second : indexes[host] = plant.host_index(host);
+    };
+    static const Placement none;
     const auto found = revision.placements.find(controller.name);
-    put(found != revision.placements.end() ? found->second : Placement{}, plant, controller);
+    put_by(found != revision.placements.end() ? found->second : none, index_of_host, controller);
   };
   plant::Plant plant = read_beside(local, revision.description,
                                    [&](const plant::Plant& read, const plant::Controller& each) {

@@ -11,6 +11,7 @@
 #include "base/file.hpp"
 #include "deploy/base64.hpp"
 #include "deploy/io_map_json.hpp"
+#include "deploy/packing.hpp"
 
 namespace vplc::deploy {
 
@@ -19,7 +20,13 @@ using Json = nlohmann::json;
 
 namespace {
 
-/// A revision is written in the oldest format that holds it.
+/// A line of JSON with all but the bulk, which follows it as in packing.hpp.
+constexpr int kFormatPacked = 5;
+/// The end of that line, and the start of a zstd frame. No JSON has it.
+constexpr std::string_view kBulkBegins = "\n\x28\xB5\x2F\xFD";
+/// JSON is slow to read, and too large for etcd.
+constexpr std::size_t kLeastBytesToPack = 256U << 10;
+/// A smaller revision is all JSON, in the oldest format that holds it.
 constexpr int kFormat = 4;
 constexpr int kFormatWithoutMaps = 3;
 constexpr int kFormatWithoutOrder = 2;
@@ -39,12 +46,45 @@ std::vector<std::uint8_t> numbers_of(const Placement& placement) {
   return numbers;
 }
 
-template <typename Value>
-Value decode(std::string_view text) {
+auto or_damaged(const auto& decode) {
   try {
-    return Json::parse(text).get<Value>();
+    return decode();
   } catch (const Json::exception& error) {
     throw std::runtime_error(fmt::format("it is damaged: {}", error.what()));
+  }
+}
+
+Json head_of(const Revision& revision, int format) {
+  return {{"format", format},
+          {"number", revision.number},
+          {"user", revision.user},
+          {"time", revision.time},
+          {"accepts_loss", revision.accepts_loss}};
+}
+
+void read_head(const Json& json, Revision& revision) {
+  json.at("number").get_to(revision.number);
+  json.at("user").get_to(revision.user);
+  json.at("time").get_to(revision.time);
+  json.at("accepts_loss").get_to(revision.accepts_loss);
+}
+
+/// Digests and names become paths, and an order is used as an index.
+void require_whole(const Revision& revision) {
+  for (const auto& [digest, text] : revision.texts) {
+    if (digest != digest_of(text)) throw std::runtime_error("one of its files is damaged");
+  }
+  for (const auto& [controller, sources] : revision.controllers) {
+    for (const auto& [name, digest] : sources.files) {
+      if (revision.texts.contains(digest) && name.find('/') == std::string::npos) continue;
+      throw std::runtime_error(fmt::format("it lacks the file {}", name));
+    }
+  }
+  for (const auto& [controller, placement] : revision.placements) {
+    if (!placement.order.empty() &&
+        !std::ranges::is_permutation(placement.order, numbers_of(placement))) {
+      throw std::runtime_error("its order of seats is damaged");
+    }
   }
 }
 
@@ -105,21 +145,12 @@ void from_json(const Json& json, Placement& placement) {
   json.at("phase_ns").get_to(placement.phase_ns);
   if (json.contains("order")) json["order"].get_to(placement.order);
   if (json.contains("closed")) json["closed"].get_to(placement.closed);
-  if (!placement.order.empty() &&
-      !std::ranges::is_permutation(placement.order, numbers_of(placement))) {
-    throw std::runtime_error("its order of seats is damaged");
-  }
 }
 
 // Source files come in several encodings, so JSON holds their bytes.
 void to_json(Json& json, const Revision& revision) {
-  json = {{"format", kFormat},
-          {"number", revision.number},
-          {"user", revision.user},
-          {"time", revision.time},
-          {"accepts_loss", revision.accepts_loss},
-          {"controllers", revision.controllers},
-          {"texts", Json::array()}};
+  json = head_of(revision, kFormat);
+  json.update({{"controllers", revision.controllers}, {"texts", Json::array()}});
   if (revision.description.empty()) {
     json["format"] = kFormatWithoutDescription;
   } else {
@@ -145,21 +176,13 @@ void from_json(const Json& json, Revision& revision) {
   } else if (json.at("format") != kFormatWithoutDescription) {
     throw std::runtime_error("it has an unknown format");
   }
-  json.at("number").get_to(revision.number);
-  json.at("user").get_to(revision.user);
-  json.at("time").get_to(revision.time);
-  json.at("accepts_loss").get_to(revision.accepts_loss);
+  read_head(json, revision);
   json.at("controllers").get_to(revision.controllers);
   for (const Json& encoded : json.at("texts")) {
     const std::string text = from_base64(encoded.get<std::string>());
     revision.texts[digest_of(text)] = text;
   }
-  for (const auto& [controller, sources] : revision.controllers) {
-    for (const auto& [name, digest] : sources.files) {
-      if (revision.texts.contains(digest) && fs::path(name).filename() == name) continue;
-      throw std::runtime_error(fmt::format("it lacks the file {}", name));
-    }
-  }
+  require_whole(revision);
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, revision, unrecorded, shapes, outdated)
@@ -264,7 +287,9 @@ std::map<std::string, std::shared_ptr<const st::Program>> compile_programs(
 }
 
 std::string encode(const Revision& revision) {
-  return Json(revision).dump() + '\n';
+  const std::string flat = flatten(revision);
+  if (flat.size() < kLeastBytesToPack) return Json(revision).dump() + '\n';
+  return head_of(revision, kFormatPacked).dump() + '\n' + pack(flat);
 }
 
 std::string encode(const Holdings& holdings) {
@@ -272,11 +297,20 @@ std::string encode(const Holdings& holdings) {
 }
 
 Revision decode_revision(std::string_view text) {
-  return decode<Revision>(text);
+  return or_damaged([&] {
+    const std::size_t end = text.find(kBulkBegins);
+    const Json json = Json::parse(text.substr(0, end));
+    if (json.at("format") != kFormatPacked) return json.get<Revision>();
+    Revision revision;
+    read_head(json, revision);
+    unpack(text.substr(end + 1), revision);
+    require_whole(revision);
+    return revision;
+  });
 }
 
 Holdings decode_holdings(std::string_view text) {
-  return decode<Holdings>(text);
+  return or_damaged([&] { return Json::parse(text).get<Holdings>(); });
 }
 
 }  // namespace vplc::deploy

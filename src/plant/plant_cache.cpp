@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <set>
 
 #include "base/digest.hpp"
 #include "plant/archive.hpp"
@@ -16,6 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kMaxBlockBytes = 128U << 20;
+constexpr const char* kExtension = ".loaded";
+/// During a deploy, the file and the two newest revisions can all differ, and all be in use.
+constexpr std::size_t kMostEntries = 4;
 
 struct BlockHeader {
   std::uint64_t size = 0;
@@ -62,6 +66,17 @@ bool would_be_mine(const fs::path& folder) {
          status.st_uid == geteuid();
 }
 
+void drop_least_used(const fs::path& folder) {
+  std::set<std::pair<fs::file_time_type, fs::path>> entries;
+  std::error_code error;
+  for (const fs::directory_entry& each : fs::directory_iterator(folder, error)) {
+    if (each.path().extension() == kExtension) entries.emplace(each.last_write_time(error), each);
+  }
+  while (entries.size() > kMostEntries) {
+    fs::remove(entries.extract(entries.begin()).value().second, error);
+  }
+}
+
 }  // namespace
 
 Controller outline_of(const Controller& controller) {
@@ -92,7 +107,7 @@ Controller outline_of(const Controller& controller) {
 }
 
 PlantCache::PlantCache(const fs::path& folder, const fs::path& file, std::string_view text)
-    : entry_(folder / (file.filename().native() + ".loaded")), key_(key_of(file, text)) {}
+    : key_(key_of(file, text)), entry_(folder / (hex_digest(key_) + kExtension)) {}
 
 std::optional<Plant> PlantCache::find(const Resolver& resolve, const Wanted& wanted) const {
   if (key_.empty()) return std::nullopt;
@@ -115,6 +130,8 @@ std::optional<Plant> PlantCache::find(const Resolver& resolve, const Wanted& wan
     if (!whole) return std::nullopt;
     ArchiveReader{*whole}(controller);
   }
+  std::error_code read_only;
+  fs::last_write_time(entry_, fs::file_time_type::clock::now(), read_only);
   return plant;
 }
 
@@ -143,6 +160,7 @@ void PlantCache::store(const Plant& plant, const std::vector<LookUp>& look_ups) 
   file.close();
   if (file) fs::rename(draft, entry_, error);
   fs::remove(draft, error);
+  drop_least_used(entry_.parent_path());
 }
 
 }  // namespace vplc::plant

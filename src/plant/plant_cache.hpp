@@ -13,6 +13,7 @@ Controller outline_of(const Controller& controller);
 
 /// An entry serves only the same text, at the same path, read by the same file of this program,
 /// while each name still has the same address. One that cannot be read or written is no error.
+/// The folder keeps the few that were last used.
 class PlantCache {
  public:
   /// `file` is the description's absolute path, and `text` its content.
@@ -23,9 +24,9 @@ class PlantCache {
   void store(const Plant& plant, const std::vector<LookUp>& look_ups) const;
 
  private:
-  std::filesystem::path entry_;
   /// Empty if this program's own file cannot be identified.
   std::string key_;
+  std::filesystem::path entry_;
 };
 
 }  // namespace vplc::plant

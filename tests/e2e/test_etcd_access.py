@@ -2,6 +2,7 @@
 
 import base64
 import json
+import random
 import shutil
 import signal
 import ssl
@@ -15,6 +16,28 @@ import test_deploy
 
 def encoded(text):
     return base64.b64encode(text.encode()).decode()
+
+
+class SizeTest(test_deploy.EtcdCase):
+    def pad_description(self, text):
+        self.plant.write_text(f"{self.plant.read_text()}\n# {text}\n")
+
+    def test_a_revision_is_compressed_and_refused_if_it_is_still_too_large(self):
+        self.start_etcd()
+        self.run_vplc("check", self.plant)
+        self.up()
+        self.pad_description("x" * 3_000_000)
+        self.edit(2)
+        self.deploy()
+        self.bring_back(self.kill_primary())
+        self.assert_runs(2)
+
+        self.edit(3)
+        # First past etcd's own limit, and then past that of its gRPC.
+        for size in (1_600_000, 1_000_000):
+            self.pad_description(random.Random(size).randbytes(size).hex())
+            self.assertRegex(self.deploy(status=1), "3 was not recorded.*--max-request-bytes=")
+        self.assert_runs(2)
 
 
 class SignatureTest(test_deploy.EtcdCase):

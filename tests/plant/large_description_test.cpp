@@ -30,7 +30,16 @@ couplers = ["8/4", {{ name = "door", inputs = 2, outputs = 1, safe = [7], latch 
   }
 
   fs::path file() const { return folder_ / "plant.toml"; }
-  fs::path entry() const { return folder_ / "cache/plant.toml.loaded"; }
+  std::vector<fs::path> entries(const char* cache = "cache") const {
+    return {fs::directory_iterator(folder_ / cache), {}};
+  }
+  fs::path entry() const { return entries().at(0); }
+
+  /// An entry that is written anew is another file, so a second link to the first tells.
+  fs::path link_to_entry() const {
+    fs::create_hard_link(entry(), folder_ / "link");
+    return folder_ / "link";
+  }
 
   void replace(const std::string& old_part, const std::string& new_part) {
     text_.replace(text_.find(old_part), old_part.size(), new_part);
@@ -55,9 +64,9 @@ address = "127.0.0.2:4100"
 
 TEST_F(LargeDescription, TheCacheGivesWhatWasRead) {
   const Plant read = described(text_);
-  const auto written = fs::last_write_time(entry());
+  const fs::path link = link_to_entry();
   const Plant cached = described(text_);
-  EXPECT_EQ(fs::last_write_time(entry()), written);
+  EXPECT_EQ(fs::hard_link_count(link), 2);
   ASSERT_EQ(cached.controllers.size(), kControllers);
   for (int index = 0; index < kControllers; ++index) {
     const Controller& controller = cached.controllers[index];
@@ -73,6 +82,17 @@ TEST_F(LargeDescription, AnEditOfTheSameLengthIsSeen) {
   described(text_);
   replace("Seed = 1199", "Seed = 7777");
   expect_whole(described(text_).controllers.back(), "7777");
+}
+
+TEST_F(LargeDescription, OneThatIsInUseOutlastsEditsOfTheFile) {
+  described(text_);
+  const fs::path link = link_to_entry();
+  for (int edit = 0; edit < 5; ++edit) {
+    described(fmt::format("{}# {}\n", text_, edit));
+    described(text_);
+  }
+  EXPECT_EQ(fs::hard_link_count(link), 2);
+  EXPECT_EQ(entries().size(), 4);
 }
 
 TEST_F(LargeDescription, ANameIsLookedUpEveryTime) {
@@ -107,7 +127,7 @@ TEST_F(LargeDescription, ADamagedEntryIsReplaced) {
 
 TEST_F(LargeDescription, TheCacheIsWhereTheDescriptionSaysOrNowhere) {
   described("cache = \"elsewhere\"\n" + text_);
-  EXPECT_TRUE(fs::exists(folder_ / "elsewhere/plant.toml.loaded"));
+  EXPECT_EQ(entries("elsewhere").size(), 1);
   write_file(folder_ / "cache", "not a folder");
   EXPECT_EQ(described(text_).controllers.size(), kControllers);
 }

@@ -1,0 +1,173 @@
+#include "deploy/packing.hpp"
+
+#include <fmt/core.h>
+#include <zstd.h>
+
+#include <bit>
+#include <nlohmann/json.hpp>
+
+#include "base/digest.hpp"
+#include "base/handle.hpp"
+#include "deploy/io_map_json.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr int kLevel = 7;
+/// Initial values stand in the description, and again megabytes later.
+constexpr int kWindowLog = 24;
+
+template <typename Part, typename Type>
+concept Is = std::same_as<std::remove_const_t<Part>, Type>;
+
+// These three are the stored format: a change to them needs a new number.
+void visit(Is<Sources> auto& part, auto& io) {
+  io(part.files, part.program_name, part.step_budget, part.initial_values, part.io);
+}
+
+void visit(Is<Placement> auto& part, auto& io) {
+  io(part.seats, part.pinned, part.period_class, part.phase_ns, part.order, part.closed);
+}
+
+void visit(Is<Revision> auto& part, auto& io) {
+  io(part.description, part.controllers, part.placements, part.texts);
+}
+
+class Writer {
+ public:
+  void operator()(const auto&... parts) { (put(parts), ...); }
+
+  std::string bytes;
+
+ private:
+  template <typename Part>
+  void put(const Part& part) {
+    if constexpr (std::is_integral_v<Part>) {
+      bytes.append(reinterpret_cast<const char*>(&part), sizeof part);
+    } else if constexpr (std::ranges::range<Part>) {
+      put(static_cast<std::uint32_t>(part.size()));
+      for (const auto& element : part) put(element);
+    } else {
+      visit(part, *this);
+    }
+  }
+
+  void put(const std::string& text) {
+    put(static_cast<std::uint32_t>(text.size()));
+    bytes += text;
+  }
+
+  template <typename First, typename Second>
+  void put(const std::pair<First, Second>& pair) {
+    (*this)(pair.first, pair.second);
+  }
+
+  void put(const std::optional<IoMap>& io) { put(io ? json_of(*io).dump() : std::string()); }
+};
+
+/// A length makes it allocate only as far as there are bytes to fill that.
+class Reader {
+ public:
+  explicit Reader(std::string_view bytes) : rest_(bytes) {}
+
+  void operator()(auto&... parts) { (get(parts), ...); }
+
+ private:
+  template <typename Part>
+  void get(Part& part) {
+    if constexpr (std::is_integral_v<Part>) {
+      take(sizeof part).copy(reinterpret_cast<char*>(&part), sizeof part);
+    } else {
+      visit(part, *this);
+    }
+  }
+
+  void get(std::string& text) { text = take(length()); }
+
+  void get(std::pair<std::string, std::string>& pair) { (*this)(pair.first, pair.second); }
+
+  template <typename Element>
+  void get(std::vector<Element>& list) {
+    for (std::uint32_t left = length(); left > 0; --left) get(list.emplace_back());
+  }
+
+  template <typename Value>
+  void get(std::map<std::string, Value>& map) {
+    for (std::uint32_t left = length(); left > 0; --left) {
+      const auto entry = map.try_emplace(map.end(), std::string(take(length())));
+      get(entry->second);
+    }
+  }
+
+  void get(std::optional<IoMap>& io) {
+    const std::string_view text = take(length());
+    if (!text.empty()) io = io_map_of(nlohmann::json::parse(text));
+  }
+
+  std::uint32_t length() {
+    std::uint32_t count = 0;
+    get(count);
+    return count;
+  }
+
+  std::string_view take(std::size_t count) {
+    if (count > rest_.size()) throw std::runtime_error("it is damaged: it ends too soon");
+    const std::string_view bytes = rest_.substr(0, count);
+    rest_.remove_prefix(count);
+    return bytes;
+  }
+
+  std::string_view rest_;
+};
+
+}  // namespace
+
+std::string flatten(const Revision& revision) {
+  Writer writer;
+  writer(revision);
+  return std::move(writer.bytes);
+}
+
+std::string pack(std::string_view flat) {
+  if (ZSTD_compressBound(flat.size()) > kMaxRevisionBytes) {
+    throw std::runtime_error(fmt::format(
+        "the description and the distinct sources come to {} MB, and a revision holds under {} MB",
+        flat.size() >> 20, kMaxRevisionBytes >> 20));
+  }
+  const Handle<ZSTD_CCtx, ZSTD_freeCCtx> context(ZSTD_createCCtx());
+  if (!context) throw std::bad_alloc();
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kWindowLog);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_enableLongDistanceMatching, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  std::string packed(ZSTD_compressBound(flat.size()), '\0');
+  const std::size_t size =
+      ZSTD_compress2(context.get(), packed.data(), packed.size(), flat.data(), flat.size());
+  if (ZSTD_isError(size) != 0) throw std::runtime_error(ZSTD_getErrorName(size));
+  packed.resize(size);
+  return packed;
+}
+
+void unpack(std::string_view packed, Revision& revision) {
+  // Its values for an error and for an unknown size are over the limit too.
+  const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  std::string flat(size <= kMaxRevisionBytes ? size : 0, '\0');
+  if (size > kMaxRevisionBytes ||
+      ZSTD_decompress(flat.data(), flat.size(), packed.data(), packed.size()) != size) {
+    throw std::runtime_error("it is damaged: it does not match its checksum");
+  }
+  Reader{flat}(revision);
+}
+
+std::string layout_digest(const Revision& revision) {
+  Writer writer;
+  writer(hex_digest(revision.description), revision.placements);
+  for (const auto& [name, sources] : revision.controllers) {
+    if (sources.io) writer(name, sources.io);
+  }
+  return hex_digest(writer.bytes);
+}
+
+}  // namespace vplc::deploy
