@@ -50,9 +50,20 @@ The others were not:
 - A seat that changes host and one disk that forgets are a majority of three seats, so a run started from nothing. That is the stated limit on disks.
 - A write was on one disk because the other was full, and that one host then died and was removed.
 
-One fault is still there, and has nothing to do with seats either. A primary that thaws after seconds stores its old state with the present time. If the
-other copy's disk is full, the run ends and the couplers reboot, `vplc resume` starts from that state, and may reuse cycle numbers in its new epoch.
-Dating a state by when its next scan was due cured that history. It was not kept, since an owner that scans once after its thaw is due afresh.
+### A resume that reused cycles
+
+This had nothing to do with seats either. A primary that thaws after seconds stores its old state with the present time. If the
+other copy's disk was full, the run ended and the couplers rebooted, `vplc resume` started from that state, and jumped only by its age.
+In a script, couplers got cycle 401 after 597.
+
+| Option | Why not |
+|---|---|
+| Date a state by when its next scan was due | It cured that history. But an owner that scans once after its thaw is due afresh |
+| Also count the periods that a run has missed | Not built. A thawed owner can still hand its old scan to a learner, which dates it anew |
+| **Replicate when the run began, and in which cycle** | Chosen. Every state of a run then gives the same bound, whoever stored it and whenever |
+
+The bound allows an owner's clock to gain 3%, so the jump grows with the length of the run. Program time still moves on only by the state's age.
+The two values lie in bytes of the ledger that were always 0, and 0 means the old rule, so the format on disk is the same.
 
 `growth` has no faults, and 28 of its first 400 histories failed. Besides the drain above, a successor could be in the rack of the other of the best two seats. The owner
 then rightly chose a third, and the forecast of load was for the wrong host. A deploy now ranks a seat in another rack second.

@@ -37,6 +37,8 @@ class Platform {
   virtual ~Platform() = default;
 
   virtual Instant now() = 0;
+  /// The time since 1970. Hosts agree on it only roughly. Called only when a run starts.
+  virtual Duration calendar() = 0;
   virtual void send(std::span<const wire::Datagram> datagrams) = 0;
 
   /// Takes a copy of `state` to store in the background, in place of any earlier one that is

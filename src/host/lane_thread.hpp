@@ -75,6 +75,7 @@ class LaneThread final : private controller::Platform {
   };
 
   Instant now() override { return os::now(); }
+  Duration calendar() override { return os::calendar_now(); }
   void send(std::span<const wire::Datagram> datagrams) override { network_.send(datagrams); }
   bool save(std::uint32_t controller, const controller::Checkpoint& checkpoint,
             ByteView state) override;

@@ -54,6 +54,7 @@ class Worker final : Socket, controller::Platform, controller::Observer {
   void deliver(const Packet& packet) override;
 
   Instant now() override;
+  Duration calendar() override { return time_; }
   void send(std::span<const wire::Datagram> datagrams) override;
   bool save(std::uint32_t controller, const controller::Checkpoint& checkpoint,
             ByteView state) override;

@@ -14,6 +14,7 @@ using wire::Receipt;
 
 class IdlePlatform final : public controller::Platform {
   Instant now() override { return {}; }
+  Duration calendar() override { return {}; }
   void send(std::span<const wire::Datagram> /*datagrams*/) override {}
   bool save(std::uint32_t /*controller*/, const controller::Checkpoint& /*checkpoint*/,
             ByteView /*state*/) override {

@@ -79,5 +79,28 @@ TEST(Restart, AFullDiskDelaysNoScanAndConfirmsNoWrite) {
   EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::done);
 }
 
+TEST(Restart, AResumeFromAStateThatWasSavedAfterALongFreezeReusesNoCycle) {
+  for (std::uint32_t datagrams = 0; datagrams < 8; ++datagrams) {
+    Scenario plant({.hosts = 2, .period = 10ms, .clients = 0}, datagrams);
+    plant.world.excuse_deadlines();
+    plant.host(1).disk().fill();
+    plant.world.run_for(1s);
+    plant.host(0).freeze_after(datagrams, 5s);
+    plant.run_periods(1);
+    plant.world.cut(plant.world.between_hosts(0, 1), 5s);
+    plant.world.run_for(4900ms);
+    plant.host(1).crash();
+    plant.world.run_for(1s);
+    cut_power(plant);
+    plant.machine().reboot();
+    plant.host(1).mend();
+    plant.world.start_hosts();
+    const wire::Cycle reached = plant.world.auditor().last_released(0);
+    ASSERT_TRUE(plant.world.resume(0));
+    EXPECT_GT(plant.world.status(0).cycle, reached);
+    EXPECT_TRUE(plant.becomes_healthy());
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -14,9 +14,19 @@ constexpr Duration kRecordTimeout = 2s;
 /// A restart goes past whatever the lost run can have reached without any survivor knowing.
 constexpr std::uint64_t kRestartEpochs = kMaxSeats << 20;
 constexpr Duration kRestartMargin = 2s;
+/// An owner's clock may gain on the calendar by one part in this many.
+constexpr std::int64_t kLeastTicksPerGain = 32;
 
 auto recency(const wire::Report& report) {
   return std::tuple(report.stored, report.stored_final, report.stored_epoch);
+}
+
+/// The highest cycle that the run of a stored state can have reached. The state's age cannot tell,
+/// since a copy that thaws stores an old scan as new, while another copy has gone far beyond it.
+Cycle reach_of_run(const Ledger& saved, Duration calendar, Duration period) {
+  if (saved.run_began == Duration()) return 0;
+  const Duration length = std::max(calendar - saved.run_began, Duration());
+  return saved.run_from + (length + length / kLeastTicksPerGain + kRestartMargin) / period + 1;
 }
 
 }  // namespace
@@ -166,14 +176,17 @@ std::optional<Launch> Starter::launch() {
   const Spec& spec = context_.spec;
   const ScanId stored = reports_[spec.seat].stored;
   const Edition& edition = context_.editions.newest();
+  const Duration calendar = context_.services.platform.calendar();
   Restored restored;
   Ledger ledger;
+  Cycle reach = 0;
   if (stored) {
     std::optional<Restored> found = context_.services.platform.restore(spec.id);
     if (!found) return std::nullopt;
     restored = std::move(*found);
     Ledger saved;
     std::memcpy(&saved, restored.state.data(), sizeof saved);
+    reach = reach_of_run(saved, calendar, spec.period);
     ledger = {.time = saved.time,
               .write_count = saved.write_count,
               .stopped = saved.stopped,
@@ -188,11 +201,11 @@ std::optional<Launch> Starter::launch() {
   if (lost_) {
     const std::int64_t periods =
         (std::max(restored.age, Duration()) + kRestartMargin) / spec.period + 1;
-    const Cycle resumed = std::max(cycle + periods, last_applied_ + 1);
-    ledger.time +=
-        spec.period * static_cast<std::int64_t>(std::min<Cycle>(resumed - cycle, periods));
-    cycle = resumed;
+    ledger.time += spec.period * periods;
+    cycle = std::max({cycle + periods, reach, last_applied_ + 1});
   }
+  ledger.run_began = calendar;
+  ledger.run_from = cycle;
   std::memcpy(restored.state.data(), &ledger, sizeof ledger);
   if (request_ != nullptr) {
     request_->scan = stored;

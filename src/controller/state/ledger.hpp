@@ -41,6 +41,10 @@ struct Ledger {
   /// The Edition that the image behind the ledger belongs to, and that image's size.
   std::uint64_t edition = 0;
   std::uint64_t program_bytes = 0;
+  /// When the run began, by the calendar, and the cycle that it began after. Both are 0 in a state
+  /// that was stored before the ledger had them.
+  Duration run_began{};
+  Cycle run_from = 0;
 
   [[nodiscard]] std::span<const Force> active_forces() const {
     return {forces.data(), force_count};
