@@ -24,6 +24,9 @@ Closing is a revision, and not a call as a drain is, because a host stores a rev
 then comes back with its seat closed or gone, and the next deploy of any kind opens what a dead one left closed. The closing
 revision has the old description, so a rollback still goes back to what ran before.
 
+At first a rollback skipped the closing revision, because finishing that would also finish the programs that it was to undo. The host that it
+removed could then become the owner. Now it has the hosts take the seats, changes no program, and goes on if a host cannot compile.
+
 Each taker in turn takes the controller whose move most evens out its period, by count for each core. A fresh placement as the
 goal was not tried: one more host changes the ring, and with it the partners of others. The price is that a new host's
 partners are not four, and that a moved controller keeps a phase that was chosen for its old pair.
@@ -42,13 +45,13 @@ each round of mending, longer runs found rarer ones. These were the product's:
 | Two runs of one controller at once | A partition had kept two of five seats from hearing of the start. Both answered the deploy, and with a new host they were a majority that knew of no run. The argument had been that one disk with the start stays, but every *majority* needs one | Refused while any host of the controller has not heard of its run. New hosts get at most half of the seats, empty ones included |
 | `vplc resume` refused, to wait for a silent host | It was an empty seat | Empty seats are not waited for |
 | After a clean stop, a run started from a wrong retained value | It has nothing to do with seats. A standby with a flipped bit stored the final state before its spot checks got there. No other family stops a plant just after damage | It checks all of its memory first |
+| A resume lost a confirmed write | It was on one disk, the next primary's was full, and the first host then died and was removed. This was at first excused as a fault of the disk, but it was the deploy that threw the write away | No seat loses its host while the primary's disk may lack a confirmed write. A rule on disk alarms would miss a disk that is less than a second behind |
 
 The others were not:
 
 - The checker reported split histories when a field that was hundreds of periods behind applied frames of a run that had since been
   stopped and started again. It forgets a segment's lag at each start. That false alarm is still there, and the family waits for the field before a stop.
 - A seat that changes host and one disk that forgets are a majority of three seats, so a run started from nothing. That is the stated limit on disks.
-- A write was on one disk because the other was full, and that one host then died and was removed.
 
 ### A resume that reused cycles
 

@@ -65,11 +65,13 @@ void to_json(Json& json, const SeatReport& seat) {
   put_unless_empty(json, "silent_couplers", seat.silent_couplers);
   put_totals(json, seat.totals);
   if (seat.status.role == controller::Role::owner) json["edition"] = seat.status.edition;
+  if (seat.status.writes_unsaved) json["writes_unsaved"] = true;
 }
 
 void from_json(const Json& json, SeatReport& seat) {
   json.get_to(seat.status);
   take_if_present(json, "edition", seat.status.edition);
+  take_if_present(json, "writes_unsaved", seat.status.writes_unsaved);
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);
   take_if_present(json, "scan_ns", seat.totals.scan_ns);

@@ -50,6 +50,18 @@ class Objections {
     }
   }
 
+  /// A host takes its disk with it, which must not be the last one that has a confirmed write.
+  void require_saved(const std::string& name) {
+    const std::uint32_t index = plant_.controller_index(name);
+    const ControllerStatus& seen = status_.controllers[index];
+    const auto leaves = [&](std::uint32_t host) { return is_removed(host); };
+    if (!seen.primary || !seen.writes_unsaved) return;
+    if (std::ranges::none_of(plant_.controllers[index].seats, leaves)) return;
+    lines.insert(
+        fmt::format("{} has not saved the confirmed writes of {}. Check its disk, and try again",
+                    plant_.hosts[*seen.primary].name, name));
+  }
+
   void require_drained(std::uint32_t host) {
     lines.insert(plant_.hosts[host].name + " is in service. Empty it first, with `vplc drain`");
   }
@@ -99,6 +111,7 @@ std::vector<std::string> objections_to(const deploy::Reshaping& change, const pl
   }
   for (const std::string& name : change.reseated) {
     objections.require_running_elsewhere(name);
+    objections.require_saved(name);
     objections.require_hosts_of(name);
   }
   for (const std::string& name : change.removed_hosts) {

@@ -18,7 +18,7 @@ bool may_move(const plant::Plant& plant, const PlantStatus& status, std::uint32_
   const plant::Controller& controller = plant.controllers[index];
   const ControllerStatus& seen = status.controllers[index];
   const auto serves = [&](std::uint32_t host) { return in_service(status.hosts[host]); };
-  if (!seen.primary || !seen.standby || seen.unaware ||
+  if (!seen.primary || !seen.standby || seen.unaware || seen.writes_unsaved ||
       !std::ranges::all_of(controller.seats, serves))
     return false;
   if (giver.empty()) return true;

@@ -104,7 +104,7 @@ void Rollout::survey() {
 
 const PlantStatus& Rollout::settled_status() {
   const auto moving = [](const ControllerStatus& each) {
-    return each.unaware || (!each.primary && each.state == State::degraded);
+    return each.unaware || each.writes_unsaved || (!each.primary && each.state == State::degraded);
   };
   for (int looks = 0; looks < kMostLooks && std::ranges::any_of(status_.controllers, moving);
        ++looks) {
@@ -266,6 +266,10 @@ std::size_t Rollout::finish(std::uint64_t revision) {
       "revision {} is recorded, but not in effect everywhere. Run `vplc deploy` again to finish "
       "it, or with --rollback to go back.{}",
       revision, failures));
+}
+
+void Rollout::announce(std::uint64_t revision) {
+  ask_hosts([&](std::uint32_t host) { return client_.prepare(host, revision, kPrepareTimeout); });
 }
 
 std::vector<std::string> Rollout::absent() const {

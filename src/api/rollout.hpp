@@ -20,7 +20,7 @@ class Rollout {
   Rollout(const plant::Plant& plant, const Rollout& earlier);
 
   /// Looks again, a few times, while some controller is between two primaries, or has an unaware
-  /// host.
+  /// host or unsaved writes.
   [[nodiscard]] const PlantStatus& settled_status();
   /// Throws if a host runs another plant, unless it has yet to catch up with `newest`.
   void require_agreement(const deploy::Revision& newest) const;
@@ -35,6 +35,9 @@ class Rollout {
   /// A host that is down or falls silent is left out, and catches up when it is back. But no
   /// program changes if a controller was lost with it.
   std::size_t finish(std::uint64_t revision);
+  /// Gives every host that is up the revision's seats, and changes no program. A host takes the
+  /// seats before it compiles, so one that cannot compile the revision is no obstacle.
+  void announce(std::uint64_t revision);
   /// The names of the hosts that do not answer.
   [[nodiscard]] std::vector<std::string> absent() const;
 

@@ -46,7 +46,8 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
                           .edition = seat.edition,
                           .fault = owner.seat->fault,
                           .silent_couplers = owner.seat->silent_couplers,
-                          .totals = owner.seat->totals};
+                          .totals = owner.seat->totals,
+                          .writes_unsaved = seat.writes_unsaved};
   status.standby = standby_of(controller, seat, witnesses);
   return status;
 }

@@ -63,6 +63,8 @@ struct ControllerStatus {
   Totals totals;
   /// A host that has yet to hear of the primary's run, and would help to start another.
   std::optional<std::uint32_t> unaware;
+  /// The primary's disk may lack a confirmed write, which then only other hosts' disks have.
+  bool writes_unsaved = false;
 };
 
 /// The first two lists follow the plant's.

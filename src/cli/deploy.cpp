@@ -137,11 +137,14 @@ api::Takers takers() {
 void vacate_seats(const deploy::Reshaping& change, api::Rebalancing& plan,
                   const plant::Plant& before, const plant::Plant& after, Revision running,
                   deploy::Archive& archive, std::uint64_t& number, api::Rollout& rollout) {
-  // A rollback must not first finish the programs that it is to undo.
-  if (stopped || rollback || !deploy::close_seats(change, plan.moves, running.placements)) return;
+  if (stopped || !deploy::close_seats(change, plan.moves, running.placements)) return;
   record(archive, running, ++number);
   try {
-    rollout.finish(number);
+    if (rollback) {
+      rollout.announce(number);  // It must not first finish the programs that it is to undo.
+    } else {
+      rollout.finish(number);
+    }
     api::PlantStatus status = api::Rollout(before).settled_status();
     // A host that was left out may be back without this revision, so it still counts as down.
     for (const std::string& host : rollout.absent()) {

@@ -45,6 +45,8 @@ struct SeatStatus {
   /// Couplers whose inputs are valid.
   std::uint64_t valid_couplers = 0;
   std::uint8_t forces = 0;
+  /// Its own disk may lack a write that was confirmed before it became the owner.
+  bool writes_unsaved = false;
 };
 
 /// Totals of one lane since it started.

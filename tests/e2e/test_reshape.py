@@ -51,6 +51,10 @@ class ReshapeCase(PlantCase):
         done = self.run_vplc("deploy", self.plant, *options, statuses=(status,))
         return done.stdout + done.stderr
 
+    def revisions(self):
+        files = sorted((self.folder / "revisions").glob("*.json"), key=lambda file: int(file.stem))
+        return [json.loads(file.read_text()) for file in files]
+
     def start_apart(self):
         self.field = self.start("field", self.plant, "field")
         self.servers = {name: self.start("host", self.plant, name) for name in self.hosts}
@@ -151,6 +155,8 @@ class UpTest(ReshapeCase):
 
         self.drain("d")
         self.deploy("--rollback")
+        closing = self.revisions()[-2]["placements"]["steady"]
+        self.assertEqual(closing["closed"], 1 << closing["seats"].index("d"))
         self.wait_for(lambda: self.status()["hosts"]["c"]["up"], "c")
         self.run_vplc("drain", self.plant, "c", "--undo")
         self.wait_for_copy("steady", "c")
@@ -240,6 +246,26 @@ class ApartTest(ReshapeCase):
         self.start("host", self.plant, "c")
         self.wait_until_whole()
         self.assertIn("Revision 2 is in effect", self.deploy())
+
+    def test_a_rollback_closes_seats_although_a_host_cannot_compile_what_it_undoes(self):
+        self.lines["steady"]["hosts"] = ["a", "b", "c"]
+        self.describe()
+        self.start_apart()
+        self.deploy()
+        self.drain("c")
+        self.hosts = {"a": 1, "b": 2, "d": 4}
+        self.lines["steady"]["hosts"] = ["a", "b", "d"]
+        source = self.folder / "counter.st"
+        source.write_text(PROGRAM.replace("Run + 1", "Run + 2"))
+        # Where this host would write the new source.
+        (kept,) = self.folder.glob("*/a/revisions")
+        (kept / hashlib.blake2b(source.read_bytes(), digest_size=16).hexdigest()).touch()
+        self.assertIn("not in effect everywhere", self.deploy(status=1))
+        self.deploy("--rollback")
+        closing, last = (each["placements"]["steady"] for each in self.revisions()[-2:])
+        self.assertEqual((closing["seats"], closing["closed"]), (["a", "b", "d"], 0b100))
+        self.assertEqual(last["seats"], ["a", "b", "c"])
+        self.assert_steady_never_restarted()
 
     def test_only_a_stopped_controller_has_its_couplers_moved(self):
         self.lines["other"] = {"port": 2}

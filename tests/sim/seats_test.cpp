@@ -1,4 +1,5 @@
 // What the families that change the description have found.
+#include "api/objections.hpp"
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -17,6 +18,34 @@ void close_seat(Scenario& plant, std::size_t seat, std::initializer_list<std::ui
 bool ever_holds_a_copy(Scenario& plant, std::uint32_t host) {
   return plant.world.run_until([&] { return plant.host(host).status(0).role >= Role::standby; },
                                1s);
+}
+
+std::vector<std::string> objections_to_removing(Scenario& plant, std::uint32_t removed) {
+  std::vector<std::optional<api::HostReport>> reports(plant.shape.hosts);
+  for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) {
+    if (plant.host(host).up()) reports[host] = {.seats = {{plant.host(host).status(0)}}};
+  }
+  const plant::Plant& described = plant.world.setup().plant;
+  return api::objections_to({.removed_hosts = {described.hosts[removed].name},
+                             .reseated = {described.controllers[0].name}},
+                            described, described, api::merge(described, std::move(reports)));
+}
+
+TEST(Seats, AHostWithTheOnlyDiskThatHasAConfirmedWriteIsNotRemoved) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.host(1).crash();
+  plant.run_periods(5);
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 77), Outcome::done);
+  plant.host(1).start();
+  plant.host(1).disk().fill();
+  ASSERT_TRUE(plant.becomes_healthy());
+  plant.host(0).crash();
+  plant.world.run_for(2s);
+  EXPECT_THAT(objections_to_removing(plant, 0),
+              testing::ElementsAre(testing::HasSubstr("h1 has not saved")));
+  plant.host(1).mend();
+  plant.world.run_for(1s);
+  EXPECT_THAT(objections_to_removing(plant, 0), testing::IsEmpty());
 }
 
 TEST(Seats, AClosedSeatGetsNoCopyIfOnlyOneSideKnows) {

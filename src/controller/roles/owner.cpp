@@ -31,6 +31,7 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
 Owner::Owner(Copy& copy, Turn turn)
     : copy_(enter_epoch(copy, turn)),
       began_(copy.context.now()),
+      inherited_(copy.held.cycle),
       partners_(copy, turn == Turn::inherit, began_),
       next_review_(began_) {
   if (turn == Turn::stay && copy.context.other_seats() != 0) {
@@ -320,6 +321,9 @@ void Owner::describe(SeatStatus& status) const {
   status.role = Role::owner;
   status.fault = ledger.fault();
   status.forces = ledger.force_count;
+  // It confirms no later write that its own disk lacks.
+  status.writes_unsaved =
+      copy_.saved_cycle() < std::min(inherited_, copy_.storage.writes_kept_from(copy_.image));
   if (in_sync) status.standby = standby->peer().seat;
   for (std::size_t coupler = 0; coupler < copy_.context.spec.io.couplers.size(); ++coupler) {
     if (ledger.valid_for[coupler] > 0) status.valid_couplers |= bit(coupler);

@@ -46,6 +46,8 @@ class Owner {
 
   Copy& copy_;
   Instant began_;
+  /// The cycle that it held then.
+  Cycle inherited_;
   Partners partners_;
   Clients clients_;
   Frames frames_ = Frames::withheld;

@@ -1,5 +1,7 @@
 #include "controller/state/storage.hpp"
 
+#include <limits>
+
 namespace vplc::controller {
 namespace {
 
@@ -28,11 +30,17 @@ void Storage::retry(const Image& image) {
     return;
   }
   offered_ = waiting_;
+  if (offered_writes_ != image.ledger().write_count) writes_offered_in_ = offered_.scan.cycle;
   offered_writes_ = image.ledger().write_count;
   retry_at_ = kNever;
   // The spread keeps a host's copies from all saving in one period.
   next_save_ =
       now + kSaveInterval - Duration(context_.services.random.below(kSaveInterval.count() / 2));
+}
+
+Cycle Storage::writes_kept_from(const Image& image) const {
+  return image.ledger().write_count == offered_writes_ ? writes_offered_in_
+                                                       : std::numeric_limits<Cycle>::max();
 }
 
 void Storage::note_start(Epoch epoch) {

@@ -30,6 +30,8 @@ class Storage {
 
   [[nodiscard]] const Checkpoint& offered() const { return offered_; }
   [[nodiscard]] ScanId confirmed() const { return confirmed_.scan; }
+  /// A stored scan from this cycle on has all of the image's writes.
+  [[nodiscard]] Cycle writes_kept_from(const Image& image) const;
   [[nodiscard]] Epoch started() const { return started_; }
   [[nodiscard]] bool start_confirmed() const { return confirmed_start_ == started_; }
 
@@ -41,6 +43,8 @@ class Storage {
   Epoch started_;
   Epoch confirmed_start_;
   std::uint64_t offered_writes_ = 0;
+  /// The first cycle that was offered with that many.
+  Cycle writes_offered_in_ = 0;
   Instant next_save_ = Instant::min();
   Instant retry_at_ = kNever;
 };

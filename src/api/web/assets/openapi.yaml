@@ -349,6 +349,7 @@ components:
         fault: {type: string}
         silent_couplers: *texts
         edition: {type: integer, description: "From the owner: the id of the program that runs"}
+        writes_unsaved: {type: boolean, description: "From the owner: its disk may lack a confirmed write"}
         forces: *count
         scan_ns: *total
         late_gaps: *total
