@@ -50,7 +50,7 @@ each round of mending, longer runs found rarer ones. These were the product's:
 The others were not:
 
 - The checker reported split histories when a field that was hundreds of periods behind applied frames of a run that had since been
-  stopped and started again. It forgets a segment's lag at each start. That false alarm is still there, and the family waits for the field before a stop.
+  stopped and started again. It forgot a segment's lag at each start. Now it keeps the earlier run's last scans apart, since cycles may jump.
 - A seat that changes host and one disk that forgets are a majority of three seats, so a run started from nothing. That is the stated limit on disks.
 
 ### A resume that reused cycles

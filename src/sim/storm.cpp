@@ -40,8 +40,6 @@ class Storm {
   /// Ends all faults, and demands that the plant recovers.
   void recover();
   void stop_plant();
-  /// Runs until no segment lags.
-  void await_field();
   void revive(std::uint32_t host);
 
  private:
@@ -188,8 +186,6 @@ void Storm::overload_field(std::uint32_t /*host*/) {
 void Storm::spoil_disk(std::uint32_t host) {
   Disk& disk = world_.host(host).disk();
   random_.chance(0.5) ? disk.fill() : disk.set_delay(500ms);
-  // The only other disk with a write may then leave the plant.
-  if (trial_.shape.reshapes != Deploys::none) world_.auditor().excuse_lost_writes();
   disks_sound_ = false;
 }
 
@@ -290,16 +286,12 @@ void Storm::stop_plant() {
   if (!disks_sound_) losses_ += 2;
 }
 
-void Storm::await_field() {
-  for (std::uint32_t i = 0; i < world_.controller_count(); ++i)
-    world_.run_for(world_.machine(i).lag_left());
-}
-
 void Storm::calm() {
   trial_.tell("calm");
   world_.network().mend();
   for (std::uint32_t i = 0; i < world_.host_count(); ++i) world_.host(i).mend();
-  await_field();
+  for (std::uint32_t i = 0; i < world_.controller_count(); ++i)
+    world_.run_for(world_.machine(i).lag_left());
   // A strike that has fallen takes effect within its pass.
   world_.run_for(trial_.periods(1));
   raging_ = false;
@@ -359,7 +351,6 @@ void run_squalls(Trial& trial) {
     trial.world.run_for(trial.draw_length(300));
     storm.rage(1 + random.below(6));
     if (!random.chance(0.15)) continue;
-    storm.await_field();  // The checker cannot place a frame that is applied after the next start.
     storm.stop_plant();
     for (std::uint32_t host = 0; host < trial.shape.hosts; ++host) {
       trial.world.run_for(random.chance(0.1) ? 1200ms : trial.draw_length(5));

@@ -97,7 +97,8 @@ PastScan* Reference::compare(const record::Applied& frame) {
     run_chain(link);
     scan = find_past(frame.scan);
   }
-  applied_[case_.controller.io.segment_of(*Bits(frame.couplers))] = frame.scan.cycle;
+  applied_[case_.controller.io.segment_of(*Bits(frame.couplers))] =
+      std::max(frame.scan.cycle, run_from_);
 
   for (const std::size_t index : Bits(frame.couplers & ~scan->couplers)) {
     case_.found(Violation::wrong_output, "{} applied {}, whose program does not drive it",
@@ -119,7 +120,9 @@ PastScan* Reference::compare(const record::Applied& frame) {
 
 PastScan* Reference::find_past(ScanId scan) {
   PastScan& past = past_[scan.cycle % depth_];
-  return scan && past.id == scan ? &past : nullptr;
+  if (scan && past.id == scan) return &past;
+  const auto earlier = of_earlier_runs_.find(scan);
+  return earlier != of_earlier_runs_.end() ? &earlier->second : nullptr;
 }
 
 Reference::Link Reference::trace_back(ScanId target, Chain& chain) const {
@@ -190,11 +193,24 @@ void Reference::begin_run(ScanId from, Start start) {
   take_image(*start.edition, std::move(start.image), from.cycle + 1);
   inputs_.run_began();
   counts_.began(image_, initial && runs_ == 0);
+  keep_for_lagging_segments();
   head_ = from;
+  run_from_ = from.cycle;
   std::ranges::fill(applied_, from.cycle);
   following_ = true;
   time_.reset();
   ++runs_;
+}
+
+void Reference::keep_for_lagging_segments() {
+  const Cycle slowest = std::ranges::min(applied_);
+  if (slowest > run_from_) of_earlier_runs_.clear();
+  for (PastScan& past : past_) {
+    if (!past.id || past.id.cycle < slowest) continue;
+    const ScanId id = past.id;
+    of_earlier_runs_[id] = std::exchange(past, {});
+  }
+  while (of_earlier_runs_.size() > kMostDepth) of_earlier_runs_.erase(of_earlier_runs_.begin());
 }
 
 void Reference::judge_restart(ScanId from, const Start& start) {

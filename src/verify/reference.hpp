@@ -80,6 +80,7 @@ class Reference {
   /// Follows the runs that no coupler saw, and then the one that starts after `from`.
   void begin_runs(ScanId from);
   void begin_run(ScanId from, Start start);
+  void keep_for_lagging_segments();
   void judge_restart(ScanId from, const Start& start);
   /// The scans after the head that the run before `from` most likely ended with, newest first.
   [[nodiscard]] Chain last_scans_before(ScanId from) const;
@@ -114,6 +115,11 @@ class Reference {
   /// Indexed by cycle modulo `depth_`.
   std::vector<PastScan> past_;
   std::size_t depth_ = 0;
+  /// The scans of earlier runs that a segment which lags may still apply. They are kept apart,
+  /// because cycles jump at a start.
+  std::map<ScanId, PastScan> of_earlier_runs_;
+  /// The present run started after this cycle.
+  Cycle run_from_ = 0;
   /// The last cycle that each segment applied.
   std::vector<Cycle> applied_;
   std::uint32_t wired_output_bytes_ = 0;

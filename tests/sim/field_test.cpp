@@ -71,5 +71,23 @@ TEST(Couplers, ThatFallSilentAreMarkedInvalid) {
   }
 }
 
+TEST(Couplers, InAFieldThatIsStillBehindAtTheNextStartSplitNoHistory) {
+  for (const bool cleanly : {true, false}) {
+    Scenario plant({.period = 10ms, .clients = 0});
+    plant.world.excuse_deadlines();
+    plant.machine().set_lag(0, 5s, 6s);
+    plant.world.run_for(10ms);
+    if (cleanly) {
+      ASSERT_TRUE(plant.world.stop_cleanly());
+    } else {
+      for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) plant.host(host).crash();
+    }
+    plant.world.start_hosts();
+    ASSERT_TRUE(cleanly || plant.world.resume(0));
+    plant.world.run_for(11s);
+    EXPECT_TRUE(plant.becomes_healthy());
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim
