@@ -25,7 +25,9 @@ Controllers changed eight at a time, wherever they were. Now up to 64 do, but no
 that is at most 60 rounds, where the fullest host sets a floor of 40. With no excuse for the drain, 2 of 20,000 `deploy` histories failed before, and 1 of 60,000 after.
 
 That one has another cause, and a single controller. During a move the owner sends a change to the standby and to a learner, and
-the two share the record's pace. The standby's 53 datagrams took 1.3 ms, and the owner claimed. It is not fixed.
+the two share the record's pace. The standby's 53 datagrams took 1.3 ms, and the owner claimed. Both links wake at the same moment, so
+the standby usually goes first by luck: in a script, the first 45 changes did. Now the learner waits. For the few round trips in which both are paired, the owner
+still needs both to have a change in time.
 
 Two scripted drains with three 64 KB controllers, of 300 and 30 seeds, were meant to show the first cause. Neither saw a claim without the rule, so the test checks the rule itself.
 

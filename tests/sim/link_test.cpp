@@ -1,5 +1,6 @@
 // Controllers that share links of 1 Gbit/s.
 #include "sim/scenario.hpp"
+#include "wire/host_messages.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -59,6 +60,39 @@ TEST(Links, AKillDuringAChangeoverKeepsTheBound) {
     write_tag(plant.world, 0, "Changeover", 1);
     EXPECT_TRUE(plant.becomes_healthy());
   }
+}
+
+/// From now on, the last digit of each host that is sent a fragment, in order. A record's last
+/// fragment is left out, since it is repeated.
+std::shared_ptr<std::string> watch_fragments(Scenario& plant) {
+  auto receivers = std::make_shared<std::string>();
+  plant.world.network().impair({.affects = [receivers](const Packet& packet) {
+    for (const wire::Parcel& parcel : parcels_of(packet.datagram)) {
+      if (parcel.kind != wire::Kind::sync) continue;
+      const auto sync = wire::decode<wire::Sync>(parcel.body);
+      if (sync && sync->fragment + 1 < sync->fragments) *receivers += packet.to->name.back();
+    }
+    return false;
+  }});
+  return receivers;
+}
+
+TEST(Links, AStandbyGetsAllOfALargeChangeBeforeItsSuccessorGetsAny) {
+  Scenario plant({.link_bits_per_second = 1'000'000'000, .clients = 0, .large = true});
+  plant.host(1).set_presence(controller::Presence::draining);
+  ASSERT_TRUE(plant.world.run_until(
+      [&] { return plant.host(2).status(0).cycle + 1 >= plant.world.status(0).cycle; }, 1s));
+  const auto receivers = watch_fragments(plant);
+  // It answers late, so it stays on trial.
+  plant.world.network().impair(
+      {.affects = plant.world.from(2), .least_delay = 1500us, .most_delay = 1500us});
+  for (int change = 0; change < 200; ++change) {
+    plant.run_periods(3);
+    receivers->clear();
+    ASSERT_EQ(write_tag(plant.world, 0, "Changeover", 1), Outcome::done);
+    ASSERT_THAT(*receivers, testing::MatchesRegex("1+2+")) << change;
+  }
+  EXPECT_EQ(plant.count(Milestone::claimed), 0U);
 }
 
 }  // namespace

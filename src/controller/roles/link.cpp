@@ -55,7 +55,7 @@ void Link::start(Transfer transfer, Instant now) {
 void Link::pump(Instant now) {
   Services& services = copy_->context.services;
   Pacer& pacer = transfer_.fill ? services.fill_pacer : services.record_pacer;
-  while (transfer_.sent < transfer_.fragments) {
+  while (sending()) {
     if (transfer_.fragments > 1 && !pacer.take(wire::kMaxDatagramBytes, now)) {
       next_at_ = pacer.ready_at();
       return;
@@ -136,7 +136,7 @@ bool Link::on_ack(const wire::Ack& ack, Instant arrived) {
 void Link::poll(Instant drained) {
   if (drained < next_at_) return;
   const Instant now = copy_->context.now();
-  if (transfer_.sent < transfer_.fragments) return pump(now);
+  if (sending()) return pump(now);
   // The last fragment draws an Ack that says what else is missing.
   const bool is_record = transfer_.fragments > 0 && !transfer_.fill;
   if (!is_record || copy_->context.services.spare_effort.spend(1)) {

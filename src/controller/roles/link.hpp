@@ -29,6 +29,8 @@ class Link {
   [[nodiscard]] Rival peer() const { return peer_; }
   [[nodiscard]] wire::Standing standing() const { return standing_; }
   [[nodiscard]] bool paired() const { return standing_ == wire::Standing::paired; }
+  /// Some fragments are waiting for the pacer.
+  [[nodiscard]] bool sending() const { return transfer_.sent < transfer_.fragments; }
   /// The copy holds the owner's newest scan.
   [[nodiscard]] bool level() const { return holds_ == copy_->held; }
   /// It has said that it is paired.

@@ -227,9 +227,14 @@ void Partners::survey(Instant now) {
   reconsider(now);
 }
 
+/// The two share a pacer, and the outputs wait for the standby.
+bool Partners::learners_turn() const {
+  return learner_ && !(standby_ && standby_->sending());
+}
+
 void Partners::poll(Instant drained) {
   if (standby_) standby_->poll(drained);
-  if (learner_) learner_->poll(drained);
+  if (learners_turn()) learner_->poll(drained);
   if (drained >= survey_at_) survey(drained);
   if (drained >= reconsider_at_) {
     reconsider_at_ = kNever;
@@ -243,7 +248,7 @@ void Partners::poll(Instant drained) {
 
 Instant Partners::deadline() const {
   return std::min({standby_ ? standby_->deadline() : kNever,
-                   learner_ ? learner_->deadline() : kNever, survey_at_, reconsider_at_,
+                   learners_turn() ? learner_->deadline() : kNever, survey_at_, reconsider_at_,
                    ask_again_at_});
 }
 

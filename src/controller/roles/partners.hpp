@@ -42,6 +42,7 @@ class Partners {
   [[nodiscard]] Instant sealing_since() const { return sealing_since_; }
 
  private:
+  [[nodiscard]] bool learners_turn() const;
   void reconsider(Instant now);
   [[nodiscard]] bool is_closed(SeatIndex seat) const;
   void find_standby(Instant now);
