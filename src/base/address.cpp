@@ -1,8 +1,13 @@
 #include "base/address.hpp"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
 
 namespace vplc {
+
+bool is_loopback(Address address) {
+  return address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
 
 std::string format_ip(std::uint32_t ip) {
   return fmt::format("{}.{}.{}.{}", ip >> 24, ip >> 16 & 0xff, ip >> 8 & 0xff, ip & 0xff);

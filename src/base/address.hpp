@@ -14,6 +14,9 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+/// It is in 127.0.0.0/8.
+bool is_loopback(Address address);
+
 /// As in "10.0.0.1" and "10.0.0.1:4100".
 std::string format_ip(std::uint32_t ip);
 std::string format_address(Address address);

@@ -1,7 +1,6 @@
 #include <fmt/chrono.h>
 
 #include <future>
-#include <numeric>
 
 #include "api/objections.hpp"
 #include "api/rebalance.hpp"
@@ -29,10 +28,8 @@ std::uint64_t keep_revisions = 0;
 
 Revision from_files(const plant::Plant& plant, std::string description) {
   plant::check_programs(plant);  // Its messages name the user's own files.
-  std::vector<std::uint32_t> all(plant.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
   Revision revision{.description = std::move(description)};
-  revision.take_files(plant, all);
+  revision.take_files(plant, plant.all_controllers());
   return revision;
 }
 

@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <numeric>
-
 #include "api/client.hpp"
 #include "cli/command.hpp"
 #include "deploy/watch.hpp"
@@ -37,9 +35,7 @@ void wait_for_stop(const os::Descriptor& stop, const verify::Monitor& monitor,
 
 void run_clients(const plant::Plant& plant, verify::Monitor& monitor,
                  const std::function<void()>& wait) {
-  std::vector<std::uint32_t> all(plant.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
-  const std::vector<plant::Loaded> programs = plant::load_programs(plant, all);
+  const std::vector<plant::Loaded> programs = plant::load_programs(plant, plant.all_controllers());
   const api::Client client(plant, plant::Access::operate);
   drill::Clients clients(plant, programs, client, monitor, record::process_life(), {});
   wait();

@@ -103,8 +103,7 @@ std::map<std::string, Compiled> compile_with(
                                 .source_line = controller.source_line});
   }
   apply(revision, folder, part.controllers);
-  std::vector<std::uint32_t> all(part.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
+  const std::vector<std::uint32_t> all = part.all_controllers();
   const std::vector<Compiled> programs = compiler(part, all);
   std::map<std::string, Compiled> by_name;
   for (const std::uint32_t index : all) by_name[part.controllers[index].name] = programs[index];

@@ -1,15 +1,12 @@
 #include "drill/changed_programs.hpp"
 
-#include <numeric>
-
 #include "base/file.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::drill {
 
 ChangedPrograms::ChangedPrograms(const plant::Plant& plant) {
-  std::vector<std::uint32_t> all(plant.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
+  const std::vector<std::uint32_t> all = plant.all_controllers();
   original_.take_files(plant, all);
 
   const st::TemporaryFolder folder;

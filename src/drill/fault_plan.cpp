@@ -29,8 +29,8 @@ constexpr double kUsualSlowdown = 10;
 constexpr double kMostSlowdown = 1000;
 constexpr Duration kUsualDelay = std::chrono::milliseconds(5);
 
-std::vector<std::uint32_t> every(std::size_t count) {
-  std::vector<std::uint32_t> indexes(count);
+std::vector<std::uint32_t> all_hosts(const plant::Plant& plant) {
+  std::vector<std::uint32_t> indexes(plant.hosts.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   return indexes;
 }
@@ -96,7 +96,7 @@ os::Faults board_for(Kind kind, const std::string& amount) {
 void aim_at_couplers(const plant::Plant& plant, PlannedFault& fault) {
   const std::size_t slash = fault.target.find('/');
   fault.controllers = fault.target == kAll
-                          ? every(plant.controllers.size())
+                          ? plant.all_controllers()
                           : std::vector{plant.controller_index(fault.target.substr(0, slash))};
   fault.couplers = slash == std::string::npos
                        ? field::kAllCouplers
@@ -112,12 +112,12 @@ PlannedFault make_fault(const plant::Plant& plant, Kind kind, const std::string&
   } else if (kind == Kind::both) {
     fault.controllers = {plant.controller_index(target)};
   } else if (kind == Kind::rack) {
-    fault.hosts = every(plant.hosts.size());
+    fault.hosts = all_hosts(plant);
     std::erase_if(fault.hosts,
                   [&](std::uint32_t host) { return plant.hosts[host].rack != target; });
     if (fault.hosts.empty()) throw InputError(fmt::format("no host is in a rack '{}'", target));
   } else if (takes_amount(kind) && target == kAll) {
-    fault.hosts = every(plant.hosts.size());
+    fault.hosts = all_hosts(plant);
     // Each datagram between two hosts then meets the fault once, at its sender.
     fault.board.from_hosts = {};
   } else {

@@ -4,7 +4,6 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
-#include <numeric>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -114,9 +113,7 @@ Shapes::Shapes(const plant::Plant& plant, std::uint32_t rounds, std::uint64_t se
       described_{.description = plant::read_text(plant.file)},
       model_(choose_model(plant)),
       lineage_(plant) {
-  std::vector<std::uint32_t> all(plant.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
-  described_.take_files(plant, all);
+  described_.take_files(plant, plant.all_controllers());
   for (const plant::Controller& controller : plant.controllers) {
     described_.placements[controller.name] = deploy::placement_of(plant, controller);
   }

@@ -4,7 +4,6 @@
 #include <sys/wait.h>
 
 #include <fstream>
-#include <numeric>
 
 #include "base/error.hpp"
 #include "field/panel.hpp"
@@ -22,7 +21,7 @@ constexpr Duration kTimeToStop = 30s;
 constexpr int kPeriodsToStop = 20;
 
 void require_loopback(const plant::Plant& plant, Address address, const std::string& name) {
-  if (address.ip >> 24 == IN_LOOPBACKNET) return;
+  if (is_loopback(address)) return;
   throw InputError(fmt::format(
       "{}: {} has an address outside 127.0.0.0/8, and this command uses loopback only. Start each "
       "machine with `vplc host` or `vplc field`",
@@ -84,9 +83,7 @@ std::vector<plant::Loaded> prepare(const plant::Plant& plant) {
       throw std::runtime_error("this plant is running already");
   }
   plant::create_keys(plant);
-  std::vector<std::uint32_t> all(plant.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
-  return plant::load_programs(plant, all);
+  return plant::load_programs(plant, plant.all_controllers());
 }
 
 Supervisor::Supervisor(const plant::Plant& plant, Launch launch, const os::Descriptor& stop)

@@ -22,8 +22,7 @@ std::size_t spinning_cpus(std::uint32_t cores, const Options& options) {
 
 bool crowded(const plant::Plant& plant, std::uint32_t host_index) {
   const auto machine = [](const plant::Host& host) {
-    return host.address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET ? INADDR_LOOPBACK
-                                                                 : host.address.ip;
+    return is_loopback(host.address) ? INADDR_LOOPBACK : host.address.ip;
   };
   return std::ranges::count(plant.hosts, machine(plant.hosts[host_index]), machine) >
          kMostRoamingHosts;

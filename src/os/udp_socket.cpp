@@ -101,14 +101,12 @@ UdpSocket::UdpSocket(Address address, const SocketOptions& options)
 
   sockaddr_in bound = to_sockaddr(address);
   socklen_t size = sizeof bound;
-  const std::string what =
-      fmt::format("cannot listen on UDP {}.{}.{}.{}:{}", address.ip >> 24, address.ip >> 16 & 0xff,
-                  address.ip >> 8 & 0xff, address.ip & 0xff, address.port);
+  const std::string what = "cannot listen on UDP " + format_address(address);
   checked(bind(descriptor(), reinterpret_cast<sockaddr*>(&bound), size), what);
   checked(getsockname(descriptor(), reinterpret_cast<sockaddr*>(&bound), &size), what);
   address_ = to_address(bound);
   // Loopback never fragments. Saying so spares each send a packet id from a counter that all share.
-  if (address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
+  if (is_loopback(address)) {
     set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   }
   if (options.send_apart) {

@@ -1,7 +1,6 @@
 #include "plant/certificate.hpp"
 
 #include <fmt/format.h>
-#include <netinet/in.h>
 #include <openssl/pem.h>
 #include <openssl/sha.h>
 #include <openssl/x509v3.h>
@@ -51,10 +50,7 @@ void add_addresses(const Plant& plant, X509* certificate) {
 }  // namespace
 
 bool uses_tls(const Plant& plant) {
-  const auto on_loopback = [](const Host& host) {
-    return host.address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  };
-  return !std::ranges::all_of(plant.hosts, on_loopback) ||
+  return !std::ranges::all_of(plant.hosts, is_loopback, &Host::address) ||
          std::filesystem::exists(certificate_file(plant));
 }
 

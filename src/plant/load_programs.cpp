@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 
 #include "base/error.hpp"
 #include "base/parallel.hpp"
@@ -75,8 +74,7 @@ Bytes initial_image(const Plant& plant, const Controller& controller, const st::
 }
 
 std::vector<ProgramPointer> check_programs(const Plant& plant) {
-  std::vector<std::uint32_t> all(plant.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
+  const std::vector<std::uint32_t> all = plant.all_controllers();
   std::vector<ProgramPointer> programs = compile_programs(plant, all);
   in_parallel(all.size(),
               [&](std::size_t at) { initial_image(plant, plant.controllers[at], *programs[at]); });

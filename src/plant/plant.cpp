@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
@@ -57,6 +58,12 @@ std::uint32_t Plant::field_index(std::string_view field_name) const {
 
 std::uint32_t Plant::controller_index(std::string_view controller_name) const {
   return index_of(controllers, controller_name, "controller");
+}
+
+std::vector<std::uint32_t> Plant::all_controllers() const {
+  std::vector<std::uint32_t> indexes(controllers.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
 }
 
 std::uint32_t controller_id(std::string_view name) {

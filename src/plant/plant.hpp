@@ -130,6 +130,8 @@ struct Plant {
   [[nodiscard]] std::uint32_t host_index(std::string_view host_name) const;
   [[nodiscard]] std::uint32_t field_index(std::string_view field_name) const;
   [[nodiscard]] std::uint32_t controller_index(std::string_view controller_name) const;
+  /// The index of every controller, in order.
+  [[nodiscard]] std::vector<std::uint32_t> all_controllers() const;
 };
 
 /// Gives the IPv4 address of a machine's name, if it has one.

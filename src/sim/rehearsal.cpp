@@ -1,7 +1,5 @@
 #include "sim/rehearsal.hpp"
 
-#include <numeric>
-
 #include "sim/world.hpp"
 
 namespace vplc::sim {
@@ -52,9 +50,7 @@ void add_traffic(World& world, verify::Report& report) {
 }  // namespace
 
 verify::Report rehearse(Setup setup, const Rehearsal& rehearsal) {
-  std::vector<std::uint32_t> everyone(setup.plant.controllers.size());
-  std::iota(everyone.begin(), everyone.end(), 0);
-  setup.programs = plant::load_programs(setup.plant, everyone);
+  setup.programs = plant::load_programs(setup.plant, setup.plant.all_controllers());
   World world(std::move(setup));
   world.timeline().trace = rehearsal.trace;
   world.start_hosts();

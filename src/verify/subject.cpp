@@ -1,7 +1,6 @@
 #include "verify/subject.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 namespace vplc::verify {
 
@@ -27,9 +26,7 @@ std::vector<Subject> subjects_of(const plant::Plant& plant, std::span<const plan
 }
 
 std::vector<Subject> subjects_of(const plant::Plant& plant) {
-  std::vector<std::uint32_t> all(plant.controllers.size());
-  std::iota(all.begin(), all.end(), 0);
-  return subjects_of(plant, plant::load_programs(plant, all));
+  return subjects_of(plant, plant::load_programs(plant, plant.all_controllers()));
 }
 
 std::vector<Subject> subjects_of(const Lineage& lineage) {
