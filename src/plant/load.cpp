@@ -8,6 +8,7 @@
 #include "plant/plant_cache.hpp"
 #include "plant/read_description.hpp"
 #include "plant/read_modbus.hpp"
+#include "plant/toml_text.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -26,7 +27,10 @@ std::string read_text(const std::filesystem::path& file) {
   if (file.extension() == ".st") {
     throw InputError(file.string() + " is a program: name the description, such as plant.toml");
   }
-  return std::string(plain_text(read_file(file, kMaxDescriptionBytes), file.string()));
+  std::string text(plain_text(read_file(file, kMaxDescriptionBytes), file.string()));
+  // Only in a file, which can be mended. A stored revision must go on meaning what it meant.
+  refuse_based_numbers(file, text);
+  return text;
 }
 
 Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,

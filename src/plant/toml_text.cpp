@@ -32,7 +32,8 @@ std::size_t skip_string(std::string_view text, std::size_t at) {
   return at + closing.size();
 }
 
-/// To TOML, Structured Text's 16#FF is the number 16 and a comment.
+}  // namespace
+
 void refuse_based_numbers(const std::filesystem::path& file, std::string_view text) {
   for (std::size_t at = 0; (at = text.find_first_of("\"'#", at)) != std::string_view::npos;) {
     if (text[at] != '#') {
@@ -53,10 +54,7 @@ void refuse_based_numbers(const std::filesystem::path& file, std::string_view te
   }
 }
 
-}  // namespace
-
 toml::table parse_toml(const std::filesystem::path& file, std::string_view text) {
-  refuse_based_numbers(file, text);
   try {
     return toml::parse(text, file.string());
   } catch (const toml::parse_error& error) {

@@ -72,6 +72,12 @@ class Reshape : public testing::Test {
   std::map<std::string, Placement> placements_;
 };
 
+TEST_F(Reshape, AStoredBasedNumberIsStillItsBaseAndAComment) {
+  begin(describe("abc", 1));
+  change_to(describe("abc", 1, "model_seed = 16#FF"));
+  EXPECT_EQ(plant_.controllers[0].model.seed, 16U);
+}
+
 TEST_F(Reshape, NewControllersAndHostsMoveNothingElse) {
   begin(describe("abcdefghij", 100));
   const plant::Plant before = plant_;
