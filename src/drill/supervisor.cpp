@@ -40,13 +40,13 @@ void require_loopback(const plant::Plant& plant) {
   }
 }
 
-/// The last few lines of a log, each on a line of its own.
-std::string last_words(const std::filesystem::path& log) {
+/// The last few lines of a log that begin with `start`, each on a line of its own.
+std::string last_words(const std::filesystem::path& log, std::string_view start = {}) {
   constexpr std::size_t kLines = 5;
   std::deque<std::string> lines;
   std::ifstream file(log);
   for (std::string line; std::getline(file, line);) {
-    lines.push_back("\n  " + line);
+    if (line.starts_with(start)) lines.push_back("\n  " + line);
     if (lines.size() > kLines) lines.pop_front();
   }
   return fmt::to_string(fmt::join(lines, ""));
@@ -131,8 +131,10 @@ bool Supervisor::start_fields() {
       if (!wait_until(os::now() + kLookEvery)) return false;
     }
   }
+  if (fields_.empty()) return true;
   // It names the real-time rights that it lacks, and the hosts lack the same.
-  const std::string shortfalls = fields_.empty() ? "" : last_words(fields_.front().log);
+  const Child& first = fields_.front();
+  const std::string shortfalls = last_words(first.log, first.name + " runs without ");
   if (!shortfalls.empty()) say("Deadlines may suffer:" + shortfalls);
   return true;
 }

@@ -1,8 +1,9 @@
 """Two pymodbus devices behind one segment, judged by what the devices themselves see."""
 
 import signal
+import subprocess
 
-from plant_case import PlantCase, own_network
+from plant_case import VPLC, PlantCase, own_network
 
 PROGRAM = """
 PROGRAM Line
@@ -155,6 +156,20 @@ class ModbusTest(ModbusCase):
         self.wait_for(lambda: cause in log.read_text(), "the cause")
         self.wait_until_first_is_invalid()
         self.assertEqual(self.first.counts(), [])
+
+    def test_an_absent_device_is_not_given_as_a_threat_to_deadlines(self):
+        self.first = Device(self, 5021, 0)
+        self.second = self.first
+        said = self.folder / "up.log"
+        with open(said, "w") as output:
+            up = subprocess.Popen([VPLC, "up", self.plant], stdout=output)
+        self.addCleanup(up.wait)
+        self.addCleanup(up.kill)
+        self.wait_for(lambda: "The web page" in said.read_text(), "the start")
+        (log,) = self.folder.glob("logs/field*.log")
+        self.wait_for(lambda: "is absent" in log.read_text(), "the field to miss the second")
+        self.assertNotIn("absent", said.read_text())
+        self.wait_until_driven(self.first)
 
     def test_a_drill_checks_every_output_across_a_kill(self):
         self.first, self.second = (Device(self, port, 0) for port in (5021, 5022))
