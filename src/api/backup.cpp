@@ -121,7 +121,7 @@ std::string format_backup(const st::Program& program, ByteView image) {
 }
 
 Restoration read_backup(const st::Program& program, const std::string& text) {
-  const std::string name = "backup";
+  const std::string name(kBackupName);
   const std::vector<st::Source> sources{{name, std::string(plain_text(text, name))}};
   Restoration restoration;
   std::size_t bytes = 0;

@@ -1,4 +1,6 @@
 // The commands that save a controller's retained values in a file, and put them back.
+#include "api/backup.hpp"
+
 #include <fmt/chrono.h>
 
 #include <fstream>
@@ -44,7 +46,11 @@ int restore() {
   const std::string text(plain_text(read_file(file, api::kMaxValueBytes), file));
   const Session session(plant_file, plant::Access::operate);
   const std::uint32_t controller = session.plant.controller_index(controller_name);
-  fmt::print("{}\n", require_done(session.client.restore(controller, text, partial)).message);
+  api::Reply reply = session.client.restore(controller, text, partial);
+  if (reply.message.starts_with(fmt::format("{}:", api::kBackupName))) {
+    reply.message.replace(0, api::kBackupName.size(), file);
+  }
+  fmt::print("{}\n", require_done(std::move(reply)).message);
   return kDone;
 }
 

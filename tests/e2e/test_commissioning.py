@@ -59,6 +59,9 @@ class CommissioningTest(PlantCase):
 
         file.write_text(saved + "Gone := 1;\n", encoding="utf-8-sig", newline="\r\n")
         self.assertIn("Gone", self.ask("restore", file, statuses=(2,)).stderr)
+        cut = self.folder / "cut.st"
+        cut.write_text("\nGone := 1")
+        self.assertIn(f"{cut}:2:", self.ask("restore", cut, statuses=(2,)).stderr)
         self.assertEqual(self.read(self.name, "BatchTarget"), 1)
         self.assertIn("Gone", self.ask("restore", file, "--partial").stdout)
         self.assertEqual(self.read(self.name, "BatchTarget"), 4242)
