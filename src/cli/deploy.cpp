@@ -1,6 +1,7 @@
 #include <fmt/chrono.h>
 
 #include <future>
+#include <set>
 
 #include "api/objections.hpp"
 #include "api/rebalance.hpp"
@@ -26,11 +27,33 @@ bool sign = false;
 /// 0: all.
 std::uint64_t keep_revisions = 0;
 
-Revision from_files(const plant::Plant& plant, std::string description) {
-  plant::check_programs(plant);  // Its messages name the user's own files.
-  Revision revision{.description = std::move(description)};
-  revision.take_files(plant, plant.all_controllers());
-  return revision;
+/// What the user's own files hold. The programs' messages name those files.
+struct Files {
+  Revision revision;
+  /// By controller.
+  std::vector<std::shared_ptr<const st::Program>> programs;
+};
+
+Files from_files(const plant::Plant& plant, std::string description) {
+  Files files{{.description = std::move(description)}, plant::check_programs(plant)};
+  files.revision.take_files(plant, plant.all_controllers());
+  return files;
+}
+
+/// Gives the files' revision, after the compiler's warnings of the programs that are new or differ.
+Revision with_warnings(Files files, const plant::Plant& plant, const Revision& running) {
+  std::set<std::string> warnings;
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    const std::string& name = plant.controllers[index].name;
+    const auto old = running.controllers.find(name);
+    if (old != running.controllers.end() &&
+        old->second.files == files.revision.controllers.at(name).files) {
+      continue;
+    }
+    std::ranges::move(files.programs[index]->warnings(), std::inserter(warnings, warnings.end()));
+  }
+  for (const std::string& text : warnings) fmt::print(stderr, "warning: {}\n", text);
+  return std::move(files.revision);
 }
 
 /// What the revision before `newest` does not say stays as it is.
@@ -224,7 +247,8 @@ int run() {
   const Revision running = rollout.running(base);
   rollout.require_agreement(newest);
 
-  Revision wanted = rollback ? rolled_back(*archive, number, running) : files.get();
+  Revision wanted = rollback ? rolled_back(*archive, number, running)
+                             : with_warnings(files.get(), local, running);
   plant::Plant after = rollback
                            ? deploy::read_beside(local, wanted.description, plant::every_controller)
                            : described.get();

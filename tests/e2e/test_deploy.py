@@ -63,6 +63,14 @@ class DeployCase(PlantCase):
 
 
 class FolderTest(DeployCase):
+    def test_only_a_program_that_changes_is_warned_of(self):
+        self.deploy("--stopped")
+        program = self.folder / "counter.st"
+        self.edit(2, "Level : REAL;")
+        program.write_text(program.read_text().replace("END_PROGRAM", "Level := 1 / 2; END_PROGRAM"))
+        self.assertEqual(self.deploy("--stopped").count(f"warning: {program}:"), 1)
+        self.assertNotIn("warning", self.deploy("--stopped"))
+
     def test_a_change_keeps_values_and_outputs_and_can_be_undone(self):
         record = self.folder / "record"
         up = self.up("--record", record)
