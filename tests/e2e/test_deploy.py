@@ -67,7 +67,8 @@ class FolderTest(DeployCase):
         self.deploy("--stopped")
         program = self.folder / "counter.st"
         self.edit(2, "Level : REAL;")
-        program.write_text(program.read_text().replace("END_PROGRAM", "Level := 1 / 2; END_PROGRAM"))
+        slip = "Level := Level * (9 / 5); END_PROGRAM"
+        program.write_text(program.read_text().replace("END_PROGRAM", slip))
         self.assertEqual(self.deploy("--stopped").count(f"warning: {program}:"), 1)
         self.assertNotIn("warning", self.deploy("--stopped"))
 

@@ -158,8 +158,6 @@ class ModbusTest(ModbusCase):
         self.assertEqual(self.first.counts(), [])
 
     def test_an_absent_device_is_not_given_as_a_threat_to_deadlines(self):
-        self.first = Device(self, 5021, 0)
-        self.second = self.first
         said = self.folder / "up.log"
         with open(said, "w") as output:
             up = subprocess.Popen([VPLC, "up", self.plant], stdout=output)
@@ -167,9 +165,11 @@ class ModbusTest(ModbusCase):
         self.addCleanup(up.kill)
         self.wait_for(lambda: "The web page" in said.read_text(), "the start")
         (log,) = self.folder.glob("logs/field*.log")
-        self.wait_for(lambda: "is absent" in log.read_text(), "the field to miss the second")
+        self.wait_for(lambda: "is absent" in log.read_text(), "the field to miss them")
         self.assertNotIn("absent", said.read_text())
-        self.wait_until_driven(self.first)
+        self.first, self.second = (Device(self, port, 0) for port in (5021, 5022))
+        for device in (self.first, self.second):
+            self.wait_until_driven(device)
 
     def test_a_drill_checks_every_output_across_a_kill(self):
         self.first, self.second = (Device(self, port, 0) for port in (5021, 5022))
