@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "base/bits.hpp"
@@ -124,7 +125,8 @@ void note_closed_seats(const plant::Plant& plant, PlantStatus& status) {
 }  // namespace
 
 std::string_view name_of(State state) {
-  constexpr std::array kNames{"starting", "protected", "degraded", "faulted", "stopped", "lost"};
+  constexpr std::array kNames{"starting", "protected", "degraded",  "faulted",
+                              "stopped",  "lost",      "undeployed"};
   return kNames[static_cast<std::size_t>(state)];
 }
 
@@ -160,6 +162,18 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
   note_missing_programs(plant, status);
   note_closed_seats(plant, status);
   return status;
+}
+
+void mark_undeployed(const plant::Plant& plant, PlantStatus& status) {
+  std::set<std::uint32_t> seated;
+  for (const std::optional<HostReport>& report : status.hosts) {
+    if (!report) return;
+    for (const SeatReport& seat : report->seats) seated.insert(seat.status.controller);
+  }
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    if (!seated.contains(plant.controllers[index].id))
+      status.controllers[index].state = State::undeployed;
+  }
 }
 
 }  // namespace vplc::api

@@ -43,7 +43,15 @@ struct HostReport {
   std::vector<std::uint64_t> editions;
 };
 
-enum class State : std::uint8_t { starting, protected_, degraded, faulted, stopped, lost };
+enum class State : std::uint8_t {
+  starting,
+  protected_,
+  degraded,
+  faulted,
+  stopped,
+  lost,
+  undeployed
+};
 
 std::string_view name_of(State state);
 State state_of(controller::RunState state);
@@ -77,6 +85,10 @@ struct PlantStatus {
 };
 
 PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts);
+
+/// For people: a controller that no host has is not lost, if every host answers. Until the first
+/// deploy, commands go by the file, which may have gained it since the hosts started.
+void mark_undeployed(const plant::Plant& plant, PlantStatus& status);
 
 /// What `vplc status --json` prints.
 std::string to_json(const plant::Plant& plant, const PlantStatus& status);

@@ -52,6 +52,7 @@ void print_controllers(const plant::Plant& plant, const api::PlantStatus& status
                                          : fmt::format("{} couplers are silent", silent.size()));
     }
     if (now.forces > 0) notes.push_back(fmt::format("{} forced", now.forces));
+    if (now.state == api::State::undeployed) notes.emplace_back("`vplc deploy` adds it");
     if (!now.fault.empty()) notes.push_back(now.fault);
     rows.push_back({controller.name, controller.line, format_duration(controller.period),
                     std::string(name_of(now.state)), host_name(now.primary), host_name(now.standby),
@@ -84,8 +85,9 @@ void print_summary(const api::PlantStatus& status) {
 int run() {
   const Instant deadline = Instant::clock::now() + kLongestWait;
   const Session session(plant_file, plant::Access::read_only);
-  const api::PlantStatus status = session.client.status(
+  api::PlantStatus status = session.client.status(
       std::clamp(deadline - Instant::clock::now(), kShortestTimeout, api::kStatusTimeout));
+  api::mark_undeployed(session.plant, status);
   if (as_json) {
     fmt::print("{}", api::to_json(session.plant, status));
   } else {

@@ -52,6 +52,17 @@ TEST_F(StatusTest, TheStandbyIsFoundWhateverSeatTheDescriptionGivesIt) {
   }
 }
 
+TEST_F(StatusTest, AControllerWithNoSeatIsUndeployedOnlyIfEveryHostAnswers) {
+  const auto marked = [&](std::size_t answering) {
+    PlantStatus status = seen_as(std::vector<SeatStatus>(answering, {.role = Role::lost}));
+    mark_undeployed(plant_, status);
+    EXPECT_EQ(status.controllers[kMixer].state, State::lost);
+    return status.controllers[kMixer + 1].state;
+  };
+  EXPECT_EQ(marked(kHosts), State::undeployed);
+  EXPECT_EQ(marked(kHosts - 1), State::lost);
+}
+
 TEST_F(StatusTest, WithNoOwnerTheOtherSeatsDecide) {
   EXPECT_EQ(state_of({}), State::lost);
   EXPECT_EQ(state_of({Role::learner, Role::vacant}), State::lost);

@@ -106,6 +106,7 @@ class UpTest(ReshapeCase):
         self.lines["slow"] = {"port": 2, "period": "200ms"}  # It needs a new lane on every host.
         self.assertIn("+ controller slow", self.deploy("--dry-run"))
         self.assertFalse((self.folder / "revisions").exists())
+        self.wait_for_state("undeployed", ["slow"])
         self.deploy()
         self.wait_for_state("protected")
         self.wait_for_couplers("slow")
