@@ -26,6 +26,12 @@ int run() {
   fmt::print(stderr, "{}", verify::add_recorded_editions({&subject, 1}, recording, paths));
   const verify::Replayed replayed =
       verify::replay(recording, subject, cycle != 0 ? std::optional(cycle) : std::nullopt);
+  if (replayed.later_run) {
+    fmt::print(stderr,
+               "{} began another run after this one, but the recording has no output of that\n",
+               controller_name);
+  }
+  fmt::print(stderr, "{}", recording.cuts());
 
   const st::Program& program = replayed.edition->program();
   std::vector<st::Tag> tags = names.empty() ? program.tags() : std::vector<st::Tag>();

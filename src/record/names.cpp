@@ -100,12 +100,25 @@ Names names_of(const plant::Plant& plant) {
   return names;
 }
 
+std::string describe_difference(const Names& recorded, const Names& present) {
+  const auto [then, now] = std::ranges::mismatch(recorded.controllers, present.controllers);
+  if (then == recorded.controllers.end() || now == present.controllers.end() ||
+      then->id != now->id) {
+    return "another plant, or of this one with other controllers";
+  }
+  if (then->period_ns == now->period_ns) return then->name + " with other couplers";
+  return then->name + " with a period of " + format_duration(Duration(then->period_ns)) + ", not " +
+         format_duration(Duration(now->period_ns));
+}
+
 void write_names(const std::filesystem::path& folder, const Names& names) {
   if (is_regular_file(folder)) throw InputError(folder.string() + " is not a folder");
   const std::filesystem::path file = folder / kNamesFile;
   if (std::filesystem::exists(file)) {
-    if (read_names(folder).controllers == names.controllers) return;
-    throw InputError(folder.string() + " holds a recording of another plant");
+    const Names recorded = read_names(folder);
+    if (recorded.controllers == names.controllers) return;
+    throw InputError(folder.string() + " holds a recording of " +
+                     describe_difference(recorded, names) + ". Choose another folder");
   }
   std::filesystem::create_directories(folder);
   write_whole(file, names);

@@ -48,7 +48,9 @@ struct Names {
 std::uint32_t source_id(std::string_view name);
 
 Names names_of(const plant::Plant& plant);
-/// Creates the folder if need be. Throws InputError if it holds another plant's recording.
+/// For people: how the controllers of a recording differ from a plant's, which they must.
+std::string describe_difference(const Names& recorded, const Names& present);
+/// Creates the folder if need be. Throws InputError if it holds a recording of other controllers.
 void write_names(const std::filesystem::path& folder, const Names& names);
 /// Throws InputError.
 Names read_names(const std::filesystem::path& folder);

@@ -28,13 +28,28 @@ std::vector<plant::Plant> kept_plants(const plant::Plant& described,
   return plants;
 }
 
+/// A recording from before the first deploy has no revision, but that deploy recorded what ran.
+std::optional<plant::Plant> earlier_plant(const plant::Plant& described,
+                                          const record::Names& names) {
+  try {
+    const auto archive = deploy::archive_of(described);
+    if (archive->oldest() != 1) return std::nullopt;
+    plant::Plant first = deploy::plant_of(archive->get(1), described, plant::every_controller);
+    if (record::names_of(first) == names) return first;
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "vplc: the first revision cannot be read: {}\n", error.what());
+  }
+  return std::nullopt;
+}
+
 plant::Plant first_plant(const plant::Plant& described, const std::vector<plant::Plant>& kept,
                          const record::Names& names) {
   const auto found = std::ranges::find(kept, names, record::names_of);
   if (found != kept.end()) return *found;
   plant::Plant in_effect = deploy::in_effect(described, plant::every_controller);
   if (record::names_of(in_effect) == names) return in_effect;
-  return described;
+  if (record::names_of(described) == names) return described;
+  return earlier_plant(described, names).value_or(described);
 }
 
 Lineage lineage_of(const plant::Plant& described, const std::vector<plant::Plant>& kept,

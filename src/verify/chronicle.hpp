@@ -34,8 +34,8 @@ class Chronicle {
 /// The plant that a recording began with, and what deploys made of it.
 class RecordedPlant {
  public:
-  /// It begins with a revision of the recording, or else the one in effect, or else `described`.
-  /// Throws InputError.
+  /// It begins with a revision of the recording, or else the one in effect, or else `described`, or
+  /// else the plant's first revision. Throws InputError.
   RecordedPlant(const plant::Plant& described, const record::Recording& recording,
                 std::span<const std::filesystem::path> folders);
 

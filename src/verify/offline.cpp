@@ -183,19 +183,22 @@ void allow_for_lost_hosts(const plant::Plant& plant, const Coverage& coverage, R
   report.trim();
 }
 
-bool began_with(std::span<const Subject> subjects, const record::Recording& recording) {
+void require_same_beginning(std::span<const Subject> subjects, const record::Recording& recording) {
+  if (subjects.empty()) throw InputError("the plant has no controller to check");
   record::Names names = record::names_of(*subjects.front().plant);
   names.controllers.resize(std::ranges::count(subjects, false, &Subject::added));
   const std::vector<record::Names::Controller>& first = recording.names().controllers;
-  if (names.controllers.size() != first.size()) return false;
-  for (std::size_t index = 0; index < first.size(); ++index) {
+  for (std::size_t index = 0; index < std::min(first.size(), names.controllers.size()); ++index) {
     // Deploys may have added the others since.
     const IoMap& io = subjects.front().plant->controllers[index].io;
     const std::size_t count = first[index].couplers.size();
     if (count < io.couplers.size() && has_bit(io.added, count))
       names.controllers[index].couplers.resize(count);
   }
-  return names.controllers == first;
+  if (names.controllers == first) return;
+  throw InputError(fmt::format(
+      "the recording is of {}. No revision fits it, so name a description as it was then",
+      record::describe_difference(recording.names(), names)));
 }
 
 void allow_for_strangers(std::span<const Subject> subjects, const record::Recording& recording,
@@ -214,9 +217,7 @@ void allow_for_strangers(std::span<const Subject> subjects, const record::Record
 
 Report check_recording(std::span<const Subject> subjects, const record::Recording& recording,
                        const Circumstances& circumstances) {
-  if (subjects.empty() || !began_with(subjects, recording)) {
-    throw InputError("the recording is of another plant: its controllers or couplers differ");
-  }
+  require_same_beginning(subjects, recording);
   if (!recording.whole()) {
     throw InputError(
         "the recording holds only windows around faults, and a check needs every scan");

@@ -163,7 +163,9 @@ Replayed replay(const record::Recording& recording, const Subject& subject,
                     applied.cycle));
   }
 
-  return run_chain(history, subject, chain);
+  Replayed replayed = run_chain(history, subject, chain);
+  replayed.later_run = !cycle && history.starts.rbegin()->first > applied;
+  return replayed;
 }
 
 }  // namespace vplc::verify

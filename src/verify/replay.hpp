@@ -12,6 +12,8 @@ struct Replayed {
   /// The subject's program that ran in that scan, and its image afterwards.
   const Edition* edition = nullptr;
   Bytes image;
+  /// No cycle was asked for, and a later run began, of which no coupler applied a scan.
+  bool later_run = false;
 };
 
 /// Goes up to `cycle` in the history that the couplers applied, or else to its end. Throws

@@ -182,6 +182,38 @@ class UpTest(ReshapeCase):
         report = json.loads(file.read_text())
         self.assertIn("steady: a deploy changed its couplers' settings", str(report["holes"]))
         self.assertEqual([name for name, count in report["violations"].items() if count], [])
+        rows = self.trace(self.folder / "record")["steady", "c0"]
+        replayed = self.run_vplc("replay", self.plant, "steady", self.folder / "record")
+        self.assertIn(f"after cycle {rows[-1]['cycle']},", replayed.stdout)
+        self.assertNotIn("another run", replayed.stderr)
+
+    def test_a_replay_says_so_if_a_later_run_gave_no_output(self):
+        up = self.up("--record", self.folder / "record")
+        self.wait_for_couplers("steady")
+        self.run_vplc("stop", self.plant, "steady")
+        self.wait_for_state("stopped")
+        self.lines["steady"]["period"] = "80ms"
+        self.deploy()
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "steady")
+        self.wait_for_state("stopped")
+        self.assertEqual(self.interrupt(up), 0)
+        replayed = self.run_vplc("replay", self.plant, "steady", self.folder / "record")
+        self.assertIn("steady began another run", replayed.stderr)
+
+    def test_a_recording_from_before_the_first_deploy_outlasts_a_change_of_period(self):
+        record = self.folder / "record"
+        up = self.up("--record", record)
+        self.wait_for_couplers("steady")
+        self.assertEqual(self.interrupt(up), 0)
+        self.lines["steady"]["period"] = "80ms"
+        self.describe()
+        refusal = self.run_vplc("verify", self.plant, record, statuses=(2,)).stderr
+        self.assertIn("is of steady with a period of 50ms, not 80ms", refusal)
+        for period in ("50ms", "80ms"):
+            self.lines["steady"]["period"] = period
+            self.deploy("--stopped")
+        self.verify(record)
 
     def test_a_start_that_comes_before_the_first_scan_is_not_lost(self):
         self.up()
