@@ -254,6 +254,7 @@ bool Seat::live() const {
 }
 
 bool Seat::vacated() const {
+  if (copy_ && copy_->ledger().final != 0 && copy_->releaser.deadline() != kNever) return false;
   const Role role = status().role;
   return role != Role::owner && role != Role::standby && role != Role::claimant &&
          storage_.retry_at() == kNever;

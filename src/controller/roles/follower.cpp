@@ -8,7 +8,8 @@ using wire::Standing;
 
 Follower::Follower(Copy& copy, Turn turn) : copy_(copy), heard_at_(copy.context.now()) {
   const Timing& timing = copy.context.timing;
-  copy.releaser.begin(copy.held);
+  // The frames of a run's last scan are still repeated, since no later scan makes up for one.
+  if (turn != Turn::give_up || copy.ledger().final == 0) copy.releaser.begin(copy.held);
   if (turn == Turn::yield) claim_at_ = heard_at_ + timing.suspicion;
   if (turn == Turn::give_up) heard_at_ -= timing.abandonment;
   if (turn == Turn::offer) {
