@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "api/limits.hpp"
 #include "api/transport.hpp"
 #include "base/error.hpp"
+#include "base/number.hpp"
 
 namespace vplc::api {
 namespace {
@@ -129,9 +129,8 @@ void check(const Call& call) {
 }
 
 std::uint64_t revision_of(const Call& call) {
-  std::uint64_t number = 0;
-  const char* const end = call.value.data() + call.value.size();
-  if (std::from_chars(call.value.data(), end, number).ptr == end && number > 0) return number;
+  const std::uint64_t number = parse_number<std::uint64_t>(call.value).value_or(0);
+  if (number > 0) return number;
   throw InputError("the body must be the number of a revision");
 }
 

@@ -77,7 +77,8 @@ const Registration kSimulate({
     {
         {"--seeds", &seeds, "One seed, or a range such as 1..1000"},
         {"--family", &family_names,
-         "single, lossy, grey, storm, restart, deploy or upheaval; may be repeated"},
+         "single, lossy, grey, storm, restart, deploy, upheaval, growth or reshape; may be "
+         "repeated"},
         {"--jobs", &jobs, "Threads; 0 for one on each CPU"},
         {"--trace", &trace, "Print every datagram and event of one history"},
         {"--exposure", &exposure,

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <numeric>
 #include <sstream>
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
+#include "base/number.hpp"
 #include "drill/supervisor.hpp"
 #include "field/panel.hpp"
 
@@ -44,11 +44,8 @@ Duration read_time(const std::string& text) {
 /// The `unit` after the number is optional.
 double read_number(std::string_view text, char unit, double least, double most) {
   const std::string_view digits = text.substr(0, text.size() - (text.ends_with(unit) ? 1 : 0));
-  double number = 0;
-  const std::from_chars_result result = std::from_chars(digits.begin(), digits.end(), number);
-  if (result.ec == std::errc{} && result.ptr == digits.end() && number >= least && number <= most) {
-    return number;
-  }
+  const std::optional<double> number = parse_number<double>(digits);
+  if (number && *number >= least && *number <= most) return *number;
   throw InputError(fmt::format("'{}' is not from {}{} to {}{}", text, least, unit, most, unit));
 }
 
