@@ -53,14 +53,17 @@ TEST_F(StatusTest, TheStandbyIsFoundWhateverSeatTheDescriptionGivesIt) {
 }
 
 TEST_F(StatusTest, AControllerWithNoSeatIsUndeployedOnlyIfEveryHostAnswers) {
-  const auto marked = [&](std::size_t answering) {
-    PlantStatus status = seen_as(std::vector<SeatStatus>(answering, {.role = Role::lost}));
+  const auto state_with = [&](const std::vector<std::optional<HostReport>>& reports) {
+    PlantStatus status = merge(plant_, reports);
     mark_undeployed(plant_, status);
-    EXPECT_EQ(status.controllers[kMixer].state, State::lost);
-    return status.controllers[kMixer + 1].state;
+    return status.controllers[kMixer].state;
   };
-  EXPECT_EQ(marked(kHosts), State::undeployed);
-  EXPECT_EQ(marked(kHosts - 1), State::lost);
+  std::vector<std::optional<HostReport>> reports(kHosts, HostReport{});
+  EXPECT_EQ(state_with(reports), State::undeployed);
+  reports[0].reset();
+  EXPECT_EQ(state_with(reports), State::lost);
+  reports[0] = HostReport{.seats = {{{.controller = plant_.controllers[kMixer].id}}}};
+  EXPECT_EQ(state_with(reports), State::lost);
 }
 
 TEST_F(StatusTest, WithNoOwnerTheOtherSeatsDecide) {

@@ -185,7 +185,7 @@ TEST_F(Recorded, RecordingsOfSeveralMachinesAreCheckedTogether) {
   EXPECT_THAT([&] { check({folder_ / "hosts"}); }, refuses("no events of field"));
   EXPECT_THAT([&] { check({folder_}); }, refuses("is not a recording"));
   plant_.controllers[0].io.couplers.pop_back();
-  EXPECT_THAT([&] { check({folder_ / "field"}); }, refuses("another plant"));
+  EXPECT_THAT([&] { check({folder_ / "field"}); }, refuses("of counter with other couplers"));
 }
 
 TEST_F(Recorded, AFlippedBitIsFoundInARecording) {
