@@ -100,6 +100,15 @@ class ReshapeCase(PlantCase):
 
 
 class UpTest(ReshapeCase):
+    def record_a_change_of_period(self):
+        up = self.up("--record", self.folder / "record")
+        self.wait_for_couplers("steady")
+        self.run_vplc("stop", self.plant, "steady")
+        self.wait_for_state("stopped")
+        self.lines["steady"]["period"] = "80ms"
+        self.deploy()
+        return up
+
     def test_a_controller_is_added_removed_and_brought_back_with_its_values(self):
         up = self.up("--record", self.folder / "record")
         processes = set(self.processes())
@@ -169,12 +178,7 @@ class UpTest(ReshapeCase):
         self.assertLessEqual(hosts, {"a", "b", "c", "d"})
 
     def test_a_controller_that_gets_another_period_leaves_a_hole_and_no_finding(self):
-        up = self.up("--record", self.folder / "record")
-        self.wait_for_couplers("steady")
-        self.run_vplc("stop", self.plant, "steady")
-        self.wait_for_state("stopped")
-        self.lines["steady"]["period"] = "80ms"
-        self.deploy()
+        up = self.record_a_change_of_period()
         self.revive("steady")
         self.assertEqual(self.interrupt(up), 0)
         file = self.folder / "report.json"
@@ -188,12 +192,7 @@ class UpTest(ReshapeCase):
         self.assertNotIn("another run", replayed.stderr)
 
     def test_a_replay_says_so_if_a_later_run_gave_no_output(self):
-        up = self.up("--record", self.folder / "record")
-        self.wait_for_couplers("steady")
-        self.run_vplc("stop", self.plant, "steady")
-        self.wait_for_state("stopped")
-        self.lines["steady"]["period"] = "80ms"
-        self.deploy()
+        up = self.record_a_change_of_period()
         self.wait_for_state("lost")
         self.run_vplc("resume", self.plant, "steady")
         self.wait_for_state("stopped")
