@@ -17,7 +17,9 @@ Silence used to fail a deploy because a revision had once crashed every host. No
 Two checks had relied on that failure: a change that needs all of a controller's hosts, and the closing of seats. Both now look again.
 
 In one of 180 runs of a test on a busy machine, a host that had been frozen as it compiled did not get its primary back within two minutes of thawing. Its logs were
-not kept, and the cause is not known. That test now asks only that the host takes up the revision.
+not kept, and the test may have been paused from outside. But the simulator showed a cause that would do it. Planned moves wait for the lane's reserve of spare
+datagrams, which only scans earned, and a lane with one 100 ms controller needs a minute to earn it. Each stall of a busy machine spends more. With a check added for the trial, 13 of
+3,000 `upheaval` histories took 16 to 55 s to get back to their best seats, and none failed to. Now time earns too, and none took 15 s. The test asks for the primary again.
 
 ## One change to a host
 

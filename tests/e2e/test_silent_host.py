@@ -63,6 +63,8 @@ class SilentHostTest(SilentHostCase):
         host.send_signal(signal.SIGCONT)
         log, caught_up = self.folder / "errors.log", f'host="{name}" event=revision number=2'
         self.wait_for(lambda: caught_up in log.read_text(), "it to catch up")
+        self.assertEqual(self.primary_of(self.name, seat=0), name)
+        self.assert_runs(2)
 
     def test_a_deploy_waits_for_a_host_that_only_compiles_for_long(self):
         deploy, _, _ = self.deploy_while_the_primary_compiles()

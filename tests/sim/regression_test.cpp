@@ -324,5 +324,16 @@ TEST(Regression, ADismissalIsNotConfirmedToALongDeposedOwner) {
   EXPECT_FALSE(world.run_until([&] { return plant.host(0).status(0).role == Role::owner; }, 4s));
 }
 
+TEST(Regression, ALaneWithFewScansSoonAffordsTheWayBackToAHostThatThawed) {
+  Scenario plant({.couplers = 2, .segment = 2, .period = 100ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  // The standby spends all of its reserve on repeating its claim.
+  plant.world.cut(carrying(Kind::vote), 4s);
+  plant.host(0).freeze(6s);
+  plant.world.run_for(6s);
+  ASSERT_EQ(plant.world.owner(0), 1);
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 10s));
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/time.hpp"
+
 namespace vplc::controller {
 
 /// Holds the datagrams that lateness provokes to a share of those that scans need anyway. Without
@@ -17,6 +19,15 @@ class SpareEffort {
 
   void earn(std::uint32_t needed_datagrams) {
     credit_ = std::min(most_credit_, credit_ + needed_datagrams);
+  }
+
+  /// A lane with few scans would take minutes to save up for a planned move, so time earns too,
+  /// but too little to matter to a busy one.
+  void earn_until(Instant now) {
+    if (now <= earned_until_) return;
+    const std::int64_t credits = (now - earned_until_) / kTimePerCredit;
+    earned_until_ += kTimePerCredit * credits;
+    earn(static_cast<std::uint32_t>(std::min<std::int64_t>(credits, most_credit_)));
   }
 
   /// A repeat made up for a loss, not for lateness. A path that loses everything needs one in
@@ -39,10 +50,12 @@ class SpareEffort {
   static constexpr std::uint32_t kPrice = 6;
   static constexpr std::uint32_t kLeastReserve = 256;
   static constexpr std::uint32_t kReservePerSegment = 8;
+  static constexpr Duration kTimePerCredit = Duration(std::chrono::milliseconds(25)) / kPrice;
 
   std::uint32_t segments_ = 0;
   std::uint32_t most_credit_ = 0;
   std::uint32_t credit_ = 0;
+  Instant earned_until_;
 };
 
 }  // namespace vplc::controller

@@ -222,6 +222,7 @@ void Partners::survey(Instant now) {
   const Duration interval =
       standby_ ? copy_.context.services.about(kSurveyInterval)
                : std::min(std::max(now - alone_since_, timing.patience), kSurveyInterval);
+  copy_.context.services.spare_effort.earn_until(now);
   if (!settled) copy_.planner.survey(copy_.ledger().edition, interval);
   survey_at_ = now + interval;
   reconsider(now);
