@@ -56,4 +56,41 @@ keep two, and the operator bounds the archive.
 
 In a profile of `--dry-run` with no host up, comparing programs took 19% of the samples, comparing builds 15% and decoding the revision 12%.
 The first two now run on several threads, and copy less. Five runs went from between 1.52 and 1.96 s to between 1.04 and 1.12 s.
-Every command still decodes the whole newest revision, which was 8.9 MB.
+Every command decodes the whole newest revision, which was then 8.9 MB.
+
+## Why a deploy did not end on 300 hosts
+
+Two deploys on a busy machine were stopped after a minute, with a load average over 500. The suspects were compilers and status polling. A profile of ten
+hosts out of 100 showed neither: all hosts' compilers took 1.6 s of CPU time together, since they share a cache and its lock. The API's threads had two thirds of the samples,
+mostly in JSON and `malloc`.
+
+For one revision a host parsed the whole plant's JSON up to three times: to fetch it, to take it up, and to see which sources the one before had. It wrote it up to three times too: to
+store its copy, and twice to hash the layout. That work grows with the plant on every host, so on one machine it grows with the square. A first deploy
+records two revisions.
+
+Reading the code showed three more costs, which were not timed apart:
+
+- Each seat's host was found by a search through all hosts' names.
+- Every program of a host's seats was translated again, and its initial image rebuilt, changed or not.
+- The cache held one description. The command loads the new one and then the old, so it evicted the new one just before every host needed it.
+
+| Option | Why not |
+|---|---|
+| Compress the JSON | It would fit in etcd, but take as long to parse |
+| A part for each host | Every host needs all placements to relay calls, and one signature and one atomic write would become many |
+| A lock, so that one host parses a description for all | A host that froze with it would hold up the others on its machine |
+| **Strings with lengths, in one zstd frame, copied as it is and decoded once** | Chosen, and the only one built. Small revisions stay JSON, which people and earlier builds can read |
+
+| 100 hosts, 2,000 controllers, one first deploy each on a busy machine | Before | After |
+|---|---|---|
+| A revision | 2.96 MB | 0.30 MB |
+| CPU time of hosts and fields during it, of which 5 to 8 s a second is their usual work | 123 s | 71 s |
+| Their growth in memory | 4.3 GB | 2.8 GB |
+| The command, mostly waiting for scans | 10.3 s | 9.4 s |
+
+[Scale](../docs/scale.md#deploys) has the figures for 300 hosts. Those are from an idle machine, where the old build was not tried, so part of that gain may be the machine's.
+Decoding is still a third of what a host does to take up a revision, and still grows with the plant. Calling `malloc_trim` afterwards was tried, and hosts still grew by 44 MB:
+their memory is locked. Why one deploy once recorded no revision was not found.
+
+At the reference load a round of `--reshapes` now ends, and so does `--deploys 1`. But the latter had 13,057 unprovoked takeovers, spread over the time in which programs changed. A guess, not tested:
+the rule of one change to a host does not protect hosts whose lanes share a CPU.
