@@ -50,3 +50,12 @@ controllers. A dead or stalled host is silent, so it gets no grace. A busy one i
 The simulator found two mistakes in the first version. The grace was added to the allowance for a long record, so
 a primary that went deaf in a changeover cost 2.03 periods. And a slower repeat of records, which we wanted because repeats
 reach a standby just when it is behind, was too slow for a record of 47 fragments at 1% loss.
+
+## A host that is cut from the others
+
+On separate machines, one partition of a host stopped a controller. The host lost a partner just before it lost the field, won the race, and released a scan
+that nobody else had. Both copies of a pair see the same silence, so the cut host won about half of its races. It can then find no standby.
+
+A lane that hears no host at all, and misses a second one, now waits out the grace. We cut each of 15 simulated hosts from the others in turn. The cut hosts kept 96 of 200
+controllers before, and 24 after. Those that remain are probably the first that a cut strikes. Silence alone would catch them, but by our estimate it would also delay one
+ordinary takeover in 30. So this makes the failure rarer, and does not remove it.

@@ -64,10 +64,17 @@ void Context::move_seats(const std::vector<SeatPlace>& seats) {
   }
 }
 
-Instant Context::claim_time(SeatIndex partner, Instant earliest, Instant latest) const {
-  if (latest <= earliest || partner == wire::kNoSeat) return earliest;
-  const Instant heard = services.outbox.heard_at(seat_channels_[partner]);
-  return std::clamp(heard + timing.suspicion, earliest, latest);
+bool Context::seems_cut_off(SeatIndex partner, Instant now) const {
+  // A lane that shares a running controller with this one is heard in every period.
+  const Instant overdue = now - timing.period - timing.suspicion / 4;
+  bool another = false;
+  for (Outbox::ChannelIndex channel = 0; channel < services.outbox.channels(); ++channel) {
+    const Instant heard = services.outbox.heard_at(channel);
+    if (heard > now - timing.suspicion * 3 / 4) return false;
+    another = another || (channel != seat_channels_[partner] && heard < overdue &&
+                          heard > overdue - timing.period);
+  }
+  return another;
 }
 
 std::uint64_t Context::posts_of(std::uint64_t voters) const {

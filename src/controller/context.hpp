@@ -54,8 +54,11 @@ class Context {
   void note_heard(SeatIndex seat, Instant arrived) {
     services.outbox.note_heard(seat_channels_[seat], arrived);
   }
-  /// When to claim from a partner: from `earliest` to `latest`, as soon as its lane is silent.
-  [[nodiscard]] Instant claim_time(SeatIndex partner, Instant earliest, Instant latest) const;
+  [[nodiscard]] Instant heard_from(SeatIndex seat) const {
+    return services.outbox.heard_at(seat_channels_[seat]);
+  }
+  /// The lane has heard no host lately, and one besides `partner` is overdue.
+  [[nodiscard]] bool seems_cut_off(SeatIndex partner, Instant now) const;
 
   /// What a copy's state belongs to. Only a damaged ledger names none of the seat's editions.
   [[nodiscard]] const Edition& edition_of(const Ledger& ledger) const {

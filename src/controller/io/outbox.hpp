@@ -28,6 +28,7 @@ class Outbox {
 
   void flush();
 
+  [[nodiscard]] std::size_t channels() const { return channels_.size(); }
   /// When the lane at the far end last sent a record or an acknowledgement, of any controller.
   [[nodiscard]] Instant heard_at(ChannelIndex channel) const { return channels_[channel].heard_at; }
   void note_heard(ChannelIndex channel, Instant arrived) { channels_[channel].heard_at = arrived; }

@@ -10,11 +10,11 @@ Follower::Follower(Copy& copy, Turn turn) : copy_(copy), heard_at_(copy.context.
   const Timing& timing = copy.context.timing;
   // The frames of a run's last scan are still repeated, since no later scan makes up for one.
   if (turn != Turn::give_up || copy.ledger().final == 0) copy.releaser.begin(copy.held);
-  if (turn == Turn::yield) claim_at_ = heard_at_ + timing.suspicion;
+  if (turn == Turn::yield) patience_.earliest = heard_at_ + timing.suspicion;
   if (turn == Turn::give_up) heard_at_ -= timing.abandonment;
   if (turn == Turn::offer) {
     offer_ = copy.highest = wire::epoch_above(copy.highest, copy.rivals.first().seat);
-    claim_at_ = std::max(heard_at_, copy.due) + timing.suspicion;
+    patience_.earliest = std::max(heard_at_, copy.due) + timing.suspicion;
     send_offer(heard_at_);
   }
 }
@@ -28,7 +28,7 @@ void Follower::send_offer(Instant now) {
 }
 
 bool Follower::is_standby() const {
-  return paired() && claim_at_ != kNever;
+  return paired() && patience_.earliest != kNever;
 }
 
 Turn Follower::on_sync(const wire::Sync& sync, Instant arrived) {
@@ -72,16 +72,16 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   heard_at_ = arrived;
   copy_.due = arrived + std::clamp(sync.next_scan, -timing.period, timing.period * 2);
   copy_.scan_allowance = std::clamp(sync.scan_allowance, Duration(), timing.period);
-  claim_at_ = std::max(copy_.due + copy_.scan_allowance, arrived) + timing.suspicion;
-  grace_ends_ = claim_at_ + timing.grace;
+  patience_.earliest = std::max(copy_.due + copy_.scan_allowance, arrived) + timing.suspicion;
+  patience_.latest = patience_.earliest + timing.grace;
   // If the owner dies in the middle of a record, its scan has to be computed here.
   if (paired() && sync.scan != copy_.held && sync.fragments > 1) {
     const Duration sending = copy_.context.services.record_pacer.time_for(
         static_cast<std::size_t>(sync.fragments) * wire::kFragmentBytes);
     copy_.due -= timing.period;
-    grace_ends_ = copy_.due + copy_.scan_allowance + timing.suspicion + timing.grace;
-    claim_at_ = copy_.due + copy_.scan_allowance + timing.suspicion +
-                std::min(sending, timing.bulk_allowance);
+    patience_.latest = copy_.due + copy_.scan_allowance + timing.suspicion + timing.grace;
+    patience_.earliest = copy_.due + copy_.scan_allowance + timing.suspicion +
+                         std::min(sending, timing.bulk_allowance);
   }
 }
 
@@ -129,7 +129,7 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
   const bool final = copy_.ledger().final != 0;
   if ((just_applied || final) && !audit(final)) return Turn::stay;
   if (final && paired()) {
-    claim_at_ = kNever;
+    patience_.earliest = kNever;
     heard_at_ -= copy_.context.timing.abandonment;
     copy_.storage.save(copy_.image, {copy_.held, copy_.highest, true, true});
   } else {
@@ -191,9 +191,9 @@ Turn Follower::on_answer(const wire::Answer& answer) {
       answer.promised > copy_.epoch && wire::seat_of(answer.promised) == wire::seat_of(copy_.epoch);
   if (is_standby() && owner_claims && answer.applied < copy_.held.cycle) {
     const Timing& timing = copy_.context.timing;
-    claim_at_ =
-        std::min(claim_at_, copy_.context.now() + timing.fragments_retry + timing.two_rounds / 2);
-    grace_ends_ = claim_at_;
+    patience_.earliest = std::min(
+        patience_.earliest, copy_.context.now() + timing.fragments_retry + timing.two_rounds / 2);
+    patience_.latest = patience_.earliest;
   }
   copy_.releaser.on_answer(answer);
   if (probing_ && answer.asked == copy_.held.cycle) acknowledge(Progress::probed, answer.asked);
@@ -204,13 +204,9 @@ void Follower::on_saved(const Checkpoint& checkpoint) {
   if (checkpoint.urgent && paired() && adopted_) acknowledge(Progress::holds, copy_.held.cycle);
 }
 
-Instant Follower::claim_time() const {
-  return copy_.context.claim_time(wire::seat_of(copy_.epoch), claim_at_, grace_ends_);
-}
-
 Turn Follower::poll(Instant drained) {
-  if (drained >= claim_time()) {
-    claim_at_ = kNever;
+  if (patience_.has_ended(copy_.context, wire::seat_of(copy_.epoch), drained)) {
+    patience_.earliest = kNever;
     if (copy_.has_base()) return Turn::claim;
   }
   if (drained >= offer_again_at_) send_offer(copy_.context.now());
@@ -219,7 +215,8 @@ Turn Follower::poll(Instant drained) {
 }
 
 Instant Follower::deadline() const {
-  return std::min({claim_time(), offer_again_at_, copy_.releaser.deadline()});
+  return std::min({patience_.ends(copy_.context, wire::seat_of(copy_.epoch)), offer_again_at_,
+                   copy_.releaser.deadline()});
 }
 
 }  // namespace vplc::controller

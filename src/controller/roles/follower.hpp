@@ -6,6 +6,7 @@
 
 #include "controller/io/reassembly.hpp"
 #include "controller/roles/copy.hpp"
+#include "controller/roles/patience.hpp"
 
 namespace vplc::controller {
 
@@ -25,7 +26,6 @@ class Follower {
   [[nodiscard]] bool is_standby() const;
 
  private:
-  [[nodiscard]] Instant claim_time() const;
   [[nodiscard]] bool paired() const { return copy_.has_base() && copy_.base == copy_.epoch; }
   void follow(const wire::Sync& sync);
   void expect_next_scan(const wire::Sync& sync, Instant arrived);
@@ -46,8 +46,7 @@ class Follower {
   bool adopted_ = false;
   bool probing_ = false;
   Instant heard_at_;
-  Instant claim_at_ = kNever;
-  Instant grace_ends_ = Instant::min();
+  Patience patience_;
   Epoch offer_{};
   Instant offer_again_at_ = kNever;
 };

@@ -123,8 +123,9 @@ Turn Owner::scan() {
   review_at_ = kNever;
   if (paired) {
     const Duration sending = context.services.record_pacer.time_for(record->changes.size());
-    claim_at_ = now + context.timing.suspicion + std::min(sending, context.timing.bulk_allowance);
-    grace_ends_ = now + context.timing.suspicion + context.timing.grace;
+    patience_.earliest =
+        now + context.timing.suspicion + std::min(sending, context.timing.bulk_allowance);
+    patience_.latest = now + context.timing.suspicion + context.timing.grace;
   } else {
     ++context.services.counters.degraded_scans;
   }
@@ -135,10 +136,11 @@ Turn Owner::scan() {
 Turn Owner::proceed(Instant now) {
   const Timing& timing = copy_.context.timing;
   if (partners_.awaited()) {
-    claim_at_ = std::min(claim_at_, now + timing.suspicion + timing.bulk_allowance);
+    patience_.earliest =
+        std::min(patience_.earliest, now + timing.suspicion + timing.bulk_allowance);
     return Turn::stay;
   }
-  claim_at_ = kNever;
+  patience_.earliest = kNever;
   const bool paired = partners_.standby() != nullptr;
   if ((paired || partners_.sealed()) && copy_.agreed != copy_.ledger().roster) {
     copy_.agreed = copy_.ledger().roster;
@@ -286,13 +288,10 @@ Turn Owner::on_probed(std::uint32_t couplers_heard) {
   return better ? Turn::offer : Turn::stay;
 }
 
-Instant Owner::claim_time() const {
-  return copy_.context.claim_time(partners_.partner().seat, claim_at_, grace_ends_);
-}
-
 Turn Owner::poll(Instant drained) {
   clients_.expire(drained);
-  if (drained >= std::min({claim_time(), outbid_at_, deaf_at_})) {
+  if (patience_.has_ended(copy_.context, partners_.partner().seat, drained) ||
+      drained >= std::min(outbid_at_, deaf_at_)) {
     partners_.blame_latecomers();
     return Turn::claim;
   }
@@ -309,9 +308,10 @@ Turn Owner::poll(Instant drained) {
 }
 
 Instant Owner::deadline() const {
-  return std::min({partners_.awaited() ? claim_time() : copy_.due, partners_.deadline(),
-                   copy_.releaser.deadline(), review_at_, outbid_at_, deaf_at_,
-                   clients_.deadline()});
+  return std::min(
+      {partners_.awaited() ? patience_.ends(copy_.context, partners_.partner().seat) : copy_.due,
+       partners_.deadline(), copy_.releaser.deadline(), review_at_, outbid_at_, deaf_at_,
+       clients_.deadline()});
 }
 
 void Owner::describe(SeatStatus& status) const {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "controller/roles/partners.hpp"
+#include "controller/roles/patience.hpp"
 #include "controller/status.hpp"
 
 namespace vplc::controller {
@@ -28,7 +29,6 @@ class Owner {
   void describe(SeatStatus& status) const;
 
  private:
-  [[nodiscard]] Instant claim_time() const;
   enum class Frames : std::uint8_t { withheld, left_to_standby, sent };
 
   [[nodiscard]] bool may_scan(Instant now) const;
@@ -56,8 +56,7 @@ class Owner {
   bool has_voters_ = copy_.ledger().roster.members != 0;
   /// At the start of a run, the first scan waits until then for a standby.
   Instant first_scan_by_ = Instant::min();
-  Instant claim_at_ = kNever;
-  Instant grace_ends_ = Instant::min();
+  Patience patience_;
   /// When to claim above a promise that a voter has given to another copy.
   Instant outbid_at_ = kNever;
   /// If it has heard neither the field nor the standby by then, another scan would use old inputs.
