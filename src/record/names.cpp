@@ -35,6 +35,20 @@ Names parse(const std::filesystem::path& file) {
   }
 }
 
+/// By the time from which each holds.
+using LaterFiles = std::map<Duration, std::filesystem::path>;
+
+LaterFiles later_files(std::span<const std::filesystem::path> folders) {
+  LaterFiles files;
+  for (const std::filesystem::path& folder : folders) {
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      if (entry.path().extension() != kLaterExtension) continue;
+      files[Duration(std::strtoll(entry.path().stem().c_str(), nullptr, 10))] = entry.path();
+    }
+  }
+  return files;
+}
+
 /// Couplers that a running controller gains come last, and those that it loses stay listed.
 bool continues(const std::vector<Names::Coupler>& later,
                const std::vector<Names::Coupler>& earlier) {
@@ -117,6 +131,9 @@ void write_names(const std::filesystem::path& folder, const Names& names) {
   if (std::filesystem::exists(file)) {
     const Names recorded = read_names(folder);
     if (recorded.controllers == names.controllers) return;
+    // A recorder that restarts finds the plant as the last deploy left it.
+    const LaterFiles later = later_files({&folder, 1});
+    if (!later.empty() && parse(later.rbegin()->second).controllers == names.controllers) return;
     throw InputError(folder.string() + " holds a recording of " +
                      describe_difference(recorded, names) + ". Choose another folder");
   }
@@ -138,14 +155,7 @@ void write_later_names(const std::filesystem::path& folder, const Names& names) 
 }
 
 Names with_later_names(Names first, std::span<const std::filesystem::path> folders) {
-  std::map<Duration, std::filesystem::path> files;
-  for (const std::filesystem::path& folder : folders) {
-    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
-      if (entry.path().extension() != kLaterExtension) continue;
-      files[Duration(std::strtoll(entry.path().stem().c_str(), nullptr, 10))] = entry.path();
-    }
-  }
-  for (const auto& [since, file] : files) add_later(first, parse(file), since);
+  for (const auto& [since, file] : later_files(folders)) add_later(first, parse(file), since);
   return first;
 }
 
