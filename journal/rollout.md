@@ -81,16 +81,19 @@ Reading the code showed three more costs, which were not timed apart:
 | A lock, so that one host parses a description for all | A host that froze with it would hold up the others on its machine |
 | **Strings with lengths, in one zstd frame, copied as it is and decoded once** | Chosen, and the only one built. Small revisions stay JSON, which people and earlier builds can read |
 
-| 100 hosts, 2,000 controllers, one first deploy each on a busy machine | Before | After |
+| A first deploy on 300 hosts, on an idle machine | Before, one run | After, two runs |
 |---|---|---|
-| A revision | 2.96 MB | 0.30 MB |
-| CPU time of hosts and fields during it, of which 5 to 8 s a second is their usual work | 123 s | 71 s |
-| Their growth in memory | 4.3 GB | 2.8 GB |
-| The command, mostly waiting for scans | 10.3 s | 9.4 s |
+| A revision | 8.90 MB | 0.91 MB |
+| Until three sampled hosts had both revisions | 25 s | 5 s, 15 s |
+| The command | 36 s | 16 s, 26 s |
+| CPU time of all hosts meanwhile, their usual work included | 767 s | 235 s, 497 s |
+| Memory of a host afterwards | 160 MB | 116 MB, 115 MB |
 
-[Scale](../docs/scale.md#deploys) has the figures for 300 hosts. Those are from an idle machine, where the old build was not tried, so part of that gain may be the machine's.
+So the old build did end, once it had the machine to itself. The two that did not had run at the lowest priority beside other work. Why the two later runs differ so much is not known.
+
 Decoding is still a third of what a host does to take up a revision, and still grows with the plant. Calling `malloc_trim` afterwards was tried, and hosts still grew by 44 MB:
 their memory is locked. Why one deploy once recorded no revision was not found.
 
-At the reference load a round of `--reshapes` now ends, and so does `--deploys 1`. But the latter had 13,057 unprovoked takeovers, spread over the time in which programs changed. A guess, not tested:
+At the reference load a round of `--reshapes` now ends: in 18 s, and in 16 s under a profiler, with 2,221 trips. The runs that had not got past their first revision were also recording, which these were not.
+`--deploys 1` went from 16 s to 12 s, but is as late as before: it had 15,515 unprovoked takeovers then and 13,057 now, with controllers degraded for most of the time in which programs changed. A guess, not tested:
 the rule of one change to a host does not protect hosts whose lanes share a CPU.
