@@ -118,6 +118,12 @@ PastScan* Reference::compare(const record::Applied& frame) {
   return scan;
 }
 
+Cycle Reference::horizon() const {
+  const Cycle present = head_.cycle - std::min<Cycle>(head_.cycle, depth_);
+  if (of_earlier_runs_.empty() || head_.cycle >= run_from_ + kMostDepth) return present;
+  return std::min(present, of_earlier_runs_.begin()->first.cycle);
+}
+
 PastScan* Reference::find_past(ScanId scan) {
   PastScan& past = past_[scan.cycle % depth_];
   if (scan && past.id == scan) return &past;

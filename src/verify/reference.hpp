@@ -47,7 +47,7 @@ class Reference {
   void finish(bool whole);
 
   /// Scans before this cycle can no longer be applied.
-  [[nodiscard]] Cycle horizon() const { return head_.cycle - std::min<Cycle>(head_.cycle, depth_); }
+  [[nodiscard]] Cycle horizon() const;
   InputCheck& inputs() { return inputs_; }
   CountCheck& counts() { return counts_; }
   ClientCheck& clients() { return clients_; }

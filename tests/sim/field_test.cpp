@@ -89,5 +89,19 @@ TEST(Couplers, InAFieldThatIsStillBehindAtTheNextStartSplitNoHistory) {
   }
 }
 
+TEST(Couplers, ThatAloneGetAScanAndApplyItAfterTheNextStartShowNoEarlyRelease) {
+  Scenario plant({.period = 10ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.machine().set_lag(0, 5s, 6s);
+  plant.world.cut(
+      [](const Packet& packet) { return packet.to->name == "c1/1" || packet.to->name == "c1/2"; },
+      10ms);
+  plant.world.run_for(30ms);
+  ASSERT_TRUE(plant.world.stop_cleanly());
+  plant.world.start_hosts();
+  plant.world.run_for(11s);
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
 }  // namespace
 }  // namespace vplc::sim
