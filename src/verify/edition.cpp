@@ -3,6 +3,7 @@
 #include <strings.h>
 
 #include "host/spec.hpp"
+#include "verify/turns.hpp"
 
 namespace vplc::verify {
 
@@ -33,7 +34,8 @@ const st::Tag* Edition::tag_at(std::uint32_t offset) const {
 
 Bytes carry_across(const Edition& from, ByteView image, const Edition& to) {
   Bytes changed = *to.loaded.initial_image;
-  st::plan_online_change(from.program(), to.program()).apply(image, changed, nullptr);
+  step_aside_for(
+      [&] { st::plan_online_change(from.program(), to.program()).apply(image, changed, nullptr); });
   return changed;
 }
 

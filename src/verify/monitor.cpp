@@ -197,9 +197,12 @@ class Monitor::Workings {
   }
 
   void judge_in_turns(const BorrowedCpu& borrowed) {
-    prepare_thread(os::spinning_thread("checker-turns", borrowed.cpu));
+    turns = {.length = borrowed.longest_turn / kTurnsInLongest,
+             .setup = os::spinning_thread("checker-turns", borrowed.cpu),
+             .spare_cpus = shared_.options.cpus};
+    prepare_thread(turns.setup);
     for (Ranking ranking; !stopping_;) {
-      turns = {borrowed.longest_turn / kTurnsInLongest, os::now()};
+      turns.ends = os::now();
       if (!judge_one(borrowed.longest_turn, kPassesWithoutHelp, ranking)) {
         std::this_thread::sleep_for(kPassInterval / 10);
       }

@@ -1,6 +1,8 @@
 // Lets a judging thread work in the idle moments of a thread that spins on the same CPU.
 #pragma once
 
+#include <functional>
+
 #include "os/clock.hpp"
 #include "os/thread.hpp"
 
@@ -11,6 +13,9 @@ struct Turns {
   Duration length{};
   /// Never, for a thread that has a CPU to itself.
   Instant ends = kNever;
+  /// How it takes turns, and where it may go for longer work.
+  os::ThreadSetup setup;
+  os::CpuList spare_cpus;
 };
 
 /// The calling thread's.
@@ -29,6 +34,19 @@ inline void make_way() {
     os::pass_turn();
   }
   turns.ends = now + turns.length;
+}
+
+/// For work that takes milliseconds and cannot make way.
+inline void step_aside_for(const std::function<void()>& work) {
+  if (turns.ends == kNever) return work();
+  // It moves first, because at an ordinary priority it might not get the CPU again.
+  os::ThreadSetup aside = turns.setup;
+  aside.cpus = turns.spare_cpus;
+  os::set_up_thread(aside);
+  aside.realtime_priority = aside.nice = 0;
+  os::set_up_thread(aside);
+  work();
+  os::set_up_thread(turns.setup);
 }
 
 }  // namespace vplc::verify
