@@ -12,6 +12,9 @@ namespace {
 
 using MarkWord = std::uint64_t;
 constexpr std::size_t kSpotCheckLines = 2;
+/// An edit that adds a few variables then takes no new memory, whose page faults would stall a
+/// lane.
+constexpr std::size_t kSpareLines = 32;
 
 std::uint64_t hash_of(const Line& line, std::size_t index) {
   return XXH3_64bits_withSeed(line.bytes.data(), sizeof line, index);
@@ -28,8 +31,9 @@ Image::Image(std::size_t program_bytes) {
 }
 
 void Image::reserve(std::size_t program_bytes) {
-  const std::size_t lines = (kLedgerBytes + program_bytes) / sizeof(Line);
-  if (lines <= working_.size()) return;
+  const std::size_t needed = (kLedgerBytes + program_bytes) / sizeof(Line);
+  if (needed <= working_.size()) return;
+  const std::size_t lines = needed + kSpareLines;
   std::uint64_t added = 0;
   for (std::size_t i = working_.size(); i < lines; ++i) added += hash_of({}, i);
   for (std::uint64_t* sum : {&checksum_, &settled_checksum_, &blank_checksum_}) *sum += added;
