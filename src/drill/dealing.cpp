@@ -11,7 +11,7 @@ namespace {
 /// A spare seat holds a copy only after a failure.
 constexpr double kSpareSeatWeight = 0.25;
 /// So many microseconds in each period count as much as a tie of one controller.
-constexpr double kLoadUnit = 20;
+constexpr double kLoadUnit = 10;
 // What the square of a tie between two CPUs counts for, against 1 for most. CPUs with neighbouring
 // numbers often share a core, and then stall together.
 constexpr double kSameCpuFactor = 10'000;
