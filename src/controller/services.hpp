@@ -7,7 +7,7 @@
 
 namespace vplc::controller {
 
-/// On a faster link it is the lanes' CPUs that fills would crowd.
+/// On a faster link it is the fastest lanes' CPUs that fills would crowd.
 inline constexpr std::uint64_t kFastestLinkForFills = 2'500'000'000;
 
 /// What the seats of one lane share.
@@ -19,8 +19,9 @@ struct Services {
         random(config.seed),
         outbox(platform, counters, config.share_datagrams),
         record_pacer(config.link_bits_per_second, config.fastest ? 0.7 : 0.2),
-        fill_pacer(std::min(config.link_bits_per_second, kFastestLinkForFills),
-                   config.fastest ? 0.08 : 0.04) {}
+        fill_pacer(config.fastest
+                       ? Pacer(std::min(config.link_bits_per_second, kFastestLinkForFills), 0.08)
+                       : Pacer(config.link_bits_per_second, 0.04)) {}
 
   /// Never 0.
   std::uint32_t draw() { return static_cast<std::uint32_t>(random.next()) | 1; }
