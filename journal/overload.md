@@ -78,6 +78,30 @@ With lanes and field both slowed:
 
 0.28 rides stalls better, but on slow CPUs it breaks the limit of 1,000 degraded scans per million. We kept 0.35.
 
+### When most CPUs stall together
+
+About once a minute, at times, a dozen or more CPUs stop together for 1 to 2.5 ms, with nothing in the guest's traces. Every lane then woke to
+expired timers and claimed, just as its partner's record was on its way. A lane that has overslept now waits a little first. We stalled four fifths of
+the fast lanes' and the field's CPUs for 1.25 ms, 60 times in each run:
+
+| Wait after a stall | Trips | Unprovoked takeovers |
+|---|---|---|
+| None | 3,947, 3,924 | 2,525, 2,486 |
+| 250 µs, which we chose | 1,705, 1,977 | 1,455, 1,607 |
+| 450 µs | 2,645, 4,519 | 1,392, 1,325 |
+
+That halves the damage and no more. These stalls are now the main cause of trips.
+
+### Filling new standbys
+
+Six to ten milliseconds after a kill, some lane filled three standbys and was filled with three more. Over ten kills, the busiest CPU reached 72 to 103% for 2 ms.
+Holding fills to 200 Mbit/s made that 70 to 77%. We first slowed the other lanes' fills too, and re-protection rose from about 30 ms to between 79 and 145. They have time, and now go at the link's pace.
+
+### Deploys
+
+A deploy to all 600 controllers had 13,057 unprovoked takeovers. The checker planned each change of program on a borrowed CPU, for 6 to 12 ms at a time. It now moves to a spare
+CPU for that, which left 472. The next stall was 0.5 ms of page faults for each new copy, because the deploy had regrown every image and so used up the lane's prepared memory. Images now have 2 KB of room to grow.
+
 ## The checker's turns
 
 A borrowing thread went on only after a yield that took under 30 µs. Five idle lanes can take longer than that to go round, and the thread then

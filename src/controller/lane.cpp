@@ -7,6 +7,7 @@ namespace {
 
 /// After this much work the lane sends what it has and reads its socket again.
 constexpr Duration kPassTime = 50us;
+constexpr Duration kShortestStall = 300us;
 /// Each filter remembers a dozen sessions. A seat hears from a few hosts and its own segments.
 constexpr std::size_t kFewestReplayFilters = 16;
 
@@ -92,7 +93,12 @@ Instant Lane::poll(Instant drained) {
   outbox.flush();
   if (deadlines_.empty()) return kNever;
   auto next = std::ranges::min_element(deadlines_);
+  const Instant ran_until = std::exchange(ran_until_, drained);
   if (*next > drained) return *next;
+  if (const Duration late = drained - std::max(*next, ran_until); late > kShortestStall) {
+    services_->woke_at = drained;
+    services_->overslept = late;
+  }
 
   const Instant stop_at = services_->platform.now() + kPassTime;
   for (std::size_t turns = 0; turns < deadlines_.size() && *next <= drained; ++turns) {
@@ -101,7 +107,8 @@ Instant Lane::poll(Instant drained) {
     *next = seat.deadline();
     stirred_[next - deadlines_.begin()] = 1;
     next = std::ranges::min_element(deadlines_);
-    if (services_->platform.now() >= stop_at) break;
+    ran_until_ = services_->platform.now();
+    if (ran_until_ >= stop_at) break;
   }
   outbox.flush();
   return std::max(*next, drained);

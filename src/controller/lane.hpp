@@ -90,6 +90,7 @@ class Lane {
   std::vector<std::uint8_t> stirred_;
   std::vector<Entry> by_controller_;
   std::vector<wire::ReplayFilter> replays_;
+  Instant ran_until_;
 };
 
 }  // namespace vplc::controller

@@ -45,6 +45,9 @@ struct Services {
   Instant presence_since;
   /// When a seat last began a round of a claim.
   Instant claimed_at;
+  /// When the lane last came to its work much too late, and by how much.
+  Instant woke_at;
+  Duration overslept{};
 };
 
 }  // namespace vplc::controller

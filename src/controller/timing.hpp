@@ -26,6 +26,8 @@ struct Timing {
   /// How much later still, if the partner's lane is heard meanwhile. It is then only behind, and a
   /// takeover would add to its load.
   Duration grace = period / 5;
+  /// How long a lane that has itself stalled waits before it blames a partner.
+  Duration after_stall = period / 8;
   /// About what it takes to send to every segment twice, which a rival needs to finish a claim.
   Duration two_rounds;
   /// The most that a large record adds to the suspicion.

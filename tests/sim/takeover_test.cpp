@@ -29,6 +29,20 @@ TEST(Takeover, AKillBetweenAnyTwoDatagramsOfAScanKeepsTheBound) {
   }
 }
 
+TEST(Takeover, CopiesThatStallTogetherMostlyGoOnWithoutAClaim) {
+  int with_claims = 0;
+  for (int phase = 0; phase < 20; ++phase) {
+    // A lane knows of its stall only by the work that it missed.
+    Scenario plant({.hosts = 2, .controllers = 8, .couplers = 1, .clients = 0});
+    plant.world.run_for(100us * phase);
+    plant.host(0).freeze(1400us);
+    plant.host(1).freeze(1350us);
+    plant.run_periods(5);
+    with_claims += plant.count(Milestone::claimed) > 0 ? 1 : 0;
+  }
+  EXPECT_LE(with_claims, 5);
+}
+
 TEST(Takeover, AStallOfAnyLengthAtAnyPhaseKeepsTheBound) {
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     Scenario plant({}, seed);

@@ -16,14 +16,23 @@ struct Patience {
     return std::clamp(context.heard_from(partner) + context.timing.suspicion, earliest, latest);
   }
 
-  /// A host that has lost all the others lets its partner win, since that one can find a standby.
+  /// May put the end off instead.
   bool has_ended(const Context& context, SeatIndex partner, Instant drained) {
     if (drained < ends(context, partner)) return false;
-    if (drained >= latest || partner == wire::kNoSeat || !context.seems_cut_off(partner, drained)) {
-      return true;
+    const Timing& timing = context.timing;
+    // What stalled this lane may have stalled the partner too, which is then about to be heard.
+    const Instant recovered = context.services.woke_at + timing.after_stall;
+    if (context.services.overslept >= timing.suspicion && drained < recovered &&
+        drained - timing.period / 2 < latest) {
+      earliest = recovered;
+      return false;
     }
-    earliest = latest;
-    return false;
+    // A host that has lost all the others lets its partner win, since that one can find a standby.
+    if (drained < latest && partner != wire::kNoSeat && context.seems_cut_off(partner, drained)) {
+      earliest = latest;
+      return false;
+    }
+    return true;
   }
 };
 
