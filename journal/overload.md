@@ -112,4 +112,4 @@ fell from 1.9 cores to 0.9.
 
 - Taking a segment's answer as the standby's acknowledgement. It saves one datagram in five, but makes a stalled field look like a stalled standby.
 - One round of votes where a single segment is the majority.
-- Polling by the slowest lanes. Waking one from a spinning CPU stalled the waker for about 1 ms, a few times a minute.
+- Polling by the slowest lanes. Lock traces suggest that waking one from a spinning CPU stalled the waker for about 1 ms, nine times in 30 s.
