@@ -113,3 +113,10 @@ fell from 1.9 cores to 0.9.
 - Taking a segment's answer as the standby's acknowledgement. It saves one datagram in five, but makes a stalled field look like a stalled standby.
 - One round of votes where a single segment is the majority.
 - Polling by the slowest lanes. Lock traces suggest that waking one from a spinning CPU stalled the waker for about 1 ms, nine times in 30 s.
+
+## A restart that no drill saw
+
+Drills always start afresh. An independent audit stopped the full plant cleanly and started it again, and 2,890 to 5,313 couplers tripped in each of five
+tries. A start from a saved state planned its warm restart on the lane, for milliseconds, while the controllers that had started first were already scanning there.
+A state from a clean stop is now prepared before the lanes run. In one pair of runs, 5,655 trips became none, and the start took 7.4 s in place of 6.4.
+`vplc resume` still does this work on the lane.

@@ -45,12 +45,15 @@ void follow_start(const plant::Plant& plant, const Supervisor& supervisor, Insta
     if (os::now() < next_report) continue;
     next_report += kReportEvery;
     const api::PlantStatus status = watcher.status();
-    const std::string states = count_states(status);
-    if (std::exchange(reported, states) == states) continue;
-    const bool any_lost =
-        std::ranges::count(status.controllers, api::State::lost, &api::ControllerStatus::state) > 0;
-    say(fmt::format("Controllers: {}{}", states,
-                    any_lost ? ". A lost one stays safe until `vplc resume`" : ""));
+    std::string states = count_states(status);
+    // A controller also seems lost while its hosts do not answer.
+    if (const auto silent = std::ranges::count_if(status.hosts, std::logical_not{}); silent > 0) {
+      states += fmt::format(". Hosts that do not answer yet: {}", silent);
+    } else if (std::ranges::count(status.controllers, api::State::lost,
+                                  &api::ControllerStatus::state) > 0) {
+      states += ". A lost one stays safe until `vplc resume`";
+    }
+    if (std::exchange(reported, states) != states) say("Controllers: " + states);
   }
   say(fmt::format("Running after {:.1f} s: {}. Ctrl-C stops the plant",
                   to_ms(os::now() - launched) / 1000, count_states(watcher.status())));

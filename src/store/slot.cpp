@@ -29,6 +29,10 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   } else {
     state_ = warm(entry->layout, entry->state, losses_);
   }
+  if (!on_disk_.checkpoint.final) return;
+  // It is about to start. Working this out takes milliseconds, which a lane cannot spare.
+  state_ = restore(*saved_at_).value().state;
+  warm_for_ = editions_.newest().id;
 }
 
 Bytes Slot::warm(const std::string& layout, ByteView state,
@@ -54,6 +58,7 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
   Turn turn = turn_;
   if (turn == Turn::collecting || !turn_.compare_exchange_strong(turn, Turn::filling)) return false;
   state_.assign(state.begin(), state.end());
+  warm_for_ = 0;
   program_ = edition.program.get();
   checkpoint_ = checkpoint;
   saved_at_ = time;
@@ -64,8 +69,10 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
 std::optional<controller::Restored> Slot::restore(Duration time) const {
   if (!saved_at_) return std::nullopt;
   std::vector<std::string> confirmed_when_deployed;
-  return controller::Restored{warm(program_->layout(), state_, confirmed_when_deployed),
-                              std::max(Duration{}, time - *saved_at_)};
+  const bool ready = warm_for_ == editions_.newest().id;
+  return controller::Restored{
+      ready ? state_ : warm(program_->layout(), state_, confirmed_when_deployed),
+      std::max(Duration{}, time - *saved_at_)};
 }
 
 std::optional<Checkpoint> Slot::take_saved() {

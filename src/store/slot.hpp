@@ -63,6 +63,8 @@ class Slot {
   Bytes state_;
   /// The program that `state_` belongs to. It is one of `editions_`.
   const st::Program* program_;
+  /// If not 0, `state_` is already that of a warm restart of this edition.
+  std::uint64_t warm_for_ = 0;
   controller::Checkpoint checkpoint_;
   std::optional<Duration> saved_at_;
 
