@@ -13,6 +13,13 @@ from plant import HOST, LEDGER, LEDGERS, wait_for
 KINDS = ("force", "add_controller", "replace_host")
 
 
+def rewrite(file, text):
+    """In one step, since a host that is starting may read it."""
+    draft = file.with_suffix(".draft")
+    draft.write_text(text)
+    draft.replace(file)
+
+
 class Operations(Changes):
     def __init__(self, plant, histories, seed, clients):
         super().__init__(plant, histories, seed)
@@ -51,7 +58,7 @@ class Operations(Changes):
 
     def reshape(self, text):
         """Deploys that description while a host fails, and again if the failure stopped that."""
-        self.plant.file.write_text(text)
+        rewrite(self.plant.file, text)
         with self.interrupting(self.host, "prepare", "deploy") as running:
             self.fail_one()
         if running.result().returncode != 0:
@@ -73,13 +80,13 @@ class Operations(Changes):
         self.reshape(without)
         if name in self.settle("a deploy"):
             self.findings.append(record.Finding("not_removed", name))
-        self.plant.file.write_text(without + table)
+        rewrite(self.plant.file, without + table)
         self.operate("deploy")
         wait_for(lambda: self.plant.command("resume", name).returncode == 0, f"{name} to resume")
         self.operate("stop", name)
         if (back := self.backup(name)).scans < kept.scans:
             self.findings.append(record.Finding("lost_count", f"{name} had {kept}, then {back}"))
-        self.plant.file.write_text(without)
+        rewrite(self.plant.file, without)
         self.operate("deploy")
 
     def use(self, name):
@@ -107,7 +114,7 @@ class Operations(Changes):
         table = HOST.format(name=new, network=self.network, number=number)
         pattern = rf'\[\[host\]\]\nname = "{old}"\n(\w.*\n)*'
         text = re.sub(pattern, f'{table}rack = "{plant.racks[old]}"\n', plant.file.read_text())
-        plant.file.write_text(text)
+        rewrite(plant.file, text)
         self.operate("deploy")
         self.editions.append(self.editions[-1])
         wait_for(lambda: plant.has_ended(old), f"{old} to stop by itself")

@@ -58,6 +58,12 @@ class PlantCase(unittest.TestCase):
         (self.folder / "line.st").write_text(program)
         self.run_vplc("check", self.plant)
 
+    def rewrite_plant(self, text):
+        """In one step, since a host that is starting may read it."""
+        draft = self.plant.with_suffix(".draft")
+        draft.write_text(text)
+        draft.replace(self.plant)
+
     def start_script(self, name, *words):
         """Runs a device of this folder, with the Python that sees Debian's packages."""
         script = pathlib.Path(__file__).with_name(name)

@@ -43,7 +43,7 @@ class ReshapeCase(PlantCase):
             text += f"hosts = {json.dumps(line['hosts'])}\n" if "hosts" in line else ""
             text += f'[[controller.segment]]\naddress = "{net}100:{4200 + line["port"]}"\n'
             text += f"couplers = {json.dumps(['2/2'] * line.get('couplers', 1))}\n"
-        self.plant.write_text(text)
+        self.rewrite_plant(text)
         self.controllers = list(self.lines)
 
     def deploy(self, *options, status=0):
@@ -431,7 +431,7 @@ class EtcdTest(ReshapeCase):
 
         etcd.kill()
         etcd.wait()
-        self.plant.write_text(first)  # As on a machine to which nobody has copied the new one.
+        self.rewrite_plant(first)  # As on a machine to which nobody has copied the new one.
         self.kill("a")
         self.wait_for_state("degraded", ["added"])
         self.start("host", self.plant, "a")

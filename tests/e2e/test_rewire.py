@@ -120,7 +120,7 @@ class ModbusTest(test_modbus.ModbusCase):
     delay_ms = 0
 
     def deploy(self, text):
-        self.plant.write_text(text)
+        self.rewrite_plant(text)
         return self.run_vplc("deploy", self.plant).stdout
 
     def test_a_device_is_removed_added_again_and_given_to_another_coupler(self):
