@@ -35,7 +35,10 @@ struct Files {
 };
 
 Files from_files(const plant::Plant& plant, std::string description) {
-  Files files{{.description = std::move(description)}, plant::check_programs(plant)};
+  // Not in one initialiser: g++ 12 destroys a nested aggregate twice if a later member throws.
+  Files files;
+  files.revision.description = std::move(description);
+  files.programs = plant::check_programs(plant);
   files.revision.take_files(plant, plant.all_controllers());
   return files;
 }
