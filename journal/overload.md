@@ -39,7 +39,8 @@ one field CPU and one lane CPU stalled together:
 | 6 | 1.94 | 0 | 229 |
 | 7, with one fewer for the 10 ms lanes | 1.81 | 0 | 48 |
 
-We chose six, which loads the three classes of spinning CPU about equally. The sixth came from the checker.
+We chose six, which loads the three classes of spinning CPU about equally. The sixth came from the checker. That makes 27 CPUs spin, and start-up about a second slower.
+We did not test over long runs whether it brings the machine nearer its quota, and [those got no better](stalls.md#what-it-did-not-cure).
 
 Every thread also swept all the sockets of a stalled one, in the same order, and so they raced for each datagram. Now
 each takes its share. With two field CPUs and a lane CPU stalled:

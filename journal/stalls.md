@@ -45,6 +45,11 @@ client could have tripped couplers that way.
 
 Other programs can still leave timers, so `vplc up`, `vplc drill` and `vplc doctor` say when there are over 3,000.
 
+## What it did not cure
+
+With these causes gone, single runs of 8 to 60 s often held, and fault-free runs of 200 s had 35 to 100 degraded scans per million. All nine runs of 120 s with 20 kills still
+tripped, which is worse than the one set before. Other stalls of many CPUs remain, with [no cause in the guest's traces](overload.md#when-most-cpus-stall-together).
+
 ## What to learn from it
 
 Stolen time was in front of us in every run, and we never compared it with the stalls that we charged to it. Several
