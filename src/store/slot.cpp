@@ -24,14 +24,16 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   if (entry->state.size() < kLedgerBytes) return;
   on_disk_ = entry->on_disk;
   saved_at_ = entry->saved_at;
-  if (entry->layout == program_->layout() && entry->state.size() == state_bytes()) {
+  const bool same_layout =
+      entry->layout == program_->layout() && entry->state.size() == state_bytes();
+  if (same_layout && !on_disk_.checkpoint.final) {
     state_ = entry->state;
-  } else {
-    state_ = warm(entry->layout, entry->state, losses_);
+    return;
   }
-  if (!on_disk_.checkpoint.final) return;
-  // It is about to start. Working this out takes milliseconds, which a lane cannot spare.
-  state_ = restore(*saved_at_).value().state;
+  // A final state is about to start, and a lane cannot spare the milliseconds that this takes.
+  std::vector<std::string> losses;
+  state_ = warm(entry->layout, entry->state, losses);
+  if (!same_layout) losses_ = std::move(losses);
   warm_for_ = editions_.newest().id;
 }
 
