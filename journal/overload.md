@@ -42,6 +42,9 @@ one field CPU and one lane CPU stalled together:
 We chose six, which loads the three classes of spinning CPU about equally. The sixth came from the checker. That makes 27 CPUs spin, and start-up about a second slower.
 We did not test over long runs whether it brings the machine nearer its quota, and [those got no better](stalls.md#what-it-did-not-cure).
 
+At 1.3 times the load, the plan asked for a CPU for each fast lane, and one run of 12 s had 101,792 trips. A class may now ask for at most
+two thirds of the CPUs. After that, 1.4 times held for 10 s.
+
 Every thread also swept all the sockets of a stalled one, in the same order, and so they raced for each datagram. Now
 each takes its share. With two field CPUs and a lane CPU stalled:
 

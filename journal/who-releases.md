@@ -30,3 +30,9 @@ the field is the first thing to fall behind, and it stays behind longer with twi
 
 The standby sends. `release = "by_primary"` remains, because replacing a standby needs that path anyway,
 and a network may carry I/O traffic only from primaries.
+
+## Damaged outputs on the standby
+
+A record's checksum covers only the lines that it changes, and only at the moment when they are applied. The simulator flipped a bit in a standby's `%Q` after that, and the
+standby sent it to a coupler. Checking the whole image takes 7 µs, and over 100 when it is cold, which is too much for every scan. So a standby compares `%Q` with its
+shadow before it sends, and checks the whole image only if they differ.
