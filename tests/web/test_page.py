@@ -90,6 +90,27 @@ class PageTest(WebCase):
         self.assertEqual(self.texts("main img, #plant-name *"), [])
         self.assert_no_script_errors()
 
+    def test_the_overview_of_a_healthy_plant_rests(self):
+        self.up()
+        self.visit("host01", f"token={self.token('read')}")
+        self.wait_for_text(".host small", "%")
+        self.browser.execute_script(
+            "performance.clearResourceTimings();"
+            "new MutationObserver(() => performance.clearResourceTimings()).observe(document,"
+            " {subtree: true, childList: true, attributes: true, characterData: true})"
+        )
+        requests = "return performance.getEntriesByType('resource').map(each => each.name)"
+        self.wait_for(
+            lambda: [url.rpartition("/")[2] for url in self.browser.execute_script(requests)[:3]]
+            == ["overview"] * 3,
+            "three refreshes that change nothing, and no other request",
+        )
+        self.assertEqual(self.texts(".machine"), [])
+        self.click("[data-line]")
+        self.wait_for_text(".machine", "Made [1-9]")
+        self.assertEqual(self.browser.execute_script("return document.getAnimations()"), [])
+        self.assert_no_script_errors()
+
     def test_a_tag_that_is_asked_for_while_no_host_answers_is_watched_afterwards(self):
         self.up()
         self.visit("host01", f"token={self.token('read')}")

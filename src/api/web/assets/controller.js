@@ -1,7 +1,7 @@
 // One controller's page.
 
 import { fetchSeat } from './api.js';
-import { byId, figure, html, number, set, show } from './dom.js';
+import { byId, figure, html, number, reveal, set, show, write } from './dom.js';
 import { drawGaps } from './gaps.js';
 import { judgeController, lineOf } from './health.js';
 import { MACHINE_TAGS, showMachines } from './machines.js';
@@ -50,8 +50,8 @@ export function drawController(controller) {
   }
   const { tone, text } = judgeController(controller);
   set(byId('summary'), { class: `panel ${tone}` });
-  byId('controller-name').textContent = controller.name;
-  byId('fault').textContent = controller.fault ?? '';
+  write(byId('controller-name'), controller.name);
+  write(byId('fault'), controller.fault ?? '');
   show(byId('facts'), [
     figure(text, 'state', tone),
     figure(lineOf(controller), 'line'),
@@ -60,6 +60,6 @@ export function drawController(controller) {
     figure(controller.standby ?? 'none', 'standby'),
     figure(number(controller.cycle), 'cycle'),
   ]);
-  byId('machine').hidden = !showMachines(byId('machine'), [controller]);
+  reveal(byId('machine'), showMachines(byId('machine'), [controller]));
   drawSeat(controller);
 }

@@ -22,6 +22,13 @@ export function set(element, attributes) {
   }
 }
 
+/** Writing the same text or flag again would have the browser lay the page out again. */
+export function write(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+export const reveal = (element, visible) => element.toggleAttribute('hidden', !visible);
+
 /** Makes `children` the content of `parent`. What is unchanged stays, and so keeps its focus. */
 export function show(parent, children) {
   children.forEach((child, index) => {

@@ -1,7 +1,7 @@
 // Pictures of the generated plant's simulated machines, moved by their controllers' live tags.
 
 import { readTags, repeat } from './api.js';
-import { controllerLink, html, number, svg } from './dom.js';
+import { controllerLink, html, number, svg, write } from './dom.js';
 
 const READ_EVERY_MS = 500;
 const FULL_SCALE = 32000;
@@ -39,7 +39,8 @@ const DRAWINGS = {
       reading: 'Queue',
       update(share, made) {
         rise(queue, 58, share);
-        if (made > 0) bottles.animate({ transform: ['none', `translateX(${pitch}px)`] }, READ_EVERY_MS);
+        const glides = getComputedStyle(queue).transitionDuration !== '0s';
+        if (made > 0 && glides) bottles.animate({ transform: ['none', `translateX(${pitch}px)`] }, READ_EVERY_MS);
       },
     };
   },
@@ -82,8 +83,8 @@ function machine({ name, model }) {
     const [measurement, produced] = values.map(Number);
     update(Math.min(1, measurement / FULL_SCALE), produced - (before ?? produced));
     before = produced;
-    measured.textContent = `${reading} ${number(measurement)}`;
-    total.textContent = `Made ${number(produced)}`;
+    write(measured, `${reading} ${number(measurement)}`);
+    write(total, `Made ${number(produced)}`);
   }, READ_EVERY_MS);
   return { name, element, stop };
 }

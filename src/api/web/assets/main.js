@@ -2,7 +2,7 @@
 
 import { fetchOverview, forgetToken, hasToken, repeat, setToken, source } from './api.js';
 import { closeController, drawController } from './controller.js';
-import { byId, clock } from './dom.js';
+import { byId, clock, reveal, write } from './dom.js';
 import { drawOverview } from './overview.js';
 import { recordEvents } from './timeline.js';
 
@@ -20,10 +20,11 @@ function draw() {
     setToken(fragment().get('token'));
     history.replaceState(null, '', location.pathname);
   }
-  const controller = overview?.controllers.find(({ name }) => name === fragment().get('controller'));
-  byId('sign-in').hidden = hasToken();
-  byId('overview').hidden = !overview || Boolean(controller);
-  byId('controller').hidden = !controller;
+  const chosen = fragment().get('controller');
+  const controller = overview?.controllers.find(({ name }) => name === chosen);
+  reveal(byId('sign-in'), !hasToken());
+  reveal(byId('overview'), overview && !controller);
+  reveal(byId('controller'), controller);
   if (controller) {
     drawController(controller);
   } else {
@@ -35,7 +36,7 @@ function draw() {
 function drawFreshness() {
   const stale = overview && Date.now() - overview.time > STALE_AFTER_MS;
   document.body.classList.toggle('stale', Boolean(stale));
-  if (stale) byId('source').textContent = `No host has answered since ${clock(overview.time)}`;
+  if (stale) write(byId('source'), `No host has answered since ${clock(overview.time)}`);
 }
 
 async function refresh() {
@@ -52,9 +53,10 @@ async function refresh() {
     draw();
     return;
   }
-  document.title = `${overview.plant} · vplc`;
-  byId('plant-name').textContent = overview.plant;
-  byId('source').textContent = `Live from ${source()}`;
+  write(document.querySelector('title'), `${overview.plant} · vplc`);
+  write(byId('plant-name'), overview.plant);
+  write(byId('source'), `Live from ${source()}`);
+  document.body.classList.toggle('demo', overview.demo);
   recordEvents(overview);
   drawFreshness();
   draw();

@@ -1,7 +1,7 @@
 // The first screen: is every line running, and is it protected?
 
 import { killHost } from './api.js';
-import { byId, controllerLink, count, figure, html, number, set, show } from './dom.js';
+import { byId, controllerLink, count, figure, html, number, reveal, set, show, write } from './dom.js';
 import { isRunning, judgeController, judgeHost, lineOf, severity, worst } from './health.js';
 import { showMachines } from './machines.js';
 import { drawTimeline } from './timeline.js';
@@ -9,11 +9,16 @@ import { drawTimeline } from './timeline.js';
 const MOST_TROUBLES = 9;
 /** Up to this many controllers on every line, there is room for their names. */
 const MOST_NAMED = 6;
+/** The hosts' load is the one figure that never rests, so it is the mean of this long. */
+const LOAD_EVERY_MS = 10_000;
 
 let chosenLine;
 let latest;
-/** The overview before `latest`, from which the hosts' load is worked out. */
-let earlier;
+/** All that the panels were last drawn from, as text. */
+let drawn;
+/** By host, the share of its cores that scans took, and the overview that it is next counted from. */
+let busy = new Map();
+let counted;
 
 function headline(lines, controllers) {
   const linesWith = (test) => [...lines.values()].filter((line) => line.some(test)).length;
@@ -30,14 +35,14 @@ function headline(lines, controllers) {
 
 function drawVerdict(lines, controllers, hosts) {
   set(byId('verdict'), { class: `panel ${worst([...controllers, ...hosts])}` });
-  byId('headline').textContent = headline(lines, controllers);
-  const counted = (state) => {
+  write(byId('headline'), headline(lines, controllers));
+  const tally = (state) => {
     const found = controllers.filter((each) => each.state === state);
     return figure(number(found.length), state, state === 'protected' ? 'normal' : worst(found));
   };
   const up = hosts.filter((host) => host.up).length;
   show(byId('counts'), [
-    ...['protected', 'degraded', 'starting', 'stopped', 'faulted', 'lost'].map(counted),
+    ...['protected', 'degraded', 'starting', 'stopped', 'faulted', 'lost'].map(tally),
     figure(`${up} / ${hosts.length}`, 'hosts up', up < hosts.length ? 'alarm' : 'normal'),
   ]);
 }
@@ -70,67 +75,86 @@ function drawAttention(controllers, hosts) {
   show(byId('attention'), rows.length > 0 ? rows : [html('li', {}, 'Nothing')]);
 }
 
-/** By host: its copies, and the time that its primaries have scanned for since `earlier`. */
-function loads() {
-  const found = new Map(latest.hosts.map(({ name }) => [name, { primaries: 0, standbys: 0, busyMs: 0 }]));
-  latest.controllers.forEach((controller, index) => {
-    if (controller.standby !== null) found.get(controller.standby).standbys += 1;
-    if (controller.primary === null) return;
-    const load = found.get(controller.primary);
-    load.primaries += 1;
-    const before = earlier?.controllers[index];
-    if (before?.primary === controller.primary && controller.scan_ns > before.scan_ns) {
-      load.busyMs += (controller.scan_ns - before.scan_ns) / 1e6;
-    }
-  });
-  return found;
+/** The first figure comes as soon as there are two overviews. */
+function countLoad() {
+  counted ??= latest;
+  const elapsedMs = latest.time - counted.time;
+  if (elapsedMs <= (busy.size > 0 ? LOAD_EVERY_MS : 0)) return;
+  const earlier = new Map(counted.controllers.map((each) => [each.name, each]));
+  const scanMs = new Map();
+  for (const { name, primary, scan_ns: total } of latest.controllers) {
+    const before = earlier.get(name);
+    if (before?.primary !== primary || !(total > before.scan_ns)) continue;
+    scanMs.set(primary, (scanMs.get(primary) ?? 0) + (total - before.scan_ns) / 1e6);
+  }
+  busy = new Map(latest.hosts.map(({ name, cores }) => [name, (scanMs.get(name) ?? 0) / elapsedMs / cores]));
+  counted = latest;
 }
 
-function hostTile(host, { primaries, standbys, busyMs }, mostCopies) {
+function hostTile(host, { primaries, standbys }, mostCopies) {
   const part = (copies) => {
     const bar = html('i');
     bar.style.width = `${(100 * copies) / mostCopies}%`;
     return bar;
   };
-  const percent = earlier ? (100 * busyMs) / (latest.time - earlier.time) / host.cores : 0;
-  const serving = host.up && !host.draining;
+  const load = busy.has(host.name) ? `${(100 * busy.get(host.name)).toFixed(0)}%` : '';
   const kill = html('button', { 'data-kill': host.name, 'aria-label': `Kill ${host.name}` }, 'kill');
   const title = [host.name, host.rack, host.address, host.text].filter(Boolean).join(', ');
   return html('div', { class: `host ${host.tone}`, title },
     html('div', {}, html('b', {}, host.name), latest.demo && host.up ? kill : ''),
     html('div', {},
       html('small', {}, host.up ? `${primaries} + ${standbys}` : 'down'),
-      html('small', {}, serving ? `${percent.toFixed(0)}%` : host.up ? 'draining' : '')),
+      html('small', {}, host.draining ? 'draining' : host.up ? load : '')),
     html('div', { class: 'bar' }, ...host.up ? [part(primaries), part(standbys)] : []));
 }
 
 function drawHosts(hosts) {
-  const load = loads();
-  const most = Math.max(1, ...[...load.values()].map((each) => each.primaries + each.standbys));
-  show(byId('hosts'), hosts.map((host) => hostTile(host, load.get(host.name), most)));
+  const copies = new Map(hosts.map(({ name }) => [name, { primaries: 0, standbys: 0 }]));
+  for (const { primary, standby } of latest.controllers) {
+    if (primary !== null) copies.get(primary).primaries += 1;
+    if (standby !== null) copies.get(standby).standbys += 1;
+  }
+  const most = Math.max(1, ...[...copies.values()].map((each) => each.primaries + each.standbys));
+  show(byId('hosts'), hosts.map((host) => hostTile(host, copies.get(host.name), most)));
 }
 
-export function drawOverview(overview) {
-  if (overview !== latest) [earlier, latest] = [latest, overview];
-  const controllers = overview.controllers.map((each) => ({ ...each, ...judgeController(each) }));
-  const hosts = overview.hosts.map((each) => ({ ...each, ...judgeHost(each) }));
+function drawPanels() {
+  const controllers = latest.controllers.map((each) => ({ ...each, ...judgeController(each) }));
+  const hosts = latest.hosts.map((each) => ({ ...each, ...judgeHost(each) }));
   const lines = Map.groupBy(controllers, lineOf);
-  if (!lines.has(chosenLine)) [chosenLine] = lines.keys();
-
   drawVerdict(lines, controllers, hosts);
   const named = [...lines.values()].every((members) => members.length <= MOST_NAMED);
   show(byId('lines'), [...lines].map(([name, members]) => lineRow(name, members, named)));
   drawAttention(controllers, hosts);
   drawHosts(hosts);
+}
+
+/** Each machine on show costs its host two reads a second, so outside a demo one must ask for them. */
+function drawMachines() {
+  const members = latest.controllers.filter((each) => lineOf(each) === chosenLine);
+  write(byId('machines-line'), `Live, one of each kind on ${chosenLine}`);
+  reveal(byId('machines-panel'), showMachines(byId('machines'), members));
+}
+
+export function drawOverview(overview) {
+  latest = overview;
+  if (overview.demo && !overview.controllers.some((each) => lineOf(each) === chosenLine)) {
+    [chosenLine] = overview.controllers.map(lineOf);
+  }
+  countLoad();
+  const looks = overview.controllers.map((each) =>
+    [each.name, each.line, each.state, each.primary, each.standby, judgeController(each).text]);
+  const sources = JSON.stringify([looks, overview.hosts, overview.demo, chosenLine, counted.time]);
+  if (sources !== drawn) drawPanels();
+  drawn = sources;
   drawTimeline();
-  byId('machines-line').textContent = `Live, one of each kind on ${chosenLine}`;
-  byId('machines-panel').hidden = !showMachines(byId('machines'), lines.get(chosenLine) ?? []);
+  drawMachines();
 }
 
 byId('overview').addEventListener('click', ({ target }) => {
   const { line, kill } = target.dataset;
   if (line !== undefined) {
-    chosenLine = line;
+    chosenLine = line === chosenLine && !latest.demo ? undefined : line;
     drawOverview(latest);
   }
   if (kill !== undefined) killHost(kill).catch((error) => alert(`${kill} was not killed: ${error.message}`));

@@ -6,6 +6,7 @@ import { judgeController, judgeHost } from './health.js';
 const MOST_EVENTS = 200;
 
 const events = JSON.parse(sessionStorage.getItem('timeline') ?? '[]');
+let drawn = false;
 /** By name. */
 const lastHosts = new Map();
 const lastControllers = new Map();
@@ -73,6 +74,7 @@ export function recordEvents(overview) {
     events.unshift({ ...event, total: names.length, names: names.slice(0, 30) });
   }
   events.splice(MOST_EVENTS);
+  drawn = false;
   sessionStorage.setItem('timeline', JSON.stringify(events));
 }
 
@@ -82,6 +84,8 @@ function subject({ kind, names, total }) {
 }
 
 export function drawTimeline() {
+  if (drawn) return;
+  drawn = true;
   const rows = events.map((event) =>
     html('li', { class: event.tone },
       html('time', {}, clock(event.time)),
