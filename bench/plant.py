@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Drills the reference plant and its variants in turn, and prints a line for each run."""
 
 import argparse
@@ -7,11 +7,11 @@ import random
 import subprocess
 import tempfile
 from pathlib import Path
-from typing import Any
 
 BUILD = Path(__file__).resolve().parent.parent / "build"
 CONTROLLERS = {"2ms": 200, "10ms": 250, "100ms": 150}
 FLOOR = "floor"
+WATCHED = "watched"
 # What each variant adds to `vplc generate`.
 VARIANTS: dict[str, list[str]] = {
     "default": [],
@@ -25,6 +25,7 @@ VARIANTS: dict[str, list[str]] = {
     "early": ["--tuning", "suspicion=0.25"],
     "late": ["--tuning", "suspicion=0.5"],
     FLOOR: [],
+    WATCHED: [],
 }
 LEGEND = (
     "variant load seed: verdict | gap in periods, by period | trips | wrong, misordered or lost"
@@ -34,7 +35,8 @@ LEGEND = (
 )
 
 
-def summarise(report: dict[str, Any]) -> str:
+def summarise(file: Path) -> str:
+    report = json.loads(file.read_text(encoding="utf-8"))
     gaps = "/".join(f"{period['gap_max_periods']:.2f}" for period in report["periods"])
     wrong = report["wrong_outputs"] + report["order_violations"] + report["lost_counts"]
     unchecked = report["scans"] - report["scans_checked"]
@@ -76,10 +78,15 @@ def measure(variant: str, seed: int, options: argparse.Namespace) -> str:
         if variant == FLOOR:
             return " ".join(run([str(BUILD / FLOOR), plant, duration]).split())
         drill = [vplc, "drill", plant, "--duration", duration, "--kills", str(kills)]
-        output = run([*drill, "--seed", str(seed), "--report", str(report)])
-        if not report.exists():
-            return output.splitlines()[-1]
-        return summarise(json.loads(report.read_text(encoding="utf-8")))
+        drill += ["--seed", str(seed), "--report", str(report)]
+        if variant == WATCHED:
+            # Only this variant needs Selenium.
+            from watched import watch_drill
+
+            seen = watch_drill(drill, Path(plant), options.seconds)
+            return f"{summarise(report)} | {seen}"
+        output = run(drill)
+        return summarise(report) if report.exists() else output.splitlines()[-1]
 
 
 def main() -> None:

@@ -1,18 +1,14 @@
 """The metrics and the alert rules, with Prometheus itself."""
 
-import contextlib
-import http.client
-import json
 import pathlib
 import re
 import signal
 import subprocess
-import urllib.parse
 
+from prometheus import RULES, Prometheus
 from web_case import WebCase
 
 HERE = pathlib.Path(__file__).resolve().parent
-RULES = HERE.parents[1] / "packaging" / "prometheus" / "alerts.yml"
 
 
 class PrometheusTest(WebCase):
@@ -21,41 +17,11 @@ class PrometheusTest(WebCase):
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
 
     def start_prometheus(self):
-        job = {
-            "job_name": "vplc",
-            "authorization": {"credentials_file": str(self.folder / "keys" / "read.token")},
-            "static_configs": [{"targets": list(self.addresses.values())}],
-        }
-        config = self.folder / "prometheus.yml"
-        config.write_text(json.dumps({
-            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
-            "rule_files": [str(RULES)],
-            "scrape_configs": [job],
-        }))
-        # No other test uses this plant's loopback addresses.
-        self.prometheus = self.addresses["host01"].split(":")[0] + ":19090"
-        process = subprocess.Popen(
-            [
-                "prometheus",
-                f"--config.file={config}",
-                f"--storage.tsdb.path={self.folder / 'series'}",
-                f"--web.listen-address={self.prometheus}",
-                "--log.level=error",
-            ]
-        )
-        self.addCleanup(process.wait)
-        self.addCleanup(process.kill)
-
-    def holds(self, query):
-        connection = http.client.HTTPConnection(self.prometheus)
-        with contextlib.closing(connection), contextlib.suppress(ConnectionRefusedError):
-            connection.request("GET", "/api/v1/query?" + urllib.parse.urlencode({"query": query}))
-            answer = connection.getresponse()
-            return answer.status == 200 and json.load(answer)["data"]["result"]
-        return False
+        self.prometheus = Prometheus(self.folder, list(self.addresses.values()), scrape_seconds=1)
+        self.addCleanup(self.prometheus.stop)
 
     def wait_until(self, query):
-        self.wait_for(lambda: self.holds(query), query)
+        self.wait_for(lambda: self.prometheus.query(query), query)
 
     def test_the_rules_fire_on_trouble_and_only_then(self):
         self.promtool("test", "rules", HERE / "alerts_test.yml")
