@@ -35,8 +35,18 @@ only to voters of both. A standby that sent the new coupler its first outputs an
 while the new couplers are admitted. That also gives the new program inputs in its first scan, although a field looks for revisions
 only four times a second.
 
-A removed coupler goes safe by its watchdog. A frame that halts it would be one period sooner by default, but needs repeats of its own
-and must outlive a takeover, and the watchdog does both already.
+## Sending a removed coupler safe
+
+At first only its watchdog did that. By default this is one period after the change, but a watchdog may be ten minutes long, and a
+replacement waits as long for its Modbus device. A removed coupler is still a voter in the scan of the change, so it may be given that scan, halted.
+
+| Option | Why not |
+|---|---|
+| A halt bit for each coupler in the frame | A new version of the datagram, for every device |
+| The field halts it | The field cannot tell which scan made the change, and a device that hosts drive directly has no field |
+| A halted frame beside the usual one | An answer has the highest cycle of any of its couplers. The removed one would answer for a frame that the others had lost, and nobody would repeat that |
+| Repeat it until it is answered | For the same reason an answer does not show it, and a scan later the coupler has left the roster |
+| **One halted frame, after a segment has applied the scan** | Chosen. The watchdog covers its loss, and a takeover in that scan |
 
 ## The field
 
@@ -65,6 +75,9 @@ slow scan time when no coupler had been there on both sides of it.
 The next 140,000 histories of `deploy` had no failure, and then one had a gap of 2.24 periods. The owner was cut from the field just after
 removed couplers had answered its probe. It counted those, seemed to hear as many couplers as its standby, and handed over a scan late. Now only
 driven segments count. After that, 40,000 fresh histories with 95,042 changes of couplers had no failure.
+
+The simulator's own test of health had a false alarm, in 1 of 16,000 histories of `upheaval`. It wanted a new coupler driven while the scan of the
+change was still on its way, and it looks once a period, so it could meet that moment in every change.
 
 ## Cost
 

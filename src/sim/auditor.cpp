@@ -43,6 +43,22 @@ void Auditor::reached(std::uint32_t host, std::uint32_t controller, controller::
                               kMilestoneNames[index], describe(where)));
 }
 
+void Auditor::scanned(const controller::ScanInput& input) {
+  Change& last = changes_.try_emplace(input.controller, input.edition, input.edition).first->second;
+  if (input.edition != last.to) last = {last.to, input.edition, input.scan.cycle};
+}
+
+std::uint64_t Auditor::couplers_not_yet_due(std::uint32_t controller) const {
+  const verify::Subject& changed = subjects_[controller];
+  const auto last = changes_.find(changed.controller->id);
+  if (last == changes_.end() || last->second.cycle <= released_[controller]) return 0;
+  const auto couplers_of = [&](std::uint64_t id) {
+    const verify::Edition* edition = changed.find_edition(id);
+    return changed.controller->io.driven_by(edition != nullptr ? edition->loaded.rewired : 0);
+  };
+  return couplers_of(last->second.to) & ~couplers_of(last->second.from);
+}
+
 void Auditor::read(const verify::ClientRead& answer, wire::Cycle released_before) {
   require(answer.scan.cycle >= released_before, "a read was older than a released scan");
   released(answer.controller, answer.scan.cycle);

@@ -2,6 +2,7 @@
 // can know or demand.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "controller/observer.hpp"
@@ -35,6 +36,10 @@ class Auditor {
     return released_[controller];
   }
 
+  void scanned(const controller::ScanInput& input);
+  /// The couplers that a change adds, while no coupler or client has seen the scan of that change.
+  [[nodiscard]] std::uint64_t couplers_not_yet_due(std::uint32_t controller) const;
+
   /// `released_before` is what `last_released` gave when the client asked.
   void read(const verify::ClientRead& answer, wire::Cycle released_before);
   /// A write was confirmed as being on disk, in this cycle.
@@ -54,6 +59,13 @@ class Auditor {
   [[nodiscard]] const std::vector<std::string>& failures() const { return failures_; }
 
  private:
+  /// The ids of editions, and the first cycle of the later one.
+  struct Change {
+    std::uint64_t from = 0;
+    std::uint64_t to = 0;
+    wire::Cycle cycle = 0;
+  };
+
   const Setup& setup_;
   Timeline& timeline_;
   std::vector<verify::Subject> subjects_;
@@ -61,6 +73,8 @@ class Auditor {
   std::array<std::uint64_t, controller::kMilestones> milestones_{};
   std::vector<wire::Cycle> released_;
   std::vector<wire::Cycle> confirmed_;
+  /// The last of each controller, by its id.
+  std::map<std::uint32_t, Change> changes_;
   bool disks_sound_ = true;
   std::uint32_t resumes_ = 0;
   /// The last scans of runs that ended cleanly, by controller id.

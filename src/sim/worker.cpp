@@ -279,6 +279,7 @@ void Worker::scanned(const controller::ScanInput& input) {
   controller::ScanInput seen = input;
   for (Instant* time : {&seen.due, &seen.began, &seen.ended}) *time = true_time(*time);
   record::LaneRecorder(*sink_).scanned(seen);
+  host_.around_.auditor.scanned(seen);
 }
 
 void Worker::reached(std::uint32_t controller, controller::Milestone milestone, wire::Epoch epoch,

@@ -90,7 +90,8 @@ bool World::healthy(std::uint32_t controller) const {
   const IoMap& io = setup_.plant.controllers[controller].io;
   std::uint64_t couplers = io.all();
   if (const auto host = io.added != 0 ? owner(controller) : std::nullopt) {
-    couplers = io.driven_by(edition_at(*host, controller).loaded.rewired);
+    couplers = io.driven_by(edition_at(*host, controller).loaded.rewired) &
+               ~auditor_.couplers_not_yet_due(controller);
   }
   return machines_[controller]->driven(couplers) &&
          (alone ? owner(controller) : standby(controller));

@@ -98,6 +98,48 @@ TEST(Rewiring, TakesEffectAtOneScanAndCanBeUndone) {
   EXPECT_LT(plant.longest_gap(), 1.1);
 }
 
+TEST(Rewiring, SendsRemovedCouplersSafeInTheScanOfTheChange) {
+  for (const auto release : {plant::Release::by_standby, plant::Release::by_primary}) {
+    Rewired plant(release);
+    plant.tell_field();
+    plant.tell_hosts();
+    plant.ask();
+    ASSERT_TRUE(plant.changes_within(5));
+    plant.run_periods(0.25);
+    EXPECT_TRUE(plant.machine().driven(kAfter));
+    for (const std::size_t gone : Bits(kBefore & ~kAfter)) {
+      EXPECT_FALSE(plant.machine().driven(bit(gone))) << gone;
+    }
+  }
+}
+
+TEST(Rewiring, LeavesTheControllerHealthyWhileTheScanOfTheChangeIsOnItsWay) {
+  Rewired plant(plant::Release::by_primary, kBefore | bit(3));
+  plant.tell_field();
+  plant.tell_hosts();
+  plant.ask();
+  ASSERT_TRUE(plant.changes_within(5, 2us));
+  ASSERT_FALSE(plant.machine().driven(bit(3)));
+  EXPECT_TRUE(plant.world.healthy(0));
+  plant.run_periods(0.25);
+  EXPECT_EQ(plant.world.auditor().couplers_not_yet_due(0), 0);
+}
+
+TEST(Rewiring, HaltsNoCouplerInPlaceOfRepeatingALostFrame) {
+  for (int step = 0; step < 120; ++step) {
+    SCOPED_TRACE(step);
+    Rewired plant(plant::Release::by_standby, bit(0));
+    plant.tell_field();
+    plant.tell_hosts();
+    plant.ask();
+    ASSERT_TRUE(plant.changes_within(5, 2us));
+    plant.world.run_for(step * 2us);
+    plant.world.cut(plant.world.between_host_and_field(1), plant.periods(0.5));
+    plant.run_periods(4);
+    EXPECT_LT(plant.longest_gap(), 1.5);
+  }
+}
+
 TEST(Rewiring, SurvivesAKillOrAStallBetweenAnyTwoDatagrams) {
   for (const auto release : {plant::Release::by_standby, plant::Release::by_primary}) {
     for (std::uint32_t number = 0; number < 4 * 24; ++number) {

@@ -14,6 +14,8 @@ void Releaser::begin(ScanId scan) {
   heard_earlier_ = heard_last_;
   heard_last_ = next_in_turn ? heard_ : UINT64_MAX;
   if (image_.ledger().edition != edition_) follow_edition();
+  removed_ &= image_.ledger().roster.members;
+  watching_ = false;
   for (const std::size_t post : Bits(indebted_)) {
     if (debts_[post] == 0 || --debts_[post] == 0) indebted_ &= ~bit(post);
   }
@@ -28,6 +30,7 @@ void Releaser::follow_edition() {
   // A segment that this scan is the first to drive has had no chance to answer.
   heard_last_ |= edition.posts & ~segments_;
   edition_ = edition.id;
+  removed_ = couplers_ & ~edition.couplers;
   couplers_ = edition.couplers;
   segments_ = edition.posts;
   for (const wire::PostIndex post : Bits(context_.segment_posts())) {
@@ -53,6 +56,19 @@ void Releaser::release(const Terms& terms, Instant now) {
 void Releaser::watch(const Terms& terms, Instant by) {
   terms_ = terms;
   retry_at_ = pending() != 0 ? by : kNever;
+  watching_ = true;
+  halt_removed();
+}
+
+/// A segment's answer says only that one of its couplers has the scan. So a removed one gets it
+/// after those that stay, or it could hide the loss of their frame. If this frame is lost, the
+/// watchdog does its work.
+void Releaser::halt_removed() {
+  if (removed_ == 0 || !watching_ || applied_ == 0) return;
+  for (const wire::PostIndex post : Bits(context_.posts_of(removed_) & (applied_ | ~segments_))) {
+    send(post, false, removed_);
+    removed_ &= ~context_.voters_at(post);
+  }
 }
 
 void Releaser::on_answer(const wire::Answer& answer) {
@@ -70,6 +86,7 @@ void Releaser::on_answer(const wire::Answer& answer) {
   heard_ |= bit(answer.post);
   if (answer.applied >= scan_.cycle) applied_ |= bit(answer.post);
   if (pending() == 0) retry_at_ = kNever;
+  halt_removed();
 }
 
 void Releaser::poll(Instant now) {
@@ -89,13 +106,13 @@ void Releaser::poll(Instant now) {
   retry_at_ = ++retries_ < kMostRetries ? now + context_.timing.frame_retry : kNever;
 }
 
-void Releaser::send(wire::PostIndex post, bool repeat) {
+void Releaser::send(wire::PostIndex post, bool repeat, std::uint64_t halting) {
   const Ledger& ledger = image_.ledger();
   const Region area = context_.program_of(ledger).outputs();
   const ByteView outputs = image_.program().subspan(area.offset, area.size);
   const std::uint64_t voters = context_.voters_at(post);
   const bool witness = post >= wire::kFirstWitness;
-  const std::uint64_t driven = witness ? voters : voters & couplers_;
+  const std::uint64_t driven = witness ? voters : voters & (halting != 0 ? halting : couplers_);
   const std::uint64_t named = ledger.roster.members & terms_.voters & driven;
 
   std::array<std::uint8_t, wire::kMaxPayloadBytes> buffer;
@@ -115,7 +132,7 @@ void Releaser::send(wire::PostIndex post, bool repeat) {
                                 .scan = scan_,
                                 .heir = terms_.heir,
                                 .degraded = terms_.degraded,
-                                .halted = ledger.halted(),
+                                .halted = halting != 0 || ledger.halted(),
                                 .sampled = witness ? Instant() : ledger.sampled[post],
                                 .owner = context_.address_of(wire::seat_of(terms_.epoch)),
                                 .listener = terms_.listener,

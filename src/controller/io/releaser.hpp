@@ -44,7 +44,9 @@ class Releaser {
   [[nodiscard]] std::uint64_t posts() const;
   [[nodiscard]] std::uint64_t lively() const { return heard_ | heard_last_ | heard_earlier_; }
   [[nodiscard]] std::uint64_t pending() const { return posts() & ~applied_ & lively(); }
-  void send(wire::PostIndex post, bool repeat);
+  void halt_removed();
+  /// With `halting`, the frame is for those couplers only, and sends them safe.
+  void send(wire::PostIndex post, bool repeat, std::uint64_t halting = 0);
 
   Context& context_;
   Image& image_;
@@ -54,7 +56,11 @@ class Releaser {
   std::uint64_t couplers_ = 0;
   std::uint64_t segments_ = 0;
   std::array<wire::CouplerMask, wire::kFirstWitness> places_{};
+  /// Voters that the edition before drove, and that have yet to be sent safe.
+  std::uint64_t removed_ = 0;
   Terms terms_;
+  /// The terms are for this scan.
+  bool watching_ = false;
   std::uint64_t applied_ = 0;
   std::uint64_t heard_ = 0;
   std::uint64_t heard_last_ = 0;
