@@ -86,7 +86,8 @@ const Registration kDrill({
         {"--deploys", &options.deploys,
          "Change every program, or roll back, this many times, and kill a host in each"},
         {"--reshapes", &options.reshapes,
-         "Add a controller, replace a host and undo both, this many times, while other hosts die"},
+         "Add a controller, replace a host and a coupler, and undo it all, this many times, while "
+         "hosts die"},
         {"--rolling-restart", &options.rolling_restart,
          "Drain, stop, start and undrain every host in turn"},
         {"--seed", &options.seed, "Seed for the random faults and the clients"},

@@ -15,6 +15,10 @@ constexpr Duration kTimeForStep = 60s;
 constexpr Duration kRetryPause = 100ms;
 /// About how long the hosts of a small plant need to take up a revision.
 constexpr Duration kLatestKill = 100ms;
+/// A field has a revision by then, so that a change of couplers does not wait for it.
+constexpr Duration kTimeForField = 600ms;
+/// New couplers are asked, admitted and then driven, and the request first waits for a scan.
+constexpr int kPeriodsToRewire = 4;
 
 bool succeeded(const api::Reply& reply) {
   if (!reply.done()) throw std::runtime_error(reply.message);
@@ -47,6 +51,13 @@ void Reshaper::begin(Duration kill_length, Random& random) {
   await_whole_plant();
   replace_host(Shape::with_other_host, plan_kill(kill_length, random));
   replace_host(Shape::with_controller, [] {});
+  if (shapes_.obstacle_to_coupler().empty()) {
+    change_couplers(Shape::with_other_coupler, "changes the added controller's couplers",
+                    kill_length, random);
+    change_couplers(Shape::with_coupler_back, "changes those couplers back", kill_length, random);
+  } else {
+    say(os::now() - start_, "This round changes no coupler: " + shapes_.obstacle_to_coupler());
+  }
   remove_controller(plan_kill(kill_length, random));
 }
 
@@ -55,10 +66,12 @@ std::function<void()> Reshaper::plan_kill(Duration length, Random& random) {
   const auto host =
       static_cast<std::uint32_t>((shapes_.host_of(round_) + 1 + random.below(hosts - 1)) % hosts);
   const Duration delay(random.below(kLatestKill.count()));
-  return [this, host, length, delay] {
-    kill_ = {.target = plant_.hosts[host].name, .hosts = {host}, .length = length};
-    kill_at_ = os::now() + delay;
-  };
+  return [this, host, length, delay] { kill_after(delay, host, length); };
+}
+
+void Reshaper::kill_after(Duration delay, std::uint32_t host, Duration length) {
+  kill_ = {.target = plant_.hosts[host].name, .hosts = {host}, .length = length};
+  kill_at_ = os::now() + delay;
 }
 
 void Reshaper::publish(Shape shape) {
@@ -71,18 +84,26 @@ void Reshaper::publish(Shape shape) {
   if (!archive_->put(revision)) throw std::runtime_error("its number is taken");
 }
 
-void Reshaper::deploy(Shape shape, const std::string& news, std::function<void()> then) {
-  const auto record = [this, shape, news, then = std::move(then)] {
+void Reshaper::record(Shape shape, const std::string& news, std::function<void()> then) {
+  const auto attempt = [this, shape, news, then = std::move(then)] {
     publish(shape);
     say(os::now() - start_, fmt::format("Revision {} {}", revision_, news));
     if (then) then();
     return true;
   };
-  steps_.push_back({"record the revision that " + news, record, false});
+  steps_.push_back({"record the revision that " + news, attempt, false});
+}
+
+void Reshaper::finish(const std::string& news) {
   steps_.push_back({"deploy the revision that " + news, [this] {
                       api::Rollout(view_->plant).finish(revision_);
                       return true;
                     }});
+}
+
+void Reshaper::deploy(Shape shape, const std::string& news, std::function<void()> then) {
+  record(shape, news, std::move(then));
+  finish(news);
 }
 
 bool Reshaper::is_whole() const {
@@ -111,6 +132,31 @@ void Reshaper::replace_host(Shape shape, const std::function<void()>& then) {
            supervisor_.replace(host, view_->plant.hosts[host].name);
            then();
          });
+  await_whole_plant();
+}
+
+void Reshaper::change_couplers(Shape shape, const std::string& news, Duration kill_length,
+                               Random& random) {
+  record(shape, news);
+  steps_.push_back({"tell the hosts of the revision that " + news, [this] {
+                      api::Rollout(view_->plant).announce(revision_);
+                      std::this_thread::sleep_for(kTimeForField);
+                      return true;
+                    }});
+  const auto aim = [this, kill_length, seed = random.next()] {
+    const api::ControllerStatus added = view_->watcher.status().controllers.back();
+    const plant::Controller& described = view_->plant.controllers.back();
+    // It would be lost with its only copy.
+    if (described.standbys == 0 || described.seats.size() < 2) return true;
+    if (!added.primary || !added.standby) return false;
+    Random draw(seed);
+    const Duration delay(draw.below((described.period * kPeriodsToRewire).count()));
+    kill_after(kRetryPause + delay, draw.chance(0.5) ? *added.primary : *added.standby,
+               kill_length);
+    return true;
+  };
+  steps_.push_back({"find both copies of the added controller", aim, false});
+  finish(news);
   await_whole_plant();
 }
 

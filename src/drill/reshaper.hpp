@@ -47,13 +47,18 @@ class Reshaper {
   };
 
   /// Each of these adds steps. `then` runs as soon as the revision is in the archive.
+  void record(Shape shape, const std::string& news, std::function<void()> then = {});
+  void finish(const std::string& news);
   void deploy(Shape shape, const std::string& news, std::function<void()> then = {});
   void await_whole_plant();
   void replace_host(Shape shape, const std::function<void()>& then);
+  /// Kills the host of one of the added controller's copies while that changes.
+  void change_couplers(Shape shape, const std::string& news, Duration kill_length, Random& random);
   void remove_controller(const std::function<void()>& then);
 
   /// Makes the result kill a host within a moment, though not the one that is replaced.
   std::function<void()> plan_kill(Duration length, Random& random);
+  void kill_after(Duration delay, std::uint32_t host, Duration length);
   void publish(Shape shape);
   [[nodiscard]] bool is_whole() const;
   bool try_step(const Step& step);

@@ -9,11 +9,13 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "deploy/layout.hpp"
+#include "deploy/rewiring.hpp"
 
 namespace vplc::drill {
 namespace {
 
 constexpr const char* kOtherHost = "host-by-drill";
+constexpr const char* kOtherCoupler = "coupler-by-drill";
 /// With fewer, a drained host leaves a controller no standby.
 constexpr std::size_t kFewestSeats = 3;
 
@@ -91,6 +93,29 @@ void add_copy(toml::table& description, const plant::Plant& plant, std::uint32_t
   controllers.push_back(std::move(copy));
 }
 
+/// The last coupler of the last controller, whose map is like `io`, makes way for one in a new
+/// segment. An only coupler has to stay, so the new one then gets the next addresses.
+void replace_coupler(toml::table& description, const IoMap& io, Ports& ports) {
+  toml::array& segments = list_at(*list_at(description, "controller").back().as_table(), "segment");
+  const CouplerMap& last = io.couplers.back();
+  toml::table coupler{{"inputs", last.inputs.size}, {"outputs", last.outputs.size}};
+  if (io.couplers.size() == 1) {
+    const std::uint32_t free = std::max(last.inputs.end(), last.status_offset.value_or(0) + 1);
+    coupler.insert("status_at", free);
+    coupler.insert("inputs_at", free + 1);
+  } else {
+    toml::array& couplers = list_at(*segments.back().as_table(), "couplers");
+    if (couplers.back().is_table()) coupler = *couplers.back().as_table();
+    couplers.pop_back();
+    if (couplers.empty()) segments.pop_back();
+  }
+  coupler.insert_or_assign("name", kOtherCoupler);
+  toml::table segment;
+  segment.insert("address", ports.take(io.segments.back().address.ip, 1));
+  segment.insert("couplers", toml::array{std::move(coupler)});
+  segments.push_back(std::move(segment));
+}
+
 void replace_host(toml::table& description, const plant::Plant& plant, std::uint32_t index,
                   Ports& ports) {
   const plant::Host& host = plant.hosts[index];
@@ -118,12 +143,32 @@ Shapes::Shapes(const plant::Plant& plant, std::uint32_t rounds, std::uint64_t se
     described_.placements[controller.name] = deploy::placement_of(plant, controller);
   }
   const std::vector<std::uint32_t> candidates = replaceable_hosts(plant);
+  plan_couplers();
   Random random(seed);
   for (std::uint32_t round = 0; round < rounds; ++round) {
     hosts_.push_back(candidates[random.below(candidates.size())]);
     for (const Shape shape : {Shape::with_controller, Shape::with_other_host}) {
       lineage_.add(plant_of(revision(round, shape, {})));
     }
+    if (!obstacle_to_coupler_.empty()) continue;
+    lineage_.add(plant_of(revision(round, Shape::with_other_coupler, {})));
+  }
+}
+
+void Shapes::plan_couplers() {
+  const auto copy_in = [&](Shape shape) {
+    return plant_of(revision(0, shape, {})).controllers.back();
+  };
+  plant::Controller copy = copy_in(Shape::with_controller);
+  for (const Shape shape : {Shape::with_other_coupler, Shape::with_coupler_back}) {
+    try {
+      const deploy::Rewiring rewiring = deploy::rewire(copy, copy_in(shape).io);
+      obstacle_to_coupler_ = rewiring.obstacle;
+      maps_[shape] = copy.io = rewiring.io;
+    } catch (const InputError& error) {
+      obstacle_to_coupler_ = error.what();
+    }
+    if (!obstacle_to_coupler_.empty()) return;
   }
 }
 
@@ -142,6 +187,10 @@ deploy::Revision Shapes::revision(std::uint32_t round, Shape shape,
   add_copy(description, plant_, model_, name, ports);
   revision.controllers[name] = described_.controllers.at(model);
   revision.placements[name] = described_.placements.at(model);
+  if (maps_.contains(shape)) revision.controllers[name].io = maps_.at(shape);
+  if (shape == Shape::with_other_coupler) {
+    replace_coupler(description, plant_.controllers[model_].io, ports);
+  }
   if (shape == Shape::with_other_host) {
     replace_host(description, plant_, hosts_[round], ports);
     for (auto& [controller, placement] : revision.placements) {

@@ -6,11 +6,18 @@
 
 namespace vplc::drill {
 
-/// How far a round has changed the plant. Each has the change before it too.
-enum class Shape : std::uint8_t { described, with_controller, with_other_host };
+/// How a round has changed the plant. All but the first have the added controller.
+enum class Shape : std::uint8_t {
+  described,
+  with_controller,
+  with_other_host,
+  with_other_coupler,
+  /// As `with_controller`, except that the other coupler keeps its number.
+  with_coupler_back
+};
 
-/// In each round, a copy of one controller is added, and a host makes way for another. No index of
-/// a host or controller changes.
+/// In each round, a copy of one controller is added, a host makes way for another, and so does a
+/// coupler of the copy. No index of a host or controller changes.
 class Shapes {
  public:
   /// `plant` must outlive it. Throws InputError if it has no host or controller that will serve.
@@ -18,6 +25,8 @@ class Shapes {
 
   /// The host that this round replaces. Rounds count from 0.
   [[nodiscard]] std::uint32_t host_of(std::uint32_t round) const { return hosts_[round]; }
+  /// Why the copy cannot have the other coupler. Unless it is empty, do not ask for those shapes.
+  [[nodiscard]] const std::string& obstacle_to_coupler() const { return obstacle_to_coupler_; }
   /// Has no number. Its programs are those of `running`, or else those in the files.
   [[nodiscard]] deploy::Revision revision(std::uint32_t round, Shape shape,
                                           const deploy::Revision& running) const;
@@ -25,11 +34,16 @@ class Shapes {
   [[nodiscard]] const verify::Lineage& lineage() const { return lineage_; }
 
  private:
+  /// Works out the copy's maps, as `vplc deploy` would. They are the same in every round.
+  void plan_couplers();
+
   const plant::Plant& plant_;
   deploy::Revision described_;
   /// The controller that is copied.
   std::uint32_t model_;
   std::vector<std::uint32_t> hosts_;
+  std::map<Shape, IoMap> maps_;
+  std::string obstacle_to_coupler_;
   verify::Lineage lineage_;
 };
 

@@ -50,6 +50,8 @@ void Lineage::add(const plant::Plant& later) {
     if (plant::lasting_build_of(plant, ours) != plant::lasting_build_of(later, controller) ||
         !unite(ours.io, controller.io)) {
       rebuilt.insert(index);
+    } else if (controller.io.rewired() != ours.io.rewired()) {
+      rewirings.emplace(index, controller.io.rewired());
     }
   }
 }

@@ -44,6 +44,11 @@ std::vector<Subject> changing_subjects_of(const Lineage& lineage,
   for (std::size_t index = 0; index < changed.size(); ++index) {
     subjects[index].add_edition(changed[index]);
   }
+  for (const auto& [index, rewired] : lineage.rewirings) {
+    plant::Loaded loaded = subjects[index].editions.front().loaded;
+    loaded.rewired = rewired;
+    subjects[index].add_edition(loaded);
+  }
   return subjects;
 }
 

@@ -38,15 +38,26 @@ class DrillTest(PlantCase):
         self.assertFalse((self.folder / "revisions").exists())
         self.assertGreaterEqual(self.verify(record)["program_changes"], len(self.controllers))
 
-    def test_hosts_and_controllers_that_come_and_go_are_followed_live_and_from_the_recording(self):
+    def test_what_comes_and_goes_is_followed_live_and_from_the_recording(self):
         record = self.folder / "record"
         keys = {file: file.read_text() for file in self.folder.glob("keys/*")}
         options = ["--duration", "3s", "--reshapes", "1", "--deploys", "1", "--record", record]
         for report in (self.drill(*options), self.verify(record)):
             checked = sum(period["controllers"] for period in report["periods"])
             self.assertEqual(checked, len(self.controllers) + 1)
+            self.assertEqual(report["coupler_changes"], 2)
+            self.assertEqual(report["holes"], [])
         trace = self.trace(record)
-        self.assertIn(("added-by-drill-1", "head"), trace)
+        cycles = {
+            coupler: {int(row["cycle"]) for row in rows if row["event"] == "applied"}
+            for (controller, coupler), rows in trace.items()
+            if controller == "added-by-drill-1"
+        }
+        guest = cycles.pop("coupler-by-drill")
+        self.assertTrue(guest)
+        (replaced,) = [each for each in cycles.values() if not each & guest]
+        self.assertLess(min(replaced), min(guest))
+        self.assertGreater(max(replaced), max(guest))
         self.assertFalse((self.folder / "revisions").exists())
         self.assertEqual({file: file.read_text() for file in keys}, keys)
 
