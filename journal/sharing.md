@@ -27,6 +27,9 @@ revision has the old description, so a rollback still goes back to what ran befo
 At first a rollback skipped the closing revision, because finishing that would also finish the programs that it was to undo. The host that it
 removed could then become the owner. Now it has the hosts take the seats, changes no program, and goes on if a host cannot compile.
 
+Its revisions also name their goal. Otherwise a rollback that died after closing seats could not be repeated, since the revision before the newest was then
+the one to be undone. Skipping closing revisions instead would not do: after an ordinary deploy has died there, a rollback must only open the seats.
+
 Each taker in turn takes the controller whose move most evens out its period, by count for each core. A fresh placement as the
 goal was not tried: one more host changes the ring, and with it the partners of others. The price is that a new host's
 partners are not four, and that a moved controller keeps a phase that was chosen for its old pair.

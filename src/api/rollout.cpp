@@ -180,6 +180,12 @@ deploy::Revision Rollout::running(const deploy::Revision& newest) const {
   return running;
 }
 
+bool Rollout::is_unfinished(std::uint64_t revision) const {
+  return std::ranges::any_of(holdings_, [&](const auto& each) {
+    return each.second.revision < revision || !each.second.outdated.empty();
+  });
+}
+
 void Rollout::require_no_forces(const std::vector<std::uint32_t>& controllers) const {
   for (const std::uint32_t index : controllers) {
     if (status_.controllers[index].forces == 0) continue;
@@ -263,8 +269,8 @@ std::size_t Rollout::finish(std::uint64_t revision) {
   if (failures.empty()) failures = change(outdated, revision);
   if (failures.empty()) return outdated.size();
   throw std::runtime_error(fmt::format(
-      "revision {} is recorded, but not in effect everywhere. Run `vplc deploy` again to finish "
-      "it, or with --rollback to go back.{}",
+      "revision {} is recorded, but not in effect everywhere. Run the same command again to finish "
+      "it. If that had no --rollback, you can add it to go back.{}",
       revision, failures));
 }
 

@@ -28,6 +28,8 @@ class Rollout {
   /// `newest`, with the programs that hosts started from files. Leaves out removed controllers.
   /// Throws if a host is past it, since a number must never stand for two revisions.
   [[nodiscard]] deploy::Revision running(const deploy::Revision& newest) const;
+  /// Whether a host that answers lacks that revision, or has a copy that runs an older program.
+  [[nodiscard]] bool is_unfinished(std::uint64_t revision) const;
   /// Throws if one of these controllers has a force, which names a place in its present program.
   void require_no_forces(const std::vector<std::uint32_t>& controllers) const;
   /// Has every host that is up compile the revision, and then changes each running controller that

@@ -116,7 +116,7 @@ void note_closed_seats(const plant::Plant& plant, PlantStatus& status) {
   for (const auto& [host, count] : closed) {
     if (std::optional<HostReport>& report = status.hosts[host]) {
       report->alarms.push_back(fmt::format(
-          "a deploy has closed {} of its seats. If it was interrupted, run `vplc deploy` again",
+          "a deploy has closed {} of its seats. If it was interrupted, run that command again",
           count));
     }
   }

@@ -5,6 +5,7 @@
 
 #include "api/objections.hpp"
 #include "api/rebalance.hpp"
+#include "api/roll_call.hpp"
 #include "api/rollout.hpp"
 #include "base/error.hpp"
 #include "cli/session.hpp"
@@ -59,11 +60,22 @@ Revision with_warnings(Files files, const plant::Plant& plant, const Revision& r
   return std::move(files.revision);
 }
 
-/// What the revision before `newest` does not say stays as it is.
-Revision rolled_back(const deploy::Archive& archive, std::uint64_t newest,
-                     const Revision& running) {
-  if (newest < 2) throw std::runtime_error("there is no earlier revision in " + archive.place());
-  Revision earlier = archive.get(newest - 1);
+/// The revision to go back to: that of a rollback which was cut short, or else the one before.
+std::uint64_t goal_of_rollback(const deploy::Archive& archive, const Revision& newest,
+                               const api::Rollout& rollout) {
+  const std::uint64_t goal = newest.rollback_goal;
+  if (goal != 0 && (goal < newest.number || rollout.is_unfinished(newest.number))) {
+    fmt::print("This finishes the rollback of {} at {}\n", newest.user, newest.time);
+    return goal;
+  }
+  if (newest.number < 2)
+    throw std::runtime_error("there is no earlier revision in " + archive.place());
+  return newest.number - 1;
+}
+
+/// What the revision `goal` does not say stays as it is.
+Revision rolled_back(const deploy::Archive& archive, std::uint64_t goal, const Revision& running) {
+  Revision earlier = archive.get(goal);
   if (earlier.description.empty()) earlier.description = running.description;
   for (const auto& [name, sources] : running.controllers) {
     if (!earlier.controllers.contains(name)) earlier.take(running, name);
@@ -128,6 +140,13 @@ void say_what_is_left(const deploy::Reshaping& change, std::vector<std::string> 
       fmt::print("{} stays safe until `vplc resume` and `vplc start`\n", name);
     }
   }
+}
+
+void say_who_is_silent(const deploy::Reshaping& change, const plant::Plant& after) {
+  if (stopped) return;
+  std::fflush(stdout);
+  for (const std::string& line : api::call_roll(after, change.new_couplers))
+    fmt::print("{}\n", line);
 }
 
 void say_if_held_back(const api::Rebalancing& plan) {
@@ -247,11 +266,12 @@ int run() {
   const Revision base = with_description(newest, local, text);
   const plant::Plant before = deploy::plant_of(base, local, plant::every_controller);
   api::Rollout rollout(before);
-  const Revision running = rollout.running(base);
+  Revision running = rollout.running(base);
   rollout.require_agreement(newest);
 
-  Revision wanted = rollback ? rolled_back(*archive, number, running)
-                             : with_warnings(files.get(), local, running);
+  const std::uint64_t goal = rollback ? goal_of_rollback(*archive, newest, rollout) : 0;
+  Revision wanted =
+      rollback ? rolled_back(*archive, goal, running) : with_warnings(files.get(), local, running);
   plant::Plant after = rollback
                            ? deploy::read_beside(local, wanted.description, plant::every_controller)
                            : described.get();
@@ -271,6 +291,7 @@ int run() {
     return kDone;
   }
 
+  if (changes) running.rollback_goal = goal;
   // What runs now must be a revision, to go back to and for hosts that restart meanwhile.
   const bool unrecorded =
       newest.description.empty() || running.controllers.size() > newest.controllers.size();
@@ -285,6 +306,7 @@ int run() {
     if (plant::has_host_key(after)) plant::create_keys(after);
     vacate_seats(change, plan, before, after, running, *archive, number, rollout);
     deploy::carry_out(plan.moves, wanted.placements, after);
+    if (rollback) wanted.rollback_goal = number + 1;
     record(*archive, wanted, ++number);
     api::Rollout next(after, rollout);
     changed = next.finish(number);
@@ -293,6 +315,7 @@ int run() {
   std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
   say_what_is_left(change, absent);
+  say_who_is_silent(change, after);
   say_if_held_back(plan);
   if (keep_revisions > 0)
     fmt::print("Old revisions deleted: {}\n", archive->keep_only(keep_revisions));

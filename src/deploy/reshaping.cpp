@@ -220,6 +220,7 @@ class Planner {
         const Names hosts = plan_.placements.at(controller.name).preferred();
         plan_.text +=
             fmt::format("+ controller {}, on {}\n", controller.name, fmt::join(hosts, ", "));
+        if (!has(plan_.returned, controller.name)) note_new_couplers(controller, 0);
         continue;
       }
       compare_builds(*old.mapped(), controller);
@@ -234,6 +235,11 @@ class Planner {
     }
   }
 
+  void note_new_couplers(const plant::Controller& controller, std::uint64_t had) {
+    const std::uint64_t gained = controller.io.in_use() & ~had;
+    if (gained != 0) plan_.new_couplers[controller.name] = gained;
+  }
+
   void compare_builds(const plant::Controller& old, plant::Controller& controller) {
     Rewiring rewiring = old.io == controller.io ? Rewiring{old.io} : rewire(old, controller.io);
     Names aspects =
@@ -242,6 +248,7 @@ class Planner {
       plan_.text += rewiring.text;
       if (rewiring.io != controller.io) plan_.maps[controller.name] = rewiring.io;
       controller.io = std::move(rewiring.io);
+      note_new_couplers(controller, old.io.in_use());
       return;
     }
     const bool only_couplers = aspects.empty();

@@ -55,11 +55,14 @@ auto or_damaged(const auto& decode) {
 }
 
 Json head_of(const Revision& revision, int format) {
-  return {{"format", format},
-          {"number", revision.number},
-          {"user", revision.user},
-          {"time", revision.time},
-          {"accepts_loss", revision.accepts_loss}};
+  Json head{{"format", format},
+            {"number", revision.number},
+            {"user", revision.user},
+            {"time", revision.time},
+            {"accepts_loss", revision.accepts_loss}};
+  // Only `vplc deploy` needs it, and a release that does not know it passes over it.
+  if (revision.rollback_goal != 0) head["rollback_goal"] = revision.rollback_goal;
+  return head;
 }
 
 void read_head(const Json& json, Revision& revision) {
@@ -67,6 +70,7 @@ void read_head(const Json& json, Revision& revision) {
   json.at("user").get_to(revision.user);
   json.at("time").get_to(revision.time);
   json.at("accepts_loss").get_to(revision.accepts_loss);
+  revision.rollback_goal = json.value("rollback_goal", std::uint64_t{0});
 }
 
 /// Digests and names become paths, and an order is used as an index.

@@ -48,6 +48,9 @@ struct Revision {
   std::string time;
   /// Its author has agreed to drop or narrow retained values.
   bool accepts_loss = false;
+  /// 0 unless a rollback recorded it. Then it is the revision that completes that rollback: an
+  /// older one to go back to, or else its own number.
+  std::uint64_t rollback_goal = 0;
   /// By the controller's name.
   std::map<std::string, Sources> controllers;
   /// By digest.

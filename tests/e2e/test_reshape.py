@@ -3,12 +3,15 @@
 import hashlib
 import json
 import os
+import resource
 import shutil
 import signal
+import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import test_deploy
-from plant_case import PlantCase, own_network
+from plant_case import VPLC, PlantCase, own_network
 
 PROGRAM = """PROGRAM Counter
 VAR Echo AT %IW0 : UINT; Ticks AT %QW0 : UINT; Run : DINT; END_VAR
@@ -298,6 +301,75 @@ class ApartTest(ReshapeCase):
         self.assertEqual((closing["seats"], closing["closed"]), (["a", "b", "d"], 0b100))
         self.assertEqual(last["seats"], ["a", "b", "c"])
         self.assert_steady_never_restarted()
+
+    def test_a_rollback_that_died_after_closing_seats_is_finished_by_the_same_command(self) -> None:
+        most_bytes = 64_000
+        self.lines["steady"]["hosts"] = ["a", "b", "c"]
+        self.heading += f"# {'x' * most_bytes}\n"
+        self.describe()
+        self.start_apart()
+        self.deploy()
+        self.drain("c")
+        self.heading = ReshapeCase.heading
+        self.hosts = {"a": 1, "b": 2, "d": 4}
+        self.lines["steady"]["hosts"] = ["a", "b", "d"]
+        self.deploy()
+
+        def seats() -> tuple[list[str], int]:
+            placement = self.revisions()[-1]["placements"]["steady"]
+            return placement["seats"], placement.get("closed", 0)
+
+        def limit_files() -> None:
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            resource.setrlimit(resource.RLIMIT_FSIZE, (most_bytes, most_bytes))
+
+        # Only the revision that it goes back to has the long comment, so it ends as it writes that.
+        command = [VPLC, "deploy", self.plant, "--rollback"]
+        for _ in range(2):
+            died = subprocess.run(command, preexec_fn=limit_files, capture_output=True)
+            self.assertNotEqual(died.returncode, 0)
+            self.assertEqual(seats(), (["a", "b", "d"], 0b100), died)
+        self.assertIn("This finishes the rollback", self.deploy("--rollback"))
+        self.assertEqual(seats(), (["a", "b", "c"], 0))
+        self.assertNotIn("This finishes", self.deploy("--rollback"))
+        self.assertEqual(seats(), (["a", "b", "d"], 0))
+        self.assert_steady_never_restarted()
+
+    def test_a_rollback_that_is_recorded_but_not_in_effect_is_not_undone_by_a_repeat(self) -> None:
+        self.start_apart()
+        self.wait_until_whole()
+        self.deploy()
+        (self.folder / "counter.st").write_text(PROGRAM.replace("Run + 1", "Run + 2"))
+        self.deploy()
+        # Where this host would write the old source.
+        digest = hashlib.blake2b(PROGRAM.encode(), digest_size=16).hexdigest()
+        (obstacle,) = self.folder.glob(f"*/a/revisions/{digest}")
+        shutil.rmtree(obstacle)
+        obstacle.touch()
+        self.assertIn("not in effect everywhere", self.deploy("--rollback", status=1))
+        obstacle.unlink()
+        self.assertIn("Revision 3 is in effect", self.deploy("--rollback"))
+        first, _, last = self.revisions()
+        self.assertEqual(last["controllers"], first["controllers"])
+
+    def test_a_deploy_names_the_new_couplers_that_do_not_answer(self) -> None:
+        self.start_apart()
+        self.lines["heard"] = {"port": 2}
+        self.assertNotIn("couplers", self.deploy())
+        self.assertNotIn("silent_couplers", self.status_of("heard"))
+
+        self.lines["unheard"] = {"port": 3, "couplers": 2}
+        with socket.socket(type=socket.SOCK_DGRAM) as squatter:
+            squatter.bind((f"{own_network(self.folder)}100", 4203))
+            said = self.deploy()
+        self.assertIn("These couplers of unheard have not answered: c0, c1. ", said)
+        self.wait_for_couplers("unheard")
+
+        self.interrupt(self.field)
+        self.lines["steady"]["couplers"] = 2
+        said = self.deploy()
+        self.assertIn("These couplers of steady have not answered: c1. ", said)
+        self.assertEqual(said.count("have not answered"), 1)
 
     def test_only_a_stopped_controller_has_its_couplers_moved(self):
         self.lines["other"] = {"port": 2}
