@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/digest.hpp"
+#include "base/flat_bytes.hpp"
 #include "base/handle.hpp"
 #include "deploy/io_map_json.hpp"
 
@@ -35,29 +36,24 @@ void visit(Is<Revision> auto& part, auto& io) {
   io(part.description, part.controllers, part.placements, part.texts);
 }
 
-class Writer {
+class Writer : public FlatWriter {
  public:
   void operator()(const auto&... parts) { (put(parts), ...); }
-
-  std::string bytes;
 
  private:
   template <typename Part>
   void put(const Part& part) {
     if constexpr (std::is_integral_v<Part>) {
-      bytes.append(reinterpret_cast<const char*>(&part), sizeof part);
+      put_value(part);
     } else if constexpr (std::ranges::range<Part>) {
-      put(static_cast<std::uint32_t>(part.size()));
+      put_length(part.size());
       for (const auto& element : part) put(element);
     } else {
       visit(part, *this);
     }
   }
 
-  void put(const std::string& text) {
-    put(static_cast<std::uint32_t>(text.size()));
-    bytes += text;
-  }
+  void put(const std::string& text) { put_run(text); }
 
   template <typename First, typename Second>
   void put(const std::pair<First, Second>& pair) {
@@ -68,9 +64,9 @@ class Writer {
 };
 
 /// A length makes it allocate only as far as there are bytes to fill that.
-class Reader {
+class Reader : public FlatReader {
  public:
-  explicit Reader(std::string_view bytes) : rest_(bytes) {}
+  using FlatReader::FlatReader;
 
   void operator()(auto&... parts) { (get(parts), ...); }
 
@@ -78,48 +74,33 @@ class Reader {
   template <typename Part>
   void get(Part& part) {
     if constexpr (std::is_integral_v<Part>) {
-      take(sizeof part).copy(reinterpret_cast<char*>(&part), sizeof part);
+      get_value(part);
     } else {
       visit(part, *this);
     }
   }
 
-  void get(std::string& text) { text = take(length()); }
+  void get(std::string& text) { text = get_run(); }
 
   void get(std::pair<std::string, std::string>& pair) { (*this)(pair.first, pair.second); }
 
   template <typename Element>
   void get(std::vector<Element>& list) {
-    for (std::uint32_t left = length(); left > 0; --left) get(list.emplace_back());
+    for (std::uint32_t left = get_length(); left > 0; --left) get(list.emplace_back());
   }
 
   template <typename Value>
   void get(std::map<std::string, Value>& map) {
-    for (std::uint32_t left = length(); left > 0; --left) {
-      const auto entry = map.try_emplace(map.end(), std::string(take(length())));
+    for (std::uint32_t left = get_length(); left > 0; --left) {
+      const auto entry = map.try_emplace(map.end(), get_run());
       get(entry->second);
     }
   }
 
   void get(std::optional<IoMap>& io) {
-    const std::string_view text = take(length());
+    const std::string text = get_run();
     if (!text.empty()) io = io_map_of(nlohmann::json::parse(text));
   }
-
-  std::uint32_t length() {
-    std::uint32_t count = 0;
-    get(count);
-    return count;
-  }
-
-  std::string_view take(std::size_t count) {
-    if (count > rest_.size()) throw std::runtime_error("it is damaged: it ends too soon");
-    const std::string_view bytes = rest_.substr(0, count);
-    rest_.remove_prefix(count);
-    return bytes;
-  }
-
-  std::string_view rest_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <type_traits>
 
+#include "base/flat_bytes.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::plant {
@@ -47,71 +48,50 @@ concept Sequence = requires(Part part) {
   part.resize(0);
 };
 
-class ArchiveWriter {
+class ArchiveWriter : public FlatWriter {
  public:
   void operator()(const auto&... parts) { (put(parts), ...); }
-
-  std::string bytes;
 
  private:
   template <typename Part>
   void put(const Part& part) {
-    if constexpr (std::is_trivially_copyable_v<Part>) {
-      bytes.append(reinterpret_cast<const char*>(&part), sizeof part);
+    if constexpr (Flat<Part>) {
+      put_value(part);
     } else if constexpr (std::is_same_v<Part, std::filesystem::path>) {
-      put(part.native());
+      put_run(part.native());
     } else if constexpr (!Sequence<Part>) {
       visit_members(part, *this);
+    } else if constexpr (std::is_arithmetic_v<typename Part::value_type>) {
+      put_run(part);
     } else {
-      put(static_cast<std::uint32_t>(part.size()));
-      if constexpr (std::is_arithmetic_v<typename Part::value_type>) {
-        bytes.append(reinterpret_cast<const char*>(part.data()), part.size() * sizeof part[0]);
-      } else {
-        for (const auto& element : part) put(element);
-      }
+      put_length(part.size());
+      for (const auto& element : part) put(element);
     }
   }
 };
 
-class ArchiveReader {
+class ArchiveReader : public FlatReader {
  public:
-  explicit ArchiveReader(std::string_view bytes) : rest_(bytes) {}
+  using FlatReader::FlatReader;
 
   void operator()(auto&... parts) { (get(parts), ...); }
 
  private:
   template <typename Part>
   void get(Part& part) {
-    if constexpr (std::is_trivially_copyable_v<Part>) {
-      take(sizeof part).copy(reinterpret_cast<char*>(&part), sizeof part);
+    if constexpr (Flat<Part>) {
+      get_value(part);
     } else if constexpr (std::is_same_v<Part, std::filesystem::path>) {
-      part = take(size());
+      part = get_run();
     } else if constexpr (!Sequence<Part>) {
       visit_members(part, *this);
+    } else if constexpr (std::is_arithmetic_v<typename Part::value_type>) {
+      part = get_run<Part>();
     } else {
-      part.resize(size());
-      if constexpr (std::is_arithmetic_v<typename Part::value_type>) {
-        const std::string_view bytes = take(part.size() * sizeof part[0]);
-        bytes.copy(reinterpret_cast<char*>(part.data()), bytes.size());
-      } else {
-        for (auto& element : part) get(element);
-      }
+      part.resize(get_length());
+      for (auto& element : part) get(element);
     }
   }
-
-  std::uint32_t size() {
-    std::uint32_t count = 0;
-    get(count);
-    return count;
-  }
-
-  std::string_view take(std::size_t count) {
-    const std::string_view bytes = rest_.substr(0, count);
-    rest_ = rest_.substr(count);
-    return bytes;
-  }
-
-  std::string_view rest_;
 };
 
 }  // namespace vplc::plant
