@@ -49,7 +49,7 @@ std::uint64_t fingerprint(const Call& call) {
 Bytes warm_restart_patches(const plant::Loaded& loaded, const Bytes& image) {
   const st::Program& program = *loaded.program;
   Bytes warm = *loaded.initial_image;
-  st::carry_over(program.layout(), image, program.layout(), warm, st::Carry::retained_only);
+  st::warm_restart(program, program).apply(image, warm, nullptr);
   const Region inputs = program.inputs();
   std::copy_n(image.begin() + inputs.offset, inputs.size, warm.begin() + inputs.offset);
 

@@ -327,6 +327,7 @@ void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_
     seated.offered.try_emplace(call->offered.id, loaded);
     call->io = seated.place.io;
   }
+  parts_->slots.at(controller).prepare_offer(*call);
   call->deadline = os::now() + std::chrono::seconds(5);
   if (submit_and_wait(controller, call) == controller::Outcome::done) return;
   throw std::runtime_error("a lane was too busy to take a program");

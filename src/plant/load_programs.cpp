@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/parallel.hpp"
 #include "plant/plant.hpp"
+#include "st/carry_plan.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -49,8 +50,11 @@ std::vector<ProgramPointer> compile_programs(const Plant& plant,
     }
   }
   std::vector<ProgramPointer> distinct(first_users.size());
-  in_parallel(distinct.size(),
-              [&](std::size_t at) { distinct[at] = compile(plant, *first_users[at]); });
+  in_parallel(distinct.size(), [&](std::size_t at) {
+    distinct[at] = compile(plant, *first_users[at]);
+    // A host would otherwise plan these one by one, while its flusher is stopped.
+    st::warm_restart(*distinct[at], *distinct[at]);
+  });
   std::vector<ProgramPointer> programs;
   programs.reserve(controllers.size());
   for (const std::uint32_t index : controllers) {

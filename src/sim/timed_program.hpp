@@ -35,6 +35,10 @@ class TimedProgram final : public st::Program {
   }
   [[nodiscard]] std::vector<std::string> warnings() const override { return program_->warnings(); }
   [[nodiscard]] const std::string& layout() const override { return program_->layout(); }
+  [[nodiscard]] const st::CarryPlan& warm_restart(const std::string& layout,
+                                                  std::size_t image_bytes) const override {
+    return program_->warm_restart(layout, image_bytes);
+  }
 
  private:
   std::shared_ptr<const Program> program_;

@@ -1,6 +1,9 @@
 #include "st/carry_plan.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <utility>
 
 namespace vplc::st {
 
@@ -41,6 +44,27 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
       losses->push_back(step.loss);
     }
   }
+}
+
+WarmRestarts::~WarmRestarts() {
+  for (const Known* known = first_; known != nullptr;) delete std::exchange(known, known->next);
+}
+
+const CarryPlan& WarmRestarts::from(const std::string& layout, std::size_t image_bytes) {
+  const std::uint64_t key = XXH3_64bits_withSeed(layout.data(), layout.size(), image_bytes);
+  for (const Known* known = first_; known != nullptr; known = known->next) {
+    if (known->key == key) return known->plan;
+  }
+  CarryPlan plan = CarryPlan::between(layout, image_bytes, program_.layout(),
+                                      program_.initial_image().size(), Carry::retained_only);
+  auto* const added = new Known{key, std::move(plan), first_};
+  while (!first_.compare_exchange_weak(added->next, added)) {
+  }
+  return added->plan;
+}
+
+const CarryPlan& warm_restart(const Program& from, const Program& to) {
+  return to.warm_restart(from.layout(), from.initial_image().size());
 }
 
 CarryPlan plan_online_change(const Program& from, const Program& to) {

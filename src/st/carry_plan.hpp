@@ -1,6 +1,7 @@
 // How variables move from one layout to another, worked out beforehand so that a scan can do it.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <set>
 
@@ -44,6 +45,31 @@ class CarryPlan {
   std::vector<std::string> risks_;
   std::set<std::string> warned_;
 };
+
+/// The plans for one program's warm restarts, one for each layout that it may start from.
+class WarmRestarts {
+ public:
+  explicit WarmRestarts(const Program& program) : program_(program) {}
+  WarmRestarts(const WarmRestarts&) = delete;
+  ~WarmRestarts();
+
+  /// The first call for a layout plans, which takes milliseconds, and throws as CarryPlan::between.
+  /// Later ones only look it up. Any thread may call, and none waits for another.
+  const CarryPlan& from(const std::string& layout, std::size_t image_bytes);
+
+ private:
+  struct Known {
+    std::uint64_t key;
+    CarryPlan plan;
+    const Known* next;
+  };
+
+  const Program& program_;
+  std::atomic<const Known*> first_ = nullptr;
+};
+
+/// Plans it, unless `to` has the plan already.
+const CarryPlan& warm_restart(const Program& from, const Program& to);
 
 /// For a change while running: every variable by name, and the inputs by address.
 CarryPlan plan_online_change(const Program& from, const Program& to);

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "st/carry_plan.hpp"
 #include "st/image/layout.hpp"
 #include "st/image/tags.hpp"
 #include "st/runtime/native_code.hpp"
@@ -52,6 +53,10 @@ class CompiledProgram final : public Program {
   }
   [[nodiscard]] std::vector<std::string> warnings() const override { return warnings_; }
   [[nodiscard]] const std::string& layout() const override { return layout_; }
+  [[nodiscard]] const CarryPlan& warm_restart(const std::string& layout,
+                                              std::size_t image_bytes) const override {
+    return warm_restarts_.from(layout, image_bytes);
+  }
 
   [[nodiscard]] std::string describe(Fault fault) const override {
     if (!fault || fault.site >= sites_.size()) return cause(fault.kind);
@@ -104,6 +109,7 @@ class CompiledProgram final : public Program {
   std::uint32_t step_budget_;
   bool marks_writes_;
   std::uint64_t fingerprint_ = 0;
+  mutable WarmRestarts warm_restarts_{*this};
 };
 
 }  // namespace

@@ -35,6 +35,7 @@ struct Fault {
   bool operator==(const Fault&) const = default;
 };
 
+class CarryPlan;
 struct Type;
 
 /// A variable, or a part of one, such as `Recipe[3].Volume`.
@@ -87,6 +88,9 @@ class Program {
 
   /// Names, types and places of all variables, as versioned text that is stored beside an image.
   [[nodiscard]] virtual const std::string& layout() const = 0;
+  /// Takes the retained values out of an image of that layout and size. See WarmRestarts.
+  [[nodiscard]] virtual const CarryPlan& warm_restart(const std::string& layout,
+                                                      std::size_t image_bytes) const = 0;
 };
 
 struct CompileOptions {

@@ -16,7 +16,10 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
            std::shared_ptr<const Bytes> initial_image, const Log& log, std::uint64_t rewired)
     : controller_(controller),
       editions_(controller::make_edition(std::move(program), std::move(initial_image), rewired)),
+      prepared_(editions_),
       program_(editions_.newest().program.get()) {
+  const st::Program& present = *program_;
+  st::warm_restart(present, present);
   state_.reserve(state_bytes());
   const Entry* const entry = log.find(controller);
   if (entry == nullptr) return;
@@ -24,28 +27,43 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   if (entry->state.size() < kLedgerBytes) return;
   on_disk_ = entry->on_disk;
   saved_at_ = entry->saved_at;
-  const bool same_layout =
-      entry->layout == program_->layout() && entry->state.size() == state_bytes();
-  if (same_layout && !on_disk_.checkpoint.final) {
-    state_ = entry->state;
-    return;
-  }
-  // A final state is about to start, and a lane cannot spare the milliseconds that this takes.
-  std::vector<std::string> losses;
-  state_ = warm(entry->layout, entry->state, losses);
-  if (!same_layout) losses_ = std::move(losses);
-  warm_for_ = editions_.newest().id;
+  state_ = entry->state;
+  if (entry->layout == present.layout() && state_.size() == state_bytes()) return;
+  program_ = nullptr;
+  logged_layout_ = entry->layout;
+  logged_image_bytes_ = state_.size() - kLedgerBytes;
+  warm(&losses_);
 }
 
-Bytes Slot::warm(const std::string& layout, ByteView state,
-                 std::vector<std::string>& losses) const {
+void Slot::prefault() {
+  const std::size_t size = state_.size();
+  state_.resize(std::max(size, state_bytes()));
+  state_.resize(size);
+}
+
+void Slot::prepare_offer(const controller::Request& offer) {
+  const st::Program& before = *prepared_.newest().program;
+  prepared_.add(offer.offered, offer.as_newest);
+  const st::Program& newest = *prepared_.newest().program;
+  // The state may be saved again, under either program, before a run starts from it.
+  st::warm_restart(before, newest);
+  st::warm_restart(*offer.offered.program, newest);
+  plan_for(newest);
+}
+
+const st::CarryPlan& Slot::plan_for(const st::Program& next) const {
+  const st::Program* const held = program_;
+  return held != nullptr ? st::warm_restart(*held, next)
+                         : next.warm_restart(logged_layout_, logged_image_bytes_);
+}
+
+Bytes Slot::warm(std::vector<std::string>* losses) const {
+  const controller::Edition& newest = editions_.newest();
   Bytes result(state_bytes());
   const ByteSpan image = ByteSpan(result).subspan(kLedgerBytes);
-  std::ranges::copy(state.first(kLedgerBytes), result.begin());
-  const controller::Edition& newest = editions_.newest();
+  std::copy_n(state_.begin(), kLedgerBytes, result.begin());
   std::ranges::copy(*newest.initial_image, image.begin());
-  losses = st::carry_over(layout, state.subspan(kLedgerBytes), newest.program->layout(), image,
-                          st::Carry::retained_only);
+  plan_for(*newest.program).apply(ByteView(state_).subspan(kLedgerBytes), image, losses);
   return result;
 }
 
@@ -60,7 +78,6 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
   Turn turn = turn_;
   if (turn == Turn::collecting || !turn_.compare_exchange_strong(turn, Turn::filling)) return false;
   state_.assign(state.begin(), state.end());
-  warm_for_ = 0;
   program_ = edition.program.get();
   checkpoint_ = checkpoint;
   saved_at_ = time;
@@ -70,11 +87,7 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
 
 std::optional<controller::Restored> Slot::restore(Duration time) const {
   if (!saved_at_) return std::nullopt;
-  std::vector<std::string> confirmed_when_deployed;
-  const bool ready = warm_for_ == editions_.newest().id;
-  return controller::Restored{
-      ready ? state_ : warm(program_->layout(), state_, confirmed_when_deployed),
-      std::max(Duration{}, time - *saved_at_)};
+  return controller::Restored{warm(nullptr), std::max(Duration{}, time - *saved_at_)};
 }
 
 std::optional<Checkpoint> Slot::take_saved() {
@@ -97,7 +110,7 @@ void Slot::collect(Log& log) {
   }
   Turn expected = Turn::waiting;
   if (!turn_.compare_exchange_strong(expected, Turn::collecting)) return;
-  log.put_state(controller_, checkpoint_, *saved_at_, program_->layout(), state_);
+  log.put_state(controller_, checkpoint_, *saved_at_, program_.load()->layout(), state_);
   collected_ = checkpoint_;
   turn_ = Turn::idle;
 }

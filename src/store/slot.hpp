@@ -12,8 +12,8 @@ namespace vplc::store {
 /// confirmations back. Neither side ever waits for the other. Times are by the calendar.
 class Slot {
  public:
-  /// Takes up what `log` holds for the controller, converted to the present program. `rewired` is
-  /// that edition's.
+  /// Takes up what `log` holds for the controller, and plans the present program's warm restarts.
+  /// `rewired` is that edition's.
   Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
        std::shared_ptr<const Bytes> initial_image, const Log& log, std::uint64_t rewired = 0);
 
@@ -23,7 +23,10 @@ class Slot {
   [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }
 
   /// Touches the buffer now, so that the first `save` takes no page faults.
-  void prefault() { state_.resize(state_bytes()); }
+  void prefault();
+  /// Plans the warm restarts that an offer makes likely, so that `restore` need not. Call it before
+  /// the lane gets the offer, from one thread at a time.
+  void prepare_offer(const controller::Request& offer);
 
   // For the lane. The first three are as in controller::Platform.
   bool save(const controller::Checkpoint& checkpoint, ByteView state, Duration time);
@@ -50,21 +53,26 @@ class Slot {
   [[nodiscard]] std::size_t state_bytes() const {
     return controller::kLedgerBytes + editions_.newest().initial_image->size();
   }
-  /// The state after a warm restart of the newest program.
-  Bytes warm(const std::string& layout, ByteView state, std::vector<std::string>& losses) const;
+  /// From the state that is held now.
+  const st::CarryPlan& plan_for(const st::Program& next) const;
+  /// The state after a warm restart of the newest program. `losses` may be null.
+  Bytes warm(std::vector<std::string>* losses) const;
 
   std::uint32_t controller_;
   /// Only for the lane.
   controller::Editions editions_;
+  /// The same, for `prepare_offer`.
+  controller::Editions prepared_;
   controller::OnDisk on_disk_;
+  /// Of the state in the log, if that is not the first program's.
+  std::string logged_layout_;
+  std::size_t logged_image_bytes_ = 0;
   std::vector<std::string> losses_;
 
   // Only the lane writes these, and only while `filling`.
   Bytes state_;
-  /// The program that `state_` belongs to. It is one of `editions_`.
-  const st::Program* program_;
-  /// If not 0, `state_` is already that of a warm restart of this edition.
-  std::uint64_t warm_for_ = 0;
+  /// The program that `state_` belongs to. It is one of `editions_`, or null for `logged_layout_`.
+  std::atomic<const st::Program*> program_;
   controller::Checkpoint checkpoint_;
   std::optional<Duration> saved_at_;
 

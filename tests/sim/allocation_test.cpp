@@ -1,17 +1,24 @@
+#include <fmt/core.h>
+
 #include <cstdlib>
 #include <new>
 
+#include "base/file.hpp"
+#include "controller/state/ledger.hpp"
 #include "sim/scenario.hpp"
 #include "sim/worker.hpp"
+#include "st/runtime/temporary_folder.hpp"
 
 namespace {
 
 std::size_t lane_allocations = 0;
+thread_local std::size_t own_allocations = 0;
 
 }  // namespace
 
 [[gnu::noinline]] void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
   if (vplc::sim::inside_lane()) ++lane_allocations;
+  ++own_allocations;
   return std::malloc(size);
 }
 
@@ -43,6 +50,89 @@ TEST(ScanPath, AllocatesNothingThroughClientsChangeoversAndATakeover) {
   plant.run_periods(100);
   EXPECT_EQ(plant.count(Milestone::took_over), 2U);
   EXPECT_EQ(lane_allocations, 0U);
+}
+
+/// Planning allocates often. Applying a plan needs only the new state.
+class WarmRestart : public testing::Test {
+ protected:
+  struct Offer final : controller::Request {
+    void finish(controller::Outcome /*outcome*/) noexcept override {}
+  };
+
+  /// Each `room` gives another layout.
+  controller::Edition compile(int room) {
+    write_file(folder_.path() / "p.st",
+               fmt::format("PROGRAM P VAR RETAIN Room : ARRAY[0..{}] OF INT; Count : SINT; END_VAR"
+                           " END_PROGRAM",
+                           room));
+    const auto program = st::compile({folder_.path() / "p.st"}, {.cache_folder = folder_.path()});
+    const ByteView image = program->initial_image();
+    return controller::make_edition(program, std::make_shared<Bytes>(image.begin(), image.end()));
+  }
+
+  void start_with(const controller::Edition& edition) {
+    slot_.emplace(1, edition.program, edition.initial_image, log_);
+  }
+
+  void offer(const controller::Edition& edition, bool as_newest = true) {
+    Offer offer;
+    offer.kind = Offer::Kind::offer;
+    offer.offered = edition;
+    offer.as_newest = as_newest;
+    slot_->prepare_offer(offer);
+    slot_->take_offer(offer);
+  }
+
+  static std::size_t place_of_count(const controller::Edition& edition) {
+    return controller::kLedgerBytes + edition.program->find_tag("Count").region.offset;
+  }
+
+  void save(const controller::Edition& edition, std::uint8_t count) {
+    Bytes state(controller::kLedgerBytes + edition.initial_image->size());
+    std::memcpy(&state[offsetof(controller::Ledger, edition)], &edition.id, sizeof edition.id);
+    state[place_of_count(edition)] = count;
+    ASSERT_TRUE(slot_->save({{wire::Epoch{8}, count}}, state, {}));
+  }
+
+  void expect_only_applied(const controller::Edition& edition, std::uint8_t count) {
+    own_allocations = 0;
+    const std::optional<controller::Restored> restored = slot_->restore({});
+    const std::size_t allocations = own_allocations;
+    EXPECT_EQ(allocations, 1U) << "for the count " << +count;
+    EXPECT_EQ(restored.value().state.at(place_of_count(edition)), count);
+  }
+
+  st::TemporaryFolder folder_;
+  store::MemoryDisk disk_;
+  store::Log log_{disk_};
+  std::optional<store::Slot> slot_;
+};
+
+TEST_F(WarmRestart, IsPlannedBeforeALaneNeedsItWhateverProgramTheStateIsOf) {
+  const std::array editions{compile(1), compile(50), compile(2), compile(90), compile(3)};
+  start_with(editions[0]);
+  save(editions[0], 1);
+  expect_only_applied(editions[0], 1);
+
+  slot_->collect(log_);
+  ASSERT_FALSE(log_.flush());
+  start_with(editions[1]);
+  slot_->prefault();
+  expect_only_applied(editions[1], 1);
+  offer(editions[2]);
+  expect_only_applied(editions[2], 1);
+  save(editions[1], 2);
+  expect_only_applied(editions[2], 2);
+  offer(editions[3]);
+  expect_only_applied(editions[3], 2);
+  save(editions[3], 3);
+  expect_only_applied(editions[3], 3);
+
+  offer(compile(50));  // A rollback compiles a known edition again.
+  expect_only_applied(editions[1], 3);
+  offer(editions[4], false);
+  save(editions[4], 4);
+  expect_only_applied(editions[1], 4);
 }
 
 }  // namespace

@@ -100,17 +100,19 @@ TEST_F(SlotTest, RestoresOnlyWhatIsRetainedAfterARestart) {
   EXPECT_EQ(slot_->restore(5s)->age, 0s);
 }
 
-TEST_F(SlotTest, AStatePreparedAfterACleanStopGivesWayToTheNextSave) {
-  controller::Checkpoint last = kCheckpoint;
-  last.final = true;
-  ASSERT_TRUE(slot_->save(last, state_with(42), 10s));
+TEST_F(SlotTest, AStateOfAnEarlierProgramGivesWayToTheNextSave) {
+  restart("Table : ARRAY[1..99] OF INT; Count : DINT;");
+  ASSERT_TRUE(slot_->save(kCheckpoint, state_with(42), 10s));
   flush();
   restart("Count : DINT; Old : INT;");
+  slot_->prefault();
   EXPECT_EQ(restored("Count"), "42");
   EXPECT_EQ(restored("Scratch"), "3");
   ASSERT_TRUE(slot_->save(kCheckpoint, state_with(43), 11s));
   EXPECT_EQ(restored("Count"), "43");
   EXPECT_EQ(restored("Scratch"), "3");
+  flush();
+  EXPECT_EQ(log_->find(kId)->layout, program_->layout());
 }
 
 TEST_F(SlotTest, CarriesValuesIntoAChangedProgram) {
