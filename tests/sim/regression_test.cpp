@@ -335,5 +335,47 @@ TEST(Regression, ALaneWithFewScansSoonAffordsTheWayBackToAHostThatThawed) {
   EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 10s));
 }
 
+TEST(Regression, ALostAnswerInEveryScanDoesNotUseUpTheRepeats) {
+  for (int scans = 60; scans < 64; ++scans) {
+    Scenario plant({.hosts = 2, .couplers = 40, .period = 100ms, .clients = 0});
+    World& world = plant.world;
+    const auto lose_next_answers = [&](const Path& path) {
+      run_until_sent(plant, from_to("h0", "h1"));
+      world.cut(path, plant.periods(0.1));
+      plant.run_periods(0.9);
+    };
+    run_until_sent(plant, carrying(Kind::answer));
+    plant.run_periods(0.9);
+    for (int scan = 0; scan < scans; ++scan) {
+      const std::string segment = "c1/" + std::to_string(scan % 40);
+      lose_next_answers([=](const Packet& packet) { return packet.from->name == segment; });
+    }
+    lose_next_answers(carrying(Kind::answer));
+    EXPECT_EQ(world.status(0).valid_couplers, bit(40) - 1);
+    plant.run_periods(3);
+  }
+}
+
+TEST(Regression, TheLostFrameOfALateScanIsRepeatedBeforeTheNextScan) {
+  for (int percent = 0; percent <= 45; ++percent) {
+    SCOPED_TRACE(percent);
+    Scenario plant(
+        {.hosts = 2, .period = 100ms, .scan_cost = 2ms, .clients = 0, .tuning = kPrimaryReleases});
+    plant.demand_every_cycle();
+    run_until_sent(plant, carrying(Kind::frame));
+    plant.run_periods(0.5);
+    plant.host(0).freeze(plant.periods(0.5 + 0.01 * percent));
+    plant.host(1).crash();
+    const Path to_coupler = from_to("h0", "c1/0");
+    plant.world.network().impair({.affects =
+                                      [=, lost = 0](const Packet& packet) mutable {
+                                        return to_coupler(packet) &&
+                                               carrying(Kind::frame)(packet) && lost++ == 0;
+                                      },
+                                  .loss = 1});
+    plant.run_periods(4);
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim

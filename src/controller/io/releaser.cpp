@@ -106,6 +106,12 @@ void Releaser::poll(Instant now) {
   retry_at_ = ++retries_ < kMostRetries ? now + context_.timing.frame_retry : kNever;
 }
 
+void Releaser::give_last_chance(Instant now) {
+  if (retries_ > 0 || now + context_.timing.frame_retry / 2 < retry_at_) return;
+  poll(retry_at_);
+  context_.services.outbox.flush();
+}
+
 void Releaser::send(wire::PostIndex post, bool repeat, std::uint64_t halting) {
   const Ledger& ledger = image_.ledger();
   const Region area = context_.program_of(ledger).outputs();

@@ -28,6 +28,9 @@ class Releaser {
   void watch(const Terms& terms, Instant by);
   void on_answer(const wire::Answer& answer);
   void poll(Instant now);
+  /// The next scan is about to replace a late one, and its own frames may be too late to make up
+  /// for a loss. So a first repeat goes now, if half of the wait for it has passed.
+  void give_last_chance(Instant now);
 
   [[nodiscard]] Instant deadline() const { return retry_at_; }
   [[nodiscard]] std::uint32_t retries() const { return retries_; }

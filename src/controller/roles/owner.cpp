@@ -249,7 +249,7 @@ void Owner::repeat_frames(Instant now) {
   // After a long record there is no time to wait for a second repeat.
   const bool last_chance = before == 0 && copy_.due - now < context.timing.frame_retry * 2;
   if (before != 1 && !last_chance) return;
-  review(now);
+  review(now, true);
   const int seats = std::popcount(context.all_seats());
   if (releaser.couplers_heard() == 0 && seats > 2 && context.services.spare_effort.spend(seats)) {
     copy_.samples.probe_witnesses(copy_.held.cycle, now);
@@ -257,23 +257,25 @@ void Owner::repeat_frames(Instant now) {
 }
 
 /// Has the standby try the couplers, if it might be the better owner.
-void Owner::review(Instant now) {
+void Owner::review(Instant now, bool urgent) {
   Link* standby = partners_.standby();
   const std::uint64_t segments = copy_.context.edition_of(copy_.ledger()).posts;
-  const bool hears_all = (copy_.releaser.heard() & segments) == segments;
+  const std::uint64_t newly_silent = copy_.releaser.newly_silent();
+  // One lost datagram is no reason to probe every segment. If its repeat fails too, that is urgent.
+  const std::uint64_t heard = copy_.releaser.heard() | (urgent ? 0 : newly_silent);
+  const bool hears_all = (heard & segments) == segments;
   const bool due_to_move = now - copy_.context.timing.probation >= paired_since_ &&
                            copy_.planner.should_hand_over(partners_.partner());
   review_at_ = kNever;
   next_review_ = now + copy_.context.services.about(kReviewInterval);
   if (standby == nullptr || probing_ || (hears_all && !due_to_move)) return;
   SpareEffort& effort = copy_.context.services.spare_effort;
-  const bool urgent = copy_.releaser.newly_silent() != 0;
   // A review that comes round again and again must leave the repeats their share.
   if (!urgent && !effort.ample(std::popcount(segments))) return;
   if (!effort.spend(std::popcount(segments))) return;
   probing_ = true;
   standby->ask_to_probe(now);
-  if (urgent) deaf_at_ = now + copy_.context.timing.suspicion;
+  if (newly_silent != 0) deaf_at_ = now + copy_.context.timing.suspicion;
 }
 
 Turn Owner::on_probed(std::uint32_t couplers_heard) {
@@ -299,10 +301,13 @@ Turn Owner::poll(Instant drained) {
   if (drained - copy_.context.timing.abandonment >= partners_.sealing_since()) return Turn::claim;
   if (!partners_.awaited()) {
     if (should_end_run(drained)) copy_.due = std::min(copy_.due, drained);
-    if (drained >= copy_.due) return scan();
+    if (drained >= copy_.due) {
+      copy_.releaser.give_last_chance(drained);
+      return scan();
+    }
   }
   repeat_frames(drained);
-  if (drained >= review_at_) review(drained);
+  if (drained >= review_at_) review(drained, false);
   partners_.poll(drained);
   return proceed(drained);
 }

@@ -41,7 +41,7 @@ class Owner {
   Turn check_secure();
   void confirm_writes();
   void repeat_frames(Instant now);
-  void review(Instant now);
+  void review(Instant now, bool urgent);
   Turn on_probed(std::uint32_t couplers_heard);
 
   Copy& copy_;
