@@ -51,6 +51,8 @@ Counts are failing histories when the bug was first seen.
 | After a 64 KB record, an owner cut from the field had no time left to hand over | 1 of about 900,000 | It asks the standby after one repeat, if the next scan is near |
 | An isolated owner took its own witness's answer for a sign that it was not deaf | 1 of 20,000, brought by earlier probes of witnesses | Only a segment's answer counts |
 | A claimant that woke from a long freeze was shown as `lost` for the 10 ms that it needed to win | 1 of about 90,000 storms, after the long run | Winning the promises counts as a sign of life |
+| At 100 ms every scan has a routine review, which took any lost datagram for a reason to probe all 31 segments. That used up the spare datagrams, and a lost frame was not repeated | `lossy` 900183 at 9b33577. We first put it down to bad luck | A segment that has just fallen silent counts only once its repeat has failed |
+| A fragment of a 64 KB record was lost twice, so the owner went on alone, and lost a frame. The next scan began as the repeat fell due, and its own frame came 33 µs after the watchdog | 1 of 160,000 under random loss | A first repeat goes before that scan, if half of its wait has passed. Halving the wait after every late scan would also bring the probes forward, in overload too |
 
 ## What it did not find
 
@@ -66,6 +68,9 @@ stuck, and weak on five-step coincidences.
 
 - Two single kills missed the deadline with over 100 one-coupler segments on one 2 ms lane. We looked for a
   duel, and found 2.3 ms of sending. That is a limit of capacity, and the manual states it.
+- `upheaval` 700793 at 9b33577 looked like a slow recovery. The family went on giving the only standby late revisions after it had
+  ended its faults, and each time the controller was protected within a period of the revision's coming.
+- `upheaval` 30008626 at 39bfd0e looked once a period, always between a scan and its frames, so each added coupler seemed to lack outputs.
 - A planted bug was once "caught" by a seed that may have failed without it. `scripts/mutants` now runs each
   catching seed on the sound source too.
 - A full-size drill reported a split history in overload. A segment that is late with its socket

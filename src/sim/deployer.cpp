@@ -20,9 +20,14 @@ Deployer::Deployer(World& world, bool hasty)
   sweep();
 }
 
-void Deployer::soon(double most_periods, std::function<void()> action) {
-  const Duration period = world_.setup().plant.controllers.front().period;
-  world_.timeline().after(between(random_, {}, scaled(period, most_periods)), std::move(action));
+Duration Deployer::period() const {
+  return world_.setup().plant.controllers.front().period;
+}
+
+Duration Deployer::soon(double most_periods, std::function<void()> action) {
+  const Duration delay = between(random_, {}, scaled(period(), most_periods));
+  world_.timeline().after(delay, std::move(action));
+  return delay;
 }
 
 void Deployer::begin() {
@@ -33,10 +38,11 @@ void Deployer::begin() {
   tell_field();
   behind_ = bit(world_.host_count()) - 1;
   for (const std::uint32_t host : Bits(behind_)) {
-    soon(hasty_ && random_.chance(0.1) ? 50 : 1, [this, host] {
+    const Duration delay = soon(hasty_ && random_.chance(0.1) ? 50 : 1, [this, host] {
       world_.host(host).install({newest_->loaded, previous_->loaded, couplers_});
       behind_ &= ~bit(host);
     });
+    if (delay > period()) late_until_[host] = world_.now() + delay;
   }
   for (std::uint32_t i = 0; i < world_.controller_count(); ++i)
     unconfirmed_[i] = random_.next() | 1;
@@ -64,7 +70,10 @@ void Deployer::sweep() {
 
 void Deployer::press() {
   // The pauses are mostly short, so that a fault is likely to meet a change.
-  if (idle()) return soon(random_.chance(0.8) ? 4 : 100, [this] { begin(); });
+  if (idle()) {
+    soon(random_.chance(0.8) ? 4 : 100, [this] { begin(); });
+    return;
+  }
   for (const auto& [controller, id] : unconfirmed_) ask(controller);
   soon(3, [this] { press(); });
 }
@@ -107,8 +116,7 @@ void Deployer::ask(std::uint32_t controller) {
       if (!changing_.contains(next)) ask(next);
     }
   };
-  const Duration period = world_.setup().plant.controllers[controller].period;
-  world_.host(host).submit({controller, prepare, 10 * period + 50ms, answered});
+  world_.host(host).submit({controller, prepare, 10 * period() + 50ms, answered});
 }
 
 std::uint64_t Deployer::holders_of(std::uint32_t controller) const {
@@ -130,6 +138,16 @@ const st::CarryPlan& Deployer::plan_from(const verify::Edition& running) {
   const auto [entry, fresh] = plans_.try_emplace({running.id, newest_->id});
   if (fresh) entry->second = st::plan_online_change(running.program(), newest_->program());
   return entry->second;
+}
+
+Duration Deployer::standby_withheld_until(std::uint32_t controller) const {
+  const std::optional<std::uint32_t> owner = world_.owner(controller);
+  if (!owner || world_.host_count() == 1) return {};
+  Duration first = kForever;
+  for (const std::uint32_t host : world_.setup().plant.controllers[controller].seats) {
+    if (host != *owner) first = std::min(first, late_until_[host]);
+  }
+  return first;
 }
 
 bool Deployer::in_effect() const {

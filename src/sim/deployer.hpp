@@ -22,10 +22,13 @@ class Deployer {
   [[nodiscard]] bool idle() const { return unconfirmed_.empty(); }
   /// Every controller that has an owner runs the newest revision.
   [[nodiscard]] bool in_effect() const;
+  /// Until this time, which may have passed, every seat but the owner's waits for a late revision.
+  [[nodiscard]] Duration standby_withheld_until(std::uint32_t controller) const;
 
  private:
-  /// Within so many periods.
-  void soon(double most_periods, std::function<void()> action);
+  [[nodiscard]] Duration period() const;
+  /// Within so many periods. Returns the delay.
+  Duration soon(double most_periods, std::function<void()> action);
   void begin();
   void tell_field();
   /// Has the field switch off the couplers that it may, again and again.
@@ -49,6 +52,8 @@ class Deployer {
   std::uint64_t revision_ = 0;
   /// Hosts that have not been given the newest revision, by bit.
   std::uint64_t behind_ = 0;
+  /// When each host last got, or will get, a revision that is over a period late.
+  std::vector<Duration> late_until_ = std::vector<Duration>(world_.host_count());
   /// Controllers whose field has not been given it, by bit.
   std::uint64_t fields_behind_ = 0;
   /// How many couplers the revisions so far have numbered.

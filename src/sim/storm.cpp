@@ -326,6 +326,8 @@ void Storm::recover() {
     };
     world_.run_until([&] { return steady() || world_.lost(i); }, patience);
     if (healthy()) continue;
+    if (trial_.outwait_late_revision(i) && world_.run_until(healthy, trial_.reprotection()))
+      continue;
     trial_.run_periods(3);
     trial_.require(losses_ > 0, "a controller that lost no copy did not come back");
     trial_.require(world_.machine(i).safe(), "a controller neither recovered nor went safe");

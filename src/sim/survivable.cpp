@@ -10,7 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 using controller::Milestone;
 
-constexpr Duration kReprotection = 1s;
 /// Owners wait a while before they trust a host again.
 constexpr Duration kReturnHome = 60s;
 
@@ -21,7 +20,7 @@ std::uint32_t draw_datagrams(Trial& trial) {
 }
 
 void await_protection(Trial& trial) {
-  trial.await([&] { return trial.world.all_healthy(); }, kReprotection + trial.periods(20),
+  trial.await([&] { return trial.world.all_healthy(); }, trial.reprotection(),
               "protection did not come back");
 }
 

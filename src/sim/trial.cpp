@@ -52,6 +52,16 @@ bool Trial::await(const std::function<bool()>& condition, Duration limit,
   return require(world.run_until(condition, limit), failure);
 }
 
+bool Trial::outwait_late_revision(std::uint32_t controller) {
+  if (!deployer_) return false;
+  const Duration until = deployer_->standby_withheld_until(controller);
+  if (until == Duration() || until + periods(10) < world.now()) return false;
+  tell("no more deploys");
+  deployer_->stop();
+  world.run_for(std::max(Duration(), until - world.now()));
+  return true;
+}
+
 bool Trial::finish_reshaping() {
   if (!reshaper_) return false;
   reshaper_->finish();
@@ -86,11 +96,13 @@ verify::Report Trial::finish() {
   for (Client& client : clients_) client.report();
   verify::Report report = world.auditor().finish();
   const verify::PeriodReport& timing = report.periods.at(0);
-  if (deadlines_ && !timing.worst.empty()) {
-    require(
-        timing.misses == 0 && timing.trips == 0,
-        fmt::format("a deadline was missed: {:.2f} periods from {:.3f} ms, {} trips",
-                    timing.in_periods(timing.gap_max), to_ms(timing.worst[0].from), timing.trips));
+  if (deadlines_) {
+    // Excused gaps may have crowded a miss out of the list of the worst.
+    const std::string when =
+        timing.worst.empty() ? "" : fmt::format(" from {:.3f} ms", to_ms(timing.worst[0].from));
+    require(timing.misses == 0 && timing.trips == 0,
+            fmt::format("a deadline was missed: {:.2f} periods{}, {} trips",
+                        timing.in_periods(timing.gap_max), when, timing.trips));
   }
   if (deadlines_) require(timing.old_outputs == 0, "an output was past the input age");
   if (every_cycle_) require(report.counts.skipped_cycles == 0, "a coupler skipped a cycle");

@@ -44,6 +44,11 @@ class Trial {
   bool require(bool condition, std::string_view failure) {
     return world.auditor().require(condition, failure);
   }
+  /// How long protection may take to come back after one fault.
+  [[nodiscard]] Duration reprotection() const { return std::chrono::seconds(1) + periods(20); }
+  /// A late revision is a fault too. If one keeps the controller from having a standby, or did in
+  /// the last 10 periods, this ends the deploys, runs until it has come, and returns true.
+  bool outwait_late_revision(std::uint32_t controller);
   /// Ends the changes of the description, if there are any. True if they have destroyed a copy.
   bool finish_reshaping();
   /// Ends the load, and demands that each client's last operation completes, and the last deploy.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/trial.hpp"
+
 namespace vplc::sim {
 namespace {
 
@@ -33,6 +35,25 @@ TEST(Histories, AreTheSameEveryTime) {
   };
   EXPECT_EQ(trace_of(7), trace_of(7));
   EXPECT_NE(trace_of(7), trace_of(8));
+}
+
+TEST(Trial, SeesAMissAmongManyLongerOnesThatAreExcused) {
+  const Shape shape{.hosts = 1, .clients = 0};
+  Trial trial(shape, small_plant(shape, 1));
+  ASSERT_TRUE(trial.start());
+  trial.demand_deadlines();
+  const auto stall = [&](double periods) {
+    trial.world.host(0).freeze(trial.periods(periods));
+    trial.run_periods(periods + 20);
+  };
+  trial.world.excuse_deadlines();
+  for (std::size_t i = 0; i < verify::kWorstGaps; ++i) stall(20);
+  trial.world.hold_deadlines();
+  trial.run_periods(5);
+  stall(4);
+  trial.finish();
+  EXPECT_THAT(trial.world.auditor().failures(),
+              testing::Contains(testing::HasSubstr("a deadline was missed")));
 }
 
 }  // namespace

@@ -263,5 +263,25 @@ TEST(Deployer, ChangesOneControllerOfAHostAtATime) {
   EXPECT_GE(total, 30);
 }
 
+TEST(OnlineChange, ALateRevisionCostsProtectionOnlyUntilItComes) {
+  int late = 0;
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Scenario plant({.hosts = 2, .period = 100ms, .clients = 0, .deploys = Deploys::hasty}, seed);
+    World& world = plant.world;
+    world.excuse_deadlines();
+    const auto healthy = [&] { return world.healthy(0); };
+    const auto stays_degraded = [&] { return !world.run_until(healthy, plant.periods(10)); };
+    if (!world.run_until(stays_degraded, plant.periods(100))) continue;
+    ++late;
+    ASSERT_TRUE(plant.outwait_late_revision(0));
+    ASSERT_TRUE(world.run_until(healthy, plant.periods(5)));
+
+    plant.run_periods(11);
+    plant.host(world.standby(0).value()).crash();
+    EXPECT_FALSE(plant.outwait_late_revision(0)) << "no revision is to blame for this";
+  }
+  EXPECT_GT(late, 0);
+}
+
 }  // namespace
 }  // namespace vplc::sim
