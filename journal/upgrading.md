@@ -19,7 +19,7 @@ is stored with a controller's sources. Hosts roll under the old id, and the oper
 a wrong result then also arrives at a chosen moment, and not in the middle of a takeover.
 
 The price is that old branches of the emitter stay. There is only one kind of C so far, so the setting does not exist yet.
-`tests/released` holds the ids and results of 44 programs, which makes the first such change a deliberate one.
+`tests/released` holds the ids and results of 45 programs, which makes the first such change a deliberate one.
 It cannot see a change to a construct that none of them uses.
 
 The results are held apart from the ids because the routines in `services.cpp` are in the id only by a number that
