@@ -1,0 +1,77 @@
+"""Upgrades a running plant host by host, from the program that $RELEASED names to $VPLC."""
+
+import os
+import signal
+import subprocess
+import time
+import tomllib
+import unittest
+
+from plant_case import PATIENCE_SECONDS, PlantCase
+
+RELEASED = os.environ["RELEASED"]
+
+
+class RollFromRelease(PlantCase):
+    def start_released(self, *words):
+        with open(self.folder / "released.log", "a") as log:
+            process = subprocess.Popen([RELEASED, *words], stdout=subprocess.DEVNULL, stderr=log)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def deploy_with_release(self):
+        program = self.folder / "programs" / "utility.st"
+        program.write_text(program.read_text().replace("/ 16, 300", "/ 8, 300"))
+        said = subprocess.check_output([RELEASED, "deploy", self.plant], text=True)
+        self.assertIn("Running controllers changed: 3", said)
+
+    def replace(self, name, process, start, *options):
+        """As docs/operations.md patches a server. Returns the new process."""
+        self.run_vplc("drain", self.plant, name)
+        process.terminate()
+        self.assertEqual(process.wait(PATIENCE_SECONDS), 0)
+        process = start("host", self.plant, name, *options)
+        self.wait_until_whole()
+        self.run_vplc("drain", self.plant, name, "--undo")
+        self.wait_for(lambda: self.owns_a_controller(name), f"a primary on {name}")
+        self.wait_until_whole()
+        time.sleep(2)  # The two releases run as pairs.
+        return process
+
+    def owns_a_controller(self, host):
+        return any(each["primary"] == host for each in self.status()["controllers"].values())
+
+    def runTest(self):
+        rings, recording = self.folder / "rings", self.folder / "recording"
+        record = ("--record", rings)
+        description = tomllib.loads(self.plant.read_text())
+        recorder = self.start("record", self.plant, rings, recording, "--test-clients")
+        fields = [
+            self.start_released("field", self.plant, field["name"], *record)
+            for field in description["field"]
+        ]
+        hosts = {
+            host["name"]: self.start_released("host", self.plant, host["name"], *record)
+            for host in description["host"]
+        }
+        self.wait_until_whole()
+        began = time.time()
+        self.deploy_with_release()
+
+        first = next(iter(hosts))
+        for start in (self.start, self.start_released):  # An operator can turn back.
+            hosts[first] = self.replace(first, hosts[first], start, *record)
+        for name in hosts:
+            hosts[name] = self.replace(name, hosts[name], self.start, *record)
+
+        said = self.run_vplc("deploy", self.plant, "--rollback").stdout
+        self.assertIn("Running controllers changed: 3", said)
+        self.interrupt(recorder)
+        for process in [*hosts.values(), *fields]:
+            process.send_signal(signal.SIGINT)
+        print(self.run_vplc("verify", self.plant, recording, "--from", str(began)).stdout)
+
+
+if __name__ == "__main__":
+    unittest.main()
