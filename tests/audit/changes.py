@@ -7,17 +7,24 @@ from concurrent.futures import ThreadPoolExecutor
 
 import ledger
 import record
+import station
+import wiring
 from faults import Faults
-from plant import LEDGERS, wait_for
+from plant import LEDGERS, Stuck, rewrite, wait_for
 
-KINDS = ("troubled_drain", "deploy", "rollback", "deploy_both")
+# No more than one host fails in each of these.
+SINGLE = ("troubled_drain", "deploy", "rollback", "rewire", "killed_deploy", "killed_rollback")
+KINDS = (*SINGLE, "deploy_both")
 NETWORK_KINDS = ("cut_drain", "cut_deploy")
+DEPLOY = ("deploy", "--accept-loss")
 
 
 class Changes(Faults):
     def __init__(self, plant, histories, seed):
         super().__init__(plant, histories, seed)
         self.editions = [0]  # That of each revision, in order.
+        self.spares = {0: {}}  # For each edition, the spare coupler of each controller with one.
+        self.choices = wiring.choices(plant.file.read_text())
 
     @contextlib.contextmanager
     def during(self, *words):
@@ -42,10 +49,13 @@ class Changes(Faults):
         """Enters just after that host has logged the start of that action of the command."""
         logged = self.audit_lines(host, action)
         with self.during(*words) as running:
-            while not running.done() and self.audit_lines(host, action) == logged:
-                time.sleep(0.002)
-            self.wait_within_scans()
+            self.await_line(host, action, logged, running.done)
             yield running
+
+    def await_line(self, host, action, logged, too_late):
+        while not too_late() and self.audit_lines(host, action) == logged:
+            time.sleep(0.002)
+        self.wait_within_scans()
 
     def drain_despite(self, *failures):
         """The drained host fails, or a partner of it, or one that may be taking its copies."""
@@ -65,19 +75,71 @@ class Changes(Faults):
     def cut_drain(self):
         self.drain_despite(self.cut)
 
+    def new_edition(self):
+        edition = len(self.spares)
+        self.spares[edition] = dict(self.spares[self.editions[-1]])
+        return edition
+
+    def previous_edition(self):
+        if len(set(self.editions[-2:])) == 1:  # The newest revision changed no program.
+            self.random.choice([self.deploy, self.rewire])()
+        return self.editions[-2]
+
     def deploy(self):
-        self.change_to(max(self.editions) + 1, self.fail_one)
+        self.change_to(self.new_edition(), self.fail_one)
+
+    def rewire(self):
+        """Each controller that has clients gains a coupler, loses one, or gets another for it."""
+        edition = self.new_edition()
+        spares = self.spares[edition]
+        for name in (name for name, history in self.histories.items() if history.reads):
+            old = spares.pop(name, None)
+            if new := self.random.choice([x for x in (None, *self.choices[name]) if x != old]):
+                spares[name] = new
+                self.histories[name].spares[new] = wiring.coupler(self.plant.controllers[name])
+        self.change_to(edition, self.fail_one)
 
     def rollback(self):
-        if len(set(self.editions[-2:])) == 1:  # The newest revision changed no program.
-            self.deploy()
-        self.change_to(self.editions[-2], self.fail_one, "--rollback")
+        self.change_to(self.previous_edition(), self.fail_one, "--rollback")
 
     def deploy_both(self):
-        self.change_to(max(self.editions) + 1, self.both)
+        self.change_to(self.new_edition(), self.both)
 
     def cut_deploy(self):
-        self.change_to(max(self.editions) + 1, self.cut)
+        self.change_to(self.new_edition(), self.cut)
+
+    def kill_command(self, *words):
+        """The operator's command dies once a host has begun its part."""
+        self.aim(LEDGERS)
+        host, action = self.copies["primary"], self.random.choice(["prepare", "deploy", "deploy"])
+        logged = self.audit_lines(host, action)
+        command = self.plant.spawn("killed", *words)
+        self.await_line(host, action, logged, lambda: command.poll() is not None)
+        command.kill()
+        if command.wait() > 0:
+            raise Stuck(f"vplc {words} failed by itself: see killed.log")
+        time.sleep(1 + 4 * self.histories[self.controller].controller.period / 1e9)
+        editions = self.editions_read()
+        print(f"  killed after {action}, and clients read editions {editions}", flush=True)
+        return editions
+
+    def killed_deploy(self):
+        """It is rolled back, whichever controllers it had reached."""
+        old, new, start = self.editions[-1], self.new_edition(), time.monotonic_ns()
+        self.write_edition(new)
+        self.kill_command(*DEPLOY)
+        undone = time.monotonic_ns()
+        self.operate(*DEPLOY, "--rollback")
+        self.write_edition(old)
+        self.deployed((start, new), (undone, old))
+
+    def killed_rollback(self):
+        """While any controller has not gone back, a second rollback must finish the first."""
+        edition, start = self.previous_edition(), time.monotonic_ns()
+        unfinished = self.kill_command(*DEPLOY, "--rollback") != {edition}
+        self.write_edition(edition)
+        self.operate(*DEPLOY, *["--rollback"] * unfinished)
+        self.deployed((start, edition))
 
     def cut(self):
         self.random.choice([self.isolate, self.one_way, self.split, self.lossy])()
@@ -85,31 +147,42 @@ class Changes(Faults):
     def fail_one(self):
         self.random.choice([self.kill, self.kill, self.freeze, self.terminate])()
 
-    def write_programs(self, edition):
-        (self.plant.folder / "ledger.st").write_text(ledger.source(edition))
-        # The generated motion program only has its variables moved.
-        heading = f"PROGRAM Motion VAR Moved : ARRAY[0..{edition}] OF LINT; END_VAR"
-        for file in self.plant.folder.glob("programs/motion.st"):
-            file.write_text(re.sub("(?m)^PROGRAM .*", heading, file.read_text()))
+    def write_edition(self, edition):
+        plant = self.plant
+        rewrite(plant.folder / "ledger.st", ledger.source(edition))
+        if (plant.folder / station.PROGRAM).exists():
+            rewrite(plant.folder / station.PROGRAM, station.source(edition))
+        text, ip = plant.file.read_text(), f"{plant.network}252"
+        rewrite(plant.file, wiring.rewired(text, plant.controllers, self.spares[edition], ip))
 
     def change_to(self, edition, fail, *options):
         self.aim(LEDGERS)
         action = self.random.choice(["prepare", "deploy", "deploy", "deploy"])
-        words = ("deploy", "--accept-loss")
         start = time.monotonic_ns()
         if not options:
-            self.write_programs(edition)
-        with self.interrupting(self.copies["primary"], action, *words, *options) as running:
+            self.write_edition(edition)
+        with self.interrupting(self.copies["primary"], action, *DEPLOY, *options) as running:
             fail()
         self.settle("both" if fail == self.both else "a deploy")
-        self.write_programs(edition)  # A rollback leaves the files as they were.
+        self.write_edition(edition)  # A rollback leaves the files as they were.
         if running.result().returncode != 0:
-            # A second rollback would undo the first, if that got as far as its revision.
-            self.operate(*words)
-        self.editions.append(edition)
+            # A second rollback would undo the first, if every controller has gone back.
+            self.operate(*DEPLOY)
+        self.deployed((start, edition))
+
+    def deployed(self, *revisions):
+        """Notes when each revision's command began, and that the last has now succeeded."""
         end = time.monotonic_ns()
-        ledgers = [self.histories[name] for name in LEDGERS]
-        for history in ledgers:
-            history.deploys.append(record.Deploy(start, end, edition))
-        # The reference can follow only a change that somebody saw.
-        wait_for(lambda: all(each.reads[-1].sent > end for each in ledgers), "reads after a deploy")
+        for start, edition in revisions:
+            self.editions.append(edition)
+            for name, history in self.histories.items():
+                spare = self.spares[edition].get(name)
+                history.deploys.append(record.Deploy(start, end, edition, spare))
+        self.editions_read()  # The reference can follow only a change that somebody saw.
+
+    def editions_read(self):
+        """Waits for a new read of each controller that has clients."""
+        now = time.monotonic_ns()
+        read = [each for each in self.histories.values() if each.reads and each.controller.program]
+        wait_for(lambda: all(each.reads[-1].sent > now for each in read), "reads after a deploy")
+        return {each.controller.program.Shown(*each.reads[-1].values).edition for each in read}

@@ -2,10 +2,12 @@
 
 import bisect
 import collections
+import functools
 import itertools
 
 import ledger
 import record
+import station
 from record import Finding
 
 # The kernel stamps a frame a moment after it is sent, and on another clock than the trace's.
@@ -15,21 +17,31 @@ STAMP_TOLERANCE = 5_000_000
 Sight = collections.namedtuple("Sight", "cycle earliest latest count writes shown")
 
 
+class Pair(collections.namedtuple("Pair", "before after")):
+    def found(self, kind):
+        return Finding(kind, f"{self.before} and then {self.after}")
+
+
 def check(history):
     sights = sorted(seen_scans(history), key=lambda sight: (sight.cycle, sight.latest))
-    return [
+    findings = [
         *check_couplers(history),
         *check_owners(history),
-        *check_reference(sights),
         *check_succession(history, sights),
         *check_editions(history, sights),
+        *check_spares(history),
         *check_writes(history, sights),
         *check_reads(history, sights),
-        *check_forces(history, sights),
-        *check_backups(history, sights),
         *check_windows(history),
         *check_resumes(history),
     ]
+    if history.controller.program is ledger:
+        findings += check_ledger(sights)
+        findings += check_forces(history, sights)
+        findings += check_backups(history, sights)
+    if history.controller.program is station:
+        findings += check_station(history, sights)
+    return findings
 
 
 def applied(history):
@@ -37,39 +49,54 @@ def applied(history):
 
 
 def events_by_coupler(history):
-    couplers = {name: [] for name in history.controller.couplers}
+    couplers = {name: [] for name in history.couplers}
     for event in history.events:
         couplers[event.coupler].append(event)
     return couplers
 
 
-def ledger_sight(cycle, earliest, latest, shown):
+def showing(history):
+    """The applied outputs that name their scan."""
+    if history.controller.is_ledger:
+        return applied(history)
+    names = (station.HEAD, *history.spares)
+    return [each for each in history.events if each.coupler in names and each.kind == "applied"]
+
+
+def batch_writes(target):
+    return {"BatchTarget": max(0, target - record.BATCH_BASE)}
+
+
+def sight_of(cycle, earliest, latest, shown):
+    if isinstance(shown, station.Shown):
+        return Sight(cycle, earliest, latest, shown.produced, batch_writes(shown.target), shown)
     writes = {"Mail[0]": shown.taken0, "Mail[1]": shown.taken1, "Recipe": shown.recipe}
     return Sight(cycle, earliest, latest, shown.scans, writes, shown)
 
 
 def seen_scans(history):
-    if not history.controller.is_ledger:
+    program = history.controller.program
+    if not program:
         for read in history.reads:
             produced, target = read.values
-            writes = {"BatchTarget": max(0, target - record.BATCH_BASE)}
-            yield Sight(read.cycle, read.sent, read.answered, produced, writes, None)
+            yield Sight(read.cycle, read.sent, read.answered, produced, batch_writes(target), None)
         return
     for read in history.reads:
-        yield ledger_sight(read.cycle, read.sent, read.answered, ledger.Shown(*read.values))
-    for event in applied(history):
-        yield ledger_sight(event.cycle, event.time, event.time, ledger.from_outputs(event.outputs))
+        yield sight_of(read.cycle, read.sent, read.answered, program.Shown(*read.values))
+    for event in showing(history):
+        yield sight_of(event.cycle, event.time, event.time, program.from_outputs(event.outputs))
 
 
 def check_couplers(history):
     for name, events in events_by_coupler(history).items():
-        safe, watchdog = history.controller.couplers[name]
+        safe, watchdog = history.couplers[name]
+        longest = watchdog + min(STAMP_TOLERANCE, watchdog // 4)
         frames = [event for event in events if event.kind == "applied"]
         for before, after in itertools.pairwise(frames):
             if after.cycle <= before.cycle or after.epoch < before.epoch:
                 yield Finding("order", f"{before} and then {after}")
         for before, after in itertools.pairwise(events):
-            if before.kind == "applied" and after.time - before.time > watchdog + STAMP_TOLERANCE:
+            if before.kind == "applied" and after.time - before.time > longest:
                 yield Finding("stale_output", f"{before} was held until {after}")
         for event in events:
             if event.kind == "safe" and event.outputs != safe:
@@ -85,9 +112,9 @@ def check_owners(history):
             yield Finding("two_owners", f"{event} in the epoch of {owners[event.epoch]}")
 
 
-def check_reference(sights):
+def check_ledger(sights):
     reference = ledger.Reference()
-    for sight in (sight for sight in sights if sight.shown):
+    for sight in sights:
         shown = sight.shown
         if shown.walk != (walk := reference.walk(shown)):
             yield Finding("wrong_output", f"{sight} should have walk={walk}")
@@ -100,6 +127,57 @@ def check_reference(sights):
             yield Finding("not_once", f"{sight} did not take each write once and in order")
 
 
+def check_station(history, sights):
+    """Every output word that does not depend on inputs, at every coupler."""
+    reference = station.Reference(history.controller.recipe_seed)
+    cycles = sorted({event.cycle for event in applied(history)})
+    possible = {}  # For each cycle, the word of Walk and the recipe of each scan that it can be.
+    first = Sight(0, 0, 0, 0, {}, station.Shown(*[0] * len(station.Shown._fields)))
+    for before, after in itertools.pairwise([first, *sights]):
+        if after.shown.walk != (walk := reference.walk(after.shown)):
+            yield Finding("wrong_output", f"{after} should have walk={walk}")
+        possible[after.cycle] = {walk % station.WORD: after.shown.format}
+        # The head may miss a scan that other couplers get. It lies between those that it got.
+        missed = cycles[bisect.bisect(cycles, before.cycle):bisect.bisect_left(cycles, after.cycle)]
+        if not missed or between(history, record.RESUME, before, after):
+            continue
+        for cycle in missed:
+            least = max(before.shown.scans + 1, after.shown.scans - (after.cycle - cycle))
+            most = min(after.shown.scans, before.shown.scans + cycle - before.cycle)
+            possible[cycle] = {
+                reference.walks[scan] % station.WORD: reference.format(scan)
+                for scan in range(least, most + 1)
+            }
+    yield from check_words(history, possible)
+
+
+def check_words(history, possible):
+    """Word 2 is the program's own signature, 3 is from Walk, and the rest are from the recipe."""
+    signatures, offset, word = {}, 0, station.word
+    history.not_recomputed = 0
+    for index, (name, events) in enumerate(events_by_coupler(history).items()):
+        if name in history.spares:
+            index = 0
+        length = len(history.couplers[name].safe) // 4
+        skipped = 4 if index else station.SHOWN_BYTES // 2
+        channels = range(offset + skipped, offset + length)
+        offset += length
+        rest = functools.cache(
+            lambda format_: station.adjustments(history.controller.recipe_seed, format_, channels)
+        )
+        for event in (event for event in events if event.kind == "applied"):
+            outputs = event.outputs
+            signature = (word(outputs[8:12]) - 257 * index) % station.WORD
+            if signatures.setdefault(event.cycle, signature) != signature:
+                yield Finding("split_history", f"{event} has not the other couplers' signature")
+            if (formats := possible.get(event.cycle)) is None:
+                history.not_recomputed += 1
+                continue
+            format_ = formats.get((word(outputs[12:16]) - index) % station.WORD)
+            if format_ is None or outputs[4 * skipped:] != rest(format_):
+                yield Finding("wrong_output", f"{event} is of no walk and recipe in {formats}")
+
+
 def between(history, kind, before, after):
     windows = history.during(kind)
     return any(before.earliest <= each.end and each.start <= after.latest for each in windows)
@@ -108,54 +186,79 @@ def between(history, kind, before, after):
 def check_succession(history, sights):
     """Each scan that anybody saw must follow from the one before, unless an operator resumed."""
     for before, after in itertools.pairwise(sights):
-        pair = f"{before} and then {after}"
+        pair = Pair(before, after)
         if before.cycle == after.cycle:
             if (before.count, before.writes, before.shown) != (
                 after.count, after.writes, after.shown
             ):
-                yield Finding("split_history", pair)
+                yield pair.found("split_history")
             continue
         if between(history, record.RESUME, before, after):
             continue
-        if after.count < before.count:
-            yield Finding("lost_count", pair)
+        if after.count < before.count or (after.shown and after.shown.scans < before.shown.scans):
+            yield pair.found("lost_count")
         elif any(after.writes[tag] < number for tag, number in before.writes.items()):
-            yield Finding("lost_write", pair)
+            yield pair.found("lost_write")
         elif after.shown:
-            scans, cycles = after.count - before.count, after.cycle - before.cycle
+            scans, cycles = after.shown.scans - before.shown.scans, after.cycle - before.cycle
             if scans > cycles:
-                yield Finding("repeated_scan", pair)
+                yield pair.found("repeated_scan")
             elif not between(history, record.RESTART, before, after):
-                if scans == 0:
-                    yield Finding("lost_count", pair)
+                if scans == 0 and not between(history, record.PAUSING, before, after):
+                    yield pair.found("lost_count")
                 elif after.shown.since_start - before.shown.since_start != scans:
-                    yield Finding("cold_takeover", pair)
+                    yield pair.found("cold_takeover")
 
 
 def check_editions(history, sights):
     """A program changes once for each deploy, at one scan, and before the command succeeds."""
-    if not history.controller.is_ledger:
+    if not history.controller.program:
         return
     editions = [0, *(deploy.edition for deploy in history.deploys)]
     starts = [deploy.start for deploy in history.deploys]
     ends = [deploy.end for deploy in history.deploys]
-    for read in history.reads:
-        allowed = editions[bisect.bisect(ends, read.sent):bisect.bisect(starts, read.answered) + 1]
-        if ledger.Shown(*read.values).edition not in allowed:
-            yield Finding("wrong_program", f"{read} should be of an edition in {allowed}")
+    # A coupler may take a frame that old. A read is of a scan that began after it was sent.
+    oldest = max(each.watchdog for each in history.couplers.values()) + history.controller.period
+    for sight in sights:
+        earliest = sight.earliest - (oldest if sight.earliest == sight.latest else 0)
+        allowed = editions[bisect.bisect(ends, earliest):bisect.bisect(starts, sight.latest) + 1]
+        if sight.shown.edition not in allowed:
+            yield Finding("wrong_program", f"{sight} should be of an edition in {allowed}")
     revision = 0
     for before, after in itertools.pairwise(sights):
-        old, new, pair = before.shown, after.shown, f"{before} and then {after}"
+        old, new, pair = before.shown, after.shown, Pair(before, after)
         if new.edition != old.edition:
             begun = editions[:bisect.bisect(starts, after.latest) + 1]
             if new.edition in begun[revision + 1:]:
                 revision = begun.index(new.edition, revision + 1)
             else:
-                yield Finding("wrong_program", f"no deploy explains {pair}")
+                yield pair.found("wrong_program")
         if not between(history, record.RESUME, before, after):
             changed = old.scans < new.changed_at <= new.scans
             if not (changed if new.edition != old.edition else new.changed_at == old.changed_at):
-                yield Finding("wrong_change", pair)
+                yield pair.found("wrong_change")
+
+
+def edition_of(history, event):
+    return history.controller.program.from_outputs(event.outputs).edition
+
+
+def editions_with(history, spare):
+    return {deploy.edition for deploy in history.deploys if deploy.spare == spare}
+
+
+def check_spares(history):
+    """A coupler comes and goes in the scan that changes the program."""
+    for spare in history.spares:
+        wired = editions_with(history, spare)
+        frames = {edition_of(history, e): e for e in applied(history) if e.coupler == spare}
+        for edition in frames.keys() - wired:
+            yield Finding("wrong_wiring", f"{frames[edition]} is of edition {edition}, without it")
+        # Of deploys that end together, only the last has succeeded.
+        finished = {deploy.end: deploy.edition for deploy in history.deploys}
+        for edition in wired.intersection(finished.values()) - frames.keys():
+            if history.events_complete:
+                yield Finding("wrong_wiring", f"{spare} got no output of edition {edition}")
 
 
 def check_writes(history, sights):
@@ -176,6 +279,8 @@ def check_writes(history, sights):
 
 def check_reads(history, sights):
     """No read is older than a scan that anybody had seen before it was sent."""
+    if not history.reads:
+        return
     known = [(sight.latest, sight.cycle) for sight in sights]
     known += [(event.time + STAMP_TOLERANCE, event.cycle) for event in applied(history)]
     known += [(write.answered, write.cycle) for write in history.writes if write.answered]
@@ -188,7 +293,7 @@ def check_reads(history, sights):
 
 
 def check_forces(history, sights):
-    for sight in (sight for sight in sights if sight.shown):
+    for sight in sights:
         held = [force.value for force in history.forces if sight.cycle in force.held]
         possible = [force.value for force in history.forces if sight.cycle in force.possible]
         if sight.shown.lamp not in (held or [0, *possible]):
@@ -239,11 +344,31 @@ def check_resumes(history):
             yield Finding("hidden_loss", f"{resume} after {earlier[-1]}")
 
 
-def long_gaps(history):
-    """When each wait of over two periods for an output began, and its length in periods."""
+def long_gaps(history, least=2, end=None):
+    """When each wait of over so many periods for an output began, and its length in periods.
+
+    With `end`, the last wait lasts until then, and none counts after it.
+    """
     period = history.controller.period
-    for events in events_by_coupler(history).values():
+    for name, events in events_by_coupler(history).items():
         times = [event.time for event in events if event.kind == "applied"]
+        if name in history.spares:
+            # It waits for nothing while other couplers get scans of a program without it.
+            wired = editions_with(history, name)
+            times += [e.time for e in showing(history) if edition_of(history, e) not in wired]
+            times.sort()
+        if end and history.events_complete:
+            times[bisect.bisect(times, end):] = [end]
         for before, after in itertools.pairwise(times):
-            if after - before > 2 * period:
+            if after - before > least * period:
                 yield before, (after - before) / period
+
+
+def trips(history):
+    """The last output before each watchdog that expired, and that expiry."""
+    for name, events in events_by_coupler(history).items():
+        watchdog = history.couplers[name].watchdog
+        for before, after in itertools.pairwise(events):
+            if after.kind == "safe" and before.kind == "applied":
+                if after.time - before.time >= watchdog:
+                    yield before.time, after.time

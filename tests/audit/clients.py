@@ -108,9 +108,8 @@ class Clients(contextlib.AbstractContextManager):
 
     def keep_reading(self, name):
         history = self.histories[name]
-        tags = "Produced;BatchTarget"
-        if history.controller.is_ledger:
-            tags = ";".join(f"Shown[{index}]" for index in range(len(ledger.Shown._fields)))
+        program = history.controller.program
+        tags = program.TAGS if program else "Produced;BatchTarget"
         while self.pause(name):
             sent = time.monotonic_ns()
             if answer := self.call("GET", name, f"tags/{tags}"):

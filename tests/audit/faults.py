@@ -36,6 +36,8 @@ class Faults:
         self.hosts = list(plant.addresses)
         self.findings = []
         self.log = []
+        self.kills = []
+        self.latest = {}
         self.old_disks = {}
 
     def inject(self, kind):
@@ -82,7 +84,8 @@ class Faults:
             alone = each["state"] == "protected" and each["standby"] in (None, each["primary"])
             if ghost or alone:
                 self.findings.append(Finding("wrong_status", f"{each} with only {list(running)}"))
-        return {each["name"]: each for each in status["controllers"]}
+        self.latest = {each["name"]: each for each in status["controllers"]}
+        return self.latest
 
     def settle(self, after=None):
         """Waits until all are protected. Like an operator, it resumes those that stay lost."""
@@ -123,11 +126,19 @@ class Faults:
     def dead(self, hosts):
         """A silent kill: the sockets stay open for a while, so nobody is told."""
         self.plant.send(hosts, signal.SIGSTOP)
+        if len(hosts) == 1:
+            self.kills.append(self.kill_counts(*hosts))
         self.linger()
         self.plant.end(hosts, signal.SIGKILL)
         self.status()
         yield
         self.plant.start(hosts)
+
+    def kill_counts(self, host):
+        """By the latest status, it ran 15 primaries, five of them at the shortest period."""
+        shortest = min(each["period_ms"] for each in self.latest.values())
+        periods = [each["period_ms"] for each in self.latest.values() if each["primary"] == host]
+        return len(periods) >= 15 and periods.count(shortest) >= 5
 
     def operate(self, *words):
         done = self.plant.command(*words)
@@ -256,13 +267,14 @@ class Faults:
         """Spares the ledgers: while a program stands still, one mail would replace another."""
         for name in sorted(self.histories.keys() - LEDGERS)[:1]:
             self.host = self.status()[name]["primary"] or self.host
-            self.operate("stop", name)
-            with self.window(record.PAUSED, [name]):
-                self.linger()
-                self.plant.end([self.host], signal.SIGKILL)
-                self.linger()
-                self.plant.start([self.host])
-            self.operate("start", name)
+            with self.window(record.PAUSING, [name]):
+                self.operate("stop", name)
+                with self.window(record.PAUSED, [name]):
+                    self.linger()
+                    self.plant.end([self.host], signal.SIGKILL)
+                    self.linger()
+                    self.plant.start([self.host])
+                self.operate("start", name)
 
     def flurry(self):
         """Faults during recovery: none waits for the plant to get over the last."""

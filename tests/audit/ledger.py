@@ -12,12 +12,14 @@ RECIPE_LENGTH = 16000
 TABLE_LENGTH = 251
 FIRST_AGE = 1000
 OUTPUTS = struct.Struct("<13i")
+SHOWN_BYTES = OUTPUTS.size
 
 Shown = collections.namedtuple(
     "Shown",
     "scans since_start walk taken0 folded0 taken1 folded1 recipe digest edition changed_at age "
     "lamp",
 )
+TAGS = ";".join(f"Shown[{index}]" for index in range(len(Shown._fields)))
 
 
 def source(edition):
@@ -62,23 +64,34 @@ def folded(taken):
     return fold(range(1, taken + 1))
 
 
+def in_force(changes, scan):
+    return next((value for first, value in reversed(changes) if first <= scan), 0)
+
+
 class Reference:
     """Walk after each number of scans, under the editions that the program says it has run."""
 
     def __init__(self):
-        self.changes = [(1, 0)]  # The first scan of an edition, and that edition.
+        self.editions = [(1, 0)]  # The first scan of an edition, and that edition.
         self.walks = [0]
 
-    def walk(self, shown):
-        change = (shown.changed_at, shown.edition)
-        if change != self.changes[-1]:
+    def forget(self, scan):
+        del self.walks[max(1, scan):]
+
+    def follow(self, changes, first, value):
+        if changes[-1:] != [(first, value)]:
             # A resume can go back before a change, which is then made again at another scan.
-            self.changes = [each for each in self.changes if each[0] < shown.changed_at] + [change]
-            del self.walks[max(1, shown.changed_at):]
+            changes[:] = [each for each in changes if each[0] < first] + [(first, value)]
+            self.forget(first)
+
+    def term(self, scan):
+        return scan % 1000
+
+    def walk(self, shown):
+        self.follow(self.editions, shown.changed_at, shown.edition)
         for scan in range(len(self.walks), shown.scans + 1):
-            edition = next(edition for first, edition in reversed(self.changes) if first <= scan)
             # The table's entry is from the latest earlier scan with that remainder.
             stored = scan - 1 - (scan - 1 - scan * 7) % TABLE_LENGTH
-            total = self.walks[-1] * (31 + edition) + scan % 1000 + self.walks[max(0, stored)]
-            self.walks.append(total % MODULUS)
+            total = self.walks[-1] * (31 + in_force(self.editions, scan)) + self.term(scan)
+            self.walks.append((total + self.walks[max(0, stored)]) % MODULUS)
         return self.walks[shown.scans]

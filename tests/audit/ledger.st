@@ -7,6 +7,7 @@ END_VAR
 VAR
     Shown AT %QB0 : ARRAY[0..12] OF DINT;
     Copy AT %QB52 : ARRAY[0..12] OF DINT;    (* For a coupler in another segment. *)
+    Spare AT %QB104 : ARRAY[0..12] OF DINT;  (* For one that a deploy adds. *)
     SinceStart : DINT;
     Digest : DINT;
     Lamp : DINT;                             (* 0, unless it is forced. *)
@@ -67,4 +68,5 @@ END_VAR
     Shown[12] := Lamp;
     Lamp := 0;
     Copy := Shown;
+    Spare := Shown;
 END_PROGRAM

@@ -8,23 +8,16 @@ import ledger
 import record
 from changes import Changes
 from clients import Clients, await_clients
-from plant import HOST, LEDGER, LEDGERS, wait_for
+from plant import HOST, LEDGER, LEDGERS, rewrite, wait_for
 
 KINDS = ("force", "add_controller", "replace_host")
-
-
-def rewrite(file, text):
-    """In one step, since a host that is starting may read it."""
-    draft = file.with_suffix(".draft")
-    draft.write_text(text)
-    draft.replace(file)
 
 
 class Operations(Changes):
     def __init__(self, plant, histories, seed, clients):
         super().__init__(plant, histories, seed)
         self.clients = clients
-        self.network = plant.ledger_ips[0].rpartition(".")[0] + "."
+        self.network = plant.network
 
     def cycle_of(self, method, resource, body=None):
         """Repeats a call under one id until it is confirmed."""

@@ -1,7 +1,6 @@
 """Writes a plant, and runs it with the commands that a user has."""
 
 import contextlib
-import csv
 import json
 import os
 import pathlib
@@ -10,12 +9,14 @@ import resource
 import select
 import signal
 import subprocess
+import sys
 import time
 import tomllib
 import zlib
 
 import ledger
 import record
+import station
 
 HERE = pathlib.Path(__file__).parent
 VPLC = os.environ.get("VPLC", str(HERE.parents[1] / "build" / "vplc"))
@@ -86,7 +87,28 @@ def describe_controller(table):
         watchdog = nanoseconds(entry["watchdog"]) if "watchdog" in entry else 2 * period
         couplers[entry.get("name", f"c{len(couplers)}")] = record.Coupler(safe.hex(), watchdog)
     needs_standby = table.get("on_standby_loss") == "stop"
-    return record.Controller(period, couplers, table["name"] in LEDGERS, needs_standby)
+    seed = table["initial"]["Seed"] if station.PROGRAM in table["program"] else None
+    return record.Controller(period, couplers, table["name"] in LEDGERS, needs_standby, seed)
+
+
+def rewrite(file, text):
+    """In one step, since a host that is starting may read it."""
+    draft = file.with_suffix(".draft")
+    draft.write_text(text)
+    draft.replace(file)
+
+
+def trace(folder, controller):
+    line = [VPLC, "trace", folder / "record", "--controller", controller]
+    done = subprocess.run(line, capture_output=True, text=True)
+    if done.returncode != 0:
+        raise Stuck(f"vplc trace failed for {controller}: {done.stderr}")
+    sys.stderr.write(done.stderr)
+    rows = (row.split(",") for row in done.stdout.splitlines()[1:])
+    return [
+        record.Event(int(at), coupler, kind, int(epoch), int(cycle), host, outputs)
+        for at, _, coupler, kind, epoch, cycle, host, outputs in rows
+    ]
 
 
 def wait_for(condition, what):
@@ -107,6 +129,7 @@ class Plant(contextlib.AbstractContextManager):
         tables = description["controller"]
         self.controllers = {table["name"]: describe_controller(table) for table in tables}
         self.ledger_ips = [segment["address"].split(":")[0] for segment in tables[-1]["segment"]]
+        self.network = self.ledger_ips[0].rpartition(".")[0] + "."
         self.children = []
         self.pids = {}
         self.handles = {}  # Process descriptors, which never name a stranger as a reused id can.
@@ -196,16 +219,3 @@ class Plant(contextlib.AbstractContextManager):
 
     def disk(self, host):
         return self.folder / "data" / host / "retained.log"
-
-    def trace(self, controller):
-        line = [VPLC, "trace", self.folder / "record", "--controller", controller]
-        with subprocess.Popen(line, stdout=subprocess.PIPE, text=True) as process:
-            rows = csv.reader(process.stdout)
-            next(rows)
-            events = [
-                record.Event(int(at), coupler, kind, int(epoch), int(cycle), host, outputs)
-                for at, _, coupler, kind, epoch, cycle, host, outputs in rows
-            ]
-        if process.returncode != 0:
-            raise Stuck(f"vplc trace failed for {controller}")
-        return events

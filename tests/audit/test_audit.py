@@ -4,47 +4,204 @@ import copy
 import unittest
 
 import checks
+import judge
 import ledger
 import record
 import run
+import station
 from loopback import own_folder
-from plant import write_description
+from plant import trace
 
 
-def audit(size, kinds):
-    with own_folder(lambda folder: write_description(folder, *run.PLANTS[size])) as folder:
-        return run.audit(folder, kinds, seed=1, watched=3)
+class Audited:
+    """A plant is run once. Each test gets its own copy of one controller's history."""
 
-
-def wrong(result):
-    return [finding for finding in result.findings if not finding.late][:10]
-
-
-class GeneratedPlant(unittest.TestCase):
-    def test_keeps_every_promise(self):
-        kinds = ["kill", "freeze", "empty_disk", "troubled_drain", "reboot", "pause", "both",
-                 "replace_host"]
-        self.assertEqual(wrong(audit("small", kinds)), [])
-
-
-class Ledgers(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        kinds = ["rollback", "force", "old_disk", "damaged_disk", "alone", "all_disks_full",
-                 "power_loss"]
-        cls.result = audit("ledgers", kinds)
+        with own_folder(lambda folder: run.prepare(folder, cls.SIZE)) as folder:
+            run.observe(folder, cls.KINDS, seed=1, watched=3)
+            cls.verdict, cls.seen = judge.judge(folder, jobs=2), judge.load(folder)
+            for name, history in cls.seen.histories.items():
+                history.events = trace(folder, name)
 
     def setUp(self):
-        self.history = copy.deepcopy(self.result.histories["ledger-a"])
+        self.history = copy.deepcopy(self.subject())
         self.events = self.history.events
         self.frames = [at for at, event in enumerate(self.events) if event.kind == "applied"]
         self.last = self.frames[-1]
 
+    def judged(self):
+        return judge.judge_history("doctored", self.history, self.seen.windows)
+
     def assert_found(self, kind):
-        self.assertIn(kind, {finding.kind for finding in checks.check(self.history)})
+        self.assertIn(kind, self.judged().found)
 
     def change_event(self, at, **fields):
         self.events[at] = self.events[at]._replace(**fields)
+
+    def test_keeps_every_promise(self):
+        self.assertEqual([each for each in self.verdict.examples if not each.late], [])
+
+    def test_every_row_is_judged(self):
+        rows = sum(len(history.events) for history in self.seen.histories.values())
+        self.assertEqual(self.verdict.counts["rows"], rows)
+
+
+class GeneratedPlant(Audited, unittest.TestCase):
+    SIZE = "small"
+    KINDS = ["kill", "freeze", "empty_disk", "troubled_drain", "reboot", "pause", "both",
+             "replace_host", "rewire", "killed_rollback"]
+
+    def subject(self):
+        """The generated controller with the widest coupler, of those that had a spare."""
+        return max(
+            (each for each in self.seen.histories.values()
+             if each.spares and each.controller.program is station),
+            key=lambda each: max(len(coupler.safe) for name, coupler in each.couplers.items()
+                                 if name != station.HEAD),
+        )
+
+    def frames_of(self, coupler):
+        return [at for at in self.frames if self.events[at].coupler == coupler]
+
+    def zone(self):
+        """The widest coupler that does not name its scans."""
+        couplers = self.history.controller.couplers
+        return max(sorted(couplers.keys() - {station.HEAD}), key=lambda at: len(couplers[at].safe))
+
+    def set_word(self, at, index, change):
+        outputs = bytearray.fromhex(self.events[at].outputs)
+        words = memoryview(outputs).cast("h")
+        words[index] = change(words[index])
+        self.change_event(at, outputs=outputs.hex())
+
+    def drop(self, places):
+        self.events[:] = [event for at, event in enumerate(self.events) if at not in places]
+
+    def test_one_wrong_bit_in_any_word_that_inputs_do_not_decide_is_found(self):
+        at = self.frames_of(self.zone())[5]
+        for index in range(2, len(self.events[at].outputs) // 4):
+            with self.subTest(index):
+                self.setUp()
+                self.set_word(at, index, lambda word: word ^ 1)
+                self.assert_found("split_history" if index == 2 else "wrong_output")
+
+    def test_a_wrong_output_is_found_in_a_scan_that_the_head_missed(self):
+        at = self.frames_of(self.zone())[5]
+        cycle = self.events[at].cycle
+        self.history.reads = [read for read in self.history.reads if read.cycle != cycle]
+        missed = {each for each in self.frames_of(station.HEAD) if self.events[each].cycle == cycle}
+        for flip, found in ((0, False), (1, True)):
+            self.events[:] = self.subject().events
+            self.set_word(at, 3, lambda word: word ^ flip)
+            self.drop(missed)
+            self.assertEqual("wrong_output" in self.judged().found, found)
+
+    def test_a_head_that_shows_what_cannot_follow_is_found(self):
+        for kind, index, change in (
+            ("lost_count", 4, -2), ("repeated_scan", 4, 9), ("cold_takeover", 6, -1),
+            ("wrong_output", 8, 1), ("lost_count", 11, 1), ("not_once", 13, 9000),
+            ("wrong_change", 16, 1), ("wrong_program", 18, 7),
+        ):
+            with self.subTest(kind, index=index):
+                self.setUp()
+                self.history.reads.clear()
+                self.set_word(self.frames_of(station.HEAD)[2], index, lambda word: word + change)
+                self.assert_found(kind)
+
+    def test_another_recipe_is_found(self):
+        controller = self.history.controller
+        self.history.controller = controller._replace(recipe_seed=controller.recipe_seed ^ 1)
+        self.assert_found("wrong_output")
+
+    def test_a_controller_without_clients_that_a_deploy_missed_is_found(self):
+        self.history.reads.clear()
+        self.history.deploys.insert(0, record.Deploy(0, 1, 9))
+        self.assert_found("wrong_program")
+
+    def test_a_rollback_that_undid_itself_is_found(self):
+        self.history.deploys[-1] = self.history.deploys[-1]._replace(edition=1)
+        self.assert_found("wrong_program")
+
+    def test_an_output_at_a_removed_coupler_is_found(self):
+        (spare,) = self.history.spares
+        self.events.append(self.events[self.frames_of(station.HEAD)[-1]]._replace(coupler=spare))
+        self.assert_found("wrong_wiring")
+
+    def test_an_added_coupler_that_never_joins_is_found(self):
+        self.drop(set(self.frames_of(*self.history.spares)))
+        self.assert_found("wrong_wiring")
+
+    def test_a_removed_coupler_that_keeps_its_output_is_found(self):
+        last = self.frames_of(*self.history.spares)[-1]
+        self.drop({at for at, event in enumerate(self.events)
+                   if at > last and event.coupler in self.history.spares})
+        self.assert_found("stale_output")
+
+    def test_a_coupler_with_no_output_is_found(self):
+        self.drop(set(self.frames_of(self.zone())))
+        self.assert_found("no_evidence")
+
+
+class Deadlines(unittest.TestCase):
+    """On a record of 100 scans, made up so that no machine's speed matters."""
+
+    PERIOD = 2_000_000
+
+    def judged(self, lacks, *faults, spare_gets=range(40, 60), more=()):
+        coupler = record.Coupler("00", 2 * self.PERIOD)
+        history = record.History(record.Controller(self.PERIOD, {"left": coupler}, True, False))
+        history.spares["near"] = coupler
+        history.deploys.append(record.Deploy(0, 0, 1, "near"))
+        for name, cycles in (("left", set(range(100)) - set(lacks)), ("near", spare_gets)):
+            for cycle in sorted(cycles):
+                shown = ledger.Shown(*[0] * 13)._replace(edition=int(40 <= cycle < 60))
+                outputs = ledger.OUTPUTS.pack(*shown).hex()
+                event = record.Event(cycle * self.PERIOD, name, "applied", 1, cycle, "a", outputs)
+                history.events.append(event)
+        history.events = sorted([*history.events, *more])
+        windows = [record.Window(kind, start * self.PERIOD, end * self.PERIOD)
+                   for kind, start, end in (*faults, (record.STOP, 100, 101))]
+        verdict = judge.Verdict()
+        verdict.note(judge.judge_deadlines(history, windows, verdict))
+        return verdict
+
+    def test_two_periods_are_no_miss(self):
+        self.assertEqual(self.judged([50]).examples, [])
+
+    def test_a_gap_is_found_with_one_fault_or_none(self):
+        self.assertEqual(self.judged([50, 51]).longest, {(judge.NO_FAULT, self.PERIOD): 3})
+        self.assertEqual(self.judged([50, 51], ("kill", 45, 55)).found, {"gap": 1})
+
+    def test_only_a_fault_that_allows_a_gap_excuses_it(self):
+        self.assertEqual(self.judged([50, 51], ("both", 45, 55)).found, {})
+        self.assertEqual(self.judged([50, 51], ("both", 10, 20)).found, {"gap": 1})
+
+    def test_an_excuse_runs_out(self):
+        both = [record.Window("both", 0, 10)]
+        self.assertEqual(judge.kind_of_time(both, 5, 10 + judge.RECOVERY), "both")
+        self.assertEqual(judge.kind_of_time(both, 5, 11 + judge.RECOVERY), judge.NO_FAULT)
+
+    def test_outputs_that_end_before_the_run_are_found(self):
+        self.assertIn("gap", self.judged(range(90, 100)).found)
+
+    def test_a_coupler_that_joins_late_or_leaves_early_is_found(self):
+        for cycles in (range(42, 60), range(40, 58)):
+            self.assertEqual(self.judged([], spare_gets=cycles).found, {"gap": 1})
+
+    def test_a_trip_is_told_from_a_stop(self):
+        for periods, trips in ((1, 0), (2, 1)):
+            safe = record.Event((49 + periods) * self.PERIOD, "left", "safe", 1, 49, "a", "00")
+            self.assertEqual(self.judged([50, 51], more=[safe]).trips.total(), trips)
+
+
+class Ledgers(Audited, unittest.TestCase):
+    SIZE = "ledgers"
+    KINDS = ["rollback", "force", "old_disk", "damaged_disk", "alone", "all_disks_full",
+             "power_loss"]
+
+    def subject(self):
+        return self.seen.histories["ledger-a"]
 
     def append_scan(self, **changes):
         """Adds the scan after the last, with those numbers moved by so much."""
@@ -57,9 +214,6 @@ class Ledgers(unittest.TestCase):
         self.history.windows.clear()
         self.history.reads = [read for read in self.history.reads if read.cycle == sight.cycle]
         self.events[:-1] = [each for each in self.events[:-1] if each.cycle == sight.cycle]
-
-    def test_keep_every_promise(self):
-        self.assertEqual(wrong(self.result), [])
 
     def test_a_repeated_frame_is_found(self):
         self.events.insert(self.last, self.events[self.last])
