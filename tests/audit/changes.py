@@ -125,21 +125,23 @@ class Changes(Faults):
 
     def killed_deploy(self):
         """It is rolled back, whichever controllers it had reached."""
-        old, new, start = self.editions[-1], self.new_edition(), time.monotonic_ns()
+        old, new = self.editions[-1], self.new_edition()
         self.write_edition(new)
+        self.deploying(new)
         self.kill_command(*DEPLOY)
-        undone = time.monotonic_ns()
+        self.deploying(old)
         self.operate(*DEPLOY, "--rollback")
         self.write_edition(old)
-        self.deployed((start, new), (undone, old))
+        self.deployed()
 
     def killed_rollback(self):
         """While any controller has not gone back, a second rollback must finish the first."""
-        edition, start = self.previous_edition(), time.monotonic_ns()
+        edition = self.previous_edition()
+        self.deploying(edition)
         unfinished = self.kill_command(*DEPLOY, "--rollback") != {edition}
         self.write_edition(edition)
         self.operate(*DEPLOY, *["--rollback"] * unfinished)
-        self.deployed((start, edition))
+        self.deployed()
 
     def cut(self):
         self.random.choice([self.isolate, self.one_way, self.split, self.lossy])()
@@ -158,7 +160,7 @@ class Changes(Faults):
     def change_to(self, edition, fail, *options):
         self.aim(LEDGERS)
         action = self.random.choice(["prepare", "deploy", "deploy", "deploy"])
-        start = time.monotonic_ns()
+        self.deploying(edition)
         if not options:
             self.write_edition(edition)
         with self.interrupting(self.copies["primary"], action, *DEPLOY, *options) as running:
@@ -168,16 +170,18 @@ class Changes(Faults):
         if running.result().returncode != 0:
             # A second rollback would undo the first, if every controller has gone back.
             self.operate(*DEPLOY)
-        self.deployed((start, edition))
+        self.deployed()
 
-    def deployed(self, *revisions):
-        """Notes when each revision's command began, and that the last has now succeeded."""
-        end = time.monotonic_ns()
-        for start, edition in revisions:
-            self.editions.append(edition)
-            for name, history in self.histories.items():
-                spare = self.spares[edition].get(name)
-                history.deploys.append(record.Deploy(start, end, edition, spare))
+    def deploying(self, edition):
+        self.editions.append(edition)
+        for name, history in self.histories.items():
+            spare = self.spares[edition].get(name)
+            history.deploys.append(record.Deploy(time.monotonic_ns(), record.NEVER, edition, spare))
+
+    def deployed(self):
+        now = time.monotonic_ns()
+        for history in self.histories.values():
+            history.deploys = [each._replace(end=min(each.end, now)) for each in history.deploys]
         self.editions_read()  # The reference can follow only a change that somebody saw.
 
     def editions_read(self):

@@ -12,6 +12,7 @@ from record import Finding
 
 # The kernel stamps a frame a moment after it is sent, and on another clock than the trace's.
 STAMP_TOLERANCE = 5_000_000
+SILENT_SCANS = 3
 
 # One scan, as a coupler or a client saw it. It was seen between `earliest` and `latest`.
 Sight = collections.namedtuple("Sight", "cycle earliest latest count writes shown")
@@ -29,6 +30,7 @@ def check(history):
         *check_owners(history),
         *check_succession(history, sights),
         *check_editions(history, sights),
+        *check_restarts(history, sights),
         *check_spares(history),
         *check_writes(history, sights),
         *check_reads(history, sights),
@@ -37,6 +39,8 @@ def check(history):
     ]
     if history.controller.program is ledger:
         findings += check_ledger(sights)
+        findings += check_inputs(history)
+        findings += check_silence(history, sights)
         findings += check_forces(history, sights)
         findings += check_backups(history, sights)
     if history.controller.program is station:
@@ -210,6 +214,16 @@ def check_succession(history, sights):
                     yield pair.found("cold_takeover")
 
 
+def check_restarts(history, sights):
+    """What is not retained starts afresh once no host has run."""
+    for window in history.during(record.NO_HOST):
+        later = [each for each in sights if each.shown and each.earliest > window.end]
+        for sight in later[:1]:
+            scans = (sight.latest - window.end) / history.controller.period
+            if sight.shown.since_start > scans + 1:
+                yield Finding("wrong_start", f"{sight} goes on from before {window}")
+
+
 def check_editions(history, sights):
     """A program changes once for each deploy, at one scan, and before the command succeeds."""
     if not history.controller.program:
@@ -256,6 +270,7 @@ def check_spares(history):
             yield Finding("wrong_wiring", f"{frames[edition]} is of edition {edition}, without it")
         # Of deploys that end together, only the last has succeeded.
         finished = {deploy.end: deploy.edition for deploy in history.deploys}
+        finished.pop(record.NEVER, None)
         for edition in wired.intersection(finished.values()) - frames.keys():
             if history.events_complete:
                 yield Finding("wrong_wiring", f"{spare} got no output of edition {edition}")
@@ -292,6 +307,33 @@ def check_reads(history, sights):
             yield Finding("stale_read", f"{read} was sent after cycle {cycle} had been seen")
 
 
+def check_inputs(history):
+    """An input echoes what its coupler drove, and no longer ago than the input age allows."""
+    events = events_by_coupler(history)[ledger.ECHOING]
+    oldest = history.couplers[ledger.ECHOING].watchdog + history.controller.period
+    driven_until = {}
+    for before, after in itertools.pairwise(events):
+        driven_until[int.from_bytes(bytes.fromhex(before.outputs[:8]), "little")] = after.time
+        if after.kind != "applied" or not (shown := ledger.from_outputs(after.outputs)).current:
+            continue
+        if shown.echo in driven_until:
+            if after.time - driven_until[shown.echo] > oldest + STAMP_TOLERANCE:
+                yield Finding("old_input", f"{after} echoes {shown.echo}")
+        elif shown.echo not in (0, ledger.from_outputs(history.couplers[after.coupler].safe).scans):
+            yield Finding("forged_input", f"{after} echoes {shown.echo}")
+
+
+def check_silence(history, sights):
+    """A coupler that is off is marked within a few scans, and its inputs hold."""
+    for off, on in itertools.pairwise(events_by_coupler(history)[ledger.ECHOING]):
+        if off.kind == "power_off":
+            inside = [each for each in sights if off.time < each.earliest and each.latest < on.time]
+            late = [each for each in inside if each.count > inside[0].count + SILENT_SCANS]
+            for before, after in itertools.pairwise(late):
+                if after.shown.current or after.shown.echo != before.shown.echo:
+                    yield Pair(before, after).found("unmarked_input")
+
+
 def check_forces(history, sights):
     for sight in sights:
         held = [force.value for force in history.forces if sight.cycle in force.held]
@@ -304,7 +346,7 @@ def check_backups(history, sights):
     """A backup has the values that couplers and readers saw in the scan that it names."""
     seen = {sight.cycle: sight.shown for sight in sights}
     for cycle, saved in history.backups:
-        if cycle in seen and saved != seen[cycle]._replace(since_start=None, lamp=None):
+        if cycle in seen and saved != ledger.retained(seen[cycle]):
             yield Finding("wrong_backup", f"cycle {cycle} has {saved}, but showed {seen[cycle]}")
 
 

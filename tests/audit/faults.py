@@ -45,9 +45,11 @@ class Faults:
         self.aim(self.histories)
         self.old_disks.setdefault(self.host, self.plant.disk(self.host).read_bytes())
         print(f"{start} {kind}: {self.host}, {self.controller}", flush=True)
-        getattr(self, kind)()
-        self.settle(kind)
-        self.log.append(record.Window(kind, start, time.monotonic_ns()))
+        try:
+            getattr(self, kind)()
+            self.settle(kind)
+        finally:
+            self.log.append(record.Window(kind, start, time.monotonic_ns()))
         self.linger()
 
     def aim(self, controllers):
@@ -74,7 +76,10 @@ class Faults:
         """The controllers by name, from a status that must not speak well of an ended host."""
         for host in filter(self.plant.has_ended, self.plant.handles):
             raise Stuck(f"{host} ended unasked")
+        asked = time.monotonic_ns()
         status = self.plant.status()
+        if (seconds := (time.monotonic_ns() - asked) / 1e9) > 1:
+            self.findings.append(Finding("slow_status", f"{seconds:.2f} s from {asked}", late=True))
         running = self.plant.handles
         for host in status["hosts"]:
             if host["up"] and (host["name"] not in running):

@@ -44,7 +44,7 @@ class Verdict:
     def add(self, other):
         self.examples += other.examples
         self.found += other.found
-        self.counts += other.counts
+        self.counts.update(other.counts)
         self.longest |= other.longest
         self.trips += other.trips
 

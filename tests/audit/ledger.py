@@ -11,13 +11,14 @@ MODULUS = 1000003
 RECIPE_LENGTH = 16000
 TABLE_LENGTH = 251
 FIRST_AGE = 1000
-OUTPUTS = struct.Struct("<13i")
+ECHOING = "left"
+OUTPUTS = struct.Struct("<15i")
 SHOWN_BYTES = OUTPUTS.size
 
 Shown = collections.namedtuple(
     "Shown",
     "scans since_start walk taken0 folded0 taken1 folded1 recipe digest edition changed_at age "
-    "lamp",
+    "lamp echo current",
 )
 TAGS = ";".join(f"Shown[{index}]" for index in range(len(Shown._fields)))
 
@@ -33,6 +34,10 @@ def from_outputs(outputs):
     return Shown(*OUTPUTS.unpack(bytes.fromhex(outputs)))
 
 
+def retained(shown):
+    return shown._replace(since_start=None, lamp=None, echo=None, current=None)
+
+
 def from_backup(text):
     """What the scan of that backup showed. What is not retained is None."""
     kept = {name: json.loads(value) for name, value in re.findall(r"(\w+) := ([^;]*);", text)}
@@ -40,7 +45,7 @@ def from_backup(text):
     edition, table = kept["LastEdition"], kept["Recipe"]
     return Shown(
         kept["Scans"], None, kept["Walk"], taken0, folded0, taken1, folded1, table[0], fold(table),
-        edition, kept["ChangedAt"], kept[f"Age{edition}"], None,
+        edition, kept["ChangedAt"], kept[f"Age{edition}"], None, None, None,
     )
 
 

@@ -1,13 +1,15 @@
-(* Every output follows from the number of scans and of writes, and from when each edition began.
+(* Most outputs follow from the number of scans and of writes, and from when each edition began.
    ledger.py recomputes them, and makes the later editions. *)
 PROGRAM Ledger
 VAR CONSTANT
     Edition : DINT := 0;
 END_VAR
 VAR
-    Shown AT %QB0 : ARRAY[0..12] OF DINT;
-    Copy AT %QB52 : ARRAY[0..12] OF DINT;    (* For a coupler in another segment. *)
-    Spare AT %QB104 : ARRAY[0..12] OF DINT;  (* For one that a deploy adds. *)
+    Shown AT %QB0 : ARRAY[0..14] OF DINT;
+    Copy AT %QB60 : ARRAY[0..14] OF DINT;    (* For a coupler in another segment. *)
+    Spare AT %QB120 : ARRAY[0..14] OF DINT;  (* For one that a deploy adds. *)
+    Echo AT %ID0 : DINT;                     (* The first coupler's first output, looped back. *)
+    Status AT %IB32 : BYTE;
     SinceStart : DINT;
     Digest : DINT;
     Lamp : DINT;                             (* 0, unless it is forced. *)
@@ -66,6 +68,8 @@ END_VAR
     Shown[10] := ChangedAt;
     Shown[11] := Age0;
     Shown[12] := Lamp;
+    Shown[13] := Echo;
+    Shown[14] := BYTE_TO_DINT(Status AND 1);
     Lamp := 0;
     Copy := Shown;
     Spare := Shown;

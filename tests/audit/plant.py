@@ -36,12 +36,14 @@ name = "{name}"
 period = "{period}"
 program = "ledger.st"
 on_standby_loss = "{on_standby_loss}"
+model = "loopback"
+status_at = "%IB32"
 [[controller.segment]]
 address = "{network}250:{port}"
-couplers = [{{ name = "left", inputs = 4, outputs = 52, safe = [0xde, 0xad] }}]
+couplers = [{{ name = "left", inputs = 4, outputs = 60, safe = [0xde, 0xad] }}]
 [[controller.segment]]
 address = "{network}251:{port}"
-couplers = [{{ name = "right", inputs = 4, outputs = 52, safe = [1], watchdog = "1s" }}]
+couplers = [{{ name = "right", inputs = 4, outputs = 60, safe = [1], watchdog = "1s" }}]
 """
 
 

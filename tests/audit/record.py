@@ -35,8 +35,9 @@ Write = collections.namedtuple("Write", "tag number sent answered cycle copies")
 # The highest cycle that `vplc resume` named: the one restored, or how far the couplers had got.
 Resume = collections.namedtuple("Resume", "sent cycle")
 
-# A change of program, from the first command to the one that succeeded. `spare` names the coupler
-# that the controller has in that edition, beside those that it began with.
+# A change of program, from the first command to the one that succeeded, or else to NEVER. `spare`
+# names the coupler that the controller has in that edition, beside those that it began with.
+NEVER = 2**63
 Deploy = collections.namedtuple("Deploy", "start end edition spare", defaults=(None,))
 
 # Lamp was certainly forced in the range of cycles `held`, and in none outside `possible`.

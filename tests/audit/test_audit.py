@@ -39,6 +39,12 @@ class Audited:
     def change_event(self, at, **fields):
         self.events[at] = self.events[at]._replace(**fields)
 
+    def frames_of(self, coupler):
+        return [at for at in self.frames if self.events[at].coupler == coupler]
+
+    def drop(self, places):
+        self.events[:] = [event for at, event in enumerate(self.events) if at not in places]
+
     def test_keeps_every_promise(self):
         self.assertEqual([each for each in self.verdict.examples if not each.late], [])
 
@@ -61,9 +67,6 @@ class GeneratedPlant(Audited, unittest.TestCase):
                                  if name != station.HEAD),
         )
 
-    def frames_of(self, coupler):
-        return [at for at in self.frames if self.events[at].coupler == coupler]
-
     def zone(self):
         """The widest coupler that does not name its scans."""
         couplers = self.history.controller.couplers
@@ -74,9 +77,6 @@ class GeneratedPlant(Audited, unittest.TestCase):
         words = memoryview(outputs).cast("h")
         words[index] = change(words[index])
         self.change_event(at, outputs=outputs.hex())
-
-    def drop(self, places):
-        self.events[:] = [event for at, event in enumerate(self.events) if at not in places]
 
     def test_one_wrong_bit_in_any_word_that_inputs_do_not_decide_is_found(self):
         at = self.frames_of(self.zone())[5]
@@ -155,7 +155,7 @@ class Deadlines(unittest.TestCase):
         history.deploys.append(record.Deploy(0, 0, 1, "near"))
         for name, cycles in (("left", set(range(100)) - set(lacks)), ("near", spare_gets)):
             for cycle in sorted(cycles):
-                shown = ledger.Shown(*[0] * 13)._replace(edition=int(40 <= cycle < 60))
+                shown = ledger.Shown(*[0] * 15)._replace(edition=int(40 <= cycle < 60))
                 outputs = ledger.OUTPUTS.pack(*shown).hex()
                 event = record.Event(cycle * self.PERIOD, name, "applied", 1, cycle, "a", outputs)
                 history.events.append(event)
@@ -232,10 +232,30 @@ class Ledgers(Audited, unittest.TestCase):
         self.assert_found("wrong_safe_value")
 
     def test_a_wrong_output_is_found(self):
-        shown = ledger.from_outputs(self.events[self.last].outputs)
-        outputs = ledger.OUTPUTS.pack(*shown._replace(walk=shown.walk ^ 1)).hex()
-        self.change_event(self.last, outputs=outputs)
+        self.change_shown(self.last, walk=-1)
         self.assert_found("wrong_output")
+
+    def change_shown(self, at, **fields):
+        shown = ledger.from_outputs(self.events[at].outputs)._replace(**fields)
+        self.change_event(at, outputs=ledger.OUTPUTS.pack(*shown).hex())
+
+    def test_an_input_that_is_old_or_made_up_is_found(self):
+        first, *_, last = self.frames_of(ledger.ECHOING)
+        old = ledger.from_outputs(self.events[first].outputs).scans
+        for kind, echo in (("old_input", old), ("forged_input", 10**6)):
+            self.change_shown(last, echo=echo, current=1)
+            self.assert_found(kind)
+
+    def test_current_inputs_of_a_coupler_that_is_off_are_found(self):
+        first, *others = self.frames_of(ledger.ECHOING)
+        self.change_event(first, kind="power_off")
+        self.drop(set(others[:20]))
+        self.assert_found("unmarked_input")
+
+    def test_a_restart_that_keeps_what_is_not_retained_is_found(self):
+        time = self.events[self.frames_of(ledger.ECHOING)[10]].time
+        self.history.windows = [record.Window(record.NO_HOST, time - 1, time - 1)]
+        self.assert_found("wrong_start")
 
     def test_scans_that_do_not_follow_are_found(self):
         for kind, changes in {
@@ -279,7 +299,7 @@ class Ledgers(Audited, unittest.TestCase):
 
     def test_a_backup_of_two_scans_is_found(self):
         read = self.history.reads[-1]
-        saved = ledger.Shown(*read.values)._replace(since_start=None, lamp=None)
+        saved = ledger.retained(ledger.Shown(*read.values))
         self.history.backups = [(read.cycle, saved)]
         self.assertEqual(checks.check(self.history), [])
         self.history.backups = [(read.cycle, saved._replace(scans=saved.scans + 1))]
