@@ -56,6 +56,12 @@ Second := TRUE;
   EXPECT_THAT(read_backup(*program_, text).untouched, IsEmpty());
 }
 
+TEST_F(Backup, ARealThatIsNoNumberComesBackInsideAnArray) {
+  const std::string text =
+      "Steps := [(Volume := nan, Hold := T#1s), (Volume := -inf, Hold := T#0ms)];\n";
+  EXPECT_THAT(after_restoring(text), HasSubstr(text));
+}
+
 TEST_F(Backup, AnEditedFileMeansTheSame) {
   EXPECT_EQ(
       after_restoring("\xEF\xBB\xBF(* F\xFCller; *)\r\n\r\n\tsmall:=\r\n 5 ; first := true; // x"),

@@ -57,7 +57,8 @@ std::optional<Constant> fold(std::string_view name, const Type& type,
   }
   if (type.is_real()) {
     const std::optional<double> real = fold_reals(name, left.real, right.real);
-    if (!real || std::isnan(*real)) return {};
+    // A cast meets a not-a-number only in a value that a client gives, which must be a constant.
+    if (!real || (std::isnan(*real) && name != "CAST")) return {};
     return Constant{.real = type.size == 4 ? static_cast<float>(*real) : *real};
   }
   if (from.is_real()) {
