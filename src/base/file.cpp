@@ -1,6 +1,7 @@
 #include "base/file.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstring>
@@ -43,6 +44,20 @@ void write_file(const std::filesystem::path& path, std::string_view content) {
   file << content;
   file.close();
   if (!file) throw std::system_error(errno, std::generic_category(), path.string());
+}
+
+void replace_file(const std::filesystem::path& path, std::string_view content,
+                  const std::function<void(const std::filesystem::path&)>& finish) {
+  const std::filesystem::path draft = fmt::format("{}.{}", path.native(), gettid());
+  try {
+    write_file(draft, content);
+    if (finish) finish(draft);
+    std::filesystem::rename(draft, path);
+  } catch (const std::system_error& error) {
+    std::error_code missing;
+    std::filesystem::remove(draft, missing);
+    throw std::system_error(error.code(), path.string());
+  }
 }
 
 }  // namespace vplc

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -14,5 +15,10 @@ std::string_view plain_text(std::string_view content, std::string_view file_name
 
 /// Creates or replaces a file. Throws std::system_error.
 void write_file(const std::filesystem::path& path, std::string_view content);
+
+/// The same, but through a draft beside it, so that the file is always whole: after a failure it is
+/// as it was. `finish` is given the draft just before that takes its place.
+void replace_file(const std::filesystem::path& path, std::string_view content,
+                  const std::function<void(const std::filesystem::path&)>& finish = {});
 
 }  // namespace vplc

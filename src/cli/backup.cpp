@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "cli/session.hpp"
+#include "os/synced_file.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -29,14 +30,26 @@ void require_no_other_file() {
   }
 }
 
+/// An earlier backup stays until this one is on the disk.
+void save(const std::string& text) {
+  namespace fs = std::filesystem;
+  const fs::file_status earlier = fs::status(file);
+  if (exists(earlier) && !is_regular_file(earlier)) return write_file(file, text);
+  const fs::path target = fs::weakly_canonical(fs::absolute(file));
+  replace_file(target, text, [&](const fs::path& draft) {
+    if (exists(earlier)) fs::permissions(draft, earlier.permissions());
+    os::sync_file(draft);
+  });
+  os::sync_folder(target.parent_path());
+}
+
 int back_up() {
   require_no_other_file();
   const Session session(plant_file, plant::Access::read_only);
   const api::Reply reply =
       require_done(session.client.backup(session.plant.controller_index(controller_name)));
-  write_file(file,
-             fmt::format("{} {}, after cycle {}, at {:%F %T} UTC.\n{}", kHeading, controller_name,
-                         reply.scan.cycle, fmt::gmtime(std::time(nullptr)), reply.values.at(0)));
+  save(fmt::format("{} {}, after cycle {}, at {:%F %T} UTC.\n{}", kHeading, controller_name,
+                   reply.scan.cycle, fmt::gmtime(std::time(nullptr)), reply.values.at(0)));
   fmt::print("Saved cycle {} of {} in {}\n", reply.scan.cycle, controller_name, file);
   if (!reply.message.empty()) fmt::print(stderr, "{}\n", reply.message);
   return kDone;

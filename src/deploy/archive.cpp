@@ -1,8 +1,6 @@
 #include "deploy/archive.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <charconv>
 #include <random>
@@ -10,18 +8,12 @@
 
 #include "base/file.hpp"
 #include "deploy/packing.hpp"
+#include "os/synced_file.hpp"
 
 namespace vplc::deploy {
 namespace {
 
 namespace fs = std::filesystem;
-
-void sync_to_disk(const fs::path& path) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const int error = descriptor < 0 || ::fsync(descriptor) != 0 ? errno : 0;
-  if (descriptor >= 0) ::close(descriptor);
-  if (error != 0) throw std::system_error(error, std::generic_category(), path.string());
-}
 
 /// Revision 7 is the file `7.json` in every format, so that a number can be taken only once.
 class FolderArchive final : public Archive {
@@ -63,12 +55,12 @@ class FolderArchive final : public Archive {
 
   void create(std::uint64_t number, const std::string& text) override {
     if (fs::exists(file_of(number))) return;
-    if (fs::create_directories(folder_)) sync_to_disk(folder_ / "..");
+    if (fs::create_directories(folder_)) os::sync_folder(folder_ / "..");
     const fs::path draft = folder_ / fmt::format("draft-{:08x}", std::random_device{}());
     std::error_code error;
     try {
       write_file(draft, text);
-      sync_to_disk(draft);
+      os::sync_file(draft);
       // Unlike a rename, this never replaces a file.
       fs::create_hard_link(draft, file_of(number), error);
     } catch (const std::system_error& failure) {
@@ -76,7 +68,7 @@ class FolderArchive final : public Archive {
     }
     fs::remove(draft);
     if (error && error != std::errc::file_exists) throw std::system_error(error, place());
-    sync_to_disk(folder_);
+    os::sync_folder(folder_);
   }
 
   void erase_before(std::uint64_t number) override {

@@ -1,12 +1,12 @@
 #include "deploy/watch.hpp"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <condition_variable>
 #include <fstream>
 #include <utility>
 
+#include "base/file.hpp"
 #include "deploy/archive.hpp"
 
 namespace vplc::deploy {
@@ -23,13 +23,11 @@ fs::path copy_of(const plant::Plant& local) {
 /// A copy that cannot be written is no error. It makes no folder, which could be root's.
 void keep(const plant::Plant& local, const Revision& revision) {
   if (local.etcd.empty()) return;
-  const fs::path draft = fmt::format("{}.{}", copy_of(local).native(), gettid());
-  std::ofstream file(draft);
-  file << encode(revision);
-  file.close();
-  std::error_code error;
-  if (file) fs::rename(draft, copy_of(local), error);
-  fs::remove(draft, error);
+  try {
+    replace_file(copy_of(local), encode(revision));
+  } catch (const std::system_error&) {
+    // Commands then go by an older copy while etcd is down, or by their files.
+  }
 }
 
 std::optional<Revision> kept(const plant::Plant& local) {

@@ -19,10 +19,13 @@ void sync_data(const Descriptor& file) {
   checked(::fdatasync(file.get()), "fdatasync");
 }
 
+void sync_file(const std::filesystem::path& file) {
+  const Descriptor opened(checked(::open(file.c_str(), O_RDONLY | O_CLOEXEC), file.native()));
+  checked(::fsync(opened.get()), file.native());
+}
+
 void sync_folder(const std::filesystem::path& folder) {
-  const Descriptor opened(
-      checked(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), folder.native()));
-  checked(::fsync(opened.get()), folder.native());
+  sync_file(folder / ".");
 }
 
 }  // namespace vplc::os

@@ -1,7 +1,5 @@
 #include "record/names.hpp"
 
-#include <unistd.h>
-
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
@@ -22,9 +20,7 @@ constexpr std::string_view kLaterExtension = ".names";
 
 void write_whole(const std::filesystem::path& file, const Names& names) {
   // Several processes may record here at once.
-  const std::filesystem::path draft = file.string() + "." + std::to_string(::getpid());
-  write_file(draft, nlohmann::json(names).dump() + "\n");
-  std::filesystem::rename(draft, file);
+  replace_file(file, nlohmann::json(names).dump() + "\n");
 }
 
 Names parse(const std::filesystem::path& file) {

@@ -1,8 +1,9 @@
 """Forces, backups and replays, from the command line."""
 
 import signal
+import subprocess
 
-from plant_case import PlantCase
+from plant_case import VPLC, PlantCase
 
 
 class CommissioningTest(PlantCase):
@@ -76,6 +77,28 @@ class CommissioningTest(PlantCase):
         self.assertEqual(self.interrupt(up), 0)
         self.verify(record)
         self.assertIn("BatchTarget := 4242;", self.ask("replay", record).stdout)
+
+    def test_a_backup_that_cannot_be_written_leaves_the_earlier_one(self):
+        self.up()
+        file = self.folder / "backups" / "values.st"
+        file.parent.mkdir()
+        self.ask("backup", file)
+        file.chmod(0o600)
+        saved = file.read_text()
+        no_room = ["sh", "-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh"]
+        words = [VPLC, "backup", self.plant, self.name, file]
+        failed = subprocess.run(no_room + words, capture_output=True, text=True)
+        self.assertEqual((failed.returncode, failed.stderr), (1, f"vplc: {file}: File too large\n"))
+        self.assertEqual(file.read_text(), saved)
+        self.assertEqual(list(file.parent.iterdir()), [file])
+
+        link = self.folder / "latest.st"
+        link.symlink_to(file)
+        self.ask("write", "BatchTarget", "4242")
+        self.ask("backup", link)
+        self.assertIn("BatchTarget := 4242;", file.read_text())
+        self.assertEqual(file.stat().st_mode & 0o777, 0o600)
+        self.assertIn("BatchTarget := 4242;", self.ask("backup", "/dev/stdout").stdout)
 
     def test_a_replay_shows_what_a_client_saw(self):
         record = self.folder / "record"
