@@ -91,7 +91,12 @@ int run(int argc, char** argv) {
     return app.exit(error) == 0 ? kDone : kBadInput;
   }
   const std::string chosen = app.get_subcommands().front()->get_name();
-  return std::ranges::find(commands(), chosen, &Command::name)->run();
+  const int status = std::ranges::find(commands(), chosen, &Command::name)->run();
+  // A reader that has gone wants no more, but a file that is cut short must not pass for whole.
+  if (std::fflush(stdout) != 0 && errno != EPIPE) {
+    throw std::system_error(errno, std::generic_category(), "cannot write the output");
+  }
+  return status;
 }
 
 }  // namespace

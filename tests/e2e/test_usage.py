@@ -1,6 +1,8 @@
 """Mistakes on the command line: each gives status 2, and a line that names the cause."""
 
-from plant_case import PlantCase
+import subprocess
+
+from plant_case import VPLC, PlantCase
 
 
 class UsageTest(PlantCase):
@@ -28,6 +30,12 @@ class UsageTest(PlantCase):
         message = self.run_vplc("read", self.plant, name, "Produced", statuses=(1,)).stderr
         self.assertIn(f"any host of {name}, so the plant may be stopped", message)
         self.assertIn("The plant is stopped", self.run_vplc("status", self.plant).stdout)
+
+    def test_output_that_cannot_be_written_is_a_failure(self):
+        with open("/dev/full", "w") as full:
+            done = subprocess.run([VPLC, "status", self.plant], stdout=full, stderr=subprocess.PIPE)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn(b"No space left", done.stderr)
 
     def test_a_leading_zero_does_not_make_a_number_octal(self):
         self.run_vplc("generate", self.folder, "--hosts", "010", "--controllers", "40ms=1")
