@@ -87,7 +87,9 @@ void mark_cut_short(const std::filesystem::path& folder, const std::string& reas
 
 Recording::Recording(std::span<const std::filesystem::path> folders)
     : names_(read_names(folders.front())) {
-  std::set<std::filesystem::path> files;
+  // A file's name begins with the time at which its recorder started, and FieldOrder drops what
+  // comes long after its turn.
+  std::set<std::pair<std::filesystem::path, std::filesystem::path>> files;
   for (const std::filesystem::path& folder : folders) {
     if (read_names(folder).controllers != names_.controllers) {
       throw InputError(fmt::format("{} and {} are recordings of different plants",
@@ -95,11 +97,14 @@ Recording::Recording(std::span<const std::filesystem::path> folders)
     }
     cuts_ += describe_cut(folder);
     for (const auto& entry : std::filesystem::directory_iterator(folder)) {
-      if (entry.path().extension() == kEventsExtension) files.insert(canonical(entry.path()));
+      // A recorder that starts on a full disk leaves a file with not even a header.
+      if (entry.path().extension() != kEventsExtension || entry.file_size() == 0) continue;
+      const std::filesystem::path file = canonical(entry.path());
+      files.emplace(file.filename(), file);
     }
   }
   all_names_ = with_later_names(names_, folders);
-  for (const std::filesystem::path& file : files) index_file(file);
+  for (const auto& [name, file] : files) index_file(file);
 }
 
 std::set<std::uint32_t> Recording::controllers() const {

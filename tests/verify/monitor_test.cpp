@@ -258,6 +258,31 @@ TEST_F(Recorded, AFieldsBatchesAreReadInOrderAndOnceAcrossBlocks) {
   EXPECT_EQ(read, (std::vector<Place>{{1, 1}, {1, 2}, {1, 3}, {1, 4}, {1, 6}, {2, 1}}));
 }
 
+TEST_F(Recorded, FilesAreReadByAgeWhateverTheirFoldersAreCalled) {
+  const std::vector<fs::path> folders{folder_ / "before", folder_ / "after"};
+  std::uint64_t life = 0;
+  for (const fs::path& folder : folders) {
+    record::write_names(folder, record::names_of(plant_));
+    Bytes batches;
+    record::append_batch(batches, {{record::Role::field, 0, ++life}, 7, Bytes{1}});
+    Bytes blocks;
+    record::Packer().pack(batches, blocks);
+    record::EventFile(folder, true).write(blocks);
+  }
+  std::vector<std::uint64_t> lives;
+  record::Recording(folders).read(
+      7, [&](const record::Batch& batch, std::uint32_t) { lives.push_back(batch.source.life); });
+  EXPECT_THAT(lives, testing::ElementsAre(1, 2));
+}
+
+TEST_F(Recorded, AFileThatAFullDiskLeftEmptyIsPassedOver) {
+  record_run();
+  const std::string whole = trace(folder_ / "field");
+  write_file(folder_ / "field" / "0.events", "");
+  EXPECT_EQ(trace(folder_ / "field"), whole);
+  EXPECT_EQ(check({folder_ / "hosts", folder_ / "field"}).verdict(), Verdict::held);
+}
+
 TEST_F(Recorded, ADamagedRecordingIsRefusedOrJudgedButNeverCrashes) {
   record_run();
   Random random(1);
