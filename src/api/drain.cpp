@@ -4,19 +4,18 @@
 
 #include <algorithm>
 
-#include "plant/capacity.hpp"
+#include "api/overload.hpp"
 
 namespace vplc::api {
 namespace {
 
-/// The forecast if these hosts were never there.
-std::vector<plant::HostForecast> forecast_without(plant::Plant plant,
-                                                  const std::vector<bool>& out) {
+/// The plant if these hosts had no seats.
+plant::Plant without(plant::Plant plant, const std::vector<bool>& out) {
   for (plant::Controller& controller : plant.controllers) {
     std::erase_if(controller.seats, [&](std::uint32_t host) { return out[host]; });
   }
   std::erase_if(plant.controllers, [](const auto& each) { return each.seats.empty(); });
-  return plant::forecast(plant);
+  return plant;
 }
 
 std::optional<std::string> lack_of_hosts(const plant::Plant& plant, const std::vector<bool>& out,
@@ -46,19 +45,10 @@ std::optional<std::string> objection_to_draining(const plant::Plant& plant,
   if (auto objection = lack_of_hosts(plant, out, host)) return objection;
 
   out[host] = false;
-  const std::vector<plant::HostForecast> before = forecast_without(plant, out);
+  const plant::Plant before = without(plant, out);
   out[host] = true;
-  const std::vector<plant::HostForecast> after = forecast_without(plant, out);
-  for (const auto& [share, resource] : {std::pair{&plant::Usage::cpu, "its busiest core"},
-                                        std::pair{&plant::Usage::link, "its link"}}) {
-    for (std::size_t other = 0; other < after.size(); ++other) {
-      const double needed = after[other].usual.*share;
-      if (needed <= std::max(1.0, before[other].usual.*share)) continue;
-      return fmt::format("{} would need {:.0f}% of {}", plant.hosts[other].name, 100 * needed,
-                         resource);
-    }
-  }
-  return std::nullopt;
+  const std::vector<std::string> overloads = new_overloads(before, without(plant, out));
+  return overloads.empty() ? std::nullopt : std::optional(overloads.front());
 }
 
 }  // namespace vplc::api

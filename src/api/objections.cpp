@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "plant/capacity.hpp"
+#include "api/overload.hpp"
 
 namespace vplc::api {
 namespace {
@@ -66,24 +66,6 @@ class Objections {
     lines.insert(plant_.hosts[host].name + " is in service. Empty it first, with `vplc drain`");
   }
 
-  void require_room(const plant::Plant& to) {
-    const auto load_of = [](const plant::HostForecast& host) {
-      return std::max(host.usual.cpu, host.usual.link);
-    };
-    std::map<std::string, double> before;
-    const std::vector<plant::HostForecast> old = plant::forecast(plant_);
-    for (std::size_t host = 0; host < old.size(); ++host) {
-      before[plant_.hosts[host].name] = load_of(old[host]);
-    }
-    const std::vector<plant::HostForecast> after = plant::forecast(to);
-    for (std::size_t host = 0; host < after.size(); ++host) {
-      const std::string& name = to.hosts[host].name;
-      if (load_of(after[host]) <= std::max(1.0, before[name])) continue;
-      lines.insert(fmt::format("{} would need {:.0f}% of its busiest core or of its link", name,
-                               100 * load_of(after[host])));
-    }
-  }
-
   std::set<std::string> lines;
 
  private:
@@ -118,7 +100,9 @@ std::vector<std::string> objections_to(const deploy::Reshaping& change, const pl
     const std::uint32_t host = from.host_index(name);
     if (status.hosts[host] && !status.hosts[host]->vacated) objections.require_drained(host);
   }
-  if (!change.text.empty()) objections.require_room(to);
+  if (!change.text.empty()) {
+    for (const std::string& line : new_overloads(from, to)) objections.lines.insert(line);
+  }
   return {objections.lines.begin(), objections.lines.end()};
 }
 

@@ -1,5 +1,6 @@
 #include "api/drain.hpp"
 #include "api/json.hpp"
+#include "api/objections.hpp"
 #include "api/small_plant.hpp"
 
 namespace vplc::api {
@@ -103,6 +104,18 @@ TEST_F(StatusTest, ADrainMustNotOverloadAnotherHost) {
   plant_.controllers.push_back(other);
   EXPECT_THAT(objection_to_draining(plant_, seen_as({{}, {}, {}}), 0),
               Optional(HasSubstr("b would need 120% of its busiest core")));
+}
+
+TEST_F(StatusTest, ADeployMustNotOverloadACoreBehindALinkThatIsWorseOff) {
+  for (plant::Host& host : plant_.hosts) host.link_bits_per_second = 1000;
+  plant::Plant after = plant_;
+  after.controllers[kMixer].scan_cost = std::chrono::milliseconds(1);
+  const auto objections = [&] {
+    return objections_to({.text = "~"}, plant_, after, seen_as({{}, {}, {}}));
+  };
+  EXPECT_THAT(objections(), testing::IsEmpty());
+  after.controllers[kMixer].scan_cost = std::chrono::milliseconds(24);
+  EXPECT_THAT(objections(), testing::Contains(HasSubstr("of its busiest core")));
 }
 
 }  // namespace
