@@ -7,7 +7,7 @@
 
 #include "api/limits.hpp"
 #include "api/rollout_queue.hpp"
-#include "deploy/preview.hpp"
+#include "deploy/shapes.hpp"
 
 namespace vplc::api {
 namespace {

@@ -71,14 +71,20 @@ int run() {
   return sim::run_campaign(campaign) ? kDone : kFailed;
 }
 
+std::string list_families() {
+  std::string text;
+  for (const sim::Family& family : sim::families()) {
+    text += fmt::format("{}{}", text.empty() ? "One of " : ", ", family.name);
+  }
+  return text + "; ";
+}
+
 const Registration kSimulate({
     "simulate",
     "Run the protocol through seeded faults on simulated time",
     {
         {"--seeds", &seeds, "One seed, or a range such as 1..1000"},
-        {"--family", &family_names,
-         "single, lossy, grey, storm, restart, deploy, upheaval, growth or reshape; may be "
-         "repeated"},
+        {"--family", &family_names, list_families() + "may be repeated"},
         {"--jobs", &jobs, "Threads; 0 for one on each CPU"},
         {"--trace", &trace, "Print every datagram and event of one history"},
         {"--exposure", &exposure,

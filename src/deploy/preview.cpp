@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <future>
 
-#include "base/parallel.hpp"
 #include "st/carry_plan.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
@@ -103,32 +102,6 @@ Preview preview(const plant::Plant& plant, const Revision& from, const Revision&
   paragraphs.erase("");  // Only their couplers change.
   for (const auto& [text, names] : paragraphs) whole.text += heading(names) + text;
   return whole;
-}
-
-Shapes::Shapes(const plant::Plant& plant)
-    : plant_(plant), shapes_(plant.controllers.size()), seated_(plant.hosts.size()) {
-  in_parallel(shapes_.size(), [&](std::size_t index) {
-    shapes_[index] = shape_of(plant, plant.controllers[index]);
-  });
-  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
-    for (const std::uint32_t host : plant.controllers[index].seats) seated_[host].push_back(index);
-  }
-}
-
-std::optional<std::string> Shapes::change_from(std::uint32_t host, const Holdings& holdings) const {
-  const std::string& host_name = plant_.hosts[host].name;
-  auto unmatched = holdings.shapes;
-  for (const std::uint32_t index : seated_[host]) {
-    const std::string& name = plant_.controllers[index].name;
-    auto running = unmatched.extract(name);
-    if (!running) return fmt::format("adds {} to {}", name, host_name);
-    for (const auto& [aspect, digest] : shapes_[index]) {
-      if (running.mapped()[aspect] == digest) continue;
-      return fmt::format("changes the {} of {} on {}", aspect, name, host_name);
-    }
-  }
-  if (unmatched.empty()) return std::nullopt;
-  return fmt::format("removes {} from {}", unmatched.begin()->first, host_name);
 }
 
 }  // namespace vplc::deploy

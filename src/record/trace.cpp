@@ -8,16 +8,12 @@
 #include "base/bits.hpp"
 #include "base/error.hpp"
 #include "record/events.hpp"
+#include "st/offline/csv.hpp"
 
 namespace vplc::record {
 namespace {
 
-std::string csv_cell(std::string_view text) {
-  if (text.find_first_of(",\"\r\n") == std::string_view::npos) return std::string(text);
-  std::string cell = "\"";
-  for (const char letter : text) cell.append(letter == '"' ? 2 : 1, letter);
-  return cell + '"';
-}
+using st::csv_cell;
 
 /// A full-size plant has two million rows a second, so they are put together by hand.
 class Output {

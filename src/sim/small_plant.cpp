@@ -2,13 +2,12 @@
 
 #include <fmt/core.h>
 
-#include <cstdlib>
 #include <map>
 #include <mutex>
-#include <system_error>
 
 #include "base/file.hpp"
 #include "base/random.hpp"
+#include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -74,10 +73,8 @@ constexpr std::array kVersions{
 };
 
 plant::Loaded compile(const Version& version, bool large, bool mark_writes) {
-  std::string name = std::filesystem::temp_directory_path() / "vplc-simulate-XXXXXX";
-  if (mkdtemp(name.data()) == nullptr)
-    throw std::system_error(errno, std::generic_category(), name);
-  const std::filesystem::path folder = name;
+  const st::TemporaryFolder temporary;
+  const std::filesystem::path& folder = temporary.path();
   write_file(folder / "hasher.st",
              fmt::format(kSource, fmt::arg("recipe", large ? 16384 : 512),
                          fmt::arg("inputs", version.inputs), fmt::arg("trips", version.trips),
@@ -85,7 +82,6 @@ plant::Loaded compile(const Version& version, bool large, bool mark_writes) {
                          fmt::arg("statements", version.statements)));
   const auto program =
       st::compile({folder / "hasher.st"}, {.mark_writes = mark_writes, .cache_folder = folder});
-  std::filesystem::remove_all(folder);
   const ByteView image = program->initial_image();
   return {program, std::make_shared<Bytes>(image.begin(), image.end())};
 }

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "deploy/revision.hpp"
+
+namespace vplc::deploy {
+
+/// What every host of a plant should be running.
+class Shapes {
+ public:
+  /// `plant` must outlive it.
+  explicit Shapes(const plant::Plant& plant);
+
+  /// Says how the plant differs from what the host runs, if it does.
+  [[nodiscard]] std::optional<std::string> change_from(std::uint32_t host,
+                                                       const Holdings& holdings) const;
+
+ private:
+  const plant::Plant& plant_;
+  /// By controller.
+  std::vector<plant::Build> shapes_;
+  /// By host, the controllers that have a seat there.
+  std::vector<std::vector<std::uint32_t>> seated_;
+};
+
+}  // namespace vplc::deploy
