@@ -4,6 +4,7 @@
 import argparse
 import json
 import random
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -32,11 +33,21 @@ LEGEND = (
     " | kills that count | unprovoked takeovers | degraded scans per million"
     " | re-protection in ms, by the hosts / by the flag | replication bytes in % of 64 KB a scan"
     " | datagrams a second and MB of a host | cores of all hosts | seconds to all protected"
+    " | episodes of misses, and their misses: with no copy running / in other stalls of the field"
+    " / unexplained"
 )
 
 
-def summarise(file: Path) -> str:
-    report = json.loads(file.read_text(encoding="utf-8"))
+def causes(report: dict[str, Any]) -> str:
+    episodes = [episode for period in report["periods"] for episode in period["episodes"]]
+    misses, no_copy, unexplained = (
+        sum(episode[key] for episode in episodes)
+        for key in ("misses", "misses_with_no_copy_running", "misses_unexplained")
+    )
+    return f"{len(episodes)}: {no_copy}/{misses - no_copy - unexplained}/{unexplained}"
+
+
+def summarise(report: dict[str, Any]) -> str:
     gaps = "/".join(f"{period['gap_max_periods']:.2f}" for period in report["periods"])
     wrong = report["wrong_outputs"] + report["order_violations"] + report["lost_counts"]
     unchecked = report["scans"] - report["scans_checked"]
@@ -55,6 +66,7 @@ def summarise(file: Path) -> str:
             f"{report['datagrams_per_host_per_second']:.0f} {report['host_peak_resident_mb']:.0f}",
             f"{report['host_cpu_seconds'] / report['seconds_measured']:.1f}",
             f"{report['seconds_to_all_protected']:.1f}",
+            causes(report),
         ]
     )
 
@@ -79,14 +91,19 @@ def measure(variant: str, seed: int, options: argparse.Namespace) -> str:
             return " ".join(run([str(BUILD / FLOOR), plant, duration]).split())
         drill = [vplc, "drill", plant, "--duration", duration, "--kills", str(kills)]
         drill += ["--seed", str(seed), "--report", str(report)]
+        seen = ""
         if variant == WATCHED:
             # Only this variant needs Selenium.
             from watched import watch_drill
 
-            seen = watch_drill(drill, Path(plant), options.seconds)
-            return f"{summarise(report)} | {seen}"
-        output = run(drill)
-        return summarise(report) if report.exists() else output.splitlines()[-1]
+            seen = f" | {watch_drill(drill, Path(plant), options.seconds)}"
+        else:
+            output = run(drill)
+            if not report.exists():
+                return output.splitlines()[-1]
+        if options.reports:
+            shutil.copy(report, options.reports / f"{variant}-{seed}.json")
+        return summarise(json.loads(report.read_text(encoding="utf-8"))) + seen
 
 
 def main() -> None:
@@ -97,6 +114,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--kills", type=int, default=20)
     parser.add_argument("--runs", type=int, default=3, help="each with a fresh seed")
+    parser.add_argument("--reports", type=Path, help="a folder to keep the drills' reports in")
     parser.add_argument("--no-legend", action="store_true")
     options = parser.parse_args()
     if not options.no_legend:

@@ -21,6 +21,7 @@ Lane::~Lane() = default;
 
 void Lane::add(Spec spec, const OnDisk& on_disk) {
   const Entry entry{spec.id, static_cast<std::uint32_t>(seats_.size())};
+  shortest_period_ = std::min(shortest_period_, spec.period);
   services_->spare_effort.allow_for(spec.io.segments.size());
   replays_.resize(replays_.size() + spec.io.segments.size() / 4 + 1);
   by_controller_.insert(std::ranges::upper_bound(by_controller_, spec.id, {}, &Entry::controller),

@@ -63,6 +63,8 @@ class Lane {
 
   /// When a seat last asked for votes, which outputs that are already late wait for.
   [[nodiscard]] Instant claimed_at() const;
+  /// Of the seats that it has had.
+  [[nodiscard]] Duration shortest_period() const { return shortest_period_; }
   /// No controller depends on this lane any more.
   [[nodiscard]] bool vacated() const;
   /// In the order of `add`.
@@ -91,6 +93,7 @@ class Lane {
   std::vector<Entry> by_controller_;
   std::vector<wire::ReplayFilter> replays_;
   Instant ran_until_;
+  Duration shortest_period_ = Duration::max();
 };
 
 }  // namespace vplc::controller

@@ -3,6 +3,8 @@
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 
+#include "record/write_batch.hpp"
+
 namespace vplc::field {
 namespace {
 
@@ -64,6 +66,7 @@ void Worker::run(const std::stop_token& stop, std::deque<Worker>& crew, bool spi
   // Started here, so that it fires on this thread's CPU and no other CPU's stall holds it up.
   const os::Descriptor timer = spin ? os::Descriptor() : start_ticking(pace_);
   if (!spin) watch(epoll, timer.get(), nullptr);
+  longest_absence_ = spin ? pace_.slow_answer : pace_.tick + pace_.patience;
   bool covering = false;
   for (Instant next_look, next_check; !stop.stop_requested();) {
     const Round round = serve_ready(epoll, timer, !spin && !covering);
@@ -138,7 +141,8 @@ Worker::Share Worker::find_absent(const std::deque<Worker>& crew) {
 Instant Worker::beat() {
   const Instant now = os::now();
   const Instant last = heartbeat_.load(std::memory_order_relaxed);
-  if (last < now - pace_.tick - pace_.patience) {
+  if (last < now - longest_absence_) {
+    if (sink_ != nullptr) record::write_stall(*sink_, {last, now, sender_.address()});
     ++counters_.thread_stalls;
     counters_.longest_thread_stall = std::max(counters_.longest_thread_stall, now - last);
   }
@@ -170,7 +174,7 @@ void Worker::note_wait(Instant arrived) {
   counters_.longest_wait = std::max(counters_.longest_wait, now - arrived);
   // The backlog after one stall is not another.
   if (sink_ != nullptr && now - std::max(arrived, stall_recorded_until_) > pace_.slow_answer) {
-    record::write_stall(*sink_, arrived, now);
+    record::write_stall(*sink_, {arrived, now});
     stall_recorded_until_ = now;
   }
 }

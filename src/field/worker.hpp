@@ -97,6 +97,8 @@ class Worker {
   std::vector<const Worker*> absent_;
   std::vector<pollfd> sweep_;
   std::vector<Port*> swept_;
+  /// Any longer between two beats is a stall of this thread.
+  Duration longest_absence_{};
   Instant stall_recorded_until_;
   Counters counters_;
   os::Seqlock<Counters> published_;

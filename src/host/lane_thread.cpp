@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "record/write_batch.hpp"
 
 namespace vplc::host {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kSweepEvery = std::chrono::milliseconds(100);
 constexpr Duration kIdleBetweenLooks = std::chrono::microseconds(3);
 /// A lane keeps a shared CPU this long, since another's turn can take ten times a round trip.
 constexpr Duration kWaitForVotes = std::chrono::microseconds(70);
+/// A pass that takes longer than this part of a period is recorded as a stall.
+constexpr int kStallsPerPeriod = 4;
 /// Reads of the socket in one pass, so that a flood cannot keep scans from running.
 constexpr int kMaxReads = 32;
 constexpr Duration kPeriodWithTimeForFaults = std::chrono::milliseconds(50);
@@ -90,6 +93,7 @@ void LaneThread::run() {
   for (Instant publish_by; !stopping_;) {
     const std::uint64_t received = socket_.counters().received;
     const std::uint64_t scans = lane_->counters().scans;
+    note_progress();
     const Instant drained = drain();
     if (has_mail_ && has_mail_.exchange(false)) read_mail();
     const Instant lane_due = lane_->poll(drained);
@@ -110,7 +114,18 @@ void LaneThread::run() {
       os::pass_turn(worked || !setup_.config.fastest ? Duration{} : kIdleBetweenLooks);
     } else {
       wakeup_.wait(next, socket_.descriptor());
+      // A lane that slept is only late for what was due.
+      seen_at_ = std::max(seen_at_, std::min(next, os::now()));
     }
+  }
+}
+
+void LaneThread::note_progress() {
+  if (!setup_.record) return;
+  const Instant now = os::now();
+  const Instant last = std::exchange(seen_at_, now);
+  if (last < now - lane_->shortest_period() / kStallsPerPeriod) {
+    record::write_stall(*setup_.record, {last, now, setup_.config.address});
   }
 }
 

@@ -85,6 +85,8 @@ class LaneThread final : private controller::Platform {
 
   os::Shortfalls prepare();
   void run();
+  /// Tells the recorder if the last pass was long ago.
+  void note_progress();
   /// Gives the lane its datagrams. Returns a time before which none is still unread.
   Instant drain();
   void read_mail();
@@ -111,6 +113,7 @@ class LaneThread final : private controller::Platform {
   std::atomic<controller::Presence> wanted_presence_ = controller::Presence::serving;
   controller::Presence presence_ = controller::Presence::serving;
 
+  Instant seen_at_ = kNever;
   Instant sweep_by_;
   os::Seqlock<LaneReport> report_;
   std::vector<os::Seqlock<controller::SeatStatus>> seats_;

@@ -174,13 +174,22 @@ struct Retired {
   static void fields(auto& m, auto& io) { io(m.time); }
 };
 
-/// The field did not serve its couplers for a while. It is a batch alone, with kNoController.
+/// The field did not serve its couplers for a while, or one thread of a host or field stood still.
+/// It is a batch alone, with kNoController.
 struct Stalled {
   static constexpr Kind kKind = Kind::stalled;
   Instant from;
   Instant until;
+  /// The thread's socket. None for the field as a whole, and the event may end before it.
+  Address thread;
 
-  static void fields(auto& m, auto& io) { io(m.from, m.until); }
+  static void fields(auto& m, auto& io) {
+    io(m.from, m.until);
+    if constexpr (requires { io.more(); }) {
+      if (!io.more()) return;
+    }
+    io(m.thread);
+  }
 };
 
 /// A ring had no room for some batches. It travels as Stalled does, whoever wrote the ring.

@@ -83,10 +83,4 @@ void FieldBatch::write(Sink& sink, std::uint32_t controller, std::uint64_t seque
   clear();
 }
 
-void write_stall(Sink& sink, Instant from, Instant until) {
-  write_batch(sink, kNoController, 0, [&](wire::Writer& writer) {
-    writer(Stalled::kKind, Stalled{from, until});
-  });
-}
-
 }  // namespace vplc::record

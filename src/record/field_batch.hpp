@@ -42,7 +42,4 @@ class FieldBatch {
   Bytes outputs_;
 };
 
-/// Records that the field served no coupler in this time.
-void write_stall(Sink& sink, Instant from, Instant until);
-
 }  // namespace vplc::record

@@ -15,4 +15,8 @@ void write_batch(Sink& sink, std::uint32_t controller, std::size_t content_bytes
   sink.commit(controller, writer.written().size());
 }
 
+inline void write_stall(Sink& sink, const Stalled& stall) {
+  write_batch(sink, kNoController, 0, [&](wire::Writer& writer) { writer(Stalled::kKind, stall); });
+}
+
 }  // namespace vplc::record

@@ -6,6 +6,7 @@
 #include "record/events.hpp"
 #include "verify/checker.hpp"
 #include "verify/copies.hpp"
+#include "verify/stalls.hpp"
 
 namespace vplc::verify {
 
@@ -15,19 +16,10 @@ using wire::ScanId;
 
 inline constexpr std::uint32_t kNoHost = 0xffff'ffff;
 
-struct Interval {
-  Instant from;
-  Instant until;
-
-  [[nodiscard]] bool overlaps(Instant start, Instant end) const {
-    return from <= end && start <= until;
-  }
-};
-
 struct Run {
   CheckOptions options;
   std::vector<Fault> faults;
-  std::vector<Interval> stalls;
+  Stalls stalls;
   /// Grows as the checks go. Its periods are fixed before they begin.
   Report report;
   std::uint64_t misses = 0;

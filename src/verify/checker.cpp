@@ -5,20 +5,6 @@
 #include "verify/controller_check.hpp"
 
 namespace vplc::verify {
-namespace {
-
-/// Puts the intervals in order, and joins those that overlap.
-std::vector<Interval> joined(std::vector<Interval> intervals) {
-  std::ranges::sort(intervals, {}, &Interval::from);
-  std::vector<Interval> result;
-  for (const Interval& interval : intervals) {
-    if (result.empty() || interval.from > result.back().until) result.push_back(interval);
-    result.back().until = std::max(result.back().until, interval.until);
-  }
-  return result;
-}
-
-}  // namespace
 
 Checker::Checker(std::span<const Subject> subjects, const CheckOptions& options)
     : run_(std::make_unique<Run>(Run{options})) {
@@ -49,7 +35,9 @@ void Checker::feed_source_event(const record::Batch& batch) {
   if (!record::read_event(reader, event)) {
     run_->hole("an event is malformed");
   } else if (const auto* stall = std::get_if<record::Stalled>(&event)) {
-    run_->stalls.push_back({stall->from, stall->until});
+    if (batch.source.role == record::Role::field || run_->options.shared_clock) {
+      run_->stalls.add(batch.source.role, *stall);
+    }
   } else if (const auto* dropped = std::get_if<record::Dropped>(&event)) {
     dropped_ += dropped->batches;
     allow_for_loss(batch.source.role);
@@ -108,11 +96,11 @@ Report Checker::finish(Instant end) {
     report.holes.insert(report.holes.begin(),
                         "a deploy changed the plant's hosts or controllers during the recording");
   }
-  run_->stalls = joined(std::move(run_->stalls));
-  for (const Interval& stall : run_->stalls) {
-    report.field_stall_max = std::max(report.field_stall_max, stall.until - stall.from);
+  run_->stalls.close();
+  for (const Interval& stall : run_->stalls.of_field()) {
+    report.field_stall_max = std::max(report.field_stall_max, stall.length());
   }
-  report.field_stalls = run_->stalls.size();
+  report.field_stalls = run_->stalls.of_field().size();
   for (const auto& controller : controllers_) controller->finish(end);
 
   if (plant_ != nullptr) report.plant = plant_->name;

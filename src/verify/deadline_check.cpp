@@ -164,11 +164,30 @@ void DeadlineCheck::add_final_gaps(Instant end, bool on_purpose) {
   }
 }
 
-bool DeadlineCheck::field_stalled(Interval time) const {
-  // By now they are in order, and apart.
-  const std::vector<Interval>& stalls = case_.run.stalls;
-  const auto stall = std::ranges::lower_bound(stalls, time.from, {}, &Interval::until);
-  return stall != stalls.end() && stall->from <= time.until;
+void DeadlineCheck::explain(const Late& miss) {
+  Episode episode{miss.time.from - case_.run.options.start,
+                  miss.time.until - case_.run.options.start, miss.time.length(), miss.couplers};
+  // Hosts that a fault has struck, or whose lane for this controller stood still.
+  std::vector<std::uint32_t> absent;
+  for (const Fault& fault : case_.run.faults) {
+    if (!miss.time.overlaps(fault.from, fault.until)) continue;
+    absent.insert(absent.end(), fault.hosts.begin(), fault.hosts.end());
+  }
+  for (const Stalls::OfThread& stall : case_.run.stalls.of_threads(miss.time)) {
+    const bool lane = stall.role == record::Role::host;
+    ++(lane ? episode.lanes_stalled : episode.field_threads_stalled);
+    episode.stall_max = std::max(episode.stall_max, stall.time.length());
+    if (lane) absent.push_back(case_.host_at(stall.thread));
+  }
+  if (case_.copies.were_all_on(absent, miss.time.from, miss.time.from)) {
+    episode.misses_with_no_copy_running = miss.couplers;
+  }
+  if (case_.run.stalls.field_stalled(miss.time)) {
+    report_.misses_in_field_stalls += miss.couplers;
+  } else {
+    episode.misses_unexplained = miss.couplers - episode.misses_with_no_copy_running;
+  }
+  report_.add(episode);
 }
 
 void DeadlineCheck::judge_misses(Instant end) {
@@ -182,7 +201,7 @@ void DeadlineCheck::judge_misses(Instant end) {
     }
     report_.gap_max = std::max(report_.gap_max, length);
     report_.misses += miss.couplers;
-    if (field_stalled(miss.time)) report_.misses_in_field_stalls += miss.couplers;
+    explain(miss);
   }
   for (const Late& old : old_outputs_) {
     if (old.time.until > end || case_.excused(old.time)) continue;
@@ -200,7 +219,12 @@ void DeadlineCheck::finish(Instant end, bool whole) {
     gap.length = time.until - time.from;
     const bool excused = gap.length > kGapPeriods * case_.period && case_.excused(time);
     if (gap.length <= case_.period || excused) continue;
-    gap.field_stalled = field_stalled(time);
+    gap.field_stalled = case_.run.stalls.field_stalled(time);
+    for (const Stalls::OfThread& stall : case_.run.stalls.of_threads(time)) {
+      const std::uint32_t host = case_.host_at(stall.thread);
+      if (host == kNoHost) continue;
+      gap.stalls.push_back({case_.host_name(host), stall.time.from - from, stall.time.length()});
+    }
     if (const Fault* fault = case_.cause_of(time, case_.controller.seats)) {
       gap.fault = fault->kind + " " + fault->target;
     }

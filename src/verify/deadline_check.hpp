@@ -49,7 +49,8 @@ class DeadlineCheck {
   /// `on_purpose`: a gap ends where its coupler was halted.
   void add_final_gaps(Instant end, bool on_purpose);
   void judge_misses(Instant end);
-  [[nodiscard]] bool field_stalled(Interval time) const;
+  /// Adds it to an episode, with the stalls behind it.
+  void explain(const Late& miss);
 
   Case& case_;
   const HostNotes& notes_;

@@ -152,9 +152,10 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
   const std::uint32_t field_id = record::source_id(subject.plant->fields[field].name);
   recording.read(record::kNoController, [&](const record::Batch& batch, std::uint32_t /*file*/) {
     if (!is_stall(batch)) checker.allow_for_loss(batch.source.role);
-    // A stall counts for its own field's controllers, and a loss once for the whole plant.
-    const bool of_its_field = batch.source.index == field || batch.source.index == field_id;
-    if (is_stall(batch) ? of_its_field : subject.index == 0) checker.feed(batch);
+    // A field's stall counts for its own controllers, and a loss once for the whole plant.
+    const bool concerns_it = batch.source.role == record::Role::host ||
+                             batch.source.index == field || batch.source.index == field_id;
+    if (is_stall(batch) ? concerns_it : subject.index == 0) checker.feed(batch);
   });
   recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t /*file*/) {
     checker.feed(batch);

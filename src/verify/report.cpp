@@ -86,6 +86,7 @@ void merge_period(PeriodReport& sum, const PeriodReport& other) {
     sum.timeline[step] = std::max(sum.timeline[step], other.timeline[step]);
   }
   append(sum.worst, other.worst);
+  for (const Episode& episode : other.episodes) sum.add(episode);
 }
 
 }  // namespace
@@ -118,6 +119,25 @@ std::string_view name_of(Stage stage) {
 
 std::span<const NamedCount> named_counts() {
   return kNamedCounts;
+}
+
+void PeriodReport::add(Episode episode) {
+  const auto first = std::ranges::lower_bound(episodes, episode.from, {}, &Episode::until);
+  const auto end = std::ranges::upper_bound(episodes, episode.until, {}, &Episode::from);
+  for (const Episode& other : std::span(first, end)) {
+    episode.from = std::min(episode.from, other.from);
+    for (const auto longest : {&Episode::until, &Episode::gap_max, &Episode::stall_max}) {
+      episode.*longest = std::max(episode.*longest, other.*longest);
+    }
+    for (const auto most : {&Episode::lanes_stalled, &Episode::field_threads_stalled}) {
+      episode.*most = std::max(episode.*most, other.*most);
+    }
+    for (const auto count :
+         {&Episode::misses, &Episode::misses_with_no_copy_running, &Episode::misses_unexplained}) {
+      episode.*count += other.*count;
+    }
+  }
+  episodes.insert(episodes.erase(first, end), episode);
 }
 
 std::uint64_t Report::count(Promise promise) const {

@@ -68,6 +68,14 @@ struct StageTime {
   Duration took{};
 };
 
+/// A host's lane stood still.
+struct LaneStall {
+  std::string host;
+  /// From the start of the gap.
+  Duration from{};
+  Duration length{};
+};
+
 /// One long gap, and where its time went.
 struct Gap {
   std::string controller;
@@ -82,6 +90,24 @@ struct Gap {
   std::string fault;
   /// In order of time. Empty if the hosts' clocks are not the field's.
   std::vector<StageTime> stages;
+  /// Of the controller's own lanes. Empty in the same case.
+  std::vector<LaneStall> stalls;
+};
+
+/// Misses of one period that overlap in time, and so mostly have one cause.
+struct Episode {
+  Duration from{};
+  Duration until{};
+  Duration gap_max{};
+  std::uint64_t misses = 0;
+  /// Each copy was on a host that a fault had struck, or on a lane that stalled during the gap.
+  std::uint64_t misses_with_no_copy_running = 0;
+  /// Neither that, nor a stall of the field.
+  std::uint64_t misses_unexplained = 0;
+  /// The most threads that stalled during one of its gaps, and their longest stall.
+  std::uint64_t lanes_stalled = 0;
+  std::uint64_t field_threads_stalled = 0;
+  Duration stall_max{};
 };
 
 inline constexpr std::size_t kWorstGaps = 10;
@@ -112,7 +138,11 @@ struct PeriodReport {
   std::vector<float> timeline;
   /// Longest first.
   std::vector<Gap> worst;
+  /// In order of time, and apart.
+  std::vector<Episode> episodes;
 
+  /// Joins it with those that it overlaps.
+  void add(Episode episode);
   [[nodiscard]] double in_periods(Duration time) const { return to_ms(time) / to_ms(period); }
 };
 

@@ -196,7 +196,8 @@ std::string to_html(const Report& report) {
   html +=
       promises(report) + section("Findings", findings) + section("Deadlines", period_table(report));
   for (const PeriodReport& period : report.periods) html += period_section(report, period);
-  return html + section("Figures", figures) + section("Injected faults", faults) + "</html>\n";
+  return html + section("Largest episodes of misses", episode_table(report)) +
+         section("Figures", figures) + section("Injected faults", faults) + "</html>\n";
 }
 
 }  // namespace vplc::verify

@@ -14,6 +14,11 @@ Json json_of(const Gap& gap, const PeriodReport& period) {
     stages.push_back(
         {{"stage", name_of(stage.stage)}, {"host", stage.host}, {"ms", to_ms(stage.took)}});
   }
+  Json stalls = Json::array();
+  for (const LaneStall& stall : gap.stalls) {
+    stalls.push_back(
+        {{"host", stall.host}, {"from_ms", to_ms(stall.from)}, {"ms", to_ms(stall.length)}});
+  }
   return {{"periods", period.in_periods(gap.length)},
           {"at_s", to_seconds(gap.from)},
           {"controller", gap.controller},
@@ -22,12 +27,27 @@ Json json_of(const Gap& gap, const PeriodReport& period) {
           {"takeover", gap.takeover},
           {"field_stalled", gap.field_stalled},
           {"fault", gap.fault},
-          {"stages", stages}};
+          {"stages", stages},
+          {"lane_stalls", stalls}};
+}
+
+Json json_of(const Episode& episode, const PeriodReport& period) {
+  return {{"at_s", to_seconds(episode.from)},
+          {"ms", to_ms(episode.until - episode.from)},
+          {"gap_max_periods", period.in_periods(episode.gap_max)},
+          {"misses", episode.misses},
+          {"misses_with_no_copy_running", episode.misses_with_no_copy_running},
+          {"misses_unexplained", episode.misses_unexplained},
+          {"lanes_stalled", episode.lanes_stalled},
+          {"field_threads_stalled", episode.field_threads_stalled},
+          {"stall_ms_max", to_ms(episode.stall_max)}};
 }
 
 Json json_of(const PeriodReport& period) {
   Json worst = Json::array();
   for (const Gap& gap : period.worst) worst.push_back(json_of(gap, period));
+  Json episodes = Json::array();
+  for (const Episode& episode : period.episodes) episodes.push_back(json_of(episode, period));
   Json timeline = Json::array();
   for (const double gap : period.timeline) timeline.push_back(std::round(gap * 1000) / 1000);
   return {{"period_ms", to_ms(period.period)},
@@ -42,6 +62,7 @@ Json json_of(const PeriodReport& period) {
           {"excused_misses", period.excused_misses},
           {"excused_trips", period.excused_trips},
           {"worst_gaps", worst},
+          {"episodes", episodes},
           {"gap_histogram", period.histogram},
           {"timeline", timeline}};
 }

@@ -56,6 +56,11 @@ std::string worst_gaps(const Report& report) {
   return text.empty() ? text : "\nLongest gaps\n" + text;
 }
 
+std::string episodes(const Report& report) {
+  const auto rows = episode_table(report);
+  return rows.size() == 1 ? "" : "\nLargest episodes of misses\n" + aligned(rows);
+}
+
 std::string holes(const Report& report) {
   std::string text;
   for (std::size_t i = 0; i < std::min(report.holes.size(), kFindingsPrinted); ++i) {
@@ -87,7 +92,8 @@ std::string to_text(const Report& report) {
   for (const auto& [heading, sentence] : figures_of(report)) {
     text += fmt::format("  {:<14} {}\n", heading, sentence);
   }
-  return text + extras(report) + worst_gaps(report) + holes(report) + findings(report) +
+  return text + extras(report) + worst_gaps(report) + episodes(report) + holes(report) +
+         findings(report) +
          fmt::format("\nVerdict: {}. {}\n", name_of(report.verdict()), summary_of(report));
 }
 

@@ -9,6 +9,7 @@ namespace vplc::verify {
 namespace {
 
 constexpr std::size_t kStagesNamed = 4;
+constexpr std::size_t kEpisodesNamed = 5;
 
 std::string listed(const std::vector<std::string>& parts) {
   return fmt::format("{}", fmt::join(parts, ", "));
@@ -94,6 +95,9 @@ std::string explanation_of(const Gap& gap) {
   if (gap.takeover) parts.emplace_back("takeover");
   if (!gap.fault.empty()) parts.push_back("near the fault " + gap.fault);
   if (gap.field_stalled) parts.emplace_back("the field stalled");
+  for (const LaneStall& stall : gap.stalls) {
+    parts.push_back(fmt::format("{} stalled for {:.2f} ms", stall.host, to_ms(stall.length)));
+  }
 
   std::vector<StageTime> stages = gap.stages;
   std::ranges::stable_sort(stages, std::greater{}, &StageTime::took);
@@ -103,6 +107,27 @@ std::string explanation_of(const Gap& gap) {
                                 stage.host.empty() ? "" : " on " + stage.host));
   }
   return listed(parts);
+}
+
+std::vector<std::vector<std::string>> episode_table(const Report& report) {
+  std::vector<std::vector<std::string>> rows = {{"Period", "At", "Longest gap", "Misses",
+                                                 "No copy running", "Unexplained", "Lanes stalled",
+                                                 "Field threads", "Longest stall"}};
+  for (const PeriodReport& period : report.periods) {
+    std::vector<Episode> largest = period.episodes;
+    std::ranges::stable_sort(largest, std::greater{}, &Episode::misses);
+    largest.resize(std::min(largest.size(), kEpisodesNamed));
+    for (const Episode& episode : largest) {
+      rows.push_back(
+          {format_duration(period.period), fmt::format("{:.3f} s", to_seconds(episode.from)),
+           fmt::format("{:.2f} periods", period.in_periods(episode.gap_max)),
+           fmt::to_string(episode.misses), fmt::to_string(episode.misses_with_no_copy_running),
+           fmt::to_string(episode.misses_unexplained), fmt::to_string(episode.lanes_stalled),
+           fmt::to_string(episode.field_threads_stalled),
+           fmt::format("{:.2f} ms", to_ms(episode.stall_max))});
+    }
+  }
+  return rows;
 }
 
 std::vector<std::vector<std::string>> period_table(const Report& report) {

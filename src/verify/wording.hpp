@@ -14,6 +14,8 @@ std::string summary_of(const Report& report);
 std::string explanation_of(const Gap& gap);
 /// Headings, then a row for each period.
 std::vector<std::vector<std::string>> period_table(const Report& report);
+/// Headings, then a row for each of the largest episodes.
+std::vector<std::vector<std::string>> episode_table(const Report& report);
 /// A heading and a sentence for each further group of figures.
 std::vector<std::pair<std::string, std::string>> figures_of(const Report& report);
 /// Report::extra, as a heading and a number each.

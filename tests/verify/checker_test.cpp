@@ -1,6 +1,7 @@
 // What the checker must accept, and how it measures it.
 #include <utility>
 
+#include "record/write_batch.hpp"
 #include "verify/script.hpp"
 
 namespace vplc::verify {
@@ -41,6 +42,11 @@ class Running : public Script {
     now_ -= kPeriod;
     scan_time_ -= kPeriod;
     beat({.delay = 4ms, .held = false, .degraded = true});
+  }
+
+  void stall(std::uint32_t host, Duration length) {
+    const Address lane = plant::lane_address(plant_.hosts[host], plant_.controllers[0]);
+    record::write_stall(*hosts_.at(host), {now_ + 5ms, now_ + 5ms + length, lane});
   }
 
   /// No output for `length`, so the couplers trip. They are sampled again just before it ends.
@@ -133,7 +139,7 @@ TEST_F(Running, AGapOfExactlyTwoPeriodsIsNoMiss) {
 }
 
 TEST_F(Running, AnyLongerGapIsLateEvenIfTheFieldStalled) {
-  record::write_stall(*field_, now_ + 5ms, now_ + 6ms);
+  record::write_stall(*field_, {now_ + 5ms, now_ + 6ms});
   pause(kPeriod + 1ns);
   beats(2);
   const Report report = expect(Verdict::late);
@@ -142,6 +148,42 @@ TEST_F(Running, AnyLongerGapIsLateEvenIfTheFieldStalled) {
   EXPECT_EQ(report.periods[0].misses_in_field_stalls, kCouplers);
   EXPECT_EQ(report.safe_trips(), kCouplers);
   EXPECT_TRUE(report.periods[0].worst.at(0).field_stalled);
+}
+
+TEST_F(Running, MissesAreGroupedIntoEpisodesWithTheStallsBehindThem) {
+  const auto miss = [&] {
+    pause(15ms);
+    beats(5);
+  };
+  stall(owner_, 16ms);
+  stall(standby_, 17ms);
+  miss();
+  stall(owner_, 16ms);
+  stall(2, 16ms);
+  miss();
+  checker_->tell(Fault{1, "freeze", "b", now_ + 5ms, now_ + 20ms, {standby_}});
+  stall(owner_, 16ms);
+  miss();
+  record::write_stall(*field_, {now_ + 5ms, now_ + 6ms});
+  record::write_stall(*field_, {now_ + 5ms, now_ + 6ms, {1, 1}});
+  miss();
+
+  const Report report = expect(Verdict::late);
+  const std::vector<Episode>& episodes = report.periods[0].episodes;
+  const auto each = [&](auto member) {
+    std::vector<std::uint64_t> values;
+    for (const Episode& episode : episodes) values.push_back(episode.*member);
+    return values;
+  };
+  EXPECT_THAT(each(&Episode::misses), ElementsAre(kCouplers, kCouplers, kCouplers, kCouplers));
+  EXPECT_THAT(each(&Episode::misses_with_no_copy_running), ElementsAre(kCouplers, 0, kCouplers, 0));
+  EXPECT_THAT(each(&Episode::misses_unexplained), ElementsAre(0, kCouplers, 0, 0));
+  EXPECT_THAT(each(&Episode::lanes_stalled), ElementsAre(2, 2, 1, 0));
+  EXPECT_THAT(each(&Episode::field_threads_stalled), ElementsAre(0, 0, 0, 1));
+  EXPECT_EQ(episodes.at(0).stall_max, 17ms);
+  EXPECT_EQ(episodes.at(0).gap_max, 25ms);
+  EXPECT_EQ(report.field_stalls, 1);
+  EXPECT_THAT(to_text(report), HasSubstr("a stalled for 16.00 ms, b stalled for 17.00 ms"));
 }
 
 TEST_F(Running, AnOutputPastTheInputAgeEndsNoGap) {
