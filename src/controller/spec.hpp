@@ -47,6 +47,8 @@ struct Spec {
   bool ship_whole_image = false;
   /// The share of a period that a copy waits for its late partner.
   double suspicion = 0.35;
+  /// The share of a period from the start of a scan until its outputs are sent.
+  double lead = 0.5;
   /// Where a first start begins counting.
   Cycle first_cycle = 1;
 };

@@ -13,6 +13,7 @@ struct Timing {
   explicit Timing(const Spec& spec)
       : period(spec.period),
         suspicion(std::chrono::duration_cast<Duration>(period * spec.suspicion)),
+        lead(std::chrono::duration_cast<Duration>(period * spec.lead)),
         two_rounds(std::min<Duration>(10us * std::ssize(spec.io.segments), period / 5)) {}
 
   /// How many scans take at least `time`, and at least `fewest`.
@@ -23,7 +24,9 @@ struct Timing {
   Duration period;
   /// How late a record or an acknowledgement may be.
   Duration suspicion;
-  /// How much later still, if the partner's lane is heard meanwhile. It is then only behind, and a
+  /// How long before its outputs a scan is due. A stall or a takeover within it delays no output.
+  Duration lead;
+  /// What is added to the suspicion if the partner's lane is heard. It is then only behind, and a
   /// takeover would add to its load.
   Duration grace = period / 5;
   /// How long a lane that has itself stalled waits before it blames a partner.

@@ -29,6 +29,7 @@ controller::Spec make_spec(const plant::Plant& plant, std::uint32_t controller,
       .standby_releases = plant.tuning.release == plant::Release::by_standby,
       .ship_whole_image = plant.tuning.changes == plant::ChangeDetection::whole_image,
       .suspicion = plant.tuning.suspicion,
+      .lead = plant.tuning.lead,
   };
 }
 

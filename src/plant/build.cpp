@@ -51,11 +51,14 @@ Build lasting_build_of(const Plant& plant, const Controller& controller) {
 
 Build build_of(const Plant& plant, const Host& host) {
   const Tuning& tuning = plant.tuning;
+  std::string tuned = fmt::format("{} {} {} {} {}", static_cast<int>(tuning.release),
+                                  static_cast<int>(tuning.changes), tuning.suspicion,
+                                  tuning.share_datagrams, tuning.offload);
+  // Stored revisions have a digest of this text, and the older ones know of no lead.
+  if (tuning.lead != Tuning{}.lead) tuned += fmt::format(" {}", tuning.lead);
   return {{"address", format_address(host.address)},
           {"cores", std::to_string(host.cores)},
-          {"tuning", fmt::format("{} {} {} {} {}", static_cast<int>(tuning.release),
-                                 static_cast<int>(tuning.changes), tuning.suspicion,
-                                 tuning.share_datagrams, tuning.offload)}};
+          {"tuning", tuned}};
 }
 
 }  // namespace vplc::plant

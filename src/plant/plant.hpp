@@ -107,6 +107,8 @@ struct Tuning {
   ChangeDetection changes = ChangeDetection::marks;
   /// The share of a period that a copy waits for its late partner before going on alone.
   double suspicion = 0.35;
+  /// The share of a period from the start of a scan until its outputs are sent.
+  double lead = 0.5;
   /// Messages for one destination share a datagram.
   bool share_datagrams = true;
   /// Runs of datagrams for one destination go to the kernel in one piece (GSO and GRO).

@@ -19,7 +19,7 @@ constexpr std::string_view kControllerHeader = "\n[[controller]]";
 
 Tuning read_tuning(const Value& value) {
   const Table table =
-      value.table({"release", "changes", "suspicion", "share_datagrams", "offload"});
+      value.table({"release", "changes", "suspicion", "lead", "share_datagrams", "offload"});
   Tuning tuning;
   if (const auto release = table.find("release")) {
     tuning.release = static_cast<Release>(release->choice({"by_primary", "by_standby"}));
@@ -29,6 +29,7 @@ Tuning read_tuning(const Value& value) {
         static_cast<ChangeDetection>(changes->choice({"marks", "compare", "whole_image"}));
   }
   if (const auto share = table.find("suspicion")) tuning.suspicion = share->number(0.01, 10);
+  if (const auto share = table.find("lead")) tuning.lead = share->number(0, 0.7);
   if (const auto flag = table.find("share_datagrams")) tuning.share_datagrams = flag->boolean();
   if (const auto flag = table.find("offload")) tuning.offload = flag->boolean();
   return tuning;

@@ -21,7 +21,7 @@ void Releaser::begin(ScanId scan) {
   }
   heard_ = applied_ = 0;
   couplers_heard_ = retries_ = 0;
-  retry_at_ = kNever;
+  retry_at_ = pass_on_at_ = kNever;
   scan_ = scan;
 }
 
@@ -53,10 +53,19 @@ void Releaser::release(const Terms& terms, Instant now) {
   context_.note(Milestone::released, terms.epoch, scan_.cycle);
 }
 
+void Releaser::pass_on(const Terms& terms, Instant at, Instant now) {
+  terms_ = terms;
+  pass_on_at_ = at;
+  if (now < at) return;
+  release(terms, now);
+  retry_at_ = pass_on_at_ = kNever;
+}
+
 void Releaser::watch(const Terms& terms, Instant by) {
   terms_ = terms;
   retry_at_ = pending() != 0 ? by : kNever;
   watching_ = true;
+  owed_ = context_.posts_of(image_.ledger().roster.members & terms.voters) & ~terms.served;
   halt_removed();
 }
 
@@ -90,6 +99,7 @@ void Releaser::on_answer(const wire::Answer& answer) {
 }
 
 void Releaser::poll(Instant now) {
+  if (now >= pass_on_at_) hurry(now);
   if (now < retry_at_) return;
   std::uint64_t posts = pending();
   for (const std::size_t post : Bits(posts & indebted_)) {

@@ -24,6 +24,12 @@ class Releaser {
   /// The image holds a new scan, or the copy has a new role. Nothing is sent until told.
   void begin(ScanId scan);
   void release(const Terms& terms, Instant now);
+  /// Sends them once, at `at`. The answers go to the owner, so any repeat is up to it.
+  void pass_on(const Terms& terms, Instant at, Instant now);
+  /// Sends at once what it was to pass on later.
+  void hurry(Instant now) {
+    if (pass_on_at_ != kNever) pass_on(terms_, now, now);
+  }
   /// The other copy sends the frames. They are sent from here if no answer has come by `by`.
   void watch(const Terms& terms, Instant by);
   void on_answer(const wire::Answer& answer);
@@ -32,12 +38,14 @@ class Releaser {
   /// for a loss. So a first repeat goes now, if half of the wait for it has passed.
   void give_last_chance(Instant now);
 
-  [[nodiscard]] Instant deadline() const { return retry_at_; }
+  [[nodiscard]] Instant deadline() const { return std::min(retry_at_, pass_on_at_); }
   [[nodiscard]] std::uint32_t retries() const { return retries_; }
   /// Posts that have answered a frame of this scan, and the couplers in those answers.
   [[nodiscard]] std::uint64_t heard() const { return heard_; }
   [[nodiscard]] std::uint32_t couplers_heard() const { return couplers_heard_; }
   [[nodiscard]] std::uint64_t applied() const { return applied_; }
+  /// Every post that answers, and has outputs in this scan, has applied it.
+  [[nodiscard]] bool settled() const { return watching_ && (pending() & owed_) == 0; }
   /// Posts that answered lately, but not for this scan.
   [[nodiscard]] std::uint64_t newly_silent() const { return posts() & ~heard_ & lively(); }
 
@@ -64,6 +72,8 @@ class Releaser {
   Terms terms_;
   /// The terms are for this scan.
   bool watching_ = false;
+  /// Posts that they give outputs to.
+  std::uint64_t owed_ = 0;
   std::uint64_t applied_ = 0;
   std::uint64_t heard_ = 0;
   std::uint64_t heard_last_ = 0;
@@ -71,6 +81,7 @@ class Releaser {
   std::uint32_t couplers_heard_ = 0;
   std::uint32_t retries_ = 0;
   Instant retry_at_ = kNever;
+  Instant pass_on_at_ = kNever;
   /// By post: for how many scans its needless repeats still count against it. The lane's allowance
   /// alone could all be spent on the few segments that are behind, and keep them there.
   std::array<std::uint8_t, kMaxVoters> debts_{};

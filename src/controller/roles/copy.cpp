@@ -30,7 +30,15 @@ Cycle Copy::saved_cycle() const {
   return lineage.holds(storage.confirmed()) ? storage.confirmed().cycle : 0;
 }
 
+Instant Copy::outputs_due() const {
+  const Timing& timing = context.timing;
+  // Safe values wait for nothing.
+  if (timing.lead == Duration() || ledger().halted()) return Instant::min();
+  return due + usual_wait - timing.period + timing.lead;
+}
+
 void Copy::advance(ScanId scan) {
+  postponed = false;
   context.services.spare_effort.earn(1 + context.spec.io.segments.size());
   held = scan;
   lineage.add(scan);
@@ -70,7 +78,7 @@ wire::Sync Copy::announcement(Rival to, wire::Standing standing, Instant now) co
           .scan = held,
           .edition = {ledger().edition},
           .next_scan = due + usual_wait - now,
-          .scan_allowance = scan_allowance};
+          .scan_allowance = scan_allowance + (postponed ? context.timing.lead : Duration())};
 }
 
 void Copy::ask_to_give_up(Rival rival, Epoch asking_epoch) {

@@ -72,6 +72,8 @@ struct Copy {
   [[nodiscard]] bool has_base() const { return base != Epoch::none; }
   /// The newest cycle of this history that is on this host's disk, or 0.
   [[nodiscard]] Cycle saved_cycle() const;
+  /// The outputs of the held scan wait until then.
+  [[nodiscard]] Instant outputs_due() const;
   void note(Milestone milestone) { context.note(milestone, epoch, held.cycle); }
   void learn_of(Epoch other) { highest = std::max(highest, other); }
 
@@ -121,6 +123,8 @@ struct Copy {
   Duration usual_wait{};
   /// Nearly all scans take less than this.
   Duration scan_allowance{};
+  /// The next scan may start a whole lead late, because it waits for the last one's answers.
+  bool postponed = false;
   GapClock gap_clock;
 };
 

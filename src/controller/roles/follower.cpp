@@ -71,6 +71,7 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   announced_ = sync.scan.cycle;
   heard_at_ = arrived;
   copy_.due = arrived + std::clamp(sync.next_scan, -timing.period, timing.period * 2);
+  copy_.usual_wait = {};
   copy_.scan_allowance = std::clamp(sync.scan_allowance, Duration(), timing.period);
   patience_.earliest = std::max(copy_.due + copy_.scan_allowance, arrived) + timing.suspicion;
   patience_.latest = patience_.earliest + timing.grace;
@@ -121,8 +122,13 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
   if (just_applied || sync.fragments == 0) {
     if (!audit_outputs()) return Turn::stay;
     copy_.context.note(Milestone::held, copy_.held.epoch, copy_.held.cycle);
-    copy_.gap_clock.mark(copy_.held.cycle, arrived);
+    copy_.gap_clock.mark(copy_.held.cycle, std::max(arrived, copy_.outputs_due()));
     if (paired()) perform(sync.duty, arrived);
+    if (just_applied) applied_at_ = copy_.context.now();
+  } else if (arrived > applied_at_ && audit_outputs()) {
+    // The owner has missed the acknowledgement. If it is deaf, its claim is about to fence the
+    // frames.
+    copy_.releaser.hurry(arrived);
   }
   acknowledge(probing_ ? Progress::probed : Progress::holds, sync.scan.cycle);
   // The next run may start from this copy of a final state, with nothing to compare it to.
@@ -153,13 +159,10 @@ bool Follower::audit_outputs() {
 void Follower::perform(Duty duty, Instant arrived) {
   Releaser& releaser = copy_.releaser;
   Releaser::Terms terms{.epoch = copy_.epoch};
-  if (duty == Duty::release) {
-    releaser.release(terms, arrived);
-    releaser.watch(terms, kNever);  // The answers go to the owner, so resending is up to it.
-    return;
-  }
+  const Instant sent_at = std::max(arrived, copy_.outputs_due());
+  if (duty == Duty::release) return releaser.pass_on(terms, sent_at, arrived);
   terms.listener = copy_.context.address();
-  if (duty == Duty::watch) releaser.watch(terms, arrived + copy_.context.timing.frame_retry);
+  if (duty == Duty::watch) releaser.watch(terms, sent_at + copy_.context.timing.frame_retry);
   if (duty == Duty::probe) {
     probing_ = true;
     releaser.begin(copy_.held);
@@ -205,12 +208,13 @@ void Follower::on_saved(const Checkpoint& checkpoint) {
 }
 
 Turn Follower::poll(Instant drained) {
+  // First, since a claimant sends nothing until it has won.
+  if (drained >= copy_.releaser.deadline() && audit_outputs()) copy_.releaser.poll(drained);
   if (patience_.has_ended(copy_.context, wire::seat_of(copy_.epoch), drained)) {
     patience_.earliest = kNever;
     if (copy_.has_base()) return Turn::claim;
   }
   if (drained >= offer_again_at_) send_offer(copy_.context.now());
-  if (drained >= copy_.releaser.deadline() && audit_outputs()) copy_.releaser.poll(drained);
   return Turn::stay;
 }
 

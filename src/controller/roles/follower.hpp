@@ -46,6 +46,7 @@ class Follower {
   bool adopted_ = false;
   bool probing_ = false;
   Instant heard_at_;
+  Instant applied_at_;
   Patience patience_;
   Epoch offer_{};
   Instant offer_again_at_ = kNever;

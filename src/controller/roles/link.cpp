@@ -20,9 +20,9 @@ void Link::pair(Instant now) {
   greet(now);
 }
 
-void Link::ask_to_probe(Instant now) {
+void Link::announce(wire::Duty duty, Instant now) {
   wire::Sync sync = copy_->announcement(peer_, standing_, now);
-  sync.duty = wire::Duty::probe;
+  sync.duty = duty;
   copy_->context.to_seat(peer_.seat, sync);
 }
 

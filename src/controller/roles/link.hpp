@@ -17,7 +17,7 @@ class Link {
   void pair(Instant now);
   /// The copy may no longer rescue the controller.
   void disinherit() { standing_ = wire::Standing::learner; }
-  void ask_to_probe(Instant now);
+  void announce(wire::Duty duty, Instant now);
   /// The next acknowledgement would say so too, but that may be a long period away.
   void note_leaving() { leaving_ = true; }
 

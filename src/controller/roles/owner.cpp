@@ -90,6 +90,7 @@ Turn Owner::scan() {
   Context& context = copy_.context;
   const Instant began = context.now();
   const bool final = should_end_run(began);
+  postpone_at_ = kNever;
   const Edition& edition = context.edition_of(copy_.ledger());
   if (!final && !may_scan(began)) {
     // Keeps the inputs fresh for the moment when it may.
@@ -147,23 +148,48 @@ Turn Owner::proceed(Instant now) {
   }
   has_voters_ = copy_.ledger().roster.members != 0;
   const bool may_release = paired || !copy_.context.spec.stop_on_standby_loss;
-  if (frames_ != Frames::sent && may_release) {
-    if (paired) copy_.note(Milestone::acknowledged);
-    if (frames_ == Frames::left_to_standby) {
-      copy_.releaser.watch(terms(), now + timing.frame_retry);
-    } else {
-      copy_.releaser.release(terms(), now);
-    }
-    frames_ = Frames::sent;
-    if (const auto gap = copy_.gap_clock.mark(copy_.held.cycle, now)) {
-      copy_.context.activity.count_gap(*gap, timing.period);
-    }
-    if (paired && now >= next_review_) review_at_ = now + timing.frame_retry;
-    if (paired) paired_since_ = std::min(paired_since_, now);
-  }
+  if (frames_ != Frames::sent && may_release) release(now);
   copy_.storage.keep(copy_.image, copy_.held, copy_.highest, now);
   if (clients_.want_secure_scan() || copy_.ledger().final != 0) partners_.need_seal(now);
   return check_secure();
+}
+
+/// Sends the frames if they are due, or watches the standby do so.
+void Owner::release(Instant now) {
+  const Timing& timing = copy_.context.timing;
+  const bool paired = partners_.standby() != nullptr;
+  const Instant sent_at = std::max(now, copy_.outputs_due());
+  if (frames_ != Frames::left_to_standby && sent_at > now) {
+    frames_ = Frames::early;
+    return;
+  }
+  if (paired) copy_.note(Milestone::acknowledged);
+  if (frames_ == Frames::left_to_standby) {
+    copy_.releaser.watch(terms(), sent_at + timing.frame_retry);
+  } else {
+    copy_.releaser.release(terms(), now);
+  }
+  frames_ = Frames::sent;
+  postpone_at_ = std::max(sent_at, copy_.due) + timing.suspicion / 2;
+  if (const auto gap = copy_.gap_clock.mark(copy_.held.cycle, sent_at)) {
+    copy_.context.activity.count_gap(*gap, timing.period);
+  }
+  if (paired && now >= next_review_) review_at_ = sent_at + timing.frame_retry;
+  if (paired) paired_since_ = std::min(paired_since_, now);
+}
+
+/// A scan waits for the answers to the last one, which have its inputs, until its outputs are due.
+Instant Owner::scan_at() const {
+  const bool waits =
+      frames_ == Frames::early || (frames_ == Frames::sent && !copy_.releaser.settled());
+  return waits ? copy_.due + copy_.context.timing.lead : copy_.due;
+}
+
+/// Tells the rivals that the scan is waiting, or they would take this copy for dead.
+void Owner::postpone(Instant now) {
+  postpone_at_ = kNever;
+  copy_.postponed = true;
+  partners_.announce(now);
 }
 
 Turn Owner::check_secure() {
@@ -247,7 +273,7 @@ void Owner::repeat_frames(Instant now) {
   releaser.poll(now);
   if (releaser.retries() == before || releaser.newly_silent() == 0) return;
   // After a long record there is no time to wait for a second repeat.
-  const bool last_chance = before == 0 && copy_.due - now < context.timing.frame_retry * 2;
+  const bool last_chance = before == 0 && scan_at() - now < context.timing.frame_retry * 2;
   if (before != 1 && !last_chance) return;
   review(now, true);
   const int seats = std::popcount(context.all_seats());
@@ -274,7 +300,7 @@ void Owner::review(Instant now, bool urgent) {
   if (!urgent && !effort.ample(std::popcount(segments))) return;
   if (!effort.spend(std::popcount(segments))) return;
   probing_ = true;
-  standby->ask_to_probe(now);
+  standby->announce(Duty::probe, now);
   if (newly_silent != 0) deaf_at_ = now + copy_.context.timing.suspicion;
 }
 
@@ -300,12 +326,15 @@ Turn Owner::poll(Instant drained) {
   // Unsealed, it can neither admit a coupler nor pair. As a claimant it is seen to be stuck.
   if (drained - copy_.context.timing.abandonment >= partners_.sealing_since()) return Turn::claim;
   if (!partners_.awaited()) {
-    if (should_end_run(drained)) copy_.due = std::min(copy_.due, drained);
-    if (drained >= copy_.due) {
+    if (frames_ == Frames::early) release(drained);
+    const bool ending = should_end_run(drained);
+    if (ending) copy_.due = std::min(copy_.due, drained);
+    if (ending || drained >= scan_at()) {
       copy_.releaser.give_last_chance(drained);
       return scan();
     }
   }
+  if (drained >= postpone_at_) postpone(copy_.context.now());
   repeat_frames(drained);
   if (drained >= review_at_) review(drained, false);
   partners_.poll(drained);
@@ -313,10 +342,11 @@ Turn Owner::poll(Instant drained) {
 }
 
 Instant Owner::deadline() const {
-  return std::min(
-      {partners_.awaited() ? patience_.ends(copy_.context, partners_.partner().seat) : copy_.due,
-       partners_.deadline(), copy_.releaser.deadline(), review_at_, outbid_at_, deaf_at_,
-       clients_.deadline()});
+  const Instant step = partners_.awaited() ? patience_.ends(copy_.context, partners_.partner().seat)
+                       : frames_ == Frames::early ? copy_.outputs_due()
+                                                  : scan_at();
+  return std::min({step, partners_.deadline(), copy_.releaser.deadline(), review_at_, postpone_at_,
+                   outbid_at_, deaf_at_, clients_.deadline()});
 }
 
 void Owner::describe(SeatStatus& status) const {

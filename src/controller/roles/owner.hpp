@@ -29,7 +29,8 @@ class Owner {
   void describe(SeatStatus& status) const;
 
  private:
-  enum class Frames : std::uint8_t { withheld, left_to_standby, sent };
+  /// Frames are `early` when nothing but their time holds them back.
+  enum class Frames : std::uint8_t { withheld, early, left_to_standby, sent };
 
   [[nodiscard]] bool may_scan(Instant now) const;
   [[nodiscard]] bool should_end_run(Instant now) const;
@@ -38,6 +39,9 @@ class Owner {
   void probe_undriven(std::uint64_t couplers);
   Turn scan();
   Turn proceed(Instant now);
+  void release(Instant now);
+  [[nodiscard]] Instant scan_at() const;
+  void postpone(Instant now);
   Turn check_secure();
   void confirm_writes();
   void repeat_frames(Instant now);
@@ -63,6 +67,7 @@ class Owner {
   Instant deaf_at_ = kNever;
   /// Since when the standby has been a candidate for taking the controller over.
   Instant paired_since_ = kNever;
+  Instant postpone_at_ = kNever;
   Instant review_at_ = kNever;
   Instant next_review_;
   bool probing_ = false;

@@ -45,6 +45,11 @@ void Partners::send_record(const Record& record, wire::Duty duty, Instant now) {
   if (learner_) learner_->send_record(record.changes, record.from, wire::Duty::none, now);
 }
 
+void Partners::announce(Instant now) {
+  if (standby_) standby_->announce(wire::Duty::none, now);
+  if (learner_ && learner_->level()) learner_->announce(wire::Duty::none, now);
+}
+
 void Partners::on_ack(const wire::Ack& ack, Instant arrived) {
   if (standby_ && standby_->peer().seat == ack.seat) {
     const bool was_confirmed = standby_->confirmed();
@@ -99,6 +104,7 @@ void Partners::find_standby(Instant now) {
                               (now < alone_since_ + copy_.context.timing.patience ||
                                (best != wire::kNoSeat && !planner.shunned(best)));
     if (!others_first && !must_prove_itself(now)) {
+      if (!may_pair(now)) return;
       standby_ = std::exchange(learner_, std::nullopt);
       copy_.rivals.set(standby_->peer());
       standby_->pair(now);
@@ -112,6 +118,14 @@ void Partners::find_standby(Instant now) {
   } else if (!learner_ || learner_->peer().seat != best) {
     need_seal(now);
   }
+}
+
+/// Not while a scan's outputs wait: they would then wait for the new rival too, and might have
+/// nobody else to send them.
+bool Partners::may_pair(Instant now) {
+  const Instant sent = copy_.outputs_due() + copy_.context.timing.claim_retry;
+  if (now < sent) reconsider_at_ = std::min(reconsider_at_, sent);
+  return now >= sent;
 }
 
 /// An overloaded heir would be late again at once, and each claim adds to its load.
@@ -139,7 +153,7 @@ void Partners::find_better_standby(Instant now) {
     copy_.planner.forget(best);
     learner_.reset();
   } else if (learner_->level() && !awaited() &&
-             learner_->steady_scans() >= copy_.planner.trial_scans(partner())) {
+             learner_->steady_scans() >= copy_.planner.trial_scans(partner()) && may_pair(now)) {
     copy_.rivals.add(learner_->peer());
     learner_->pair(now);
   }

@@ -16,6 +16,8 @@ class Partners {
   Partners(Copy& copy, bool paired, Instant now);
 
   void send_record(const Record& record, wire::Duty duty, Instant now);
+  /// Says again when the next scan is to be expected.
+  void announce(Instant now);
   void on_ack(const wire::Ack& ack, Instant arrived);
   void on_vote(const wire::Vote& vote, Instant arrived);
   void on_dismissed(Life life);
@@ -46,6 +48,7 @@ class Partners {
   void reconsider(Instant now);
   [[nodiscard]] bool is_closed(SeatIndex seat) const;
   void find_standby(Instant now);
+  bool may_pair(Instant now);
   [[nodiscard]] bool must_prove_itself(Instant now) const;
   void find_better_standby(Instant now);
   void recruit(SeatIndex seat, Instant now);

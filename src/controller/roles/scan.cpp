@@ -40,13 +40,15 @@ void update_allowance(Copy& copy, Duration took) {
 
 std::uint32_t schedule_next_scan(Copy& copy, Instant now) {
   const Spec& spec = copy.context.spec;
-  const auto missed = std::max<std::int64_t>(0, (now - copy.due) / spec.period);
+  // A period is missed only once the time for its outputs is a period past.
+  const Duration late = now - copy.due - copy.context.timing.lead;
+  const auto missed = std::max<std::int64_t>(0, late / spec.period);
   copy.due += spec.period * (missed + 1);
   // A takeover keeps the old owner's beat. Drift back to the planned phase on this host's clock.
-  Duration lead = (copy.due.time_since_epoch() - spec.phase) % spec.period;
-  if (lead < Duration()) lead += spec.period;
-  if (lead > spec.period / 2) lead -= spec.period;
-  copy.due -= std::clamp(lead, -spec.period / 100, spec.period / 100);
+  Duration off = (copy.due.time_since_epoch() - spec.phase) % spec.period;
+  if (off < Duration()) off += spec.period;
+  if (off > spec.period / 2) off -= spec.period;
+  copy.due -= std::clamp(off, -spec.period / 100, spec.period / 100);
   return static_cast<std::uint32_t>(std::min<std::int64_t>(missed, UINT32_MAX));
 }
 
