@@ -105,7 +105,7 @@ TEST(Rewiring, SendsRemovedCouplersSafeInTheScanOfTheChange) {
     plant.tell_hosts();
     plant.ask();
     ASSERT_TRUE(plant.changes_within(5));
-    plant.run_periods(0.25);
+    plant.run_periods(plant.shape.tuning.lead + 0.25);
     EXPECT_TRUE(plant.machine().driven(kAfter));
     for (const std::size_t gone : Bits(kBefore & ~kAfter)) {
       EXPECT_FALSE(plant.machine().driven(bit(gone))) << gone;
@@ -121,7 +121,7 @@ TEST(Rewiring, LeavesTheControllerHealthyWhileTheScanOfTheChangeIsOnItsWay) {
   ASSERT_TRUE(plant.changes_within(5, 2us));
   ASSERT_FALSE(plant.machine().driven(bit(3)));
   EXPECT_TRUE(plant.world.healthy(0));
-  plant.run_periods(0.25);
+  plant.run_periods(plant.shape.tuning.lead + 0.25);
   EXPECT_EQ(plant.world.auditor().couplers_not_yet_due(0), 0);
 }
 

@@ -178,18 +178,22 @@ void Owner::release(Instant now) {
   if (paired) paired_since_ = std::min(paired_since_, now);
 }
 
-/// A scan waits for the answers to the last one, which have its inputs, until its outputs are due.
+/// A scan waits for the answers to the last one, which have its inputs, for as long as its own
+/// outputs can still be on time.
 Instant Owner::scan_at() const {
+  const Timing& timing = copy_.context.timing;
   const bool waits =
       frames_ == Frames::early || (frames_ == Frames::sent && !copy_.releaser.settled());
-  return waits ? copy_.due + copy_.context.timing.lead : copy_.due;
+  const Duration spare = timing.lead - copy_.scan_allowance - timing.frame_retry / 4;
+  return waits ? copy_.due + std::max(spare, Duration()) : copy_.due;
 }
 
 /// Tells the rivals that the scan is waiting, or they would take this copy for dead.
 void Owner::postpone(Instant now) {
   postpone_at_ = kNever;
   copy_.postponed = true;
-  partners_.announce(now);
+  // The request for a probe may be what was lost.
+  partners_.announce(probing_ ? Duty::probe : Duty::none, now);
 }
 
 Turn Owner::check_secure() {

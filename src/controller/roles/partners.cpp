@@ -45,8 +45,8 @@ void Partners::send_record(const Record& record, wire::Duty duty, Instant now) {
   if (learner_) learner_->send_record(record.changes, record.from, wire::Duty::none, now);
 }
 
-void Partners::announce(Instant now) {
-  if (standby_) standby_->announce(wire::Duty::none, now);
+void Partners::announce(wire::Duty duty, Instant now) {
+  if (standby_) standby_->announce(duty, now);
   if (learner_ && learner_->level()) learner_->announce(wire::Duty::none, now);
 }
 

@@ -17,7 +17,7 @@ class Partners {
 
   void send_record(const Record& record, wire::Duty duty, Instant now);
   /// Says again when the next scan is to be expected.
-  void announce(Instant now);
+  void announce(wire::Duty duty, Instant now);
   void on_ack(const wire::Ack& ack, Instant arrived);
   void on_vote(const wire::Vote& vote, Instant arrived);
   void on_dismissed(Life life);
