@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 constexpr Duration kShortestWait = 150ms;
 constexpr Duration kLongestWait = 250ms;
 constexpr Duration kSlow = 1s;
+/// At a start or a deploy, every copy has a whole state to write. The memory of the largest frame
+/// stays with the host, so they go in several.
+constexpr std::size_t kFullFrameBytes = 512 << 10;
 /// Below every lane, but not so low that a busy machine keeps a client's write waiting.
 constexpr int kNice = 10;
 
@@ -55,8 +58,14 @@ void Flusher::run() {
 void Flusher::flush() {
   const Instant began = os::now();
   flushing_since_ = began;
-  for (Slot* slot : slots_) slot->collect(log_);
-  error_ = log_.flush().value();
+  std::error_code error;
+  auto next = slots_.begin();
+  do {
+    while (next != slots_.end() && log_.unflushed_bytes() < kFullFrameBytes)
+      (*next++)->collect(log_);
+    error = log_.flush();
+  } while (!error && next != slots_.end());
+  error_ = error.value();
   was_slow_ = os::now() - began > kSlow;
   flushing_since_ = kNever;
   if (error_ != 0) return;

@@ -42,6 +42,8 @@ class Log {
                  Duration saved_at, std::string_view layout, ByteView state);
   void put_start(std::uint32_t controller, wire::Epoch epoch);
 
+  /// What has been put since the last flush waits in this much memory.
+  [[nodiscard]] std::size_t unflushed_bytes() const { return batch_.size(); }
   /// Makes everything put so far durable, with one write to the disk or none. After an error,
   /// call it again later: nothing is forgotten, and memory does not grow.
   std::error_code flush();

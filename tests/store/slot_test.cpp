@@ -1,5 +1,6 @@
 #include "store/slot.hpp"
 
+#include <deque>
 #include <future>
 
 #include "eventually.hpp"
@@ -149,6 +150,39 @@ TEST_F(SlotTest, AFullDiskConfirmsNothingUntilSpaceReturns) {
   }
   EXPECT_TRUE(eventually([&] { return slot_->take_saved() == kCheckpoint; }));
   EXPECT_FALSE(flusher.alarms().full);
+}
+
+TEST_F(SlotTest, ManyWholeStatesGoInSeveralWritesAndAreAllConfirmed) {
+  struct MeasuredDisk : MemoryDisk {
+    std::error_code append(ByteView bytes) override {
+      longest = std::max(longest, bytes.size());
+      return MemoryDisk::append(bytes);
+    }
+    std::size_t longest = 0;
+  } disk;
+  constexpr std::uint32_t kSlots = 40;
+  restart("Count : DINT; Table : ARRAY[1..25000] OF DINT;");
+  const ByteView initial = program_->initial_image();
+  const auto image = std::make_shared<Bytes>(initial.begin(), initial.end());
+  Log log(disk);
+  ASSERT_FALSE(log.flush());
+  std::deque<Slot> slots;
+  std::vector<Slot*> all;
+  for (std::uint32_t id = 0; id < kSlots; ++id) {
+    all.push_back(&slots.emplace_back(id, program_, image, log));
+    ASSERT_TRUE(all.back()->save(kCheckpoint, state_with(42, id), {}));
+  }
+  {
+    const Flusher flusher(log, all, [] {});
+  }
+  EXPECT_GT(disk.longest, image->size());
+  EXPECT_LT(disk.longest, 1 << 20);
+  const Log reread(disk);
+  for (std::uint32_t id = 0; id < kSlots; ++id) {
+    EXPECT_EQ(slots[id].take_saved(), kCheckpoint);
+    ASSERT_NE(reread.find(id), nullptr);
+    EXPECT_TRUE(reread.find(id)->state == state_with(42, id));
+  }
 }
 
 TEST_F(SlotTest, ASaveThatRacesTheWriterIsNeverStoredInPart) {
