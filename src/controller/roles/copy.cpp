@@ -17,9 +17,9 @@ void Copy::reserve() {
   samples.reserve();
   for (const Edition& edition : context.editions.all())
     image.reserve(edition.initial_image->size());
-  for (Bytes* buffer : {&record_buffer, &bulk_buffer}) {
+  for (RawBytes* buffer : {&record_buffer, &bulk_buffer}) {
     if (buffer->size() == image.most_delta_bytes()) continue;
-    Bytes larger(image.most_delta_bytes());
+    RawBytes larger(image.most_delta_bytes());
     std::ranges::copy(*buffer, larger.begin());
     buffer->swap(larger);
     if (!larger.empty()) outgrown.push_back(std::move(larger));

@@ -8,6 +8,7 @@
 
 #include <utility>
 
+#include "base/raw_bytes.hpp"
 #include "controller/io/releaser.hpp"
 #include "controller/io/samples.hpp"
 #include "controller/roles/planner.hpp"
@@ -98,11 +99,11 @@ struct Copy {
   Releaser releaser;
   Planner planner;
   /// The owner's latest record.
-  Bytes record_buffer;
+  RawBytes record_buffer;
   /// A follower's incoming fragments, or what an owner sends to bring a copy up to date.
-  Bytes bulk_buffer;
+  RawBytes bulk_buffer;
   /// Buffers that became too small. A transfer may still be sent from one.
-  std::vector<Bytes> outgrown;
+  std::vector<RawBytes> outgrown;
 
   Life life;
   ScanId held;
