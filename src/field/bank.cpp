@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/bits.hpp"
+#include "base/parallel.hpp"
 #include "plant/keys.hpp"
 #include "record/names.hpp"
 
@@ -62,7 +63,7 @@ Bank::Bank(const plant::Plant& plant, std::uint32_t index, const Options& option
     : source_{record::Role::field, record::source_id(plant.fields[index].name), record::new_life()},
       record_folder_(options.record_folder),
       rigs_(plant, index, plant::read_coupler_keys(plant, index), fresh_seed(), os::now()),
-      operator_draft_(rigs_, add_ring(0)),
+      operator_draft_(rigs_, add_small_ring()),
       services_(rigs_.size()) {
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig)
     set_switches(rig, io_of(rig).removed, Switch::off);
@@ -89,11 +90,22 @@ std::uint64_t Bank::unserved(std::size_t rig) const {
   return services_[rig].retired ? 0 : io_of(rig).in_use() & ~services_[rig].couplers;
 }
 
-record::Sink* Bank::add_ring(double bytes_per_second) {
-  if (record_folder_.empty()) return nullptr;
-  const auto bytes = static_cast<std::size_t>(bytes_per_second * kRingSeconds);
-  return &rings_.emplace_back(record_folder_, source_,
-                              std::clamp(bytes, kSmallestRingBytes, record::kFieldRingBytes));
+std::vector<record::Sink*> Bank::add_rings(std::size_t count, double bytes_per_second,
+                                           os::CpuList cpus) {
+  std::vector<record::Sink*> sinks(count);
+  if (record_folder_.empty()) return sinks;
+  const auto bytes = std::clamp(static_cast<std::size_t>(bytes_per_second * kRingSeconds),
+                                kSmallestRingBytes, record::kFieldRingBytes);
+  std::ranges::copy(os::allowed_cpus(), std::back_inserter(cpus));
+  const std::size_t first = rings_.size();
+  rings_.resize(first + count);
+  // A large one takes a third of a second.
+  in_parallel(count, [&](std::size_t i) {
+    os::set_up_thread({.name = "ring", .cpus = cpus});
+    rings_[first + i] = std::make_unique<record::RingWriter>(record_folder_, source_, bytes);
+    sinks[i] = rings_[first + i].get();
+  });
+  return sinks;
 }
 
 void Bank::serve(const Options& options) {
@@ -137,8 +149,11 @@ void Bank::start_workers(Crew& crew, const Options& options) {
   const std::size_t threads = options.cpus.empty() ? threads_for(load) : options.cpus.size();
   const double bytes_per_second = load.recorded_bytes_per_second / static_cast<double>(threads);
   const std::uint32_t ip = crew.ports.front().socket().address().ip;
+  // Before the rings, since locking their pages afterwards would take one thread as long again.
+  os::merge(shortfalls_, os::lock_memory());
+  const std::vector<record::Sink*> rings = add_rings(threads, bytes_per_second, options.cpus);
   for (std::size_t i = 0; i < threads; ++i) {
-    crew.workers.emplace_back(rigs_, add_ring(bytes_per_second),
+    crew.workers.emplace_back(rigs_, rings[i],
                               Pace(load.shortest_period, i, threads, !options.cpus.empty()), ip);
   }
   std::vector<std::size_t> sockets(threads);
@@ -150,7 +165,6 @@ void Bank::start_workers(Crew& crew, const Options& options) {
     *fewest += ports.size();
     crew.workers[fewest - sockets.begin()].adopt(rig, ports);
   }
-  os::merge(shortfalls_, os::lock_memory());
   for (std::size_t i = 0; i < threads; ++i) {
     os::ThreadSetup setup{fmt::format("field-{}", i), {}, options.poll ? 0 : kPriority};
     if (!options.cpus.empty()) {
@@ -165,7 +179,7 @@ void Bank::start_workers(Crew& crew, const Options& options) {
 }
 
 void Bank::start_device(std::size_t rig, const ModbusDevice& device) {
-  auto work = std::make_unique<DeviceThread>(rigs_, add_ring(0), rig, device);
+  auto work = std::make_unique<DeviceThread>(rigs_, add_small_ring(), rig, device);
   std::jthread thread =
       start({"device", {}, kDevicePriority},
             [work = work.get()](const std::stop_token& stop) { work->run(stop); });

@@ -77,7 +77,10 @@ class Bank {
   [[nodiscard]] std::optional<std::size_t> rig_of(std::uint32_t controller_id) const;
   /// The couplers in use that are not in service.
   [[nodiscard]] std::uint64_t unserved(std::size_t rig) const;
-  record::Sink* add_ring(double bytes_per_second);
+  /// Null ones if nothing is recorded. It may borrow `cpus` to make them.
+  std::vector<record::Sink*> add_rings(std::size_t count, double bytes_per_second,
+                                       os::CpuList cpus);
+  record::Sink* add_small_ring() { return add_rings(1, 0, {}).front(); }
   void serve(const Options& options);
   void open_ports(Crew& crew);
   void start_workers(Crew& crew, const Options& options);
@@ -92,7 +95,7 @@ class Bank {
   record::Source source_;
   std::filesystem::path record_folder_;
   Rigs rigs_;
-  std::deque<record::RingWriter> rings_;
+  std::vector<std::unique_ptr<record::RingWriter>> rings_;
   Draft operator_draft_;
   os::Shortfalls shortfalls_;
   std::list<Crew> crews_;
