@@ -41,6 +41,8 @@ add_executable(vplc ${commands})
 target_compile_definitions(vplc PRIVATE VPLC_VERSION="${PROJECT_VERSION}")
 get_property(libraries GLOBAL PROPERTY VPLC_LIBRARIES)
 target_link_libraries(vplc PRIVATE ${libraries})
+# Else a lane would look up a function at its first call, in tables that a host has released.
+target_link_options(vplc PRIVATE LINKER:-z,now)
 
 add_subdirectory(bench)
 add_subdirectory(packaging)

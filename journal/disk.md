@@ -51,4 +51,4 @@ touched at start, so that no lane would take a page fault. Hosts with 112 to 128
 resident. Now only the fastest lanes touch memory ahead, and a host with 120 seats is 58 to 62 MB. Of
 that, 14 MB is the program and its libraries. All 18 lanes together took 32 to 53 page faults in 8 s.
 
-Initial images are the largest waste left. Each seat keeps one, of about 70 KB, for a start.
+[Memory and start](memory-and-start.md) has what was saved later.

@@ -46,7 +46,7 @@ Installer::Installer(const std::filesystem::path& file, std::string host_name,
                                  revision.number, host_name_));
   }
   if (!revision.description.empty()) own_description_ = {};
-  local_.controllers = {};
+  local_.controllers = std::vector<plant::Controller>();
   // What was freed is more than what is left, and a host goes on to lock its memory.
   malloc_trim(0);
   const plant::Plant& plant = *plant_;

@@ -11,6 +11,7 @@
 #include "host/lane_thread.hpp"
 #include "host/spec.hpp"
 #include "host/threads.hpp"
+#include "os/memory.hpp"
 #include "plant/keys.hpp"
 #include "record/names.hpp"
 #include "record/ring.hpp"
@@ -194,7 +195,6 @@ void Host::Parts::start_flusher() {
 }
 
 void Host::Parts::start() {
-  os::merge(shortfalls, os::lock_memory());
   start_flusher();
   std::vector<std::future<os::Shortfalls>> started;
   started.reserve(lanes.size());
@@ -217,6 +217,9 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
     setups[place.lane].specs.push_back(std::move(spec));
     setups[place.lane].slots.push_back(slot);
   }
+  os::release_idle_libraries();
+  // Before the lanes' rings are made, since locking their pages afterwards takes as long again.
+  os::merge(parts_->shortfalls, os::lock_memory());
   for (auto& [lane, setup] : setups) parts_->add_lane(plant, host_index, lane, std::move(setup));
   parts_->start();
 }

@@ -1,12 +1,57 @@
 #include "os/memory.hpp"
 
+#include <link.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <string>
 
 namespace vplc::os {
+namespace {
+
+/// How the file names of the libraries that a lane may call begin.
+constexpr std::array<std::string_view, 8> kLaneLibraries{"libc.",      "libm.",     "libstdc++.",
+                                                         "libgcc_s.",  "libfmt.",   "libsleef.",
+                                                         "libsodium.", "libxxhash."};
+
+/// From Linux 5.18. It is MADV_DONTNEED for locked memory too.
+constexpr int kDropEvenIfLocked = 24;
+
+ByteSpan whole_pages(ByteSpan bytes) {
+  const std::size_t page = getpagesize();
+  const std::size_t skipped =
+      std::min(-reinterpret_cast<std::uintptr_t>(bytes.data()) % page, bytes.size());
+  return bytes.subspan(skipped, (bytes.size() - skipped) / page * page);
+}
+
+/// If the kernel refuses, the pages just stay.
+void drop(ByteSpan pages) {
+  if (madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0) return;
+  madvise(pages.data(), pages.size(), kDropEvenIfLocked);
+}
+
+bool is_idle_library(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name.starts_with("lib") &&
+         std::ranges::none_of(kLaneLibraries,
+                              [&](std::string_view used) { return name.starts_with(used); });
+}
+
+int release_if_idle(dl_phdr_info* library, std::size_t /*size*/, void* /*unused*/) {
+  if (!is_idle_library(library->dlpi_name)) return 0;
+  for (const auto& segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
+    auto* const start = reinterpret_cast<std::uint8_t*>(library->dlpi_addr + segment.p_vaddr);
+    drop(whole_pages({start, segment.p_memsz}));
+  }
+  return 0;
+}
+
+}  // namespace
 
 std::uint64_t available_memory() {
   auto bytes = static_cast<std::uint64_t>(sysconf(_SC_AVPHYS_PAGES) * sysconf(_SC_PAGESIZE));
@@ -20,6 +65,27 @@ std::uint64_t available_memory() {
   std::ifstream container("/sys/fs/cgroup/memory.max");
   std::uint64_t limit = 0;
   return container >> limit ? std::min(bytes, limit) : bytes;
+}
+
+void share_zero_pages(ByteSpan bytes) {
+  const std::size_t page = getpagesize();
+  const ByteSpan pages = whole_pages(bytes);
+  for (std::size_t at = 0; at < pages.size(); at += page) {
+    const ByteSpan rest = pages.subspan(at);
+    const auto other = std::ranges::find_if(rest, [](std::uint8_t byte) { return byte != 0; });
+    const ByteSpan zeros = whole_pages({rest.begin(), other});
+    if (zeros.empty()) continue;
+    drop(zeros);
+    // A read is what maps the zero page.
+    for (std::size_t each = 0; each < zeros.size(); each += page) {
+      [[maybe_unused]] const std::uint8_t read = *static_cast<volatile std::uint8_t*>(&zeros[each]);
+    }
+    at += zeros.size();
+  }
+}
+
+void release_idle_libraries() {
+  dl_iterate_phdr(release_if_idle, nullptr);
 }
 
 }  // namespace vplc::os

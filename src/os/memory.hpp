@@ -2,9 +2,19 @@
 
 #include <cstdint>
 
+#include "base/bytes.hpp"
+
 namespace vplc::os {
 
 /// The bytes that the machine can give without swapping, or a container's limit if that is less.
 std::uint64_t available_memory();
+
+/// Has each whole page of zeros in this part of the heap stand on the kernel's one zero page. It
+/// then takes no memory, and no page fault to read. Only a write takes both again.
+void share_zero_pages(ByteSpan bytes);
+
+/// Unmaps the code and constants of the shared libraries that no lane calls. Loading them touched
+/// megabytes, which would stay locked. What is used later comes back by a page fault.
+void release_idle_libraries();
 
 }  // namespace vplc::os

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "base/parallel.hpp"
+#include "os/memory.hpp"
 #include "plant/plant.hpp"
 #include "st/carry_plan.hpp"
 
@@ -97,7 +98,12 @@ std::vector<Loaded> load_programs(const Plant& plant,
     for (const auto& [tag, text] : controller.initial_values)
       values.insert(values.end(), {tag, text});
     std::shared_ptr<const Bytes>& image = images[{program, std::move(values)}];
-    if (!image) image = std::make_shared<Bytes>(initial_image(plant, controller, *program));
+    if (!image) {
+      Bytes bytes = initial_image(plant, controller, *program);
+      // A host keeps one for every seat, and most variables begin as zero.
+      os::share_zero_pages(bytes);
+      image = std::make_shared<Bytes>(std::move(bytes));
+    }
     loaded.push_back({program, image, controller.io.rewired()});
   }
   return loaded;

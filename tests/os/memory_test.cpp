@@ -1,0 +1,78 @@
+#include "os/memory.hpp"
+
+#include <dlfcn.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+namespace vplc::os {
+namespace {
+
+const std::size_t kPage = getpagesize();
+
+/// The resident bytes of the mappings whose line in `smaps` has this text.
+std::size_t resident(std::string_view text) {
+  std::size_t kib = 0;
+  bool wanted = false;
+  std::ifstream table("/proc/self/smaps");
+  for (std::string line; std::getline(table, line);) {
+    if (line.find('-') < line.find(' ')) wanted = line.find(text) != std::string::npos;
+    if (wanted && line.starts_with("Rss:")) kib += std::stoul(line.substr(4));
+  }
+  return kib << 10;
+}
+
+long page_faults() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+TEST(SharedZeroPages, KeepEveryByteWhereverTheOthersLie) {
+  for (const std::size_t skipped : {std::size_t{0}, std::size_t{1}, kPage - 1}) {
+    for (std::size_t at = 0; at < 5 * kPage; at += kPage / 2 - 1) {
+      Bytes bytes(8 * kPage, 0xEE);
+      const ByteSpan part = ByteSpan(bytes).subspan(skipped, 5 * kPage);
+      std::ranges::fill(part, 0);
+      part[at] = 1;
+      const Bytes before = bytes;
+      share_zero_pages(part);
+      ASSERT_TRUE(bytes == before) << skipped << ' ' << at;
+    }
+  }
+}
+
+TEST(SharedZeroPages, TakeNoMemoryAndNoFaultsToRead) {
+  constexpr std::size_t kBytes = 16 << 20;
+  Bytes bytes(kBytes, 1);
+  std::ranges::fill(ByteSpan(bytes).subspan(1), 0);
+  const auto zeros = [&] { return static_cast<std::size_t>(std::ranges::count(bytes, 0)); };
+  ASSERT_EQ(zeros(), kBytes - 1);
+  const std::size_t before = resident("");
+  share_zero_pages(bytes);
+  EXPECT_LT(resident(""), before - kBytes / 2);
+  const long faults = page_faults();
+  EXPECT_EQ(zeros(), kBytes - 1);
+  EXPECT_LT(page_faults() - faults, kBytes / kPage / 100);
+}
+
+TEST(IdleLibraries, AreReleasedAndStillWorkWhileThoseOfLanesStay) {
+  void* const library = dlopen("libcrypto.so.3", RTLD_NOW);
+  ASSERT_NE(library, nullptr);
+  const auto major = reinterpret_cast<unsigned (*)()>(dlsym(library, "OPENSSL_version_major"));
+  ASSERT_NE(major, nullptr);
+  ASSERT_EQ(major(), 3);
+  const std::size_t idle = resident("/libcrypto.");
+  const std::size_t used = resident("/libc.");
+  release_idle_libraries();
+  EXPECT_LT(resident("/libcrypto."), idle);
+  EXPECT_GE(resident("/libc."), used);
+  EXPECT_EQ(major(), 3);
+  dlclose(library);
+}
+
+}  // namespace
+}  // namespace vplc::os
