@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Any
 
 BUILD = Path(__file__).resolve().parent.parent / "build"
 CONTROLLERS = {"2ms": 200, "10ms": 250, "100ms": 150}
@@ -25,6 +26,7 @@ VARIANTS: dict[str, list[str]] = {
     "no-offload": ["--tuning", "offload=false"],
     "early": ["--tuning", "suspicion=0.25"],
     "late": ["--tuning", "suspicion=0.5"],
+    "no-lead": ["--tuning", "lead=0"],
     FLOOR: [],
     WATCHED: [],
 }
