@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import os
 import pathlib
 import subprocess
 import urllib.parse
@@ -34,7 +35,9 @@ class Prometheus:
                 f"--storage.tsdb.path={folder / 'series'}",
                 f"--web.listen-address={self.address}",
                 "--log.level=error",
-            ]
+            ],
+            # Or it collects garbage with a thread for each of the machine's CPUs.
+            env=os.environ | {"GOMAXPROCS": "2"},
         )
 
     def stop(self):
