@@ -14,11 +14,12 @@ constexpr std::string_view kQuotes = R"(. Text and times go in plain quotes: "10
 
 /// By the start of the parser's message. What it says of `period = 10ms` or `name = “a”` does not
 /// point to the quotes.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kAdvice{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kAdvice{{
     {"Error while parsing value", kQuotes},
     {"Error while parsing decimal integer", kQuotes},
     {"Error while parsing floating-point", kQuotes},
     {"Error while parsing boolean", kQuotes},
+    {"Error while parsing string: unknown escape", ". Write paths with /"},
     {"Encountered invalid utf-8", ". Save the file as UTF-8"},
 }};
 

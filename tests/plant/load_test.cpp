@@ -136,6 +136,7 @@ TEST_F(Load, NamesTheLineAndCauseOfEachMistake) {
   for (const std::string unquoted : {"10ms", "1.5s", "fast", "“10ms”"}) {
     EXPECT_THAT([&] { described(edited("\"10ms\"", unquoted)); }, refuses("in plain quotes"));
   }
+  EXPECT_THAT([&] { described(R"(keys = "plant\keys")"); }, refuses("Write paths with /"));
   EXPECT_THAT([&] { described(""); }, refuses("plant.toml:1: the description needs 'host'"));
 }
 

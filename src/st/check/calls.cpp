@@ -19,6 +19,13 @@ const syntax::Expression& value_of(const syntax::Expression& argument) {
   return is_named(argument) ? argument.operands[0] : argument;
 }
 
+/// The `IN` of `IN = a AND b`, or null.
+const syntax::Expression* first_operand_name(const syntax::Expression& argument) {
+  if (argument.form != Form::binary) return nullptr;
+  const syntax::Expression& first = argument.operands[0];
+  return first.form == Form::name ? &first : first_operand_name(first);
+}
+
 bool is_parameter(const Variable& variable) {
   return variable.section == Section::input || variable.section == Section::in_out ||
          variable.section == Section::output;
@@ -151,6 +158,15 @@ Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instan
   if (instance) operands.push_back(std::move(*instance));
   std::set<const Variable*> given;
   for (const syntax::Expression* argument : arguments.list) {
+    if (const syntax::Expression* first = first_operand_name(*argument);
+        first != nullptr && find_variable(first->text) == nullptr &&
+        !enumerations_.contains(upper(first->text))) {
+      const Variable* meant = callee.variables.find(first->text);
+      if (meant != nullptr && is_parameter(*meant)) {
+        fail(first->position, "'{}' is a parameter of {}; connect it with '{}'", meant->name,
+             callee.name, meant->section == Section::output ? "=>" : ":=");
+      }
+    }
     const Variable& parameter = complete(find_parameter(callee, *argument, given.size()));
     if (!given.insert(&parameter).second)
       fail(argument->position, "'{}' is given twice", parameter.name);
