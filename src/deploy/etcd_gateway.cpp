@@ -96,6 +96,16 @@ class Attempt {
 }  // namespace
 
 std::string EtcdGateway::post(std::string_view call, const std::string& request) const {
+  try {
+    return ask_members(call, request);
+  } catch (const ArchiveDown& error) {
+    // etcd drops the requests that waited for an election, just when it serves again.
+    if (std::string_view(error.what()).find("leader changed") == std::string_view::npos) throw;
+    return ask_members(call, request);
+  }
+}
+
+std::string EtcdGateway::ask_members(std::string_view call, const std::string& request) const {
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   const Handle<CURLM, curl_multi_cleanup> multi(started == CURLE_OK ? curl_multi_init() : nullptr);
   if (!multi) throw std::runtime_error("libcurl did not start");

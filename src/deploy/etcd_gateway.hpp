@@ -24,6 +24,8 @@ class EtcdGateway {
   [[nodiscard]] std::string post(std::string_view call, const std::string& request) const;
 
  private:
+  [[nodiscard]] std::string ask_members(std::string_view call, const std::string& request) const;
+
   std::vector<std::string> members_;
   std::filesystem::path keys_folder_;
   /// The member that answered last.

@@ -1,6 +1,7 @@
 """Who can choose the programs through a real etcd, and how vplc shows etcd who it is."""
 
 import base64
+import http.server
 import json
 import random
 import shutil
@@ -8,6 +9,7 @@ import signal
 import ssl
 import subprocess
 import tomllib
+import threading
 import urllib.parse
 import urllib.request
 
@@ -114,6 +116,33 @@ class SignatureTest(test_deploy.EtcdCase):
         self.edit(3)
         self.deploy()
         self.assert_runs(3)
+
+
+class ElectionTest(test_deploy.EtcdCase):
+    def test_a_request_that_an_election_dropped_is_repeated(self):
+        self.start_etcd()
+        member, refusals = self.clients[0], [b'{"error":"etcdserver: leader changed","code":14}']
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        class Relay(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                self.send_response_only(503 if refusals else 200)
+                self.end_headers()
+                if refusals:
+                    self.wfile.write(refusals.pop())
+                else:
+                    with direct.open(member + self.path, body) as answer:
+                        self.wfile.write(answer.read())
+
+        relay = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay)
+        threading.Thread(target=relay.serve_forever).start()
+        self.addCleanup(relay.server_close)
+        self.addCleanup(relay.shutdown)
+        only = f'"http://127.0.0.1:{relay.server_port}"'
+        self.rewrite_plant(self.plant.read_text().replace(json.dumps(self.clients), only))
+        self.assertIn("Revision 1 is in effect", self.deploy("--stopped"))
+        self.assertEqual(refusals, [])
 
 
 class TlsTest(test_deploy.EtcdCase):
