@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "cli/session.hpp"
 #include "deploy/archive.hpp"
+#include "deploy/own_description.hpp"
 #include "deploy/preview.hpp"
 
 namespace vplc::cli {
@@ -254,8 +255,10 @@ std::unique_ptr<deploy::Archive> open_archive(const plant::Plant& local) {
 }
 
 int run() {
-  const std::string text = plant::read_text(plant_file);
-  const plant::Plant local = plant::load_text(plant_file, text, plant::every_controller);
+  const deploy::OwnDescription own =
+      (rollback ? deploy::read_own : deploy::read_edited)(plant_file, plant::every_controller);
+  const std::string& text = own.text;
+  const plant::Plant& local = own.plant;
   const std::unique_ptr<deploy::Archive> archive = open_archive(local);
   // None of this depends on what runs, and in a large plant each part takes a while.
   const std::launch when = rollback ? std::launch::deferred : std::launch::async;
@@ -312,6 +315,7 @@ int run() {
     changed = next.finish(number);
     absent = next.absent();
   }
+  deploy::keep_deployed(own);
   std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
   say_what_is_left(change, absent);

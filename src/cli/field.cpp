@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "cli/command.hpp"
 #include "deploy/archive.hpp"
+#include "deploy/own_description.hpp"
 #include "deploy/watch.hpp"
 #include "field/panel.hpp"
 #include "os/stop_signals.hpp"
@@ -61,7 +62,8 @@ int run_field() {
   const os::Descriptor stop = os::catch_stop_signals();
   // A closed log must not end the process.
   std::signal(SIGPIPE, SIG_IGN);
-  deploy::Watch watch(deploy::with_archive(plant::load(plant_file), revisions_folder));
+  deploy::Watch watch(deploy::with_archive(
+      deploy::read_own(plant_file, plant::every_controller).plant, revisions_folder));
   const plant::Plant plant =
       deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
   const std::uint32_t index = plant.field_index(name);
@@ -83,7 +85,8 @@ int run_field() {
 
 int run_coupler() {
   if (words.size() > 2) throw InputError("name one coupler at most, and then one action");
-  const plant::Plant plant = deploy::in_effect(plant::load(plant_file), plant::every_controller);
+  const plant::Plant plant = deploy::in_effect(
+      deploy::read_own(plant_file, plant::every_controller).plant, plant::every_controller);
   const plant::Controller& controller = plant.controllers[plant.controller_index(name)];
   if (controller.io.couplers.empty()) throw InputError(controller.name + " has no couplers");
   using enum field::Switch;

@@ -61,8 +61,9 @@ std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
   std::string said;
   do {
     try {
-      auto installer =
-          std::make_unique<deploy::Installer>(plant_file, host_name, data_folder, revisions_folder);
+      auto installer = std::make_unique<deploy::Installer>(
+          deploy::read_own(plant_file, plant::seated_on(host_name)), host_name, data_folder,
+          revisions_folder);
       require_catching_up(*installer);
       return installer;
     } catch (const deploy::ArchiveDown& error) {

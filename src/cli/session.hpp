@@ -3,13 +3,15 @@
 
 #include "api/client.hpp"
 #include "cli/command.hpp"
+#include "deploy/own_description.hpp"
 #include "deploy/watch.hpp"
 
 namespace vplc::cli {
 
 struct Session {
   Session(const std::string& plant_file, plant::Access access)
-      : plant(deploy::in_effect(plant::load_outline(plant_file), plant::seated_on({}))),
+      : plant(deploy::in_effect(deploy::read_own(plant_file, plant::seated_on({})).plant,
+                                plant::seated_on({}))),
         client(plant, access) {}
 
   const plant::Plant plant;

@@ -22,13 +22,12 @@ std::filesystem::path data_folder_of(const plant::Plant& local, const std::strin
 
 }  // namespace
 
-Installer::Installer(const std::filesystem::path& file, std::string host_name,
+Installer::Installer(OwnDescription own, std::string host_name,
                      const std::filesystem::path& data_folder,
                      const std::filesystem::path& revisions_folder)
     : host_name_(std::move(host_name)),
-      own_description_(plant::read_text(file)),
-      local_(with_archive(plant::load_text(file, own_description_, plant::seated_on(host_name_)),
-                          revisions_folder)),
+      own_description_(std::move(own.text)),
+      local_(with_archive(std::move(own.plant), revisions_folder)),
       data_folder_(data_folder.empty() ? data_folder_of(local_, host_name_) : data_folder),
       folder_(data_folder_ / "revisions"),
       archive_(archive_of(local_)),

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "deploy/archive.hpp"
+#include "deploy/own_description.hpp"
 #include "host/host.hpp"
 
 namespace vplc::deploy {
@@ -24,11 +25,10 @@ struct Target {
 /// host can restart without the archive.
 class Installer {
  public:
-  /// `file` is this machine's description. An empty folder stands for what is named there.
+  /// An empty folder stands for what `own` names.
   /// Throws InputError if the plant in effect has no such host, or ArchiveDown if that cannot be
   /// told yet.
-  Installer(const std::filesystem::path& file, std::string host_name,
-            const std::filesystem::path& data_folder,
+  Installer(OwnDescription own, std::string host_name, const std::filesystem::path& data_folder,
             const std::filesystem::path& revisions_folder);
 
   /// The newest that has this host, with programs that name the revision's sources.

@@ -72,8 +72,4 @@ Plant load(const std::filesystem::path& file, const Resolver& resolve) {
   return load_text(file, read_text(file), every_controller, resolve);
 }
 
-Plant load_outline(const std::filesystem::path& file, std::string_view host_name) {
-  return load_text(file, read_text(file), seated_on(host_name));
-}
-
 }  // namespace vplc::plant

@@ -144,10 +144,6 @@ std::optional<std::uint32_t> resolve_by_system(const std::string& name);
 /// Reads, checks and places. Compiles nothing. Throws InputError naming file, line and cause.
 Plant load(const std::filesystem::path& file, const Resolver& resolve = resolve_by_system);
 
-/// As `load`, but a controller with no seat on the named host has no program or initial
-/// values, and in place of its couplers just one, with their total sizes.
-Plant load_outline(const std::filesystem::path& file, std::string_view host_name = {});
-
 /// Throws InputError.
 std::string read_text(const std::filesystem::path& file);
 
@@ -156,7 +152,8 @@ using Wanted = std::function<bool(const Plant&, const Controller&)>;
 bool every_controller(const Plant& plant, const Controller& controller);
 Wanted seated_on(std::string_view host_name);
 
-/// As `load_outline`, if `file` held this text.
+/// As `load`, if `file` held this text. A controller that is not wanted is an outline: it has no
+/// program or initial values, and in place of its couplers just one, with their total sizes.
 Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,
                 const Resolver& resolve = resolve_by_system);
 

@@ -8,7 +8,7 @@ namespace vplc::plant {
 /// A machine's name, and the address that it had.
 using LookUp = std::pair<std::string, std::uint32_t>;
 
-/// What `load_outline` keeps of a controller that runs elsewhere.
+/// What `load_text` keeps of a controller that runs elsewhere.
 Controller outline_of(const Controller& controller);
 
 /// An entry serves only the same text, at the same path, read by the same file of this program,

@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -167,6 +168,27 @@ class FolderTest(DeployCase):
         self.assertIn("revision 2 in", self.deploy(status=1))
         (self.folder / "revisions" / "2.json").unlink()
         self.assertIn("revisions have been lost", self.deploy(status=1))
+
+    def test_a_mistake_in_the_description_stops_only_the_next_deploy(self):
+        self.up()
+        valid = self.plant.read_text()
+        self.rewrite_plant(valid + "[[contr")
+        self.run_vplc("status", self.plant, statuses=(2,))
+        self.rewrite_plant(valid)
+        self.edit(2)
+        self.deploy()
+
+        self.rewrite_plant(valid + "[[contr")
+        mistake = f"plant.toml:{valid.count(chr(10)) + 1}:"
+        self.assertIn(mistake, self.deploy(status=2))
+        self.assertIn(mistake, self.run_vplc("status", self.plant).stderr)
+        self.bring_back(self.kill_primary())
+        self.assert_runs(2)
+        self.deploy("--rollback")
+        self.assert_runs(1)
+
+        shutil.rmtree(self.folder / "revisions")
+        self.run_vplc("status", self.plant, statuses=(2,))
 
     def test_hosts_that_were_away_catch_up(self):
         self.up()

@@ -138,7 +138,7 @@ TEST_F(LargeDescription, AnOutlineIsWholeOnlyForOneHostsSeats) {
   write_file(file(), text_);
   for (const char* source : {"the text", "the cache"}) {
     SCOPED_TRACE(source);
-    const Plant plant = load_outline(file(), "a");
+    const Plant plant = load_text(file(), read_text(file()), seated_on("a"));
     expect_whole(plant.controllers[1], "1");
     ASSERT_EQ(plant.controllers[0].io.couplers.size(), 1);
     EXPECT_EQ(plant.controllers[0].io.couplers[0].inputs.size, 10);
