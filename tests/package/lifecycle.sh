@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# Follows docs/install.md from the install of /old.deb, through the upgrade to /new.deb, to the purge.
+# scripts/test-package runs it under systemd, in a container that is thrown away.
+exec >/result/log 2>&1
+set -euxo pipefail
+plant=/var/lib/vplc/plant.toml
+hosts=(a b c)
+
+ask() { runuser -u vplc -- vplc "$1" $plant "${@:2}"; }
+says() { [[ $("${@:2}") == *"$1"* ]]; }
+protected() { says "3 of 3 hosts up. Controllers: 1 protected" ask status; }
+pids() { systemctl show --property MainPID --value vplc-host@{a,b,c} vplc-field@field; }
+keeps_setting() { says 1234 ask read tank Setpoint; }
+
+await() {
+  for _ in {1..150}; do
+    "$@" && return
+    sleep 0.2
+  done
+  return 1
+}
+
+trap 'journalctl --no-pager --lines 60 --unit "vplc-*"' ERR
+
+dpkg --install /old.deb
+vplc init /tmp/first
+cp -r /tmp/first/. /var/lib/vplc
+chown -R vplc: /var/lib/vplc
+ask check
+systemctl enable --now vplc-field@field vplc-host@{a,b,c}
+await protected
+ask write tank Setpoint 1234
+
+before=$(pids)
+dpkg --install /new.deb
+[[ $(pids) == "$before" ]]
+for host in "${hosts[@]}"; do
+  systemctl restart "vplc-host@$host"
+  await protected
+done
+systemctl restart vplc-field@field
+await protected
+keeps_setting
+
+runuser -u nobody -- sh -c 'cd /tmp && vplc generate small --hosts 3 --controllers 100ms=3'
+# Status 3 says only that the machine was late.
+runuser -u nobody -- vplc drill /tmp/small/plant.toml --duration 3s --kills 1 || (($? == 3))
+
+before=$(pids)
+systemctl kill --signal KILL vplc-host@a
+await says 1 systemctl show --property NRestarts --value vplc-host@a
+await protected
+
+# Hosts that did not end their runs in order would come back with the controller lost.
+dpkg --remove vplc
+[[ $(pids | tr -d '0\n') == "" ]]
+dpkg --install /new.deb
+systemctl start vplc-field@field vplc-host@{a,b,c}
+await protected
+keeps_setting
+
+dpkg --purge vplc
+[[ $(pids | tr -d '0\n') == "" ]]
+[[ $(find /etc/systemd -name 'vplc*') == "" ]]
+[[ $(systemctl list-units --all --no-legend 'vplc-*') == "" ]]
+[[ -f /var/lib/vplc/keys/read.token ]]
+touch /result/passed
