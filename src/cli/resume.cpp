@@ -1,6 +1,10 @@
-// The commands that stop and start one controller.
+// The commands that stop and start controllers.
 #include <fmt/core.h>
 
+#include <atomic>
+
+#include "base/error.hpp"
+#include "base/parallel.hpp"
 #include "cli/session.hpp"
 
 namespace vplc::cli {
@@ -10,36 +14,82 @@ using Action = api::Reply (api::Client::*)(std::uint32_t, Duration) const;
 
 std::string plant_file;
 std::string controller_name;
+bool all_lost = false;
 bool force = false;
 
+std::string ask(const Session& session, Action action, std::uint32_t controller) {
+  return require_done((session.client.*action)(controller, api::kCallTimeout)).message;
+}
+
+int ask_one(Action action) {
+  const Session session(plant_file, plant::Access::operate);
+  fmt::print("{}\n", ask(session, action, session.plant.controller_index(controller_name)));
+  return kDone;
+}
+
+/// One that is refused holds up no other.
+int resume_lost(Action action) {
+  const Session session(plant_file, plant::Access::operate);
+  api::PlantStatus status = session.client.status();
+  if (!status.refusals.empty()) throw std::runtime_error(status.refusals.front());
+  if (std::ranges::none_of(status.hosts, &std::optional<api::HostReport>::has_value)) {
+    throw std::runtime_error("no host answers. Start the hosts first");
+  }
+  api::mark_undeployed(session.plant, status);
+  std::vector<std::uint32_t> lost;
+  std::size_t starting = 0;
+  for (const std::uint32_t controller : session.plant.all_controllers()) {
+    const api::State state = status.controllers[controller].state;
+    if (state == api::State::lost) lost.push_back(controller);
+    if (state == api::State::starting) ++starting;
+  }
+  std::atomic<std::size_t> resumed = 0;
+  in_parallel(lost.size(), [&](std::size_t at) {
+    const std::string& name = session.plant.controllers[lost[at]].name;
+    try {
+      fmt::print("{}: {}\n", name, ask(session, action, lost[at]));
+      ++resumed;
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "vplc: {}: {}\n", name, error.what());
+    }
+  });
+  fmt::print("Lost controllers resumed: {} of {}\n", resumed.load(), lost.size());
+  if (starting > 0) {
+    throw std::runtime_error(fmt::format(
+        "controllers that are still starting, and may turn out lost: {}. Run this again",
+        starting));
+  }
+  return resumed == lost.size() ? kDone : kFailed;
+}
+
+int resume() {
+  if (all_lost != controller_name.empty()) throw InputError("give either a controller or --lost");
+  const Action action = force ? &api::Client::force_resume : &api::Client::resume;
+  return all_lost ? resume_lost(action) : ask_one(action);
+}
+
 Command command(std::string name, std::string help, Action action) {
-  const auto run = [action] {
-    const Session session(plant_file, plant::Access::operate);
-    const std::uint32_t controller = session.plant.controller_index(controller_name);
-    const Action chosen = force ? &api::Client::force_resume : action;
-    fmt::print("{}\n",
-               require_done((session.client.*chosen)(controller, api::kCallTimeout)).message);
-    return kDone;
-  };
   return {std::move(name),
           std::move(help),
           {plant_argument(plant_file), controller_argument(controller_name)},
-          run};
-}
-
-Command resume_command() {
-  Command resume = command("resume", "Restart a lost or faulted controller, and say what was lost",
-                           &api::Client::resume);
-  resume.arguments.push_back(
-      {"--force", &force,
-       "Go on from an old state, or none, while a host that may have a newer is down"});
-  return resume;
+          [action] { return ask_one(action); }};
 }
 
 const Registration kStop(command("stop", "Pause a controller's program, with its outputs safe",
                                  &api::Client::stop));
 const Registration kStart(command("start", "Let a stopped controller go on", &api::Client::start));
-const Registration kResume(resume_command());
+const Registration kResume({
+    "resume",
+    "Restart a lost or faulted controller, and say what was lost",
+    {
+        plant_argument(plant_file),
+        {"CONTROLLER", &controller_name, "The controller's name"},
+        {"--lost", &all_lost, "Every lost controller, as after a power cut"},
+        {"--force", &force,
+         "Go on from an old state, or none, while a host that may have a newer is down"},
+    },
+    resume,
+});
 
 }  // namespace
 }  // namespace vplc::cli

@@ -58,6 +58,31 @@ class UpTest(PlantCase):
         self.assertEqual(self.read(name, "BatchTarget"), 4242)
         self.assertGreaterEqual(self.read(name, "Produced"), produced)
 
+    def test_one_command_resumes_every_controller_after_a_power_cut(self):
+        up = self.up()
+        for name in self.controllers:
+            self.run_vplc("write", self.plant, name, "BatchTarget", "4242")
+        hosts = list(self.status()["hosts"])
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for host in hosts:
+                self.signal_host(host, number)
+        up.kill()
+        self.wait_for(lambda: not self.processes(), "all processes to end")
+        resume = ("resume", self.plant, "--lost")
+        self.assertIn("no host answers", self.run_vplc(*resume, statuses=(1,)).stderr)
+        self.run_vplc(*resume, self.controllers[0], statuses=(2,))
+        self.run_vplc("resume", self.plant, statuses=(2,))
+
+        self.start("up", self.plant)
+        self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
+        self.wait_for_state("lost")
+        said = self.run_vplc(*resume).stdout
+        self.wait_for_state("protected")
+        for name in self.controllers:
+            self.assertIn(f"{name}: Restored cycle", said)
+            self.assertEqual(self.read(name, "BatchTarget"), 4242)
+        self.assertEqual(self.run_vplc(*resume).stdout, "Lost controllers resumed: 0 of 0\n")
+
     def test_a_line_comes_back_after_its_couplers_were_off(self):
         self.up()
         name = self.controllers[0]
