@@ -57,14 +57,28 @@ export async function listTags(controller) {
   return (await request(current, tagsPath(controller))).tags;
 }
 
+const statusOf = (controller) => controllers.find(({ name }) => name === controller);
+
 /** Asks the primary itself, since a host that relays a read keeps asking others while it waits. */
-export async function readTags(controller, tags) {
-  const path = `${tagsPath(controller)}/${encodeURIComponent(tags.join(';'))}`;
-  const { primary, period_ms: period } = controllers.find(({ name }) => name === controller);
+function readFromPrimary(controller, path) {
+  const { primary, period_ms: period } = statusOf(controller);
   if (primary === null) throw new Error('it has no primary');
   // A read waits for a scan, and giving up sooner would leave reads piling up on the host.
   const options = { headers: { 'Vplc-Direct': '1' }, timeoutMs: TIMEOUT_MS + 3 * period };
-  return (await request(addressOf(primary), path, options)).values;
+  return request(addressOf(primary), path, options);
+}
+
+export async function readTags(controller, tags) {
+  const path = `${tagsPath(controller)}/${encodeURIComponent(tags.join(';'))}`;
+  return (await readFromPrimary(controller, path)).values;
+}
+
+/** Pairs of a tag and the value that it is forced to. */
+export async function listForces(controller) {
+  if (!statusOf(controller).forces) return [];
+  const path = `/v1/controllers/${encodeURIComponent(controller)}/forces`;
+  const { tags = [], values } = await readFromPrimary(controller, path);
+  return tags.map(({ name }, index) => [name, values[index]]);
 }
 
 export function fetchSeat(host, controller) {

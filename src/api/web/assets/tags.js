@@ -1,6 +1,6 @@
 // One controller's live tags, each with its trend.
 
-import { listTags, readTags, repeat } from './api.js';
+import { listForces, listTags, readTags, repeat } from './api.js';
 import { byId, html, show, svg } from './dom.js';
 
 const READ_EVERY_MS = 500;
@@ -21,6 +21,10 @@ function trend(points, now) {
     `${100 - (100 * (now - time)) / span},${high > low ? 19 - (18 * (value - low)) / (high - low) : 10}`;
   return svg('svg', { viewBox: '0 0 100 20', preserveAspectRatio: 'none' },
     svg('polyline', { points: points.map(place).join(' ') }));
+}
+
+function forcedRow([name, text]) {
+  return html('tr', { class: 'warning' }, ...[name, text, 'forced'].map((cell) => html('td', {}, cell)));
 }
 
 /** Throws if the controller cannot say just now. */
@@ -59,8 +63,14 @@ export function watchTags(controller, favourites) {
   async function read() {
     if (!listed) await list();
     const names = [...watched.keys()];
-    const values = names.length > 0 ? await readTags(controller, names) : [];
-    if (!stopped) show(byId('tags'), names.map((name, index) => row(name, values[index], Date.now())));
+    const [values, forces] = await Promise.all([
+      names.length > 0 ? readTags(controller, names) : [],
+      listForces(controller),
+    ]);
+    if (stopped) return;
+    const forced = new Map(forces);
+    const rows = names.map((name, index) => row(name, values[index], Date.now()));
+    show(byId('tags'), [...forces.map(forcedRow), ...rows.filter((_, index) => !forced.has(names[index]))]);
   }
 
   /** Goes on trying while the name stays in the box, since the primary may be moving. */
