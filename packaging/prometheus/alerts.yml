@@ -1,6 +1,8 @@
 # Alert rules for vplc. The job that scrapes its hosts must be named "vplc".
 groups:
   - name: vplc
+    # At Prometheus's default of a minute, a lost controller would take up to two to fire.
+    interval: 5s
     rules:
       - alert: VplcControllerLost
         expr: max by (controller, line) (vplc_controller_primary) == 0
