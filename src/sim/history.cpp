@@ -95,14 +95,21 @@ Shape draw_shape(Random& random) {
   return shape;
 }
 
+/// Takes a copy of the generator, so that the lead does not shift a seed's other draws.
+double draw_lead(Random random) {
+  Random own(~random.next());
+  return own.chance(0.7) ? plant::Tuning{}.lead : one_of(own, {0.0, 0.7});
+}
+
 std::string describe(const Shape& shape) {
-  return fmt::format("{} hosts, {} x {}, {} couplers by {}, {} Gbit/s, {} releases{}{}{}{}",
-                     shape.hosts, shape.controllers, format_duration(shape.period), shape.couplers,
-                     shape.segment, shape.link_bits_per_second / 1'000'000'000,
-                     shape.tuning.release == plant::Release::by_standby ? "standby" : "primary",
-                     shape.large ? ", 64 KB" : "", shape.stay_safe ? ", stay safe" : "",
-                     shape.stop_on_standby_loss ? ", stop on standby loss" : "",
-                     shape.rewires ? ", couplers change" : "");
+  return fmt::format(
+      "{} hosts, {} x {}, {} couplers by {}, {} Gbit/s, {} releases, lead {}{}{}{}{}", shape.hosts,
+      shape.controllers, format_duration(shape.period), shape.couplers, shape.segment,
+      shape.link_bits_per_second / 1'000'000'000,
+      shape.tuning.release == plant::Release::by_standby ? "standby" : "primary", shape.tuning.lead,
+      shape.large ? ", 64 KB" : "", shape.stay_safe ? ", stay safe" : "",
+      shape.stop_on_standby_loss ? ", stop on standby loss" : "",
+      shape.rewires ? ", couplers change" : "");
 }
 
 }  // namespace
@@ -126,6 +133,7 @@ History run_history(const Family& family, std::uint64_t seed, const Trace& trace
   Shape shape = draw_shape(random);
   family.restrict(shape);
   shape.rewires = shape.deploys != Deploys::none && random.chance(0.7);
+  shape.tuning.lead = draw_lead(random);
   Setup setup = small_plant(shape, random.next());
   setup.wake_delay = between(random, {}, 40us);
   if (random.chance(0.2)) setup.first_cycle = (wire::Cycle{1} << 32) - random.below(60);
