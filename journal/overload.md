@@ -94,7 +94,7 @@ the fast lanes' and the field's CPUs for 1.25 ms, 60 times in each run:
 | 250 µs, which we chose | 1,705, 1,977 | 1,455, 1,607 |
 | 450 µs | 2,645, 4,519 | 1,392, 1,325 |
 
-That halves the damage and no more. These stalls are now the main cause of trips.
+That halves the damage and no more. These stalls were then the main cause of trips, and led to [the lead](lead.md).
 
 ### Filling new standbys
 
@@ -123,4 +123,4 @@ fell from 1.9 cores to 0.9.
 Drills always start afresh. An independent audit stopped the full plant cleanly and started it again, and 2,890 to 5,313 couplers tripped in each of five
 tries. A start from a saved state planned its warm restart on the lane, for milliseconds, while the controllers that had started first were already scanning there.
 A state from a clean stop is now prepared before the lanes run. In one pair of runs, 5,655 trips became none, and the start took 7.4 s in place of 6.4.
-`vplc resume` still does this work on the lane.
+`vplc resume` did the same work on the lane, 4 ms for each controller, until the plan was made once and off the lane: now 0.07 ms.

@@ -50,6 +50,10 @@ Other programs can still leave timers, so `vplc up`, `vplc drill` and `vplc doct
 With these causes gone, single runs of 8 to 60 s often held, and fault-free runs of 200 s had 35 to 100 degraded scans per million. All nine runs of 120 s with 20 kills still
 tripped, which is worse than the one set before. Other stalls of many CPUs remain, with [no cause in the guest's traces](overload.md#when-most-cpus-stall-together).
 
+We later had every lane and field thread record its own stalls, so that an ordinary drill groups its misses into episodes. In a run of 120 s with 41 trips, all
+were one episode. All 30 fast lanes and six field threads stopped at the same instant, for 0.6 to 2.8 ms, and again exactly 100 ms later. Bare spinning threads, with no
+plant running, saw the same pattern. We take it for a neighbour's CPU quota, whose cycle is 100 ms, and cannot prove that from inside. [The lead](lead.md) hides the shorter of these stalls.
+
 ## What to learn from it
 
 Stolen time was in front of us in every run, and we never compared it with the stalls that we charged to it. Several
