@@ -38,6 +38,7 @@ class Faults:
         self.log = []
         self.kills = []
         self.latest = {}
+        self.all_answer = False
         self.old_disks = {}
 
     def inject(self, kind):
@@ -89,6 +90,7 @@ class Faults:
             alone = each["state"] == "protected" and each["standby"] in (None, each["primary"])
             if ghost or alone:
                 self.findings.append(Finding("wrong_status", f"{each} with only {list(running)}"))
+        self.all_answer = {each["name"] for each in status["hosts"] if each["up"]} >= set(running)
         self.latest = {each["name"]: each for each in status["controllers"]}
         return self.latest
 
@@ -100,7 +102,8 @@ class Faults:
             found.update(self.status())
             overdue = []
             for name, each in found.items():
-                if each["state"] != "lost":
+                # A controller also shows as lost while the host with its state is still starting.
+                if each["state"] != "lost" or not self.all_answer:
                     lost_since.pop(name, None)
                 elif time.monotonic() - lost_since.setdefault(name, time.monotonic()) > 2:
                     overdue.append(name)

@@ -57,8 +57,8 @@ END_VAR
         OutAt := OutAt + OutputBytes[Index] / 2;
     END_FOR;
 
-    (* For a coupler that a deploy adds. *)
-    FOR Index := 0 TO 19 DO
+    (* For a coupler that a deploy adds. It drives nothing. *)
+    FOR Index := 2 TO 19 DO
         Outputs[OutAt + Index] := Outputs[Index];
     END_FOR;
 END_FUNCTION_BLOCK
