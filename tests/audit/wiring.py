@@ -8,7 +8,7 @@ import record
 # One joins its controller's last segment, and the other has a segment of its own. Both take the
 # addresses after the last coupler's, so a controller has one at a time.
 NEAR, FAR = "near", "far"
-SAFE = [0x5A, 0xFE]
+SAFE = [0x5A, 0x01]
 SPARE = '{{ name = "{name}", inputs = 8, outputs = {outputs}, safe = {safe} }}'
 SEGMENT = '[[controller.segment]]\naddress = "{address}"\ncouplers = [{spare}]\n'
 HEADING = "[[controller]]\n"
