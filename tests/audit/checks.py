@@ -394,17 +394,21 @@ def long_gaps(history, least=2, end=None):
     period = history.controller.period
     for name, events in events_by_coupler(history).items():
         times = [event.time for event in events if event.kind == "applied"]
-        unwired = set()
+        unwired, due = set(), []
         if name in history.spares:
-            # It waits for nothing while other couplers get scans of a program without it.
+            # It waits for nothing while other couplers get only scans of a program without it.
             wired = editions_with(history, name)
             unwired = {e.time for e in showing(history) if edition_of(history, e) not in wired}
+            due = sorted(e.time for e in showing(history) if edition_of(history, e) in wired)
             times = sorted([*times, *unwired])
             unwired.add(end)
         if end and history.events_complete:
             times[bisect.bisect(times, end):] = [end]
         for before, after in itertools.pairwise(times):
-            if after - before > least * period and not {before, after} <= unwired:
+            if after - before <= least * period:
+                continue
+            missed = bisect.bisect(due, after) > bisect.bisect(due, before)
+            if missed or not {before, after} <= unwired:
                 yield before, (after - before) / period
 
 

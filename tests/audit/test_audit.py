@@ -189,6 +189,12 @@ class Deadlines(unittest.TestCase):
         for cycles in (range(42, 60), range(40, 58)):
             self.assertEqual(self.judged([], spare_gets=cycles).found, {"gap": 1})
 
+    def test_a_coupler_that_misses_all_of_its_time_is_found(self):
+        self.assertEqual(self.judged([], spare_gets=[]).found, {"gap": 1})
+
+    def test_a_coupler_that_is_not_wired_waits_for_nothing(self):
+        self.assertEqual(self.judged([10, 11]).found, {"gap": 1})
+
     def test_a_trip_is_told_from_a_stop(self):
         for periods, trips in ((1, 0), (2, 1)):
             safe = record.Event((49 + periods) * self.PERIOD, "left", "safe", 1, 49, "a", "00")
