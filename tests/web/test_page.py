@@ -4,6 +4,7 @@ import re
 import signal
 
 from browser import open_browser
+from plant_case import own_network
 from selenium.webdriver.common.by import By
 from web_case import WebCase
 
@@ -53,6 +54,19 @@ class PageTest(WebCase):
     def assert_no_script_errors(self):
         log = self.browser.get_log("browser")
         self.assertEqual([entry for entry in log if entry["source"] != "network"], [])
+
+    def test_the_tank_of_a_first_plant_is_drawn(self):
+        first = self.folder / "first"
+        self.run_vplc("init", first)
+        text = (first / "plant.toml").read_text().replace("127.0.1.", own_network(self.folder))
+        self.plant = first / "plant.toml"
+        self.plant.write_text(text)
+        self.controllers = ["tank"]
+        self.up()
+        token = (first / "keys" / "read.token").read_text().strip()
+        self.browser.get(f"http://{own_network(self.folder)}11:4100/#token={token}")
+        self.click(".cell")
+        self.wait_for_text("#machine", "Level [1-9].*Made [1-9]")
 
     def test_an_operator_signs_in_and_looks_into_a_controller(self):
         text = re.sub(r'(?m)^name = .*', f'name = "{MARKUP}"', self.plant.read_text(), count=1)

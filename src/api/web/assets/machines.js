@@ -70,10 +70,12 @@ function machine({ name, model }) {
     svg('svg', { viewBox: '0 0 126 64', role: 'img', 'aria-label': model }, ...parts),
     html('div', {}, html('b', {}, name), measured, total));
   let before;
+  const namings = [MACHINE_TAGS, [reading, 'Produced']];
   const stop = repeat(async () => {
-    const values = await readTags(name, MACHINE_TAGS).catch((error) => {
+    const values = await readTags(name, namings[0]).catch((error) => {
       // A program of the user's own may drive a model, and have other tags.
-      if (error.status === 400) {
+      if (error.status === 400) namings.shift();
+      if (namings.length === 0) {
         stop();
         measured.textContent = 'Its program has other tags';
       }
