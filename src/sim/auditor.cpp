@@ -44,7 +44,8 @@ void Auditor::reached(std::uint32_t host, std::uint32_t controller, controller::
 }
 
 void Auditor::scanned(const controller::ScanInput& input) {
-  Change& last = changes_.try_emplace(input.controller, input.edition, input.edition).first->second;
+  const Change none{input.edition, input.edition};
+  Change& last = changes_.try_emplace(input.controller, none).first->second;
   if (input.edition != last.to) last = {last.to, input.edition, input.scan.cycle};
 }
 

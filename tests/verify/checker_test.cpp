@@ -172,6 +172,7 @@ TEST_F(Running, MissesAreGroupedIntoEpisodesWithTheStallsBehindThem) {
   const std::vector<Episode>& episodes = report.periods[0].episodes;
   const auto each = [&](auto member) {
     std::vector<std::uint64_t> values;
+    values.reserve(episodes.size());
     for (const Episode& episode : episodes) values.push_back(episode.*member);
     return values;
   };
