@@ -157,13 +157,28 @@ void say_if_held_back(const api::Rebalancing& plan) {
       "`vplc deploy --rebalance`\n");
 }
 
+std::runtime_error overtaken_by(std::uint64_t number) {
+  return std::runtime_error(fmt::format(
+      "another deploy has recorded revision {} meanwhile, so this one changed nothing", number));
+}
+
 void record(deploy::Archive& archive, Revision revision, std::uint64_t number) {
   revision.number = number;
   revision.user = api::login_name();
   revision.time = fmt::format("{:%FT%T}Z", fmt::gmtime(std::time(nullptr)));
-  if (archive.put(revision)) return;
-  throw std::runtime_error(fmt::format(
-      "another deploy has recorded revision {} meanwhile, so this one changed nothing", number));
+  if (!archive.put(revision)) throw overtaken_by(number);
+}
+
+/// Finishes the revision that this deploy builds on. Once another deploy has replaced it, the usual
+/// advice to roll back would undo that one.
+std::size_t finish_base(api::Rollout& rollout, const deploy::Archive& archive,
+                        std::uint64_t number) {
+  try {
+    return rollout.finish(number);
+  } catch (const std::runtime_error&) {
+    if (const std::uint64_t newest = archive.newest(); newest > number) throw overtaken_by(newest);
+    throw;
+  }
 }
 
 api::Takers takers() {
@@ -301,7 +316,8 @@ int run() {
   if (unrecorded && !running.controllers.empty()) record(*archive, running, ++number);
   const std::vector<std::string> absent_at_review = rollout.absent();
   // Hosts load only the two newest revisions, so none may be left behind on the one before.
-  std::size_t changed = number > 0 && !(rollback && changes) ? rollout.finish(number) : 0;
+  std::size_t changed =
+      number > 0 && !(rollback && changes) ? finish_base(rollout, *archive, number) : 0;
   std::vector<std::string> absent = rollout.absent();
   if (changes) {
     if (absent != absent_at_review)

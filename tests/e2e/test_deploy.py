@@ -10,7 +10,7 @@ import socket
 import subprocess
 import urllib.request
 
-from plant_case import PlantCase
+from plant_case import PATIENCE_SECONDS, VPLC, PlantCase
 
 PROGRAM = """PROGRAM Counter
 VAR
@@ -220,6 +220,22 @@ class FolderTest(DeployCase):
         newest = max((self.folder / "revisions").iterdir(), key=lambda file: int(file.stem))
         (file, _), = json.loads(newest.read_text())["controllers"][self.name]["files"]
         self.assert_runs(int(file[0]))
+
+    def test_a_deploy_that_is_overtaken_says_so_and_advises_no_rollback(self):
+        self.up()
+        self.deploy()
+        # Its preview overfills the pipe, which holds it up until the other deploy is done.
+        self.edit(2, " ".join(f"Spare{number} : INT;" for number in range(2000)))
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "pipesize": 4096}
+        slow = self.enterContext(subprocess.Popen([VPLC, "deploy", self.plant], text=True, **pipes))
+        os.read(slow.stdout.fileno(), 1)
+        self.edit(3)
+        self.deploy()
+        _, complaint = slow.communicate(timeout=PATIENCE_SECONDS)
+        self.assertEqual(slow.returncode, 1)
+        self.assertIn("recorded revision 2 meanwhile, so this one changed nothing", complaint)
+        self.assertNotIn("--rollback", complaint)
+        self.assert_runs(3)
 
     def test_old_revisions_are_deleted_on_request_and_from_the_hosts(self):
         self.up()
