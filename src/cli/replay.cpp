@@ -31,6 +31,7 @@ int run() {
                "{} began another run after this one, but the recording has no output of that\n",
                controller_name);
   }
+  if (!replayed.unrecorded.empty()) fmt::print(stderr, "{}\n", replayed.unrecorded);
   fmt::print(stderr, "{}", recording.cuts());
 
   const st::Program& program = replayed.edition->program();

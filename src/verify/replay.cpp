@@ -53,6 +53,15 @@ struct History {
     return found;
   }
 
+  /// Says so if couplers applied scans after `last`, which is the last that a host recorded.
+  [[nodiscard]] std::string unrecorded_after(ScanId last) const {
+    const ScanId newest = frames.rbegin()->first;
+    if (newest == last) return {};
+    return fmt::format(
+        "The couplers went on to cycle {}, but the host that made those scans was not recorded",
+        newest.cycle);
+  }
+
   /// The scans from the start of its run up to `cycle` that `applied` builds on.
   [[nodiscard]] std::vector<const record::Scanned*> leading_to(ScanId applied, Cycle cycle) const {
     std::vector<const record::Scanned*> chain;
@@ -154,7 +163,9 @@ Replayed replay(const record::Recording& recording, const Subject& subject,
   }
   const Cycle wanted = cycle.value_or(applied.cycle);
   if (wanted > applied.cycle) {
-    throw InputError(fmt::format("the recording ends at cycle {}", applied.cycle));
+    const std::string rest = history.unrecorded_after(applied);
+    throw InputError(fmt::format("the recording ends at cycle {}{}{}", applied.cycle,
+                                 rest.empty() ? "" : ". ", rest));
   }
   const std::vector<const record::Scanned*> chain = history.leading_to(applied, wanted);
   if (chain.empty()) {
@@ -165,6 +176,7 @@ Replayed replay(const record::Recording& recording, const Subject& subject,
 
   Replayed replayed = run_chain(history, subject, chain);
   replayed.later_run = !cycle && history.starts.rbegin()->first > applied;
+  if (!cycle) replayed.unrecorded = history.unrecorded_after(applied);
   return replayed;
 }
 

@@ -14,6 +14,8 @@ struct Replayed {
   Bytes image;
   /// No cycle was asked for, and a later run began, of which no coupler applied a scan.
   bool later_run = false;
+  /// A note, if it ends before the last output because the later scans were not recorded.
+  std::string unrecorded{};
 };
 
 /// Goes up to `cycle` in the history that the couplers applied, or else to its end. Throws

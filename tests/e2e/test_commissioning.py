@@ -100,6 +100,23 @@ class CommissioningTest(PlantCase):
         self.assertEqual(file.stat().st_mode & 0o777, 0o600)
         self.assertIn("BatchTarget := 4242;", self.ask("backup", "/dev/stdout").stdout)
 
+    def test_a_replay_says_that_it_ends_where_a_host_was_not_recorded(self):
+        record = self.folder / "record"
+        up = self.up("--record", record)
+        host = self.primary_of(self.name, seat=0)
+        self.signal_host(host, signal.SIGKILL)
+        self.primary_of(self.name, seat=1)
+        by_hand = self.start("host", self.plant, host)
+        self.primary_of(self.name, seat=0)
+        self.ask("watch", "Produced", "--count", "2")
+        self.interrupt(up)
+        self.interrupt(by_hand)
+
+        note = r"couplers went on to cycle \d+, but the host that made those scans was not recorded"
+        self.assertRegex(self.ask("replay", record).stderr, note)
+        self.assertRegex(self.ask("replay", record, "--cycle", "99999", statuses=(2,)).stderr, note)
+        self.assertEqual(self.ask("replay", record, "--cycle", "1").stderr, "")
+
     def test_a_replay_shows_what_a_client_saw(self):
         record = self.folder / "record"
         up = self.up("--record", record)
@@ -120,4 +137,4 @@ class CommissioningTest(PlantCase):
         self.assertIn("BatchTarget := 23;", self.ask("replay", record).stdout)
         self.assertNotIn("BatchTarget := 23;", self.ask("replay", record, "--cycle", "1").stdout)
         late = self.ask("replay", record, "--cycle", "99999999", statuses=(2,))
-        self.assertIn("ends at cycle", late.stderr)
+        self.assertRegex(late.stderr, r"ends at cycle \d+$")
