@@ -96,13 +96,15 @@ void Seat::on(const wire::Ack& ack, Instant arrived) {
   if (auto* owner = std::get_if<Owner>(&role_)) take(owner->on_ack(ack, arrived));
 }
 
-void Seat::on(const wire::Dismiss& dismiss, Instant /*arrived*/) {
+void Seat::on(const wire::Dismiss& dismiss, Instant arrived) {
   auto* const claimant = std::get_if<Claimant>(&role_);
   if (claimant != nullptr) claimant->mediate(dismiss);
   if (copy_ && dismiss.life == copy_->life && copy_->rivals.only(dismiss.sender_life)) {
     const Epoch own = claimant != nullptr ? claimant->epoch() : copy_->epoch;
     if (std::pair(dismiss.base, dismiss.epoch) < std::pair(copy_->base, own)) return;
     dismissal_ = {copy_->life, dismiss.sender_life};
+    // An owner with a shorter lead believes that they have gone.
+    if (auto* follower = std::get_if<Follower>(&role_)) follower->hurry(arrived);
     copy_->learn_of(dismiss.epoch);
     copy_->renounce();
     take(Turn::yield);

@@ -12,7 +12,8 @@ constexpr std::uint8_t kMostDebt = 6 * kDebtPerRepeat;
 void Releaser::begin(ScanId scan) {
   const bool next_in_turn = scan.epoch == scan_.epoch && scan.cycle == scan_.cycle + 1;
   heard_earlier_ = heard_last_;
-  heard_last_ = next_in_turn ? heard_ : UINT64_MAX;
+  // A copy that was not listening must not take every segment for dead.
+  heard_last_ = next_in_turn && watching_ ? heard_ : UINT64_MAX;
   if (image_.ledger().edition != edition_) follow_edition();
   removed_ &= image_.ledger().roster.members;
   watching_ = false;
@@ -58,6 +59,7 @@ void Releaser::pass_on(const Terms& terms, Instant at, Instant now) {
   pass_on_at_ = at;
   if (now < at) return;
   release(terms, now);
+  watching_ = false;
   retry_at_ = pass_on_at_ = kNever;
 }
 

@@ -26,10 +26,8 @@ class Releaser {
   void release(const Terms& terms, Instant now);
   /// Sends them once, at `at`. The answers go to the owner, so any repeat is up to it.
   void pass_on(const Terms& terms, Instant at, Instant now);
-  /// Sends at once what it was to pass on later.
-  void hurry(Instant now) {
-    if (pass_on_at_ != kNever) pass_on(terms_, now, now);
-  }
+  /// Sends at once what it is holding.
+  void hurry(Instant now) { pass_on(terms_, now, now); }
   /// The other copy sends the frames. They are sent from here if no answer has come by `by`.
   void watch(const Terms& terms, Instant by);
   void on_answer(const wire::Answer& answer);
@@ -39,6 +37,7 @@ class Releaser {
   void give_last_chance(Instant now);
 
   [[nodiscard]] Instant deadline() const { return std::min(retry_at_, pass_on_at_); }
+  [[nodiscard]] bool holding() const { return pass_on_at_ != kNever; }
   [[nodiscard]] std::uint32_t retries() const { return retries_; }
   /// Posts that have answered a frame of this scan, and the couplers in those answers.
   [[nodiscard]] std::uint64_t heard() const { return heard_; }
@@ -70,7 +69,7 @@ class Releaser {
   /// Voters that the edition before drove, and that have yet to be sent safe.
   std::uint64_t removed_ = 0;
   Terms terms_;
-  /// The terms are for this scan.
+  /// The terms are for this scan, and its answers come here.
   bool watching_ = false;
   /// Posts that they give outputs to.
   std::uint64_t owed_ = 0;

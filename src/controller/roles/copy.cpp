@@ -38,7 +38,7 @@ Instant Copy::outputs_due() const {
 }
 
 void Copy::advance(ScanId scan) {
-  postponed = false;
+  postponed = {};
   context.services.spare_effort.earn(1 + context.spec.io.segments.size());
   held = scan;
   lineage.add(scan);
@@ -78,7 +78,7 @@ wire::Sync Copy::announcement(Rival to, wire::Standing standing, Instant now) co
           .scan = held,
           .edition = {ledger().edition},
           .next_scan = due + usual_wait - now,
-          .scan_allowance = scan_allowance + (postponed ? context.timing.lead : Duration())};
+          .scan_allowance = scan_allowance + postponed};
 }
 
 void Copy::ask_to_give_up(Rival rival, Epoch asking_epoch) {

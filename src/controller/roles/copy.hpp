@@ -124,8 +124,8 @@ struct Copy {
   Duration usual_wait{};
   /// Nearly all scans take less than this.
   Duration scan_allowance{};
-  /// The next scan may start a whole lead late, because it waits for the last one's answers.
-  bool postponed = false;
+  /// The next scan may start this much late, because it waits for the last one's answers.
+  Duration postponed{};
   GapClock gap_clock;
 };
 

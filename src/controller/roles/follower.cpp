@@ -72,8 +72,10 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   heard_at_ = arrived;
   copy_.due = arrived + std::clamp(sync.next_scan, -timing.period, timing.period * 2);
   copy_.usual_wait = {};
-  copy_.scan_allowance = std::clamp(sync.scan_allowance, Duration(), timing.period);
-  patience_.earliest = std::max(copy_.due + copy_.scan_allowance, arrived) + timing.suspicion;
+  const Duration allowance = std::clamp(sync.scan_allowance, Duration(), timing.period);
+  // Without a record it may include a postponement, which says nothing about later scans.
+  if (sync.fragments > 0) copy_.scan_allowance = allowance;
+  patience_.earliest = std::max(copy_.due + allowance, arrived) + timing.suspicion;
   patience_.latest = patience_.earliest + timing.grace;
   // If the owner dies in the middle of a record, its scan has to be computed here.
   if (paired() && sync.scan != copy_.held && sync.fragments > 1) {
@@ -125,10 +127,10 @@ Turn Follower::on_holding(const wire::Sync& sync, bool just_applied, Instant arr
     copy_.gap_clock.mark(copy_.held.cycle, std::max(arrived, copy_.outputs_due()));
     if (paired()) perform(sync.duty, arrived);
     if (just_applied) applied_at_ = copy_.context.now();
-  } else if (arrived > applied_at_ && audit_outputs()) {
+  } else if (arrived > applied_at_) {
     // The owner has missed the acknowledgement. If it is deaf, its claim is about to fence the
     // frames.
-    copy_.releaser.hurry(arrived);
+    hurry(arrived);
   }
   acknowledge(probing_ ? Progress::probed : Progress::holds, sync.scan.cycle);
   // The next run may start from this copy of a final state, with nothing to compare it to.
@@ -154,6 +156,10 @@ bool Follower::audit(bool thorough) {
 bool Follower::audit_outputs() {
   return copy_.image.matches_shadow(copy_.context.program_of(copy_.ledger()).outputs()) ||
          audit(true);
+}
+
+void Follower::hurry(Instant now) {
+  if (copy_.releaser.holding() && audit_outputs()) copy_.releaser.hurry(now);
 }
 
 void Follower::perform(Duty duty, Instant arrived) {

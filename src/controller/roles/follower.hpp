@@ -18,6 +18,8 @@ class Follower {
   Turn on_sync(const wire::Sync& sync, Instant arrived);
   Turn on_answer(const wire::Answer& answer);
   void on_saved(const Checkpoint& checkpoint);
+  /// Sends at once the frames that it holds, if any.
+  void hurry(Instant now);
   Turn poll(Instant drained);
 
   [[nodiscard]] Instant deadline() const;

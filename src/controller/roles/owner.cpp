@@ -160,6 +160,8 @@ void Owner::release(Instant now) {
   const bool paired = partners_.standby() != nullptr;
   const Instant sent_at = std::max(now, copy_.outputs_due());
   if (frames_ != Frames::left_to_standby && sent_at > now) {
+    // Both rivals have the scan now, and must not be left without its frames if this host dies.
+    if (frames_ != Frames::early && partners_.replacing()) partners_.announce(Duty::release, now);
     frames_ = Frames::early;
     return;
   }
@@ -179,9 +181,11 @@ void Owner::release(Instant now) {
 }
 
 /// A scan waits for the answers to the last one, which have its inputs, for as long as its own
-/// outputs can still be on time.
+/// outputs can still be on time. An owner that may be deaf first finds out, or its claim would
+/// fence the scan.
 Instant Owner::scan_at() const {
   const Timing& timing = copy_.context.timing;
+  if (deaf_at_ != kNever) return deaf_at_;
   const bool waits =
       frames_ == Frames::early || (frames_ == Frames::sent && !copy_.releaser.settled());
   const Duration spare = timing.lead - copy_.scan_allowance - timing.frame_retry / 4;
@@ -191,7 +195,7 @@ Instant Owner::scan_at() const {
 /// Tells the rivals that the scan is waiting, or they would take this copy for dead.
 void Owner::postpone(Instant now) {
   postpone_at_ = kNever;
-  copy_.postponed = true;
+  copy_.postponed = std::max(scan_at() - copy_.due, Duration());
   // The request for a probe may be what was lost.
   partners_.announce(probing_ ? Duty::probe : Duty::none, now);
 }

@@ -47,7 +47,8 @@ void Partners::send_record(const Record& record, wire::Duty duty, Instant now) {
 
 void Partners::announce(wire::Duty duty, Instant now) {
   if (standby_) standby_->announce(duty, now);
-  if (learner_ && learner_->level()) learner_->announce(wire::Duty::none, now);
+  if (!learner_ || !learner_->level()) return;
+  learner_->announce(duty == wire::Duty::probe ? wire::Duty::none : duty, now);
 }
 
 void Partners::on_ack(const wire::Ack& ack, Instant arrived) {

@@ -16,7 +16,7 @@ class Partners {
   Partners(Copy& copy, bool paired, Instant now);
 
   void send_record(const Record& record, wire::Duty duty, Instant now);
-  /// Says again when the next scan is to be expected.
+  /// Says again when the next scan is to be expected. Only the standby is asked to probe.
   void announce(wire::Duty duty, Instant now);
   void on_ack(const wire::Ack& ack, Instant arrived);
   void on_vote(const wire::Vote& vote, Instant arrived);

@@ -1,0 +1,221 @@
+// A scan starts half a period before its outputs are due. Times are in periods.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using controller::Presence;
+using controller::Role;
+using plant::Release;
+
+constexpr std::array kReleases{Release::by_standby, Release::by_primary};
+constexpr Shape kQuick{.period = 10ms, .clients = 0};
+
+/// Its scans take a quarter of a period, so that a lost one is a missed deadline.
+Shape slow(Release release) {
+  return {.period = 10ms, .scan_cost = 2500us, .clients = 0, .tuning = {.release = release}};
+}
+
+/// For a host that behaves like one of release 0.2.0.
+Layout without_lead(const World& world) {
+  auto layout = std::make_shared<plant::Plant>(world.setup().plant);
+  layout->tuning.lead = 0;
+  return layout;
+}
+
+/// Has run until its scan times are known, and stands at the start of a scan.
+class Leading : public Scenario {
+ public:
+  explicit Leading(const Shape& plant_shape = kQuick, std::optional<std::uint32_t> old_host = {})
+      : Scenario(plant_shape) {
+    if (old_host) {
+      world.excuse_deadlines();
+      host(*old_host).crash();
+      host(*old_host).adopt(without_lead(world));
+      host(*old_host).start();
+      run_periods(5);
+      EXPECT_TRUE(world.run_until([&] { return world.all_at_home(); }, 60s));
+      world.hold_deadlines();
+    }
+    run_periods(20);
+    run_to_scan();
+    longest_gap();
+  }
+
+  /// Returns how long it took, or about 100 if it never came about.
+  double time_until(const std::function<bool()>& condition) {
+    constexpr double kStep = 0.005;
+    int steps = 0;
+    for (; steps < 20'000 && !condition(); ++steps) run_periods(kStep);
+    return steps * kStep;
+  }
+  void run_to_scan() {
+    const wire::Cycle before = world.status(0).cycle;
+    ASSERT_LT(time_until([&] { return world.status(0).cycle > before; }), 2);
+  }
+  /// Looks so long from now, even in the middle of a client's call.
+  void at(double delay, std::function<void()> look) {
+    world.timeline().after(periods(delay), std::move(look));
+  }
+  wire::Cycle applied() { return world.auditor().last_released(0); }
+  /// Starts to move the standby to host 2, and runs until that is paired too.
+  void pair_a_second_standby() {
+    host(1).set_presence(Presence::draining);
+    ASSERT_LT(time_until([&] { return host(2).status(0).role == Role::standby; }), 99);
+  }
+  /// The longest gap, if `fault` comes so long from now.
+  double gap_with(double delay, const std::function<void()>& fault) {
+    run_periods(delay);
+    fault();
+    run_periods(8);
+    return longest_gap();
+  }
+  double gap_with_kill(double delay, std::uint32_t victim) {
+    return gap_with(delay, [&] { host(victim).crash(); });
+  }
+};
+
+void for_each_phase(const std::function<void(Release, double)>& check) {
+  for (const Release release : kReleases) {
+    for (int step = 0; step < 25; ++step) {
+      SCOPED_TRACE(testing::Message() << "release " << int(release) << ", step " << step);
+      check(release, step * 0.04);
+    }
+  }
+}
+
+TEST(Lead, AWriteReachesTheOutputsOneLeadAfterItsScan) {
+  for (const Release release : kReleases) {
+    for (const double lead : {0.0, 0.5, 0.7}) {
+      Leading plant({.period = 10ms, .clients = 0, .tuning = {.release = release, .lead = lead}});
+      const wire::Cycle next = plant.world.status(0).cycle + 1;
+      plant.at(1.02, [&] { EXPECT_EQ(plant.world.status(0).activity.changes, 1); });
+      plant.at(0.97 + lead, [&] { EXPECT_EQ(plant.applied(), next - 1) << lead; });
+      plant.at(1.03 + lead, [&] { EXPECT_EQ(plant.applied(), next) << lead; });
+      EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 7), Outcome::done);
+      plant.run_periods(2);
+    }
+  }
+}
+
+TEST(Lead, SafeValuesAreNotHeld) {
+  using controller::RunCommand;
+  for (const Release release : kReleases) {
+    for (const bool faults : {false, true}) {
+      Leading plant({.period = 10ms, .clients = 0, .tuning = {.release = release}});
+      plant.world.excuse_deadlines();
+      plant.at(0.97, [&] { EXPECT_FALSE(plant.machine().safe()); });
+      plant.at(1.03, [&] { EXPECT_TRUE(plant.machine().safe()); });
+      write_tag(plant.world, 0, "Divisor", faults ? 0 : 1,
+                faults ? RunCommand::none : RunCommand::stop);
+      plant.run_periods(2);
+    }
+  }
+}
+
+TEST(Lead, InputsAreAPeriodOldAtTheOutputs) {
+  Leading plant;
+  const auto ages = std::make_shared<std::vector<double>>();
+  plant.world.network().impair({.affects = [&plant, ages](const Packet& packet) {
+    for (const wire::Parcel& parcel : parcels_of(packet.datagram)) {
+      if (parcel.kind != wire::Kind::frame) continue;
+      const Instant sampled = wire::decode<wire::Frame>(parcel.body).value().sampled;
+      ages->push_back(to_ms(packet.left - sampled.time_since_epoch()) / to_ms(plant.shape.period));
+    }
+    return false;
+  }});
+  plant.run_periods(10);
+  EXPECT_THAT(*ages, testing::SizeIs(10 * plant.shape.couplers));
+  EXPECT_THAT(*ages, testing::Each(testing::DoubleNear(1, 0.02)));
+}
+
+TEST(Lead, HidesAStallOfBothCopiesThatEndsBeforeTheOutputsAreDue) {
+  for (const double lead : {0.0, 0.5}) {
+    Leading plant({.period = 10ms, .clients = 0, .tuning = {.lead = lead}});
+    const double gap = plant.gap_with(0.9, [&] {
+      for (const std::uint32_t host : {0, 1}) plant.host(host).freeze(plant.periods(0.4));
+    });
+    EXPECT_NEAR(gap, lead == 0 ? 1.3 : 1, 0.04);
+  }
+}
+
+TEST(Lead, AKillCostsOnlyTheWaitForARepeat) {
+  for_each_phase([](Release release, double phase) {
+    for (const std::uint32_t victim : {0, 1}) {
+      Leading plant({.period = 10ms, .clients = 0, .tuning = {.release = release}});
+      const bool sends = (victim == 1) == (release == Release::by_standby);
+      EXPECT_LT(plant.gap_with_kill(phase, victim), sends ? 1.22 : 1.05);
+    }
+  });
+}
+
+TEST(Lead, AScanWaitsForLateAnswersAndNobodyTakesOver) {
+  Leading plant;
+  const wire::Cycle cycle = plant.world.status(0).cycle;
+  // They come at 1.4, when the standby's usual patience has ended.
+  plant.machine().set_lag(0, plant.periods(0.9), plant.periods(0.6));
+  plant.run_periods(1.38);
+  EXPECT_EQ(plant.world.status(0).cycle, cycle);
+  plant.run_periods(0.05);
+  EXPECT_EQ(plant.world.status(0).cycle, cycle + 1);
+  plant.run_periods(5);
+  EXPECT_LT(plant.longest_gap(), 1.05);
+  EXPECT_EQ(plant.count(Milestone::claimed), 0);
+}
+
+TEST(Lead, AScanStopsWaitingInTimeForItsOwnOutputs) {
+  Leading plant({.period = 10ms, .scan_cost = 1ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  EXPECT_LT(plant.gap_with(0, [&] { plant.machine().set_power(2, false); }), 1.05);
+}
+
+TEST(Lead, ADeafOwnerFencesNoOutputs) {
+  for_each_phase([](Release release, double phase) {
+    Leading plant(slow(release));
+    EXPECT_LT(plant.gap_with(phase, [&] { plant.world.cut(plant.world.to(0), 1h); }), 1.7);
+  });
+}
+
+TEST(Lead, APostponedScanDoesNotSlowALaterTakeover) {
+  Leading plant;
+  plant.gap_with(0.2, [&] { plant.world.cut(plant.world.to(0), plant.periods(3)); });
+  ASSERT_TRUE(plant.becomes_healthy());
+  ASSERT_EQ(plant.world.owner(0), 1);
+  plant.run_to_scan();
+  plant.longest_gap();
+  EXPECT_LT(plant.gap_with_kill(0.8, 1), 1.05);
+}
+
+TEST(Lead, ANewStandbyStandsInFromItsFirstScan) {
+  for_each_phase([](Release release, double phase) {
+    Leading plant(slow(release));
+    plant.pair_a_second_standby();
+    EXPECT_LT(plant.gap_with_kill(phase, 0), 1.4);
+  });
+}
+
+TEST(Lead, TwoStandbysSendWhatADeadOwnerWasHolding) {
+  for_each_phase([](Release release, double phase) {
+    Leading plant(slow(release));
+    plant.world.cut(carrying(wire::Kind::dismiss), 1h);
+    plant.pair_a_second_standby();
+    plant.run_to_scan();
+    EXPECT_LT(plant.gap_with_kill(0.05 + phase * 0.9, 0), 1.4);
+  });
+}
+
+TEST(Lead, APairOfWhichOneHasNoLeadSurvivesAKillEvenDuringAMove) {
+  for_each_phase([](Release release, double phase) {
+    for (const std::uint32_t old_host : {0, 1}) {
+      for (const std::uint32_t victim : {0, 1}) {
+        EXPECT_LT(Leading(slow(release), old_host).gap_with_kill(phase, victim), 1.7);
+      }
+      Leading plant(slow(release), old_host);
+      plant.pair_a_second_standby();
+      EXPECT_LT(plant.gap_with_kill(phase, 0), 1.7);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace vplc::sim
