@@ -9,6 +9,7 @@
 
 #include "base/bits.hpp"
 #include "base/parallel.hpp"
+#include "os/memory.hpp"
 #include "plant/keys.hpp"
 #include "record/names.hpp"
 

@@ -2,6 +2,7 @@
 // the shortest period that they can hold.
 #pragma once
 
+#include "os/memory.hpp"
 #include "os/thread.hpp"
 #include "plant/plant.hpp"
 

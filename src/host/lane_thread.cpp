@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "os/memory.hpp"
 #include "record/write_batch.hpp"
 
 namespace vplc::host {

@@ -1,16 +1,24 @@
 #include "os/memory.hpp"
 
 #include <link.h>
+#include <malloc.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <fstream>
 #include <string>
 
 namespace vplc::os {
 namespace {
+
+constexpr std::size_t kStackBytes = 256 << 10;
+/// The most that glibc accepts.
+constexpr int kMmapThresholdBytes = 32 << 20;
 
 /// How the file names of the libraries that a lane may call begin.
 constexpr std::array<std::string_view, 8> kLaneLibraries{"libc.",      "libm.",     "libstdc++.",
@@ -51,6 +59,20 @@ int release_if_idle(dl_phdr_info* library, std::size_t /*size*/, void* /*unused*
   return 0;
 }
 
+/// Under a limit, locking future mappings would make allocations fail once it is reached. Only a
+/// process that is exempt can lock a mapping that is larger than its limit.
+bool may_lock_without_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_MEMLOCK, &limit);
+  if (limit.rlim_cur == RLIM_INFINITY) return true;
+  const std::size_t size = limit.rlim_cur + getpagesize();
+  void* const probe = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (probe == MAP_FAILED) return false;
+  const bool exempt = mlock2(probe, size, MLOCK_ONFAULT) == 0;
+  munmap(probe, size);
+  return exempt;
+}
+
 }  // namespace
 
 std::uint64_t available_memory() {
@@ -86,6 +108,28 @@ void share_zero_pages(ByteSpan bytes) {
 
 void release_idle_libraries() {
   dl_iterate_phdr(release_if_idle, nullptr);
+}
+
+void keep_freed_memory() {
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
+}
+
+Shortfalls lock_memory() {
+  malloc_trim(0);
+  keep_freed_memory();
+  // A huge page would be zeroed in the middle of a scan, and make each thread's stack 2 MB.
+  prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
+  if (may_lock_without_limit() && mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0) return {};
+  return {"locked memory: grant CAP_IPC_LOCK, or make the memlock limit unlimited"};
+}
+
+void prefault(std::size_t heap_bytes) {
+  std::array<std::uint8_t, kStackBytes> stack;
+  explicit_bzero(stack.data(), stack.size());
+  // In pieces, since `malloc` maps a large block apart and gives it back.
+  std::vector<std::vector<std::uint8_t>> pieces(heap_bytes / kStackBytes);
+  for (std::vector<std::uint8_t>& piece : pieces) piece.assign(kStackBytes, 1);
 }
 
 }  // namespace vplc::os

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/bytes.hpp"
+#include "os/shortfalls.hpp"
 
 namespace vplc::os {
 
@@ -16,5 +17,16 @@ void share_zero_pages(ByteSpan bytes);
 /// Unmaps the code and constants of the shared libraries that no lane calls. Loading them touched
 /// megabytes, which would stay locked. What is used later comes back by a page fault.
 void release_idle_libraries();
+
+/// Makes `malloc` keep what is freed. Giving memory back interrupts every CPU that runs the
+/// process.
+void keep_freed_memory();
+
+/// Keeps every page that the process touches in memory, freed ones too.
+/// Call it when start-up's garbage has been freed, since it gives that back first.
+Shortfalls lock_memory();
+
+/// Touches the calling thread's stack and that much of its heap. Call it after `lock_memory`.
+void prefault(std::size_t heap_bytes);
 
 }  // namespace vplc::os

@@ -4,27 +4,12 @@
 
 #include <cstdint>
 #include <string>
-#include <string_view>
-#include <vector>
 
 #include "base/time.hpp"
+#include "os/cpus.hpp"
+#include "os/shortfalls.hpp"
 
 namespace vplc::os {
-
-/// A sentence for each thing that was asked for and not granted, with its remedy.
-using Shortfalls = std::vector<std::string>;
-
-/// Adds those of `more` that are not there yet.
-void merge(Shortfalls& shortfalls, const Shortfalls& more);
-
-using CpuList = std::vector<std::uint32_t>;
-
-/// Reads a list such as "2-5,8". Throws InputError, also for a CPU that this process may not use.
-CpuList parse_cpu_list(std::string_view text);
-/// The CPUs that the calling thread may use.
-CpuList allowed_cpus();
-/// Orders the CPUs by how many interrupts from devices each has taken since boot.
-CpuList most_interrupted_first(CpuList cpus);
 
 /// Below every nice value. Linux counts a CPU that runs only such threads as idle, and so puts
 /// other work there first.
@@ -58,16 +43,5 @@ void pass_turn(Duration idle = {});
 
 /// Applies to the calling thread, and also makes its timers exact.
 Shortfalls set_up_thread(const ThreadSetup& setup);
-
-/// Makes `malloc` keep what is freed. Giving memory back interrupts every CPU that runs the
-/// process.
-void keep_freed_memory();
-
-/// Keeps every page that the process touches in memory, freed ones too.
-/// Call it when start-up's garbage has been freed, since it gives that back first.
-Shortfalls lock_memory();
-
-/// Touches the calling thread's stack and that much of its heap. Call it after `lock_memory`.
-void prefault(std::size_t heap_bytes);
 
 }  // namespace vplc::os

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "os/clock.hpp"
+#include "os/memory.hpp"
 #include "os/stop_signals.hpp"
 #include "os/thread.hpp"
 #include "record/names.hpp"
