@@ -152,37 +152,82 @@ TEST_F(SlotTest, AFullDiskConfirmsNothingUntilSpaceReturns) {
   EXPECT_FALSE(flusher.alarms().full);
 }
 
-TEST_F(SlotTest, ManyWholeStatesGoInSeveralWritesAndAreAllConfirmed) {
+/// More whole states wait for the writer than go in one frame.
+class ManySlotsTest : public SlotTest {
+ protected:
   struct MeasuredDisk : MemoryDisk {
     std::error_code append(ByteView bytes) override {
       longest = std::max(longest, bytes.size());
       return MemoryDisk::append(bytes);
     }
     std::size_t longest = 0;
-  } disk;
-  constexpr std::uint32_t kSlots = 40;
-  restart("Count : DINT; Table : ARRAY[1..25000] OF DINT;");
-  const ByteView initial = program_->initial_image();
-  const auto image = std::make_shared<Bytes>(initial.begin(), initial.end());
-  Log log(disk);
-  ASSERT_FALSE(log.flush());
-  std::deque<Slot> slots;
-  std::vector<Slot*> all;
-  for (std::uint32_t id = 0; id < kSlots; ++id) {
-    all.push_back(&slots.emplace_back(id, program_, image, log));
-    ASSERT_TRUE(all.back()->save(kCheckpoint, state_with(42, id), {}));
+  };
+  static constexpr std::uint32_t kSlots = 40;
+
+  void SetUp() override {
+    restart("Count : DINT; Table : ARRAY[1..25000] OF DINT;");
+    const ByteView initial = program_->initial_image();
+    const auto image = std::make_shared<Bytes>(initial.begin(), initial.end());
+    log_.emplace(shared_disk_);
+    ASSERT_FALSE(log_->flush());
+    for (std::uint32_t id = 0; id < kSlots; ++id) {
+      all_.push_back(&slots_.emplace_back(id, program_, image, *log_));
+      ASSERT_TRUE(all_.back()->save(kCheckpoint, state_with(42, id), {}));
+    }
   }
-  {
-    const Flusher flusher(log, all, [] {});
+
+  void flush() {
+    const Flusher flusher(*log_, all_, [] {});
   }
-  EXPECT_GT(disk.longest, image->size());
-  EXPECT_LT(disk.longest, 1 << 20);
-  const Log reread(disk);
-  for (std::uint32_t id = 0; id < kSlots; ++id) {
-    EXPECT_EQ(slots[id].take_saved(), kCheckpoint);
-    ASSERT_NE(reread.find(id), nullptr);
-    EXPECT_TRUE(reread.find(id)->state == state_with(42, id));
+
+  /// How many states a host would find in the file. Each must be as it was saved.
+  std::uint32_t states_in(ByteView file) {
+    MemoryDisk disk;
+    disk.file.emplace(file.begin(), file.end());
+    const Log reread(disk);
+    std::uint32_t found = 0;
+    for (std::uint32_t id = 0; id < kSlots; ++id) {
+      const Entry* const entry = reread.find(id);
+      if (entry == nullptr) continue;
+      EXPECT_TRUE(entry->state == state_with(42, id)) << id;
+      ++found;
+    }
+    return found;
   }
+
+  MeasuredDisk shared_disk_;
+  std::deque<Slot> slots_;
+  std::vector<Slot*> all_;
+};
+
+TEST_F(ManySlotsTest, WholeStatesGoInSeveralWritesAndAreAllConfirmed) {
+  flush();
+  EXPECT_GT(shared_disk_.longest, program_->initial_image().size());
+  EXPECT_LT(shared_disk_.longest, 1 << 20);
+  EXPECT_EQ(states_in(*shared_disk_.file), kSlots);
+  for (Slot& slot : slots_) EXPECT_EQ(slot.take_saved(), kCheckpoint);
+}
+
+TEST_F(ManySlotsTest, APowerCutAmongTheWritesLosesOnlyTheFrameThatItTears) {
+  flush();
+  const ByteView file = *shared_disk_.file;
+  const std::size_t state_bytes = state_with(0).size();
+  for (std::size_t cut = state_bytes; cut < file.size(); cut += state_bytes) {
+    const std::size_t kept = states_in(file.first(cut)) * state_bytes;
+    EXPECT_LE(kept, cut);
+    EXPECT_GT(kept + shared_disk_.longest + state_bytes, cut);
+  }
+}
+
+TEST_F(ManySlotsTest, ADiskThatFillsAmongTheWritesConfirmsNothingAndForgetsNothing) {
+  shared_disk_.capacity = 2 << 20;
+  flush();
+  EXPECT_GT(states_in(*shared_disk_.file), 0);
+  for (Slot& slot : slots_) EXPECT_EQ(slot.take_saved(), std::nullopt);
+  shared_disk_.capacity = 8 << 20;
+  flush();
+  EXPECT_EQ(states_in(*shared_disk_.file), kSlots);
+  for (Slot& slot : slots_) EXPECT_EQ(slot.take_saved(), kCheckpoint);
 }
 
 TEST_F(SlotTest, ASaveThatRacesTheWriterIsNeverStoredInPart) {
