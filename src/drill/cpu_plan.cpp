@@ -57,12 +57,11 @@ Demand demand_of(const plant::Plant& plant) {
   Demand demand;
   demand.shortest_period.fill(Duration::max());
   for (const plant::Controller& controller : plant.controllers) {
-    const auto cpus = [&](Duration cost) { return to_ms(cost) / to_ms(controller.period); };
     const auto segments = static_cast<std::int64_t>(controller.io.segments.size());
     const plant::CopyLoads copies = plant::cpu_of_copies(plant, controller);
     demand.lanes.at(controller.period_class) += copies.primary + copies.standby;
-    demand.field += cpus(kFieldCostPerSegment * segments);
-    demand.checker += cpus(controller.scan_cost + kCheckerCostPerScan);
+    demand.field += controller.share_of_core(kFieldCostPerSegment * segments);
+    demand.checker += controller.share_of_core(controller.scan_cost + kCheckerCostPerScan);
     Duration& shortest = demand.shortest_period.at(controller.period_class);
     shortest = std::min(shortest, controller.period);
   }

@@ -35,7 +35,7 @@ std::vector<Lane> describe_lanes(const plant::Plant& plant, std::uint32_t period
     if (controller.period_class != period_class) continue;
     const auto lane_at = [&](std::size_t seat) {
       const std::uint32_t host = controller.seats[seat];
-      return first_lane[host] + lane_of(plant.hosts[host], controller) / plant::kPeriodClasses;
+      return first_lane[host] + plant::core_of_lane(lane_of(plant.hosts[host], controller));
     };
     const plant::CopyLoads copies = plant::cpu_of_copies(plant, controller);
     const double units_per_core = 1000 * to_ms(controller.period) / kLoadUnit;

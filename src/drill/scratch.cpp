@@ -56,7 +56,7 @@ fs::path place_for_rings(const plant::Plant& plant) {
   for (const plant::Host& host : plant.hosts) {
     // The slower lanes take less, which leaves room for the indexes, the field's rings and those of
     // restarted hosts.
-    needed += record::kLaneRingBytes * plant::kPeriodClasses * host.cores;
+    needed += record::kLaneRingBytes * host.lanes();
   }
   const fs::path memory = "/dev/shm";
   std::error_code error;

@@ -46,14 +46,10 @@ std::vector<std::uint32_t> replaceable_hosts(const plant::Plant& plant) {
 class Ports {
  public:
   explicit Ports(const plant::Plant& plant) {
-    for (const plant::Host& host : plant.hosts) use(host.address, ports_of(host));
+    for (const plant::Host& host : plant.hosts) use(host.address, host.lanes());
     for (const plant::Controller& controller : plant.controllers) {
       for (const SegmentMap& segment : controller.io.segments) use(segment.address, 1);
     }
-  }
-
-  static std::uint32_t ports_of(const plant::Host& host) {
-    return host.cores * plant::kPeriodClasses;
   }
 
   std::string take(std::uint32_t ip, std::uint32_t count) {
@@ -121,7 +117,7 @@ void replace_host(toml::table& description, const plant::Plant& plant, std::uint
   const plant::Host& host = plant.hosts[index];
   toml::table& table = *list_at(description, "host").at(index).as_table();
   table.insert_or_assign("name", kOtherHost);
-  table.insert_or_assign("address", ports.take(host.address.ip, Ports::ports_of(host)));
+  table.insert_or_assign("address", ports.take(host.address.ip, host.lanes()));
   for (toml::node& node : list_at(description, "controller")) {
     toml::table& controller = *node.as_table();
     if (!controller.contains("hosts")) continue;

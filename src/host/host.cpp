@@ -163,7 +163,7 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
   setup.config.host_key = host_key;
   setup.config.seed = std::uniform_int_distribution<std::uint64_t>{}(entropy);
   setup.config.link_bits_per_second = host.link_bits_per_second;
-  setup.config.fastest = lane % plant::kPeriodClasses == 0;
+  setup.config.fastest = plant::class_of_lane(lane) == 0;
   setup.config.share_datagrams = plant.tuning.share_datagrams;
   setup.thread = lane_thread_setup(lane, host.cores, options);
   if (!realtime) setup.thread.realtime_priority = 0;
@@ -261,7 +261,7 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
   for (const auto& [id, place] : arriving) {
     try {
       auto [spec, slot] = parts.take_seat(plant, place);
-      if (place.lane % plant::kPeriodClasses == 0) slot->prefault();
+      if (plant::class_of_lane(place.lane) == 0) slot->prefault();
       if (parts.lanes.contains(place.lane)) {
         changes[place.lane].added.emplace_back(std::move(spec), slot);
       } else {

@@ -34,16 +34,16 @@ os::CpuList shared_cpus(std::uint32_t cores, const Options& options) {
 }
 
 bool spins(std::uint32_t lane, const Options& options) {
-  return lane % plant::kPeriodClasses < options.polled_classes;
+  return plant::class_of_lane(lane) < options.polled_classes;
 }
 
 os::ThreadSetup lane_thread_setup(std::uint32_t lane, std::uint32_t cores, const Options& options) {
-  const auto period_class = static_cast<int>(lane % plant::kPeriodClasses);
+  const auto period_class = static_cast<int>(plant::class_of_lane(lane));
   const std::size_t reserved = spinning_cpus(cores, options);
   // A real-time lane would take the CPU from a faster lane that spins there.
   const bool realtime = options.polled_classes == 0 || reserved > 0;
   // The fastest lanes pick first. Each gets one CPU, so the kernel never tries to move it.
-  const std::size_t turn = period_class * cores + lane / plant::kPeriodClasses;
+  const std::size_t turn = period_class * cores + plant::core_of_lane(lane);
   os::CpuList cpus = turn < reserved ? options.cpus : shared_cpus(cores, options);
   if (!cpus.empty()) cpus = {cpus[(turn < reserved ? turn : turn - reserved) % cpus.size()]};
   std::string name = fmt::format("lane-{}", lane);

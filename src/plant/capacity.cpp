@@ -53,7 +53,7 @@ Work work_of(const Controller& controller, Role role, Release release) {
 
   Work work;
   work.receive(segments, inputs);
-  if (role != Role::standby) work.cpu += to_ms(controller.scan_cost) / to_ms(controller.period);
+  if (role != Role::standby) work.cpu += controller.scan_load();
   if (role != Role::alone) work.cpu += rate * kSecondsPerRecord + record * kSecondsPerRecordByte;
   if (role == Role::primary) {
     work.send(record_datagrams, record);
@@ -101,7 +101,7 @@ class Loads {
     if (base_ != nullptr && base_->hosts.contains(host)) hosts.emplace(host, base_->hosts.at(host));
     const Work work = work_of(controller, role, plant_.tuning.release);
     HostLoad& load = hosts[host];
-    load.cores[lane_of(plant_.hosts[host], controller) / kPeriodClasses] += sign * work.cpu;
+    load.cores[core_of_lane(lane_of(plant_.hosts[host], controller))] += sign * work.cpu;
     load.bits_out += sign * work.bits_out;
     load.bits_in += sign * work.bits_in;
   }

@@ -74,6 +74,14 @@ std::uint32_t lane_of(const Host& host, const Controller& controller) {
   return controller.id % host.cores * kPeriodClasses + controller.period_class;
 }
 
+std::uint32_t class_of_lane(std::uint32_t lane) {
+  return lane % kPeriodClasses;
+}
+
+std::uint32_t core_of_lane(std::uint32_t lane) {
+  return lane / kPeriodClasses;
+}
+
 Address lane_address(const Host& host, const Controller& controller) {
   return {host.address.ip,
           static_cast<std::uint16_t>(host.address.port + lane_of(host, controller))};

@@ -28,10 +28,12 @@ struct Host {
   std::string rack;
   /// Its HTTP API is on this TCP port. Lane `i` is on UDP port `address.port + i`.
   Address address;
-  /// It has `cores * kPeriodClasses` lanes.
+  /// It has a lane for each core and class of periods.
   std::uint32_t cores = 1;
   std::uint64_t link_bits_per_second = 10'000'000'000;
   std::filesystem::path data_folder;
+
+  [[nodiscard]] std::uint32_t lanes() const { return cores * kPeriodClasses; }
 };
 
 /// A process that plays couplers.
@@ -90,6 +92,10 @@ struct Controller {
   /// A bit for each seat that is about to get another host, and so takes no copy.
   std::uint8_t closed_seats = 0;
 
+  /// The share of a core that is taken by spending `cost` in each of its periods.
+  [[nodiscard]] double share_of_core(Duration cost) const { return to_ms(cost) / to_ms(period); }
+  /// That of the program alone. `cpu_of_copies` adds the protocol's.
+  [[nodiscard]] double scan_load() const { return share_of_core(scan_cost); }
   /// For each seat's number, its host.
   [[nodiscard]] std::vector<std::optional<std::uint32_t>> numbered_seats() const;
   /// Nothing if the seat is empty, or there is no such seat.
@@ -168,9 +174,11 @@ Build build_of(const Plant& plant, const Host& host);
 /// The id of the controller with this name.
 std::uint32_t controller_id(std::string_view name);
 
-/// The lane of `host` that runs its copy of `controller`. `lane % kPeriodClasses` is the class,
-/// 0 being the fastest.
+/// The lane of `host` that runs its copy of `controller`.
 std::uint32_t lane_of(const Host& host, const Controller& controller);
+/// 0 is the fastest.
+std::uint32_t class_of_lane(std::uint32_t lane);
+std::uint32_t core_of_lane(std::uint32_t lane);
 Address lane_address(const Host& host, const Controller& controller);
 
 /// A controller's program, and its image before the first scan.

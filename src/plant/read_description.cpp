@@ -158,7 +158,7 @@ class Reader {
     const std::optional<Value> rack = table.find("rack");
     host.rack = rack ? rack->text() : host.name;
     if (const auto cores = table.find("cores")) host.cores = cores->integer(1, kMaxCores);
-    host.address = addresses_.claim(table.require("address"), host.cores * kPeriodClasses);
+    host.address = addresses_.claim(table.require("address"), host.lanes());
     if (const auto link = table.find("link_gbit")) {
       host.link_bits_per_second = static_cast<std::uint64_t>(link->number(0.01, 1000) * 1e9);
     }

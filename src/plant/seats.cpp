@@ -98,12 +98,8 @@ class Seating {
     return amount / hosts_[host].cores;
   }
 
-  static double utilisation(const Controller& controller) {
-    return to_ms(controller.scan_cost) / to_ms(controller.period);
-  }
-
   void add_by_cost(std::uint32_t host, const Controller& controller) {
-    loads_[host].by_cost += utilisation(controller);
+    loads_[host].by_cost += controller.scan_load();
     ++loads_[host].primaries_by_cost[controller.period];
     ++loads_[host].primaries;
   }
@@ -118,11 +114,10 @@ class Seating {
         if (controller->scan_cost > kHeavyFactor * median) heavy.push_back(controller);
       }
     }
-    std::ranges::stable_sort(heavy, std::greater{},
-                             [](const Controller* each) { return utilisation(*each); });
+    std::ranges::stable_sort(heavy, std::greater{}, &Controller::scan_load);
     for (Controller* controller : heavy) {
       const std::uint32_t host = least(ring_, [&](std::uint32_t each) {
-        return std::pair(per_core(loads_[each].by_cost + utilisation(*controller), each),
+        return std::pair(per_core(loads_[each].by_cost + controller->scan_load(), each),
                          score(*controller, each));
       });
       controller->seats.push_back(host);

@@ -104,8 +104,7 @@ Names names_of(const plant::Plant& plant) {
     }
   }
   for (const plant::Host& host : plant.hosts) {
-    names.hosts.push_back(
-        {host.name, host.address.ip, host.address.port, host.cores * plant::kPeriodClasses});
+    names.hosts.push_back({host.name, host.address.ip, host.address.port, host.lanes()});
   }
   return names;
 }

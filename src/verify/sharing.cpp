@@ -9,7 +9,7 @@ namespace {
 /// The share of a core that checking the controller is expected to take.
 double load_of(const plant::Controller& controller) {
   constexpr Duration kCheckCost = std::chrono::microseconds(5);
-  return to_ms(controller.scan_cost + kCheckCost) / to_ms(controller.period);
+  return controller.share_of_core(controller.scan_cost + kCheckCost);
 }
 
 }  // namespace
