@@ -51,7 +51,7 @@ class Stuck(Exception):
     """The plant did not do something that it must do sooner or later."""
 
 
-def write_description(folder, generate, ledger_period):
+def write_description(folder, generate, ledger_period, tuning):
     """The ledgers, beside what `vplc generate` makes of those options, or alone on three hosts.
 
     Returns the loopback network, such as "127.5.6.", which has every address of the plant.
@@ -69,6 +69,8 @@ def write_description(folder, generate, ledger_period):
         text += LEDGER.format(
             name=name, period=ledger_period, on_standby_loss=policy, network=network, port=port
         )
+    if tuning:
+        text = text.replace("[[host]]", "\n".join(["[tuning]", *tuning, "", "[[host]]"]), 1)
     (folder / "plant.toml").write_text(text)
     (folder / "ledger.st").write_text(ledger.source(0))
     return network

@@ -46,8 +46,8 @@ def noted(findings):
         findings.append(record.Finding("unfinished", traceback.format_exc()))
 
 
-def prepare(folder, size):
-    network = write_description(folder, *PLANTS[size])
+def prepare(folder, size, tuning=()):
+    network = write_description(folder, *PLANTS[size], tuning)
     station.add_witnesses(folder)
     return network
 
@@ -90,6 +90,8 @@ def parse_options():
     parser.add_argument("--faults", type=int, default=20, help="how many to inject")
     parser.add_argument("--kinds", help="draw only from these, such as kill,freeze")
     parser.add_argument("--network", action="store_true", help="also cut links: needs root and nft")
+    parser.add_argument("--tuning", action="append", default=[], metavar="LINE",
+                        help="a line for the plant's [tuning], such as lead=0")
     parser.add_argument("--in-order", action="store_true", help="take the kinds as they are given")
     parser.add_argument("--seconds", type=float, help="begin no fault later than this")
     parser.add_argument("--watched", type=int, default=12, help="generated ones with clients")
@@ -124,7 +126,7 @@ def run_plant(options):
     folder = (options.keep or pathlib.Path(tempfile.mkdtemp(prefix="vplc-audit-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
     print(f"The plant, its logs and its recording are in {folder}, and stay if anything is found.")
-    prepare(folder, options.size)
+    prepare(folder, options.size, options.tuning)
     kinds = kinds[:options.faults]
     observe(folder, kinds, options.seed, options.watched, options.record_limit, options.seconds)
     return folder
