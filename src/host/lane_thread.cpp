@@ -19,20 +19,20 @@ constexpr int kStallsPerPeriod = 4;
 /// Reads of the socket in one pass, so that a flood cannot keep scans from running.
 constexpr int kMaxReads = 32;
 constexpr Duration kPeriodWithTimeForFaults = std::chrono::milliseconds(50);
-/// A copy takes about this many times its image.
-constexpr std::size_t kHeapPerImageByte = 6;
-/// A host usually holds copies for a third of its seats, and more when a partner has died.
-constexpr std::size_t kSeatsPerCopy = 2;
+/// A copy takes a little less than this many times its image.
+constexpr std::size_t kHeapPerImageByte = 5;
+/// The usual primary, the usual standby, and the spare that gets a copy when either dies.
+constexpr std::uint8_t kLikelyRanks = 3;
 
-/// The memory to have ready for the copies that the lane may be given.
+/// The memory to have ready for the copies that the lane is likely to be given, and any one more.
 std::size_t heap_for_copies(const std::vector<controller::Spec>& specs) {
-  std::size_t total = 0;
+  std::size_t likely = 0;
   std::size_t largest = 0;
   for (const controller::Spec& spec : specs) {
-    total += spec.initial_image->size();
+    if (spec.seats[spec.seat].rank < kLikelyRanks) likely += spec.initial_image->size();
     largest = std::max(largest, spec.initial_image->size());
   }
-  return kHeapPerImageByte * (largest + total / kSeatsPerCopy);
+  return kHeapPerImageByte * (largest + likely);
 }
 
 }  // namespace
