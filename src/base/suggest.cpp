@@ -33,7 +33,10 @@ std::string suggestion(std::string_view wanted, const std::vector<std::string>& 
   std::string result;
   for (const std::string& name : names) {
     const std::size_t distance = edit_distance(wanted, name);
-    if (distance < best && distance < wanted.size()) {
+    // Of two that are as near, swapped letters are the likelier slip.
+    const bool wins_tie =
+        distance == best && !result.empty() && std::ranges::is_permutation(wanted, name);
+    if ((distance < best || wins_tie) && distance < wanted.size()) {
       best = distance;
       result = fmt::format("; did you mean '{}'?", name);
     }

@@ -10,6 +10,7 @@ class UsageTest(PlantCase):
         for words, cause in (
             ([], "Subcommands:"),
             (["statsu", self.plant], "did you mean 'status'?"),
+            (["stauts", self.plant], "did you mean 'status'?"),
             (["version"], "did you mean '--version'?"),
             (["read", "tank", "Level"], "Usage: vplc read [OPTIONS] PLANT CONTROLLER TAG..."),
             (["check", "tank.st"], "tank.st is a program"),
