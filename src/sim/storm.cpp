@@ -310,6 +310,7 @@ void Storm::calm() {
         return true;
       },
       1h);
+  world_.let_claimants_retry();
 }
 
 void Storm::recover() {

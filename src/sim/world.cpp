@@ -85,6 +85,14 @@ bool World::lost(std::uint32_t controller) const {
   });
 }
 
+void World::let_claimants_retry() {
+  const Duration from = now();
+  for (std::uint32_t i = 0; i < controller_count(); ++i) {
+    const Duration retry = 10ms + setup_.plant.controllers[i].period;
+    run_until([&] { return !lost(i); }, from + retry - now());
+  }
+}
+
 bool World::healthy(std::uint32_t controller) const {
   const bool alone = setup_.plant.controllers[controller].seats.size() == 1;
   const IoMap& io = setup_.plant.controllers[controller].io;

@@ -34,6 +34,9 @@ class World {
                                                   std::uint32_t controller) const;
   /// All its seats say so.
   [[nodiscard]] bool lost(std::uint32_t controller) const;
+  /// A stuck claimant says so too. If any controller is lost, this runs until such a one has tried
+  /// again.
+  void let_claimants_retry();
   /// It drives all its couplers, and is protected unless it has a single seat.
   [[nodiscard]] bool healthy(std::uint32_t controller) const;
   [[nodiscard]] bool all_healthy() const;
