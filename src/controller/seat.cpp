@@ -208,8 +208,10 @@ void Seat::poll(Instant drained) {
   if (auto* owner = std::get_if<Owner>(&role_)) return take(owner->poll(drained));
   if (auto* claimant = std::get_if<Claimant>(&role_)) return take(claimant->poll(drained));
   auto& follower = std::get<Follower>(role_);
-  if (drained >= idle_until(follower)) return drop_copy();
-  take(follower.poll(drained));
+  if (drained < idle_until(follower)) return take(follower.poll(drained));
+  // With no base it would give up whenever its owner asked, which it cannot do once it is gone.
+  if (follower.caught_up()) dismissal_ = {copy_->life, copy_->rivals.first().life};
+  drop_copy();
 }
 
 Instant Seat::idle_until(const Follower& follower) const {

@@ -1,5 +1,6 @@
 // Histories that once failed, cut down to scripts. A script outlives changes that would make a
 // seed draw another history.
+#include "sim/describe.hpp"
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -335,6 +336,22 @@ TEST(Regression, ALaneWithFewScansSoonAffordsTheWayBackToAHostThatThawed) {
   EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 10s));
 }
 
+TEST(Regression, ClaimantsThatAreShownAsLostComeBackWhenTheyMeetAgain) {
+  for (int periods = 300; periods < 305; ++periods) {
+    Scenario plant({.hosts = 2, .clients = 0});
+    World& world = plant.world;
+    world.excuse_deadlines();
+    world.cut(world.between_hosts(0, 1), 1h);
+    plant.machine().reboot();
+    plant.run_periods(periods);
+    ASSERT_TRUE(world.lost(0));
+    world.network().mend();
+    world.let_claimants_retry();
+    EXPECT_FALSE(world.lost(0));
+    EXPECT_TRUE(plant.becomes_healthy());
+  }
+}
+
 TEST(Regression, ALostAnswerInEveryScanDoesNotUseUpTheRepeats) {
   for (int scans = 60; scans < 64; ++scans) {
     Scenario plant({.hosts = 2, .couplers = 40, .period = 100ms, .clients = 0});
@@ -375,6 +392,69 @@ TEST(Regression, TheLostFrameOfALateScanIsRepeatedBeforeTheNextScan) {
                                   .loss = 1});
     plant.run_periods(4);
   }
+}
+
+TEST(Regression, AHandoverFindsItsTimeWithTheLongestLead) {
+  for (const Duration latency : {20us, 40us, 60us, 80us}) {
+    Scenario plant({.couplers = 17, .latency = latency, .clients = 0, .tuning = {.lead = 0.7}});
+    plant.host(0).set_presence(controller::Presence::draining);
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.host(0).vacated(); }, 2s));
+    EXPECT_EQ(plant.count(Milestone::claimed), 0U);
+  }
+}
+
+TEST(Regression, CopiesThatMayNotRunAloneDoNotWaitForOutputsBeforeTheyPair) {
+  for (const double lead : {0.5, 0.7}) {
+    for (int tenths = 0; tenths < 40; ++tenths) {
+      Scenario plant({.hosts = 2,
+                      .period = 10ms,
+                      .clients = 0,
+                      .stop_on_standby_loss = true,
+                      .tuning = {.lead = lead}});
+      plant.world.excuse_deadlines();
+      const Duration length = plant.periods(1 + 0.1 * tenths);
+      for (const Kind kind : {Kind::ack, Kind::vote, Kind::dismiss}) {
+        plant.world.cut(carrying(kind), length);
+      }
+      plant.world.run_for(length);
+      ASSERT_TRUE(plant.becomes_healthy()) << lead << ' ' << tenths;
+      EXPECT_LE(plant.count(Milestone::took_over), 2U) << lead << ' ' << tenths;
+    }
+  }
+}
+
+TEST(Regression, TheLargeRecordOfAScanThatWaitedCausesNoClaim) {
+  for (const double lead : {0.5, 0.7}) {
+    Scenario plant({.link_bits_per_second = 1'000'000'000,
+                    .clients = 0,
+                    .large = true,
+                    .tuning = {.lead = lead}});
+    plant.world.excuse_deadlines();
+    plant.machine().set_power(2, false);
+    EXPECT_EQ(write_tag(plant.world, 0, "Changeover", 1), Outcome::done);
+    EXPECT_EQ(plant.count(Milestone::claimed), 0U) << lead;
+  }
+}
+
+TEST(Regression, ALearnerThatNeverHeardOfItsPairingCanStillBeDismissed) {
+  Scenario plant({.period = 100ms, .clients = 0});
+  World& world = plant.world;
+  world.excuse_deadlines();
+  plant.host(1).crash();
+  const auto lost = std::make_shared<bool>(false);
+  // From then on it hears nothing, for long enough to drop its copy.
+  world.cut(
+      [=, to_spare = world.to(2)](const Packet& packet) {
+        *lost = *lost || (to_spare(packet) &&
+                          describe(packet.datagram).find(" paired ") != std::string::npos);
+        return *lost && to_spare(packet);
+      },
+      12s);
+  for (int ms = 0; ms < 1000 && !*lost; ++ms) world.run_for(1ms);
+  plant.machine().reboot();
+  world.run_for(11s);
+  ASSERT_EQ(plant.host(2).status(0).cycle, 0U);
+  EXPECT_TRUE(plant.becomes_healthy());
 }
 
 }  // namespace

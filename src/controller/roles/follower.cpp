@@ -68,7 +68,7 @@ void Follower::follow(const wire::Sync& sync) {
 void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   if (sync.scan.cycle < announced_) return;
   const Timing& timing = copy_.context.timing;
-  announced_ = sync.scan.cycle;
+  if (std::exchange(announced_, sync.scan.cycle) < sync.scan.cycle) announced_at_ = arrived;
   heard_at_ = arrived;
   copy_.due = arrived + std::clamp(sync.next_scan, -timing.period, timing.period * 2);
   copy_.usual_wait = {};
@@ -82,9 +82,11 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
     const Duration sending = copy_.context.services.record_pacer.time_for(
         static_cast<std::size_t>(sync.fragments) * wire::kFragmentBytes);
     copy_.due -= timing.period;
-    patience_.latest = copy_.due + copy_.scan_allowance + timing.suspicion + timing.grace;
-    patience_.earliest = copy_.due + copy_.scan_allowance + timing.suspicion +
-                         std::min(sending, timing.bulk_allowance);
+    // The scan may have waited for its inputs, by up to the lead.
+    const Instant expected = copy_.due + copy_.scan_allowance;
+    const Instant began = std::clamp(announced_at_, expected, expected + timing.lead);
+    patience_.latest = began + timing.suspicion + timing.grace;
+    patience_.earliest = began + timing.suspicion + std::min(sending, timing.bulk_allowance);
   }
 }
 

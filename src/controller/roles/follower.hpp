@@ -26,6 +26,8 @@ class Follower {
   /// When it last heard from an owner.
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   [[nodiscard]] bool is_standby() const;
+  /// Its owner may have paired it, even if it has not heard so.
+  [[nodiscard]] bool caught_up() const { return adopted_; }
 
  private:
   [[nodiscard]] bool paired() const { return copy_.has_base() && copy_.base == copy_.epoch; }
@@ -42,8 +44,9 @@ class Follower {
 
   Copy& copy_;
   Reassembly reassembly_;
-  /// The newest cycle that the present owner has named.
+  /// The newest cycle that the present owner has named, and when it first did.
   Cycle announced_ = 0;
+  Instant announced_at_;
   /// The held scan is known to be in the present owner's history.
   bool adopted_ = false;
   bool probing_ = false;

@@ -181,15 +181,16 @@ void Owner::release(Instant now) {
 }
 
 /// A scan waits for the answers to the last one, which have its inputs, for as long as its own
-/// outputs can still be on time. An owner that may be deaf first finds out, or its claim would
-/// fence the scan.
+/// outputs can still be on time. It also lets a probe end, since a handover depends on one. An
+/// owner that may be deaf first finds out, or its claim would fence the scan.
 Instant Owner::scan_at() const {
   const Timing& timing = copy_.context.timing;
   if (deaf_at_ != kNever) return deaf_at_;
   const bool waits =
       frames_ == Frames::early || (frames_ == Frames::sent && !copy_.releaser.settled());
   const Duration spare = timing.lead - copy_.scan_allowance - timing.frame_retry / 4;
-  return waits ? copy_.due + std::max(spare, Duration()) : copy_.due;
+  const Instant latest = copy_.due + std::max(spare, Duration());
+  return waits ? latest : std::clamp(probe_ends_, copy_.due, latest);
 }
 
 /// Tells the rivals that the scan is waiting, or they would take this copy for dead.
@@ -309,7 +310,8 @@ void Owner::review(Instant now, bool urgent) {
   if (!effort.spend(std::popcount(segments))) return;
   probing_ = true;
   standby->announce(Duty::probe, now);
-  if (newly_silent != 0) deaf_at_ = now + copy_.context.timing.suspicion;
+  probe_ends_ = now + copy_.context.timing.suspicion;
+  if (newly_silent != 0) deaf_at_ = probe_ends_;
 }
 
 Turn Owner::on_probed(std::uint32_t couplers_heard) {

@@ -71,6 +71,8 @@ class Owner {
   Instant review_at_ = kNever;
   Instant next_review_;
   bool probing_ = false;
+  /// When the standby should have reported on the last probe.
+  Instant probe_ends_ = Instant::min();
 };
 
 }  // namespace vplc::controller

@@ -105,7 +105,8 @@ void Partners::find_standby(Instant now) {
                               (now < alone_since_ + copy_.context.timing.patience ||
                                (best != wire::kNoSeat && !planner.shunned(best)));
     if (!others_first && !must_prove_itself(now)) {
-      if (!may_pair(now)) return;
+      // With nothing released alone, no outputs are waiting.
+      if (!copy_.context.spec.stop_on_standby_loss && !may_pair(now)) return;
       standby_ = std::exchange(learner_, std::nullopt);
       copy_.rivals.set(standby_->peer());
       standby_->pair(now);
