@@ -180,10 +180,32 @@ deploy::Revision Rollout::running(const deploy::Revision& newest) const {
   return running;
 }
 
+std::set<std::uint32_t> Rollout::outdated() const {
+  std::set<std::uint32_t> found;
+  for (const auto& [host, holdings] : holdings_) {
+    for (const std::string& name : holdings.outdated) found.insert(plant_.controller_index(name));
+  }
+  return found;
+}
+
+std::set<std::uint32_t> Rollout::unseen() const {
+  std::set<std::string_view> seen;
+  for (const auto& [host, holdings] : holdings_) {
+    seen.insert(holdings.outdated.begin(), holdings.outdated.end());
+    seen.insert(holdings.current.begin(), holdings.current.end());
+  }
+  std::set<std::uint32_t> found;
+  for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
+    const State state = status_.controllers[index].state;
+    const bool live = state != State::lost && state != State::starting;
+    if (live && !seen.contains(plant_.controllers[index].name)) found.insert(index);
+  }
+  return found;
+}
+
 bool Rollout::is_unfinished(std::uint64_t revision) const {
-  return std::ranges::any_of(holdings_, [&](const auto& each) {
-    return each.second.revision < revision || !each.second.outdated.empty();
-  });
+  const auto behind = [&](const auto& each) { return each.second.revision < revision; };
+  return std::ranges::any_of(holdings_, behind) || !outdated().empty();
 }
 
 void Rollout::require_no_forces(const std::vector<std::uint32_t>& controllers) const {
@@ -258,16 +280,17 @@ Reply Rollout::change_one(std::uint32_t controller, std::optional<std::uint32_t>
 std::size_t Rollout::finish(std::uint64_t revision) {
   std::string failures = ask_hosts(
       [&](std::uint32_t host) { return client_.prepare(host, revision, kPrepareTimeout); });
-  std::set<std::uint32_t> outdated;
-  for (const auto& [host, holdings] : holdings_) {
-    for (const std::string& name : holdings.outdated)
-      outdated.insert(plant_.controller_index(name));
+  survey();
+  // Hosts answer as each has compiled, so copies that moved meanwhile may be in no answer.
+  if (failures.empty() && !unseen().empty()) {
+    failures = ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
   }
-  if (!outdated.empty() || !silent_.empty()) survey();
+  std::set<std::uint32_t> to_change = outdated();
+  to_change.merge(unseen());
   // The revision itself may be what has silenced a host.
   failures += losses();
-  if (failures.empty()) failures = change(outdated, revision);
-  if (failures.empty()) return outdated.size();
+  if (failures.empty()) failures = change(to_change, revision);
+  if (failures.empty()) return to_change.size();
   throw std::runtime_error(fmt::format(
       "revision {} is recorded, but not in effect everywhere. Run the same command again to finish "
       "it. If that had no --rollback, you can add it to go back.{}",

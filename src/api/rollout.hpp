@@ -48,6 +48,10 @@ class Rollout {
   [[nodiscard]] bool has_gone(std::uint32_t host) const;
   /// Renews `status_`. It waits long only for a host that has never been silent.
   void survey();
+  /// The controllers of which some host has said that its copy runs an older program.
+  [[nodiscard]] std::set<std::uint32_t> outdated() const;
+  /// Those that run, although no host has said that it has a copy.
+  [[nodiscard]] std::set<std::uint32_t> unseen() const;
   [[nodiscard]] Reply change_one(std::uint32_t controller, std::optional<std::uint32_t> standby,
                                  std::uint64_t revision) const;
 

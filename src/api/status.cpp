@@ -53,7 +53,20 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
   return status;
 }
 
-ControllerStatus judge(const plant::Controller& controller, const std::vector<Witness>& witnesses) {
+/// Hosts answer at different moments. If a learner's owner answers that it has no live copy, and
+/// has not restarted, then the copies have moved in between.
+bool has_moved(const plant::Controller& controller, const std::vector<Witness>& witnesses,
+               const PlantStatus& plant) {
+  return std::ranges::any_of(witnesses, [&](const Witness& each) {
+    const std::optional<std::uint32_t> owner = controller.host_at(each.seat->status.owner);
+    if (each.seat->status.role != Role::learner || !owner || !plant.hosts[*owner]) return false;
+    const auto said = std::ranges::find(witnesses, *owner, &Witness::host);
+    return said == witnesses.end() || said->seat->status.role == Role::learner;
+  });
+}
+
+ControllerStatus judge(const plant::Controller& controller, const std::vector<Witness>& witnesses,
+                       const PlantStatus& plant) {
   const auto newest = [&](Role role) {
     const Witness* found = nullptr;
     for (const Witness& each : witnesses) {
@@ -78,7 +91,8 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
     status.epoch = std::max(status.epoch, each.seat->status.epoch);
     status.cycle = std::max(status.cycle, each.seat->status.cycle);
   }
-  if (newest(Role::claimant) != nullptr || newest(Role::standby) != nullptr) {
+  if (newest(Role::claimant) != nullptr || newest(Role::standby) != nullptr ||
+      has_moved(controller, witnesses, plant)) {
     status.state = State::degraded;
   } else if (newest(Role::starting) != nullptr && newest(Role::lost) == nullptr) {
     status.state = State::starting;
@@ -157,7 +171,7 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
   }
   status.controllers.reserve(plant.controllers.size());
   for (const plant::Controller& controller : plant.controllers) {
-    status.controllers.push_back(judge(controller, by_controller[controller.id]));
+    status.controllers.push_back(judge(controller, by_controller[controller.id], status));
   }
   note_missing_programs(plant, status);
   note_closed_seats(plant, status);

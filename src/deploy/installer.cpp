@@ -240,13 +240,11 @@ Holdings Installer::holdings() const {
     const plant::Controller& controller = plant_->controllers[index];
     holdings.shapes[controller.name] = shape_of(*plant_, controller);
     const auto seat = std::ranges::find(seats, controller.id, &controller::SeatStatus::controller);
+    if (seat == seats.end() || seat->role < controller::Role::learner) continue;
     const auto target = targets_.find(controller.name);
-    if (target == targets_.end() || seat == seats.end() || seat->role < controller::Role::learner)
-      continue;
-    const plant::Loaded& wanted = target->second.loaded;
-    if (seat->edition != host::edition_of(wanted).id) {
-      holdings.outdated.push_back(controller.name);
-    }
+    const bool outdated =
+        target != targets_.end() && seat->edition != host::edition_of(target->second.loaded).id;
+    (outdated ? holdings.outdated : holdings.current).push_back(controller.name);
   }
   return holdings;
 }

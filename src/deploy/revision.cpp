@@ -188,7 +188,7 @@ void from_json(const Json& json, Revision& revision) {
   require_whole(revision);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, revision, unrecorded, shapes, outdated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, revision, unrecorded, shapes, outdated, current)
 
 std::vector<std::string> Placement::preferred() const {
   std::vector<std::string> hosts;
@@ -313,7 +313,15 @@ Revision decode_revision(std::string_view text) {
 }
 
 Holdings decode_holdings(std::string_view text) {
-  return or_damaged([&] { return Json::parse(text).get<Holdings>(); });
+  return or_damaged([&] {
+    Json json = Json::parse(text);
+    // During a rolling upgrade, a host of release 0.2.0 names only the outdated ones.
+    if (!json.contains("current")) {
+      json["current"] = Json::array();
+      for (const auto& shape : json.at("shapes").items()) json["current"].push_back(shape.key());
+    }
+    return json.get<Holdings>();
+  });
 }
 
 }  // namespace vplc::deploy

@@ -77,6 +77,8 @@ struct Holdings {
   std::map<std::string, plant::Build> shapes;
   /// The controllers of which it has a copy that runs an older program.
   std::vector<std::string> outdated;
+  /// Those of which it has a copy that does not.
+  std::vector<std::string> current;
 };
 
 /// What a controller's hosts must agree on: a digest for each aspect, by that aspect's name.

@@ -149,6 +149,21 @@ void write_later_names(const std::filesystem::path& folder, const Names& names) 
   write_whole(folder / std::to_string(now.count()).append(kLaterExtension), names);
 }
 
+Names first_names(std::span<const std::filesystem::path> folders) {
+  const auto deploys_seen = [](const auto& folder) { return later_files({&folder, 1}).size(); };
+  const std::filesystem::path& eldest = *std::ranges::max_element(folders, {}, deploys_seen);
+  Names first = read_names(eldest);
+  for (const std::filesystem::path& folder : folders) {
+    const std::vector<Names::Controller> joined = read_names(folder).controllers;
+    const auto fits = [&](const auto& later) { return parse(later.second).controllers == joined; };
+    if (joined == first.controllers || std::ranges::any_of(later_files({&eldest, 1}), fits))
+      continue;
+    throw InputError(eldest.string() + " and " + folder.string() +
+                     " are recordings of different plants");
+  }
+  return first;
+}
+
 Names with_later_names(Names first, std::span<const std::filesystem::path> folders) {
   for (const auto& [since, file] : later_files(folders)) add_later(first, parse(file), since);
   return first;

@@ -57,6 +57,9 @@ Names read_names(const std::filesystem::path& folder);
 
 /// Notes that a deploy has just made these the names.
 void write_later_names(const std::filesystem::path& folder, const Names& names);
+/// What the plant was when the first of these recorders started. Others may have joined after a
+/// deploy. Throws InputError if one is of another plant.
+Names first_names(std::span<const std::filesystem::path> folders);
 /// `first`, with all that the folders' later names add. Throws InputError.
 Names with_later_names(Names first, std::span<const std::filesystem::path> folders);
 

@@ -86,15 +86,11 @@ void mark_cut_short(const std::filesystem::path& folder, const std::string& reas
 }
 
 Recording::Recording(std::span<const std::filesystem::path> folders)
-    : names_(read_names(folders.front())) {
+    : names_(first_names(folders)) {
   // A file's name begins with the time at which its recorder started, and FieldOrder drops what
   // comes long after its turn.
   std::set<std::pair<std::filesystem::path, std::filesystem::path>> files;
   for (const std::filesystem::path& folder : folders) {
-    if (read_names(folder).controllers != names_.controllers) {
-      throw InputError(fmt::format("{} and {} are recordings of different plants",
-                                   folders.front().string(), folder.string()));
-    }
     cuts_ += describe_cut(folder);
     for (const auto& entry : std::filesystem::directory_iterator(folder)) {
       // A recorder that starts on a full disk leaves a file with not even a header.

@@ -76,6 +76,15 @@ TEST_F(StatusTest, WithNoOwnerTheOtherSeatsDecide) {
   EXPECT_EQ(state_of({Role::lost, Role::claimant}), State::degraded);
 }
 
+TEST_F(StatusTest, CopiesThatMoveBetweenTwoAnswersAreNotLost) {
+  const SeatStatus of_a{.role = Role::learner, .owner = 0};
+  const SeatStatus of_b{.role = Role::learner, .owner = 1};
+  EXPECT_EQ(seen_as({of_b, of_a}).controllers[kMixer].state, State::degraded);
+  // Its owner is down, or has restarted.
+  EXPECT_EQ(seen_as({of_b}).controllers[kMixer].state, State::lost);
+  EXPECT_EQ(seen_as({of_b, {.role = Role::lost}}).controllers[kMixer].state, State::lost);
+}
+
 TEST_F(StatusTest, JsonNamesHostsAndHasNullForWhatIsAbsent) {
   const std::string json = to_json(plant_, seen_as({{.role = Role::owner,
                                                      .epoch = wire::Epoch{8},

@@ -30,27 +30,32 @@ class SilentHostCase(test_deploy.DeployCase):
         self.assertEqual(process.returncode, status, output)
         return output
 
-    def deploy_while_the_primary_compiles(self):
-        """Returns the command, and the name and process of a host whose compiler is held up."""
-        self.up()
-        self.deploy()
-        name = self.kill_primary()
+    def start_with_slow_compiler(self, name):
         compiler = self.folder / "gcc"
         compiler.write_text(SLOW_COMPILER.format(folder=self.folder, compiler=shutil.which("gcc")))
         compiler.chmod(0o755)
-        own_cache = self.folder / "slow.toml"
-        own_cache.write_text(f'cache = "slow"\n{self.plant.read_text()}')
+        own_cache = self.folder / f"slow-{name}.toml"
+        own_cache.write_text(f'cache = "slow-{name}"\n{self.plant.read_text()}')
         with mock.patch.dict(os.environ, PATH=f"{self.folder}:{os.environ['PATH']}"):
-            host = self.start("host", own_cache, name)
-        self.primary_of(self.name, seat=0)
-        self.wait_until_whole()
+            return self.start("host", own_cache, name)
 
+    def begin_held_deploy(self):
         (self.folder / "hold").touch()
         self.addCleanup((self.folder / "hold").unlink, missing_ok=True)
         self.edit(2)
         deploy = self.begin("deploy", self.plant)
         self.wait_for((self.folder / "compiling").exists, "the compiler")
-        return deploy, name, host
+        return deploy
+
+    def deploy_while_the_primary_compiles(self):
+        """Returns the command, and the name and process of a host whose compiler is held up."""
+        self.up()
+        self.deploy()
+        name = self.kill_primary()
+        host = self.start_with_slow_compiler(name)
+        self.primary_of(self.name, seat=0)
+        self.wait_until_whole()
+        return self.begin_held_deploy(), name, host
 
 
 class SilentHostTest(SilentHostCase):
