@@ -9,7 +9,10 @@ using controller::Role;
 using plant::Release;
 
 constexpr std::array kReleases{Release::by_standby, Release::by_primary};
-constexpr Shape kQuick{.period = 10ms, .clients = 0};
+
+Shape quick(Release release = Release::by_standby) {
+  return {.period = 10ms, .clients = 0, .tuning = {.release = release}};
+}
 
 /// Its scans take a quarter of a period, so that a lost one is a missed deadline.
 Shape slow(Release release) {
@@ -26,7 +29,7 @@ Layout without_lead(const World& world) {
 /// Has run until its scan times are known, and stands at the start of a scan.
 class Leading : public Scenario {
  public:
-  explicit Leading(const Shape& plant_shape = kQuick, std::optional<std::uint32_t> old_host = {})
+  explicit Leading(const Shape& plant_shape = quick(), std::optional<std::uint32_t> old_host = {})
       : Scenario(plant_shape) {
     if (old_host) {
       world.excuse_deadlines();
@@ -102,7 +105,7 @@ TEST(Lead, SafeValuesAreNotHeld) {
   using controller::RunCommand;
   for (const Release release : kReleases) {
     for (const bool faults : {false, true}) {
-      Leading plant({.period = 10ms, .clients = 0, .tuning = {.release = release}});
+      Leading plant(quick(release));
       plant.world.excuse_deadlines();
       plant.at(0.97, [&] { EXPECT_FALSE(plant.machine().safe()); });
       plant.at(1.03, [&] { EXPECT_TRUE(plant.machine().safe()); });
@@ -142,7 +145,7 @@ TEST(Lead, HidesAStallOfBothCopiesThatEndsBeforeTheOutputsAreDue) {
 TEST(Lead, AKillCostsOnlyTheWaitForARepeat) {
   for_each_phase([](Release release, double phase) {
     for (const std::uint32_t victim : {0, 1}) {
-      Leading plant({.period = 10ms, .clients = 0, .tuning = {.release = release}});
+      Leading plant(quick(release));
       const bool sends = (victim == 1) == (release == Release::by_standby);
       EXPECT_LT(plant.gap_with_kill(phase, victim), sends ? 1.22 : 1.05);
     }
@@ -171,8 +174,11 @@ TEST(Lead, AScanStopsWaitingInTimeForItsOwnOutputs) {
 
 TEST(Lead, ADeafOwnerFencesNoOutputs) {
   for_each_phase([](Release release, double phase) {
-    Leading plant(slow(release));
-    EXPECT_LT(plant.gap_with(phase, [&] { plant.world.cut(plant.world.to(0), 1h); }), 1.7);
+    // It claims before the outputs of a quick scan are due, and after those of a slow one.
+    for (const Shape& shape : {quick(release), slow(release)}) {
+      Leading plant(shape);
+      EXPECT_LT(plant.gap_with(phase, [&] { plant.world.cut(plant.world.to(0), 1h); }), 1.7);
+    }
   });
 }
 
