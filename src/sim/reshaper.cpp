@@ -241,10 +241,13 @@ void Reshaper::deliver(std::uint32_t index) {
   for (std::uint32_t controller = 0; controller < world_.controller_count(); ++controller) {
     const bool stays = host.layout()->controllers[controller].seat_of(index) ==
                        world_.layout()->controllers[controller].seat_of(index);
-    const Role role = stays ? Role::vacant : host.status(controller).role;
-    // A learner may be an heir, whose word its owner needs if the voters have gone.
-    destroyed_a_copy_ = destroyed_a_copy_ || role >= Role::learner;
-    if (stays || (role != Role::owner && world_.standby(controller) != index)) continue;
+    if (stays) continue;
+    const controller::SeatStatus seat = host.status(controller);
+    // A learner may be an heir, whose word its owner needs if the voters have gone. So may a stuck
+    // claimant, which says that it is lost.
+    const bool stuck = seat.role == Role::lost && seat.cycle != 0;
+    destroyed_a_copy_ = destroyed_a_copy_ || seat.role >= Role::learner || stuck;
+    if (seat.role != Role::owner && world_.standby(controller) != index) continue;
     world_.auditor().require(
         hasty_ && (has_bit(removed_.hosts, index) || has_bit(removed_.controllers, controller)),
         "a seat changed host while it held a copy");
