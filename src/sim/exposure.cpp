@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <future>
+
 #include "sim/trial.hpp"
 
 namespace vplc::sim {
@@ -34,24 +36,39 @@ void try_once(const Shape& shape, std::uint64_t seed, double stall_periods, Tall
   tally.broken += world.auditor().failures().empty() ? 0 : 1;
 }
 
+Tally try_seeds(const Shape& shape, std::uint64_t first, std::uint64_t last, double stall_periods) {
+  Tally tally;
+  for (std::uint64_t seed = first; seed <= last; ++seed)
+    try_once(shape, seed, stall_periods, tally);
+  return tally;
+}
+
 }  // namespace
 
 bool print_exposure(std::uint64_t first_seed, std::uint64_t last_seed) {
-  constexpr std::string_view kRow = "{:>5} {:>16} {:>9} {:>13} {:>7}\n";
-  fmt::print(kRow, "hosts", "stall (periods)", "went on", "with no trip", "broken");
+  constexpr std::string_view kRow = "{:>4} {:>5} {:>16} {:>9} {:>13} {:>7}\n";
+  constexpr std::array kStalls{0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 64.0, 256.0};
+  fmt::print(kRow, "lead", "hosts", "stall (periods)", "went on", "with no trip", "broken");
   const auto share = [&](std::uint64_t count) {
     return fmt::format("{:.1f}%", 100.0 * count / static_cast<double>(last_seed - first_seed + 1));
   };
   bool sound = true;
-  for (const std::uint32_t hosts : {2, 3}) {
-    for (const double stall : {0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 64.0, 256.0}) {
-      Tally tally;
-      for (std::uint64_t seed = first_seed; seed <= last_seed; ++seed) {
-        try_once({.hosts = hosts, .couplers = 15, .segment = 16, .large = true}, seed, stall,
-                 tally);
+  for (const double lead : {plant::Tuning{}.lead, 0.0}) {
+    for (const std::uint32_t hosts : {2, 3}) {
+      const Shape shape{
+          .hosts = hosts, .couplers = 15, .segment = 16, .large = true, .tuning = {.lead = lead}};
+      std::vector<std::future<Tally>> rows;
+      rows.reserve(kStalls.size());
+      for (const double stall : kStalls) {
+        rows.push_back(
+            std::async(std::launch::async, try_seeds, shape, first_seed, last_seed, stall));
       }
-      fmt::print(kRow, hosts, stall, share(tally.survived), share(tally.untripped), tally.broken);
-      sound = sound && tally.broken == 0;
+      for (std::size_t i = 0; i < rows.size(); ++i) {
+        const Tally tally = rows[i].get();
+        fmt::print(kRow, lead, hosts, kStalls[i], share(tally.survived), share(tally.untripped),
+                   tally.broken);
+        sound = sound && tally.broken == 0;
+      }
     }
   }
   return sound;
