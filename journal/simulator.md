@@ -53,6 +53,10 @@ Counts are failing histories when the bug was first seen.
 | A claimant that woke from a long freeze was shown as `lost` for the 10 ms that it needed to win | 1 of about 90,000 storms, after the long run | Winning the promises counts as a sign of life |
 | At 100 ms every scan has a routine review, which took any lost datagram for a reason to probe all 31 segments. That used up the spare datagrams, and a lost frame was not repeated | `lossy` 900183 at 9b33577. We first put it down to bad luck | A segment that has just fallen silent counts only once its repeat has failed |
 | A fragment of a 64 KB record was lost twice, so the owner went on alone, and lost a frame. The next scan began as the repeat fell due, and its own frame came 33 µs after the watchdog | 1 of 160,000 under random loss | A first repeat goes before that scan, if half of its wait has passed. Halving the wait after every late scan would also bring the probes forward, in overload too |
+| A learner never heard of its pairing, and dropped its copy after 10 s. With the voters rebooted, its owner could then never dismiss it | 1 of 80,000 storms. The rule was older than the lead | Dropping the copy counts as giving up to that owner |
+| With a lead of 0.7 the next scan overtook the standby's probe, so no handover ever came and a drain never ended | 15 of 180,000, 12 of them in `growth` | The scan waits for the probe, as long as its outputs can be on time |
+| Two copies that may not run alone waited for outputs before pairing, and deposed each other without end | 4 of 180,000, and later once at the default lead | Such an owner has no outputs waiting, and pairs at once |
+| A standby timed a 64 KB record from when its scan was due, though the scan had waited for a silent segment. It took over each time, so a deploy never ended | 1 of 180,000 | Time it from the first fragment, by up to the lead |
 
 ## What it did not find
 
@@ -71,6 +75,10 @@ stuck, and weak on five-step coincidences.
 - `upheaval` 700793 at 9b33577 looked like a slow recovery. The family went on giving the only standby late revisions after it had
   ended its faults, and each time the controller was protected within a period of the revision's coming.
 - `upheaval` 30008626 at 39bfd0e looked once a period, always between a scan and its frames, so each added coupler seemed to lack outputs.
+- `reshape` 63012624 at 87aab1e seemed to lose a controller that had lost no copy. A deploy had removed its heir, a stuck claimant that said `lost`, and the family
+  counted only learners and better. It counts such a copy now.
+- With three hosts, survival of a kill during a stall of 8 periods fell from 95.7% to 75.1%, and we suspected the lead. With none it is 79.0%. The cause is the
+  [limit on fills](overload.md#filling-new-standbys): without that it is 95.5% again. We kept the limit, which protects the outputs after a single fault.
 - A planted bug was once "caught" by a seed that may have failed without it. `scripts/mutants` now runs each
   catching seed on the sound source too.
 - A full-size drill reported a split history in overload. A segment that is late with its socket
@@ -90,6 +98,9 @@ copies wait longer after a needless takeover. Two cheap cures failed:
 
 The receiver would have to pace its senders. Re-protection takes over 100 ms there by design: fills get 4% of the link
 on a slower lane, which is 13 ms for 64 KB, and a dead host leaves several to send.
+
+In `deploy` 64017319 at a96dfa2, one 2 ms lane on a 1 Gbit/s link had two records of 64 KB in one period, during a drain. They share a pacer, and the first controller's
+standby and learner were both served before the second's standby, which took over. No deadline was missed. Standbys of all controllers could go before any learner.
 
 Late answers from before a reboot took three fixes, because nothing orders a segment's two clocks. An answer
 that echoed the asker's own clock would settle it for good.
