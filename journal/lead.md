@@ -59,6 +59,19 @@ The simulator found each of these before a real run did.
 | The notice of a wait replaced a request to probe | The owner did not learn that it was deaf to the field, and its inputs aged | The notice repeats the request |
 | A new standby was paired while the outputs were held | They waited for it too, with nobody else to send them | Pairing waits until they are out |
 
+An independent review then swept each fault over every phase of a period, with a scan that takes a quarter of it. It found no wrong value, and four
+more ways past two periods. With no lead, these cases gave about 1.6.
+
+| One fault | Gap | After the fix |
+|---|---|---|
+| An owner with two rivals dies while it holds the frames, which only it might send | 2.12 | 1.37 |
+| With `by_primary`, the owner dies in a new standby's first scan, before that has heard any segment | 2.12 | 1.37 |
+| An owner goes deaf after the acknowledgement, scans, and then fences that scan | 2.39 | 1.62 |
+| An owner of release 0.2.0 dismisses a standby that holds frames, and dies | 2.16 | 1.60 |
+
+In that sweep the lead is still worse in some cases. A field that always answers 0.7 of a period late misses deadlines, where it took 0.8. If both copies stall for 0.8, the
+input age is exceeded in 6 phases of 50, where it was 3. A deaf `by_primary` owner costs 1.62 periods, where it cost 1.41.
+
 ## Not built
 
 - A shorter patience when the outputs are nearly due. It would bring back the needless takeovers of an [early suspicion](suspicion.md).

@@ -5,6 +5,9 @@ import time
 
 import test_silent_host
 
+# Ample time for a host to forget a copy that was dismissed.
+LINGER_SECONDS = 2
+
 
 class MovingCopiesTest(test_silent_host.SilentHostCase):
     size = ["--hosts", "4", "--controllers", "100ms=1", "--couplers", "2"]
@@ -25,6 +28,7 @@ class MovingCopiesTest(test_silent_host.SilentHostCase):
             self.start_with_slow_compiler(name)
             self.wait_until_whole()
             self.wait_for(lambda: self.holders() == slow, "the copies to return")
+        time.sleep(LINGER_SECONDS)
 
         deploy = self.begin_held_deploy()
         for name in self.status()["hosts"].keys() - slow:
@@ -32,7 +36,7 @@ class MovingCopiesTest(test_silent_host.SilentHostCase):
             self.wait_for(lambda log=log: "event=revision number=2" in log.read_text(), name)
         for name in slow:
             self.run_vplc("drain", self.plant, name)
-        time.sleep(2)  # A copy that was dismissed lingers for half a second.
+        time.sleep(LINGER_SECONDS)
         (self.folder / "hold").unlink()
         self.assertIn("Running controllers changed: 1", self.outcome(deploy, 0))
         self.assert_runs(2)
