@@ -100,7 +100,9 @@ The receiver would have to pace its senders. Re-protection takes over 100 ms the
 on a slower lane, which is 13 ms for 64 KB, and a dead host leaves several to send.
 
 In `deploy` 64017319 at a96dfa2, one 2 ms lane on a 1 Gbit/s link had two records of 64 KB in one period, during a drain. They share a pacer, and the first controller's
-standby and learner were both served before the second's standby, which took over. No deadline was missed. Standbys of all controllers could go before any learner.
+standby and learner were both served before the second's standby, which took over. No deadline was missed. In `deploy` 67025778, two such records alone
+made an owner go on without its standby, and the history's one fault then froze it: a gap of 6.06 periods. That is 2 of 100,000 in that family. The two records need
+1.5 ms at 70% of the link, and a copy waits 1.3 ms. The owner could count what is ahead in its pacer and tell its standby, at the price of a later takeover. We have not tried it.
 
 Late answers from before a reboot took three fixes, because nothing orders a segment's two clocks. An answer
 that echoed the asker's own clock would settle it for good.
