@@ -75,7 +75,7 @@ stuck, and weak on five-step coincidences.
 - `upheaval` 700793 at 9b33577 looked like a slow recovery. The family went on giving the only standby late revisions after it had
   ended its faults, and each time the controller was protected within a period of the revision's coming.
 - `upheaval` 30008626 at 39bfd0e looked once a period, always between a scan and its frames, so each added coupler seemed to lack outputs.
-- `reshape` 63012624 at 87aab1e seemed to lose a controller that had lost no copy. A deploy had removed its heir, a stuck claimant that said `lost`, and the family
+- `reshape` 63012624 at b198472 seemed to lose a controller that had lost no copy. A deploy had removed its heir, a stuck claimant that said `lost`, and the family
   counted only learners and better. It counts such a copy now.
 - With three hosts, survival of a kill during a stall of 8 periods fell from 95.7% to 75.1%, and we suspected the lead. With none it is 79.0%. The cause is the
   [limit on fills](overload.md#filling-new-standbys): without that it is 95.5% again. We kept the limit, which protects the outputs after a single fault.
