@@ -135,3 +135,20 @@ inline answer_dismissal(c) {
   :: else
   fi
 }
+
+/* Seat::poll. The owner may get the confirmation without having asked, in answer to a record. */
+#define MAY_DROP_COPY(c) \
+  (DROPS && used.dismissals < DISMISSALS && copy[c].role == FOLLOWING && copy[c].adopted && \
+   (copy[c].base == 0 || !KEEPS(keep_with_base)))
+
+inline drop_copy(c) {
+  printf("life %d drops its copy\n", copy[c].life);
+  for (peer : 0 .. LAST_LIFE) {
+    if
+    :: HAS(copy[c].rivals, peer) -> SEND(DISMISSED_OF(peer, copy[c].life))
+    :: else
+    fi
+  };
+  start_afresh(c);
+  used.dismissals++
+}

@@ -120,7 +120,10 @@ inline judge_alive(m) {
      /* A copy's base falls only when it is lost, and then the copy has nothing left to give up. */
      is_alive = is_alive && (SUBJECT(m) >= copy[peer].base || !KEEPS(dismissal_rank));
      is_alive = is_alive && (kept == 0 || !SAME_BUT_FOR_RANK(m, network[kept - 1]))
-  :: KIND(m) == DISMISSED -> is_alive = TO(m) == copy[peer].life && HAS(copy[peer].rivals, FROM(m))
+  :: KIND(m) == DISMISSED ->
+     /* An owner may still pair a learner that acknowledged before it dropped its copy. */
+     is_alive = TO(m) == copy[peer].life &&
+                HAS(copy[peer].rivals | (DROPS -> copy[peer].acknowledged : 0), FROM(m))
   fi
 }
 

@@ -39,6 +39,7 @@ proctype host(byte c) {
           :: d_step { KIND(message) == DISMISSED -> forget_rival(c) }
           fi
        :: d_step { used.restarts < RESTARTS -> restart(c) }
+       :: d_step { MAY_DROP_COPY(c) -> drop_copy(c) }
 
        :: MAY_CLAIM(c) -> pick_epoch(c, c); d_step { claim(c) }
        :: d_step { MAY_GIVE_UP_CLAIM(c) -> give_up_claim(c) }

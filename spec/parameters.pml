@@ -41,6 +41,11 @@
 #define MOVES 0
 #endif
 
+/* Whether a learner may drop its copy for want of an owner. That counts as a dismissal. */
+#ifndef DROPS
+#define DROPS 0
+#endif
+
 /* Whether a change of roster may have voters abstain. */
 #ifndef ABSTENTIONS
 #define ABSTENTIONS 0
@@ -58,6 +63,7 @@ mtype = {
   wait_for_ack, base_check, every_voter, newest_scan, commit_majority,
   name_heir, seal_grant, learner_loses_base, newest_owner, rising_cycles, standing_for_life,
   dismissal_rank, only_rival, dismissed_by_asker, dismissed_by_life, mediation_base,
+  keep_with_base,
   joint_quorum, joint_frames, joint_seal, one_change_at_a_time, abstainers_in_rescue,
   owner_releases_for_two, wait_after_swap
 };
