@@ -66,6 +66,7 @@ Rollout::Rollout(const plant::Plant& plant)
   const std::string refusals =
       ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
   if (!refusals.empty()) throw std::runtime_error("nothing was changed:" + refusals);
+  note_out_of_reach();
 }
 
 Rollout::Rollout(const plant::Plant& plant, const Rollout& earlier)
@@ -188,7 +189,7 @@ std::set<std::uint32_t> Rollout::outdated() const {
   return found;
 }
 
-std::set<std::uint32_t> Rollout::unseen() const {
+std::set<std::uint32_t> Rollout::unseen(bool running) const {
   std::set<std::string_view> seen;
   for (const auto& [host, holdings] : holdings_) {
     seen.insert(holdings.outdated.begin(), holdings.outdated.end());
@@ -198,9 +199,34 @@ std::set<std::uint32_t> Rollout::unseen() const {
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
     const State state = status_.controllers[index].state;
     const bool live = state != State::lost && state != State::starting;
-    if (live && !seen.contains(plant_.controllers[index].name)) found.insert(index);
+    if (live == running && !seen.contains(plant_.controllers[index].name)) found.insert(index);
   }
   return found;
+}
+
+std::string Rollout::hidden_copy(const plant::Controller& controller, std::uint32_t host) const {
+  if (status_.not_running.contains(host)) return "";
+  const std::string& name = plant_.hosts[host].name;
+  const std::optional<HostReport>& report = status_.hosts[host];
+  if (!report || !holdings_.contains(host)) return name + " did not answer, and may have a copy";
+  // A claimant that is stuck says `lost`, and goes on once it reaches the couplers.
+  const bool waits = std::ranges::any_of(report->seats, [&](const SeatReport& each) {
+    const controller::SeatStatus& seat = each.status;
+    return seat.controller == controller.id && seat.role >= controller::Role::lost &&
+           seat.cycle != 0;
+  });
+  return waits ? name + " has a copy that may yet take over" : "";
+}
+
+void Rollout::note_out_of_reach() {
+  out_of_reach_.clear();
+  for (const std::uint32_t index : unseen(false)) {
+    const plant::Controller& controller = plant_.controllers[index];
+    for (const std::uint32_t host : controller.seats) {
+      std::string reason = hidden_copy(controller, host);
+      if (!reason.empty()) out_of_reach_.try_emplace(controller.name, std::move(reason));
+    }
+  }
 }
 
 bool Rollout::is_unfinished(std::uint64_t revision) const {
@@ -282,11 +308,12 @@ std::size_t Rollout::finish(std::uint64_t revision) {
       [&](std::uint32_t host) { return client_.prepare(host, revision, kPrepareTimeout); });
   survey();
   // Hosts answer as each has compiled, so copies that moved meanwhile may be in no answer.
-  if (failures.empty() && !unseen().empty()) {
+  if (failures.empty() && !unseen(true).empty()) {
     failures = ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
   }
   std::set<std::uint32_t> to_change = outdated();
-  to_change.merge(unseen());
+  to_change.merge(unseen(true));
+  note_out_of_reach();
   // The revision itself may be what has silenced a host.
   failures += losses();
   if (failures.empty()) failures = change(to_change, revision);

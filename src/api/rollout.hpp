@@ -40,6 +40,11 @@ class Rollout {
   /// Gives every host that is up the revision's seats, and changes no program. A host takes the
   /// seats before it compiles, so one that cannot compile the revision is no obstacle.
   void announce(std::uint64_t revision);
+  /// By name, the controllers of which no copy was seen, although one may be in memory and go on
+  /// with the program that it has. Each comes with the reason. As of the last `finish`, if any.
+  [[nodiscard]] const std::map<std::string, std::string>& out_of_reach() const {
+    return out_of_reach_;
+  }
   /// The names of the hosts that do not answer.
   [[nodiscard]] std::vector<std::string> absent() const;
 
@@ -50,8 +55,12 @@ class Rollout {
   void survey();
   /// The controllers of which some host has said that its copy runs an older program.
   [[nodiscard]] std::set<std::uint32_t> outdated() const;
-  /// Those that run, although no host has said that it has a copy.
-  [[nodiscard]] std::set<std::uint32_t> unseen() const;
+  /// Those of which no host has said that it has a copy, and that either run or do not.
+  [[nodiscard]] std::set<std::uint32_t> unseen(bool running) const;
+  /// Why that host may have a copy that could go on. Empty if it has none.
+  [[nodiscard]] std::string hidden_copy(const plant::Controller& controller,
+                                        std::uint32_t host) const;
+  void note_out_of_reach();
   [[nodiscard]] Reply change_one(std::uint32_t controller, std::optional<std::uint32_t> standby,
                                  std::uint64_t revision) const;
 
@@ -71,6 +80,7 @@ class Rollout {
   std::set<std::uint32_t> silent_;
   /// The controllers that had one when the deploy began.
   std::set<std::string> had_primary_;
+  std::map<std::string, std::string> out_of_reach_;
 };
 
 }  // namespace vplc::api

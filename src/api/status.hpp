@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -82,6 +83,8 @@ struct PlantStatus {
   std::vector<ControllerStatus> controllers;
   /// A sentence for each host that answered, but would not report.
   std::vector<std::string> refusals;
+  /// The hosts whose machines refused the connection. Any other that did not answer may be running.
+  std::set<std::uint32_t> not_running;
 };
 
 PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts);

@@ -140,6 +140,9 @@ struct Transport::State {
       answer.untrusted = true;
     } else if (message->data.result == CURLE_COULDNT_CONNECT) {
       answer.failure = "cannot connect. Is the host running?";
+      long error = 0;
+      curl_easy_getinfo(message->easy_handle, CURLINFO_OS_ERRNO, &error);
+      answer.port_closed = error == ECONNREFUSED;
     } else {
       answer.failure = curl_easy_strerror(message->data.result);
     }

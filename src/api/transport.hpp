@@ -26,6 +26,8 @@ struct Answer {
   bool sent = false;
   /// The host did not present the plant's certificate.
   bool untrusted = false;
+  /// Its machine says that nothing listens at its port.
+  bool port_closed = false;
 };
 
 /// Destroying it closes whatever is still open.

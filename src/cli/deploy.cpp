@@ -61,11 +61,40 @@ Revision with_warnings(Files files, const plant::Plant& plant, const Revision& r
   return std::move(files.revision);
 }
 
+/// Of `out_of_reach`, a line for each controller to which that revision gives another program.
+std::string unconfirmed(const std::map<std::string, std::string>& out_of_reach,
+                        const deploy::Archive& archive, std::uint64_t number,
+                        const plant::Plant& local) {
+  if (out_of_reach.empty() || number == 0 || stopped) return "";
+  const Revision to = archive.get(number);
+  const Revision from = archive.get(number - 1);
+  const plant::Plant before = deploy::plant_of(from, local, plant::seated_on({}));
+  std::string lines;
+  for (const plant::Controller& controller : before.controllers) {
+    const auto reason = out_of_reach.find(controller.name);
+    const auto next = to.controllers.find(controller.name);
+    if (reason == out_of_reach.end() || next == to.controllers.end()) continue;
+    const auto old = from.controllers.find(controller.name);
+    if (old != from.controllers.end() && old->second == next->second) continue;
+    lines += fmt::format("\n  {}: {}", controller.name, reason->second);
+  }
+  return lines;
+}
+
+void require_confirmed(const std::string& lines, std::uint64_t number, std::size_t changed) {
+  if (lines.empty()) return;
+  throw std::runtime_error(fmt::format(
+      "revision {} is recorded, and running controllers changed: {}. But these may go on with "
+      "their old program. Run the same command again once they are back or resumed.{}",
+      number, changed, lines));
+}
+
 /// The revision to go back to: that of a rollback which was cut short, or else the one before.
 std::uint64_t goal_of_rollback(const deploy::Archive& archive, const Revision& newest,
-                               const api::Rollout& rollout) {
+                               const api::Rollout& rollout, const plant::Plant& local) {
   const std::uint64_t goal = newest.rollback_goal;
-  if (goal != 0 && (goal < newest.number || rollout.is_unfinished(newest.number))) {
+  if (goal != 0 && (goal < newest.number || rollout.is_unfinished(newest.number) ||
+                    !unconfirmed(rollout.out_of_reach(), archive, newest.number, local).empty())) {
     fmt::print("This finishes the rollback of {} at {}\n", newest.user, newest.time);
     return goal;
   }
@@ -287,7 +316,7 @@ int run() {
   Revision running = rollout.running(base);
   rollout.require_agreement(newest);
 
-  const std::uint64_t goal = rollback ? goal_of_rollback(*archive, newest, rollout) : 0;
+  const std::uint64_t goal = rollback ? goal_of_rollback(*archive, newest, rollout, local) : 0;
   Revision wanted =
       rollback ? rolled_back(*archive, goal, running) : with_warnings(files.get(), local, running);
   plant::Plant after = rollback
@@ -319,6 +348,7 @@ int run() {
   std::size_t changed =
       number > 0 && !(rollback && changes) ? finish_base(rollout, *archive, number) : 0;
   std::vector<std::string> absent = rollout.absent();
+  std::map<std::string, std::string> out_of_reach = rollout.out_of_reach();
   if (changes) {
     if (absent != absent_at_review)
       require_safety(change, before, balanced, rollout.settled_status(), true);
@@ -330,9 +360,13 @@ int run() {
     api::Rollout next(after, rollout);
     changed = next.finish(number);
     absent = next.absent();
+    out_of_reach = next.out_of_reach();
   }
   deploy::keep_deployed(own);
   std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.
+  // A first revision that only records what runs changes no program.
+  if (changes || !unrecorded)
+    require_confirmed(unconfirmed(out_of_reach, *archive, number, local), number, changed);
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
   say_what_is_left(change, absent);
   say_who_is_silent(change, after);

@@ -242,9 +242,11 @@ Holdings Installer::holdings() const {
     const auto seat = std::ranges::find(seats, controller.id, &controller::SeatStatus::controller);
     if (seat == seats.end() || seat->role < controller::Role::learner) continue;
     const auto target = targets_.find(controller.name);
-    const bool outdated =
-        target != targets_.end() && seat->edition != host::edition_of(target->second.loaded).id;
-    (outdated ? holdings.outdated : holdings.current).push_back(controller.name);
+    if (target != targets_.end() && seat->edition != host::edition_of(target->second.loaded).id) {
+      holdings.outdated.push_back(controller.name);
+    } else if (seat->role > controller::Role::learner) {
+      holdings.current.push_back(controller.name);
+    }
   }
   return holdings;
 }

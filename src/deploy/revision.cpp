@@ -316,10 +316,7 @@ Holdings decode_holdings(std::string_view text) {
   return or_damaged([&] {
     Json json = Json::parse(text);
     // During a rolling upgrade, a host of release 0.2.0 names only the outdated ones.
-    if (!json.contains("current")) {
-      json["current"] = Json::array();
-      for (const auto& shape : json.at("shapes").items()) json["current"].push_back(shape.key());
-    }
+    if (!json.contains("current")) json["current"] = Json::array();
     return json.get<Holdings>();
   });
 }

@@ -77,7 +77,8 @@ struct Holdings {
   std::map<std::string, plant::Build> shapes;
   /// The controllers of which it has a copy that runs an older program.
   std::vector<std::string> outdated;
-  /// Those of which it has a copy that does not.
+  /// Those of which it has a copy that does not. A learner is left out, since it may hold no scan
+  /// yet, or one from long ago.
   std::vector<std::string> current;
 };
 
