@@ -8,6 +8,8 @@ namespace {
 /// After this much work the lane sends what it has and reads its socket again.
 constexpr Duration kPassTime = 50us;
 constexpr Duration kShortestStall = 300us;
+/// A lane is behind if a seat has waited for this part of a period.
+constexpr int kBehindPerPeriod = 8;
 /// Each filter remembers a dozen sessions. A seat hears from a few hosts and its own segments.
 constexpr std::size_t kFewestReplayFilters = 16;
 
@@ -100,6 +102,7 @@ Instant Lane::poll(Instant drained) {
     services_->woke_at = drained;
     services_->overslept = late;
   }
+  if (drained - *next > shortest_period() / kBehindPerPeriod) services_->behind_at = drained;
 
   const Instant stop_at = services_->platform.now() + kPassTime;
   for (std::size_t turns = 0; turns < deadlines_.size() && *next <= drained; ++turns) {
@@ -133,10 +136,6 @@ void Lane::set_presence(Presence presence) {
   if (services_->presence == presence) return;
   services_->presence = presence;
   services_->presence_since = services_->platform.now();
-}
-
-Instant Lane::claimed_at() const {
-  return services_->claimed_at;
 }
 
 bool Lane::vacated() const {

@@ -61,8 +61,6 @@ class Lane {
   void on_start_saved(std::uint32_t controller, Epoch epoch);
   void set_presence(Presence presence);
 
-  /// When a seat last asked for votes, which outputs that are already late wait for.
-  [[nodiscard]] Instant claimed_at() const;
   /// Of the seats that it has had.
   [[nodiscard]] Duration shortest_period() const { return shortest_period_; }
   /// No controller depends on this lane any more.

@@ -43,11 +43,11 @@ struct Services {
   SpareEffort spare_effort;
   Presence presence = Presence::serving;
   Instant presence_since;
-  /// When a seat last began a round of a claim.
-  Instant claimed_at;
   /// When the lane last came to its work much too late, and by how much.
   Instant woke_at;
   Duration overslept{};
+  /// When a seat last had to wait for long, whether for a stall or for other work.
+  Instant behind_at = Instant::min();
 };
 
 }  // namespace vplc::controller

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kPublishEvery = std::chrono::milliseconds(10);
 constexpr Duration kSweepEvery = std::chrono::milliseconds(100);
 constexpr Duration kIdleBetweenLooks = std::chrono::microseconds(3);
-/// A lane keeps a shared CPU this long, since another's turn can take ten times a round trip.
-constexpr Duration kWaitForVotes = std::chrono::microseconds(70);
 /// A pass that takes longer than this part of a period is recorded as a stall.
 constexpr int kStallsPerPeriod = 4;
 /// Reads of the socket in one pass, so that a flood cannot keep scans from running.
@@ -104,7 +102,6 @@ void LaneThread::run() {
       publish();
       publish_by = drained + kPublishEvery;
     }
-    if (setup_.poll && drained < lane_->claimed_at() + kWaitForVotes) continue;
     if (next <= drained) {
       // The lanes of several hosts may share a CPU, and none should wait for another's backlog.
       if (takes_turns) os::pass_turn();

@@ -37,7 +37,7 @@ void Claimant::start_round(Step step) {
   newest_applied_ = {};
   turned_away_ = false;
   rebid_at_ = kNever;
-  round_began_ = context.services.claimed_at = context.now();
+  round_began_ = context.now();
   ask(round_began_);
 }
 

@@ -42,6 +42,8 @@ Turn Follower::on_sync(const wire::Sync& sync, Instant arrived) {
   // It is nobody's rival, and its roster may get voters that know nothing of the epochs since.
   if (standing == Standing::learner && !paired()) copy_.base = Epoch::none;
   const bool held_before = copy_.held == sync.scan;
+  // A lane that is behind can read the next record before it has sent the last one's frames.
+  if (!held_before) hurry(arrived);
   const Progress progress = held_before ? Progress::holds : receive(sync);
   if (progress != Progress::holds) {
     if (sync.fragment + 1 >= sync.fragments) acknowledge(progress, sync.scan.cycle);

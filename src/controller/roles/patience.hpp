@@ -27,6 +27,13 @@ struct Patience {
       earliest = recovered;
       return false;
     }
+    // And what keeps it behind may do the same to the partner, to whose load a claim would add.
+    const Instant patient = latest + timing.shared_grace;
+    if (patient > std::max(latest, drained) &&
+        context.services.behind_at > drained - timing.period * 2) {
+      earliest = patient;
+      return false;
+    }
     // A host that has lost all the others lets its partner win, since that one can find a standby.
     if (drained < latest && partner != wire::kNoSeat && context.seems_cut_off(partner, drained)) {
       earliest = latest;
