@@ -66,7 +66,7 @@ lanes slowed by 60%, and one of their CPUs stalled, in alternating runs:
 | Yield at once | 38 and 315 µs, 45 and 343 µs | 2.22, 3.39 | 37, 24 |
 | Keep the CPU | 16 and 162 µs, 15 and 153 µs | 1.92, 1.87 | 0, 0 |
 
-Holding back the lane's own scans as well would gain more here, but cost a real host a round trip of idleness for each round. It was not built.
+Holding back the lane's own scans as well would gain more here, but cost a real host a round trip of idleness for each round. It was not built. We later [took this rule out again](#when-the-whole-machine-slows-down).
 
 ### Earlier suspicion, again
 
@@ -95,6 +95,30 @@ the fast lanes' and the field's CPUs for 1.25 ms, 60 times in each run:
 | 450 µs | 2,645, 4,519 | 1,392, 1,325 |
 
 That halves the damage and no more. These stalls were then the main cause of trips, and led to [the lead](lead.md).
+
+### When the whole machine slows down
+
+Some hours, drills missed on a beat of 0.3 to 1.8 s, with gaps of 5 to 20 periods and no stolen time. We suspected the recorder, page compaction, and then
+[the lead](lead.md), after one run without it had held. Runs without each had the beat too. A profile showed the lanes doing their usual work, only slower. Bare threads that chased pointers
+then found it: the machine's memory falls to under half its speed for 25 to 30 ms at a time.
+
+A lane is about half busy, so that saturates it. But we made it worse. To compare designs, a preloaded library stretched all work of lanes, field and checker
+for 30 ms in every 400. Each figure is one run of 6 s with the work doubled, and the machine's own speed varied:
+
+| Design | Trips, in thousands | Degraded scans, in thousands per million |
+|---|---|---|
+| As it was | 24, 59, 98 | 12, 24, 27 |
+| A lane no longer keeps its CPU for votes | 52, 43, 35 | 13, 14, 11 |
+| That, and a lane that is behind waits a quarter of a period longer | 30, 23, 2 | 6, 4, 1 |
+| That, with half a period | 6, 17, 9 | 2, 3, 1 |
+
+- Keeping the CPU for votes had been measured with one stalled CPU. In a wave of claims each one renewed it, so the other host on that CPU fell silent for 3 to 5 ms, and its partners claimed too.
+- A longer grace for a partner that is *heard* did little. A pair's controllers share a phase, so a partner is heard only once a period.
+- We chose the quarter. By our estimate, half would put a real takeover on a busy lane within a tenth of a period of the watchdog.
+- A standby that was behind could also read the next record first, and drop the frames that it held. It now sends them. We could not measure a gain from that alone.
+
+Old and new alternately, at 1.8 times the work: 116, 109 and 105 thousand trips became 33, 55 and 45, and degraded scans fell to a quarter. **The longest gap hardly moved**, from about 12 periods to 10.
+In a queue that long the outputs do arrive, but their inputs are too old to count. Only spare CPUs would cure that.
 
 ### Filling new standbys
 

@@ -132,6 +132,41 @@ TEST(Lead, InputsAreAPeriodOldAtTheOutputs) {
   EXPECT_THAT(*ages, testing::Each(testing::DoubleNear(1, 0.02)));
 }
 
+TEST(Lead, ALaneThatIsBehindWaitsLongerForItsPartner) {
+  for (const bool dies : {false, true}) {
+    Leading plant;
+    const std::uint64_t before = plant.count(Milestone::claimed);
+    const double gap = plant.gap_with(0.7, [&] {
+      plant.host(1).freeze(plant.periods(0.85));
+      dies ? plant.host(0).crash() : plant.host(0).freeze(plant.periods(1));
+    });
+    EXPECT_EQ(plant.count(Milestone::claimed) > before, dies);
+    EXPECT_LT(gap, 1.5);
+  }
+}
+
+TEST(Lead, AStandbyThatIsBehindSendsWhatItHoldsBeforeItTakesTheNextRecord) {
+  Leading plant;
+  plant.world.excuse_deadlines();
+  const wire::Cycle held = plant.world.status(0).cycle;
+  const auto sent = std::make_shared<bool>(false);
+  plant.world.network().impair({.affects = [held, sent](const Packet& packet) {
+    for (const wire::Parcel& parcel : parcels_of(packet.datagram)) {
+      if (parcel.kind != wire::Kind::frame) continue;
+      const auto frame = wire::decode<wire::Frame>(parcel.body).value();
+      *sent = *sent || frame.scan.cycle == held;
+    }
+    return false;
+  }});
+  plant.run_periods(0.2);
+  plant.host(1).freeze(plant.periods(1.4));
+  plant.run_periods(1.35);
+  ASSERT_EQ(plant.world.status(0).cycle, held + 1);
+  *sent = false;  // Those were the owner's repeats, which it may be unable to afford.
+  plant.run_periods(0.15);
+  EXPECT_TRUE(*sent);
+}
+
 TEST(Lead, HidesAStallOfBothCopiesThatEndsBeforeTheOutputsAreDue) {
   for (const double lead : {0.0, 0.5}) {
     Leading plant({.period = 10ms, .clients = 0, .tuning = {.lead = lead}});
