@@ -72,6 +72,9 @@ more ways past two periods. With no lead, these cases gave about 1.6.
 In that sweep the lead is still worse in some cases. A field that always answers 0.7 of a period late misses deadlines, where it took 0.8. If both copies stall for 0.8, the
 input age is exceeded in 6 phases of 50, where it was 3. A deaf `by_primary` owner costs 1.62 periods, where it cost 1.41.
 
+On separate machines, one case tripped couplers that the old timing would have spared. A primary's link slowed to most of a period for a round trip. It missed an acknowledgement and claimed,
+which fenced the frames that its standby still held, and its own claim was then too slow. That is not fixed. [Scale](../docs/scale.md) has runs with and without the lead.
+
 ## Not built
 
 - A shorter patience when the outputs are nearly due. It would bring back the needless takeovers of an [early suspicion](suspicion.md).

@@ -115,9 +115,11 @@ for 30 ms in every 400. Each figure is one run of 6 s with the work doubled, and
 - Keeping the CPU for votes had been measured with one stalled CPU. In a wave of claims each one renewed it, so the other host on that CPU fell silent for 3 to 5 ms, and its partners claimed too.
 - A longer grace for a partner that is *heard* did little. A pair's controllers share a phase, so a partner is heard only once a period.
 - We chose the quarter. By our estimate, half would put a real takeover on a busy lane within a tenth of a period of the watchdog.
+- The simulator's scripts refused the first version. An owner whose own scan was late added the wait on top, and tripped when its standby was really dead. And a
+  host that was cut off now won its races against partners that were behind. The wait now ends at a fixed time after the outputs were due, and the cut host waits a little longer.
 - A standby that was behind could also read the next record first, and drop the frames that it held. It now sends them. We could not measure a gain from that alone.
 
-Old and new alternately, at 1.8 times the work: 116, 109 and 105 thousand trips became 33, 55 and 45, and degraded scans fell to a quarter. **The longest gap hardly moved**, from about 12 periods to 10.
+Old and new alternately, at 1.8 times the work: 112, 89 and 43 thousand trips became 55, 15 and 7, and degraded scans fell to about a quarter. **The longest gap hardly moved**, from 9 to 13 periods to between 6 and 11.
 In a queue that long the outputs do arrive, but their inputs are too old to count. Only spare CPUs would cure that.
 
 ### Filling new standbys

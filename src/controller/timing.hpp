@@ -29,8 +29,8 @@ struct Timing {
   /// What is added to the suspicion if the partner's lane is heard. It is then only behind, and a
   /// takeover would add to its load.
   Duration grace = period / 5;
-  /// What is added to both if the copy's own lane is behind. The lead pays for it.
-  Duration shared_grace = lead / 2;
+  /// How late a claim may make the outputs, if there is cause to doubt that the partner has failed.
+  Duration utmost = suspicion + grace - lead * 2 / 5;
   /// How long a lane that has itself stalled waits before it blames a partner.
   Duration after_stall = period / 8;
   /// About what it takes to send to every segment twice, which a rival needs to finish a claim.

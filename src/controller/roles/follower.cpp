@@ -90,6 +90,8 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
     patience_.latest = began + timing.suspicion + timing.grace;
     patience_.earliest = began + timing.suspicion + std::min(sending, timing.bulk_allowance);
   }
+  // A takeover must leave time for the scan.
+  patience_.utmost = copy_.due + timing.lead + timing.utmost - copy_.scan_allowance;
 }
 
 Progress Follower::receive(const wire::Sync& sync) {

@@ -127,6 +127,7 @@ Turn Owner::scan() {
     patience_.earliest =
         now + context.timing.suspicion + std::min(sending, context.timing.bulk_allowance);
     patience_.latest = now + context.timing.suspicion + context.timing.grace;
+    patience_.utmost = copy_.outputs_due() + context.timing.utmost;
   } else {
     ++context.services.counters.degraded_scans;
   }

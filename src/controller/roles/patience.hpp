@@ -9,6 +9,8 @@ namespace vplc::controller {
 struct Patience {
   Instant earliest = kNever;
   Instant latest = Instant::min();
+  /// The lead may leave time to wait on until then.
+  Instant utmost = Instant::min();
 
   /// A partner whose lane is still heard is only behind.
   [[nodiscard]] Instant ends(const Context& context, SeatIndex partner) const {
@@ -27,16 +29,17 @@ struct Patience {
       earliest = recovered;
       return false;
     }
-    // And what keeps it behind may do the same to the partner, to whose load a claim would add.
-    const Instant patient = latest + timing.shared_grace;
-    if (patient > std::max(latest, drained) &&
-        context.services.behind_at > drained - timing.period * 2) {
-      earliest = patient;
+    // A host that has lost all the others lets its partner win, since that one can find a standby.
+    const Instant last = std::max(latest, utmost);
+    if (drained < last && partner != wire::kNoSeat && context.seems_cut_off(partner, drained)) {
+      earliest = last;
       return false;
     }
-    // A host that has lost all the others lets its partner win, since that one can find a standby.
-    if (drained < latest && partner != wire::kNoSeat && context.seems_cut_off(partner, drained)) {
-      earliest = latest;
+    // What keeps this lane behind may do the same to the partner, to whose load a claim would add.
+    // It still claims before a partner that is cut off.
+    if (utmost > std::max(latest, drained) + timing.claim_retry &&
+        context.services.behind_at > drained - timing.period * 2) {
+      earliest = utmost - timing.claim_retry;
       return false;
     }
     return true;
