@@ -12,6 +12,9 @@ namespace {
 
 using Action = api::Reply (api::Client::*)(std::uint32_t, Duration) const;
 
+/// Each mostly waits for its controller's scans, so the number of CPUs has no bearing.
+constexpr std::size_t kResumesAtOnce = 24;
+
 std::string plant_file;
 std::string controller_name;
 bool all_lost = false;
@@ -44,7 +47,7 @@ int resume_lost(Action action) {
     if (state == api::State::starting) ++starting;
   }
   std::atomic<std::size_t> resumed = 0;
-  in_parallel(lost.size(), [&](std::size_t at) {
+  const auto resume_one = [&](std::size_t at) {
     const std::string& name = session.plant.controllers[lost[at]].name;
     try {
       fmt::print("{}: {}\n", name, ask(session, action, lost[at]));
@@ -52,7 +55,8 @@ int resume_lost(Action action) {
     } catch (const std::runtime_error& error) {
       fmt::print(stderr, "vplc: {}: {}\n", name, error.what());
     }
-  });
+  };
+  in_parallel(lost.size(), resume_one, kResumesAtOnce);
   fmt::print("Lost controllers resumed: {} of {}\n", resumed.load(), lost.size());
   if (starting > 0) {
     throw std::runtime_error(fmt::format(
