@@ -52,7 +52,10 @@ tripped, which is worse than the one set before. Other stalls of many CPUs remai
 
 We later had every lane and field thread record its own stalls, so that an ordinary drill groups its misses into episodes. In a run of 120 s with 41 trips, all
 were one episode. All 30 fast lanes and six field threads stopped at the same instant, for 0.6 to 2.8 ms, and again exactly 100 ms later. Bare spinning threads, with no
-plant running, saw the same pattern. We take it for a neighbour's CPU quota, whose cycle is 100 ms, and cannot prove that from inside. [The lead](lead.md) hides the shorter of these stalls.
+plant running, saw the same pattern. We took it for a neighbour's CPU quota, whose cycle is 100 ms. [The lead](lead.md) hides the shorter of these stalls.
+
+Then two consecutive runs had their one stall at 58.7 and 53.3 s. A run takes 125 s, so we predicted 48 s for the third, and it came at 48.2. **The machine is paused every 120 s.**
+Spinning threads of another process saw it at the predicted second too, on all of their 20 CPUs, and the kernel counted it as stolen time. No run of two minutes can avoid it.
 
 ## What to learn from it
 
