@@ -124,11 +124,22 @@ class Changes(Faults):
         return editions
 
     def killed_deploy(self):
-        """It is rolled back, whichever controllers it had reached."""
+        """It is rolled back, whichever controllers it had reached.
+
+        If it died before recording its revision, it must have changed none, and is repeated first.
+        """
         old, new = self.editions[-1], self.new_edition()
+        base = max(self.plant.newest_revision(), 1)  # The first deploy records what runs as 1.
         self.write_edition(new)
         self.deploying(new)
-        self.kill_command(*DEPLOY)
+        editions = self.kill_command(*DEPLOY)
+        if self.plant.newest_revision() <= base:
+            print("  it had not recorded its revision", flush=True)
+            if editions != {old}:
+                text = f"clients read editions {editions}, but no revision has {new}"
+                self.findings.append(record.Finding("wrong_program", text))
+            self.operate(*DEPLOY)
+            self.deployed()
         self.deploying(old)
         self.operate(*DEPLOY, "--rollback")
         self.write_edition(old)

@@ -221,5 +221,9 @@ class Plant(contextlib.AbstractContextManager):
         for host in hosts:
             resource.prlimit(self.pids[host], resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
+    def newest_revision(self):
+        files = (self.folder / "revisions").glob("*.json")
+        return max((int(file.stem) for file in files), default=0)
+
     def disk(self, host):
         return self.folder / "data" / host / "retained.log"
