@@ -102,7 +102,10 @@ Instant Lane::poll(Instant drained) {
     services_->woke_at = drained;
     services_->overslept = late;
   }
-  if (drained - *next > shortest_period() / kBehindPerPeriod) services_->behind_at = drained;
+  // The earliest time stands for "at once", and says nothing of how long a seat has waited.
+  if (*next != Instant::min() && drained - *next > shortest_period() / kBehindPerPeriod) {
+    services_->behind_at = drained;
+  }
 
   const Instant stop_at = services_->platform.now() + kPassTime;
   for (std::size_t turns = 0; turns < deadlines_.size() && *next <= drained; ++turns) {

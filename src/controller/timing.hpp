@@ -30,7 +30,7 @@ struct Timing {
   /// takeover would add to its load.
   Duration grace = period / 5;
   /// How late a claim may make the outputs, if there is cause to doubt that the partner has failed.
-  Duration utmost = suspicion + grace - lead * 2 / 5;
+  Duration utmost = std::max(suspicion + grace - lead * 2 / 5, Duration());
   /// How long a lane that has itself stalled waits before it blames a partner.
   Duration after_stall = period / 8;
   /// About what it takes to send to every segment twice, which a rival needs to finish a claim.
