@@ -89,9 +89,9 @@ class PlantCase(unittest.TestCase):
             self.fail(f"{done}\n{self.last_words()}")
         return done
 
-    def start(self, *words):
-        with open(self.folder / "errors.log", "a") as log:
-            process = subprocess.Popen([VPLC, *words], stdout=subprocess.DEVNULL, stderr=log)
+    def start(self, *words, program=VPLC, log_name="errors.log"):
+        with open(self.folder / log_name, "a") as log:
+            process = subprocess.Popen([program, *words], stdout=subprocess.DEVNULL, stderr=log)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         return process

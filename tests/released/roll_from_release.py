@@ -14,11 +14,7 @@ RELEASED = os.environ["RELEASED"]
 
 class RollFromRelease(PlantCase):
     def start_released(self, *words):
-        with open(self.folder / "released.log", "a") as log:
-            process = subprocess.Popen([RELEASED, *words], stdout=subprocess.DEVNULL, stderr=log)
-        self.addCleanup(process.wait)
-        self.addCleanup(process.kill)
-        return process
+        return self.start(*words, program=RELEASED, log_name="released.log")
 
     def deploy_with_release(self):
         program = self.folder / "programs" / "utility.st"
