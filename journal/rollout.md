@@ -97,3 +97,15 @@ their memory is locked. Why one deploy once recorded no revision was not found.
 At the reference load a round of `--reshapes` now ends: in 18 s, and in 16 s under a profiler, with 2,221 trips. The runs that had not got past their first revision were also recording, which these were not.
 `--deploys 1` went from 16 s to 12 s, but is as late as before: it had 15,515 unprovoked takeovers then and 13,057 now, with controllers degraded for most of the time in which programs changed. A guess, not tested:
 the rule of one change to a host does not protect hosts whose lanes share a CPU.
+
+## A deploy that succeeded too easily
+
+An independent check on several machines saw a deploy exit with 0 while one controller kept its old program. The command changed the controllers that some host
+had named as outdated. Hosts answer when each has compiled, and this controller's copies had moved in between, so none named it.
+
+| Step | What it left open |
+|---|---|
+| Hosts also name their current copies, and a running controller that nobody names is asked after again, and then changed | A second review reproduced two more ways: a stuck claimant that says `lost` and later wins, and both copies' hosts frozen |
+| The command fails for a controller that may still have a copy in memory | After that failure, the controller can come back on its old program with no alarm |
+
+Our first test of the race passed on the old code too. A dismissed copy lingers for half a second, and its host named the controller. The test now waits that out, and fails on release 0.2.0.
