@@ -6,6 +6,7 @@
 
 #include "api/online_change.hpp"
 #include "api/response.hpp"
+#include "api/routes.hpp"
 #include "api/seat_call.hpp"
 #include "api/turn.hpp"
 #include "api/web/page.hpp"
@@ -82,9 +83,13 @@ Service::Share& Service::share_for(client::Verb verb, bool may_operate) {
 
 HttpResponse Service::admit(const HttpRequest& request, client::Caller& caller) {
   const bool may_operate = &caller == &operate_;
-  if (auto response = monitor_.answer(request, may_operate)) return std::move(*response);
+  const auto allows = [&](client::Role role) { return may_operate || role == client::Role::read; };
+  if (const std::optional<client::Role> role = role_of_own_route(request)) {
+    if (!allows(*role)) return respond(client::Result::denied, "this token is read-only");
+    return answer_own_route(request);
+  }
   client::Call call = client::parse_call(plant_, request.method, request.path);
-  if (is_change(call.verb) && !may_operate) {
+  if (!allows(role_of(call.verb))) {
     return respond(client::Result::denied, "this token is read-only");
   }
   // Never refused, since every status is made of reports.
@@ -112,6 +117,11 @@ HttpResponse Service::admit(const HttpRequest& request, client::Caller& caller) 
 
   check(call);
   return respond(answer_here(call));
+}
+
+HttpResponse Service::answer_own_route(const HttpRequest& request) {
+  if (auto response = monitor_.answer(request)) return std::move(*response);
+  throw InputError(fmt::format("the API has no call {} {}", request.method, request.path));
 }
 
 client::Reply Service::answer_here(const client::Call& call) {

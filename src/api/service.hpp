@@ -39,6 +39,8 @@ class Service {
   client::Caller* caller_for(const HttpRequest& request);
   Share& share_for(client::Verb verb, bool may_operate);
   HttpResponse admit(const HttpRequest& request, client::Caller& caller);
+  /// For those of routes.hpp, once the token is known to have the role.
+  HttpResponse answer_own_route(const HttpRequest& request);
   client::Reply answer_here(const client::Call& call);
   client::Reply drain(const client::Call& call);
   [[nodiscard]] client::HostReport report() const;

@@ -21,36 +21,40 @@ struct Route {
   std::string_view prefix;
   Subject subject;
   std::string_view suffix;
+  Needs needs;
 
   [[nodiscard]] bool takes_tags() const { return suffix.ends_with('/'); }
 };
 
 /// In the order of Verb.
-constexpr std::array<Route, 23> kRoutes{{
-    {"status", "GET", "/v1/status", Subject::none, ""},
-    {"report", "GET", "/v1/host", Subject::none, ""},
-    {"tags", "GET", "/v1/controllers/", Subject::controller, "/tags"},
-    {"read", "GET", "/v1/controllers/", Subject::controller, "/tags/"},
-    {"write", "PUT", "/v1/controllers/", Subject::controller, "/tags/"},
-    {"stop", "POST", "/v1/controllers/", Subject::controller, "/stop"},
-    {"start", "POST", "/v1/controllers/", Subject::controller, "/start"},
-    {"resume", "POST", "/v1/controllers/", Subject::controller, "/resume"},
-    {"restart", "POST", "/v1/controllers/", Subject::controller, "/restart"},
-    {"force-restart", "POST", "/v1/controllers/", Subject::controller, "/force-restart"},
-    {"backup", "GET", "/v1/controllers/", Subject::controller, "/retained"},
-    {"restore", "PUT", "/v1/controllers/", Subject::controller, "/retained"},
-    {"restore-partial", "PUT", "/v1/controllers/", Subject::controller, "/retained/partial"},
-    {"forces", "GET", "/v1/controllers/", Subject::controller, "/forces"},
-    {"force", "PUT", "/v1/controllers/", Subject::controller, "/forces/"},
-    {"release", "DELETE", "/v1/controllers/", Subject::controller, "/forces/"},
-    {"release-all", "DELETE", "/v1/controllers/", Subject::controller, "/forces"},
-    {"deploy", "PUT", "/v1/controllers/", Subject::controller, "/revision"},
-    {"drain", "POST", "/v1/hosts/", Subject::host, "/drain"},
-    {"undrain", "POST", "/v1/hosts/", Subject::host, "/undrain"},
-    {"programs", "GET", "/v1/hosts/", Subject::host, "/programs"},
-    {"prepare", "PUT", "/v1/hosts/", Subject::host, "/revision"},
-    {"description", "GET", "/v1/hosts/", Subject::host, "/description"},
-}};
+constexpr std::array kRoutes{
+    Route{"status", "GET", "/v1/status", Subject::none, "", Role::read},
+    Route{"report", "GET", "/v1/host", Subject::none, "", Role::read},
+    Route{"tags", "GET", "/v1/controllers/", Subject::controller, "/tags", Role::read},
+    Route{"read", "GET", "/v1/controllers/", Subject::controller, "/tags/", Role::read},
+    Route{"write", "PUT", "/v1/controllers/", Subject::controller, "/tags/", Role::write},
+    Route{"stop", "POST", "/v1/controllers/", Subject::controller, "/stop", Role::operate},
+    Route{"start", "POST", "/v1/controllers/", Subject::controller, "/start", Role::operate},
+    Route{"resume", "POST", "/v1/controllers/", Subject::controller, "/resume", Role::operate},
+    Route{"restart", "POST", "/v1/controllers/", Subject::controller, "/restart", Role::operate},
+    Route{"force-restart", "POST", "/v1/controllers/", Subject::controller, "/force-restart",
+          Role::operate},
+    Route{"backup", "GET", "/v1/controllers/", Subject::controller, "/retained", Role::read},
+    Route{"restore", "PUT", "/v1/controllers/", Subject::controller, "/retained", Role::operate},
+    Route{"restore-partial", "PUT", "/v1/controllers/", Subject::controller, "/retained/partial",
+          Role::operate},
+    Route{"forces", "GET", "/v1/controllers/", Subject::controller, "/forces", Role::read},
+    Route{"force", "PUT", "/v1/controllers/", Subject::controller, "/forces/", Role::operate},
+    Route{"release", "DELETE", "/v1/controllers/", Subject::controller, "/forces/", Role::operate},
+    Route{"release-all", "DELETE", "/v1/controllers/", Subject::controller, "/forces",
+          Role::operate},
+    Route{"deploy", "PUT", "/v1/controllers/", Subject::controller, "/revision", Role::deploy},
+    Route{"drain", "POST", "/v1/hosts/", Subject::host, "/drain", Role::operate},
+    Route{"undrain", "POST", "/v1/hosts/", Subject::host, "/undrain", Role::operate},
+    Route{"programs", "GET", "/v1/hosts/", Subject::host, "/programs", Role::read},
+    Route{"prepare", "PUT", "/v1/hosts/", Subject::host, "/revision", Role::deploy},
+    Route{"description", "GET", "/v1/hosts/", Subject::host, "/description", Role::read},
+};
 
 const Route& route_of(Verb verb) {
   return kRoutes[static_cast<std::size_t>(verb)];
@@ -84,6 +88,10 @@ std::string_view method_of(Verb verb) {
 
 Subject subject_of(Verb verb) {
   return route_of(verb).subject;
+}
+
+Role role_of(Verb verb) {
+  return route_of(verb).needs.role;
 }
 
 bool is_change(Verb verb) {

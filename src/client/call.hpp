@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/role.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::client {
@@ -56,11 +57,16 @@ struct Call {
   std::string id;
   /// Who asks.
   std::string user;
+  /// Whose token it came with, as the host has verified.
+  std::string holder;
+  /// The token to send in place of the caller's own, if it is not empty.
+  std::string token;
 };
 
 std::string_view name_of(Verb verb);
 std::string_view method_of(Verb verb);
 Subject subject_of(Verb verb);
+Role role_of(Verb verb);
 bool is_change(Verb verb);
 bool takes_value(Verb verb);
 

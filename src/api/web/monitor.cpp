@@ -20,8 +20,8 @@ constexpr std::string_view kSeatPrefix = "/v1/host/controllers/";
 
 }  // namespace
 
-std::optional<HttpResponse> Monitor::answer(const HttpRequest& request, bool may_operate) {
-  if (request.method == "POST" && request.path == "/v1/host/kill") return kill(may_operate);
+std::optional<HttpResponse> Monitor::answer(const HttpRequest& request) {
+  if (request.method == "POST" && request.path == "/v1/host/kill") return kill();
   if (request.method != "GET") return std::nullopt;
   if (request.path == "/v1/overview") return overview();
   if (request.path.starts_with(kSeatPrefix)) return seat(request.path.substr(kSeatPrefix.size()));
@@ -63,8 +63,7 @@ HttpResponse Monitor::seat(std::string_view controller_name) const {
   return {.body = client::encode_seat(controller, sources_.backend.seat(controller.id))};
 }
 
-HttpResponse Monitor::kill(bool may_operate) const {
-  if (!may_operate) return respond(client::Result::denied, "this token is read-only");
+HttpResponse Monitor::kill() const {
   if (!demo_) return respond(client::Result::refused, "this host was not started with --demo");
   std::thread([] {
     std::this_thread::sleep_for(kTimeToAnswerKill);

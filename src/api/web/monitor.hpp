@@ -23,8 +23,8 @@ class Monitor {
   /// With `demo`, an operator may kill this host.
   Monitor(Sources sources, bool demo) : sources_(std::move(sources)), demo_(demo) {}
 
-  /// For a request with a valid token. Nothing if it is none of these calls.
-  std::optional<HttpResponse> answer(const HttpRequest& request, bool may_operate);
+  /// For a request whose token has its role. Nothing if it is none of these calls.
+  std::optional<HttpResponse> answer(const HttpRequest& request);
   HttpResponse status();
 
  private:
@@ -32,7 +32,7 @@ class Monitor {
   HttpResponse overview();
   HttpResponse metrics();
   [[nodiscard]] HttpResponse seat(std::string_view controller_name) const;
-  [[nodiscard]] HttpResponse kill(bool may_operate) const;
+  [[nodiscard]] HttpResponse kill() const;
 
   Sources sources_;
   bool demo_;
