@@ -16,6 +16,7 @@ Call::~Call() {
 
 void Call::finish(replica::Outcome outcome) noexcept {
   outcome_ = outcome;
+  finished_at_ = os::calendar_now();
   sem_post(&finished_);
   released_ = true;
 }

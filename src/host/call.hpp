@@ -23,10 +23,14 @@ class Call final : public replica::Request {
 
   /// The lane will not touch it again.
   [[nodiscard]] bool released() const { return released_; }
+  /// These two are for a call that is released. The time is by the calendar.
+  [[nodiscard]] replica::Outcome outcome() const { return outcome_; }
+  [[nodiscard]] Duration finished_at() const { return finished_at_; }
 
  private:
   sem_t finished_;
   replica::Outcome outcome_ = replica::Outcome::timed_out;
+  Duration finished_at_{};
   std::atomic<bool> released_ = false;
 };
 

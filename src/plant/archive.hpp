@@ -41,9 +41,12 @@ void visit_members(Part& part, auto& io) {
        standbys, stop, cost, bytes, wiring, field, model, seats, source_line, pinned, empty,
        numbers, closed);
   } else if constexpr (std::is_same_v<Type, Plant>) {
-    auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd,
+    auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
            code_source] = part;
-    io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd);
+    io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada);
+  } else if constexpr (std::is_same_v<Type, Exposed>) {
+    auto& [name, writable, modbus, source_line] = part;
+    io(name, writable, modbus, source_line);
   } else {
     auto& [first, second] = part;
     io(first, second);

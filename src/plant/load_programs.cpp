@@ -7,6 +7,7 @@
 #include "base/parallel.hpp"
 #include "os/memory.hpp"
 #include "plant/plant.hpp"
+#include "plant/tag_names.hpp"
 #include "st/carry_plan.hpp"
 
 namespace vplc::plant {
@@ -85,6 +86,7 @@ std::vector<ProgramPointer> check_programs(const Plant& plant) {
   std::vector<ProgramPointer> programs = compile_programs(plant, all);
   in_parallel(all.size(),
               [&](std::size_t at) { initial_image(plant, plant.controllers[at], *programs[at]); });
+  check_exposed(plant, programs);
   return programs;
 }
 

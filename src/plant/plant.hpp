@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/io_map.hpp"
+#include "plant/scada.hpp"
 #include "st/program.hpp"
 
 namespace vplc::plant {
@@ -159,6 +160,7 @@ struct Plant {
   /// Where revisions are kept, unless `etcd` has the addresses of that cluster's members.
   std::filesystem::path revisions_folder;
   std::vector<std::string> etcd;
+  Scada scada;
   /// Where a host gets the code of deployed programs. No part of the description.
   st::CodeSource code_source;
 

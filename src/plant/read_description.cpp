@@ -9,6 +9,7 @@
 #include "lab/model/catalog.hpp"
 #include "plant/placement.hpp"
 #include "plant/read_io.hpp"
+#include "plant/read_scada.hpp"
 #include "plant/toml_text.hpp"
 
 namespace vplc::plant {
@@ -99,8 +100,9 @@ class Reader {
   }
 
   void read(const Value& document) {
-    const Table table = document.table({"name", "keys", "cache", "revisions", "etcd", "partners",
-                                        "tuning", "host", "field", "controller"});
+    const Table table =
+        document.table({"name", "keys", "cache", "revisions", "etcd", "partners", "tuning", "host",
+                        "field", "controller", "expose", "modbus_server"});
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();
     plant_.keys_folder = read_path(table.find("keys"), "keys");
@@ -126,6 +128,7 @@ class Reader {
       plant_.fields.push_back({read_process_name(field.table({"name"}))});
     }
     if (plant_.fields.empty()) plant_.fields.push_back({"field"});
+    plant_.scada = read_scada(table, plant_);
     read_controllers(table, 0);
   }
 
@@ -139,6 +142,7 @@ class Reader {
   }
 
   Plant finish() && {
+    find_exposed_controllers(plant_);
     assign_seats(plant_, partners_);
     return std::move(plant_);
   }

@@ -36,6 +36,17 @@ enum class Outcome : std::uint8_t {
 
 enum class RunCommand : std::uint8_t { none, run, stop };
 
+/// Makes a read one of a subscription's, which gives way to all other calls.
+struct Sampling {
+  /// In place of `Request::region`. They are copied one after another.
+  std::vector<Region> regions;
+  /// The couplers to look at. Result: those of them whose inputs are not valid.
+  CouplerSet silent_couplers = 0;
+  /// Results: the program did not run in that scan, and it is because of a fault.
+  bool halted = false;
+  bool faulted = false;
+};
+
 class Request {
  public:
   enum class Kind : std::uint8_t {
@@ -62,6 +73,7 @@ class Request {
 
   /// Read: the part of the program's image to copy into `bytes`, which must be that large.
   Region region;
+  std::optional<Sampling> sampling;
   /// Write: a run of wire::Patch.
   Bytes bytes;
   /// Write: chosen at random by the client, and not 0.

@@ -23,6 +23,18 @@ bool can_change(const Request& request, const Ledger& ledger, const Edition& new
   return request.change->to == newest.id && newest.id != ledger.edition;
 }
 
+void take_sample(Image& image, Sampling& sampling, std::uint8_t* into) {
+  for (const Region region : sampling.regions) {
+    copy_bytes(image.program().subspan(region.offset, region.size), into);
+    into += region.size;
+  }
+  for (const std::size_t coupler : Bits(sampling.silent_couplers)) {
+    if (image.valid_for(coupler) > 0) sampling.silent_couplers &= ~only(coupler);
+  }
+  sampling.halted = image.ledger().halted() || image.ledger().unrun != 0;
+  sampling.faulted = static_cast<bool>(image.ledger().fault());
+}
+
 }  // namespace
 
 void Clients::finish_where(auto&& outcome_of) {
@@ -42,7 +54,7 @@ Clients::~Clients() {
 }
 
 void Clients::submit(Request& request) {
-  if (count_ == kMostWaiting) return request.finish(Outcome::busy);
+  if (count_ >= kMostWaiting / (request.sampling ? 2 : 1)) return request.finish(Outcome::busy);
   entries_[count_++] = {&request};
 }
 
@@ -122,6 +134,7 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
     request.copies = copies;
     copy_bytes(image.program().subspan(request.region.offset, request.region.size),
                request.bytes.data());
+    if (request.sampling) take_sample(image, *request.sampling, request.bytes.data());
     request.forces.resize(std::min<std::size_t>(request.forces.size(), image.ledger().force_count));
     std::copy_n(image.ledger().forces.begin(), request.forces.size(), request.forces.begin());
     return Outcome::done;

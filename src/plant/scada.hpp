@@ -1,0 +1,61 @@
+// What the plant shows to SCADA systems and panels, which have no token of the API.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace vplc::plant {
+
+/// How a value lies in Modbus registers, whatever its variable's type.
+enum class RegisterType : std::uint8_t { int16, uint16, int32, uint32, real32, int64, real64 };
+
+constexpr std::uint32_t registers_of(RegisterType type) {
+  return type >= RegisterType::int64 ? 4 : type >= RegisterType::int32 ? 2 : 1;
+}
+
+/// A variable of one controller, or a part of one.
+struct TagName {
+  std::string controller;
+  std::string tag;
+
+  [[nodiscard]] std::string full() const { return controller + '.' + tag; }
+  bool operator==(const TagName&) const = default;
+};
+
+/// Where the Modbus server has a tag. Addresses count from 0.
+struct ModbusPlace {
+  std::optional<std::uint16_t> coil;
+  std::optional<std::uint16_t> first_register;
+  RegisterType type = RegisterType::int16;
+  std::optional<std::uint16_t> quality_register;
+
+  bool operator==(const ModbusPlace&) const = default;
+};
+
+/// One tag of an [[expose]] table.
+struct Exposed {
+  TagName name;
+  /// Off, since these protocols do not say who is writing. Set it for setpoints and commands that
+  /// the program checks before it acts on them. See journal/subscriptions.md.
+  bool writable = false;
+  ModbusPlace modbus;
+  std::uint32_t source_line = 0;
+};
+
+/// The [modbus_server] table.
+struct ModbusServer {
+  /// 0: there is none.
+  std::uint16_t port = 0;
+  bool low_word_first = false;
+};
+
+struct Scada {
+  std::vector<Exposed> tags;
+  ModbusServer modbus;
+
+  [[nodiscard]] bool empty() const { return tags.empty() && modbus.port == 0; }
+};
+
+}  // namespace vplc::plant

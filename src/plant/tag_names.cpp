@@ -1,0 +1,70 @@
+#include "plant/tag_names.hpp"
+
+#include <fmt/core.h>
+#include <fnmatch.h>
+
+#include "base/error.hpp"
+#include "st/types/type.hpp"
+
+namespace vplc::plant {
+namespace {
+
+void check_use(const Exposed& exposed, const st::Tag& tag) {
+  const st::Type& type = *tag.type;
+  if (exposed.writable && !tag.writable) {
+    throw InputError("it cannot be written: it is an input, a constant or a reference");
+  }
+  if (exposed.modbus.coil && !type.is(st::Kind::boolean)) {
+    throw InputError(fmt::format("a coil holds a BOOL, and this is {}", tag.type_name));
+  }
+  const bool is_number = type.is_number() || type.is(st::Kind::boolean) ||
+                         type.is(st::Kind::enumeration) || type.is(st::Kind::duration);
+  if (exposed.modbus.first_register && !is_number) {
+    throw InputError(fmt::format("registers hold a number, and this is {}", tag.type_name));
+  }
+}
+
+}  // namespace
+
+TagNames::TagNames(const Plant& plant) : plant_(plant) {
+  for (const Controller& controller : plant.controllers) controllers_.insert(controller.name);
+}
+
+TagName TagNames::split(std::string_view name) const {
+  for (std::size_t dot = name.size(); dot-- > 0;) {
+    if (name[dot] == '.' && dot + 1 < name.size() && controllers_.contains(name.substr(0, dot))) {
+      return {std::string(name.substr(0, dot)), std::string(name.substr(dot + 1))};
+    }
+  }
+  const std::size_t dot = name.find('.');
+  if (dot != std::string_view::npos) (void)plant_.controller_index(name.substr(0, dot));
+  throw InputError(fmt::format("'{:.100}' is not of the form CONTROLLER.TAG", name));
+}
+
+std::vector<TagName> TagNames::expand(std::string_view pattern) const {
+  const std::size_t dot = pattern.find('.');
+  if (dot == std::string_view::npos || pattern.find('*') > dot) return {split(pattern)};
+  const std::string wanted(pattern.substr(0, dot));
+  std::vector<TagName> names;
+  for (const Controller& controller : plant_.controllers) {
+    if (fnmatch(wanted.c_str(), controller.name.c_str(), 0) != 0) continue;
+    names.push_back({controller.name, std::string(pattern.substr(dot + 1))});
+  }
+  if (names.empty()) throw InputError(fmt::format("no controller matches '{:.100}'", wanted));
+  return names;
+}
+
+void check_exposed(const Plant& plant,
+                   const std::vector<std::shared_ptr<const st::Program>>& programs) {
+  for (const Exposed& exposed : plant.scada.tags) {
+    try {
+      const st::Program& program = *programs[plant.controller_index(exposed.name.controller)];
+      check_use(exposed, program.find_tag(exposed.name.tag));
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}:{}: cannot expose {}: {}", plant.file.string(),
+                                   exposed.source_line, exposed.name.full(), error.what()));
+    }
+  }
+}
+
+}  // namespace vplc::plant

@@ -1,0 +1,31 @@
+// Names that reach across a plant, such as filler.Recipe[3].Volume.
+#pragma once
+
+#include <unordered_set>
+
+#include "plant/plant.hpp"
+
+namespace vplc::plant {
+
+/// `plant` must outlive it.
+class TagNames {
+ public:
+  explicit TagNames(const Plant& plant);
+
+  /// A controller's name may have dots too, so the longest that fits is taken. Throws InputError.
+  [[nodiscard]] TagName split(std::string_view name) const;
+  /// The same, but a * before the first dot stands for any characters, and gives a name for each
+  /// controller that matches.
+  [[nodiscard]] std::vector<TagName> expand(std::string_view pattern) const;
+
+ private:
+  const Plant& plant_;
+  std::unordered_set<std::string_view> controllers_;
+};
+
+/// Refuses an exposed tag that its program lacks, or that cannot be served as described.
+/// `programs` has one for each controller.
+void check_exposed(const Plant& plant,
+                   const std::vector<std::shared_ptr<const st::Program>>& programs);
+
+}  // namespace vplc::plant
