@@ -21,17 +21,24 @@ AuditLog::AuditLog(const plant::Plant& plant, const plant::Host& host)
 
 client::Reply AuditLog::record(const client::Call& call,
                                const std::function<client::Reply()>& change) {
-  append(call, nullptr);
+  append(encode_audit(plant_, utc_now(), call, nullptr), false);
   client::Reply reply = change();
-  append(call, &reply);
+  // One sync covers both lines, and comes after the change, which a slow disk must not hold up.
+  append(encode_audit(plant_, utc_now(), call, &reply), true);
   return reply;
 }
 
-void AuditLog::append(const client::Call& call, const client::Reply* reply) {
+void AuditLog::record_done(const std::vector<client::Call>& calls) {
+  const client::Reply done{.result = client::Result::done};
+  std::string lines;
+  for (const client::Call& call : calls) lines += encode_audit(plant_, utc_now(), call, &done);
+  if (!lines.empty()) append(lines, true);
+}
+
+void AuditLog::append(const std::string& lines, bool sync) {
   try {
-    const os::Descriptor file = write(encode_audit(plant_, utc_now(), call, reply));
-    // One sync covers both lines, and comes after the change, which a slow disk must not hold up.
-    if (reply != nullptr) os::sync_data(file);
+    const os::Descriptor file = write(lines);
+    if (sync) os::sync_data(file);
     failing_ = false;
   } catch (const std::system_error&) {
     failing_ = true;

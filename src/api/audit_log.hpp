@@ -22,10 +22,13 @@ class AuditLog {
   /// an alarm, but must not keep an operator from stopping a machine.
   client::Reply record(const client::Call& call, const std::function<client::Reply()>& change);
 
+  /// One line each, for changes that were made elsewhere and have now reached this host.
+  void record_done(const std::vector<client::Call>& calls);
+
   [[nodiscard]] bool failing() const { return failing_; }
 
  private:
-  void append(const client::Call& call, const client::Reply* reply);
+  void append(const std::string& lines, bool sync);
   os::Descriptor write(const std::string& line);
 
   const plant::Plant& plant_;

@@ -6,8 +6,9 @@ namespace vplc::api {
 
 /// All that is made for one plant. The requests that it is answering keep it alive.
 struct Server::Term {
-  Term(const plant::Plant& served, std::uint32_t host, std::unique_ptr<Backend> own, bool demo)
-      : plant(served), backend(std::move(own)), service(served, host, *backend, demo) {}
+  Term(const plant::Plant& served, std::uint32_t host, std::unique_ptr<Backend> own, bool demo,
+       const Service* earlier = nullptr)
+      : plant(served), backend(std::move(own)), service(served, host, *backend, demo, earlier) {}
 
   /// Null for the first.
   std::shared_ptr<const plant::Plant> owner;
@@ -29,10 +30,12 @@ std::shared_ptr<Server::Term> Server::present_term() {
   const std::scoped_lock lock(mutex_);
   deploy::Installer* const installer = term_->backend->installer();
   const std::shared_ptr<const plant::Plant> plant = installer ? installer->plant() : nullptr;
-  if (!plant || plant.get() == &term_->plant) return term_;
+  if (!plant) return term_;
   try {
+    if (plant.get() == &term_->plant && !term_->service.tokens_replaced()) return term_;
     term_ = std::make_shared<Term>(*plant, plant->host_index(host_name_),
-                                   backend_of(*plant, installer->host(), installer), demo_);
+                                   backend_of(*plant, installer->host(), installer), demo_,
+                                   &term_->service);
     term_->owner = plant;
   } catch (const std::exception&) {
     // Its tokens cannot be read just now. The old term serves until they can.

@@ -13,21 +13,37 @@
 #include "base/error.hpp"
 #include "client/client.hpp"
 #include "client/json.hpp"
+#include "deploy/base64.hpp"
 #include "deploy/drain.hpp"
 #include "host/drain_mark.hpp"
+#include "plant/signature.hpp"
 
 namespace vplc::api {
 namespace {
 
 constexpr std::size_t kMaxUserBytes = 64;
+constexpr Duration kReadTokensEvery = std::chrono::seconds(1);
 constexpr int kUnauthorized = 401;
 constexpr int kInternalError = 500;
 
-bool bears(const std::string& authorization, const std::string& token) {
+std::string token_in(const HttpRequest& request) {
   constexpr std::string_view kScheme = "Bearer ";
-  return authorization.size() == kScheme.size() + token.size() &&
-         strncasecmp(authorization.c_str(), kScheme.data(), kScheme.size()) == 0 &&
-         sodium_memcmp(authorization.data() + kScheme.size(), token.data(), token.size()) == 0;
+  const std::string authorization = request.header("Authorization");
+  if (strncasecmp(authorization.c_str(), kScheme.data(), kScheme.size()) != 0) return "";
+  return authorization.substr(kScheme.size());
+}
+
+bool same(const std::string& secret, const std::string& other) {
+  return secret.size() == other.size() &&
+         sodium_memcmp(secret.data(), other.data(), secret.size()) == 0;
+}
+
+HttpResponse deny(const client::Grant& grant, std::string_view wanted) {
+  const std::string may = grant.describe();
+  return respond(client::Result::denied,
+                 may == "read"
+                     ? fmt::format("the token of {} is read-only", grant.holder)
+                     : fmt::format("{} may not {}, but only {}", grant.holder, wanted, may));
 }
 
 void add_change_details(const HttpRequest& request, bool relayed, client::Call& call) {
@@ -42,26 +58,26 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
 
 }  // namespace
 
-Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend, bool demo)
+Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend, bool demo,
+                 const Service* earlier)
     : plant_(plant),
       host_(host),
       backend_(backend),
       audit_(plant, plant.hosts[host]),
       read_only_(plant, plant::Access::read_only),
       operate_(plant, plant::Access::operate),
+      tokens_(plant, host, audit_, earlier != nullptr ? earlier->tokens_.memory() : nullptr),
       run_state_locks_(plant.controllers.size()),
       monitor_({plant, host, backend, read_only_, [this] { return report(); }}, demo) {}
 
 HttpResponse Service::answer(const HttpRequest& request) {
   if (std::optional<HttpResponse> file = web::serve_page(request)) return std::move(*file);
-  client::Caller* const caller = caller_for(request);
-  if (caller == nullptr) {
-    return {kUnauthorized, encode(client::Reply{
-                               .result = client::Result::denied,
-                               .message = "the token is missing, or is not one of this plant's"})};
-  }
   try {
-    return admit(request, *caller);
+    const TokenKeeper::Verdict verdict = identify(token_in(request));
+    if (verdict.grant) return admit(request, *verdict.grant);
+    HttpResponse refusal = respond(verdict.result, verdict.cause);
+    if (verdict.result == client::Result::denied) refusal.status = kUnauthorized;
+    return refusal;
   } catch (const InputError& error) {
     return respond(client::Result::bad_input, error.what());
   } catch (const std::exception& error) {
@@ -70,10 +86,22 @@ HttpResponse Service::answer(const HttpRequest& request) {
   }
 }
 
-client::Caller* Service::caller_for(const HttpRequest& request) {
-  const std::string authorization = request.header("Authorization");
-  if (bears(authorization, operate_.token())) return &operate_;
-  return bears(authorization, read_only_.token()) ? &read_only_ : nullptr;
+bool Service::tokens_replaced() {
+  const Instant now = Instant::clock::now();
+  if (now < tokens_read_at_.load() + kReadTokensEvery) return false;
+  tokens_read_at_ = now;
+  return plant::read_token(plant_, plant::Access::operate) != operate_.token() ||
+         plant::read_token(plant_, plant::Access::read_only) != read_only_.token();
+}
+
+TokenKeeper::Verdict Service::identify(const std::string& token) {
+  if (same(token, operate_.token())) {
+    return {client::Grant{
+        .holder = "operate.token", .operates = true, .deploys = true, .administers = true}};
+  }
+  if (same(token, read_only_.token())) return {client::Grant{.holder = "read.token"}};
+  if (client::is_named_token(token)) return tokens_.look_up(token);
+  return {.cause = "the token is missing, or is not one of this plant's"};
 }
 
 Service::Share& Service::share_for(client::Verb verb, bool may_operate) {
@@ -81,23 +109,30 @@ Service::Share& Service::share_for(client::Verb verb, bool may_operate) {
   return method_of(verb) == "POST" ? shares_.commands : shares_.changes;
 }
 
-HttpResponse Service::admit(const HttpRequest& request, client::Caller& caller) {
-  const bool may_operate = &caller == &operate_;
-  const auto allows = [&](client::Role role) { return may_operate || role == client::Role::read; };
+HttpResponse Service::admit(const HttpRequest& request, const client::Grant& grant) {
   if (const std::optional<client::Role> role = role_of_own_route(request)) {
-    if (!allows(*role)) return respond(client::Result::denied, "this token is read-only");
-    return answer_own_route(request);
+    return grant.has(*role) ? answer_own_route(request) : deny(grant, name_of(*role));
   }
   client::Call call = client::parse_call(plant_, request.method, request.path);
-  if (!allows(role_of(call.verb))) {
-    return respond(client::Result::denied, "this token is read-only");
+  const client::Role role = role_of(call.verb);
+  if (!grant.has(role)) return deny(grant, name_of(role));
+  for (const std::string& tag : role == client::Role::write ? call.tags : decltype(call.tags){}) {
+    const std::string& controller = plant_.controllers[call.subject].name;
+    if (!grant.may_write(controller, tag)) {
+      return deny(grant, fmt::format("write {}.{}", controller, tag));
+    }
+  }
+  call.holder = grant.holder;
+  // Never refused for load, since other hosts' named tokens depend on it.
+  if (call.verb == client::Verb::tokens && call.subject == host_) {
+    return respond(tokens_.exchange(request.read_body()));
   }
   // Never refused, since every status is made of reports.
   if (call.verb == client::Verb::report) return {.body = encode(report())};
   if (call.verb == client::Verb::status) return monitor_.status();
 
   const std::string& name = plant_.hosts[host_].name;
-  Share& share = share_for(call.verb, may_operate);
+  Share& share = share_for(call.verb, grant.operates || grant.deploys);
   if (!share.rate.admit(Instant::clock::now())) {
     return respond(client::Result::busy, fmt::format("{} takes {} such requests a second", name,
                                                      client::kRequestsPerSecond));
@@ -113,7 +148,10 @@ HttpResponse Service::admit(const HttpRequest& request, client::Caller& caller) 
   // A host that thaws finds requests that were given up long ago, and may have been overtaken.
   const auto wanted = [&] { return !request.connection.abandoned(); };
   if (!wanted()) return respond(client::Result::unavailable, "the caller has gone");
-  if (relayed) return respond(caller.call(std::move(call), client::kRelayTimeout, wanted));
+  if (relayed) {
+    call.token = token_in(request);
+    return respond(read_only_.call(std::move(call), client::kRelayTimeout, wanted));
+  }
 
   check(call);
   return respond(answer_here(call));
@@ -132,6 +170,7 @@ client::Reply Service::answer_here(const client::Call& call) {
     }
     if (call.verb == client::Verb::programs) return report_programs(backend_);
     if (call.verb == client::Verb::description) return report_description(backend_);
+    if (call.verb == client::Verb::sign) return sign(call);
     if (call.verb != client::Verb::prepare) return drain(call);
     const std::uint64_t revision = revision_of(call);
     const client::Reply reply = audit_.record(call, [&] { return prepare(backend_, revision); });
@@ -143,6 +182,17 @@ client::Reply Service::answer_here(const client::Call& call) {
             .message = "it is being stopped or started by another call"};
   }
   return call_seat(backend_, audit_, plant_, call);
+}
+
+client::Reply Service::sign(const client::Call& call) {
+  if (call.value.empty()) return {.result = client::Result::done};
+  client::Call logged = call;
+  // The first line says what it is, and the rest is compressed.
+  logged.value = call.value.substr(0, call.value.find('\n'));
+  return audit_.record(logged, [&] {
+    return client::Reply{.result = client::Result::done,
+                         .values = {deploy::to_base64(plant::sign(plant_, call.value))}};
+  });
 }
 
 client::Reply Service::drain(const client::Call& call) {
@@ -171,6 +221,8 @@ client::Reply Service::drain(const client::Call& call) {
 client::HostReport Service::report() const {
   client::HostReport report = backend_.report();
   if (audit_.failing()) report.alarms.emplace_back("its audit log cannot be written");
+  if (std::string alarm = tokens_.alarm(); !alarm.empty())
+    report.alarms.push_back(std::move(alarm));
   return report;
 }
 

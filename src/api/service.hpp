@@ -6,6 +6,7 @@
 #include "api/backend.hpp"
 #include "api/http.hpp"
 #include "api/rate_limit.hpp"
+#include "api/token_keeper.hpp"
 #include "api/web/monitor.hpp"
 #include "client/caller.hpp"
 #include "client/limits.hpp"
@@ -15,10 +16,14 @@ namespace vplc::api {
 /// Thread-safe.
 class Service {
  public:
-  /// Keeps references to `plant` and `backend`. With `demo`, an operator may kill this host.
-  Service(const plant::Plant& plant, std::uint32_t host, Backend& backend, bool demo = false);
+  /// Keeps references to `plant` and `backend`. With `demo`, an operator may kill this host. It
+  /// takes over what an `earlier` one of this host knows of the named tokens.
+  Service(const plant::Plant& plant, std::uint32_t host, Backend& backend, bool demo = false,
+          const Service* earlier = nullptr);
 
   HttpResponse answer(const HttpRequest& request);
+  /// Whether the plant's own two tokens have changed on disk. Throws if they cannot be read.
+  bool tokens_replaced();
 
  private:
   /// Room for one kind of call, which no other kind can use up.
@@ -36,12 +41,13 @@ class Service {
   };
   static_assert(sizeof(Shares) == client::kShares * sizeof(Share));
 
-  client::Caller* caller_for(const HttpRequest& request);
+  TokenKeeper::Verdict identify(const std::string& token);
   Share& share_for(client::Verb verb, bool may_operate);
-  HttpResponse admit(const HttpRequest& request, client::Caller& caller);
+  HttpResponse admit(const HttpRequest& request, const client::Grant& grant);
   /// For those of routes.hpp, once the token is known to have the role.
   HttpResponse answer_own_route(const HttpRequest& request);
   client::Reply answer_here(const client::Call& call);
+  client::Reply sign(const client::Call& call);
   client::Reply drain(const client::Call& call);
   [[nodiscard]] client::HostReport report() const;
 
@@ -49,9 +55,11 @@ class Service {
   std::uint32_t host_;
   Backend& backend_;
   AuditLog audit_;
-  /// Calls are relayed with the token that they came with.
+  /// It relays each call with the token that it came with.
   client::Caller read_only_;
   client::Caller operate_;
+  TokenKeeper tokens_;
+  std::atomic<Instant> tokens_read_at_ = Instant::clock::now();
   Shares shares_;
   /// By controller.
   std::vector<std::mutex> run_state_locks_;

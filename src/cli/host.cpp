@@ -8,6 +8,7 @@
 #include "api/server.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "client/credentials.hpp"
 #include "deploy/converger.hpp"
 #include "deploy/installer.hpp"
 #include "deploy/rollout.hpp"
@@ -102,6 +103,7 @@ void keep_log(host::EventLog& log, const deploy::Installer& installer,
 }
 
 int run() {
+  client::use_no_named_token();
   if (polled_classes > plant::kPeriodClasses) {
     throw InputError(fmt::format("--poll must be from 0 to {}", plant::kPeriodClasses));
   }

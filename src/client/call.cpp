@@ -54,6 +54,8 @@ constexpr std::array kRoutes{
     Route{"programs", "GET", "/v1/hosts/", Subject::host, "/programs", Role::read},
     Route{"prepare", "PUT", "/v1/hosts/", Subject::host, "/revision", Role::deploy},
     Route{"description", "GET", "/v1/hosts/", Subject::host, "/description", Role::read},
+    Route{"tokens", "PUT", "/v1/hosts/", Subject::host, "/tokens", Role::administer},
+    Route{"sign", "PUT", "/v1/hosts/", Subject::host, "/signature", Role::deploy},
 };
 
 const Route& route_of(Verb verb) {

@@ -44,6 +44,9 @@ enum class Verb : std::uint8_t {
   programs,
   prepare,
   description,
+  /// An exchange of the list of named tokens.
+  tokens,
+  sign,
 };
 
 enum class Subject : std::uint8_t { none, controller, host };

@@ -6,9 +6,9 @@
 #include <future>
 
 #include "base/error.hpp"
+#include "client/credentials.hpp"
 #include "client/json.hpp"
 #include "client/limits.hpp"
-#include "plant/certificate.hpp"
 
 namespace vplc::client {
 namespace {
@@ -172,12 +172,8 @@ class Search {
 
 Caller::Caller(const plant::Plant& plant, plant::Access access)
     : plant_(plant),
-      credentials_{.token = plant::read_token(plant, access)},
-      owners_(plant.controllers.size()) {
-  if (plant::uses_tls(plant)) {
-    credentials_.pin = plant::read_certificate_pin(plant);
-  }
-}
+      credentials_(credentials_of(plant, access)),
+      owners_(plant.controllers.size()) {}
 
 PlantStatus Caller::status(Duration timeout) const {
   const std::size_t hosts = plant_.hosts.size();

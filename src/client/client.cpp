@@ -125,6 +125,10 @@ Reply Client::deploy(std::uint32_t controller, std::uint64_t revision) const {
                        kCallTimeout);
 }
 
+Reply Client::sign(std::uint32_t host, const std::string& message) const {
+  return caller_->call(change(Verb::sign, host, {}, message), kCallTimeout);
+}
+
 Reply Client::drain(std::uint32_t host, Duration timeout) const {
   return caller_->call(change(Verb::drain, host), timeout);
 }

@@ -299,6 +299,7 @@ std::string encode_audit(const plant::Plant& plant, std::string_view time, const
   Json json = reply != nullptr ? describe(*reply) : Json{{"result", "begun"}};
   json["time"] = time;
   json["user"] = call.user;
+  json["holder"] = call.holder;
   json["action"] = name_of(call.verb);
   json["id"] = call.id;
   if (subject_of(call.verb) == Subject::host) {

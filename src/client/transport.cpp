@@ -49,7 +49,7 @@ class Exchange {
     // An address of 0 would reach this machine.
     if (plant.hosts[host].is_unresolved()) set(CURLOPT_OPENSOCKETFUNCTION, open_none);
     if (tls) trust_only(credentials.pin);
-    add_header("Authorization", "Bearer " + credentials.token);
+    add_header("Authorization", "Bearer " + (call.token.empty() ? credentials.token : call.token));
     add_header(kDirectHeader, "1");
     if (is_change(call.verb)) describe_change(call);
     set(CURLOPT_HTTPHEADER, headers_.get());

@@ -9,6 +9,7 @@
 #include "deploy/archive.hpp"
 #include "deploy/base64.hpp"
 #include "deploy/etcd_gateway.hpp"
+#include "deploy/signer.hpp"
 #include "plant/signature.hpp"
 
 namespace vplc::deploy {
@@ -53,7 +54,7 @@ class EtcdArchive final : public Archive {
  public:
   EtcdArchive(const plant::Plant& plant, Unsigned policy)
       : gateway_(plant),
-        keys_{.keys_folder = plant.keys_folder},
+        keys_{.keys_folder = plant.keys_folder, .hosts = plant.hosts},
         policy_(policy),
         prefix_("/vplc/" + plant.name + "/"),
         signatures_(prefix_ + "signature/"),
@@ -153,7 +154,7 @@ class EtcdArchive final : public Archive {
   }
 
   [[nodiscard]] Json put_signature(std::uint64_t number, const std::string& text) const {
-    return put_of(signatures_, number, plant::sign(keys_, signed_part(number, text)));
+    return put_of(signatures_, number, Signer(keys_).sign(signed_part(number, text)));
   }
 
   [[nodiscard]] std::string read(std::uint64_t number) const override {

@@ -6,6 +6,7 @@
 #include "base/file.hpp"
 #include "base/parallel.hpp"
 #include "deploy/packing.hpp"
+#include "deploy/signer.hpp"
 #include "plant/signature.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
@@ -20,9 +21,9 @@ std::string signed_part(const plant::Plant& plant, const std::string& id, std::s
   return fmt::format("code {} {}\n{}", plant.name, id, packed);
 }
 
-std::string wrap(const plant::Plant& plant, const st::MachineCode& code) {
+std::string wrap(const plant::Plant& plant, const Signer& signer, const st::MachineCode& code) {
   const std::string packed = pack(read_file(code.library, kMaxRevisionBytes));
-  return plant::sign(plant, signed_part(plant, code.id, packed)) + packed;
+  return signer.sign(signed_part(plant, code.id, packed)) + packed;
 }
 
 std::optional<std::string> unwrap(const plant::Plant& plant, const std::string& id,
@@ -49,6 +50,8 @@ std::string attempt(const std::function<void()>& action) {
 }  // namespace
 
 void Shipment::add(const plant::Plant& plant, const Revision& revision) {
+  // Whoever may not deploy is refused here, before anything is stored.
+  const Signer signer(plant);
   std::vector<st::MachineCode> fresh;
   std::vector<std::string> failures{attempt([&] {
     const st::TemporaryFolder folder;
@@ -61,7 +64,7 @@ void Shipment::add(const plant::Plant& plant, const Revision& revision) {
   const auto store = [&](std::size_t at) {
     failures[1 + at] = attempt([&] {
       // So one that is damaged, or was signed with an earlier token, is replaced.
-      const std::string parcel = wrap(plant, fresh[at]);
+      const std::string parcel = wrap(plant, signer, fresh[at]);
       if (archive_.get_code(fresh[at].id) != parcel) archive_.put_code(fresh[at].id, parcel);
     });
   };

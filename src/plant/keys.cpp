@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "os/synced_file.hpp"
 #include "plant/certificate.hpp"
 #include "plant/signature.hpp"
 
@@ -51,20 +52,6 @@ Key from_hex(const std::string& text, const fs::path& file) {
         fmt::format("{}: a key is {} hexadecimal digits", file.string(), 2 * key.size()));
   }
   return key;
-}
-
-std::string read_secret(const fs::path& file) {
-  if (!fs::exists(file)) {
-    throw InputError(fmt::format(
-        "{}: missing. Copy it from where the plant's keys were made, or make the first keys with "
-        "`vplc check`",
-        file.string()));
-  }
-  if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
-      fs::perms::none) {
-    throw InputError(fmt::format("{}: open to other users. Use chmod 600", file.string()));
-  }
-  return read_file(file, kMaxKeyFileBytes);
 }
 
 Key read_key(const fs::path& file) {
@@ -109,6 +96,27 @@ Key derive(const Key& from, std::string_view label) {
 }
 
 }  // namespace
+
+std::string read_secret(const fs::path& file) {
+  if (!fs::exists(file)) {
+    throw InputError(fmt::format(
+        "{}: missing. Copy it from where the plant's keys were made, or make the first keys with "
+        "`vplc check`",
+        file.string()));
+  }
+  if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
+      fs::perms::none) {
+    throw InputError(fmt::format("{}: open to other users. Use chmod 600", file.string()));
+  }
+  return read_file(file, kMaxKeyFileBytes);
+}
+
+void write_secret(const fs::path& file, std::string_view content) {
+  const fs::path draft = write_draft(file, content);
+  os::sync_file(draft);
+  fs::rename(draft, file);
+  os::sync_folder(fs::absolute(file).parent_path());
+}
 
 bool has_host_key(const Plant& plant) {
   return fs::exists(host_key_file(plant));

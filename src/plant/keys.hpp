@@ -25,6 +25,9 @@ std::string key_id(const Key& key);
 /// By controller index. Entries of other fields' controllers are zero.
 std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field);
 
+std::string read_secret(const std::filesystem::path& file);
+/// Whole or not at all, and readable by its owner alone.
+void write_secret(const std::filesystem::path& file, std::string_view content);
 void check_secret(const std::filesystem::path& file);
 void check_tls_key(const Plant& plant);
 

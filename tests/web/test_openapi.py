@@ -37,6 +37,7 @@ class OpenApiTest(WebCase):
         (backup,) = json.loads(self.text)["values"]
         self.run_vplc("deploy", self.plant)
         self.bodies = {"restore": backup, "restore-partial": backup, "prepare": "1", "deploy": "1"}
+        self.bodies["tokens"] = '{"tokens": {}}'
 
     def perform(self, name, token="operate", tag="BatchTarget"):
         """Makes the call as it is described, validates the answer, and gives its status."""

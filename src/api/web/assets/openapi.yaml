@@ -225,6 +225,21 @@ paths:
       parameters: *change
       requestBody: *text
       responses: *reply
+  /v1/hosts/{host}/tokens:
+    parameters: *on_host
+    put:
+      operationId: tokens
+      summary: For `vplc token` and other hosts. Merges a list of named tokens into the host's
+      requestBody: *text
+      responses: *reply
+  /v1/hosts/{host}/signature:
+    parameters: *on_host
+    put:
+      operationId: sign
+      summary: For `vplc deploy` with a named token. Signs the body with the plant's key
+      parameters: *change
+      requestBody: *text
+      responses: *reply
   /v1/controllers/{controller}/revision:
     parameters: *on_controller
     put:
@@ -239,7 +254,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: operate.token from the plant's keys folder, or read.token for GET only
+      description: operate.token from the plant's keys folder, read.token for GET only, or a named token
   responses:
     Failure:
       description: >

@@ -1,0 +1,59 @@
+// A host's copy of the list of named tokens. The host goes by it only while it has lately compared
+// it with enough other hosts, so one that was down, frozen or cut off misses no revocation.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "api/audit_log.hpp"
+#include "client/token_round.hpp"
+
+namespace vplc::api {
+
+/// Thread-safe. A plant with no named tokens costs it no thread, file or call.
+class TokenKeeper {
+ public:
+  /// What outlasts a change of the plant.
+  struct Memory;
+
+  struct Verdict {
+    /// Nothing: the token is refused, with `result` and for this cause.
+    std::optional<client::Grant> grant;
+    client::Result result = client::Result::denied;
+    std::string cause;
+  };
+
+  /// Keeps references to `plant` and `audit`. With no `memory` it reads the host's disk.
+  TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog& audit,
+              std::shared_ptr<Memory> memory);
+
+  /// May wait for other hosts, for less than a second.
+  Verdict look_up(std::string_view token);
+  /// The answer to Verb::tokens. Throws InputError.
+  client::Reply exchange(std::string_view body);
+
+  [[nodiscard]] const std::shared_ptr<Memory>& memory() const { return memory_; }
+  /// Empty if there is none.
+  [[nodiscard]] std::string alarm() const;
+
+ private:
+  [[nodiscard]] Duration lease_left() const;
+  void renew_if_due();
+  void compare(const std::stop_token& stop = {});
+  void take(const client::TokenList& entries);
+  void record(const client::TokenList& changes);
+  /// In the background, so that a registrar counts for others by the time that one of them fails.
+  void catch_up();
+
+  const plant::Plant& plant_;
+  std::uint32_t host_;
+  AuditLog& audit_;
+  client::Registrars registrars_;
+  client::Credentials credentials_;
+  std::shared_ptr<Memory> memory_;
+  std::atomic<std::ptrdiff_t> waiting_ = 0;
+  std::once_flag started_;
+  std::jthread catcher_;
+};
+
+}  // namespace vplc::api

@@ -1,0 +1,210 @@
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <numeric>
+#include <thread>
+
+#include "base/error.hpp"
+#include "cli/session.hpp"
+#include "cli/table.hpp"
+#include "client/credentials.hpp"
+#include "client/token_round.hpp"
+
+namespace vplc::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using client::TokenNews;
+
+constexpr Duration kRoundTimeout = 3s;
+/// For hosts whose clocks run slow.
+constexpr Duration kLeaseMargin = 100ms;
+
+std::string plant_file;
+std::string action;
+std::string holder;
+std::string file;
+std::vector<std::string> writes;
+bool operates = false;
+bool deploys = false;
+
+client::Signed signed_now() {
+  return {fmt::format("{:%FT%T}Z", fmt::gmtime(std::time(nullptr))), client::login_name()};
+}
+
+/// The list as all hosts that answer have it between them.
+class Register {
+ public:
+  explicit Register(const plant::Plant& plant)
+      : plant_(plant),
+        registrars_(plant),
+        credentials_(client::credentials_of(plant, plant::Access::operate)) {
+    tell({.summary = summary_of(list)});
+    if (round_.answers.empty()) throw std::runtime_error("no host gave its tokens: " + failures());
+  }
+
+  [[nodiscard]] bool all_answered() const { return round_.failures.empty(); }
+  [[nodiscard]] bool most_answered() const {
+    return round_.count(registrars_) >= registrars_.to_save();
+  }
+
+  [[nodiscard]] std::string failures() const {
+    std::vector<std::string> each;
+    for (const auto& [host, why] : round_.failures) {
+      each.push_back(fmt::format("{} ({})", plant_.hosts[host].name, why));
+    }
+    for (const auto& [host, news] : round_.answers) {
+      if (!news.saved) each.push_back(plant_.hosts[host].name + " (its disk refuses)");
+    }
+    return fmt::to_string(fmt::join(each, ", "));
+  }
+
+  /// True once most hosts have saved the list, and no host can still go by an older one.
+  bool spread(bool as_complete = false) {
+    const auto saved_by_most = [&] {
+      tell({.summary = summary_of(list), .entries = list, .complete = as_complete});
+      return round_.count(registrars_, &TokenNews::saved) >= registrars_.to_save();
+    };
+    if (!saved_by_most()) return false;
+    if (all_answered()) return true;
+    std::this_thread::sleep_for(client::kTokenLease + kLeaseMargin);
+    return saved_by_most();
+  }
+
+  client::TokenList list;
+
+ private:
+  void tell(const TokenNews& news) {
+    std::vector<std::uint32_t> all(plant_.hosts.size());
+    std::iota(all.begin(), all.end(), 0);
+    round_ = client::tell_hosts(plant_, credentials_, all, news, kRoundTimeout);
+    for (const auto& [host, answer] : round_.answers) merge(list, answer.entries);
+  }
+
+  const plant::Plant& plant_;
+  client::Registrars registrars_;
+  client::Credentials credentials_;
+  client::TokenRound round_;
+};
+
+bool is_held(const client::TokenList::value_type& each) {
+  return each.second.grant.holder == holder;
+}
+
+void require_controllers(const plant::Plant& plant) {
+  for (const std::string& pattern : writes) {
+    const auto covered = [&](const plant::Controller& controller) {
+      return client::covers_controller(pattern, controller.name);
+    };
+    if (std::ranges::none_of(plant.controllers, covered)) {
+      throw InputError(fmt::format("'{}' names none of the plant's controllers", pattern));
+    }
+  }
+}
+
+void issue(const plant::Plant& plant) {
+  const client::Grant grant{holder, writes, operates, deploys};
+  check(grant);
+  require_controllers(plant);
+  if (file.empty()) file = holder + ".token";
+  if (std::filesystem::exists(file)) throw InputError(file + " exists. Give another with --file");
+  Register hosts(plant);
+  if (!hosts.most_answered()) {
+    throw std::runtime_error("most hosts must answer, and these do not: " + hosts.failures());
+  }
+  if (std::ranges::any_of(hosts.list,
+                          [](const auto& each) { return is_held(each) && !each.second.revoked; })) {
+    throw std::runtime_error(holder + " has a token. Revoke that first");
+  }
+  const std::string token = client::new_token();
+  hosts.list[client::digest_of_token(token)] = {grant, signed_now()};
+  if (encode(TokenNews{.entries = hosts.list}).size() > client::kMaxTokenListBytes) {
+    throw InputError(
+        fmt::format("the list of tokens may be at most {} bytes", client::kMaxTokenListBytes));
+  }
+  plant::write_secret(file, token + '\n');
+  if (!hosts.spread()) {
+    std::filesystem::remove(file);
+    throw std::runtime_error(fmt::format(
+        "too few hosts saved it: {}. Revoke {} before you try again", hosts.failures(), holder));
+  }
+  fmt::print("{} may {}. The token is in {}, and nowhere else\n", holder, grant.describe(), file);
+}
+
+void revoke(const plant::Plant& plant) {
+  Register hosts(plant);
+  if (std::ranges::none_of(hosts.list, is_held)) {
+    if (hosts.most_answered()) throw InputError(holder + " has no token");
+    throw std::runtime_error(
+        fmt::format("no host that answers knows {}. Not asked: {}", holder, hosts.failures()));
+  }
+  for (auto& each : hosts.list) {
+    if (is_held(each) && !each.second.revoked) each.second.revoked = signed_now();
+  }
+  if (!hosts.spread()) {
+    throw std::runtime_error(fmt::format(
+        "the hosts that answered refuse the token from now on, but they are too few to speak for "
+        "the plant. Repeat this when more are back: {}",
+        hosts.failures()));
+  }
+  fmt::print("No host takes the token of {} any more\n", holder);
+}
+
+void list(const plant::Plant& plant) {
+  const Register hosts(plant);
+  std::vector<Row> rows;
+  for (const auto& [digest, entry] : hosts.list) {
+    const auto when = [](const client::Signed& step) { return step.time + " by " + step.by; };
+    rows.push_back({entry.grant.holder, when(entry.issued),
+                    entry.revoked ? when(*entry.revoked) : "-", entry.grant.describe()});
+  }
+  std::ranges::sort(rows);
+  rows.insert(rows.begin(), {"HOLDER", "ISSUED", "REVOKED", "MAY"});
+  print_table(rows);
+  if (!hosts.most_answered()) {
+    throw std::runtime_error("the list may be incomplete without " + hosts.failures());
+  }
+}
+
+void trust(const plant::Plant& plant) {
+  Register hosts(plant);
+  if (!hosts.spread(true)) {
+    throw std::runtime_error("most hosts must answer, and these do not: " + hosts.failures());
+  }
+  fmt::print("The hosts that answered go by the tokens that they have between them\n");
+}
+
+int run() {
+  const std::map<std::string, void (*)(const plant::Plant&)> actions{
+      {"issue", issue}, {"revoke", revoke}, {"list", list}, {"trust", trust}};
+  if (!actions.contains(action)) {
+    throw InputError(fmt::format("ACTION is issue, revoke, list or trust, not '{}'", action));
+  }
+  if (holder.empty() == (action == "issue" || action == "revoke")) {
+    throw InputError("give a HOLDER with issue and revoke, and only then");
+  }
+  if (action != "issue" && (operates || deploys || !writes.empty() || !file.empty())) {
+    throw InputError("the options are for issue. To change a token, revoke it and issue another");
+  }
+  actions.at(action)(Session(plant_file, plant::Access::operate).plant);
+  return kDone;
+}
+
+const Registration kToken({
+    "token",
+    "Issue, revoke or list the named tokens of a running plant",
+    {
+        plant_argument(plant_file),
+        {"ACTION", &action, "issue, revoke, list or trust", true},
+        {"HOLDER", &holder, "Whose token: a person or a system. Every token may read"},
+        {"--write", &writes, "It may write CONTROLLER.TAG, such as line01-*.BatchTarget"},
+        {"--operate", &operates, "It may write any tag, force, stop, start, restore and drain"},
+        {"--deploy", &deploys, "It may change programs and the description"},
+        {"--file", &file, "Put the new token here, not in HOLDER.token"},
+    },
+    run,
+});
+
+}  // namespace
+}  // namespace vplc::cli

@@ -1,0 +1,180 @@
+#include "client/token_list.hpp"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+#include <sodium.h>
+#include <strings.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/error.hpp"
+
+namespace vplc::client {
+namespace {
+
+using Json = nlohmann::json;
+using Secret = std::array<std::uint8_t, 32>;
+
+constexpr std::string_view kPrefix = "vplc_";
+constexpr std::size_t kMaxHolderBytes = 64;
+
+std::string to_hex(const Secret& bytes) {
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+bool is_made_of(std::string_view text, std::string_view signs) {
+  return !text.empty() && std::ranges::all_of(text, [&](unsigned char letter) {
+    return std::isalnum(letter) != 0 || signs.find(static_cast<char>(letter)) != signs.npos;
+  });
+}
+
+std::string_view tag_of(std::string_view pattern) {
+  const std::size_t dot = pattern.find('.');
+  return dot == pattern.npos ? "" : pattern.substr(dot + 1);
+}
+
+bool covers_tag(std::string_view listed, std::string_view tag) {
+  if (listed == "*") return true;
+  if (tag.size() < listed.size() || strncasecmp(tag.data(), listed.data(), listed.size()) != 0) {
+    return false;
+  }
+  return tag.size() == listed.size() || tag[listed.size()] == '.' || tag[listed.size()] == '[';
+}
+
+Json describe(const Signed& step) {
+  return {{"time", step.time}, {"by", step.by}};
+}
+
+Signed signed_of(const Json& json) {
+  return {json.at("time"), json.at("by")};
+}
+
+}  // namespace
+
+bool Grant::has(Role role) const {
+  switch (role) {
+    case Role::read:
+      return true;
+    case Role::write:
+      return operates || !writes.empty();
+    case Role::operate:
+      return operates;
+    case Role::deploy:
+      return deploys;
+    case Role::administer:
+      return administers;
+  }
+  return false;
+}
+
+bool Grant::may_write(const std::string& controller, std::string_view tag) const {
+  return operates || std::ranges::any_of(writes, [&](const std::string& pattern) {
+           return covers_controller(pattern, controller) && covers_tag(tag_of(pattern), tag);
+         });
+}
+
+std::string Grant::describe() const {
+  std::string text = "read";
+  if (!writes.empty()) text += fmt::format(", write {}", fmt::join(writes, " "));
+  return text + (operates ? ", operate" : "") + (deploys ? ", deploy" : "");
+}
+
+void check(const Grant& grant) {
+  // The plant's own two go by the names of their files.
+  if (!is_made_of(grant.holder, "-_.@") || grant.holder.size() > kMaxHolderBytes ||
+      grant.holder.ends_with(".token")) {
+    throw InputError(
+        fmt::format("a holder's name is 1 to {} letters, digits and - _ . @, and does not end in "
+                    ".token",
+                    kMaxHolderBytes));
+  }
+  for (const std::string_view pattern : grant.writes) {
+    const std::string_view tag = tag_of(pattern);
+    if (!is_made_of(pattern.substr(0, pattern.find('.')), "-_*") ||
+        (tag != "*" && !is_made_of(tag, "_.[],-"))) {
+      throw InputError(fmt::format(
+          "'{}' is not CONTROLLER.TAG, such as filler.Speed, line01-*.Recipe or filler.*",
+          pattern));
+    }
+  }
+}
+
+bool covers_controller(const std::string& pattern, const std::string& controller) {
+  return fnmatch(pattern.substr(0, pattern.find('.')).c_str(), controller.c_str(), 0) == 0;
+}
+
+std::string new_token() {
+  VPLC_INVARIANT(sodium_init() >= 0);
+  Secret secret;
+  randombytes_buf(secret.data(), secret.size());
+  return std::string(kPrefix) + to_hex(secret);
+}
+
+bool is_named_token(std::string_view token) {
+  return token.starts_with(kPrefix) && token.size() == kPrefix.size() + 2 * sizeof(Secret);
+}
+
+std::string digest_of_token(std::string_view token) {
+  Secret digest;
+  crypto_hash_sha256(digest.data(), reinterpret_cast<const std::uint8_t*>(token.data()),
+                     token.size());
+  return to_hex(digest);
+}
+
+TokenList merge(TokenList& into, const TokenList& other) {
+  TokenList changed;
+  for (const auto& [digest, entry] : other) {
+    const auto [own, added] = into.try_emplace(digest, entry);
+    if (!added && (own->second.revoked || !entry.revoked)) continue;
+    own->second.revoked = entry.revoked;
+    changed.insert(*own);
+  }
+  return changed;
+}
+
+std::string summary_of(const TokenList& list) {
+  std::string text;
+  for (const auto& [digest, entry] : list) text += digest + (entry.revoked ? '-' : '+');
+  return digest_of_token(text);
+}
+
+std::string encode(const TokenNews& news) {
+  Json tokens = Json::object();
+  for (const auto& [digest, entry] : news.entries) {
+    Json& json = tokens[digest] = {{"holder", entry.grant.holder},
+                                   {"writes", entry.grant.writes},
+                                   {"operates", entry.grant.operates},
+                                   {"deploys", entry.grant.deploys},
+                                   {"issued", describe(entry.issued)}};
+    if (entry.revoked) json["revoked"] = describe(*entry.revoked);
+  }
+  return Json{{"summary", news.summary},
+              {"tokens", std::move(tokens)},
+              {"complete", news.complete},
+              {"saved", news.saved}}
+      .dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::optional<TokenNews> decode_token_news(std::string_view text) {
+  try {
+    const Json json = Json::parse(text);
+    TokenNews news{.summary = json.value("summary", ""),
+                   .complete = json.value("complete", false),
+                   .saved = json.value("saved", false)};
+    for (const auto& [digest, each] : json.at("tokens").items()) {
+      TokenEntry& entry = news.entries[digest];
+      entry.grant = {each.at("holder"), each.at("writes"), each.at("operates"), each.at("deploys")};
+      check(entry.grant);
+      entry.issued = signed_of(each.at("issued"));
+      if (each.contains("revoked")) entry.revoked = signed_of(each.at("revoked"));
+    }
+    return news;
+  } catch (const Json::exception&) {
+    return std::nullopt;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace vplc::client

@@ -1,0 +1,78 @@
+// The named tokens of a plant. An entry is only ever added or revoked, so two copies of the list
+// merge to the same result in any order, and a revocation is never undone.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/role.hpp"
+
+namespace vplc::client {
+
+inline constexpr std::size_t kMaxTokenListBytes = 1U << 20;
+
+/// Who holds a token, and what it allows besides reading.
+struct Grant {
+  std::string holder;
+  /// Each is `CONTROLLER.TAG`. The controller may have `*` in it, and the tag may be `*`.
+  std::vector<std::string> writes;
+  /// Includes writing any tag.
+  bool operates = false;
+  bool deploys = false;
+  bool administers = false;
+
+  /// For `write`, whether it may write anything at all.
+  [[nodiscard]] bool has(Role role) const;
+  /// A listed tag covers its members and elements.
+  [[nodiscard]] bool may_write(const std::string& controller, std::string_view tag) const;
+  /// Such as "read, write filler.Speed, deploy".
+  [[nodiscard]] std::string describe() const;
+};
+
+/// Throws InputError if the holder's name or a pattern is malformed.
+void check(const Grant& grant);
+/// Whether the controller's part of a pattern in Grant::writes covers that name.
+bool covers_controller(const std::string& pattern, const std::string& controller);
+
+struct Signed {
+  std::string time;
+  std::string by;
+};
+
+struct TokenEntry {
+  Grant grant;
+  Signed issued;
+  std::optional<Signed> revoked;
+};
+
+/// By `digest_of_token`. It holds no secret.
+using TokenList = std::map<std::string, TokenEntry>;
+
+std::string new_token();
+/// By its form alone.
+bool is_named_token(std::string_view token);
+std::string digest_of_token(std::string_view token);
+
+/// Returns the entries of `into` that this has added or revoked.
+TokenList merge(TokenList& into, const TokenList& other);
+/// Equal for lists that have the same tokens and the same revocations.
+std::string summary_of(const TokenList& list);
+
+/// What two parties tell each other of their lists. A host keeps one on disk, too.
+struct TokenNews {
+  /// Of the sender's whole list. If it is the same as the receiver's, no entries come back.
+  std::string summary;
+  TokenList entries;
+  /// From a host: it has caught up since it started. To a host: it is to take that for granted.
+  bool complete = false;
+  /// From a host: its disk has the list.
+  bool saved = false;
+};
+
+std::string encode(const TokenNews& news);
+/// Nothing for a text of another shape.
+std::optional<TokenNews> decode_token_news(std::string_view text);
+
+}  // namespace vplc::client

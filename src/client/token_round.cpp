@@ -1,0 +1,79 @@
+#include "client/token_round.hpp"
+
+#include <algorithm>
+#include <deque>
+
+#include "client/client.hpp"
+#include "client/json.hpp"
+
+namespace vplc::client {
+namespace {
+
+constexpr std::size_t kMostRegistrars = 7;
+/// How often `enough` is asked while no answer comes.
+constexpr Duration kLookEvery = std::chrono::milliseconds(50);
+
+void take(TokenRound& round, const Answer& answer) {
+  const Reply reply = (answer.body ? decode_reply(*answer.body) : std::nullopt)
+                          .value_or(Reply{.message = answer.body ? "not vplc" : answer.failure});
+  std::optional<TokenNews> news;
+  if (reply.done() && reply.values.size() == 1) news = decode_token_news(reply.values.front());
+  if (news) {
+    round.answers[answer.host] = std::move(*news);
+    round.failures.erase(answer.host);
+  } else {
+    round.failures[answer.host] = reply.message;
+  }
+}
+
+}  // namespace
+
+Registrars::Registrars(const plant::Plant& plant) {
+  std::map<std::string, std::uint32_t> by_name;
+  for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
+    by_name[plant.hosts[host].name] = host;
+  }
+  std::map<std::string, std::size_t> seen_in_rack;
+  std::multimap<std::size_t, std::uint32_t> by_turn;
+  for (const auto& [name, host] : by_name)
+    by_turn.emplace(seen_in_rack[plant.hosts[host].rack]++, host);
+  for (const auto& [turn, host] : by_turn) {
+    if (hosts.size() < kMostRegistrars) hosts.push_back(host);
+  }
+}
+
+bool Registrars::include(std::uint32_t host) const {
+  return std::ranges::count(hosts, host) > 0;
+}
+
+std::size_t TokenRound::count(const Registrars& among, bool TokenNews::*flag) const {
+  return std::ranges::count_if(answers, [&](const auto& each) {
+    return among.include(each.first) && (flag == nullptr || each.second.*flag);
+  });
+}
+
+TokenRound tell_hosts(const plant::Plant& plant, const Credentials& credentials,
+                      const std::vector<std::uint32_t>& hosts, const TokenNews& news,
+                      Duration timeout, const std::function<bool(const TokenRound&)>& enough) {
+  const Instant deadline = Instant::clock::now() + timeout;
+  const std::string text = encode(news);
+  const std::string id = new_id();
+  TokenRound round;
+  std::deque<Call> calls;
+  Transport transport(plant, credentials);
+  for (const std::uint32_t host : hosts) {
+    transport.send(host, calls.emplace_back(
+                             Call{.verb = Verb::tokens, .subject = host, .value = text, .id = id}));
+    round.failures[host] = "no answer in time";
+  }
+  while (!transport.idle() && !(enough && enough(round))) {
+    const Instant now = Instant::clock::now();
+    if (now >= deadline) break;
+    if (const auto answer = transport.wait(std::min(deadline, now + kLookEvery))) {
+      take(round, *answer);
+    }
+  }
+  return round;
+}
+
+}  // namespace vplc::client
