@@ -23,90 +23,35 @@ constexpr int kWindowLog = 24;
 template <typename Part, typename Type>
 concept Is = std::same_as<std::remove_const_t<Part>, Type>;
 
-// These three are the stored format: a change to them needs a new number.
-void visit(Is<Sources> auto& part, auto& io) {
-  io(part.files, part.program_name, part.step_budget, part.initial_values, part.io);
-}
-
-void visit(Is<Placement> auto& part, auto& io) {
-  io(part.seats, part.pinned, part.period_class, part.phase_ns, part.order, part.closed);
-}
-
-void visit(Is<Revision> auto& part, auto& io) {
-  io(part.description, part.controllers, part.placements, part.texts);
-}
-
-class Writer : public FlatWriter {
- public:
-  void operator()(const auto&... parts) { (put(parts), ...); }
-
- private:
-  template <typename Part>
-  void put(const Part& part) {
-    if constexpr (std::is_integral_v<Part>) {
-      put_value(part);
-    } else if constexpr (std::ranges::range<Part>) {
-      put_length(part.size());
-      for (const auto& element : part) put(element);
-    } else {
-      visit(part, *this);
-    }
+/// The stored format: a change to it needs a new number.
+struct Bulk {
+  static void visit(Is<Sources> auto& part, auto& io) {
+    io(part.files, part.program_name, part.step_budget, part.initial_values, part.io);
   }
 
-  void put(const std::string& text) { put_run(text); }
-
-  template <typename First, typename Second>
-  void put(const std::pair<First, Second>& pair) {
-    (*this)(pair.first, pair.second);
+  static void visit(Is<Placement> auto& part, auto& io) {
+    io(part.seats, part.pinned, part.period_class, part.phase_ns, part.order, part.closed);
   }
 
-  void put(const std::optional<IoMap>& io) { put(io ? json_of(*io).dump() : std::string()); }
-};
-
-/// A length makes it allocate only as far as there are bytes to fill that.
-class Reader : public FlatReader {
- public:
-  using FlatReader::FlatReader;
-
-  void operator()(auto&... parts) { (get(parts), ...); }
-
- private:
-  template <typename Part>
-  void get(Part& part) {
-    if constexpr (std::is_integral_v<Part>) {
-      get_value(part);
-    } else {
-      visit(part, *this);
-    }
+  static void visit(Is<Revision> auto& part, auto& io) {
+    io(part.description, part.controllers, part.placements, part.texts);
   }
 
-  void get(std::string& text) { text = get_run(); }
-
-  void get(std::pair<std::string, std::string>& pair) { (*this)(pair.first, pair.second); }
-
-  template <typename Element>
-  void get(std::vector<Element>& list) {
-    for (std::uint32_t left = get_length(); left > 0; --left) get(list.emplace_back());
+  static void visit(const std::optional<IoMap>& map, FlatWriter<Bulk>& writer) {
+    writer(map ? json_of(*map).dump() : std::string());
   }
 
-  template <typename Value>
-  void get(std::map<std::string, Value>& map) {
-    for (std::uint32_t left = get_length(); left > 0; --left) {
-      const auto entry = map.try_emplace(map.end(), get_run());
-      get(entry->second);
-    }
-  }
-
-  void get(std::optional<IoMap>& io) {
-    const std::string text = get_run();
-    if (!text.empty()) io = io_map_of(nlohmann::json::parse(text));
+  static void visit(std::optional<IoMap>& map, FlatReader<Bulk>& reader) {
+    std::string text;
+    reader(text);
+    if (!text.empty()) map = io_map_of(nlohmann::json::parse(text));
   }
 };
 
 }  // namespace
 
 std::string flatten(const Revision& revision) {
-  Writer writer;
+  FlatWriter<Bulk> writer;
   writer(revision);
   return std::move(writer.bytes);
 }
@@ -143,11 +88,11 @@ std::string unpack(std::string_view packed) {
 }
 
 void unflatten(std::string_view flat, Revision& revision) {
-  Reader{flat}(revision);
+  FlatReader<Bulk>{flat}(revision);
 }
 
 std::string layout_digest(const Revision& revision) {
-  Writer writer;
+  FlatWriter<Bulk> writer;
   writer(hex_digest(revision.description), revision.placements);
   for (const auto& [name, sources] : revision.controllers) {
     if (sources.io) writer(name, sources.io);

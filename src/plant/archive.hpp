@@ -53,55 +53,11 @@ void visit_members(Part& part, auto& io) {
   }
 }
 
-template <typename Part>
-concept Sequence = requires(Part part) {
-  part.resize(0);
+struct ArchiveFormat {
+  static void visit(auto& part, auto& io) { visit_members(part, io); }
 };
 
-class ArchiveWriter : public FlatWriter {
- public:
-  void operator()(const auto&... parts) { (put(parts), ...); }
-
- private:
-  template <typename Part>
-  void put(const Part& part) {
-    if constexpr (Flat<Part>) {
-      put_value(part);
-    } else if constexpr (std::is_same_v<Part, std::filesystem::path>) {
-      put_run(part.native());
-    } else if constexpr (!Sequence<Part>) {
-      visit_members(part, *this);
-    } else if constexpr (std::is_arithmetic_v<typename Part::value_type>) {
-      put_run(part);
-    } else {
-      put_length(part.size());
-      for (const auto& element : part) put(element);
-    }
-  }
-};
-
-class ArchiveReader : public FlatReader {
- public:
-  using FlatReader::FlatReader;
-
-  void operator()(auto&... parts) { (get(parts), ...); }
-
- private:
-  template <typename Part>
-  void get(Part& part) {
-    if constexpr (Flat<Part>) {
-      get_value(part);
-    } else if constexpr (std::is_same_v<Part, std::filesystem::path>) {
-      part = get_run();
-    } else if constexpr (!Sequence<Part>) {
-      visit_members(part, *this);
-    } else if constexpr (std::is_arithmetic_v<typename Part::value_type>) {
-      part = get_run<Part>();
-    } else {
-      part.resize(get_length());
-      for (auto& element : part) get(element);
-    }
-  }
-};
+using ArchiveWriter = FlatWriter<ArchiveFormat>;
+using ArchiveReader = FlatReader<ArchiveFormat>;
 
 }  // namespace vplc::plant
