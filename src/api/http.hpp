@@ -1,12 +1,13 @@
-// One HTTP request and its answer, over any byte stream. Only http.cpp includes the HTTP library.
+// One HTTP request and its answer, as a handler sees them.
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
+#include "api/stream.hpp"
 #include "base/time.hpp"
 
 namespace vplc::api {
@@ -15,22 +16,22 @@ class Connection {
  public:
   virtual ~Connection() = default;
 
-  /// Moves at least a byte, or gives 0 at the end of the stream, on an error or when late.
-  virtual std::size_t read(std::span<char> into, Instant deadline) = 0;
-  /// Never waits. What the peer does not take at once is kept, and sent after the answer is whole.
-  virtual void write(std::span<const char> from) = 0;
   /// The peer has stopped waiting.
   [[nodiscard]] virtual bool abandoned() const = 0;
   [[nodiscard]] virtual std::string peer() const = 0;
 };
 
+/// It lasts until the handler returns.
 struct HttpRequest {
   std::string method;
   /// Decoded, and without the query.
   std::string path;
-  /// Empty if there is no such header.
+  /// Decoded. Empty if there is no such header.
   std::function<std::string(const char* name)> header;
-  /// The body stays unread until this is called. Throws InputError if it is too large or cut off.
+  /// The same for a parameter of the query.
+  std::function<std::string(const char* name)> query;
+  /// A large body stays unread until this is called. Throws InputError if it is too large or cut
+  /// off.
   std::function<std::string()> read_body;
   const Connection& connection;
 };
@@ -40,11 +41,10 @@ struct HttpResponse {
   std::string body;
   std::string content_type = "application/json";
   std::vector<std::pair<std::string, std::string>> headers;
+  /// If set, the answer goes on after `body` with what is sent to this.
+  std::shared_ptr<Stream> stream;
 };
 
 using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
-
-/// `handler` must not throw.
-void serve_one_request(Connection& connection, const HttpHandler& handler);
 
 }  // namespace vplc::api

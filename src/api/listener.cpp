@@ -1,22 +1,25 @@
 #include "api/listener.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <microhttpd.h>
 #include <netinet/tcp.h>
-#include <openssl/err.h>
-#include <openssl/ssl.h>
+#include <poll.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
-#include <condition_variable>
-#include <deque>
-#include <mutex>
-#include <thread>
+#include <list>
+#include <map>
 
-#include "api/socket_connection.hpp"
+#include "api/http/closing_socket.hpp"
+#include "api/http/visitor.hpp"
 #include "base/error.hpp"
+#include "base/file.hpp"
 #include "base/handle.hpp"
 #include "client/limits.hpp"
 #include "net/udp_socket.hpp"
-#include "os/stop_signals.hpp"
+#include "os/clock.hpp"
 #include "plant/certificate.hpp"
 #include "plant/keys.hpp"
 
@@ -24,39 +27,30 @@ namespace vplc::api {
 namespace {
 
 using namespace std::chrono_literals;
-using Connections = std::deque<std::unique_ptr<SocketConnection>>;
-using TlsContext = Handle<SSL_CTX, SSL_CTX_free>;
 
 constexpr int kBacklog = 1024;
-constexpr int kNice = 10;
-/// Few enough that a new connection is looked at several times before others can push it out.
-constexpr std::size_t kAcceptsAtOnce = 16;
-/// After running out of descriptors, or of room for requests.
-constexpr Duration kAcceptPause = 10ms;
+/// The most that the library takes from the heap. Above it, each connection maps and unmaps memory,
+/// which interrupts every CPU of the process.
+constexpr std::size_t kConnectionBytes = 32U << 10;
+/// With as many requests waiting for a thread as for their clients. More wait in the backlog.
+constexpr unsigned kMaxConnections =
+    2 * client::kMaxWaitingConnections + client::kMaxThreads + client::kMaxStreams;
+constexpr std::size_t kMaxPemBytes = 1U << 20;
+constexpr const char* kTlsVersions = "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2";
 
-TlsContext load_tls(const plant::Plant& plant) {
+struct Tls {
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+std::optional<Tls> tls_of(const plant::Plant& plant) {
+  if (!plant::uses_tls(plant)) return std::nullopt;
   plant::check_tls_key(plant);
-  const std::filesystem::path certificate = plant::certificate_file(plant);
-  const std::filesystem::path key = plant::tls_key_file(plant);
-  TlsContext context(SSL_CTX_new(TLS_server_method()));
-  if (!context) throw std::bad_alloc();
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context.get(), 0);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE |
-                                      SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
-                                      SSL_MODE_RELEASE_BUFFERS);
-  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context.get(), key.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context.get()) != 1) {
-    ERR_clear_error();
-    throw InputError(fmt::format("{} and {} are not a certificate and its key in PEM form",
-                                 certificate.string(), key.string()));
-  }
-  return context;
+  return Tls{plant::certificate_file(plant), plant::tls_key_file(plant)};
 }
 
-os::Descriptor listen_on(Address address) {
+/// Fills in the port, if that was 0.
+os::Descriptor listen_on(Address& address) {
   const std::string what = "TCP port " + format_address(address);
   os::Descriptor port(
       os::checked(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
@@ -65,177 +59,254 @@ os::Descriptor listen_on(Address address) {
   };
   set(SOL_SOCKET, SO_REUSEADDR, 1);
   set(IPPROTO_TCP, TCP_NODELAY, 1);
-  const sockaddr_in local = net::to_sockaddr(address);
-  os::checked(bind(port.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local), what);
+  sockaddr_in local = net::to_sockaddr(address);
+  socklen_t size = sizeof local;
+  os::checked(bind(port.get(), reinterpret_cast<const sockaddr*>(&local), size), what);
   os::checked(listen(port.get(), kBacklog), what);
+  os::checked(getsockname(port.get(), reinterpret_cast<sockaddr*>(&local), &size), what);
+  address.port = ntohs(local.sin_port);
   return port;
 }
 
-/// Want of memory or threads ends a connection, and not the controllers.
-void contain(auto&& step) {
-  try {
-    step();
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "vplc: dropped an API connection: %s\n", error.what());
-  }
+/// Clients must not use up the usual 1,024 files, which the host needs for its disk too.
+void allow_all_files() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-void enter_thread() {
-  // With SIGPIPE blocked, a closed peer is an error to return.
-  os::block_all_signals();
-  os::set_up_thread({.name = "api", .nice = kNice});
+int duplicate(int descriptor) {
+  return fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
+}
+
+Visitor* visitor_of(MHD_Connection* connection) {
+  return static_cast<Visitor*>(
+      MHD_get_connection_info(connection, MHD_CONNECTION_INFO_SOCKET_CONTEXT)->socket_context);
 }
 
 }  // namespace
 
-class Listener::Workers {
+/// Runs the library in its "external" mode, and adds what that lacks: deadlines that a trickle of
+/// bytes cannot extend, and room for a new client at the cost of the oldest.
+class Listener::Porter {
  public:
-  Workers(const plant::Plant& plant, const plant::Host& host, HttpHandler handler)
-      : handler_(std::move(handler)),
-        tls_(plant::uses_tls(plant) ? load_tls(plant) : nullptr),
-        port_(listen_on(host.address)),
-        bell_(os::checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
-        porter_([this] { keep_the_door(); }) {}
-
-  ~Workers() {
-    {
-      const std::lock_guard lock(mutex_);
-      stopping_ = true;
-    }
-    shutdown(port_.get(), SHUT_RDWR);
-    ring();
-    porter_.join();
-    has_request_.notify_all();
-    for (std::thread& thread : threads_) thread.join();
+  Porter(Address address, const std::optional<Tls>& tls, HttpHandler handler)
+      : address_(address), workers_(std::move(handler)) {
+    allow_all_files();
+    start(listen_on(address_), tls);
+    thread_ = std::thread([this] { keep_the_door(); });
   }
 
- private:
-  void ring() const { eventfd_write(bell_.get(), 1); }
+  ~Porter() {
+    stopping_ = true;
+    eventfd_write(bell_.get(), 1);
+    thread_.join();
+  }
 
-  /// Waits for every client at once, so that one that is idle or slow holds no thread.
+  [[nodiscard]] Address address() const { return address_; }
+
+ private:
+  void start(const os::Descriptor& port, const std::optional<Tls>& tls) {
+    std::vector<MHD_OptionItem> options{{MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionBytes},
+                                        {MHD_OPTION_CONNECTION_LIMIT, kMaxConnections}};
+    if (tls) {
+      certificate_ = read_file(tls->certificate, kMaxPemBytes);
+      key_ = read_file(tls->key, kMaxPemBytes);
+      options.push_back({MHD_OPTION_HTTPS_MEM_CERT, 0, certificate_.data()});
+      options.push_back({MHD_OPTION_HTTPS_MEM_KEY, 0, key_.data()});
+      options.push_back({MHD_OPTION_HTTPS_PRIORITIES, 0, const_cast<char*>(kTlsVersions)});
+    }
+    options.push_back({MHD_OPTION_END});
+    // With TURBO it leaves the end of a connection to ClosingSocket.
+    const unsigned flags =
+        MHD_USE_EPOLL | MHD_ALLOW_SUSPEND_RESUME | MHD_USE_TURBO | (tls ? MHD_USE_TLS : 0);
+    daemon_.reset(MHD_start_daemon(
+        flags, 0, nullptr, nullptr, on_request, nullptr, MHD_OPTION_LISTEN_SOCKET,
+        os::checked(duplicate(port.get()), "the API's port"), MHD_OPTION_NOTIFY_CONNECTION,
+        on_connection, this, MHD_OPTION_URI_LOG_CALLBACK, on_first_line, nullptr,
+        MHD_OPTION_NOTIFY_COMPLETED, on_completed, nullptr, MHD_OPTION_ARRAY, options.data(),
+        MHD_OPTION_END));
+    if (daemon_) return;
+    if (!tls) throw std::runtime_error("libmicrohttpd did not start");
+    throw InputError(fmt::format("{} and {} are not a certificate and its key in PEM form",
+                                 tls->certificate.string(), tls->key.string()));
+  }
+
+  static void on_connection(void* self, MHD_Connection* connection, void** visitor,
+                            MHD_ConnectionNotificationCode code) {
+    Porter& porter = *static_cast<Porter*>(self);
+    contain([&] {
+      if (code == MHD_CONNECTION_NOTIFY_STARTED) {
+        *visitor = &porter.admit(connection);
+      } else if (*visitor != nullptr) {
+        porter.see_off(*static_cast<Visitor*>(*visitor));
+      }
+    });
+  }
+
+  static void* on_first_line(void* /*unused*/, const char* target, MHD_Connection* connection) {
+    Visitor* const visitor = visitor_of(connection);
+    const bool begun = visitor != nullptr &&
+                       contain([&] { visitor->begin_request(target != nullptr ? target : ""); });
+    return begun ? visitor : nullptr;
+  }
+
+  static MHD_Result on_request(void* /*unused*/, MHD_Connection* /*connection*/,
+                               const char* /*path*/, const char* method, const char* /*version*/,
+                               const char* piece, std::size_t* size, void** visitor) {
+    bool keep = false;
+    contain([&] {
+      keep = *visitor != nullptr &&
+             static_cast<Visitor*>(*visitor)->proceed(method, {piece, std::exchange(*size, 0)});
+    });
+    return keep ? MHD_YES : MHD_NO;
+  }
+
+  static void on_completed(void* /*unused*/, MHD_Connection* /*connection*/, void** visitor,
+                           MHD_RequestTerminationCode /*why*/) {
+    if (*visitor != nullptr) static_cast<Visitor*>(*visitor)->end_request();
+  }
+
+  Visitor& admit(MHD_Connection* connection) {
+    const int socket =
+        MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+    // The library does not watch a connection that is suspended.
+    epoll_event hang_up{EPOLLRDHUP | EPOLLET, {.fd = socket}};
+    epoll_ctl(hang_ups_.get(), EPOLL_CTL_ADD, socket, &hang_up);
+    const auto wake = [this, socket] {
+      const std::lock_guard lock(mutex_);
+      woken_.push_back(socket);
+      if (woken_.size() == 1) eventfd_write(bell_.get(), 1);
+    };
+    return visitors_.try_emplace(socket, connection, house_, wake).first->second;
+  }
+
+  void see_off(const Visitor& visitor) {
+    const int socket = visitor.socket();
+    visitors_.erase(socket);
+    epoll_ctl(hang_ups_.get(), EPOLL_CTL_DEL, socket, nullptr);
+    ClosingSocket closing(os::Descriptor(duplicate(socket)), os::now());
+    if (!closing.advance(os::now())) closing_.push_back(std::move(closing));
+    if (closing_.size() > client::kMaxWaitingConnections) closing_.pop_front();
+  }
+
   void keep_the_door() {
-    enter_thread();
+    enter_api_thread();
     while (!stopping_) contain([this] { attend(); });
+    house_.closing = true;
+    ::close(MHD_quiesce_daemon(daemon_.get()));
+    const auto is_served = [](const auto& each) {
+      return each.second.phase() == Visitor::Phase::being_answered;
+    };
+    while (std::ranges::any_of(visitors_, is_served)) contain([this] { attend(); });
+    // The library cannot stop with a connection suspended.
+    for (auto& [socket, visitor] : visitors_) visitor.drop();
+    MHD_run(daemon_.get());
+    daemon_.reset();
   }
 
   void attend() {
-    const bool open = os::now() >= accept_at_;
-    Instant until = open ? os::now() + 1h : accept_at_;
-    std::vector<pollfd> watches{{bell_.get(), POLLIN}, {open ? port_.get() : -1, POLLIN}};
-    for (const auto& connection : waiting_) {
-      watches.push_back(connection->watch());
-      until = std::min(until, connection->deadline());
-    }
-    const auto left = std::chrono::ceil<std::chrono::milliseconds>(until - os::now());
-    poll(watches.data(), watches.size(), std::max(0, static_cast<int>(left.count())));
+    std::vector<pollfd> watches{
+        {bell_.get(), POLLIN},
+        {hang_ups_.get(), POLLIN},
+        {MHD_get_daemon_info(daemon_.get(), MHD_DAEMON_INFO_EPOLL_FD)->epoll_fd, POLLIN}};
+    for (const ClosingSocket& closing : closing_) watches.push_back({closing.socket(), POLLIN});
+    poll(watches.data(), watches.size(), milliseconds_to_wait());
 
+    auto watch = watches.begin() + 3;
     const Instant now = os::now();
-    auto watch = watches.begin() + 2;
-    for (auto& connection : std::exchange(waiting_, {})) {
-      if ((watch++)->revents != 0 || now >= connection->deadline()) {
-        advance(std::move(connection));
-      } else {
-        waiting_.push_back(std::move(connection));
-      }
-    }
-    if (watches[0].revents != 0) take_back_the_answered();
-    if (watches[1].revents != 0) accept_some();
-    drop_the_oldest();
+    closing_.remove_if([&](ClosingSocket& closing) {
+      return ((watch++)->revents != 0 || now >= closing.deadline()) && closing.advance(now);
+    });
+    if (watches[0].revents != 0) resume_the_woken();
+    MHD_run(daemon_.get());
+    if (watches[1].revents != 0) note_hang_ups();
+    drop_the_late_and_the_oldest(now);
   }
 
-  void advance(std::unique_ptr<SocketConnection> connection) {
-    const SocketConnection::Need need = connection->advance(os::now());
-    if (need == SocketConnection::Need::patience) waiting_.push_back(std::move(connection));
-    if (need != SocketConnection::Need::answer) return;
-    const std::lock_guard lock(mutex_);
-    requests_.push_back(std::move(connection));
-    has_request_.notify_one();
-    if (requests_.size() >= client::kMaxWaitingConnections) accept_at_ = os::now() + kAcceptPause;
-    if (busy_ + requests_.size() > threads_.size() && threads_.size() < client::kMaxThreads) {
-      threads_.emplace_back([this] { work(); });
-    }
+  int milliseconds_to_wait() {
+    const Instant now = os::now();
+    Instant until = now + 1h;
+    if (MHD_UNSIGNED_LONG_LONG limit = 0; MHD_get_timeout(daemon_.get(), &limit) == MHD_YES)
+      until = now + std::chrono::milliseconds(limit);
+    for (const auto& [socket, visitor] : visitors_) until = std::min(until, visitor.deadline());
+    for (const ClosingSocket& closing : closing_) until = std::min(until, closing.deadline());
+    return std::max(
+        0, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(until - now).count()));
   }
 
-  void take_back_the_answered() {
+  void resume_the_woken() {
     eventfd_t rings = 0;
     eventfd_read(bell_.get(), &rings);
     std::unique_lock lock(mutex_);
-    Connections answered = std::exchange(answered_, {});
+    const std::vector<int> woken = std::exchange(woken_, {});
     lock.unlock();
-    for (auto& connection : answered) advance(std::move(connection));
+    // The number may be another connection's by now, which then just suspends again.
+    for (const int socket : woken) {
+      if (const auto found = visitors_.find(socket); found != visitors_.end())
+        found->second.resume();
+    }
   }
 
-  void accept_some() {
-    for (std::size_t count = 0; count < kAcceptsAtOnce; ++count) {
-      sockaddr_in peer{};
-      socklen_t size = sizeof peer;
-      os::Descriptor socket(accept4(port_.get(), reinterpret_cast<sockaddr*>(&peer), &size,
-                                    SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (!socket) {
-        if (errno != EAGAIN) accept_at_ = os::now() + kAcceptPause;
-        return;
-      }
-      advance(std::make_unique<SocketConnection>(std::move(socket), ntohl(peer.sin_addr.s_addr),
-                                                 tls_.get()));
+  void note_hang_ups() {
+    epoll_event event{};
+    while (epoll_wait(hang_ups_.get(), &event, 1, 0) == 1) {
+      if (const auto found = visitors_.find(event.data.fd); found != visitors_.end())
+        found->second.note_hang_up();
     }
   }
 
   /// An answer that is still going out gives way only to other answers.
-  void drop_the_oldest() {
+  void drop_the_late_and_the_oldest(Instant now) {
+    std::vector<Visitor*> waiting;
     std::size_t unsent = 0;
-    for (const auto& connection : waiting_) unsent += connection->unsent();
-    while (unsent > client::kMaxUnsentBytes || waiting_.size() > client::kMaxWaitingConnections) {
-      auto oldest = std::ranges::find_if(waiting_, [&](const auto& connection) {
-        return (connection->unsent() > 0) == (unsent > client::kMaxUnsentBytes);
+    for (auto& [socket, visitor] : visitors_) {
+      if (now >= visitor.deadline()) visitor.drop();
+      if (!visitor.waits()) continue;
+      waiting.push_back(&visitor);
+      unsent += visitor.unsent();
+    }
+    while (unsent > client::kMaxUnsentBytes || waiting.size() > client::kMaxWaitingConnections) {
+      const auto oldest = std::ranges::min_element(waiting, {}, [&](const Visitor* visitor) {
+        return std::pair((visitor->unsent() > 0) != (unsent > client::kMaxUnsentBytes),
+                         visitor->since());
       });
-      if (oldest == waiting_.end()) oldest = waiting_.begin();
       unsent -= (*oldest)->unsent();
-      waiting_.erase(oldest);
+      (*oldest)->drop();
+      waiting.erase(oldest);
     }
   }
 
-  void work() {
-    enter_thread();
-    std::unique_lock lock(mutex_);
-    while (true) {
-      has_request_.wait(lock, [this] { return stopping_ || !requests_.empty(); });
-      if (stopping_) return;
-      std::unique_ptr<SocketConnection> connection = std::move(requests_.front());
-      requests_.pop_front();
-      ++busy_;
-      lock.unlock();
-      contain([&] { serve_one_request(*connection, handler_); });
-      connection->finish(os::now());
-      lock.lock();
-      --busy_;
-      contain([&] { answered_.push_back(std::move(connection)); });
-      ring();
-    }
-  }
-
-  HttpHandler handler_;
-  TlsContext tls_;
-  os::Descriptor port_;
-  os::Descriptor bell_;
-
-  // The porter's own. The oldest connection comes first.
-  Connections waiting_;
-  Instant accept_at_;
-  std::vector<std::thread> threads_;
-
+  Address address_;
+  std::string certificate_;
+  std::string key_;
+  os::Descriptor bell_{os::checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
+  os::Descriptor hang_ups_{os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll")};
   std::mutex mutex_;
-  std::condition_variable has_request_;
-  Connections requests_;
-  Connections answered_;
-  std::size_t busy_ = 0;
+  /// The sockets of visitors that have news from another thread.
+  std::vector<int> woken_;
   std::atomic<bool> stopping_ = false;
 
-  std::thread porter_;
+  Workers workers_;
+  Visitor::House house_{workers_};
+  /// By socket.
+  std::map<int, Visitor> visitors_;
+  std::list<ClosingSocket> closing_;
+  Handle<MHD_Daemon, MHD_stop_daemon> daemon_;
+  std::thread thread_;
 };
 
 Listener::Listener(const plant::Plant& plant, const plant::Host& host, HttpHandler handler)
-    : workers_(std::make_unique<Workers>(plant, host, std::move(handler))) {}
+    : porter_(std::make_unique<Porter>(host.address, tls_of(plant), std::move(handler))) {}
+
+Listener::Listener(Address address, HttpHandler handler)
+    : porter_(std::make_unique<Porter>(address, std::nullopt, std::move(handler))) {}
 
 Listener::~Listener() = default;
+
+Address Listener::address() const {
+  return porter_->address();
+}
 
 }  // namespace vplc::api

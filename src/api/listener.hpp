@@ -1,5 +1,5 @@
-// A host's TCP port. Each connection carries one request. One thread waits for all clients, and a
-// request gets a thread of its own only while it is being answered. All have low priority.
+// A host's TCP port, served by libmicrohttpd. One thread waits for all clients, and a request gets
+// a thread of its own only while its handler runs. All have low priority.
 #pragma once
 
 #include <memory>
@@ -14,12 +14,16 @@ class Listener {
   /// Throws if the port is in use, or InputError if the
   /// certificate and its key cannot be used.
   Listener(const plant::Plant& plant, const plant::Host& host, HttpHandler handler);
-  /// Waits for the requests that are being answered.
+  /// Without TLS. Port 0 stands for any that is free.
+  Listener(Address address, HttpHandler handler);
+  /// Waits for the requests that are being answered, and cuts the streams.
   ~Listener();
 
+  [[nodiscard]] Address address() const;
+
  private:
-  class Workers;
-  std::unique_ptr<Workers> workers_;
+  class Porter;
+  std::unique_ptr<Porter> porter_;
 };
 
 }  // namespace vplc::api

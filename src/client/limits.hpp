@@ -17,6 +17,8 @@ inline constexpr std::size_t kMaxIdBytes = 128;
 /// To send a request's head, and then again for its body and for taking the answer.
 inline constexpr Duration kHeadTimeout = std::chrono::seconds(2);
 inline constexpr Duration kBodyTimeout = std::chrono::seconds(10);
+/// Between two requests of one connection, and for a stream's client to give no sign of life.
+inline constexpr Duration kIdleTimeout = std::chrono::seconds(30);
 /// How long a host looks for a controller's owner on a client's behalf, besides two periods.
 inline constexpr Duration kRelayTimeout = std::chrono::seconds(5);
 /// A host that gives no report for this long is given up. It is longer than for `vplc status`,
@@ -40,5 +42,8 @@ inline constexpr std::size_t kMaxThreads =
 /// answers that they have yet to take. Past either limit the oldest is closed.
 inline constexpr std::size_t kMaxWaitingConnections = 256;
 inline constexpr std::size_t kMaxUnsentBytes = 32U << 20;
+/// Answers that go on after their handler has returned, and how far a client may fall behind one.
+inline constexpr std::size_t kMaxStreams = 512;
+inline constexpr std::size_t kMaxStreamBacklog = 1U << 20;
 
 }  // namespace vplc::client

@@ -1,30 +1,35 @@
+// One request, given as text, through a listener of its own. The test says when its client is gone.
 #pragma once
 
+#include "api/listener.hpp"
 #include "api/service.hpp"
+#include "raw_client.hpp"
 
 namespace vplc::api {
 
 class MemoryConnection final : public Connection {
  public:
-  explicit MemoryConnection(std::string_view request) : unread(request) {}
+  explicit MemoryConnection(std::string_view request) : request_(request) {}
 
-  std::size_t read(std::span<char> into, Instant /*deadline*/) override {
-    const std::size_t size = unread.copy(into.data(), into.size());
-    unread.remove_prefix(size);
-    return size;
-  }
-  void write(std::span<const char> from) override { response.append(from.data(), from.size()); }
   [[nodiscard]] bool abandoned() const override { return gone(); }
   [[nodiscard]] std::string peer() const override { return "127.0.0.9"; }
 
   const std::string& serve(Service& service) {
-    serve_one_request(*this, [&](const HttpRequest& request) { return service.answer(request); });
-    return response;
+    const Listener listener({INADDR_LOOPBACK, 0}, [&](const HttpRequest& real) {
+      return service.answer(
+          {real.method, real.path, real.header, real.query, real.read_body, *this});
+    });
+    RawClient client(listener.address());
+    client.send(request_);
+    client.stop_sending();
+    return response = client.read_answer();
   }
 
-  std::string_view unread;
   std::string response;
   std::function<bool()> gone = [] { return false; };
+
+ private:
+  std::string_view request_;
 };
 
 }  // namespace vplc::api

@@ -1,0 +1,26 @@
+# The HTTP server's library
+
+cpp-httplib's own loop gives each connection a thread, and reads heads and bodies of any size before a token is checked.
+So release 0.3.0 used only its parser, by deriving from its server and feeding it a stream of ours. Sockets, TLS and
+bodies were ours. It also had to watch the bytes for a long `Range` header, which overflowed the library's stack.
+A connection carried one request, and an answer had to be whole before it was sent. Subscriptions need neither limit.
+
+| Option | Verdict |
+|---|---|
+| cpp-httplib as it is meant | A thread for each idle connection and each stream. [That has kept operators out](status-and-capacity.md#room) |
+| Add keep-alive and chunks to our loop | More of an HTTP server of our own, under a library that then does next to nothing |
+| Boost.Beast | Not tried. The loop, the timers and the limits would still be ours, and Boost would be a new dependency |
+| libmicrohttpd with its own threads | Its timeout counts from the last byte, so a trickle holds a connection for ever, and at its limit it refuses the newest client |
+| **libmicrohttpd in its external mode** | Chosen. One thread of ours calls it, and adds the deadlines and the rule that the oldest gives way |
+
+A connection is suspended while a handler works on another thread, and while a stream has nothing to say.
+
+Four things in the library had to be allowed for:
+
+- An answer to the first call for a request ends the connection. So a request with no body, or a small one, is read whole first. A large
+  body is still read only when the handler asks, after the token.
+- It maps a connection's memory if that is over 32 KB, and unmapping interrupts every CPU of the process. The size stays at 32 KB.
+- It does not watch a suspended connection, so a second epoll set notices a stream's client that has gone.
+- Its orderly close would leave a TIME_WAIT timer for every call. `ClosingSocket` takes over a copy of the descriptor.
+
+What was lost: a request that is not HTTP, or whose head is over about 32 KB, gets the library's own page and not our JSON.

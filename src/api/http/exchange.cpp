@@ -1,0 +1,111 @@
+#include "api/http/exchange.hpp"
+
+#include <poll.h>
+#include <strings.h>
+
+#include <utility>
+
+#include "api/response.hpp"
+#include "base/error.hpp"
+#include "base/number.hpp"
+#include "client/call.hpp"
+#include "client/limits.hpp"
+
+namespace vplc::api {
+namespace {
+
+constexpr int kInternalError = 500;
+
+std::string value_of(const RequestHead::Pairs& pairs, const char* name) {
+  for (const auto& [key, value] : pairs) {
+    if (strcasecmp(key.c_str(), name) == 0) return value;
+  }
+  return "";
+}
+
+std::optional<std::size_t> stated_length(const RequestHead& head) {
+  if (!value_of(head.headers, "Transfer-Encoding").empty()) return std::nullopt;
+  return parse_number<std::size_t>(value_of(head.headers, "Content-Length"));
+}
+
+}  // namespace
+
+Exchange::Exchange(RequestHead head, int socket, std::string peer, std::function<void()> wake)
+    : head_(std::move(head)),
+      peer_(std::move(peer)),
+      length_(stated_length(head_)),
+      wake_(std::move(wake)),
+      socket_(socket),
+      body_wanted_(length_ && *length_ <= client::kMaxHeadBytes) {}
+
+void Exchange::answer(const HttpHandler& handler) {
+  try {
+    conclude(handler({.method = head_.method,
+                      .path = head_.path,
+                      .header = [&](const char* name) { return value_of(head_.headers, name); },
+                      .query = [&](const char* name) { return value_of(head_.query, name); },
+                      .read_body = [&] { return read_body(); },
+                      .connection = *this}));
+  } catch (const std::exception& error) {
+    HttpResponse response = respond(client::Result::unknown, error.what());
+    response.status = kInternalError;
+    conclude(std::move(response));
+  }
+}
+
+void Exchange::conclude(HttpResponse response) {
+  const std::lock_guard lock(mutex_);
+  if (socket_ < 0) {
+    if (response.stream) response.stream->cut();
+    return;
+  }
+  response_ = std::move(response);
+  wake_();
+}
+
+std::string Exchange::read_body() {
+  if (!length_ || !value_of(head_.headers, "Content-Encoding").empty())
+    throw InputError("send the value uncompressed, with a Content-Length");
+  const std::size_t length = *length_;
+  client::check_value_size(length);
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(body_wanted_, true) && socket_ >= 0) {
+    body_.reserve(length);
+    wake_();
+  }
+  changed_.wait(lock, [&] { return received_ == length || socket_ < 0; });
+  if (received_ < length) throw InputError("the value is shorter than its Content-Length");
+  return std::move(body_);
+}
+
+bool Exchange::abandoned() const {
+  const std::lock_guard lock(mutex_);
+  pollfd hang_up{socket_, POLLRDHUP};
+  return socket_ < 0 || poll(&hang_up, 1, 0) > 0;
+}
+
+bool Exchange::awaits_body() const {
+  const std::lock_guard lock(mutex_);
+  return body_wanted_ && received_ < length_;
+}
+
+void Exchange::add_to_body(std::string_view bytes) {
+  const std::lock_guard lock(mutex_);
+  body_ += bytes;
+  received_ += bytes.size();
+  if (received_ == length_) changed_.notify_one();
+}
+
+std::optional<HttpResponse> Exchange::take_response() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(response_, std::nullopt);
+}
+
+void Exchange::close() {
+  const std::lock_guard lock(mutex_);
+  socket_ = -1;
+  if (response_ && response_->stream) response_->stream->cut();
+  changed_.notify_one();
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,58 @@
+// One request, as it passes between the thread that attends all clients and the one that answers
+// it.
+#pragma once
+
+#include <condition_variable>
+
+#include "api/http.hpp"
+
+namespace vplc::api {
+
+struct RequestHead {
+  using Pairs = std::vector<std::pair<std::string, std::string>>;
+
+  std::string method;
+  std::string path;
+  Pairs headers;
+  Pairs query;
+};
+
+/// Thread-safe.
+class Exchange final : public Connection {
+ public:
+  /// `socket` stays open until `close`. `wake` is called when the body is wanted, and when the
+  /// answer is made.
+  Exchange(RequestHead head, int socket, std::string peer, std::function<void()> wake);
+
+  /// Runs the handler on this thread.
+  void answer(const HttpHandler& handler);
+  [[nodiscard]] bool abandoned() const override;
+  [[nodiscard]] std::string peer() const override { return peer_; }
+
+  /// The body is small enough to be taken before its token has been checked, or is wanted.
+  [[nodiscard]] bool awaits_body() const;
+  void add_to_body(std::string_view bytes);
+  std::optional<HttpResponse> take_response();
+  void close();
+
+ private:
+  std::string read_body();
+  void conclude(HttpResponse response);
+
+  const RequestHead head_;
+  const std::string peer_;
+  /// Nothing unless the head states it.
+  const std::optional<std::size_t> length_;
+  const std::function<void()> wake_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  /// -1 once closed.
+  int socket_;
+  bool body_wanted_;
+  std::size_t received_ = 0;
+  std::string body_;
+  std::optional<HttpResponse> response_;
+};
+
+}  // namespace vplc::api

@@ -1,0 +1,205 @@
+#include "api/http/visitor.hpp"
+
+#include <fmt/core.h>
+#include <microhttpd.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <utility>
+
+#include "api/response.hpp"
+#include "base/address.hpp"
+#include "base/handle.hpp"
+#include "client/limits.hpp"
+#include "os/clock.hpp"
+
+namespace vplc::api {
+namespace {
+
+constexpr std::size_t kStreamBlockBytes = 4096;
+constexpr Duration kNoLimit = Duration::zero();
+
+std::string percent_decode(std::string text) {
+  text.resize(MHD_http_unescape(text.data()));
+  return text;
+}
+
+RequestHead::Pairs pairs_of(MHD_Connection* connection, MHD_ValueKind kind) {
+  RequestHead::Pairs pairs;
+  const MHD_KeyValueIterator add = [](void* list, MHD_ValueKind, const char* key,
+                                      const char* value) {
+    const bool added = contain([&] {
+      static_cast<RequestHead::Pairs*>(list)->emplace_back(key, value != nullptr ? value : "");
+    });
+    return added ? MHD_YES : MHD_NO;
+  };
+  const int visited = MHD_get_connection_values(connection, kind, add, &pairs);
+  if (std::cmp_greater(visited, pairs.size())) throw std::bad_alloc();
+  return pairs;
+}
+
+std::string peer_of(MHD_Connection* connection) {
+  const sockaddr* const address =
+      MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CLIENT_ADDRESS)->client_addr;
+  return format_ip(ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr));
+}
+
+/// A stream has no deadline, so the kernel must notice a client whose machine has gone.
+void watch_for_silence(int socket) {
+  const auto set = [&](int level, int option, auto value) {
+    const int number = static_cast<int>(value);
+    setsockopt(socket, level, option, &number, sizeof number);
+  };
+  const auto limit = std::chrono::duration_cast<std::chrono::seconds>(client::kIdleTimeout).count();
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, limit / 3);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, limit / 3);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, limit * 1000);
+}
+
+}  // namespace
+
+Visitor::Visitor(MHD_Connection* connection, House& house, std::function<void()> wake)
+    : connection_(connection),
+      house_(house),
+      wake_(std::move(wake)),
+      socket_(MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd) {
+  enter(Phase::asking, client::kHeadTimeout);
+}
+
+void Visitor::enter(Phase phase, Duration time) {
+  if (phase_ == Phase::dropped) return;
+  phase_ = phase;
+  since_ = os::now();
+  deadline_ = time == kNoLimit ? kNever : since_ + time;
+}
+
+void Visitor::begin_request(std::string_view target) {
+  deadline_ = std::min(deadline_, os::now() + client::kHeadTimeout);
+  // The library's own decoded path would end at a %00.
+  path_ = percent_decode(std::string(target.substr(0, target.find('?'))));
+}
+
+bool Visitor::proceed(const char* method, std::string_view piece) {
+  if (phase_ == Phase::dropped) return false;
+  if (!exchange_) {
+    if (house_.closing) return false;
+    if (!take_head(method)) {
+      return send(respond(client::Result::bad_input,
+                          fmt::format("not an HTTP request with a head of at most {} bytes",
+                                      client::kMaxHeadBytes)));
+    }
+    // An answer to this first call would end the connection, so a request with no body waits for
+    // the second. One with a large body must not: that would have the library read it.
+    const auto has = [&](const char* name) {
+      const char* const value = MHD_lookup_connection_value(connection_, MHD_HEADER_KIND, name);
+      return value != nullptr && std::string_view(value) != "0";
+    };
+    if (!has("Content-Length") && !has("Transfer-Encoding")) return true;
+  }
+  if (!piece.empty()) {
+    exchange_->add_to_body(piece);
+    return true;
+  }
+  if (exchange_->awaits_body()) {
+    deadline_ = os::now() + client::kBodyTimeout;
+    return true;
+  }
+  if (std::optional<HttpResponse> response = exchange_->take_response())
+    return send(std::move(*response));
+  if (phase_ == Phase::asking) house_.workers.add(exchange_);
+  enter(Phase::being_answered, kNoLimit);
+  suspend();
+  return true;
+}
+
+bool Visitor::take_head(const char* method) {
+  if (MHD_get_connection_info(connection_, MHD_CONNECTION_INFO_REQUEST_HEADER_SIZE)->header_size >
+      client::kMaxHeadBytes)
+    return false;
+  RequestHead head{method, std::move(path_), pairs_of(connection_, MHD_HEADER_KIND),
+                   pairs_of(connection_, MHD_GET_ARGUMENT_KIND)};
+  for (auto& [name, value] : head.headers) value = percent_decode(std::move(value));
+  exchange_ = std::make_shared<Exchange>(std::move(head), socket_, peer_of(connection_), wake_);
+  return true;
+}
+
+bool Visitor::send(HttpResponse response) {
+  if (response.stream && house_.streams >= client::kMaxStreams) {
+    response.stream->cut();
+    response = respond(client::Result::busy,
+                       fmt::format("a host keeps {} streams open at once", client::kMaxStreams));
+  }
+  Handle<MHD_Response, MHD_destroy_response> answer;
+  if (response.stream) {
+    stream_ = std::move(response.stream);
+    ++house_.streams;
+    stream_->attach(response.body, wake_);
+    watch_for_silence(socket_);
+    enter(Phase::streaming, kNoLimit);
+    const MHD_ContentReaderCallback read = [](void* self, std::uint64_t, char* into,
+                                              std::size_t size) {
+      return static_cast<Visitor*>(self)->pull({into, size});
+    };
+    answer.reset(MHD_create_response_from_callback(MHD_SIZE_UNKNOWN, kStreamBlockBytes, read, this,
+                                                   nullptr));
+  } else {
+    body_ = std::move(response.body);
+    enter(Phase::taking, client::kBodyTimeout);
+    answer.reset(
+        MHD_create_response_from_buffer(body_.size(), body_.data(), MHD_RESPMEM_PERSISTENT));
+  }
+  if (!answer) return false;
+  response.headers.emplace_back("Content-Type", response.content_type);
+  response.headers.emplace_back("Cache-Control", "no-store");
+  // A page outlives the host that served it. No cookie is used, so this gives nobody a right.
+  response.headers.emplace_back("Access-Control-Allow-Origin", "*");
+  if (response.status == MHD_HTTP_UNAUTHORIZED)
+    response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  for (const auto& [name, value] : response.headers)
+    MHD_add_response_header(answer.get(), name.c_str(), value.c_str());
+  return MHD_queue_response(connection_, response.status, answer.get()) == MHD_YES;
+}
+
+ssize_t Visitor::pull(std::span<char> into) {
+  const Stream::Taken taken = stream_->take(into);
+  if (taken.bytes > 0) return static_cast<ssize_t>(taken.bytes);
+  if (taken.state == Stream::State::finished) return MHD_CONTENT_READER_END_OF_STREAM;
+  if (taken.state == Stream::State::broken || hung_up_) return MHD_CONTENT_READER_END_WITH_ERROR;
+  suspend();
+  return 0;
+}
+
+void Visitor::end_request() {
+  if (exchange_) std::exchange(exchange_, nullptr)->close();
+  if (stream_) {
+    std::exchange(stream_, nullptr)->cut();
+    --house_.streams;
+  }
+  std::string().swap(body_);
+  enter(Phase::asking, client::kIdleTimeout);
+}
+
+void Visitor::suspend() {
+  suspended_ = true;
+  MHD_suspend_connection(connection_);
+}
+
+void Visitor::resume() {
+  if (stream_ && phase_ != Phase::dropped && stream_->broken()) drop();
+  if (std::exchange(suspended_, false)) MHD_resume_connection(connection_);
+}
+
+void Visitor::note_hang_up() {
+  hung_up_ = true;
+  if (phase_ == Phase::streaming) drop();
+}
+
+void Visitor::drop() {
+  enter(Phase::dropped, kNoLimit);
+  if (stream_) stream_->cut();
+  shutdown(socket_, SHUT_RDWR);
+  if (std::exchange(suspended_, false)) MHD_resume_connection(connection_);
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,73 @@
+// One client's connection, as libmicrohttpd's callbacks move it from request to request. While a
+// handler works or a stream has nothing to say, the connection is suspended.
+#pragma once
+
+#include "api/http/workers.hpp"
+
+struct MHD_Connection;
+
+namespace vplc::api {
+
+/// For the listener's thread alone.
+class Visitor {
+ public:
+  enum class Phase : std::uint8_t { asking, being_answered, taking, streaming, dropped };
+
+  /// What all visitors share.
+  struct House {
+    Workers& workers;
+    std::size_t streams = 0;
+    bool closing = false;
+  };
+
+  /// Any thread may call `wake`, to have `resume` called.
+  Visitor(MHD_Connection* connection, House& house, std::function<void()> wake);
+  Visitor(const Visitor&) = delete;
+  ~Visitor() { end_request(); }
+
+  /// The request's first line has come.
+  void begin_request(std::string_view target);
+  /// Called for the head, for each piece of the body, at its end, and after each `resume`.
+  /// False: close the connection.
+  bool proceed(const char* method, std::string_view piece);
+  void end_request();
+
+  void resume();
+  /// The client has closed its side. That ends a stream, and leaves any other answer to go out.
+  void note_hang_up();
+  /// Has the library close the connection.
+  void drop();
+
+  [[nodiscard]] Phase phase() const { return phase_; }
+  /// It is idle, or slow to send a request or to take an answer.
+  [[nodiscard]] bool waits() const { return phase_ == Phase::asking || phase_ == Phase::taking; }
+  [[nodiscard]] Instant since() const { return since_; }
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] std::size_t unsent() const { return body_.size(); }
+  [[nodiscard]] int socket() const { return socket_; }
+
+ private:
+  bool take_head(const char* method);
+  bool send(HttpResponse response);
+  ssize_t pull(std::span<char> into);
+  void enter(Phase phase, Duration time);
+  void suspend();
+
+  MHD_Connection* connection_;
+  House& house_;
+  std::function<void()> wake_;
+  int socket_;
+  Phase phase_ = Phase::asking;
+  Instant since_;
+  Instant deadline_;
+  bool suspended_ = false;
+  bool hung_up_ = false;
+
+  std::string path_;
+  std::shared_ptr<Exchange> exchange_;
+  /// Of the answer that is going out.
+  std::string body_;
+  std::shared_ptr<Stream> stream_;
+};
+
+}  // namespace vplc::api

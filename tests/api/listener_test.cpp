@@ -1,0 +1,162 @@
+// Connections that are kept alive, and answers that are streamed.
+#include "api/listener.hpp"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <list>
+
+#include "api/raw_client.hpp"
+#include "client/fetch.hpp"
+#include "client/limits.hpp"
+#include "eventually.hpp"
+
+namespace vplc::api {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class ListenerTest : public testing::Test {
+ protected:
+  HttpResponse answer(const HttpRequest& request) {
+    if (request.path == "/echo") return {.body = request.read_body()};
+    if (request.path == "/refuse") return {.status = 403, .body = "no"};
+    if (request.path != "/stream") return {.body = request.path + ' ' + request.query("a")};
+    const std::lock_guard lock(mutex_);
+    return {.body = "first;", .stream = streams_.emplace_back(std::make_shared<Stream>())};
+  }
+
+  std::shared_ptr<Stream> last_stream() {
+    const std::lock_guard lock(mutex_);
+    return streams_.back();
+  }
+
+  RawClient subscribe() {
+    RawClient client(address_);
+    client.send("GET /stream HTTP/1.1\r\n\r\n");
+    EXPECT_THAT(client.read_until("first;"), StartsWith("HTTP/1.1 200"));
+    return client;
+  }
+
+  static std::string put(std::string_view path, const std::string& body) {
+    return fmt::format("PUT {} HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", path, body.size(), body);
+  }
+
+  [[nodiscard]] client::Fetch fetch_of(std::string_view path) const {
+    return {.url = fmt::format("http://{}{}", format_address(address_), path)};
+  }
+
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<Stream>> streams_;
+  std::optional<Listener> listener_{std::in_place, Address{INADDR_LOOPBACK, 0},
+                                    [this](const HttpRequest& request) { return answer(request); }};
+  Address address_ = listener_->address();
+};
+
+TEST_F(ListenerTest, OneConnectionCarriesManyRequests) {
+  RawClient client(address_);
+  const std::string large(client::kMaxValueBytes, 'x');
+  client.send("GET /a%20b?a=1%262 HTTP/1.1\r\n\r\n" + put("/echo", "small") + put("/refuse", "1") +
+              put("/echo", ""));
+  EXPECT_THAT(client.read_answer(), EndsWith("/a b 1&2"));
+  EXPECT_THAT(client.read_answer(), EndsWith("small"));
+  EXPECT_THAT(client.read_answer(), StartsWith("HTTP/1.1 403"));
+  EXPECT_THAT(client.read_answer(), HasSubstr("Content-Length: 0"));
+  client.send(put("/echo", large));
+  EXPECT_TRUE(client.read_answer().ends_with(large));
+  client.send("GET /last HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(client.read_answer(), EndsWith("/last "));
+}
+
+TEST_F(ListenerTest, ALargeBodyIsNotAwaitedUnlessItIsWanted) {
+  RawClient client(address_);
+  client.send("PUT /refuse HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n123");
+  EXPECT_THAT(client.read_answer(), StartsWith("HTTP/1.1 403"));
+}
+
+TEST_F(ListenerTest, AHeadThatNeverEndsIsCutOff) {
+  RawClient client(address_);
+  client.send("GET /first HTTP/1.1\r\n\r\nGET /second HTTP/1.1\r\nX: ");
+  EXPECT_THAT(client.read_answer(), EndsWith("/first "));
+  const Instant start = Instant::clock::now();
+  EXPECT_EQ(client.read_answer(), "");
+  EXPECT_LT(Instant::clock::now() - start, client::kIdleTimeout);
+}
+
+TEST_F(ListenerTest, StreamsHoldNoThreadAndAreLimited) {
+  static_assert(client::kMaxStreams > client::kMaxThreads + client::kMaxWaitingConnections);
+  std::list<RawClient> clients;
+  while (clients.size() < client::kMaxStreams) clients.push_back(subscribe());
+  RawClient other(address_);
+  other.send("GET /stream HTTP/1.1\r\n\r\nGET /plain HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(other.read_answer(), StartsWith("HTTP/1.1 429"));
+  EXPECT_THAT(other.read_answer(), EndsWith("/plain "));
+  EXPECT_FALSE(last_stream()->open());
+  for (std::size_t each = 0; each < client::kMaxStreams; ++each) streams_[each]->send("news;");
+  for (RawClient& each : clients) EXPECT_THAT(each.read_until("news;"), EndsWith("news;"));
+
+  clients.pop_front();
+  EXPECT_TRUE(eventually([&] { return !streams_[0]->open(); }));
+  listener_.reset();
+  EXPECT_FALSE(streams_[1]->send("too late"));
+}
+
+TEST_F(ListenerTest, AClientThatFallsFarBehindIsCutOff) {
+  RawClient client = subscribe();
+  const std::string block(64U << 10, 'x');
+  std::size_t sent = 0;
+  while (last_stream()->send(block)) {
+    sent += block.size();
+    ASSERT_LT(sent, 64U << 20);
+  }
+  EXPECT_LT(client.read_until("never").size(), sent);
+}
+
+TEST_F(ListenerTest, AFetchReadsAStreamAsItComes) {
+  client::Fetcher fetcher;
+  client::Fetch fetch = fetch_of("/stream");
+  std::string got;
+  fetch.on_data = [&](std::string_view bytes) {
+    got += bytes;
+    fetcher.wake();
+    return true;
+  };
+  fetcher.start(7, std::move(fetch));
+  const Instant until = Instant::clock::now() + 60s;
+  EXPECT_FALSE(fetcher.wait(until));
+  EXPECT_EQ(got, "first;");
+  const std::string large(300000, 'y');
+  last_stream()->send(large);
+  last_stream()->finish();
+  std::optional<client::Fetched> ended;
+  while (!ended && Instant::clock::now() < until) ended = fetcher.wait(until);
+  ASSERT_TRUE(ended);
+  EXPECT_EQ(ended->key, 7);
+  EXPECT_EQ(ended->end, client::Fetched::End::answered);
+  EXPECT_TRUE(got == "first;" + large);
+}
+
+// Linux runs these timers in batches that stop any thread for milliseconds.
+TEST_F(ListenerTest, AClientThatClosesLeavesNoTimeWait) {
+  constexpr int kCalls = 50;
+  for (int call = 0; call < kCalls; ++call) {
+    client::Fetcher fetcher;
+    fetcher.start(0, fetch_of("/plain"));
+    ASSERT_TRUE(fetcher.wait(kNever));
+  }
+  EXPECT_TRUE(eventually([&] {
+    std::ifstream table("/proc/net/tcp");
+    int left = 0;
+    for (std::string line; std::getline(table, line);)
+      left +=
+          line.find(fmt::format("0100007F:{:04X} 06", address_.port)) != std::string::npos ? 1 : 0;
+    return left < kCalls / 5;
+  }));
+}
+
+}  // namespace
+}  // namespace vplc::api
