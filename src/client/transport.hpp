@@ -5,16 +5,19 @@
 #include <optional>
 
 #include "client/call.hpp"
+#include "client/fetch.hpp"
 
 namespace vplc::client {
-
-std::string percent_encode(const std::string& text);
 
 struct Credentials {
   std::string token;
   /// Of the plant's certificate. Empty: no TLS.
   std::string pin;
 };
+
+/// A GET of `path` that this very host is to answer.
+Fetch fetch_from(const plant::Plant& plant, const Credentials& credentials, std::uint32_t host,
+                 std::string_view path);
 
 struct Answer {
   std::uint32_t host = 0;

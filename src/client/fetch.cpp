@@ -1,0 +1,217 @@
+#include "client/fetch.hpp"
+
+#include <curl/curl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <utility>
+
+#include "base/error.hpp"
+#include "base/handle.hpp"
+
+namespace vplc::client {
+namespace {
+
+constexpr long kBufferBytes = 4096;
+constexpr int kHttpOk = 200;
+constexpr Duration kLongestSleep = std::chrono::hours(1);
+
+long whole_milliseconds(Duration time) {
+  return std::chrono::ceil<std::chrono::milliseconds>(time).count();
+}
+
+curl_socket_t open_none(void* /*data*/, curlsocktype /*purpose*/, curl_sockaddr* /*address*/) {
+  return CURL_SOCKET_BAD;
+}
+
+/// One request and its answer.
+class Transfer {
+ public:
+  Transfer(CURLM* multi, Fetch fetch)
+      : multi_(multi), fetch_(std::move(fetch)), easy_(curl_easy_init()) {
+    if (!easy_) throw std::bad_alloc();
+    set(CURLOPT_URL, fetch_.url.c_str());
+    set(CURLOPT_PATH_AS_IS, 1L);
+    // A token must not go to a proxy that the environment names.
+    set(CURLOPT_PROXY, "");
+    set(CURLOPT_NOSIGNAL, 1L);
+    set(CURLOPT_BUFFERSIZE, kBufferBytes);
+    set(CURLOPT_TIMEOUT_MS, whole_milliseconds(fetch_.timeout));
+    set(CURLOPT_CONNECTTIMEOUT_MS, whole_milliseconds(fetch_.connect_timeout));
+    set(CURLOPT_WRITEFUNCTION, on_bytes);
+    set(CURLOPT_WRITEDATA, this);
+    if (fetch_.nowhere) set(CURLOPT_OPENSOCKETFUNCTION, open_none);
+    set_trust();
+    if (fetch_.method != "GET") {
+      set(CURLOPT_CUSTOMREQUEST, fetch_.method.c_str());
+      set(CURLOPT_POSTFIELDS, fetch_.body.empty() ? "" : fetch_.body.data());
+      set(CURLOPT_POSTFIELDSIZE, static_cast<long>(fetch_.body.size()));
+    }
+    for (const auto& [name, value] : fetch_.headers) {
+      headers_.reset(
+          curl_slist_append(headers_.release(), fmt::format("{}: {}", name, value).c_str()));
+    }
+    set(CURLOPT_HTTPHEADER, headers_.get());
+    curl_multi_add_handle(multi_, easy_.get());
+  }
+
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+  ~Transfer() { curl_multi_remove_handle(multi_, easy_.get()); }
+
+  [[nodiscard]] bool is(const CURL* easy) const { return easy_.get() == easy; }
+  [[nodiscard]] bool sent() const { return number(CURLINFO_REQUEST_SIZE) > 0; }
+
+  Fetched conclude(std::size_t key, CURLcode code) {
+    if (thrown_) std::rethrow_exception(thrown_);
+    return {.key = key,
+            .end = end_of(code),
+            .failure = code == CURLE_OK ? "" : curl_easy_strerror(code),
+            .sent = sent(),
+            .status = static_cast<int>(number(CURLINFO_RESPONSE_CODE)),
+            .body = std::move(body_)};
+  }
+
+ private:
+  static std::size_t on_bytes(char* data, std::size_t /*item_size*/, std::size_t size, void* self) {
+    Transfer& transfer = *static_cast<Transfer*>(self);
+    try {
+      return transfer.take({data, size}) ? size : 0;
+    } catch (...) {
+      transfer.thrown_ = std::current_exception();
+      return 0;
+    }
+  }
+
+  bool take(std::string_view bytes) {
+    if (fetch_.on_data && number(CURLINFO_RESPONSE_CODE) == kHttpOk) return fetch_.on_data(bytes);
+    if (body_.size() + bytes.size() > fetch_.max_bytes) return false;
+    body_ += bytes;
+    return true;
+  }
+
+  [[nodiscard]] Fetched::End end_of(CURLcode code) const {
+    using enum Fetched::End;
+    if (code == CURLE_OK) return answered;
+    if (code == CURLE_SSL_PINNEDPUBKEYNOTMATCH) return untrusted;
+    if (code != CURLE_COULDNT_CONNECT) return broken;
+    return number(CURLINFO_OS_ERRNO) == ECONNREFUSED ? port_closed : unreached;
+  }
+
+  [[nodiscard]] long number(CURLINFO which) const {
+    long value = 0;
+    curl_easy_getinfo(easy_.get(), which, &value);
+    return value;
+  }
+
+  void set(CURLoption option, auto value) {
+    if (const CURLcode code = curl_easy_setopt(easy_.get(), option, value); code != CURLE_OK) {
+      throw InputError(fmt::format("cannot make the request: {}", curl_easy_strerror(code)));
+    }
+  }
+
+  void set_trust() {
+    if (!fetch_.pin.empty()) {
+      // The key is checked before anything is sent.
+      set(CURLOPT_PINNEDPUBLICKEY, ("sha256//" + fetch_.pin).c_str());
+      set(CURLOPT_SSL_VERIFYPEER, 0L);
+      set(CURLOPT_SSL_VERIFYHOST, 0L);
+      set(CURLOPT_CAINFO, nullptr);
+      set(CURLOPT_CAPATH, nullptr);
+      // Most calls have their own handshake, and a system may prefer curves that cost far more.
+      set(CURLOPT_SSL_EC_CURVES, "X25519:P-256");
+    }
+    if (!fetch_.authority.empty()) {
+      set(CURLOPT_CAINFO, fetch_.authority.c_str());
+      set(CURLOPT_CAPATH, nullptr);
+    }
+    if (!fetch_.certificate.empty()) {
+      set(CURLOPT_SSLCERT, fetch_.certificate.c_str());
+      set(CURLOPT_SSLKEY, fetch_.key.c_str());
+    }
+  }
+
+  CURLM* multi_;
+  Fetch fetch_;
+  Handle<curl_slist, curl_slist_free_all> headers_;
+  Handle<CURL, curl_easy_cleanup> easy_;
+  std::string body_;
+  /// No exception may pass through libcurl.
+  std::exception_ptr thrown_;
+};
+
+CURLM* new_multi() {
+  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+  CURLM* multi = started == CURLE_OK ? curl_multi_init() : nullptr;
+  if (multi == nullptr) throw std::runtime_error("libcurl did not start");
+  return multi;
+}
+
+}  // namespace
+
+struct Fetcher::State {
+  Handle<CURLM, curl_multi_cleanup> multi{new_multi()};
+  std::map<std::size_t, Transfer> open;
+  Duration slept{};
+  std::atomic<bool> woken = false;
+
+  std::optional<Fetched> take_ended() {
+    int left = 0;
+    const CURLMsg* message = curl_multi_info_read(multi.get(), &left);
+    if (message == nullptr) return std::nullopt;
+    const auto entry = open.extract(std::ranges::find_if(
+        open, [&](const auto& each) { return each.second.is(message->easy_handle); }));
+    return entry.mapped().conclude(entry.key(), message->data.result);
+  }
+};
+
+Fetcher::Fetcher() : state_(std::make_unique<State>()) {}
+
+Fetcher::~Fetcher() = default;
+
+void Fetcher::start(std::size_t key, Fetch fetch) {
+  state_->open.try_emplace(key, state_->multi.get(), std::move(fetch));
+}
+
+void Fetcher::cancel(std::size_t key) {
+  state_->open.erase(key);
+}
+
+bool Fetcher::awaits(std::size_t key) const {
+  return state_->open.contains(key);
+}
+
+bool Fetcher::idle() const {
+  return state_->open.empty();
+}
+
+bool Fetcher::any_sent() const {
+  return std::ranges::any_of(state_->open, [](const auto& each) { return each.second.sent(); });
+}
+
+std::optional<Fetched> Fetcher::wait(Instant until) {
+  if (auto ended = state_->take_ended()) return ended;
+  while (true) {
+    int running = 0;
+    curl_multi_perform(state_->multi.get(), &running);
+    if (auto ended = state_->take_ended()) return ended;
+    const Instant now = Instant::clock::now();
+    if (now >= until || state_->woken.exchange(false)) return std::nullopt;
+    const long left = whole_milliseconds(std::min(until - now, kLongestSleep));
+    curl_multi_poll(state_->multi.get(), nullptr, 0, static_cast<int>(left), nullptr);
+    state_->slept += Instant::clock::now() - now;
+  }
+}
+
+void Fetcher::wake() {
+  state_->woken = true;
+  curl_multi_wakeup(state_->multi.get());
+}
+
+Duration Fetcher::slept() const {
+  return state_->slept;
+}
+
+}  // namespace vplc::client

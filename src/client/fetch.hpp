@@ -1,0 +1,90 @@
+// Many HTTP requests at once on one thread. Only fetch.cpp includes libcurl.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace vplc::client {
+
+std::string percent_encode(const std::string& text);
+
+struct Fetch {
+  std::string url;
+  std::string method = "GET";
+  /// Sent with any method but GET. It must outlive the request.
+  std::string_view body;
+  std::vector<std::pair<std::string, std::string>> headers;
+  /// 0: no limit.
+  Duration timeout{};
+  Duration connect_timeout{};
+  std::size_t max_bytes = 16U << 20;
+  /// If set, it gets the body of an answer with status 200 piece by piece as that comes, whatever
+  /// its size. It returns false to end the request, and may call only `wake`.
+  std::function<bool(std::string_view)> on_data;
+
+  /// The SHA-256 of the only public key to trust, in base 64. No authority, name or date counts.
+  std::string pin;
+  /// In place of the system's authorities.
+  std::filesystem::path authority;
+  /// To present to the server.
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+  /// Fails without opening a socket.
+  bool nowhere = false;
+};
+
+struct Fetched {
+  enum class End : std::uint8_t {
+    answered,
+    /// The machine says that nothing listens at the port.
+    port_closed,
+    unreached,
+    /// The server's key is not the pinned one.
+    untrusted,
+    broken,
+  };
+
+  std::size_t key = 0;
+  End end = End::answered;
+  /// Empty if it was answered.
+  std::string failure;
+  /// The server may have received the request.
+  bool sent = false;
+  int status = 0;
+  std::string body;
+};
+
+/// Destroying it closes whatever is still open.
+class Fetcher {
+ public:
+  Fetcher();
+  ~Fetcher();
+
+  /// Does nothing if a request with that key is open. Throws InputError if it cannot be made.
+  void start(std::size_t key, Fetch fetch);
+  void cancel(std::size_t key);
+  [[nodiscard]] bool awaits(std::size_t key) const;
+  [[nodiscard]] bool idle() const;
+  /// A request that is still open may have reached its server.
+  [[nodiscard]] bool any_sent() const;
+
+  /// The next request to end, or nothing if none does by `until` or by a `wake`. Throws what an
+  /// `on_data` has thrown.
+  std::optional<Fetched> wait(Instant until);
+  /// The one call that another thread may make.
+  void wake();
+  /// How much of all waiting so far was for the servers, and not work on this thread.
+  [[nodiscard]] Duration slept() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace vplc::client
