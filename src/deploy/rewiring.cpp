@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 
 namespace vplc::deploy {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/bits.hpp"
 #include "base/random.hpp"
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 
 namespace vplc::field {
 namespace {

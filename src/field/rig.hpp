@@ -15,7 +15,7 @@
 
 #include "base/random.hpp"
 #include "coupler/segment.hpp"
-#include "lab/model/model.hpp"
+#include "model/model.hpp"
 #include "os/wakeup.hpp"
 #include "plant/plant.hpp"
 #include "record/field_batch.hpp"

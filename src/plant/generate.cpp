@@ -11,7 +11,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
-#include "lab/model/wiring.hpp"
+#include "model/wiring.hpp"
 #include "plant/embedded.hpp"
 #include "plant/keys.hpp"
 #include "plant/reference_load.hpp"

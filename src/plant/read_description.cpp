@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/error.hpp"
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 #include "plant/placement.hpp"
 #include "plant/read_io.hpp"
 #include "plant/read_scada.hpp"

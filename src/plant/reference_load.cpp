@@ -11,7 +11,7 @@
 #include "base/error.hpp"
 #include "base/number.hpp"
 #include "base/random.hpp"
-#include "lab/model/wiring.hpp"
+#include "model/wiring.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::plant {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 
 namespace vplc::plant {
 namespace {

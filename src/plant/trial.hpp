@@ -1,7 +1,7 @@
 // One controller's program closed over its model, on simulated time and with no network.
 #pragma once
 
-#include "lab/model/model.hpp"
+#include "model/model.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::plant {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "lab/model/model.hpp"
+#include "model/model.hpp"
 #include "record/events.hpp"
 
 namespace vplc::record {

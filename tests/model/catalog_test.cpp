@@ -1,12 +1,12 @@
 // The models alone. tests/plant/programs_test.cpp runs them under their programs.
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 
 #include <gmock/gmock.h>
 
 #include <cstring>
 
 #include "base/error.hpp"
-#include "lab/model/wiring.hpp"
+#include "model/wiring.hpp"
 
 namespace vplc::model {
 namespace {

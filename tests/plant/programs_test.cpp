@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/random.hpp"
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 #include "plant/scratch.hpp"
 #include "plant/starter.hpp"
 #include "plant/trial.hpp"

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/bits.hpp"
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 #include "plant/keys.hpp"
 
 namespace vplc::sim {

@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "coupler/segment.hpp"
-#include "lab/model/model.hpp"
 #include "lab/sim/surroundings.hpp"
+#include "model/model.hpp"
 #include "record/field_batch.hpp"
 
 namespace vplc::sim {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/bits.hpp"
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 
 namespace vplc::verify {
 namespace {

@@ -1,8 +1,8 @@
 // The physics of each machine. A step of any length takes constant time.
 #pragma once
 
-#include "lab/model/model.hpp"
-#include "lab/model/wiring.hpp"
+#include "model/model.hpp"
+#include "model/wiring.hpp"
 
 namespace vplc::model {
 

@@ -1,4 +1,4 @@
-#include "lab/model/catalog.hpp"
+#include "model/catalog.hpp"
 
 #include <fmt/core.h>
 
@@ -9,7 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
-#include "lab/model/machines.hpp"
+#include "model/machines.hpp"
 
 namespace vplc::model {
 namespace {

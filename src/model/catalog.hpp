@@ -27,7 +27,7 @@
 #include <memory>
 #include <string_view>
 
-#include "lab/model/model.hpp"
+#include "model/model.hpp"
 
 namespace vplc::model {
 

@@ -1,4 +1,4 @@
-#include "lab/model/machines.hpp"
+#include "model/machines.hpp"
 
 #include <algorithm>
 #include <cmath>
