@@ -1,4 +1,5 @@
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "verify/script.hpp"
 
@@ -46,6 +47,38 @@ TEST_F(Script, ThePageNeedsNoOtherFileAndKeepsNamesAsText) {
   for (const char* foreign : {"<script", "<img", "<link", "http", "url("}) {
     EXPECT_THAT(page, Not(HasSubstr(foreign)));
   }
+}
+
+/// Without the breaks and indents of its opening.
+std::string flowed(const Report& report) {
+  return std::regex_replace(to_text(report), std::regex("\n {8}"), " ");
+}
+
+TEST_F(Script, AReportOpensWithWhatWasTestedWhenAndTheResult) {
+  plant_.name = "mill";
+  checker_->tell(Fault{1, "kill", "a", start_, start_ + 20ms});
+  start();
+  beats(4);
+  Report report = finish();
+  EXPECT_THAT(to_text(report), HasSubstr("of simulated time"));
+  report.began = 1'800'000'000s;
+  EXPECT_THAT(to_text(report), testing::StartsWith("Tested: The plant \"mill\": 1 controller on "));
+  EXPECT_EQ(nlohmann::json::parse(to_json(report)).at("began"), "2027-01-15T08:00:00Z");
+  const std::string page = to_html(report);
+  for (const std::string& form : {flowed(report), page.substr(0, page.find("<h2>"))}) {
+    EXPECT_THAT(form, HasSubstr("a server died without warning (once)"));
+    EXPECT_THAT(form, HasSubstr("From 2027-01-15 08:00:00 UTC"));
+    EXPECT_THAT(form, HasSubstr("Passed. "));
+    EXPECT_THAT(form, HasSubstr("No coupler dropped"));
+  }
+  report.periods[0].misses = 1;
+  report.periods[0].trips = 1200;
+  EXPECT_THAT(flowed(report), HasSubstr("Result: Late. "));
+  EXPECT_THAT(flowed(report), HasSubstr("safe values 1,200 times"));
+  report.complaints = {"a host died unasked"};
+  EXPECT_THAT(flowed(report), HasSubstr("Result: No result. "));
+  report.violations.at(static_cast<std::size_t>(Violation::wrong_output)) = 1;
+  EXPECT_THAT(flowed(report), HasSubstr("Result: Failed: outputs differed"));
 }
 
 void expect_nothing_shown(const Report& report, std::string_view why) {

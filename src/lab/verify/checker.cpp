@@ -109,7 +109,10 @@ Report Checker::finish(Instant end, std::span<const Interval> machine_stops) {
   report.field_stalls = run_->stalls.of_field().size();
   for (const auto& controller : controllers_) controller->finish(end);
 
-  if (plant_ != nullptr) report.plant = plant_->name;
+  if (plant_ != nullptr) {
+    report.plant = plant_->name;
+    report.hosts = plant_->hosts.size();
+  }
   report.duration = end - start;
   for (const Fault& fault : run_->faults) {
     report.faults.push_back(

@@ -144,6 +144,7 @@ class Monitor::Workings {
     for (std::future<void>& thread : judges_) thread.get();
     Report report;
     for (Shard& shard : shards_) report.merge(shard.finish(end, machine_stops));
+    report.began = os::calendar_now() - (os::now() - shared_.start);
     return report;
   }
 

@@ -235,6 +235,7 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
 
   Report sum;
   for (const Report& report : reports) sum.merge(report);
+  sum.began = coverage.calendar().first.time_since_epoch();
   allow_for_lost_hosts(*subjects.front().plant, coverage, sum);
   allow_for_strangers(subjects, recording, sum);
   return sum;

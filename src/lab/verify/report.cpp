@@ -219,6 +219,7 @@ PeriodReport& Report::of_period(Duration period) {
 
 void Report::merge(const Report& other) {
   if (plant.empty()) plant = other.plant;
+  hosts = std::max(hosts, other.hosts);
   if (faults.empty()) faults = other.faults;
   if (machine_stops.empty()) machine_stops = other.machine_stops;
   for (const auto longest :

@@ -246,6 +246,9 @@ std::span<const NamedCount> named_counts();
 
 struct Report {
   std::string plant;
+  std::uint64_t hosts = 0;
+  /// Since 1970. Nothing for a simulated run.
+  std::optional<Duration> began;
   Duration duration{};
   Counts counts;
   std::array<std::uint64_t, kViolations> violations{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "lab/verify/opening.hpp"
 #include "lab/verify/wording.hpp"
 
 namespace vplc::verify {
@@ -15,6 +16,8 @@ constexpr std::string_view kStyle = R"(
         --bar: #3b76b8; --rule: #8884; }
 body { font: 15px/1.45 system-ui, sans-serif; max-width: 64rem; margin: 2rem auto; padding: 0 1rem; }
 h1 { margin-bottom: 0; } h2 { margin-top: 2.2rem; } h3 { margin-bottom: .3rem; }
+dl { display: grid; grid-template-columns: auto 1fr; gap: .6rem 1.2rem; font-size: 17px; }
+dt { font-weight: 700; } dd { margin: 0; }
 .scroll { overflow-x: auto; }
 table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums; }
 th, td { text-align: left; vertical-align: top; padding: .35rem .9rem .35rem 0;
@@ -151,6 +154,14 @@ std::string period_section(const Report& report, const PeriodReport& period) {
          timeline(report, period) + histogram(period) + (period.worst.empty() ? "" : table(rows));
 }
 
+std::string opening(const Report& report) {
+  std::string html = "<dl>\n";
+  for (const auto& [heading, sentences] : opening_of(report)) {
+    html += fmt::format("<dt>{}</dt><dd>{}</dd>\n", heading, escaped(sentences));
+  }
+  return html + "</dl>\n";
+}
+
 std::string promises(const Report& report) {
   std::string html = "<table>\n";
   for (std::size_t i = 0; i < kPromises; ++i) {
@@ -193,8 +204,8 @@ std::string to_html(const Report& report) {
       "<!doctype html>\n<html lang=en>\n<meta charset=utf-8>\n"
       "<meta name=viewport content='width=device-width, initial-scale=1'>\n"
       "<title>{0}: {1}</title>\n<style>{2}</style>\n"
-      "<h1>{0}: <span class='{1}'>{1}</span></h1>\n<p>{3}</p>\n",
-      escaped(report.plant), name_of(report.verdict()), kStyle, summary_of(report));
+      "<h1>{0}: <span class='{1}'>{1}</span></h1>\n{3}<h2>Promises</h2>\n",
+      escaped(report.plant), name_of(report.verdict()), kStyle, opening(report));
   html += promises(report) + section("Findings", findings) +
           section("Deadlines", period_table(report)) +
           section("Machine stops", stop_table(report)) +

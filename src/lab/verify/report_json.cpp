@@ -1,6 +1,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "lab/verify/opening.hpp"
 #include "lab/verify/wording.hpp"
 
 namespace vplc::verify {
@@ -110,6 +111,7 @@ Json headline_of(const Report& report) {
           {"cause", cause_of(report)},
           {"summary", summary_of(report)},
           {"plant", report.plant},
+          {"began", iso_beginning_of(report)},
           {"duration_s", to_seconds(report.duration)},
           {"wrong_outputs", report.count(Promise::like_reference)},
           {"order_violations", report.count(Promise::ordered)},

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "lab/verify/opening.hpp"
 #include "lab/verify/wording.hpp"
 
 namespace vplc::verify {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr std::size_t kGapsPrinted = 3;
 constexpr std::size_t kFindingsPrinted = 10;
+constexpr std::size_t kOpeningWidth = 88;
 
 std::string aligned(const std::vector<std::vector<std::string>>& rows) {
   std::vector<std::size_t> widths(rows.front().size());
@@ -19,6 +21,21 @@ std::string aligned(const std::vector<std::vector<std::string>>& rows) {
     text += '\n';
   }
   return text;
+}
+
+/// The sentences are broken into lines, each indented past the headings.
+std::string opening(const Report& report) {
+  std::string text;
+  for (const auto& [heading, sentences] : opening_of(report)) {
+    std::string label = heading + ':';
+    for (std::string_view rest = sentences; !rest.empty(); label.clear()) {
+      const std::size_t end =
+          rest.size() > kOpeningWidth ? rest.rfind(' ', kOpeningWidth) : rest.npos;
+      text += fmt::format("{:8}{}\n", label, rest.substr(0, end));
+      rest = end == rest.npos ? "" : rest.substr(end + 1);
+    }
+  }
+  return text + '\n';
 }
 
 /// Two to a line.
@@ -88,7 +105,7 @@ std::string findings(const Report& report) {
 }  // namespace
 
 std::string to_text(const Report& report) {
-  std::string text;
+  std::string text = opening(report);
   for (std::size_t i = 0; i < kPromises; ++i) {
     const auto promise = static_cast<Promise>(i);
     text += fmt::format("{}. {:<9} {}\n{:13}{}\n", i + 1, name_of(report.verdict(promise)),
