@@ -121,6 +121,17 @@ std::string format_backup(const st::Program& program, ByteView image) {
   return text;
 }
 
+std::optional<std::string> other_owner(std::string_view text, std::string_view controller) {
+  for (std::size_t at = 0; (at = text.find(kBackupHeading, at)) != std::string_view::npos;) {
+    at += kBackupHeading.size();
+    const std::string_view name = text.substr(at, text.find_first_of(", \r\n", at) - at);
+    // A comment of the user's own may begin alike.
+    const bool is_heading = text.substr(at + name.size()).starts_with(", after cycle ");
+    if (is_heading && name != controller) return std::string(name);
+  }
+  return std::nullopt;
+}
+
 Restoration read_backup(const st::Program& program, const std::string& text) {
   const std::string name(kBackupName);
   const std::vector<st::Source> sources{{name, std::string(plain_text(text, name))}};

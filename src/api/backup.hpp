@@ -8,6 +8,12 @@ namespace vplc::api {
 /// `image` is the program's whole image. Throws InputError if a restore could not take so much.
 std::string format_backup(const st::Program& program, ByteView image);
 
+/// How the comment begins with which `vplc backup` has named the controller in every release.
+inline constexpr std::string_view kBackupHeading = "// Retained values of ";
+
+/// The first controller that a heading in the text names, other than this one.
+std::optional<std::string> other_owner(std::string_view text, std::string_view controller);
+
 struct Restoration {
   /// A run of wire::Patch, with the values that fit.
   Bytes patches;

@@ -170,6 +170,11 @@ class SeatCall {
   }
 
   client::Reply restore() {
+    if (const auto owner = other_owner(call_.value, controller_.name)) {
+      throw InputError(
+          fmt::format("this is a backup of {}. To restore it into {}, delete its first line",
+                      *owner, controller_.name));
+    }
     const Restoration found = read_backup(program_, call_.value);
     if (found.values == 0 || (!found.misfits.empty() && call_.verb == client::Verb::restore)) {
       throw InputError(found.refusal());

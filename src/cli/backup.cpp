@@ -1,38 +1,48 @@
-// The commands that save a controller's retained values in a file, and put them back.
+// The commands that save retained values in files, and put them back.
 #include "api/backup.hpp"
 
 #include <fmt/chrono.h>
 
+#include <atomic>
 #include <fstream>
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "base/parallel.hpp"
 #include "cli/session.hpp"
 #include "client/limits.hpp"
+#include "deploy/plant_copy.hpp"
 #include "os/synced_file.hpp"
+#include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::cli {
 namespace {
 
-constexpr std::string_view kHeading = "// Retained values of";
+namespace fs = std::filesystem;
+
+/// In a backup of the whole plant, it has a file for each controller.
+constexpr std::string_view kValuesFolder = "retained-values";
+/// No more than one host takes, since all of them may be for the same.
+constexpr std::size_t kCallsAtOnce = client::kMaxLocalCalls;
 
 std::string plant_file;
 std::string controller_name;
 std::string file;
+std::string folder;
+std::string from;
 bool partial = false;
 
 /// A backup's name ends as a program's does, so one slip could otherwise destroy a program.
 void require_no_other_file() {
   std::string line;
   if (std::filesystem::is_regular_file(file) && std::getline(std::ifstream(file), line) &&
-      line.find(kHeading) == std::string::npos) {
+      line.find(api::kBackupHeading) == std::string::npos) {
     throw InputError(file + " exists, and is not a backup: choose another name");
   }
 }
 
 /// An earlier backup stays until this one is on the disk.
 void save(const std::string& text) {
-  namespace fs = std::filesystem;
   const fs::file_status earlier = fs::status(file);
   if (exists(earlier) && !is_regular_file(earlier)) return write_file(file, text);
   const fs::path target = fs::weakly_canonical(fs::absolute(file));
@@ -43,48 +53,189 @@ void save(const std::string& text) {
   os::sync_folder(target.parent_path());
 }
 
+std::string text_of(const std::string& name, const client::Reply& reply) {
+  return fmt::format("{}{}, after cycle {}, at {:%F %T} UTC.\n{}", api::kBackupHeading, name,
+                     reply.scan.cycle, fmt::gmtime(std::time(nullptr)), reply.values.at(0));
+}
+
+/// Says whether the whole plant is meant.
+bool is_for_all() {
+  if (folder.empty() ? file.empty() : !controller_name.empty()) {
+    throw InputError("give either CONTROLLER and FILE, or --all FOLDER");
+  }
+  return !folder.empty();
+}
+
+/// One that fails is named, and holds up no other. Returns how many were done.
+std::size_t for_each_controller(const Session& session, const std::vector<std::uint32_t>& indexes,
+                                const std::function<std::string(std::uint32_t)>& job) {
+  // Each call to a controller that is not there would wait for it, a whole plant's in turn.
+  const client::PlantStatus status = session.client.status();
+  if (!status.refusals.empty() && status.busy.empty())
+    throw std::runtime_error(status.refusals.front());
+  if (std::ranges::none_of(status.hosts, &std::optional<client::HostReport>::has_value)) {
+    throw std::runtime_error("no host answers, so the plant may be stopped");
+  }
+  std::atomic<std::size_t> done = 0;
+  const auto attempt = [&](std::size_t at) {
+    const std::string& name = session.plant.controllers[indexes[at]].name;
+    try {
+      if (const std::string said = job(indexes[at]); !said.empty())
+        fmt::print("{}: {}\n", name, said);
+      ++done;
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "vplc: {}: {}\n", name, error.what());
+    }
+  };
+  in_parallel(indexes.size(), attempt, kCallsAtOnce);
+  return done;
+}
+
+/// It gets its name only once it is whole and on the disk, and never replaces anything.
+int back_up_all() {
+  const fs::path target = fs::weakly_canonical(fs::absolute(folder) / "x").parent_path();
+  if (exists(target) && !(is_directory(target) && is_empty(target))) {
+    throw InputError(folder + " exists, and is not an empty folder: choose another name");
+  }
+  const Session session(plant_file, plant::Access::read_only);
+  fs::create_directories(target.parent_path());
+  const st::TemporaryFolder beside(target.parent_path());
+  const fs::path draft = beside.path() / "draft";
+  fs::create_directories(draft / kValuesFolder);
+  const std::string contents = deploy::copy_plant(plant_file, draft);
+  const std::vector<std::uint32_t> all = session.plant.all_controllers();
+  const std::size_t saved = for_each_controller(session, all, [&](std::uint32_t controller) {
+    const std::string& name = session.plant.controllers[controller].name;
+    const client::Reply reply = require_done(session.client.backup(controller));
+    write_file(draft / kValuesFolder / (name + ".st"), text_of(name, reply));
+    return reply.message;
+  });
+  for (const fs::path& each : fs::recursive_directory_iterator(draft)) {
+    (is_directory(each) ? os::sync_folder : os::sync_file)(each);
+  }
+  os::sync_folder(draft);
+  fs::rename(draft, target);
+  os::sync_folder(target.parent_path());
+  fmt::print("Saved {} of {} controllers in {}\n{}\nIt has no keys, so keep a copy of those too.\n",
+             saved, all.size(), folder, contents);
+  return saved == all.size() ? kDone : kFailed;
+}
+
 int back_up() {
+  if (is_for_all()) return back_up_all();
   require_no_other_file();
   const Session session(plant_file, plant::Access::read_only);
   const client::Reply reply =
       require_done(session.client.backup(session.plant.controller_index(controller_name)));
-  save(fmt::format("{} {}, after cycle {}, at {:%F %T} UTC.\n{}", kHeading, controller_name,
-                   reply.scan.cycle, fmt::gmtime(std::time(nullptr)), reply.values.at(0)));
+  save(text_of(controller_name, reply));
   fmt::print("Saved cycle {} of {} in {}\n", reply.scan.cycle, controller_name, file);
   if (!reply.message.empty()) fmt::print(stderr, "{}\n", reply.message);
   return kDone;
 }
 
-int restore() {
-  const std::string text(plain_text(read_file(file, client::kMaxValueBytes), file));
-  const Session session(plant_file, plant::Access::operate);
-  const std::uint32_t controller = session.plant.controller_index(controller_name);
+/// The text to send, once it is known to be meant for that controller.
+std::string read_values(const std::string& path, const std::string& name) {
+  std::string text(plain_text(read_file(path, client::kMaxValueBytes), path));
+  if (const auto owner = api::other_owner(text, from.empty() ? name : from)) {
+    throw InputError(fmt::format(
+        "{0} is a backup of {1}, not of {2}, so nothing was restored. To give {3} those values "
+        "all the same: vplc restore {4} {3} {0} --from {1}",
+        path, *owner, from.empty() ? name : from, name, plant_file));
+  }
+  // The host makes the same check.
+  for (std::size_t at = 0;
+       !from.empty() && (at = text.find(api::kBackupHeading, at)) != text.npos;) {
+    text.replace(at, api::kBackupHeading.size(), "// ");
+  }
+  return text;
+}
+
+std::string send_values(const Session& session, std::uint32_t controller, const std::string& path,
+                        const std::string& text) {
   client::Reply reply = session.client.restore(controller, text, partial);
   if (reply.message.starts_with(fmt::format("{}:", api::kBackupName))) {
-    reply.message.replace(0, api::kBackupName.size(), file);
+    reply.message.replace(0, api::kBackupName.size(), path);
   }
-  fmt::print("{}\n", require_done(std::move(reply)).message);
+  return require_done(std::move(reply)).message;
+}
+
+/// Every file is read and checked before any is sent.
+int restore_all() {
+  if (!from.empty()) throw InputError("--from is for one controller, and does not go with --all");
+  const fs::path values = fs::path(folder) / kValuesFolder;
+  if (!is_directory(values)) throw InputError(folder + " was not made by `vplc backup --all`");
+  const Session session(plant_file, plant::Access::operate);
+  std::set<fs::path> unused{fs::directory_iterator(values), {}};
+  std::vector<std::uint32_t> indexes;
+  std::vector<std::string> texts(session.plant.controllers.size());
+  const auto path_of = [&](std::uint32_t controller) {
+    return values / (session.plant.controllers[controller].name + ".st");
+  };
+  std::string unsaved;
+  for (const std::uint32_t controller : session.plant.all_controllers()) {
+    const std::string& name = session.plant.controllers[controller].name;
+    if (unused.erase(path_of(controller)) == 0) {
+      unsaved += fmt::format("{}: not in the backup, and so unchanged\n", name);
+      continue;
+    }
+    texts[controller] = read_values(path_of(controller), name);
+    indexes.push_back(controller);
+  }
+  std::erase_if(unused, [](const fs::path& path) { return path.extension() != ".st"; });
+  if (indexes.empty()) throw InputError(folder + " has no values of this plant's controllers");
+  if (!unused.empty() && !partial) {
+    throw InputError(fmt::format(
+        "nothing was restored, because the plant has no controller for {}. Such files: {}. "
+        "--partial restores the others",
+        unused.begin()->string(), unused.size()));
+  }
+  for (const fs::path& path : unused)
+    fmt::print("{}: left out, as the plant has no such controller\n", path.string());
+  fmt::print("{}", unsaved);
+  const std::size_t restored =
+      for_each_controller(session, indexes, [&](std::uint32_t controller) -> std::string {
+        const std::string& text = texts[controller];
+        // The backup of a program that retains nothing is a heading alone.
+        if (text.starts_with(api::kBackupHeading) && text.find('\n') == text.size() - 1)
+          return "It has no values to restore";
+        return send_values(session, controller, path_of(controller), text);
+      });
+  fmt::print("Controllers restored: {} of {}\n", restored, indexes.size());
+  return restored == indexes.size() ? kDone : kFailed;
+}
+
+int restore() {
+  if (is_for_all()) return restore_all();
+  const Session session(plant_file, plant::Access::operate);
+  const std::uint32_t controller = session.plant.controller_index(controller_name);
+  fmt::print("{}\n", send_values(session, controller, file, read_values(file, controller_name)));
   return kDone;
 }
 
+const Argument kController{"CONTROLLER", &controller_name, "The controller's name"};
+
 const Registration kBackup({
     "backup",
-    "Save a controller's retained values in a text file, all from one scan",
+    "Save a controller's retained values in a text file, or the whole plant in a folder",
     {
         plant_argument(plant_file),
-        controller_argument(controller_name),
-        {"FILE", &file, "The file to write", true},
+        kController,
+        {"FILE", &file, "The file to write"},
+        {"--all", &folder,
+         "Save every controller's values, the description and the programs in this new folder"},
     },
     back_up,
 });
 
 const Registration kRestore({
     "restore",
-    "Set a controller's retained values from a backup, all in one scan",
+    "Set retained values from a backup, each controller's in one scan",
     {
         plant_argument(plant_file),
-        controller_argument(controller_name),
-        {"FILE", &file, "The backup", true},
+        kController,
+        {"FILE", &file, "The backup"},
+        {"--all", &folder, "Restore every controller from this folder of `vplc backup --all`"},
+        {"--from", &from, "Allow a backup of this other controller"},
         {"--partial", &partial, "Restore the values that fit, even if others do not"},
     },
     restore,

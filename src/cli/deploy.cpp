@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "cli/session.hpp"
 #include "deploy/archive.hpp"
+#include "deploy/difference.hpp"
 #include "deploy/fresh_faults.hpp"
 #include "deploy/objections.hpp"
 #include "deploy/own_description.hpp"
@@ -305,6 +306,9 @@ bool review(const deploy::Reshaping& change, const plant::Plant& before, const p
     text = "The description changes, but no controller does.\n";
   }
   fmt::print("{}", text.empty() ? "No changes.\n" : text);
+  if (dry_run) {
+    fmt::print("{}", describe_lines(changed_files(running, wanted, after.file.filename())));
+  }
   std::fflush(stdout);
   require_safety(change, before, after, rollout.settled_status(), running.number > 0);
   if ((preview.loses || strands || only_consent || !change.bereft.empty()) && !accept_loss) {
@@ -443,7 +447,7 @@ const Registration kDeploy({
     "stop",
     {
         plant_argument(plant_file),
-        {"--dry-run", &dry_run, "Only show what would change"},
+        {"--dry-run", &dry_run, "Only show what would change, line by line"},
         {"--accept-loss", &accept_loss, "Go ahead even if retained values are dropped or narrowed"},
         {"--stopped", &stopped, "Every host is stopped, so allow what a running plant cannot take"},
         {"--keep-seats", &keep_seats, "Move no running controller to a host that is added"},
