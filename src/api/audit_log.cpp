@@ -1,37 +1,29 @@
 #include "api/audit_log.hpp"
 
-#include <fmt/chrono.h>
-
+#include "base/utc.hpp"
 #include "client/json.hpp"
+#include "os/clock.hpp"
 #include "os/synced_file.hpp"
 
 namespace vplc::api {
-namespace {
-
-std::string utc_now() {
-  const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
-                     now.time_since_epoch().count() % 1000);
-}
-
-}  // namespace
 
 AuditLog::AuditLog(const plant::Plant& plant, const plant::Host& host)
     : plant_(plant), file_(host.data_folder / "audit.log") {}
 
 client::Reply AuditLog::record(const client::Call& call,
                                const std::function<client::Reply()>& change) {
-  append(encode_audit(plant_, utc_now(), call, nullptr), false);
+  append(encode_audit(plant_, format_utc(os::calendar_now()), call, nullptr), false);
   client::Reply reply = change();
   // One sync covers both lines, and comes after the change, which a slow disk must not hold up.
-  append(encode_audit(plant_, utc_now(), call, &reply), true);
+  append(encode_audit(plant_, format_utc(os::calendar_now()), call, &reply), true);
   return reply;
 }
 
 void AuditLog::record_done(const std::vector<client::Call>& calls) {
   const client::Reply done{.result = client::Result::done};
   std::string lines;
-  for (const client::Call& call : calls) lines += encode_audit(plant_, utc_now(), call, &done);
+  for (const client::Call& call : calls)
+    lines += encode_audit(plant_, format_utc(os::calendar_now()), call, &done);
   if (!lines.empty()) append(lines, true);
 }
 

@@ -198,6 +198,10 @@ void Installer::take_up(const Revision& revision, bool with_predecessor) {
   const std::uint64_t number = revision.number;
   reshape(revision);
   install(revision, true);
+  {
+    const std::scoped_lock lock(mutex_);
+    stamp_ = {number, revision.user, revision.time};
+  }
   number_ = number;
   supplied_ = true;
   // A revision that did not compile here is no obstacle to the one that replaces it.
@@ -280,6 +284,11 @@ void Installer::install(const Revision& revision, bool newest) {
   }
   const std::scoped_lock lock(mutex_);
   earlier_targets_ = newest ? std::exchange(targets_, std::move(targets)) : std::move(targets);
+}
+
+Installer::Stamp Installer::stamp() const {
+  const std::scoped_lock lock(mutex_);
+  return stamp_;
 }
 
 void Installer::reach(std::uint64_t number) {

@@ -76,6 +76,13 @@ class Installer {
   void note_attendance() { attended_until_ = Instant::clock::now() + kAttendance; }
   [[nodiscard]] bool attended() const { return Instant::clock::now() < attended_until_.load(); }
   [[nodiscard]] std::uint64_t number() const { return number_; }
+  struct Stamp {
+    std::uint64_t number = 0;
+    std::string user;
+    std::string time;
+  };
+  /// Of the last revision that it has taken up since it started.
+  [[nodiscard]] Stamp stamp() const;
   /// Why the last look at the archive failed. Empty if it did not.
   [[nodiscard]] std::string trouble() const;
 
@@ -137,6 +144,7 @@ class Installer {
   /// The same, for the revision before.
   std::map<std::string, Target> earlier_targets_;
   std::string trouble_;
+  Stamp stamp_;
 };
 
 }  // namespace vplc::deploy

@@ -1,6 +1,8 @@
 #include "host/event_log.hpp"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "base/utc.hpp"
 
 namespace vplc::host {
 namespace {
@@ -25,8 +27,11 @@ auto standing(const SeatStatus& seat) {
 }  // namespace
 
 EventLog::EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host,
-                   std::FILE* out)
-    : host_name_(plant.hosts[host_index].name), host_(host), out_(out) {
+                   std::FILE* out, AlarmListener on_alarm)
+    : host_name_(plant.hosts[host_index].name),
+      host_(host),
+      out_(out),
+      on_alarm_(std::move(on_alarm)) {
   write("started", fmt::format("pid={} seats={}", getpid(), host.snapshot().seats.size()));
   for (const std::string& right : host.shortfalls()) {
     write("not_granted", fmt::format("what={:?}", right));
@@ -47,16 +52,15 @@ void EventLog::follow(const plant::Plant& plant) {
 }
 
 void EventLog::write(std::string_view event, std::string_view pairs) const {
-  const auto time = duration_cast<std::chrono::milliseconds>(os::calendar_now()).count();
-  const std::string line = fmt::format("time={:%FT%T}.{:03}Z host={:?} event={}{}{}\n",
-                                       fmt::gmtime(std::time_t{time / 1000}), time % 1000,
-                                       host_name_, event, pairs.empty() ? "" : " ", pairs);
+  const std::string line =
+      fmt::format("time={} host={:?} event={}{}{}\n", format_utc(os::calendar_now()), host_name_,
+                  event, pairs.empty() ? "" : " ", pairs);
   // A log that cannot be written is no reason to stop the plant.
   std::fputs(line.c_str(), out_);
   std::fflush(out_);
 }
 
-void EventLog::update() {
+const Snapshot& EventLog::update() {
   Snapshot next = host_.snapshot();
   std::erase_if(next.seats,
                 [&](const auto& seat) { return !controllers_.contains(seat.controller); });
@@ -77,12 +81,15 @@ void EventLog::update() {
     write("needs_consent",
           fmt::format("controller={:?} cause={:?} advice={:?}", controllers_.at(id)->name,
                       losses.front(), "undo the edit, or give --accept-loss"));
+    if (on_alarm_)
+      on_alarm_("needs_consent", true, controllers_.at(id)->name + ": " + losses.front());
   }
   constexpr auto kMismatch = static_cast<std::size_t>(replica::Milestone::mismatch);
   if (next.counters.milestones[kMismatch] != last_.counters.milestones[kMismatch]) {
     update_alarm("state_mismatch", false, true, "a copy failed its checksum, and is replaced");
   }
   last_ = std::move(next);
+  return last_;
 }
 
 void EventLog::update_seat(const SeatStatus& before, const SeatStatus& seat) const {
@@ -118,6 +125,7 @@ void EventLog::update_seat(const SeatStatus& before, const SeatStatus& seat) con
 
 void EventLog::update_alarm(std::string_view alarm, bool before, bool raised,
                             std::string_view cause) const {
+  if (on_alarm_ && raised != before) on_alarm_(alarm, raised, cause);
   if (raised && !before) write("alarm", fmt::format("alarm={} cause={:?}", alarm, cause));
   if (before && !raised) write("alarm_cleared", fmt::format("alarm={}", alarm));
 }

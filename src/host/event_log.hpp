@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdio>
+#include <functional>
 #include <map>
 
 #include "host/host.hpp"
@@ -11,13 +12,17 @@ namespace vplc::host {
 /// so a stuck terminal holds up only the thread that calls this.
 class EventLog {
  public:
+  using AlarmListener =
+      std::function<void(std::string_view name, bool raised, std::string_view cause)>;
+
   /// Logs the start, and whatever the host could not get or keep.
-  EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host, std::FILE* out);
+  EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host, std::FILE* out,
+           AlarmListener on_alarm = {});
 
   /// The host has been reshaped to this plant, which must last until the next such call.
   void follow(const plant::Plant& plant);
-  /// Logs what has changed since the last call.
-  void update();
+  /// Logs what has changed since the last call, and gives what it saw.
+  const Snapshot& update();
   /// `pairs` is already in the form key=value.
   void write(std::string_view event, std::string_view pairs = {}) const;
 
@@ -29,6 +34,7 @@ class EventLog {
   std::string host_name_;
   const Host& host_;
   std::FILE* out_;
+  AlarmListener on_alarm_;
   std::map<std::uint32_t, const plant::Controller*> controllers_;
   std::size_t losses_logged_ = 0;
   /// The controllers of which that has been logged.

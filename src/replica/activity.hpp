@@ -19,6 +19,14 @@ inline constexpr std::array<std::int64_t, 8> kGapEdges{90, 110, 125, 150, 175, 2
 /// Couplers are promised new outputs at least this often.
 inline constexpr std::int64_t kGapLimit = 200;
 
+/// How often a seat has got its controller from another in one way, and from which the last time.
+struct Moves {
+  std::uint32_t count = 0;
+  wire::SeatIndex from = wire::kNoSeat;
+
+  void add(wire::SeatIndex former) { *this = {count + 1, former}; }
+};
+
 /// Totals over the scans that this seat has owned since its host started.
 struct Activity {
   /// A gap is the time from one scan's outputs being cleared to go out to the next one's. The last
@@ -30,6 +38,10 @@ struct Activity {
   std::int64_t scan_ns = 0;
   /// Samples in which a coupler said that its watchdog had expired.
   std::uint64_t trips = 0;
+  /// The same by coupler, modulo 256.
+  std::array<std::uint8_t, kMaxCouplersPerController> trips_of{};
+  Moves takeovers;
+  Moves handovers;
   /// Changes that clients made.
   std::uint64_t changes = 0;
   /// Not a total: the couplers that go on reporting safe outputs while the program runs, as one
@@ -37,6 +49,11 @@ struct Activity {
   CouplerSet locked_couplers = 0;
   /// By coupler, how many such samples have come in a row.
   std::array<std::uint8_t, kMaxCouplersPerController> safe_samples{};
+
+  void note_trip(std::size_t coupler) {
+    ++trips;
+    ++trips_of[coupler];
+  }
 
   void note_outputs(std::size_t coupler, bool safe) {
     // Any coupler is safe until it has been admitted, and has had a frame.

@@ -304,7 +304,7 @@ CouplerSet Samples::take_sample(Image& image, const Edition& edition, wire::Post
     entries(life, status);
     const ByteView inputs = entries.raw(coupler.inputs.size);
     if (!has_bit(edition.couplers, i)) continue;
-    if ((status & kStatusTripped) != 0) ++context_.activity.trips;
+    if ((status & kStatusTripped) != 0) context_.activity.note_trip(i);
     if (!image.roster().has(i, life)) continue;
     context_.activity.note_outputs(i, (status & kStatusSafe) != 0 && !ledger.halted());
     put_inputs(image, area, coupler.inputs.offset, inputs);
