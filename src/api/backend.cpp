@@ -86,6 +86,7 @@ class HostBackend final : public Backend {
     host_.set_presence(draining ? Presence::draining : Presence::serving);
   }
 
+  [[nodiscard]] host::Host* host() const override { return &host_; }
   [[nodiscard]] deploy::Installer* installer() const override { return installer_; }
 
  private:

@@ -31,6 +31,8 @@ class Backend {
   virtual replica::Outcome perform(std::uint32_t controller,
                                    const std::shared_ptr<host::Call>& call) = 0;
   virtual void set_draining(bool draining) = 0;
+  /// Null if there is no real host behind it.
+  [[nodiscard]] virtual host::Host* host() const { return nullptr; }
   /// Null if the host follows no revisions.
   [[nodiscard]] virtual deploy::Installer* installer() const { return nullptr; }
 };

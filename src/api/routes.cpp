@@ -16,8 +16,11 @@ struct OwnRoute {
 
 constexpr std::array kOwnRoutes{
     OwnRoute{"GET", "/metrics", Role::read},
+    OwnRoute{"GET", "/v1/changes", Role::read},
+    OwnRoute{"POST", "/v1/changes", Role::read},
     OwnRoute{"GET", "/v1/host/controllers/", Role::read},
     OwnRoute{"POST", "/v1/host/kill", Role::operate},
+    OwnRoute{"POST", "/v1/host/samples", Role::read},
     OwnRoute{"GET", "/v1/overview", Role::read},
 };
 

@@ -7,8 +7,10 @@ namespace vplc::api {
 /// All that is made for one plant. The requests that it is answering keep it alive.
 struct Server::Term {
   Term(const plant::Plant& served, std::uint32_t host, std::unique_ptr<Backend> own, bool demo,
-       const Service* earlier = nullptr)
-      : plant(served), backend(std::move(own)), service(served, host, *backend, demo, earlier) {}
+       const Lasting& lasting, const Service* earlier = nullptr)
+      : plant(served),
+        backend(std::move(own)),
+        service(served, host, *backend, demo, earlier, lasting) {}
 
   /// Null for the first.
   std::shared_ptr<const plant::Plant> owner;
@@ -18,13 +20,28 @@ struct Server::Term {
 };
 
 Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
-               bool demo)
-    : host_name_(plant.hosts[host].name),
-      demo_(demo),
-      term_(std::make_shared<Term>(plant, host, std::move(backend), demo)),
-      listener_(plant, plant.hosts[host], [this](const HttpRequest& request) {
-        return present_term()->service.answer(request);
-      }) {}
+               bool demo, std::vector<std::function<std::string()>> alarms)
+    : host_name_(plant.hosts[host].name), demo_(demo), lasting_{.alarms = std::move(alarms)} {
+  if (host::Host* const real = backend->host()) {
+    deploy::Installer* const installer = backend->installer();
+    lasting_.subscriptions = &subscriptions_.emplace(
+        *real, installer ? [installer] { return installer->plant(); } : stream::fixed(plant),
+        [this](const std::string& token) { return judge(token); });
+  }
+  term_ = std::make_shared<Term>(plant, host, std::move(backend), demo, lasting_);
+  listener_.emplace(plant, plant.hosts[host], [this](const HttpRequest& request) {
+    return present_term()->service.answer(request);
+  });
+}
+
+client::Result Server::judge(const std::string& token) {
+  try {
+    const TokenKeeper::Verdict verdict = present_term()->service.identify(token);
+    return verdict.grant ? client::Result::done : verdict.result;
+  } catch (const std::exception&) {
+    return client::Result::unknown;
+  }
+}
 
 std::shared_ptr<Server::Term> Server::present_term() {
   const std::scoped_lock lock(mutex_);
@@ -35,7 +52,7 @@ std::shared_ptr<Server::Term> Server::present_term() {
     if (plant.get() == &term_->plant && !term_->service.tokens_replaced()) return term_;
     term_ = std::make_shared<Term>(*plant, plant->host_index(host_name_),
                                    backend_of(*plant, installer->host(), installer), demo_,
-                                   &term_->service);
+                                   lasting_, &term_->service);
     term_->owner = plant;
   } catch (const std::exception&) {
     // Its tokens cannot be read just now. The old term serves until they can.

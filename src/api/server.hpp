@@ -3,6 +3,7 @@
 
 #include "api/listener.hpp"
 #include "api/service.hpp"
+#include "api/subscriptions.hpp"
 
 namespace vplc::api {
 
@@ -11,18 +12,21 @@ namespace vplc::api {
 class Server {
  public:
   Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
-         bool demo = false);
+         bool demo = false, std::vector<std::function<std::string()>> alarms = {});
 
  private:
   struct Term;
 
   std::shared_ptr<Term> present_term();
+  client::Result judge(const std::string& token);
 
   std::string host_name_;
   bool demo_;
+  Lasting lasting_;
   std::mutex mutex_;
   std::shared_ptr<Term> term_;
-  Listener listener_;
+  std::optional<Subscriptions> subscriptions_;
+  std::optional<Listener> listener_;
 };
 
 }  // namespace vplc::api

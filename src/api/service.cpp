@@ -8,6 +8,7 @@
 #include "api/response.hpp"
 #include "api/routes.hpp"
 #include "api/seat_call.hpp"
+#include "api/subscriptions.hpp"
 #include "api/turn.hpp"
 #include "api/web/page.hpp"
 #include "base/error.hpp"
@@ -59,10 +60,11 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
 }  // namespace
 
 Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend, bool demo,
-                 const Service* earlier)
+                 const Service* earlier, Lasting lasting)
     : plant_(plant),
       host_(host),
       backend_(backend),
+      lasting_(std::move(lasting)),
       audit_(plant, plant.hosts[host]),
       read_only_(plant, plant::Access::read_only),
       operate_(plant, plant::Access::operate),
@@ -159,6 +161,9 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
 
 HttpResponse Service::answer_own_route(const HttpRequest& request) {
   if (auto response = monitor_.answer(request)) return std::move(*response);
+  if (Subscriptions* const subscriptions = lasting_.subscriptions) {
+    if (auto response = subscriptions->answer(request, token_in(request))) return *response;
+  }
   throw InputError(fmt::format("the API has no call {} {}", request.method, request.path));
 }
 
@@ -223,6 +228,9 @@ client::HostReport Service::report() const {
   if (audit_.failing()) report.alarms.emplace_back("its audit log cannot be written");
   if (std::string alarm = tokens_.alarm(); !alarm.empty())
     report.alarms.push_back(std::move(alarm));
+  for (const auto& source : lasting_.alarms) {
+    if (std::string alarm = source(); !alarm.empty()) report.alarms.push_back(std::move(alarm));
+  }
   return report;
 }
 

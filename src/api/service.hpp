@@ -13,17 +13,28 @@
 
 namespace vplc::api {
 
+class Subscriptions;
+
+/// What a host has that outlasts each of its plants.
+struct Lasting {
+  /// May be null.
+  Subscriptions* subscriptions = nullptr;
+  /// Each gives an alarm of the host, or nothing. Thread-safe.
+  std::vector<std::function<std::string()>> alarms;
+};
+
 /// Thread-safe.
 class Service {
  public:
   /// Keeps references to `plant` and `backend`. With `demo`, an operator may kill this host. It
   /// takes over what an `earlier` one of this host knows of the named tokens.
   Service(const plant::Plant& plant, std::uint32_t host, Backend& backend, bool demo = false,
-          const Service* earlier = nullptr);
+          const Service* earlier = nullptr, Lasting lasting = {});
 
   HttpResponse answer(const HttpRequest& request);
   /// Whether the plant's own two tokens have changed on disk. Throws if they cannot be read.
   bool tokens_replaced();
+  TokenKeeper::Verdict identify(const std::string& token);
 
  private:
   /// Room for one kind of call, which no other kind can use up.
@@ -41,7 +52,6 @@ class Service {
   };
   static_assert(sizeof(Shares) == client::kShares * sizeof(Share));
 
-  TokenKeeper::Verdict identify(const std::string& token);
   Share& share_for(client::Verb verb, bool may_operate);
   HttpResponse admit(const HttpRequest& request, const client::Grant& grant);
   /// For those of routes.hpp, once the token is known to have the role.
@@ -54,6 +64,7 @@ class Service {
   const plant::Plant& plant_;
   std::uint32_t host_;
   Backend& backend_;
+  Lasting lasting_;
   AuditLog audit_;
   /// It relays each call with the token that it came with.
   client::Caller read_only_;

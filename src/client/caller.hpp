@@ -21,6 +21,7 @@ class Caller {
   Caller(const plant::Plant& plant, plant::Access access);
 
   [[nodiscard]] const std::string& token() const { return credentials_.token; }
+  [[nodiscard]] const Credentials& credentials() const { return credentials_; }
 
   [[nodiscard]] PlantStatus status(Duration timeout) const;
   [[nodiscard]] std::optional<HostReport> report(std::uint32_t host, Duration timeout) const;

@@ -1,0 +1,146 @@
+#include "api/subscriptions.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "api/response.hpp"
+#include "base/error.hpp"
+#include "stream/background.hpp"
+#include "stream/changes.hpp"
+#include "stream/sampler.hpp"
+
+namespace vplc::api {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A subscription takes a stream of samples at every host that has one of its controllers.
+constexpr std::ptrdiff_t kMaxChangeStreams = 16;
+constexpr std::ptrdiff_t kMaxSampleStreams = 64;
+constexpr Duration kLookAfterEvery = 1s;
+/// A stream ends if the host cannot tell for this long whether its token is revoked.
+constexpr Duration kLongestDoubt = 10s;
+constexpr Duration kHeartbeat = 1s;
+constexpr Duration kWaitForRoom = 5ms;
+
+/// Names are parted by semicolons or line breaks.
+std::vector<std::string> names_in(std::string_view text) {
+  constexpr std::string_view kBetween = ";\r\n";
+  std::vector<std::string> names;
+  for (std::size_t at = 0; (at = text.find_first_not_of(kBetween, at)) != std::string::npos;) {
+    at += names.emplace_back(text.substr(at, text.find_first_of(kBetween, at) - at)).size();
+    stream::check_terms(names.size(), stream::kDefaultInterval);
+  }
+  return names;
+}
+
+Duration interval_in(const HttpRequest& request) {
+  const std::string text = request.query("interval");
+  const std::optional<Duration> interval =
+      text.empty() ? stream::kDefaultInterval : parse_duration(text);
+  if (!interval) throw InputError("the interval must be a time, such as 100ms");
+  return *interval;
+}
+
+/// A client that is behind gets the newest values once it has caught up, and no queue of old ones.
+void send_changes(stream::Subscription& subscription, Stream& out, const std::stop_token& stop) {
+  stream::Changes changes(subscription);
+  for (Instant beat_at = os::now() + kHeartbeat; out.open() && !stop.stop_requested();) {
+    changes.add(subscription.next(out.backlog() > 0 ? os::now() + kWaitForRoom : beat_at));
+    if (out.backlog() > 0) continue;
+    std::string text = changes.take();
+    if (text.empty() && os::now() >= beat_at) text = stream::Changes::heartbeat();
+    if (text.empty()) continue;
+    out.send(text);
+    beat_at = os::now() + kHeartbeat;
+  }
+}
+
+void send_samples(stream::Sampler& sampler, Stream& out, const std::stop_token& stop) {
+  do {
+    if (out.backlog() > 0) continue;
+    if (const std::optional<stream::Line> line = sampler.step()) out.send(encode(*line));
+  } while (out.open() &&
+           stream::rest_until(sampler.due() > os::now() ? sampler.due() : os::now() + kWaitForRoom,
+                              stop));
+}
+
+}  // namespace
+
+Subscriptions::Subscriptions(host::Host& host, stream::PlantSource plant, Judge judge)
+    : host_(host), plant_(std::move(plant)), judge_(std::move(judge)) {}
+
+std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
+                                                  const std::string& token) {
+  if (request.path == stream::kSamplesPath) {
+    const auto sampler =
+        std::make_shared<stream::Sampler>(host_, plant_, stream::decode_order(request.read_body()));
+    return start(Kind::samples, token, [sampler](Stream& out, const std::stop_token& stop) {
+      send_samples(*sampler, out, stop);
+    });
+  }
+  if (request.path != kChangesPath) return std::nullopt;
+  const std::string names = request.method == "GET" ? request.query("tags") : request.read_body();
+  const auto subscription = std::make_shared<stream::Subscription>(
+      plant_, stream::tags_named(*plant_(), names_in(names)), interval_in(request));
+  return start(Kind::changes, token, [subscription](Stream& out, const std::stop_token& stop) {
+    send_changes(*subscription, out, stop);
+  });
+}
+
+HttpResponse Subscriptions::start(Kind kind, const std::string& token, Body body) {
+  const std::scoped_lock lock(mutex_);
+  const std::ptrdiff_t limit = kind == Kind::changes ? kMaxChangeStreams : kMaxSampleStreams;
+  const auto counts = [&](const Running& each) { return each.kind == kind && each.stream->open(); };
+  if (std::ranges::count_if(running_, counts) >= limit) {
+    return respond(client::Result::busy,
+                   fmt::format("a host takes {} {} at once", limit,
+                               kind == Kind::changes ? "streams" : "subscriptions to its tags"));
+  }
+  if (!keeper_.joinable()) {
+    keeper_ = std::jthread([this](const std::stop_token& stop) { look_after(stop); });
+  }
+  const auto out = std::make_shared<Stream>();
+  std::jthread thread([out, body = std::move(body)](const std::stop_token& stop) {
+    stream::enter_background("stream");
+    try {
+      body(*out, stop);
+    } catch (const std::exception& error) {
+      std::fprintf(stderr, "vplc: ended a subscription: %s\n", error.what());
+    }
+    out->finish();
+  });
+  running_.push_back({kind, token, out, os::now(), std::move(thread)});
+  return {.content_type = "application/x-ndjson", .stream = out};
+}
+
+void Subscriptions::look_after(const std::stop_token& stop) {
+  stream::enter_background("stream");
+  while (stream::rest_until(os::now() + kLookAfterEvery, stop)) {
+    // Neither a thread's end nor a token's judge is waited for with the lock held.
+    std::list<Running> ended;
+    std::vector<Running*> open;
+    std::unique_lock lock(mutex_);
+    for (auto next = running_.begin(); next != running_.end();) {
+      const auto each = next++;
+      if (each->stream->open()) {
+        open.push_back(&*each);
+      } else {
+        ended.splice(ended.end(), running_, each);
+      }
+    }
+    lock.unlock();
+    for (Running* each : open) {
+      const client::Result verdict = judge_(each->token);
+      if (verdict == client::Result::done) {
+        each->vouched_at = os::now();
+      } else if (verdict == client::Result::denied ||
+                 os::now() - each->vouched_at > kLongestDoubt) {
+        each->stream->finish();
+      }
+    }
+  }
+}
+
+}  // namespace vplc::api

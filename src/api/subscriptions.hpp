@@ -1,0 +1,55 @@
+// The streams of changes and of samples that one host serves. Each has a thread of its own.
+#pragma once
+
+#include <list>
+#include <thread>
+
+#include "api/http.hpp"
+#include "client/reply.hpp"
+#include "stream/subscription.hpp"
+
+namespace vplc::host {
+class Host;
+}
+
+namespace vplc::api {
+
+inline constexpr const char* kChangesPath = "/v1/changes";
+
+/// Thread-safe. Its streams go on through deploys.
+class Subscriptions {
+ public:
+  /// Whether a token is still good: `done`, `denied`, or anything else if that is not known.
+  using Judge = std::function<client::Result(const std::string& token)>;
+
+  Subscriptions(host::Host& host, stream::PlantSource plant, Judge judge);
+
+  /// Nothing if it is not for one of these streams. Throws InputError.
+  std::optional<HttpResponse> answer(const HttpRequest& request, const std::string& token);
+
+ private:
+  enum class Kind : std::uint8_t { changes, samples };
+  using Body = std::function<void(Stream&, const std::stop_token&)>;
+
+  struct Running {
+    Kind kind = Kind::changes;
+    std::string token;
+    std::shared_ptr<Stream> stream;
+    Instant vouched_at;
+    std::jthread thread;
+  };
+
+  HttpResponse start(Kind kind, const std::string& token, Body body);
+  /// Ends the streams whose tokens have been revoked, and lets go of those that have ended.
+  void look_after(const std::stop_token& stop);
+
+  host::Host& host_;
+  stream::PlantSource plant_;
+  Judge judge_;
+  std::mutex mutex_;
+  /// Only the keeper removes any.
+  std::list<Running> running_;
+  std::jthread keeper_;
+};
+
+}  // namespace vplc::api

@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+vplc_library(stream vplc_client vplc_host)
+target_link_libraries(vplc_stream PRIVATE nlohmann_json::nlohmann_json)

@@ -1,0 +1,93 @@
+#include "stream/board.hpp"
+
+#include <algorithm>
+#include <unordered_map>
+#include <utility>
+
+namespace vplc::stream {
+namespace {
+
+bool update(auto& field, auto& value) {
+  if (field == value) return false;
+  field = std::move(value);
+  return true;
+}
+
+}  // namespace
+
+Board::Board(const std::vector<plant::TagName>& tags, Instant now) : cells_(tags.size()) {
+  std::unordered_map<std::string_view, std::uint32_t> places;
+  for (std::uint32_t tag = 0; tag < tags.size(); ++tag) {
+    const auto [place, fresh] = places.try_emplace(tags[tag].controller, groups_.size());
+    if (fresh) groups_.push_back({.controller = tags[tag].controller, .asked = now, .came = now});
+    groups_[place->second].tags.push_back(tag);
+    cells_[tag].group = place->second;
+  }
+}
+
+bool Board::take(std::uint32_t index, Source source, Sample sample, Instant asked, Instant now) {
+  Group& group = groups_[index];
+  // A plant that starts afresh counts from 1 again, so only the times can tell that it is newer.
+  if (sample.scan <= group.scan && asked <= group.came) {
+    if (group.source == source) group.source = 0;
+    return true;
+  }
+  if (!sample.whole && source != group.source) return false;
+  const auto is_foreign = [&](const Sample::Entry& each) { return each.tag >= group.tags.size(); };
+  if (std::ranges::any_of(sample.entries, is_foreign)) return false;
+
+  group.source = source;
+  group.scan = sample.scan;
+  group.asked = std::max(group.asked, asked);
+  group.came = now;
+  const bool stale = now >= group.asked + group.life;
+  for (Sample::Entry& entry : sample.entries) {
+    const std::uint32_t tag = group.tags[entry.tag];
+    Reading& reading = cells_[tag].reading;
+    cells_[tag].sampled = entry.quality;
+    if (stale) entry.quality = Quality::stale;
+    bool changed = update(reading.quality, entry.quality);
+    changed |= update(reading.value, entry.value);
+    if (sample.whole) {
+      changed |= update(reading.type, entry.type);
+      changed |= update(reading.elementary, entry.elementary);
+      changed |= update(reading.problem, entry.problem);
+    }
+    if (changed) note_change(tag, sample.time);
+  }
+  set_stale(group, stale, sample.time);
+  return true;
+}
+
+void Board::set_stale(Group& group, bool stale, Duration time) {
+  if (group.announced && group.stale == stale) return;
+  for (const std::uint32_t tag : group.tags) {
+    Quality quality = stale ? Quality::stale : cells_[tag].sampled;
+    if (update(cells_[tag].reading.quality, quality) || !group.announced) note_change(tag, time);
+  }
+  group.stale = stale;
+  group.announced = true;
+}
+
+void Board::note_change(std::uint32_t tag, Duration time) {
+  Cell& cell = cells_[tag];
+  Group& group = groups_[cell.group];
+  // Hosts' calendars differ, and may be set back.
+  cell.reading.time = group.time = std::max(group.time, time);
+  cell.reading.scan = group.scan;
+  if (!std::exchange(cell.changed, true)) changed_.push_back(tag);
+}
+
+std::vector<std::uint32_t> Board::settle(Instant now, Duration calendar) {
+  for (Group& group : groups_) {
+    if (now >= group.asked + group.life) set_stale(group, true, calendar);
+  }
+  for (const std::uint32_t tag : changed_) cells_[tag].changed = false;
+  return std::exchange(changed_, {});
+}
+
+bool Board::complete() const {
+  return std::ranges::all_of(groups_, &Group::announced);
+}
+
+}  // namespace vplc::stream

@@ -1,0 +1,65 @@
+// The newest readings of a subscription, out of the samples of all hosts. It has no clock or
+// socket.
+#pragma once
+
+#include "plant/scada.hpp"
+#include "stream/samples.hpp"
+
+namespace vplc::stream {
+
+class Board {
+ public:
+  /// Tells apart the streams that samples come in. Not 0.
+  using Source = std::uint64_t;
+
+  /// The tags of one controller.
+  struct Group {
+    std::string controller;
+    std::vector<std::uint32_t> tags;
+    /// For how long a sample counts.
+    Duration life{};
+
+    Source source = 0;
+    wire::ScanId scan;
+    Duration time{};
+    /// Of the newest sample: a time before its scan, and when it came.
+    Instant asked;
+    Instant came;
+    bool stale = false;
+    bool announced = false;
+  };
+
+  Board(const std::vector<plant::TagName>& tags, Instant now);
+
+  [[nodiscard]] const std::vector<Group>& groups() const { return groups_; }
+  [[nodiscard]] const Group& group_of(std::uint32_t tag) const {
+    return groups_[cells_[tag].group];
+  }
+  [[nodiscard]] const Reading& reading(std::uint32_t tag) const { return cells_[tag].reading; }
+  void set_life(std::uint32_t group, Duration life) { groups_[group].life = life; }
+
+  /// `asked` is by the subscriber's clock. An older sample than the last is dropped. Returns false
+  /// if that source must begin again, since it builds on what the board does not have.
+  bool take(std::uint32_t group, Source source, Sample sample, Instant asked, Instant now);
+  /// Makes stale what has expired, and gives the tags that have changed since the last call.
+  std::vector<std::uint32_t> settle(Instant now, Duration calendar);
+  [[nodiscard]] bool complete() const;
+
+ private:
+  struct Cell {
+    Reading reading;
+    std::uint32_t group = 0;
+    /// What the newest sample said, however old that is.
+    Quality sampled = Quality::stale;
+    bool changed = false;
+  };
+
+  void note_change(std::uint32_t tag, Duration time);
+  void set_stale(Group& group, bool stale, Duration time);
+
+  std::vector<Group> groups_;
+  std::vector<Cell> cells_;
+  std::vector<std::uint32_t> changed_;
+};
+
+}  // namespace vplc::stream

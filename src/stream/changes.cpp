@@ -1,0 +1,72 @@
+#include "stream/changes.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/utc.hpp"
+#include "os/clock.hpp"
+#include "plant/tag_names.hpp"
+#include "stream/values.hpp"
+
+namespace vplc::stream {
+namespace {
+
+void append_change(std::string& out, const std::string& tag, const Reading& reading) {
+  append_quoted(out += R"({"tag":)", tag);
+  append_json(out += R"(,"value":)", reading.value);
+  append_quoted(out += R"(,"type":)", reading.type);
+  append_quoted(out += R"(,"quality":)", name_of(reading.quality));
+  if (!reading.problem.empty()) append_quoted(out += R"(,"problem":)", reading.problem);
+  out += '}';
+}
+
+}  // namespace
+
+std::vector<plant::TagName> tags_named(const plant::Plant& plant,
+                                       const std::vector<std::string>& patterns) {
+  const plant::TagNames names(plant);
+  std::vector<plant::TagName> tags;
+  for (const std::string& pattern : patterns) {
+    std::ranges::move(names.expand(pattern), std::back_inserter(tags));
+    check_terms(tags.size(), kDefaultInterval);
+  }
+  return tags;
+}
+
+Changes::Changes(const Subscription& subscription)
+    : subscription_(subscription), waiting_(subscription.tags().size()) {}
+
+void Changes::add(const std::vector<std::uint32_t>& tags) {
+  for (const std::uint32_t tag : tags) {
+    if (waiting_[tag]) continue;
+    waiting_[tag] = true;
+    by_controller_[subscription_.tags()[tag].controller].push_back(tag);
+  }
+}
+
+std::string Changes::take() {
+  std::string out;
+  for (const auto& [controller, tags] : std::exchange(by_controller_, {})) {
+    const Reading& newest = subscription_.reading(std::ranges::max(tags, {}, [&](auto tag) {
+      return std::pair(subscription_.reading(tag).time, subscription_.reading(tag).scan);
+    }));
+    out += fmt::format(R"({{"time":"{}","controller":"{}","epoch":{},"cycle":{},"changes":[)",
+                       format_utc(newest.time), controller, number(newest.scan.epoch),
+                       newest.scan.cycle);
+    for (const std::uint32_t tag : tags) {
+      if (out.back() != '[') out += ',';
+      append_change(out, subscription_.tags()[tag].tag, subscription_.reading(tag));
+      waiting_[tag] = false;
+    }
+    out += "]}\n";
+  }
+  return out;
+}
+
+std::string Changes::heartbeat() {
+  return fmt::format("{{\"time\":\"{}\",\"changes\":[]}}\n", format_utc(os::calendar_now()));
+}
+
+}  // namespace vplc::stream

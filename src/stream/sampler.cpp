@@ -1,0 +1,112 @@
+#include "stream/sampler.hpp"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "os/clock.hpp"
+
+namespace vplc::stream {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPatience = 3s;
+/// How soon a read that has just been asked for is looked at, at the least and at the most.
+constexpr Duration kShortestNap = 3ms;
+constexpr Duration kLongestNap = 25ms;
+/// A seat that is not the primary is looked at this often, however long the interval.
+constexpr Duration kLookForRole = 100ms;
+/// More reads than these wait for the next step, so that no lane gets a burst of them.
+constexpr std::size_t kReadsAtOnce = 32;
+/// A large selection is sampled less often than asked: 256 KB ten times a second.
+constexpr Duration kTimePerByte = 380ns;
+
+}  // namespace
+
+Sampler::Sampler(host::Host& host, PlantSource plant, Order order)
+    : host_(host), plant_(std::move(plant)), order_(std::move(order)), began_(os::now()) {
+  for (const Order::Item& item : order_.items) {
+    watches_.push_back({.controller = plant::controller_id(item.controller)});
+  }
+}
+
+std::optional<Line> Sampler::step() {
+  const Instant now = os::now();
+  Line line;
+  for (std::uint32_t item = 0; item < watches_.size(); ++item) collect(item, line, now);
+  ask_for_those_due(now);
+
+  const bool speaks = !line.samples.empty() || now >= heartbeat_at_;
+  if (speaks) heartbeat_at_ = now + kHeartbeat;
+  due_ = heartbeat_at_;
+  for (const Watch& watch : watches_) {
+    const Duration nap = std::clamp(watch.period / 2, kShortestNap, kLongestNap);
+    due_ = std::min(due_, watch.call ? now + nap : std::max(watch.due, now + kShortestNap));
+  }
+  line.clock = os::now() - began_;
+  return speaks ? std::optional(std::move(line)) : std::nullopt;
+}
+
+void Sampler::collect(std::uint32_t item, Line& line, Instant now) {
+  Watch& watch = watches_[item];
+  if (!watch.call || !watch.call->released()) return;
+  const std::shared_ptr<host::Call> call = std::move(watch.call);
+  if (call->outcome() != replica::Outcome::done) {
+    watch.due = std::min(watch.due, now + kShortestInterval);
+    return;
+  }
+  Sample& sample = line.samples.emplace_back(watch.selection.value().compare(*call));
+  sample.item = item;
+  sample.time = call->finished_at();
+  sample.asked = watch.asked - began_;
+}
+
+void Sampler::ask_for_those_due(Instant now) {
+  std::vector<std::uint32_t> items;
+  for (std::uint32_t item = 0; item < watches_.size(); ++item) {
+    if (!watches_[item].call && watches_[item].due <= now) items.push_back(item);
+  }
+  if (items.empty()) return;
+  std::ranges::stable_sort(items, {}, [&](std::uint32_t item) { return watches_[item].due; });
+  std::unordered_map<std::uint32_t, std::uint64_t> editions;
+  for (const replica::SeatStatus& seat : host_.snapshot().seats) {
+    if (seat.role == replica::Role::owner) editions[seat.controller] = seat.edition;
+  }
+  std::size_t asked = 0;
+  for (const std::uint32_t item : items) {
+    Watch& watch = watches_[item];
+    const auto owned = editions.find(watch.controller);
+    if (owned == editions.end() || !select(item, owned->second)) {
+      watch.selection.reset();
+      watch.due = std::min(tick_after(now), now + kLookForRole);
+      continue;
+    }
+    if (++asked > kReadsAtOnce) continue;
+    const Selection& selection = watch.selection.value();
+    watch.call = std::make_shared<host::Call>();
+    selection.prepare(*watch.call);
+    watch.asked = os::now();
+    watch.call->deadline = watch.asked + kPatience + 2 * watch.period;
+    watch.due = std::max(tick_after(now), now + kTimePerByte * std::int64_t(selection.bytes()));
+    host_.submit(watch.controller, watch.call);
+  }
+}
+
+bool Sampler::select(std::uint32_t item, std::uint64_t edition) {
+  Watch& watch = watches_[item];
+  if (watch.selection && watch.selection->edition() == edition) return true;
+  const std::shared_ptr<const plant::Loaded> loaded = host_.loaded(watch.controller);
+  const std::shared_ptr<const plant::Plant> plant = plant_();
+  const auto described =
+      std::ranges::find(plant->controllers, watch.controller, &plant::Controller::id);
+  if (!loaded || described == plant->controllers.end()) return false;
+  watch.period = described->period;
+  watch.selection.emplace(*loaded, described->io, order_.items[item].tags);
+  return true;
+}
+
+Instant Sampler::tick_after(Instant time) const {
+  return time + order_.interval - (time - began_) % order_.interval;
+}
+
+}  // namespace vplc::stream

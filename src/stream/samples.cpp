@@ -1,0 +1,135 @@
+#include "stream/samples.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "base/error.hpp"
+#include "base/number.hpp"
+#include "stream/subscription.hpp"
+#include "stream/values.hpp"
+
+namespace vplc::stream {
+namespace {
+
+using Json = nlohmann::json;
+
+/// The two kinds of value that could be taken for text are wrapped in an object.
+void append_value(std::string& out, const Value& value) {
+  if (const auto* compound = std::get_if<Compound>(&value)) {
+    out += R"({"parts":)";
+    append_quoted(out, compound->json);
+    out += '}';
+  } else if (const auto* real = std::get_if<double>(&value); real && !std::isfinite(*real)) {
+    out += R"({"real":)";
+    append_json(out, value);
+    out += '}';
+  } else {
+    append_json(out, value);
+  }
+}
+
+Value read_value(const Json& json) {
+  if (json.is_number_float()) return json.get<double>();
+  if (json.is_number_unsigned() && json.get<std::uint64_t>() > INT64_MAX) {
+    return json.get<std::uint64_t>();
+  }
+  if (json.is_number()) return json.get<std::int64_t>();
+  if (json.is_boolean()) return json.get<bool>();
+  if (json.is_string()) return json.get<std::string>();
+  if (json.is_null()) return {};
+  if (json.contains("parts")) return Compound{json["parts"]};
+  return parse_number<double>(json.at("real").get<std::string>()).value_or(NAN);
+}
+
+void append_sample(std::string& out, const Sample& sample) {
+  fmt::format_to(std::back_inserter(out),
+                 R"({{"item":{},"epoch":{},"cycle":{},"time":{},"asked":{},"whole":{},"entries":[)",
+                 sample.item, number(sample.scan.epoch), sample.scan.cycle, sample.time.count(),
+                 sample.asked.count(), sample.whole);
+  for (const Sample::Entry& entry : sample.entries) {
+    if (out.back() != '[') out += ',';
+    fmt::format_to(std::back_inserter(out), "{},{},", entry.tag, static_cast<int>(entry.quality));
+    append_value(out, entry.value);
+    if (!sample.whole) continue;
+    for (const std::string* text : {&entry.type, &entry.elementary, &entry.problem}) {
+      append_quoted(out += ',', *text);
+    }
+  }
+  out += "]}";
+}
+
+/// The entries are one flat list, which takes far fewer allocations to parse than a list of lists.
+Sample read_sample(const Json& json) {
+  Sample sample{.item = json.at("item"),
+                .scan = {wire::Epoch{json.at("epoch").get<std::uint64_t>()}, json.at("cycle")},
+                .time = Duration(json.at("time").get<std::int64_t>()),
+                .asked = Duration(json.at("asked").get<std::int64_t>()),
+                .whole = json.at("whole")};
+  const Json& flat = json.at("entries");
+  const std::size_t step = sample.whole ? 6 : 3;
+  sample.entries.reserve(flat.size() / step);
+  for (std::size_t at = 0; at < flat.size(); at += step) {
+    Sample::Entry& entry = sample.entries.emplace_back();
+    entry.tag = flat.at(at);
+    const auto quality = flat.at(at + 1).get<unsigned>();
+    const bool known = quality <= static_cast<unsigned>(Quality::bad_tag);
+    entry.quality = known ? static_cast<Quality>(quality) : Quality::stale;
+    entry.value = read_value(flat.at(at + 2));
+    if (!sample.whole) continue;
+    entry.type = flat.at(at + 3);
+    entry.elementary = flat.at(at + 4);
+    entry.problem = flat.at(at + 5);
+  }
+  return sample;
+}
+
+}  // namespace
+
+std::string encode(const Order& order) {
+  Json items = Json::array();
+  for (const Order::Item& item : order.items) {
+    items.push_back({{"controller", item.controller}, {"tags", item.tags}});
+  }
+  return Json{{"interval", order.interval.count()}, {"items", std::move(items)}}.dump(
+      -1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string encode(const Line& line) {
+  std::string out = fmt::format(R"({{"clock":{},"samples":[)", line.clock.count());
+  for (const Sample& sample : line.samples) {
+    if (out.back() != '[') out += ',';
+    append_sample(out, sample);
+  }
+  return out += "]}\n";
+}
+
+Order decode_order(std::string_view text) {
+  try {
+    const Json json = Json::parse(text);
+    Order order{Duration(json.at("interval").get<std::int64_t>())};
+    std::size_t tags = 0;
+    for (const Json& item : json.at("items")) {
+      order.items.push_back({item.at("controller"), item.at("tags")});
+      tags += std::max<std::size_t>(order.items.back().tags.size(), 1);
+    }
+    check_terms(tags, order.interval);
+    return order;
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("this is no order of samples: {:.200}", error.what()));
+  }
+}
+
+Line decode_line(std::string_view text) {
+  try {
+    const Json json = Json::parse(text);
+    Line line{Duration(json.at("clock").get<std::int64_t>())};
+    for (const Json& sample : json.at("samples")) line.samples.push_back(read_sample(sample));
+    return line;
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("this is no line of samples: {:.200}", error.what()));
+  }
+}
+
+}  // namespace vplc::stream

@@ -1,0 +1,64 @@
+// What a subscriber asks of one host, and the lines of JSON that it gets. Readers ignore keys that
+// they do not know, so a later release may add some.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "stream/reading.hpp"
+
+namespace vplc::stream {
+
+inline constexpr const char* kSamplesPath = "/v1/host/samples";
+/// A host sends a line at least this often.
+inline constexpr Duration kHeartbeat = std::chrono::milliseconds(500);
+
+struct Order {
+  struct Item {
+    std::string controller;
+    std::vector<std::string> tags;
+  };
+
+  Duration interval{};
+  std::vector<Item> items;
+};
+
+/// One secure scan of one controller.
+struct Sample {
+  struct Entry {
+    /// Its place in the item.
+    std::uint32_t tag = 0;
+    Quality quality = Quality::good;
+    Value value;
+    /// These are only in a whole sample.
+    std::string type;
+    std::string elementary;
+    std::string problem;
+  };
+
+  /// The controller's place in the order.
+  std::uint32_t item = 0;
+  wire::ScanId scan;
+  /// By the calendar.
+  Duration time{};
+  /// The scan began after this, on the Line's clock.
+  Duration asked{};
+  /// It has every tag, and not only those that differ from this host's last sample.
+  bool whole = false;
+  std::vector<Entry> entries;
+};
+
+struct Line {
+  /// The time since the host got the order.
+  Duration clock{};
+  std::vector<Sample> samples;
+};
+
+std::string encode(const Order& order);
+/// With its line break.
+std::string encode(const Line& line);
+/// Each throws InputError.
+Order decode_order(std::string_view text);
+Line decode_line(std::string_view text);
+
+}  // namespace vplc::stream

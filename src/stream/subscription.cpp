@@ -1,0 +1,260 @@
+#include "stream/subscription.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <unordered_map>
+#include <utility>
+
+#include "base/error.hpp"
+#include "client/caller.hpp"
+#include "client/fetch.hpp"
+#include "client/json.hpp"
+#include "os/clock.hpp"
+#include "stream/board.hpp"
+
+namespace vplc::stream {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// What a sample may be overdue by, besides two intervals and three periods. A takeover must fit.
+constexpr Duration kGrace = 1500ms;
+constexpr Duration kLookEvery = 50ms;
+constexpr Duration kRetryAfter = 250ms;
+constexpr Duration kConnectTimeout = 1s;
+constexpr Duration kLongestSilence = 6 * kHeartbeat;
+/// A stream whose lines come later than this is opened anew, once it is so old. That drops what
+/// has queued up behind a stall, and keeps two clocks from drifting apart.
+constexpr Duration kLongestLag = 300ms;
+constexpr Duration kShortestLife = 3s;
+constexpr int kOk = 200;
+constexpr int kUnauthorized = 401;
+
+}  // namespace
+
+class Subscription::Merger {
+ public:
+  Merger(PlantSource source, std::vector<plant::TagName> names, Duration interval)
+      : tags(std::move(names)),
+        board(tags, os::now()),
+        source_(std::move(source)),
+        interval_(interval) {
+    follow(source_());
+    read_credentials();
+  }
+
+  std::vector<std::uint32_t> next(Instant until) {
+    if (auto plant = source_(); plant != plant_) follow(std::move(plant));
+    for (std::size_t host = 0; host < legs_.size(); ++host) tend(host);
+    has_news_ = false;
+    std::optional<client::Fetched> ended = fetcher.wait(std::min(until, os::now() + kLookEvery));
+    for (std::size_t host = 0; host < legs_.size(); ++host) read(host);
+    if (ended) close(ended->key, refusal_in(*ended));
+    if (ended && ended->status == kUnauthorized) renew_credentials();
+    return board.settle(os::now(), os::calendar_now());
+  }
+
+  [[nodiscard]] std::string refusal() const {
+    const auto found =
+        std::ranges::find_if(legs_, [](const Leg& leg) { return !leg.refusal.empty(); });
+    return found == legs_.end() ? "" : found->refusal;
+  }
+
+  const std::vector<plant::TagName> tags;
+  Board board;
+  client::Fetcher fetcher;
+
+ private:
+  /// The stream from one host.
+  struct Leg {
+    std::string order;
+    /// For each item of the order.
+    std::vector<std::uint32_t> groups;
+    /// 0 while it is closed.
+    Board::Source source = 0;
+    /// The host's clock for it began no earlier than this.
+    Instant opened;
+    Instant heard;
+    Instant retry_at;
+    std::string unread;
+    /// So much of `unread` has no line break.
+    std::size_t searched = 0;
+    std::string refusal;
+  };
+
+  void follow(std::shared_ptr<const plant::Plant> plant) {
+    for (std::size_t host = 0; host < legs_.size(); ++host) fetcher.cancel(host);
+    plant_ = std::move(plant);
+    std::unordered_map<std::string_view, const plant::Controller*> controllers;
+    for (const plant::Controller& each : plant_->controllers) controllers[each.name] = &each;
+    legs_.assign(plant_->hosts.size(), {});
+    std::vector<Order> orders(legs_.size(), {interval_});
+    for (std::uint32_t index = 0; index < board.groups().size(); ++index) {
+      const Board::Group& group = board.groups()[index];
+      const plant::Controller* controller = controllers[group.controller];
+      if (controller == nullptr) continue;
+      board.set_life(index, 2 * interval_ + 3 * controller->period + kGrace);
+      Order::Item item{group.controller};
+      for (const std::uint32_t tag : group.tags) item.tags.push_back(tags[tag].tag);
+      for (const std::uint32_t host : controller->seats) {
+        orders[host].items.push_back(item);
+        legs_[host].groups.push_back(index);
+      }
+    }
+    for (std::size_t host = 0; host < legs_.size(); ++host) {
+      legs_[host].order = encode(orders[host]);
+    }
+  }
+
+  void read_credentials() {
+    credentials_ = client::Caller(*plant_, plant::Access::read_only).credentials();
+  }
+
+  /// The token may have been replaced.
+  void renew_credentials() {
+    try {
+      read_credentials();
+    } catch (const InputError&) {
+      // The next refusal brings another try.
+    }
+  }
+
+  void tend(std::size_t host) {
+    Leg& leg = legs_[host];
+    const Instant now = os::now();
+    if (leg.source != 0 && now - leg.heard > kLongestSilence) close(host);
+    if (leg.source != 0 || leg.groups.empty() || now < leg.retry_at) return;
+    client::Fetch fetch = client::fetch_from(*plant_, credentials_, host, kSamplesPath);
+    fetch.method = "POST";
+    fetch.body = leg.order;
+    fetch.headers.emplace_back("Content-Type", "application/json");
+    fetch.connect_timeout = kConnectTimeout;
+    fetch.on_data = [this, &leg](std::string_view bytes) {
+      leg.unread += bytes;
+      if (!std::exchange(has_news_, true)) fetcher.wake();
+      return true;
+    };
+    leg.source = ++last_source_;
+    leg.opened = leg.heard = now;
+    leg.retry_at = now + kRetryAfter;
+    fetcher.start(host, std::move(fetch));
+  }
+
+  void read(std::size_t host) {
+    Leg& leg = legs_[host];
+    if (leg.unread.size() == leg.searched) return;
+    leg.heard = os::now();
+    std::size_t start = 0;
+    Duration lag{};
+    try {
+      for (std::size_t end = leg.unread.find('\n', leg.searched); end != std::string::npos;
+           end = leg.unread.find('\n', start)) {
+        Line line = decode_line(std::string_view(leg.unread).substr(start, end - start));
+        start = end + 1;
+        lag = leg.heard - leg.opened - line.clock;
+        if (!take(leg, std::move(line))) return close(host);
+      }
+    } catch (const InputError& error) {
+      return close(host, error.what());
+    }
+    leg.unread.erase(0, start);
+    leg.searched = leg.unread.size();
+    leg.refusal.clear();
+    if ((lag > kLongestLag || lag < 0s) && leg.heard - leg.opened > kShortestLife) close(host);
+  }
+
+  bool take(const Leg& leg, Line line) {
+    return std::ranges::all_of(line.samples, [&](Sample& sample) {
+      if (sample.item >= leg.groups.size()) return false;
+      const std::uint32_t group = leg.groups[sample.item];
+      const Instant asked = leg.opened + sample.asked;
+      return board.take(group, leg.source, std::move(sample), asked, leg.heard);
+    });
+  }
+
+  void close(std::size_t host, const std::string& refusal = {}) {
+    fetcher.cancel(host);
+    Leg& leg = legs_[host];
+    leg.source = 0;
+    leg.unread.clear();
+    leg.searched = 0;
+    leg.refusal = refusal.empty() ? "" : plant_->hosts[host].name + ": " + refusal;
+  }
+
+  static std::string refusal_in(const client::Fetched& ended) {
+    if (ended.end == client::Fetched::End::untrusted) return "its certificate is not the plant's";
+    if (ended.end != client::Fetched::End::answered || ended.status == kOk) return "";
+    const std::optional<client::Reply> reply = client::decode_reply(ended.body);
+    return reply ? reply->message : fmt::format("it answers with status {}", ended.status);
+  }
+
+  PlantSource source_;
+  Duration interval_;
+  std::shared_ptr<const plant::Plant> plant_;
+  client::Credentials credentials_;
+  /// By host.
+  std::vector<Leg> legs_;
+  Board::Source last_source_ = 0;
+  bool has_news_ = false;
+};
+
+PlantSource fixed(const plant::Plant& plant) {
+  return [unowned = std::shared_ptr<const plant::Plant>(&plant, [](const plant::Plant*) {})] {
+    return unowned;
+  };
+}
+
+void check_terms(std::size_t tags, Duration interval) {
+  if (tags == 0 || tags > kMaxTags) {
+    throw InputError(fmt::format("a subscription has 1 to {} tags", kMaxTags));
+  }
+  if (interval < kShortestInterval || interval > kLongestInterval) {
+    throw InputError(fmt::format("the interval must be from {} to {}",
+                                 format_duration(kShortestInterval),
+                                 format_duration(kLongestInterval)));
+  }
+}
+
+Subscription::Subscription(PlantSource plant, std::vector<plant::TagName> tags, Duration interval) {
+  check_terms(tags.size(), interval);
+  merger_ = std::make_unique<Merger>(std::move(plant), std::move(tags), interval);
+}
+
+Subscription::~Subscription() = default;
+
+std::vector<std::uint32_t> Subscription::next(Instant until) {
+  return merger_->next(until);
+}
+
+void Subscription::wake() {
+  merger_->fetcher.wake();
+}
+
+const std::vector<plant::TagName>& Subscription::tags() const {
+  return merger_->tags;
+}
+
+const Reading& Subscription::reading(std::uint32_t tag) const {
+  return merger_->board.reading(tag);
+}
+
+bool Subscription::complete() const {
+  return merger_->board.complete();
+}
+
+Instant Subscription::current_at(std::uint32_t tag) const {
+  const Board::Group& group = merger_->board.group_of(tag);
+  return group.scan ? group.asked : Instant::min();
+}
+
+Instant Subscription::expires_at(std::uint32_t tag) const {
+  const Board::Group& group = merger_->board.group_of(tag);
+  return group.asked + group.life;
+}
+
+std::string Subscription::refusal() const {
+  return merger_->refusal();
+}
+
+}  // namespace vplc::stream
