@@ -39,6 +39,7 @@ const Registration kRun({
      {"--period", &options.period, "Time from one scan to the next"},
      {"--inputs", &inputs, "CSV with a row for each scan, whose header names input variables"},
      {"--scans", &offline.scans, "Run this many scans with no inputs"},
+     {"--clock", &offline.clock, "The date and time of the first scan"},
      {"--watch", &offline.watched, "Print this variable too"},
      {"--program", &options.program_name, "Which PROGRAM to run, if there are several"},
      {"--addresses", &addresses, "What the 3 of %QW3 counts: bytes, or words of that size"},

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "st/calendar.hpp"
 #include "st/carry_plan.hpp"
 #include "st/files/folders.hpp"
 #include "st/image/layout.hpp"
@@ -32,6 +33,7 @@ class CompiledProgram final : public Program {
         layout_(describe_layout(tags_)),
         step_budget_(options.step_budget),
         marks_writes_(options.mark_writes) {
+    if (translation.emitted.reads_calendar) image_[kReadsCalendarAt] = 1;
     const std::string text = code_.machine_code().id + layout_;
     fingerprint_ =
         XXH3_64bits_withSeed(image_.data(), image_.size(), XXH3_64bits(text.data(), text.size()));

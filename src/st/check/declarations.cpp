@@ -100,6 +100,10 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
   }
   declare_globals(user.globals);
   for (const syntax::Pou& pou : user.pous) diagnostics_.attempt([&] { declare_pou(pou); });
+  for (const syntax::Declaration& declaration : library.types) {
+    const syntax::Name& name = declaration.names.front();
+    if (!definitions_.contains(upper(name.text))) define(name).declaration = &declaration;
+  }
   for (const syntax::Pou& pou : library.pous) {
     if (definitions_.contains(upper(pou.name.text))) continue;
     declare_pou(pou);

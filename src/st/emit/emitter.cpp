@@ -28,7 +28,7 @@ EmittedProgram Emitter::emit() {
       embedded::calendar_h, types_.definitions());
   CProgram code{std::move(header), divide_into_units(functions_)};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
-  return {std::move(code), size, std::move(sites_)};
+  return {std::move(code), size, std::move(sites_), reads_calendar_};
 }
 
 void Emitter::emit_entry() {

@@ -20,6 +20,7 @@ struct EmittedProgram {
   CProgram code;
   std::uint32_t image_size = 0;
   std::vector<Position> fault_sites;
+  bool reads_calendar = false;
 };
 
 class Emitter {
@@ -168,6 +169,7 @@ class Emitter {
   std::map<const Pou*, Routine> routines_;
   WriteSet image_writes_;
   bool follows_pointers_ = false;
+  bool reads_calendar_ = false;
 
   // Of the POU being written.
   const Pou* pou_ = nullptr;

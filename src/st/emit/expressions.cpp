@@ -1,5 +1,6 @@
 // A scalar's value is a C value, a string's is a view, and any other is a C lvalue.
 #include "base/error.hpp"
+#include "st/calendar.hpp"
 #include "st/emit/emitter.hpp"
 
 namespace vplc::st {
@@ -82,6 +83,7 @@ std::string Emitter::intrinsic(const Expression& source) {
     arguments += ", " + (may_change ? hold(text, *operand->type) : text);
     if (operand->type->is(Kind::string)) routine_.cost += operand->type->size;
   }
+  if (source.name == kCalendarIntrinsic) reads_calendar_ = true;
   if (source.name == "FIND") {
     routine_.cost +=
         source.operands[0].type->count() * source.operands[1].type->count() / kLineBytes;

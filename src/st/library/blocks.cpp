@@ -8,6 +8,35 @@
 #include "st/types/type.hpp"
 
 namespace vplc::st {
+namespace {
+
+bool has_word(std::string_view text, std::string_view word) {
+  const auto continues = [&](std::size_t at) {
+    return at < text.size() &&
+           (std::isalnum(static_cast<unsigned char>(text[at])) != 0 || text[at] == '_');
+  };
+  for (auto at = text.find(word); at != std::string_view::npos; at = text.find(word, at + 1)) {
+    if (!continues(at - 1) && !continues(at + word.size())) return true;
+  }
+  return false;
+}
+
+/// Each paragraph declares the name that is its second word, and may use those before it.
+std::string paragraphs_in_use(std::string_view paragraphs, const std::string& mentioned) {
+  std::string used;
+  while (!paragraphs.empty()) {
+    const std::size_t gap = paragraphs.rfind("\n\n");
+    const std::size_t start = gap == std::string_view::npos ? 0 : gap + 1;
+    const std::string_view paragraph = paragraphs.substr(start);
+    const std::string_view rest = paragraph.substr(paragraph.find(' ') + 1);
+    const std::string name = upper(rest.substr(0, rest.find_first_of(" \n")));
+    if (has_word(mentioned, name) || has_word(upper(used), name)) used.insert(0, paragraph);
+    paragraphs = paragraphs.substr(0, start);
+  }
+  return used;
+}
+
+}  // namespace
 
 std::string standard_blocks(const std::vector<Source>& sources) {
   std::string mentioned;
@@ -30,7 +59,7 @@ std::string standard_blocks(const std::vector<Source>& sources) {
   add(embedded::timers_st, {"TON", "TOF", "TP"}, {"TIME", "TIME", "LTIME"});
   add(embedded::counters_st, {"CTU", "CTD", "CTUD"},
       {"INT", "INT", "DINT", "LINT", "UINT", "UDINT", "ULINT"});
-  return text;
+  return text + paragraphs_in_use(embedded::clocks_st, mentioned);
 }
 
 }  // namespace vplc::st

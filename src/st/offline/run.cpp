@@ -4,7 +4,9 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "st/calendar.hpp"
 #include "st/offline/csv.hpp"
+#include "st/syntax/literals.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::st {
@@ -129,10 +131,18 @@ std::string cell_of(const Program& program, const Tag& tag, ByteView image) {
   return csv_cell(text);
 }
 
+Duration first_time_of(const OfflineRun& run) {
+  const std::string_view text = std::string_view(run.clock).substr(run.clock.find('#') + 1);
+  if (const auto time = try_read_time(*find_time_prefix("DT"), text)) return Duration(*time);
+  throw InputError(
+      fmt::format("'{:.40}' is no date and time, such as 2027-03-28-01:59:58", run.clock));
+}
+
 }  // namespace
 
 void run_offline(const Program& program, const OfflineRun& run, std::ostream& out) {
   const std::vector<Tag> columns = output_columns(program, run);
+  const Duration first_time = first_time_of(run);
   Bytes image(program.initial_image().begin(), program.initial_image().end());
   Bytes marks(image.size() / kLineBytes);
   const std::string content = run.inputs.empty() ? "" : read_file(run.inputs, kMaxInputBytes);
@@ -148,7 +158,9 @@ void run_offline(const Program& program, const OfflineRun& run, std::ostream& ou
   for (const Tag& tag : columns) out << ',' << csv_cell(tag.name);
   out << '\n';
   for (std::uint64_t cycle = 1; table ? table->apply_row(image) : cycle <= run.scans; ++cycle) {
-    if (const Fault fault = program.scan(image.data(), run.period * (cycle - 1), marks.data())) {
+    const Duration time = run.period * (cycle - 1);
+    if (reads_calendar(image)) put_calendar(image, {first_time + time, first_time + time});
+    if (const Fault fault = program.scan(image.data(), time, marks.data())) {
       throw std::runtime_error(fmt::format("{}, in cycle {}", program.describe(fault), cycle));
     }
     out << cycle;

@@ -12,6 +12,8 @@ struct OfflineRun {
   /// CSV whose header names variables, with a row for each scan. If empty, `scans` are run.
   std::filesystem::path inputs;
   std::uint64_t scans = 0;
+  /// The time of day in the first scan, in UTC and local time alike, as the text of a DT.
+  std::string clock = "2000-01-01-00:00:00";
   /// Tags to print after the %Q variables.
   std::vector<std::string> watched;
 };

@@ -1,6 +1,7 @@
 // Functions of durations, dates and times of day.
 #include <array>
 
+#include "st/calendar.hpp"
 #include "st/check/functions/functions.hpp"
 
 namespace vplc::st {
@@ -10,6 +11,16 @@ Expression check_clock(StandardCall& call) {
   Expression now = make_intrinsic("NOW", elementary(call.name), {});
   now.position = call.position;
   return now;
+}
+
+/// CURRENT_DT, CURRENT_LOCAL_LDT and their like.
+Expression check_calendar(StandardCall& call) {
+  const bool local = call.name.starts_with("CURRENT_LOCAL_");
+  const Integer offset = kCalendar.offset + (local ? offsetof(Calendar, local) : 0);
+  Expression now =
+      make_intrinsic(kCalendarIntrinsic, elementary("LDT"),
+                     list_of(make_constant(elementary("LINT"), {offset}, call.position)));
+  return convert_explicitly(std::move(now), elementary(call.name.substr(call.name.rfind('_') + 1)));
 }
 
 /// ADD_TOD_TIME and its like: the name gives the operator and the first operand's type.
@@ -82,6 +93,8 @@ FunctionTable time_functions() {
     table[name] = {"IN1 IN2", check_time_operator};
   }
   table["TIME"] = table["LTIME"] = {"", check_clock};
+  table["CURRENT_DT"] = table["CURRENT_LDT"] = {"", check_calendar};
+  table["CURRENT_LOCAL_DT"] = table["CURRENT_LOCAL_LDT"] = {"", check_calendar};
   table["CONCAT_DATE_TOD"] = table["CONCAT_DATE_LTOD"] = {"IN1 IN2", check_join};
   table["CONCAT_DATE"] = {"YEAR MONTH DAY", check_compose};
   table["CONCAT_TOD"] = table["CONCAT_LTOD"] = {"HOUR MINUTE SECOND MILLISECOND", check_compose};
