@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(microhttpd REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd)
-vplc_library(api vplc_host vplc_deploy vplc_stream)
+vplc_library(api vplc_host vplc_deploy vplc_history vplc_stream)
 target_link_libraries(vplc_api PRIVATE nlohmann_json::nlohmann_json
                                        PkgConfig::microhttpd PkgConfig::sodium)
 vplc_embed(api web/assets/*)

@@ -20,8 +20,11 @@ struct Server::Term {
 };
 
 Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
-               bool demo, std::vector<std::function<std::string()>> alarms)
-    : host_name_(plant.hosts[host].name), demo_(demo), lasting_{.alarms = std::move(alarms)} {
+               bool demo, std::vector<std::function<std::string()>> alarms,
+               history::History* history)
+    : host_name_(plant.hosts[host].name),
+      demo_(demo),
+      lasting_{.alarms = std::move(alarms), .history = history} {
   if (host::Host* const real = backend->host()) {
     deploy::Installer* const installer = backend->installer();
     lasting_.subscriptions = &subscriptions_.emplace(

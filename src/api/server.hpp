@@ -12,7 +12,8 @@ namespace vplc::api {
 class Server {
  public:
   Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
-         bool demo = false, std::vector<std::function<std::string()>> alarms = {});
+         bool demo = false, std::vector<std::function<std::string()>> alarms = {},
+         history::History* history = nullptr);
 
  private:
   struct Term;

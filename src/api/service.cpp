@@ -16,6 +16,7 @@
 #include "client/json.hpp"
 #include "deploy/base64.hpp"
 #include "deploy/drain.hpp"
+#include "history/calls.hpp"
 #include "host/drain_mark.hpp"
 #include "plant/signature.hpp"
 
@@ -25,6 +26,7 @@ namespace {
 constexpr std::size_t kMaxUserBytes = 64;
 constexpr Duration kReadTokensEvery = std::chrono::seconds(1);
 constexpr int kUnauthorized = 401;
+constexpr int kForbidden = 403;
 constexpr int kInternalError = 500;
 
 std::string token_in(const HttpRequest& request) {
@@ -76,16 +78,28 @@ HttpResponse Service::answer(const HttpRequest& request) {
   if (std::optional<HttpResponse> file = web::serve_page(request)) return std::move(*file);
   try {
     const TokenKeeper::Verdict verdict = identify(token_in(request));
-    if (verdict.grant) return admit(request, *verdict.grant);
+    if (verdict.grant)
+      return note_if_denied(request, verdict.grant->holder, admit(request, *verdict.grant));
     HttpResponse refusal = respond(verdict.result, verdict.cause);
     if (verdict.result == client::Result::denied) refusal.status = kUnauthorized;
-    return refusal;
+    return note_if_denied(request, "", std::move(refusal));
   } catch (const InputError& error) {
     return respond(client::Result::bad_input, error.what());
   } catch (const std::exception& error) {
     return {kInternalError,
             encode(client::Reply{.result = client::Result::unknown, .message = error.what()})};
   }
+}
+
+HttpResponse Service::note_if_denied(const HttpRequest& request, const std::string& holder,
+                                     HttpResponse response) const {
+  const bool denied = response.status == kUnauthorized || response.status == kForbidden;
+  if (denied && lasting_.history != nullptr) {
+    history::record_denial(*lasting_.history, plant_,
+                           {request.method, request.path, holder, request.connection.peer(),
+                            client::decode_reply(response.body).value_or(client::Reply{}).message});
+  }
+  return response;
 }
 
 bool Service::tokens_replaced() {
@@ -156,11 +170,21 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   }
 
   check(call);
-  return respond(answer_here(call));
+  client::Reply reply;
+  try {
+    reply = answer_here(call);
+  } catch (const InputError& error) {
+    reply = {.result = client::Result::bad_input, .message = error.what()};
+  }
+  if (lasting_.history != nullptr) history::record_call(*lasting_.history, plant_, call, reply);
+  return respond(reply);
 }
 
 HttpResponse Service::answer_own_route(const HttpRequest& request) {
   if (auto response = monitor_.answer(request)) return std::move(*response);
+  if (lasting_.history != nullptr) {
+    if (auto response = events_.answer(request, *lasting_.history)) return std::move(*response);
+  }
   if (Subscriptions* const subscriptions = lasting_.subscriptions) {
     if (auto response = subscriptions->answer(request, token_in(request))) return *response;
   }
@@ -228,6 +252,9 @@ client::HostReport Service::report() const {
   if (audit_.failing()) report.alarms.emplace_back("its audit log cannot be written");
   if (std::string alarm = tokens_.alarm(); !alarm.empty())
     report.alarms.push_back(std::move(alarm));
+  if (lasting_.history != nullptr && lasting_.history->log().failing()) {
+    report.alarms.emplace_back("its copy of the history cannot be written");
+  }
   for (const auto& source : lasting_.alarms) {
     if (std::string alarm = source(); !alarm.empty()) report.alarms.push_back(std::move(alarm));
   }

@@ -4,6 +4,7 @@
 
 #include "api/audit_log.hpp"
 #include "api/backend.hpp"
+#include "api/events.hpp"
 #include "api/http.hpp"
 #include "api/rate_limit.hpp"
 #include "api/token_keeper.hpp"
@@ -21,6 +22,8 @@ struct Lasting {
   Subscriptions* subscriptions = nullptr;
   /// Each gives an alarm of the host, or nothing. Thread-safe.
   std::vector<std::function<std::string()>> alarms;
+  /// May be null.
+  history::History* history = nullptr;
 };
 
 /// Thread-safe.
@@ -54,6 +57,8 @@ class Service {
 
   Share& share_for(client::Verb verb, bool may_operate);
   HttpResponse admit(const HttpRequest& request, const client::Grant& grant);
+  HttpResponse note_if_denied(const HttpRequest& request, const std::string& holder,
+                              HttpResponse response) const;
   /// For those of routes.hpp, once the token is known to have the role.
   HttpResponse answer_own_route(const HttpRequest& request);
   client::Reply answer_here(const client::Call& call);
@@ -75,6 +80,7 @@ class Service {
   /// By controller.
   std::vector<std::mutex> run_state_locks_;
   web::Monitor monitor_;
+  EventRoutes events_;
 };
 
 }  // namespace vplc::api

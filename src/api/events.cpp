@@ -1,0 +1,73 @@
+#include "api/events.hpp"
+
+#include <fmt/ranges.h>
+
+#include "api/response.hpp"
+#include "api/turn.hpp"
+#include "base/error.hpp"
+#include "base/number.hpp"
+#include "client/limits.hpp"
+#include "history/reading.hpp"
+
+namespace vplc::api {
+namespace {
+
+constexpr std::size_t kUsualEvents = 1000;
+constexpr std::size_t kMostEvents = 10'000;
+constexpr Duration kPatienceWithCatchingUp = std::chrono::seconds(2);
+
+std::size_t limit_of(const std::string& text) {
+  const std::size_t limit =
+      text.empty() ? kUsualEvents : parse_number<std::size_t>(text).value_or(0);
+  if (limit >= 1 && limit <= kMostEvents) return limit;
+  throw InputError(fmt::format("limit must be from 1 to {}", kMostEvents));
+}
+
+}  // namespace
+
+std::optional<HttpResponse> EventRoutes::answer(const HttpRequest& request,
+                                                history::History& history) {
+  if (request.path == "/v1/events") return list(request, history);
+  if (request.path == history::kFeedPath) return feed(request, history);
+  return std::nullopt;
+}
+
+HttpResponse EventRoutes::list(const HttpRequest& request, history::History& history) {
+  const std::size_t limit = limit_of(request.query("limit"));
+  const history::Time since = history::parse_since(request.query("since"));
+  const std::string controller = request.query("controller");
+  const Turn turn(readers_, client::kMaxHistoryCalls);
+  if (!turn.granted()) {
+    return respond(
+        client::Result::busy,
+        fmt::format("a host reads its history for {} calls at once", client::kMaxHistoryCalls));
+  }
+  if (!history.await_caught_up(kPatienceWithCatchingUp)) {
+    return respond(client::Result::unavailable, "this host is still copying the history");
+  }
+  const std::string mention = fmt::format(R"("controller":"{}")", controller);
+  // Twice as many, since some may only repeat what another host has recorded.
+  const std::string lines =
+      history.log().newest(2 * limit, since - history::kOverlap, [&](const history::Entry& entry) {
+        return controller.empty() || entry.json.empty() ||
+               entry.json.find(mention) != std::string_view::npos;
+      });
+  std::vector<history::Event> events = history::events_in(lines, since, controller);
+  const bool more = events.size() > limit;
+  if (more) events.erase(events.begin(), events.end() - static_cast<std::ptrdiff_t>(limit));
+  if (request.query("grouped") == "1") events = grouped(std::move(events));
+  std::vector<std::string> texts;
+  texts.reserve(events.size());
+  for (const history::Event& event : events) texts.push_back(encode(event));
+  return {.body = fmt::format("{{\"more\":{},\"events\":[{}]}}\n", more, fmt::join(texts, ",\n"))};
+}
+
+HttpResponse EventRoutes::feed(const HttpRequest& request, history::History& history) {
+  history::FeedRequest asked = history::parse_feed_request(request.query);
+  // Never refused, since a host that is refused would copy nothing.
+  const Turn turn(waiting_, client::kMaxHistoryCalls);
+  asked.waits = asked.waits && turn.granted();
+  return {.body = encode(history.feed(asked)), .content_type = "text/plain; charset=utf-8"};
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,88 @@
+#include "history/calls.hpp"
+
+#include <fmt/core.h>
+
+#include "base/number.hpp"
+
+namespace vplc::history {
+namespace {
+
+using client::Result;
+using client::Verb;
+
+/// The most that a caller can put into one field.
+constexpr std::size_t kMostBytes = 256;
+
+std::string cut(std::string_view text) {
+  return text.size() > kMostBytes ? fmt::format("{}...", text.substr(0, kMostBytes))
+                                  : std::string(text);
+}
+
+std::string_view kind_for(Verb verb) {
+  if (verb == Verb::restart || verb == Verb::force_restart) return "resume";
+  if (verb == Verb::restore_partial) return "restore";
+  return verb == Verb::release_all ? "release" : name_of(verb);
+}
+
+std::string outcome_of(const client::Call& call, const client::Reply& reply) {
+  if (reply.result == Result::unknown) return "may or may not have been done: " + reply.message;
+  if (!reply.done()) return fmt::format("{} was refused: {}", kind_for(call.verb), reply.message);
+  if (call.verb == Verb::deploy) return "changed to the program of revision " + call.value;
+  if (call.verb == Verb::drain) return "is being drained";
+  return call.verb == Verb::undrain ? "is back in service" : reply.message;
+}
+
+}  // namespace
+
+void record_call(History& history, const plant::Plant& plant, const client::Call& call,
+                 const client::Reply& reply) {
+  if (!is_change(call.verb) || reply.result == Result::busy ||
+      reply.result == Result::unavailable) {
+    return;
+  }
+  const bool refused = !reply.done() && reply.result != Result::unknown;
+  const bool routine =
+      call.verb == Verb::write || call.verb == Verb::prepare || call.verb == Verb::sign;
+  if (routine && !refused) return;
+
+  Event event{
+      .kind = std::string(refused ? "refused" : kind_for(call.verb)),
+      .message = cut(outcome_of(call, reply)),
+      .user = call.holder.empty() ? call.user : fmt::format("{} ({})", call.holder, call.user),
+      .tag = call.tags.empty() ? "" : cut(call.tags.front())};
+  const client::Subject subject = subject_of(call.verb);
+  if (subject == client::Subject::controller) {
+    event.controller = plant.controllers[call.subject].name;
+  }
+  if (call.verb == Verb::force || call.verb == Verb::write) event.value = cut(call.value);
+  if (call.verb == Verb::deploy) event.revision = parse_number<std::uint64_t>(call.value);
+  // A caller repeats a call, at this host or another, until it has an answer.
+  const Id id =
+      id_for(fmt::format("call {} {} {} {} {}\n{}", call.id, event.kind, reply.done(),
+                         subject == client::Subject::controller ? event.controller : history.host(),
+                         event.tag, call.value));
+  const std::string series =
+      reply.done() ? "" : fmt::format("{}/{}/{}", event.kind, event.controller, call.holder);
+  history.record({.event = std::move(event), .id = id}, series);
+  // A deploy makes its calls one after another, and its revision is on record anyway.
+  if (reply.done() && call.verb != Verb::deploy) history.await_copy();
+}
+
+void record_denial(History& history, const plant::Plant& plant, const Denial& denial) {
+  Event event{.kind = "refused",
+              .message = fmt::format("{} was refused: {}", cut(denial.method + ' ' + denial.path),
+                                     cut(denial.cause)),
+              .user = fmt::format("{} from {}", denial.holder.empty() ? "unknown" : denial.holder,
+                                  denial.peer)};
+  constexpr std::string_view kPrefix = "/v1/controllers/";
+  if (denial.path.starts_with(kPrefix)) {
+    const std::string name =
+        denial.path.substr(kPrefix.size(), denial.path.find('/', kPrefix.size()) - kPrefix.size());
+    if (std::ranges::count(plant.controllers, name, &plant::Controller::name) > 0)
+      event.controller = name;
+  }
+  // One series for all strangers, so that no number of them can fill the history or the memory.
+  history.record({std::move(event)}, "denied/" + denial.holder);
+}
+
+}  // namespace vplc::history

@@ -1,0 +1,175 @@
+#include "history/copier.hpp"
+
+#include <cmath>
+
+#include "client/credentials.hpp"
+#include "os/clock.hpp"
+
+namespace vplc::history {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Between two requests to one host, so that a storm travels in batches.
+constexpr Duration kLeastInterval = 100ms;
+constexpr Duration kRetryInterval = 1s;
+/// For an answer that is due.
+constexpr Duration kPatience = 1s;
+/// The second request is for when it was this host that stalled.
+constexpr int kFailuresToBeDown = 2;
+constexpr int kUnauthorized = 401;
+
+class Copier {
+ public:
+  Copier(History& history, PlantSource plant, std::function<void()> on_death)
+      : history_(history), plant_source_(std::move(plant)), on_death_(std::move(on_death)) {}
+
+  void run(const std::stop_token& stop) {
+    const std::stop_callback wake(stop, [this] { fetcher_.wake(); });
+    while (!stop.stop_requested()) {
+      Instant until = os::now() + kRetryInterval;
+      try {
+        follow_plant();
+        until = std::min(until, ask_sources());
+      } catch (const std::exception&) {
+        // The token or the certificate cannot be read just now.
+      }
+      if (const std::optional<client::Fetched> answer = fetcher_.wait(until)) take(*answer);
+    }
+  }
+
+ private:
+  struct Source {
+    Cursor cursor;
+    Instant asked;
+    Instant not_before;
+    /// When the answer to the open request is due, and when the first of the `failures` was.
+    Time due{};
+    Time missed{};
+    int failures = 0;
+    /// It answers, but has no history or refuses the token.
+    bool useless = false;
+    bool more = true;
+    /// It has given all that it had, at least once.
+    bool drained = false;
+
+    [[nodiscard]] bool usable() const { return failures < kFailuresToBeDown && !useless; }
+  };
+
+  Source& source_at(std::size_t host) { return sources_[plant_->hosts[host].name]; }
+
+  void follow_plant() {
+    if (std::shared_ptr<const plant::Plant> plant = plant_source_(); plant != plant_) {
+      for (std::size_t host = 0; plant_ && host < plant_->hosts.size(); ++host) {
+        fetcher_.cancel(host);
+      }
+      plant_ = std::move(plant);
+      credentials_.reset();
+    }
+    if (!credentials_) {
+      credentials_ = client::credentials_of(*plant_, plant::Access::read_only);
+    }
+  }
+
+  /// Returns when to ask again.
+  Instant ask_sources() {
+    const std::set<std::uint32_t> hosts =
+        sources_of(plant_->host_index(history_.host()), plant_->hosts.size(),
+                   [&](std::uint32_t host) { return source_at(host).usable(); });
+    const auto is_done = [&](std::uint32_t host) {
+      return source_at(host).drained || !source_at(host).usable();
+    };
+    if (!caught_up_ && std::ranges::all_of(hosts, is_done)) {
+      caught_up_ = true;
+      history_.set_caught_up();
+    }
+    Instant next = kNever;
+    for (const std::uint32_t host : hosts) {
+      if (fetcher_.awaits(host)) continue;
+      if (const Instant not_before = source_at(host).not_before; os::now() < not_before) {
+        next = std::min(next, not_before);
+      } else {
+        ask(host);
+      }
+    }
+    return next;
+  }
+
+  void ask(std::uint32_t host) {
+    Source& source = source_at(host);
+    const bool waits = source.failures == 0 && !source.more;
+    const Duration wait = waits ? kFeedWait : 0s;
+    client::Fetch fetch = client::fetch_from(
+        *plant_, credentials_.value(), host,
+        path_of(FeedRequest{.after = source.cursor, .keeps = true, .waits = waits}));
+    fetch.timeout = wait + kPatience;
+    source.asked = os::now();
+    source.due = time_now() + duration_cast<Time>(wait);
+    fetcher_.start(host, std::move(fetch));
+  }
+
+  void take(const client::Fetched& answer) {
+    const std::string& name = plant_->hosts[answer.key].name;
+    Source& source = source_at(answer.key);
+    if (answer.end != client::Fetched::End::answered) return fail(name, source);
+    const std::optional<FeedPage> page = decode_feed_page(answer.body);
+    source.useless = !page;
+    if (answer.status == kUnauthorized) credentials_.reset();
+    if (page) {
+      history_.log().add(page->lines);
+      if (source.cursor.life != 0 && source.cursor.life != page->next.life && source.failures > 0) {
+        history_.record_host(name, source.cursor.life, false, source.missed);
+      }
+      if (!page->more) history_.record_host(name, page->next.life, true, time_now());
+      source.cursor = page->next;
+      source.more = page->more;
+      source.drained = source.drained || !page->more;
+    }
+    source.failures = 0;
+    source.not_before = source.asked + (!page ? kRetryInterval : page->more ? 0s : kLeastInterval);
+  }
+
+  void fail(const std::string& name, Source& source) {
+    if (source.failures == 0) source.missed = std::min(source.due, time_now());
+    source.failures = std::min(source.failures + 1, kFailuresToBeDown + 1);
+    source.not_before = source.asked + (source.usable() ? 0s : kRetryInterval);
+    if (source.failures != kFailuresToBeDown) return;
+    if (source.cursor.life == 0) return;
+    history_.record_host(name, source.cursor.life, false, source.missed);
+    on_death_();
+  }
+
+  History& history_;
+  PlantSource plant_source_;
+  std::function<void()> on_death_;
+  std::shared_ptr<const plant::Plant> plant_;
+  std::optional<client::Credentials> credentials_;
+  client::Fetcher fetcher_;
+  std::map<std::string, Source> sources_;
+  bool caught_up_ = false;
+};
+
+}  // namespace
+
+std::set<std::uint32_t> sources_of(std::uint32_t self, std::uint32_t hosts,
+                                   const std::function<bool(std::uint32_t)>& usable) {
+  std::set<std::uint32_t> sources;
+  const auto far = static_cast<std::uint32_t>(std::ceil(std::sqrt(hosts)));
+  for (const std::uint32_t first : {1U, far}) {
+    for (std::uint32_t step = first; step < hosts; ++step) {
+      const std::uint32_t host = (self + step) % hosts;
+      sources.insert(host);
+      if (usable(host)) break;
+    }
+  }
+  return sources;
+}
+
+std::jthread keep_copying(History& history, PlantSource plant, std::function<void()> on_death) {
+  return std::jthread([&history, plant = std::move(plant),
+                       on_death = std::move(on_death)](const std::stop_token& stop) {
+    Copier(history, plant, on_death).run(stop);
+  });
+}
+
+}  // namespace vplc::history

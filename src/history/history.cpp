@@ -1,0 +1,156 @@
+#include "history/history.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <random>
+
+#include "os/clock.hpp"
+
+namespace vplc::history {
+namespace {
+
+constexpr Duration kPatienceWithKeeper = std::chrono::milliseconds(500);
+
+std::string lives_of(const std::string& host) {
+  return fmt::format("host/{}/", host);
+}
+
+std::string topic_of(const std::string& host, std::uint64_t life) {
+  return lives_of(host) + std::to_string(life);
+}
+
+std::uint64_t new_life() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<std::uint64_t>(1)(entropy);
+}
+
+Time last_change_in(const std::filesystem::path& folder) {
+  Time last{};
+  std::error_code missing;
+  for (const auto& each : std::filesystem::directory_iterator(folder, missing)) {
+    const auto time = each.last_write_time(missing);
+    if (missing || each.path().extension() != ".log") continue;
+    last = std::max(last,
+                    duration_cast<Time>(std::chrono::file_clock::to_sys(time).time_since_epoch()));
+  }
+  return std::min(last, time_now() - Time(1));
+}
+
+}  // namespace
+
+History::History(const plant::Host& host)
+    : host_(host.name),
+      life_(new_life()),
+      last_sign_of_life_(last_change_in(host.data_folder)),
+      log_(folder_of(host)) {
+  record({{.kind = "host_started", .message = fmt::format("started as process {}", getpid())},
+          topic_of(host_, life_),
+          "up"});
+}
+
+void History::record(Note note, std::string series) {
+  if (note.event.time == Time()) note.event.time = time_now();
+  if (note.event.host.empty()) note.event.host = host_;
+  if (series.empty()) series = note.topic;
+  const std::scoped_lock lock(mutex_);
+  if (!note.topic.empty()) {
+    const Note* const held = repeats_.held(series);
+    if ((held != nullptr ? held->state : log_.topic(note.topic).state) == note.state) return;
+  }
+  if (note.event.kind.empty()) {
+    if (std::optional<Note> held = repeats_.take(series)) append(std::move(*held));
+  } else if (!series.empty() && !repeats_.passes(series, note, os::now())) {
+    return;
+  }
+  append(std::move(note));
+}
+
+void History::append(Note note) {
+  Time time = note.event.time;
+  // Whatever the hosts' clocks say, a state comes after the one that it replaces.
+  if (!note.topic.empty()) time = std::max(time, log_.topic(note.topic).time + Time(1));
+  const Id id = note.id && note.event.repeats == 0 ? *note.id : Id{life_, ++recorded_};
+  const std::string json = note.event.kind.empty() ? "" : encode(note.event);
+  log_.add(line_of({id, time, host_, note.topic, note.state, json}));
+}
+
+std::string History::state_of(const std::string& topic) const {
+  const std::scoped_lock lock(mutex_);
+  const Note* const held = repeats_.held(topic);
+  return held != nullptr ? held->state : log_.topic(topic).state;
+}
+
+void History::record_host(const std::string& host, std::uint64_t life, bool up, Time time) {
+  const std::string topic = topic_of(host, life);
+  const std::string state = state_of(topic);
+  if (up ? state != "down" : state == "stopped") return;
+  record({{.kind = up ? "host_up" : "host_down",
+           .host = host,
+           .message =
+               up ? "answers again, and has not restarted" : "is down, or out of reach of " + host_,
+           .time = time},
+          topic,
+          up ? "up" : "down"});
+}
+
+void History::set_caught_up() {
+  for (const std::string& topic : log_.topics_under(lives_of(host_))) {
+    if (topic == topic_of(host_, life_) || state_of(topic) != "up") continue;
+    record({{.kind = "host_down",
+             .message = "ended without a stop, at or after this time",
+             .time = std::max(last_sign_of_life_, Time(1))},
+            topic,
+            "down"});
+  }
+  const std::scoped_lock lock(mutex_);
+  caught_up_ = true;
+  changed_.notify_all();
+}
+
+bool History::await_caught_up(Duration timeout) const {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_for(lock, timeout, [&] { return caught_up_; });
+}
+
+FeedPage History::feed(const FeedRequest& request) {
+  const Position from = request.after.life == life_ ? request.after.position : Position{};
+  std::unique_lock lock(mutex_);
+  const bool caught_up = caught_up_;
+  if (request.keeps) {
+    copied_ = std::max(copied_, from);
+    copied_at_ = os::now();
+    changed_.notify_all();
+  }
+  lock.unlock();
+  if (request.waits) log_.await(from, kFeedWait);
+  Page page = log_.read(from, request.since, request.own ? host_ : "");
+  return {{life_, page.next}, page.more, caught_up, std::move(page.lines)};
+}
+
+void History::await_copy() const {
+  const Position end = log_.end();
+  std::unique_lock lock(mutex_);
+  if (copied_at_ < os::now() - 2 * kFeedWait) return;
+  changed_.wait_for(lock, kPatienceWithKeeper, [&] { return copied_ >= end; });
+}
+
+void History::tidy() {
+  std::unique_lock lock(mutex_);
+  for (Note& note : repeats_.take_due(os::now())) append(std::move(note));
+  lock.unlock();
+  log_.flush();
+}
+
+void History::close(std::string message) {
+  std::unique_lock lock(mutex_);
+  for (Note& note : repeats_.take_due(kNever)) append(std::move(note));
+  lock.unlock();
+  record(
+      {{.kind = "host_stopped", .message = std::move(message)}, topic_of(host_, life_), "stopped"});
+  log_.flush();
+  await_copy();
+  log_.end_waits();
+}
+
+}  // namespace vplc::history

@@ -1,0 +1,64 @@
+// A host's part in the plant's history: what it records, and what it serves to others.
+#pragma once
+
+#include "history/feed.hpp"
+#include "history/repeats.hpp"
+#include "plant/plant.hpp"
+
+namespace vplc::history {
+
+inline std::filesystem::path folder_of(const plant::Host& host) {
+  return host.data_folder / "history";
+}
+
+/// Thread-safe. No call waits for the disk, except `tidy` and `close`.
+class History {
+ public:
+  /// Records the host's start.
+  explicit History(const plant::Host& host);
+
+  [[nodiscard]] Log& log() { return log_; }
+  [[nodiscard]] const std::string& host() const { return host_; }
+
+  /// The event's time and host are now and this one, unless they are given. A note is dropped if
+  /// its topic is in that state already. Those of one `series` may be folded, as those of a topic
+  /// are.
+  void record(Note note, std::string series = {});
+  [[nodiscard]] std::string state_of(const std::string& topic) const;
+
+  /// Whether that life of a host answers.
+  void record_host(const std::string& host, std::uint64_t life, bool up, Time time);
+
+  /// Once it has what other hosts recorded while it was away, or none of them answers. Records
+  /// the end of any earlier life that no other host saw end, as in a power cut.
+  void set_caught_up();
+  bool await_caught_up(Duration timeout) const;
+
+  FeedPage feed(const FeedRequest& request);
+  /// Waits a moment for another host to have all that is recorded so far, if any is asking.
+  void await_copy() const;
+
+  /// Call every second or so.
+  void tidy();
+  /// Records that the host stops, and saves everything.
+  void close(std::string message);
+
+ private:
+  void append(Note note);
+
+  const std::string host_;
+  const std::uint64_t life_;
+  /// When the process before this one last wrote to the disk.
+  const Time last_sign_of_life_;
+  Log log_;
+
+  mutable std::mutex mutex_;
+  mutable std::condition_variable changed_;
+  std::uint64_t recorded_ = 0;
+  Repeats repeats_;
+  bool caught_up_ = false;
+  Position copied_;
+  Instant copied_at_ = Instant::min();
+};
+
+}  // namespace vplc::history

@@ -1,0 +1,122 @@
+#include "history/reading.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/error.hpp"
+#include "base/time.hpp"
+
+namespace vplc::history {
+namespace {
+
+constexpr Time kLongestPause = std::chrono::seconds(2);
+constexpr Time kLongestGroup = std::chrono::minutes(1);
+constexpr std::size_t kFewestInGroup = 4;
+constexpr std::size_t kNamesInGroup = 30;
+
+struct Group {
+  /// Places in the list of events.
+  std::vector<std::size_t> members;
+  std::set<std::string> subjects;
+};
+
+bool can_join(const Group& group, const std::vector<Event>& events, const Event& event) {
+  return event.time - events[group.members.back()].time <= kLongestPause &&
+         event.time - events[group.members.front()].time <= kLongestGroup &&
+         (kind_of(event.kind).passing || !group.subjects.contains(event.subject()));
+}
+
+Event sum_of(const Group& group, const std::vector<Event>& events) {
+  const Event& first = events[group.members.front()];
+  Event sum{.kind = first.kind,
+            .message = first.message,
+            .time = first.time,
+            .id = first.id,
+            .from = first.from,
+            .user = first.user,
+            .total = group.subjects.size()};
+  std::set<std::pair<std::string_view, std::string_view>> couplers;
+  for (const std::size_t place : group.members) {
+    const Event& event = events[place];
+    if (event.message != first.message) sum.message = kind_of(sum.kind).summary;
+    for (const std::string& name : event.couplers) couplers.emplace(event.controller, name);
+    sum.repeats += event.repeats;
+  }
+  sum.repeats += group.members.size() - group.subjects.size();
+  if (!couplers.empty()) {
+    sum.message = fmt::format("{} couplers {}", couplers.size(), kind_of(sum.kind).summary);
+  }
+  std::copy_n(group.subjects.begin(), std::min(group.subjects.size(), kNamesInGroup),
+              std::back_inserter(first.controller.empty() ? sum.hosts : sum.controllers));
+  return sum;
+}
+
+}  // namespace
+
+Time parse_since(std::string_view text) {
+  if (text.empty()) return {};
+  if (const std::optional<Duration> ago = parse_duration(text)) {
+    return time_now() - duration_cast<Time>(*ago);
+  }
+  throw InputError(fmt::format(
+      "since takes a duration of up to a year, such as 10m or 12h, and not '{}'", text));
+}
+
+std::vector<Event> events_in(std::string_view lines, Time since, std::string_view controller) {
+  std::vector<Entry> entries;
+  parse_lines(lines, [&](const Entry& entry) { entries.push_back(entry); });
+  std::ranges::sort(entries, {}, [](const Entry& each) { return std::pair(each.time, each.id); });
+  std::set<Id> seen;
+  std::map<std::string_view, std::string_view> states;
+  std::vector<Event> events;
+  for (const Entry& entry : entries) {
+    if (!seen.insert(entry.id).second) continue;
+    bool repeated = false;
+    if (!entry.topic.empty()) {
+      const auto [state, first] = states.try_emplace(entry.topic, entry.state);
+      // A host that has said goodbye is not down, though its word may have come too late.
+      if (state->second == "stopped" && entry.state == "down") continue;
+      repeated = !first && std::exchange(state->second, entry.state) == entry.state;
+    }
+    if (entry.json.empty() || entry.time < since) continue;
+    std::optional<Event> event = decode(entry.json);
+    if (!event || (repeated && event->repeats == 0)) continue;
+    if (!controller.empty() && event->controller != controller) continue;
+    event->time = entry.time;
+    event->id = fmt::format("{:016x}-{}", entry.id.stream, entry.id.number);
+    events.push_back(std::move(*event));
+  }
+  return events;
+}
+
+std::vector<Event> grouped(std::vector<Event> events) {
+  std::vector<Group> groups;
+  std::map<std::string, std::size_t> open;
+  for (std::size_t place = 0; place < events.size(); ++place) {
+    const Event& event = events[place];
+    const std::string likeness =
+        fmt::format("{} {} {} {}\n{}", event.kind, event.controller.empty(), event.from, event.user,
+                    kind_of(event.kind).summary.empty() ? event.message : "");
+    const auto [group, fresh] = open.try_emplace(likeness, groups.size());
+    if (fresh || !can_join(groups[group->second], events, event)) {
+      group->second = groups.size();
+      groups.emplace_back();
+    }
+    groups[group->second].members.push_back(place);
+    groups[group->second].subjects.insert(event.subject());
+  }
+  for (const Group& group : groups) {
+    if (group.subjects.size() < kFewestInGroup) continue;
+    Event sum = sum_of(group, events);
+    for (const std::size_t place : group.members) events[place].kind.clear();
+    events[group.members.front()] = std::move(sum);
+  }
+  std::erase_if(events, [](const Event& event) { return event.kind.empty(); });
+  return events;
+}
+
+}  // namespace vplc::history

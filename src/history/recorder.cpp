@@ -1,0 +1,119 @@
+#include "history/recorder.hpp"
+
+#include <fmt/core.h>
+
+#include "client/client.hpp"
+#include "deploy/watch.hpp"
+#include "history/copier.hpp"
+#include "os/clock.hpp"
+
+namespace vplc::history {
+namespace {
+
+constexpr Duration kEvery = std::chrono::seconds(1);
+/// After a sign of a loss. It takes two in a row to believe it.
+constexpr int kSurveys = 3;
+
+}  // namespace
+
+Recorder::Recorder(History& history, const deploy::Installer& installer)
+    : history_(history),
+      installer_(installer),
+      revision_(installer.number()),
+      writer_(deploy::repeat(kEvery, [this] { history_.tidy(); })),
+      surveyor_(deploy::repeat(kEvery, [this] { look_for_losses(); })),
+      copier_(keep_copying(
+          history, [this] { return installer_.plant(); }, [this] { surveys_left_ = kSurveys; })) {}
+
+void Recorder::follow_revision() {
+  if (std::shared_ptr<const plant::Plant> plant = installer_.plant(); plant != plant_) {
+    plant_ = std::move(plant);
+    controllers_.clear();
+    for (const plant::Controller& each : plant_->controllers) controllers_[each.id] = &each;
+  }
+  if (revision_ == installer_.number()) return;
+  const deploy::Installer::Stamp stamp = installer_.stamp();
+  if (stamp.number <= revision_) return;
+  revision_ = stamp.number;
+  history_.record({.event = {.kind = "revision",
+                             .message = fmt::format("is the first with revision {}", revision_),
+                             .revision = revision_,
+                             .user = stamp.user},
+                   .id = id_for(fmt::format("revision {} {}", revision_, stamp.time))});
+}
+
+void Recorder::look(const host::Snapshot& snapshot) {
+  follow_revision();
+  const Time time = time_now();
+  const Instant now = os::now();
+  for (const replica::SeatStatus& seat : snapshot.seats) {
+    const auto found = controllers_.find(seat.controller);
+    if (found == controllers_.end()) continue;
+    if (seat.role != replica::Role::lost) {
+      lost_seats_.erase(seat.controller);
+    } else if (lost_seats_.insert(seat.controller).second) {
+      surveys_left_ = kSurveys;
+    }
+    const plant::Controller& controller = *found->second;
+    const bool owns = seat.role == replica::Role::owner;
+    const auto loaded = owns ? installer_.host().loaded(seat.controller) : nullptr;
+    if (owns && loaded == nullptr) continue;
+    watches_[seat.controller].update(
+        history_, {*plant_, controller, seat, time, now,
+                   owns ? controller.io.driven_by(loaded->rewired) : CouplerSet(0),
+                   [&] { return describe_fault(controller, *loaded, seat.fault); }});
+  }
+}
+
+Event Recorder::describe_fault(const plant::Controller& controller, const plant::Loaded& loaded,
+                               st::Fault fault) const {
+  const std::vector<deploy::Laggard> laggards = installer_.laggards();
+  const bool lags = std::ranges::count(laggards, controller.name, &deploy::Laggard::name) > 0;
+  const std::uint64_t revision = revision_ - (lags && revision_ > 0 ? 1 : 0);
+  return {.message = fmt::format(
+              "faulted at {} ({})", loaded.program->describe(fault),
+              revision == 0 ? "before the first deploy" : fmt::format("revision {}", revision)),
+          .revision = revision};
+}
+
+void Recorder::alarm(std::string_view name, bool raised, std::string_view cause) {
+  history_.record({{.kind = raised ? "alarm" : "alarm_cleared",
+                    .message = fmt::format("{}: {}", name, raised ? cause : "cleared")}},
+                  fmt::format("alarm/{}", name));
+}
+
+void Recorder::look_for_losses() try {
+  std::map<std::string, Time> before = std::exchange(missing_, {});
+  if (surveys_left_ <= 0) return;
+  --surveys_left_;
+  const Time time = time_now();
+  const std::shared_ptr<const plant::Plant> plant = installer_.plant();
+  client::PlantStatus status = client::Client(*plant, plant::Access::read_only).status();
+  if (!status.refusals.empty()) return;
+  client::mark_unknown(*plant, status);
+  client::mark_undeployed(*plant, status);
+  // To a host that is cut off, every controller seems to be gone.
+  const bool sees_most =
+      2 * std::ranges::count(status.hosts, true, &std::optional<client::HostReport>::has_value) >
+      std::ssize(status.hosts);
+  for (const std::uint32_t index : plant->all_controllers()) {
+    const plant::Controller& controller = plant->controllers[index];
+    const client::State state = status.controllers[index].state;
+    const bool lost = state == client::State::lost;
+    if (!lost && !(state == client::State::unknown && sees_most)) continue;
+    const auto [first, fresh] = before.try_emplace(controller.name, time);
+    missing_.insert(*first);
+    if (fresh) continue;
+    history_.record({{.kind = "lost",
+                      .controller = controller.name,
+                      .message = lost ? "has no running copy" : "runs on no host that answers",
+                      .time = first->second},
+                     run_topic(controller),
+                     "lost"});
+  }
+} catch (const std::exception&) {
+  // The token cannot be read just now.
+  return;
+}
+
+}  // namespace vplc::history

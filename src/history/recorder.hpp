@@ -1,0 +1,42 @@
+// Feeds a host's History from the running host, and keeps it on disk and in step with the others.
+#pragma once
+
+#include "deploy/installer.hpp"
+#include "history/seat_watch.hpp"
+
+namespace vplc::history {
+
+/// Both arguments must outlive it. Create it only once the host has its data folder to itself.
+class Recorder {
+ public:
+  Recorder(History& history, const deploy::Installer& installer);
+
+  /// Call many times a second, and from one thread.
+  void look(const host::Snapshot& snapshot);
+  void alarm(std::string_view name, bool raised, std::string_view cause);
+
+ private:
+  void follow_revision();
+  [[nodiscard]] Event describe_fault(const plant::Controller& controller,
+                                     const plant::Loaded& loaded, st::Fault fault) const;
+  /// No one host can tell that a controller is lost, so this asks all of them.
+  void look_for_losses();
+
+  History& history_;
+  const deploy::Installer& installer_;
+  std::shared_ptr<const plant::Plant> plant_;
+  std::uint64_t revision_;
+  std::map<std::uint32_t, const plant::Controller*> controllers_;
+  std::map<std::uint32_t, SeatWatch> watches_;
+  std::set<std::uint32_t> lost_seats_;
+
+  std::atomic<int> surveys_left_ = 0;
+  /// By name, the controllers that had no copy in the last survey, and when that was.
+  std::map<std::string, Time> missing_;
+
+  std::jthread writer_;
+  std::jthread surveyor_;
+  std::jthread copier_;
+};
+
+}  // namespace vplc::history

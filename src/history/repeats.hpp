@@ -1,0 +1,48 @@
+// Keeps a trouble that comes again and again from pushing all else out of the history.
+#pragma once
+
+#include <map>
+
+#include "base/time.hpp"
+#include "history/entry.hpp"
+
+namespace vplc::history {
+
+/// What is to become an Entry.
+struct Note {
+  /// With no `kind`, only the state is recorded.
+  Event event;
+  std::string topic;
+  std::string state;
+  /// Nothing: the next of this process's.
+  std::optional<Id> id;
+};
+
+/// The first few notes of a series pass. Later ones are folded into the newest, which is let go
+/// at doubling intervals, and once the series pauses.
+class Repeats {
+ public:
+  static constexpr std::uint64_t kUnfolded = 20;
+  static constexpr Duration kFirstHold = std::chrono::seconds(2);
+  static constexpr Duration kLongestHold = std::chrono::minutes(10);
+  static constexpr Duration kPause = std::chrono::seconds(5);
+
+  /// False if it has kept the note.
+  bool passes(const std::string& series, const Note& note, Instant now);
+  std::vector<Note> take_due(Instant now);
+  std::optional<Note> take(const std::string& series);
+  [[nodiscard]] const Note* held(const std::string& series) const;
+
+ private:
+  struct Series {
+    std::uint64_t count = 0;
+    Instant last;
+    Instant due;
+    Duration hold = kFirstHold;
+    std::optional<Note> held;
+  };
+
+  std::map<std::string, Series> series_;
+};
+
+}  // namespace vplc::history

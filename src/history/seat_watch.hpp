@@ -1,0 +1,70 @@
+// Turns the differences between two looks at a host's seats into events. A lane only counts, so
+// a storm costs it nothing. Only a controller's primary records, so nothing is recorded twice.
+#pragma once
+
+#include "history/history.hpp"
+#include "replica/status.hpp"
+
+namespace vplc::history {
+
+/// Of whether a controller runs.
+std::string run_topic(const plant::Controller& controller);
+
+/// One controller, as one of its hosts sees it.
+class SeatWatch {
+ public:
+  /// A state must last this long, and three periods, to be recorded.
+  static constexpr Duration kSettling = std::chrono::milliseconds(250);
+
+  struct Look {
+    const plant::Plant& plant;
+    const plant::Controller& controller;
+    const replica::SeatStatus& seat;
+    Time time;
+    Instant now;
+    /// The couplers that its program drives.
+    CouplerSet driven;
+    /// Gives the `message` and `revision` of its fault.
+    std::function<Event()> describe_fault;
+  };
+
+  void update(History& history, const Look& look);
+
+ private:
+  /// Gives each value once, when it has lasted.
+  template <typename Value>
+  class Settled {
+   public:
+    /// When the value began, if it has just settled.
+    std::optional<Time> update(const Value& value, const Look& look, Duration settling) {
+      if (value != value_) {
+        value_ = value;
+        time_ = look.time;
+        due_ = look.now + settling;
+      }
+      if (look.now < due_) return std::nullopt;
+      due_ = kNever;
+      return time_;
+    }
+
+   private:
+    std::optional<Value> value_;
+    Time time_{};
+    Instant due_;
+  };
+  struct States {
+    Settled<std::string> run;
+    Settled<bool> degraded;
+    Settled<CouplerSet> silent;
+    Settled<CouplerSet> locked;
+  };
+
+  void record_counts(History& history, const Look& look) const;
+  void record_run(History& history, const Look& look, Duration settling);
+
+  replica::Activity activity_;
+  wire::Epoch started_{};
+  States states_;
+};
+
+}  // namespace vplc::history
