@@ -26,7 +26,7 @@ request, inside a host too. libcurl's multi interface does both on one thread, a
 
 ## The server
 
-[A later entry](status-and-capacity.md) changes how threads and calls are shared.
+Later entries change [how threads and calls are shared](status-and-capacity.md), and [the library](http-server.md).
 cpp-httplib 0.11 parses the head and writes the answer. The socket loop and the body reader are ours,
 so that size and time are bounded before a token is checked, and so that threads start on demand.
 Relayed calls and local calls have separate shares of the threads, which rules out a deadlock between

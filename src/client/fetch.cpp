@@ -151,6 +151,13 @@ CURLM* new_multi() {
 
 }  // namespace
 
+std::string percent_encode(const std::string& text) {
+  const Handle<char, curl_free> encoded(
+      curl_easy_escape(nullptr, text.c_str(), static_cast<int>(text.size())));
+  if (!encoded) throw std::bad_alloc();
+  return encoded.get();
+}
+
 struct Fetcher::State {
   Handle<CURLM, curl_multi_cleanup> multi{new_multi()};
   std::map<std::size_t, Transfer> open;

@@ -1,7 +1,6 @@
-// Many HTTP requests at once on one thread, so that a frozen host costs a socket and nothing else.
+// Calls to many hosts at once on one thread, so that a frozen host costs a socket and nothing else.
 #pragma once
 
-#include <memory>
 #include <optional>
 
 #include "client/call.hpp"
@@ -36,24 +35,25 @@ struct Answer {
 /// Destroying it closes whatever is still open.
 class Transport {
  public:
-  Transport(const plant::Plant& plant, const Credentials& credentials);
-  ~Transport();
+  Transport(const plant::Plant& plant, const Credentials& credentials)
+      : plant_(plant), credentials_(credentials) {}
 
   /// Each host may have one call open. `call` must outlive it.
   void send(std::uint32_t host, const Call& call);
-  [[nodiscard]] bool awaits(std::uint32_t host) const;
-  [[nodiscard]] bool idle() const;
+  [[nodiscard]] bool awaits(std::uint32_t host) const { return fetcher_.awaits(host); }
+  [[nodiscard]] bool idle() const { return fetcher_.idle(); }
   /// A call that is still open may have reached its host.
-  [[nodiscard]] bool any_sent() const;
+  [[nodiscard]] bool any_sent() const { return fetcher_.any_sent(); }
 
   /// The next call to end, or nothing if none does by `until`.
   std::optional<Answer> wait(Instant until);
   /// How much of all waiting so far was for the hosts, and not work on this thread.
-  [[nodiscard]] Duration slept() const;
+  [[nodiscard]] Duration slept() const { return fetcher_.slept(); }
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  const plant::Plant& plant_;
+  const Credentials& credentials_;
+  Fetcher fetcher_;
 };
 
 }  // namespace vplc::client

@@ -1,4 +1,4 @@
 find_package(nlohmann_json REQUIRED)
 vplc_library(deploy vplc_client vplc_host)
-target_link_libraries(vplc_deploy PRIVATE nlohmann_json::nlohmann_json PkgConfig::curl
+target_link_libraries(vplc_deploy PRIVATE nlohmann_json::nlohmann_json
                                           PkgConfig::sodium PkgConfig::zstd)
