@@ -8,6 +8,7 @@
 #include "api/online_change.hpp"
 #include "base/bits.hpp"
 #include "deploy/installer.hpp"
+#include "plant/keys.hpp"
 
 namespace vplc::api {
 namespace {
@@ -27,6 +28,17 @@ client::Totals totals_of(const replica::Activity& activity) {
   return {activity.scan_ns, activity.late_gaps(), activity.trips, activity.changes};
 }
 
+void add_keys(const host::Host& host, client::HostReport& report) {
+  const plant::HostKeys keys = host.keys();
+  report.key_id = plant::key_id(keys.own.hosts);
+  if (keys.step == plant::KeyStep::settled) return;
+  report.key_step = static_cast<std::uint8_t>(keys.step);
+  report.spare_key_id = plant::key_id(keys.spare.hosts);
+  for (const auto& [controller, age] : host.old_key_ages()) {
+    report.old_key_ms[controller] = age / std::chrono::milliseconds(1);
+  }
+}
+
 class HostBackend final : public Backend {
  public:
   HostBackend(const plant::Plant& plant, host::Host& host, deploy::Installer* installer)
@@ -44,8 +56,8 @@ class HostBackend final : public Backend {
                               .vacated = draining && host_.vacated(),
                               .counters = snapshot.counters,
                               .alarms = describe(snapshot.alarms),
-                              .editions = host_.editions(),
-                              .key_id = host_.key_id()};
+                              .editions = host_.editions()};
+    add_keys(host_, report);
     report.work = snapshot.work;
     report.send_errors = snapshot.sockets.send_errors;
     report.overflows = snapshot.sockets.overflows;

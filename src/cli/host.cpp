@@ -18,6 +18,7 @@
 #include "lab/drill/cpu_note.hpp"
 #include "lab/faults/faulty_transport.hpp"
 #include "os/stop_signals.hpp"
+#include "plant/keys.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -25,6 +26,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLogEvery = 50ms;
+constexpr Duration kReadKeysEvery = 500ms;
 constexpr Duration kTryEvery = 1s;
 constexpr Duration kLongestShutdown = 3s;
 /// For the log and the API: below every lane.
@@ -90,10 +92,15 @@ std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
 }
 
 /// Until the host is asked to stop, or is removed from the plant.
-void keep_log(host::EventLog& log, const deploy::Installer& installer,
+void keep_log(host::EventLog& log, host::Host& host, const deploy::Installer& installer,
               std::shared_ptr<const plant::Plant>& logged_plant, const os::Descriptor& stop) {
+  Instant read_keys_at;
   for (std::uint64_t logged = 0; !os::asked_to_stop(stop, kLogEvery); log.update()) {
     if (installer.dismissed()) return log.write("removed");
+    if (os::now() >= read_keys_at) {
+      read_keys_at = os::now() + kReadKeysEvery;
+      if (host.follow_keys()) log.write("keys", "id=" + plant::key_id(host.keys().own.hosts));
+    }
     if (logged == installer.number()) continue;
     logged = installer.number();
     log.write("revision", "number=" + std::to_string(logged));
@@ -137,7 +144,7 @@ int run() {
   const std::jthread converger = deploy::converge(installer);
 
   std::shared_ptr<const plant::Plant> logged_plant;
-  keep_log(log, installer, logged_plant, stop);
+  keep_log(log, host, installer, logged_plant, stop);
   const bool vacated = shut_down(host);
   log.update();
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");

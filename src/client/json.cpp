@@ -116,6 +116,9 @@ void to_json(Json& json, const HostReport& report) {
           {"counters", report.counters}, {"alarms", report.alarms},     {"seats", report.seats}};
   put_unless_empty(json, "editions", report.editions);
   put_unless_empty(json, "key_id", report.key_id);
+  if (report.key_step != 0) json["key_step"] = report.key_step;
+  put_unless_empty(json, "spare_key_id", report.spare_key_id);
+  put_unless_empty(json, "old_key_ms", report.old_key_ms);
   if (report.vacant) json["vacant"] = *report.vacant;
   if (!report.work.lanes.empty()) json["work"] = report.work;
   json["send_errors"] = report.send_errors;
@@ -134,6 +137,9 @@ void from_json(const Json& json, HostReport& report) {
   json.at("seats").get_to(report.seats);
   take_if_present(json, "editions", report.editions);
   take_if_present(json, "key_id", report.key_id);
+  take_if_present(json, "key_step", report.key_step);
+  take_if_present(json, "spare_key_id", report.spare_key_id);
+  take_if_present(json, "old_key_ms", report.old_key_ms);
   report.vacant.reset();
   if (json.contains("vacant")) json["vacant"].get_to(report.vacant.emplace());
   take_if_present(json, "work", report.work);

@@ -167,6 +167,7 @@ void note_odd_keys(PlantStatus& status) {
   for (const std::optional<HostReport>& report : status.hosts) {
     if (!report || report->key_id.empty()) continue;
     ++holders[report->key_id];
+    if (!report->spare_key_id.empty()) ++holders[report->spare_key_id];
     ++known;
   }
   for (std::optional<HostReport>& report : status.hosts) {

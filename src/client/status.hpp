@@ -1,6 +1,7 @@
 // What hosts report of themselves, and the view of the whole plant that is merged from that.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -57,6 +58,11 @@ struct HostReport {
   std::optional<std::vector<VacantSeat>> vacant = std::vector<VacantSeat>();
   /// Equal for equal host keys, and tells nothing else of them. Empty: not known.
   std::string key_id;
+  /// While the key is being replaced: the plant::KeyStep, the id of the other key that it takes,
+  /// and by controller how long ago a coupler last sent with the old key.
+  std::uint8_t key_step = 0;
+  std::string spare_key_id;
+  std::map<std::uint32_t, std::int64_t> old_key_ms;
   /// The controllers that it runs with an older program than the newest revision's. Other hosts
   /// are told only of the one alarm that names them.
   std::set<std::uint32_t> outdated;

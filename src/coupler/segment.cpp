@@ -63,8 +63,10 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
   replies.count = 0;
   const std::optional<wire::Envelope> envelope = wire::read_envelope(datagram);
   if (!envelope) return wire::Receipt::malformed;
-  const wire::Receipt receipt =
-      wire::verify(datagram, *envelope, wiring.key, wiring.address, replays_);
+  wire::Receipt receipt = wire::verify(datagram, *envelope, wiring.key, wiring.address, replays_);
+  if (receipt == wire::Receipt::forged && wiring.spare_key) {
+    receipt = wire::verify(datagram, *envelope, *wiring.spare_key, wiring.address, replays_);
+  }
   if (receipt != wire::Receipt::accepted || powered_ == 0) return receipt;
 
   wire::Reader reader(wire::payload_of(datagram));

@@ -18,6 +18,8 @@ struct Wiring {
   Key key{};
   /// By place, the coupler's number in its controller.
   std::array<std::uint8_t, kMaxCouplersPerSegment> numbers{};
+  /// It is taken as well, while the key is being replaced.
+  std::optional<Key> spare_key;
 };
 
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,

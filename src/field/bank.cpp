@@ -281,6 +281,14 @@ void Bank::retire(std::uint32_t controller_id) {
   operator_draft_.retire(rig, os::now());
 }
 
+void Bank::rekey(const std::map<std::string, plant::CouplerKeys>& keys) {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    const auto found = keys.find(rigs_.spec(rig).controller.name);
+    if (found == keys.end() || services_[rig].retired) continue;
+    operator_draft_.rekey(rig, found->second.key, found->second.spare);
+  }
+}
+
 void Bank::rewire(const plant::Controller& controller) {
   const std::size_t rig = rig_of(controller.id).value();
   const CouplerSet returning = io_of(rig).removed & controller.io.in_use();

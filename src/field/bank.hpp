@@ -8,6 +8,7 @@
 #include "field/lock_marks.hpp"
 #include "field/worker.hpp"
 #include "net/xdp/device.hpp"
+#include "plant/host_keys.hpp"
 #include "record/ring.hpp"
 
 namespace vplc::field {
@@ -44,6 +45,8 @@ class Bank {
 
   /// Gives a controller a map that extends its own. Its couplers and its machine carry on.
   void rewire(const plant::Controller& controller);
+  /// `keys` is by the controller's name. See Draft::rekey.
+  void rekey(const std::map<std::string, plant::CouplerKeys>& keys);
   /// Puts the couplers into service that `rewire` has added. Their segments, if new, get threads
   /// that do not spin. If this throws, it may be called again.
   void serve_added();

@@ -28,6 +28,7 @@ std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& co
 
 Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options)
     : name_(plant.fields[index].name),
+      key_file_(plant::field_key_file(plant.keys_folder, name_)),
       record_folder_(options.record_folder),
       data_folder_(options.data_folder) {
   take_up(plant, options);
@@ -77,6 +78,17 @@ bool Field::awaits_name(const plant::Controller& controller) {
 
 void Field::sweep() {
   for (Bank& bank : banks_) bank.sweep();
+  follow_keys();
+}
+
+void Field::follow_keys() {
+  std::map<std::string, plant::CouplerKeys> keys;
+  try {
+    keys = plant::read_field_keys(key_file_);
+  } catch (const std::runtime_error&) {
+    return;  // It is being copied, or `vplc rekey` will go on asking for it.
+  }
+  for (Bank& bank : banks_) bank.rekey(keys);
 }
 
 void Field::require_free_devices(const plant::Plant& plant) const {
@@ -110,6 +122,7 @@ void Field::take_up(const plant::Plant& plant, const Options& options) {
   for (auto& [id, served] : arriving) served.bank = &bank;
   served_.merge(arriving);
   os::merge(shortfalls_, bank.shortfalls());
+  follow_keys();
 }
 
 bool Field::operate(std::uint32_t controller_id, CouplerSet couplers, Switch position) {

@@ -18,7 +18,8 @@ class Field {
   /// carries on. New segments get threads of their own, which do not spin. If this throws, it may
   /// be called again.
   void reshape(const plant::Plant& plant);
-  /// Call now and then. It switches off the couplers that a running controller has lost.
+  /// Call now and then. It switches off the couplers that a running controller has lost, and
+  /// takes up the next step of a replacement from its key file.
   void sweep();
 
   /// As Bank::operate.
@@ -43,9 +44,11 @@ class Field {
   void require_free_devices(const plant::Plant& plant) const;
   /// Notes it in `awaited_`, if so.
   bool awaits_name(const plant::Controller& controller);
+  void follow_keys();
   void take_up(const plant::Plant& plant, const Options& options);
 
   std::string name_;
+  std::filesystem::path key_file_;
   std::filesystem::path record_folder_;
   std::filesystem::path data_folder_;
   std::list<Bank> banks_;

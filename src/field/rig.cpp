@@ -230,6 +230,23 @@ void Draft::rewire(std::size_t rig, const plant::Controller& controller) {
   const RigSpec& old = rigs_.spec(rig);
   RigSpec made = make_spec(controller, old.wirings.front().key);
   for (const auto& [coupler, bell] : old.bells) made.bells[coupler] = bell;
+  for (coupler::Wiring& wiring : made.wirings) wiring.spare_key = old.wirings.front().spare_key;
+  replace_spec(rig, std::move(made));
+}
+
+void Draft::rekey(std::size_t rig, const Key& key, const std::optional<Key>& spare) {
+  const coupler::Wiring& present = rigs_.spec(rig).wirings.front();
+  if (present.key == key ? present.spare_key == spare : present.key != spare) return;
+  RigSpec made = rigs_.spec(rig);
+  for (coupler::Wiring& wiring : made.wirings) {
+    wiring.key = key;
+    wiring.spare_key = spare;
+  }
+  replace_spec(rig, std::move(made));
+}
+
+void Draft::replace_spec(std::size_t rig, RigSpec made) {
+  const RigSpec& old = rigs_.spec(rig);
   const RigSpec& spec = rigs_.add_spec(std::move(made));
   const std::vector<coupler::Segment*> added = rigs_.add_segments(spec, old.wirings.size());
   version_->make_room(spec.output_bytes, width_of(spec.device_couplers));

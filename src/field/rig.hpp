@@ -25,12 +25,12 @@ namespace vplc::field {
 /// What an operator can do to a coupler, up to `last`. Only the field itself locks one.
 enum class Switch : std::uint8_t { off, on, reset, last = reset, lock };
 
-/// What only a deploy changes about a rig, by giving it another.
+/// What only a deploy or a new key changes about a rig, by giving it another.
 struct RigSpec {
   /// Its map has the outputs apart.
   plant::Controller controller;
   std::vector<coupler::Wiring> wirings;
-  std::unique_ptr<model::Model> model;
+  std::shared_ptr<model::Model> model;
   std::size_t output_bytes = 0;
   /// A bit for each coupler that has a real device, and by coupler what wakes that device's thread.
   CouplerSet device_couplers = 0;
@@ -156,6 +156,8 @@ class Draft final : private coupler::Terminals {
   void retire(std::size_t rig, Instant now);
   /// Gives the rig a map that extends its own. The couplers that are new to it are off.
   void rewire(std::size_t rig, const plant::Controller& controller);
+  /// Does nothing unless the rig's key is one of the two, as in each step of a replacement.
+  void rekey(std::size_t rig, const Key& key, const std::optional<Key>& spare);
   /// Valid until the next call.
   const coupler::Segment& look_at(std::size_t rig, std::size_t post);
   /// Those of these couplers that Segment::is_left_behind.
@@ -169,6 +171,7 @@ class Draft final : private coupler::Terminals {
   /// `work` is given the wiring and the segment's Post, and returns whether it did anything.
   template <typename Work>
   void publish(std::size_t rig, std::size_t post, const Work& work);
+  void replace_spec(std::size_t rig, RigSpec made);
   [[nodiscard]] bool copy(const Rigs::Head& head, std::uint64_t seen, std::size_t post);
   /// Makes the couplers absent whose readings are stale, and no others.
   void follow_devices(const coupler::Wiring& wiring, Rigs::Post& state, Instant now);

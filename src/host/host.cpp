@@ -8,6 +8,7 @@
 #include <shared_mutex>
 
 #include "host/drain_mark.hpp"
+#include "host/key_ring.hpp"
 #include "host/lane_thread.hpp"
 #include "host/link.hpp"
 #include "host/spec.hpp"
@@ -136,7 +137,8 @@ struct Host::Parts {
 
   Parts(const plant::Plant& plant, std::uint32_t host_index, Options host_options)
       : options(std::move(host_options)),
-        host_key(plant::read_host_key(plant)),
+        keys_folder(plant.keys_folder),
+        keys(plant::read_host_keys(keys_folder)),
         realtime(!options.cpus.empty() || !crowded(plant, host_index)),
         link(link_of(plant.hosts[host_index])),
         disk(plant.hosts[host_index].data_folder),
@@ -155,11 +157,16 @@ struct Host::Parts {
                        LaneSetup setup);
   void start_flusher();
   void start();
+  /// Gives the running lanes `keys`.
+  void hand_out_keys();
   /// Those that any copy here would have to reach at once, if it took over.
   std::set<std::uint32_t> neighbours();
 
   const Options options;
-  const Key host_key;
+  const std::filesystem::path keys_folder;
+  /// These two change under `mutex`. There is a ring once a key has been in replacement.
+  plant::HostKeys keys;
+  std::unique_ptr<replica::KeyRing> key_ring;
   const bool realtime;
   const Link link;
   store::FolderDisk disk;
@@ -189,7 +196,7 @@ std::pair<replica::Spec, store::Slot*> Host::Parts::take_seat(const plant::Plant
   for (const std::string& loss : slot.losses()) {
     retained_losses.push_back(fmt::format("{}: {}", controller.name, loss));
   }
-  return {make_spec(plant, place.index, place.seat, place.loaded, host_key), &slot};
+  return {make_spec(plant, place.index, place.seat, place.loaded, keys.own.couplers), &slot};
 }
 
 LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_index,
@@ -197,7 +204,7 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
   const plant::Host& host = plant.hosts[host_index];
   std::random_device entropy;
   setup.config.address = {host.address.ip, static_cast<std::uint16_t>(host.address.port + lane)};
-  setup.config.host_key = host_key;
+  setup.config.host_key = keys.own.hosts;
   setup.config.seed = std::uniform_int_distribution<std::uint64_t>{}(entropy);
   setup.config.link_bits_per_second = link.bits_per_second;
   setup.config.fastest = plant::class_of_lane(lane) == 0;
@@ -242,6 +249,16 @@ void Host::Parts::start() {
   for (std::future<os::Shortfalls>& lane : started) os::merge(shortfalls, lane.get());
 }
 
+void Host::Parts::hand_out_keys() {
+  if (!key_ring && keys.step == plant::KeyStep::settled) return;
+  std::vector<std::uint32_t> ids;
+  ids.reserve(seated.size());
+  for (const auto& [id, seat] : seated) ids.push_back(id);
+  std::unique_ptr<replica::KeyRing> ring = make_key_ring(keys, ids);
+  for (auto& [number, lane] : lanes) lane.reseat({.keys = ring.get(), .flusher = &*flusher});
+  key_ring = std::move(ring);
+}
+
 std::set<std::uint32_t> Host::Parts::neighbours() {
   const std::shared_lock lock(mutex);
   std::vector<replica::SeatStatus> seats;
@@ -281,6 +298,7 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
   }
   for (auto& [lane, setup] : setups) parts_->add_lane(plant, host_index, lane, std::move(setup));
   parts_->start();
+  parts_->hand_out_keys();
   if (const Address own = plant.hosts[host_index].address; !is_loopback(own)) {
     parts_->neighbour_keeper.emplace(own.ip, [&parts = *parts_] { return parts.neighbours(); });
   }
@@ -344,6 +362,7 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     changes[number].flusher = &*parts.flusher;
     lane.reseat(std::move(changes[number]));
   }
+  parts.hand_out_keys();
   parts.flusher->hurry();
   if (failure) std::rethrow_exception(failure);
 }
@@ -469,8 +488,30 @@ std::vector<std::string> Host::retained_losses() const {
   return parts_->retained_losses;
 }
 
-std::string Host::key_id() const {
-  return plant::key_id(parts_->host_key);
+bool Host::follow_keys() {
+  const plant::HostKeys present = keys();
+  plant::HostKeys next;
+  try {
+    next = plant::read_host_keys(parts_->keys_folder);
+  } catch (const std::runtime_error&) {
+    return false;  // It is being copied, or `vplc rekey` will go on asking for it.
+  }
+  if (next == present || !present.leads_to(next)) return false;
+  const std::scoped_lock lock(parts_->mutex);
+  parts_->keys = next;
+  parts_->hand_out_keys();
+  return true;
+}
+
+plant::HostKeys Host::keys() const {
+  const std::shared_lock lock(parts_->mutex);
+  return parts_->keys;
+}
+
+std::map<std::uint32_t, Duration> Host::old_key_ages() const {
+  const std::shared_lock lock(parts_->mutex);
+  if (!parts_->key_ring) return {};
+  return host::old_key_ages(parts_->keys, *parts_->key_ring);
 }
 
 const os::Shortfalls& Host::shortfalls() const {

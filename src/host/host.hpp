@@ -7,6 +7,7 @@
 
 #include "host/call.hpp"
 #include "net/udp_socket.hpp"
+#include "plant/host_keys.hpp"
 #include "plant/plant.hpp"
 #include "replica/lane.hpp"
 #include "replica/work.hpp"
@@ -82,8 +83,12 @@ class Host {
   [[nodiscard]] std::map<std::uint32_t, std::vector<std::string>> unaccepted_losses() const;
   /// A sentence for each stored value that a changed program cannot take as it is.
   [[nodiscard]] std::vector<std::string> retained_losses() const;
-  /// The plant::key_id of the host key that it started with.
-  [[nodiscard]] std::string key_id() const;
+  /// Takes up the next step of a replacement from `host.key`, if that has one, and then returns
+  /// true. Any other change to the file waits for a restart.
+  bool follow_keys();
+  [[nodiscard]] plant::HostKeys keys() const;
+  /// See key_ring.hpp.
+  [[nodiscard]] std::map<std::uint32_t, Duration> old_key_ages() const;
   /// The real-time rights that were not granted.
   [[nodiscard]] const os::Shortfalls& shortfalls() const;
 

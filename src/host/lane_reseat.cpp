@@ -19,6 +19,7 @@ void LaneThread::apply(Reseating& change) {
     lane_->add(std::move(spec), slot->on_disk());
     setup_.slots.push_back(slot);
   }
+  if (change.keys != nullptr) lane_->rekey(*change.keys);
   if (seats_.size() != setup_.slots.size()) seats_ = decltype(seats_)(setup_.slots.size());
   flusher_ = change.flusher;
   sweep_by_ = {};

@@ -44,6 +44,8 @@ struct Reseating {
   std::vector<std::uint32_t> removed;
   std::vector<std::pair<std::uint32_t, std::vector<replica::SeatPlace>>> moved;
   std::vector<std::pair<replica::Spec, store::Slot*>> added;
+  /// Null: the keys stay.
+  const replica::KeyRing* keys = nullptr;
   /// The one to use from then on. Null: none.
   const store::Flusher* flusher = nullptr;
 };

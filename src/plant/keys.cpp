@@ -13,6 +13,8 @@
 #include "base/file.hpp"
 #include "os/synced_file.hpp"
 #include "plant/certificate.hpp"
+#include "plant/host_keys.hpp"
+#include "plant/key_text.hpp"
 #include "plant/signature.hpp"
 
 namespace vplc::plant {
@@ -22,14 +24,6 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxKeyFileBytes = 8U << 20;
 
-fs::path host_key_file(const Plant& plant) {
-  return plant.keys_folder / "host.key";
-}
-
-fs::path field_key_file(const Plant& plant, const Field& field) {
-  return plant.keys_folder / fmt::format("field-{}.key", field.name);
-}
-
 fs::path token_file(const Plant& plant, Access access) {
   return plant.keys_folder / (access == Access::operate ? "operate.token" : "read.token");
 }
@@ -37,21 +31,6 @@ fs::path token_file(const Plant& plant, Access access) {
 void start_sodium() {
   static const int status = sodium_init();
   VPLC_INVARIANT(status >= 0);
-}
-
-std::string to_hex(const Key& key) {
-  return fmt::format("{:02x}", fmt::join(key, ""));
-}
-
-Key from_hex(const std::string& text, const fs::path& file) {
-  Key key;
-  if (text.size() != 2 * key.size() ||
-      sodium_hex2bin(key.data(), key.size(), text.data(), text.size(), nullptr, nullptr, nullptr) !=
-          0) {
-    throw InputError(
-        fmt::format("{}: a key is {} hexadecimal digits", file.string(), 2 * key.size()));
-  }
-  return key;
 }
 
 Key read_key(const fs::path& file) {
@@ -119,18 +98,20 @@ void write_secret(const fs::path& file, std::string_view content) {
 }
 
 bool has_host_key(const Plant& plant) {
-  return fs::exists(host_key_file(plant));
+  return fs::exists(host_key_file(plant.keys_folder));
 }
 
 void create_keys(const Plant& plant) {
   start_sodium();
-  const auto has_keys = [&](const Field& each) { return fs::exists(field_key_file(plant, each)); };
+  const auto has_keys = [&](const Field& each) {
+    return fs::exists(field_key_file(plant.keys_folder, each.name));
+  };
   // This is a field's machine. A new host key would match nothing in the plant.
   if (!has_host_key(plant) && std::ranges::any_of(plant.fields, has_keys)) return;
   if (fs::create_directories(plant.keys_folder)) {
     fs::permissions(plant.keys_folder, fs::perms::owner_all);
   }
-  create_if_missing(host_key_file(plant));
+  create_if_missing(host_key_file(plant.keys_folder));
   create_if_missing(token_file(plant, Access::read_only));
   create_if_missing(token_file(plant, Access::operate));
   if (!plant.etcd.empty()) list_signer(plant);
@@ -139,16 +120,15 @@ void create_keys(const Plant& plant) {
     create_if_missing(certificate_file(plant), [&] { return make_certificate(plant); });
   }
 
-  const Key host_key = read_host_key(plant);
+  const HostKeys host_keys = read_host_keys(plant.keys_folder);
   std::vector<std::string> contents(plant.fields.size());
   for (const Controller& controller : plant.controllers) {
-    contents[controller.field] += fmt::format("{} {}\n", controller.name,
-                                              to_hex(derive_coupler_key(host_key, controller.id)));
+    contents[controller.field] += field_key_lines(host_keys, controller);
   }
   for (std::size_t field = 0; field < plant.fields.size(); ++field) {
-    const fs::path file = field_key_file(plant, plant.fields[field]);
+    const fs::path file = field_key_file(plant.keys_folder, plant.fields[field].name);
     if (fs::exists(file) && read_secret(file) == contents[field]) continue;
-    fs::rename(write_draft(file, contents[field]), file);
+    write_secret(file, contents[field]);
   }
 }
 
@@ -157,7 +137,7 @@ void check_host_keys(const Plant& plant) {
     throw InputError(fmt::format(
         "{}: missing, and a new one would not match the fields' keys. Copy it from where the "
         "plant's keys were made, or check the plant there",
-        host_key_file(plant).string()));
+        host_key_file(plant.keys_folder).string()));
   }
   read_host_key(plant);
   read_token(plant, Access::read_only);
@@ -166,7 +146,7 @@ void check_host_keys(const Plant& plant) {
 }
 
 Key read_host_key(const Plant& plant) {
-  return read_key(host_key_file(plant));
+  return read_host_keys(plant.keys_folder).own.hosts;
 }
 
 Key derive_coupler_key(const Key& host_key, std::uint32_t controller_id) {
@@ -179,10 +159,8 @@ std::string key_id(const Key& key) {
 }
 
 std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field) {
-  const fs::path file = field_key_file(plant, plant.fields[field]);
-  std::istringstream lines(read_secret(file));
-  std::map<std::string, Key> by_name;
-  for (std::string name, hex; lines >> name >> hex;) by_name[name] = from_hex(hex, file);
+  const fs::path file = field_key_file(plant.keys_folder, plant.fields[field].name);
+  const std::map<std::string, CouplerKeys> by_name = read_field_keys(file);
   std::vector<Key> keys(plant.controllers.size());
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const Controller& controller = plant.controllers[index];
@@ -192,7 +170,7 @@ std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field) {
       throw InputError(fmt::format("{}: no key for '{}'. Run `vplc check` where the host key is",
                                    file.string(), controller.name));
     }
-    keys[index] = found->second;
+    keys[index] = found->second.key;
   }
   return keys;
 }

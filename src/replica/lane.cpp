@@ -80,7 +80,10 @@ wire::Receipt Lane::open(ByteView datagram, Instant arrived) {
   const Entry* keyholder = from_field ? find(envelope->key_name) : nullptr;
   if (from_field && keyholder == nullptr) return wire::Receipt::forged;
   const LaneConfig& config = services_->config;
-  const Key& key = from_field ? seats_[keyholder->index]->coupler_key() : config.host_key;
+  const Key& own = from_field ? seats_[keyholder->index]->coupler_key() : config.host_key;
+  const Key& key = spare_keys_ == nullptr
+                       ? own
+                       : spare_keys_->choose(datagram, envelope->key_name, own, arrived);
   const wire::Receipt receipt = wire::verify(datagram, *envelope, key, config.address,
                                              replays_[envelope->session % replays_.size()]);
   if (receipt != wire::Receipt::accepted) return receipt;

@@ -9,6 +9,7 @@
 #include <memory>
 #include <utility>
 
+#include "replica/key_ring.hpp"
 #include "replica/platform.hpp"
 #include "replica/request.hpp"
 #include "replica/status.hpp"
@@ -60,6 +61,8 @@ class Lane {
   void on_saved(std::uint32_t controller, const Checkpoint& checkpoint);
   void on_start_saved(std::uint32_t controller, Epoch epoch);
   void set_presence(Presence presence);
+  /// `ring` must last until the next such call.
+  void rekey(const KeyRing& ring);
 
   /// Of the seats that it has had.
   [[nodiscard]] Duration shortest_period() const { return shortest_period_; }
@@ -105,6 +108,8 @@ class Lane {
   std::vector<std::uint8_t> stirred_;
   std::vector<Entry> by_controller_;
   std::vector<wire::ReplayFilter> replays_;
+  /// Null unless a key is being replaced.
+  const KeyRing* spare_keys_ = nullptr;
   Duration shortest_period_ = Duration::max();
 };
 

@@ -27,6 +27,7 @@ class Seat {
   void submit(Request& request);
   void on_saved(const Checkpoint& checkpoint);
   void on_start_saved(Epoch epoch) { storage_.on_start_saved(epoch); }
+  void set_coupler_key(const Key& key) { context_.spec.coupler_key = key; }
   void move_seats(const std::vector<SeatPlace>& seats) { context_.move_seats(seats); }
 
   [[nodiscard]] Instant deadline() const;

@@ -15,9 +15,18 @@ Outbox::ChannelIndex Outbox::channel(Address destination, std::uint32_t key_name
   const auto found = std::ranges::find_if(channels_, [&](const Channel& known) {
     return known.envelope.destination == destination && known.envelope.key_name == key_name;
   });
-  if (found != channels_.end()) return found - channels_.begin();
+  if (found != channels_.end()) {
+    found->key = key;  // It may be from a seat that was gone when the key was replaced.
+    return found - channels_.begin();
+  }
   channels_.push_back({{key_name, destination, static_cast<std::uint32_t>(random.next())}, key});
   return channels_.size() - 1;
+}
+
+void Outbox::rekey(std::uint32_t key_name, const Key& key) {
+  for (Channel& channel : channels_) {
+    if (channel.envelope.key_name == key_name) channel.key = key;
+  }
 }
 
 std::size_t Outbox::start_datagram(ChannelIndex channel) {

@@ -18,6 +18,7 @@ class Outbox {
 
   /// Finds or makes the channel to a destination.
   ChannelIndex channel(Address destination, std::uint32_t key_name, const Key& key, Random& random);
+  void rekey(std::uint32_t key_name, const Key& key);
 
   template <typename Message>
   void post(ChannelIndex channel, std::uint32_t controller, const Message& message) {
