@@ -18,6 +18,7 @@
 #include "base/file.hpp"
 #include "base/handle.hpp"
 #include "client/limits.hpp"
+#include "net/tcp_port.hpp"
 #include "net/udp_socket.hpp"
 #include "os/clock.hpp"
 #include "plant/certificate.hpp"
@@ -28,7 +29,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kBacklog = 1024;
 /// The most that the library takes from the heap. Above it, each connection maps and unmaps memory,
 /// which interrupts every CPU of the process.
 constexpr std::size_t kConnectionBytes = 32U << 10;
@@ -47,25 +47,6 @@ std::optional<Tls> tls_of(const plant::Plant& plant) {
   if (!plant::uses_tls(plant)) return std::nullopt;
   plant::check_tls_key(plant);
   return Tls{plant::certificate_file(plant), plant::tls_key_file(plant)};
-}
-
-/// Fills in the port, if that was 0.
-os::Descriptor listen_on(Address& address) {
-  const std::string what = "TCP port " + format_address(address);
-  os::Descriptor port(
-      os::checked(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
-  const auto set = [&](int level, int option, int value) {
-    os::checked(setsockopt(port.get(), level, option, &value, sizeof value), what);
-  };
-  set(SOL_SOCKET, SO_REUSEADDR, 1);
-  set(IPPROTO_TCP, TCP_NODELAY, 1);
-  sockaddr_in local = net::to_sockaddr(address);
-  socklen_t size = sizeof local;
-  os::checked(bind(port.get(), reinterpret_cast<const sockaddr*>(&local), size), what);
-  os::checked(listen(port.get(), kBacklog), what);
-  os::checked(getsockname(port.get(), reinterpret_cast<sockaddr*>(&local), &size), what);
-  address.port = ntohs(local.sin_port);
-  return port;
 }
 
 /// Clients must not use up the usual 1,024 files, which the host needs for its disk too.
@@ -94,7 +75,7 @@ class Listener::Porter {
   Porter(Address address, const std::optional<Tls>& tls, HttpHandler handler)
       : address_(address), workers_(std::move(handler)) {
     allow_all_files();
-    start(listen_on(address_), tls);
+    start(net::listen_on(address_), tls);
     thread_ = std::thread([this] { keep_the_door(); });
   }
 

@@ -104,11 +104,7 @@ HttpResponse Subscriptions::start(Kind kind, const std::string& token, Body body
   const auto out = std::make_shared<Stream>();
   std::jthread thread([out, body = std::move(body)](const std::stop_token& stop) {
     stream::enter_background("stream");
-    try {
-      body(*out, stop);
-    } catch (const std::exception& error) {
-      std::fprintf(stderr, "vplc: ended a subscription: %s\n", error.what());
-    }
+    stream::contain("a subscription", [&] { body(*out, stop); });
     out->finish();
   });
   running_.push_back({kind, token, out, os::now(), std::move(thread)});

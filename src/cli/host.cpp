@@ -19,6 +19,7 @@
 #include "lab/faults/faulty_transport.hpp"
 #include "os/stop_signals.hpp"
 #include "plant/keys.hpp"
+#include "stream/modbus/server.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -139,7 +140,9 @@ int run() {
   host::EventLog log(plant, index, host, stderr);
   if (accept_loss) accept_every_loss(host);
   const std::jthread follower = installer.follow(host);
-  const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo);
+  const stream::ModbusServer modbus([&] { return installer.plant(); }, host_name);
+  const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo,
+                           {[&] { return modbus.alarm(); }});
   installer.release_starts();
   const std::jthread converger = deploy::converge(installer);
 

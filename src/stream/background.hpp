@@ -17,6 +17,16 @@ inline void enter_background(std::string name) {
   os::set_up_thread({.name = std::move(name), .nice = kNice});
 }
 
+/// Want of memory, threads or a key file ends one piece of work, and not the controllers.
+void contain(const char* what, auto&& work) {
+  try {
+    work();
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "vplc: dropped %s: %s\n", what, error.what());
+    os::sleep_until(os::now() + std::chrono::milliseconds(100));
+  }
+}
+
 /// False if the thread is to stop.
 inline bool rest_until(Instant time, const std::stop_token& stop) {
   std::mutex mutex;

@@ -1,0 +1,29 @@
+#include "net/tcp_port.hpp"
+
+#include <netinet/tcp.h>
+
+#include "net/udp_socket.hpp"
+
+namespace vplc::net {
+
+os::Descriptor listen_on(Address& address, bool shared) {
+  constexpr int kBacklog = 1024;
+  const std::string what = "TCP port " + format_address(address);
+  os::Descriptor port(
+      os::checked(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
+  const auto set = [&](int level, int option, int value) {
+    os::checked(setsockopt(port.get(), level, option, &value, sizeof value), what);
+  };
+  set(SOL_SOCKET, SO_REUSEADDR, 1);
+  set(SOL_SOCKET, SO_REUSEPORT, shared ? 1 : 0);
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  sockaddr_in local = to_sockaddr(address);
+  socklen_t size = sizeof local;
+  os::checked(bind(port.get(), reinterpret_cast<const sockaddr*>(&local), size), what);
+  os::checked(listen(port.get(), kBacklog), what);
+  os::checked(getsockname(port.get(), reinterpret_cast<sockaddr*>(&local), &size), what);
+  address.port = ntohs(local.sin_port);
+  return port;
+}
+
+}  // namespace vplc::net

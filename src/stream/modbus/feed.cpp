@@ -1,0 +1,76 @@
+#include "stream/modbus/feed.hpp"
+
+#include <algorithm>
+
+#include "stream/background.hpp"
+
+namespace vplc::stream {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The first request of a panel's round waits for the next sample, so this is short.
+constexpr Duration kInterval = 50ms;
+/// A panel would give up before a longer period's next scan.
+constexpr Duration kLongestAwaitedPeriod = 500ms;
+constexpr Duration kLongestWait = 3s;
+
+}  // namespace
+
+ModbusFeed::ModbusFeed(std::shared_ptr<const plant::Plant> plant)
+    : plant_(std::move(plant)), map_(plant_->scada), readings_(map_.tags().size()) {
+  if (map_.tags().empty()) return;
+  subscription_.emplace(fixed(*plant_), map_.tags(), kInterval);
+  std::map<std::string_view, std::uint32_t> places;
+  for (std::uint32_t tag = 0; tag < map_.tags().size(); ++tag) {
+    const std::string& name = map_.tags()[tag].controller;
+    const auto [place, fresh] = places.try_emplace(name, sources_.size());
+    source_of_.push_back(place->second);
+    if (!fresh) continue;
+    const Duration period = plant_->controllers[plant_->controller_index(name)].period;
+    sources_.push_back({tag, period > kLongestAwaitedPeriod});
+  }
+  publish({});
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    enter_background("modbus");
+    while (!stop.stop_requested()) {
+      contain("a Modbus sample", [&] { publish(subscription_.value().next(kNever)); });
+    }
+  });
+}
+
+void ModbusFeed::publish(const std::vector<std::uint32_t>& changed) {
+  const Subscription& subscription = subscription_.value();
+  const std::scoped_lock lock(mutex_);
+  for (const std::uint32_t tag : changed) readings_[tag] = subscription.reading(tag);
+  for (Source& source : sources_) {
+    source.current_at = subscription.current_at(source.tag);
+    source.expires_at = subscription.expires_at(source.tag);
+  }
+  has_news_.notify_all();
+}
+
+std::vector<Reading> ModbusFeed::read(const std::vector<Slot>& slots, Instant since) {
+  const auto source_of = [&](const Slot& slot) -> Source& {
+    return sources_[source_of_[slot.tag]];
+  };
+  const auto is_current = [&](const Source& source) {
+    return source.is_slow ? source.current_at != Instant::min() : source.current_at >= since;
+  };
+  const auto is_settled = [&](const Slot& slot) {
+    const Source& source = source_of(slot);
+    return is_current(source) || os::now() >= source.expires_at;
+  };
+  std::unique_lock lock(mutex_);
+  has_news_.wait_for(lock, kLongestWait, [&] { return std::ranges::all_of(slots, is_settled); });
+  std::vector<Reading> readings;
+  for (const Slot& slot : slots) {
+    const Source& source = source_of(slot);
+    // After a stall of this host, the feed's own thread may not have run yet.
+    const bool counts = is_current(source) && os::now() < source.expires_at;
+    readings.push_back(counts ? readings_[slot.tag] : Reading{});
+  }
+  return readings;
+}
+
+}  // namespace vplc::stream

@@ -1,0 +1,49 @@
+// The readings that a host's Modbus connections share, under one revision of the plant.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "stream/modbus/map.hpp"
+#include "stream/subscription.hpp"
+
+namespace vplc::stream {
+
+/// Thread-safe. It subscribes for as long as it lives.
+class ModbusFeed {
+ public:
+  /// Throws InputError if the plant's token cannot be read.
+  explicit ModbusFeed(std::shared_ptr<const plant::Plant> plant);
+
+  [[nodiscard]] const plant::Plant& plant() const { return *plant_; }
+  [[nodiscard]] const ModbusMap& map() const { return map_; }
+
+  /// A reading for each slot. It waits until each is as new as whatever any host has told anybody
+  /// before `since`, or is stale. For a period of over half a second it takes the newest at hand.
+  std::vector<Reading> read(const std::vector<Slot>& slots, Instant since);
+
+ private:
+  struct Source {
+    /// Any of its tags.
+    std::uint32_t tag = 0;
+    bool is_slow = false;
+    Instant current_at = Instant::min();
+    Instant expires_at;
+  };
+
+  void publish(const std::vector<std::uint32_t>& changed);
+
+  std::shared_ptr<const plant::Plant> plant_;
+  ModbusMap map_;
+  std::optional<Subscription> subscription_;
+  /// For each tag, its controller's place in `sources_`.
+  std::vector<std::uint32_t> source_of_;
+  std::mutex mutex_;
+  std::condition_variable has_news_;
+  std::vector<Source> sources_;
+  std::vector<Reading> readings_;
+  std::jthread thread_;
+};
+
+}  // namespace vplc::stream

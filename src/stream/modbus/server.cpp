@@ -1,0 +1,111 @@
+#include "stream/modbus/server.hpp"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "net/tcp_port.hpp"
+#include "stream/background.hpp"
+
+namespace vplc::stream {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::ptrdiff_t kMaxConnections = 32;
+constexpr Duration kLookEvery = 100ms;
+constexpr Duration kLookWhileOff = 500ms;
+constexpr Duration kKeepFeedFor = 90s;
+
+}  // namespace
+
+ModbusServer::ModbusServer(PlantSource plant, std::string host_name)
+    : plant_(std::move(plant)),
+      host_name_(std::move(host_name)),
+      thread_([this](const std::stop_token& stop) {
+        enter_background("modbus");
+        while (!stop.stop_requested()) contain("a Modbus connection", [&] { attend(stop); });
+        for (ModbusSession& session : sessions_) session.close();
+      }) {}
+
+std::string ModbusServer::alarm() const {
+  const std::scoped_lock lock(mutex_);
+  return alarm_;
+}
+
+void ModbusServer::attend(const std::stop_token& stop) {
+  if (port_) {
+    pollfd watched{port_.get(), POLLIN};
+    poll(&watched, 1, static_cast<int>(to_ms(kLookEvery)));
+    admit();
+  }
+  sessions_.remove_if([](const ModbusSession& session) { return session.ended(); });
+  follow(*plant_());
+  if (!port_) rest_until(os::now() + kLookWhileOff, stop);
+
+  std::shared_ptr<ModbusFeed> unused;
+  const std::scoped_lock lock(mutex_);
+  if (os::now() - feed_used_at_ > kKeepFeedFor) unused.swap(feed_);
+}
+
+void ModbusServer::follow(const plant::Plant& plant) {
+  const auto own = std::ranges::find(plant.hosts, host_name_, &plant::Host::name);
+  const bool serves = own != plant.hosts.end() && plant.scada.modbus.port != 0;
+  const Address wanted = serves ? Address{own->address.ip, plant.scada.modbus.port} : Address{};
+  if (wanted == address_ && (port_ || !serves)) return;
+  address_ = wanted;
+  port_ = {};
+  for (ModbusSession& session : sessions_) session.close();
+  std::string alarm;
+  try {
+    const auto is_here = [&](const plant::Host& each) { return each.address.ip == wanted.ip; };
+    empty_at_ = os::now();
+    if (serves) port_ = net::listen_on(address_, std::ranges::count_if(plant.hosts, is_here) > 1);
+  } catch (const std::system_error& error) {
+    alarm = std::string("its Modbus server cannot listen: ") + error.what();
+  }
+  const std::scoped_lock lock(mutex_);
+  alarm_ = alarm;
+}
+
+void ModbusServer::admit() {
+  // Those that were closed may still be at work, and are not to pile up.
+  while (std::ssize(sessions_) < 2 * kMaxConnections) {
+    const Instant now = os::now();
+    sockaddr_in peer{};
+    socklen_t size = sizeof peer;
+    os::Descriptor socket(
+        accept4(port_.get(), reinterpret_cast<sockaddr*>(&peer), &size, SOCK_CLOEXEC));
+    if (!socket && errno != EAGAIN) break;
+    if (!socket) {
+      empty_at_ = now;
+      return;
+    }
+    // A panel that lost its power never closes its connection, so the idlest makes room.
+    const auto is_open = [](const ModbusSession& each) { return !each.closed(); };
+    if (std::ranges::count_if(sessions_, is_open) >= kMaxConnections) {
+      std::ranges::min_element(sessions_, {}, [](const ModbusSession& each) {
+        return each.closed() ? kNever : each.used_at();
+      })->close();
+    }
+    sessions_.emplace_back(
+        std::move(socket),
+        format_address(Address{ntohl(peer.sin_addr.s_addr), ntohs(peer.sin_port)}), empty_at_,
+        [this] { return feed(); });
+  }
+  os::sleep_until(os::now() + kLookEvery / 10);
+}
+
+std::shared_ptr<ModbusFeed> ModbusServer::feed() {
+  std::shared_ptr<const plant::Plant> plant = plant_();
+  std::shared_ptr<ModbusFeed> outdated;
+  const std::scoped_lock lock(mutex_);
+  if (!feed_ || &feed_->plant() != plant.get()) {
+    outdated = std::exchange(feed_, std::make_shared<ModbusFeed>(std::move(plant)));
+  }
+  feed_used_at_ = os::now();
+  return feed_;
+}
+
+}  // namespace vplc::stream

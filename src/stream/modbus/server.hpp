@@ -1,0 +1,42 @@
+// A host's Modbus TCP server for panels. Every host serves all of the plant's exposed tags.
+#pragma once
+
+#include <list>
+
+#include "stream/modbus/session.hpp"
+
+namespace vplc::stream {
+
+/// Serves for as long as it lives, at the port of the plant that is in effect, if that has one.
+class ModbusServer {
+ public:
+  ModbusServer(PlantSource plant, std::string host_name);
+
+  /// Why it cannot listen. Empty if it can, or need not. Thread-safe.
+  [[nodiscard]] std::string alarm() const;
+
+ private:
+  void attend(const std::stop_token& stop);
+  void follow(const plant::Plant& plant);
+  void admit();
+  std::shared_ptr<ModbusFeed> feed();
+
+  PlantSource plant_;
+  std::string host_name_;
+
+  mutable std::mutex mutex_;
+  std::string alarm_;
+  /// Null while no panel has asked for a while, so that a host with none costs the plant nothing.
+  std::shared_ptr<ModbusFeed> feed_;
+  Instant feed_used_at_;
+
+  // The thread's own.
+  Address address_;
+  os::Descriptor port_;
+  /// No connection was waiting then.
+  Instant empty_at_;
+  std::list<ModbusSession> sessions_;
+  std::jthread thread_;
+};
+
+}  // namespace vplc::stream

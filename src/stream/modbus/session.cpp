@@ -1,0 +1,211 @@
+#include "stream/modbus/session.hpp"
+
+#include <modbus.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/handle.hpp"
+#include "stream/background.hpp"
+#include "stream/write.hpp"
+
+namespace vplc::stream {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Transaction, protocol, length and unit.
+constexpr std::size_t kHeaderBytes = 7;
+constexpr int kLookEveryMs = 100;
+constexpr Duration kRestOfRequest = 2s;
+constexpr timeval kSendTimeout{.tv_sec = 2};
+/// After such a pause, a panel may be coming back from another host.
+constexpr Duration kPause = 250ms;
+/// A write that has waited longer, as in a stalled host, may have been given up and overtaken.
+constexpr Duration kOldestWrite = 1s;
+constexpr Word kCoilOn = 0xff00;
+
+Word word_at(ByteView bytes, std::size_t at) {
+  return static_cast<Word>(bytes[at] << 8 | bytes[at + 1]);
+}
+
+int exception_for(client::Result result) {
+  if (result == client::Result::done) return 0;
+  if (result == client::Result::bad_input) return MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE;
+  if (result == client::Result::busy) return MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY;
+  return MODBUS_EXCEPTION_GATEWAY_TARGET;
+}
+
+}  // namespace
+
+struct ModbusSession::Request {
+  bool bits = false;
+  bool writes = false;
+  std::uint32_t first = 0;
+  /// What is written, or what was read.
+  std::vector<Word> words;
+
+  /// Takes a function code and its data. Gives an exception code, or 0.
+  int parse(ByteView bytes) {
+    const int function = bytes[0];
+    const bool single =
+        function == MODBUS_FC_WRITE_SINGLE_COIL || function == MODBUS_FC_WRITE_SINGLE_REGISTER;
+    const bool multiple = function == MODBUS_FC_WRITE_MULTIPLE_COILS ||
+                          function == MODBUS_FC_WRITE_MULTIPLE_REGISTERS;
+    writes = single || multiple;
+    bits = function == MODBUS_FC_READ_COILS || function == MODBUS_FC_READ_DISCRETE_INPUTS ||
+           function == MODBUS_FC_WRITE_SINGLE_COIL || function == MODBUS_FC_WRITE_MULTIPLE_COILS;
+    if (!writes && !bits && function != MODBUS_FC_READ_HOLDING_REGISTERS &&
+        function != MODBUS_FC_READ_INPUT_REGISTERS) {
+      return MODBUS_EXCEPTION_ILLEGAL_FUNCTION;
+    }
+    constexpr std::size_t kFixedBytes = 5;
+    if (multiple ? bytes.size() <= kFixedBytes : bytes.size() != kFixedBytes) {
+      return MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE;
+    }
+    first = word_at(bytes, 1);
+    const Word number = word_at(bytes, 3);
+    const bool valid = single     ? take_one(number)
+                       : multiple ? take_many(number, bytes.subspan(kFixedBytes))
+                                  : make_room(number);
+    return valid ? 0 : MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE;
+  }
+
+  bool make_room(std::size_t count) {
+    const std::size_t most = writes ? (bits ? MODBUS_MAX_WRITE_BITS : MODBUS_MAX_WRITE_REGISTERS)
+                                    : (bits ? MODBUS_MAX_READ_BITS : MODBUS_MAX_READ_REGISTERS);
+    words.resize(std::min(count, most));
+    return count >= 1 && count <= most;
+  }
+
+  bool take_one(Word value) {
+    words = {value};
+    return !bits || value == 0 || value == kCoilOn;
+  }
+
+  /// `data` begins with its length.
+  bool take_many(std::size_t count, ByteView data) {
+    const std::size_t size = bits ? (count + 7) / 8 : 2 * count;
+    if (!make_room(count) || data[0] != size || data.size() != 1 + size) return false;
+    for (std::size_t at = 0; at < count; ++at) {
+      words[at] = bits ? data[1 + at / 8] >> at % 8 & 1 : word_at(data, 1 + 2 * at);
+    }
+    return true;
+  }
+
+  /// Coils and discrete inputs are one table here, and so are both kinds of register.
+  int confirm(modbus_t* context, ByteView frame) {
+    Bytes flags(words.begin(), words.end());
+    const int count = static_cast<int>(words.size());
+    const int start = static_cast<int>(first);
+    modbus_mapping_t mapping{count, start, count,        start,        count,        start,
+                             count, start, flags.data(), flags.data(), words.data(), words.data()};
+    return modbus_reply(context, frame.data(), static_cast<int>(frame.size()), &mapping);
+  }
+};
+
+ModbusSession::ModbusSession(os::Descriptor socket, std::string peer, Instant empty_at,
+                             FeedSource feed)
+    : socket_(std::move(socket)),
+      peer_(std::move(peer)),
+      feed_(std::move(feed)),
+      empty_at_(empty_at),
+      used_at_(os::now()),
+      thread_([this] {
+        enter_background("modbus");
+        contain("a Modbus connection", [this] { serve(); });
+        close();
+        ended_ = true;
+      }) {}
+
+void ModbusSession::close() {
+  closed_ = true;
+  shutdown(socket_.get(), SHUT_RDWR);
+}
+
+void ModbusSession::serve() {
+  const Handle<modbus_t, modbus_free> context(modbus_new_tcp(nullptr, MODBUS_TCP_DEFAULT_PORT));
+  if (!context) throw std::bad_alloc();
+  modbus_set_socket(context.get(), socket_.get());
+  setsockopt(socket_.get(), SOL_SOCKET, SO_SNDTIMEO, &kSendTimeout, sizeof kSendTimeout);
+  std::array<std::uint8_t, MODBUS_TCP_MAX_ADU_LENGTH> room{};
+  for (bool first = true; receive(ByteSpan(room).first(kHeaderBytes), kNever); first = false) {
+    const std::size_t size = kHeaderBytes - 1 + word_at(room, 4);
+    if (word_at(room, 2) != 0 || size <= kHeaderBytes || size > room.size()) return;
+    const ByteSpan frame = ByteSpan(room).first(size);
+    if (!receive(frame.subspan(kHeaderBytes), os::now() + kRestOfRequest)) return;
+    if (first || os::now() - used_at_.load() > kPause) since_ = os::now();
+    Request request;
+    int code = request.parse(frame.subspan(kHeaderBytes));
+    if (code == 0) code = perform(request);
+    used_at_ = os::now();
+    const int sent = code == 0 ? request.confirm(context.get(), frame)
+                               : modbus_reply_exception(context.get(), frame.data(), code);
+    if (sent < 0) return;
+  }
+}
+
+bool ModbusSession::receive(ByteSpan into, Instant deadline) {
+  while (!into.empty() && !closed_) {
+    const Instant now = os::now();
+    const ssize_t count = recv(socket_.get(), into.data(), into.size(), MSG_DONTWAIT);
+    if (count > 0) {
+      into = into.subspan(count);
+      continue;
+    }
+    if (count == 0 || errno != EAGAIN || now > deadline) return false;
+    empty_at_ = now;
+    pollfd watched{socket_.get(), POLLIN};
+    poll(&watched, 1, kLookEveryMs);
+  }
+  return !closed_;
+}
+
+int ModbusSession::perform(Request& request) {
+  const std::shared_ptr<ModbusFeed> feed = feed_();
+  const std::vector<Slot> slots =
+      feed->map().slots(request.bits, request.first, request.words.size());
+  if (slots.empty()) return MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS;
+  return request.writes ? write(*feed, slots, request) : read(*feed, slots, request);
+}
+
+int ModbusSession::read(ModbusFeed& feed, const std::vector<Slot>& slots, Request& request) {
+  const std::vector<Reading> readings = feed.read(slots, since_);
+  for (std::size_t at = 0; at < slots.size(); ++at) {
+    const std::span<Word> words = std::span(request.words).subspan(slots[at].first - request.first);
+    if (slots[at].holds == Slot::Holds::quality) {
+      words[0] = static_cast<Word>(readings[at].quality);
+    } else if (!is_good(readings[at].quality)) {
+      return MODBUS_EXCEPTION_GATEWAY_TARGET;
+    } else if (!feed.map().put(slots[at], readings[at].value, words)) {
+      return MODBUS_EXCEPTION_SLAVE_OR_SERVER_FAILURE;
+    }
+  }
+  return 0;
+}
+
+int ModbusSession::write(const ModbusFeed& feed, const std::vector<Slot>& slots,
+                         const Request& request) {
+  std::size_t writable = 0;
+  for (const Slot& slot : slots) writable += slot.writable ? slot.size() : 0;
+  if (writable != request.words.size()) return MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS;
+  std::vector<std::string> literals;
+  for (const Slot& slot : slots) {
+    const Value value =
+        feed.map().get(slot, std::span(request.words).subspan(slot.first - request.first));
+    const auto* real = std::get_if<double>(&value);
+    if (real != nullptr && !std::isfinite(*real)) return MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE;
+    literals.push_back(literal_of(value, {}));
+  }
+  if (os::now() - empty_at_ > kOldestWrite) return MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY;
+  int code = 0;
+  for (std::size_t at = 0; at < slots.size() && code == 0 && !closed_; ++at) {
+    const plant::TagName& name = feed.map().tags()[slots[at].tag];
+    code = exception_for(write_exposed(feed.plant(), name, literals[at], "modbus " + peer_).result);
+    since_ = os::now();
+  }
+  return code;
+}
+
+}  // namespace vplc::stream

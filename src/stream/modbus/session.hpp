@@ -1,0 +1,51 @@
+// One panel's connection. libmodbus makes the answers. Requests are framed here, since it ignores
+// their stated length, and cannot wait on a descriptor above 1023.
+#pragma once
+
+#include <atomic>
+
+#include "os/descriptor.hpp"
+#include "stream/modbus/feed.hpp"
+
+namespace vplc::stream {
+
+class ModbusSession {
+ public:
+  using FeedSource = std::function<std::shared_ptr<ModbusFeed>()>;
+
+  /// Nothing had arrived on `socket` by `empty_at`. It is served on a thread of its own.
+  ModbusSession(os::Descriptor socket, std::string peer, Instant empty_at, FeedSource feed);
+  ModbusSession(const ModbusSession&) = delete;
+  ~ModbusSession() { close(); }
+
+  /// Never waits. A request that is being worked on ends within a few seconds.
+  void close();
+  [[nodiscard]] bool closed() const { return closed_; }
+  [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] Instant used_at() const { return used_at_; }
+
+ private:
+  struct Request;
+
+  void serve();
+  /// False once the connection is over.
+  bool receive(ByteSpan into, Instant deadline);
+  /// Each gives an exception code, or 0 when it is done.
+  int perform(Request& request);
+  int read(ModbusFeed& feed, const std::vector<Slot>& slots, Request& request);
+  int write(const ModbusFeed& feed, const std::vector<Slot>& slots, const Request& request);
+
+  os::Descriptor socket_;
+  std::string peer_;
+  FeedSource feed_;
+  /// Whatever is unread came after this.
+  Instant empty_at_;
+  /// The panel may have heard another host until then, or has written something.
+  Instant since_;
+  std::atomic<Instant> used_at_;
+  std::atomic<bool> closed_ = false;
+  std::atomic<bool> ended_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace vplc::stream

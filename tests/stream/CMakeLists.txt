@@ -1,0 +1,1 @@
+vplc_test(stream vplc_stream)

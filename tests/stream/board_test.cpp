@@ -1,0 +1,93 @@
+#include "stream/board.hpp"
+
+#include <gmock/gmock.h>
+
+namespace vplc::stream {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class BoardTest : public testing::Test {
+ protected:
+  BoardTest() { board_.set_life(0, 1s); }
+
+  /// A sample of the first tag, asked for at `asked` and received at `came`.
+  bool take(Board::Source source, std::uint64_t epoch, wire::Cycle cycle, bool whole,
+            std::int64_t value, Duration asked, Duration came) {
+    Sample sample{.scan = {wire::Epoch{epoch}, cycle}, .time = calendar_, .whole = whole};
+    sample.entries.push_back({.value = value});
+    return board_.take(0, source, sample, Instant(asked), Instant(came));
+  }
+  std::vector<std::uint32_t> settle(Duration now) { return board_.settle(Instant(now), calendar_); }
+  [[nodiscard]] Value value() const { return board_.reading(0).value; }
+  [[nodiscard]] Quality quality() const { return board_.reading(0).quality; }
+
+  Duration calendar_ = 1000s;
+  Board board_{{{"filler", "Count"}}, Instant()};
+};
+
+TEST_F(BoardTest, ALateSampleOfTheFormerPrimaryTakesNothingBack) {
+  take(1, 8, 100, true, 5, 10ms, 20ms);
+  take(2, 17, 110, true, 7, 110ms, 120ms);
+  EXPECT_THAT(settle(120ms), ElementsAre(0));
+  EXPECT_TRUE(take(1, 8, 105, false, 6, 60ms, 130ms));
+  EXPECT_THAT(settle(130ms), IsEmpty());
+  EXPECT_EQ(value(), Value(std::int64_t{7}));
+}
+
+TEST_F(BoardTest, ATakeoverAloneIsNoChange) {
+  take(1, 8, 100, true, 5, 10ms, 20ms);
+  settle(20ms);
+  take(2, 17, 110, true, 5, 110ms, 120ms);
+  EXPECT_THAT(settle(120ms), IsEmpty());
+}
+
+TEST_F(BoardTest, DifferencesCountOnlyOnTopOfTheSameStreamsSample) {
+  take(1, 8, 100, true, 5, 10ms, 20ms);
+  EXPECT_FALSE(take(2, 17, 110, false, 7, 110ms, 120ms));
+  EXPECT_EQ(value(), Value(std::int64_t{5}));
+}
+
+TEST_F(BoardTest, APlantThatStartsAfreshIsFollowed) {
+  take(1, 80, 100, true, 5, 10ms, 20ms);
+  EXPECT_TRUE(take(2, 8, 1, true, 0, 500ms, 510ms));
+  EXPECT_EQ(value(), Value(std::int64_t{0}));
+}
+
+TEST_F(BoardTest, ASampleThatWasLongOnItsWayIsNeverGood) {
+  take(1, 8, 100, true, 5, 10ms, 20ms);
+  EXPECT_EQ(quality(), Quality::good);
+  take(1, 8, 110, false, 6, 110ms, 5s);
+  EXPECT_EQ(quality(), Quality::stale);
+  take(1, 8, 600, false, 6, 5010ms, 5020ms);
+  EXPECT_EQ(quality(), Quality::good);
+}
+
+TEST_F(BoardTest, SilenceIsReportedOnceAndKeepsTheValue) {
+  take(1, 8, 100, true, 5, 10ms, 20ms);
+  settle(20ms);
+  EXPECT_THAT(settle(1009ms), IsEmpty());
+  EXPECT_THAT(settle(1010ms), ElementsAre(0));
+  EXPECT_THAT(settle(9s), IsEmpty());
+  EXPECT_EQ(quality(), Quality::stale);
+  EXPECT_EQ(value(), Value(std::int64_t{5}));
+}
+
+TEST_F(BoardTest, ATagThatNoHostHasComesOnceAsStale) {
+  EXPECT_THAT(settle(500ms), IsEmpty());
+  EXPECT_FALSE(board_.complete());
+  EXPECT_THAT(settle(1s), ElementsAre(0));
+  EXPECT_TRUE(board_.complete());
+}
+
+TEST_F(BoardTest, TimeDoesNotGoBackWithAHostsCalendar) {
+  take(1, 8, 100, true, 5, 10ms, 20ms);
+  calendar_ = 900s;
+  take(2, 17, 110, true, 7, 110ms, 120ms);
+  EXPECT_EQ(board_.reading(0).time, 1000s);
+}
+
+}  // namespace
+}  // namespace vplc::stream
