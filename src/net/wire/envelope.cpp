@@ -9,23 +9,37 @@
 namespace vplc::wire {
 namespace {
 
-static_assert(sizeof(Key) == crypto_shorthash_siphashx24_KEYBYTES);
-static_assert(kTagBytes == crypto_shorthash_siphashx24_BYTES);
-
 constexpr std::uint32_t kWindowSize = 64;
+
+bool has_tag(ByteView datagram, const Tag& tag) {
+  return crypto_verify_16(tag.data(), datagram.last(kTagBytes).data()) == 0;
+}
+
+Tag tag_for(ByteView datagram, const Key& key) {
+  Tag tag;
+  const TagJob job = tag_job(datagram, key, tag);
+  compute_tags({&job, 1});
+  return tag;
+}
 
 }  // namespace
 
 void seal(Datagram& datagram, std::size_t payload_bytes, const Envelope& envelope, const Key& key) {
+  const TagJob job = wrap(datagram, payload_bytes, envelope, key);
+  compute_tags({&job, 1});
+}
+
+TagJob wrap(Datagram& datagram, std::size_t payload_bytes, const Envelope& envelope,
+            const Key& key) {
   const Address& to = envelope.destination;
   Writer header(datagram.buffer);
   header(kVersion, envelope.key_name, to.ip, static_cast<std::uint8_t>(to.port),
          static_cast<std::uint8_t>(to.port >> 8), envelope.session, envelope.sequence);
   const std::size_t covered = kHeaderBytes + payload_bytes;
   std::uint8_t* const bytes = datagram.buffer.data();
-  crypto_shorthash_siphashx24(bytes + covered, bytes, covered, key.data());
   datagram.destination = to;
   datagram.size = covered + kTagBytes;
+  return {{bytes, covered}, &key, bytes + covered};
 }
 
 std::optional<Envelope> read_envelope(ByteView datagram) {
@@ -45,10 +59,11 @@ std::optional<Envelope> read_envelope(ByteView datagram) {
 }
 
 bool authentic(ByteView datagram, const Key& key) {
-  const std::size_t covered = datagram.size() - kTagBytes;
-  std::array<std::uint8_t, kTagBytes> tag;
-  crypto_shorthash_siphashx24(tag.data(), datagram.data(), covered, key.data());
-  return crypto_verify_16(tag.data(), datagram.data() + covered) == 0;
+  return has_tag(datagram, tag_for(datagram, key));
+}
+
+TagJob tag_job(ByteView datagram, const Key& key, Tag& tag) {
+  return {datagram.first(datagram.size() - kTagBytes), &key, tag.data()};
 }
 
 ByteView payload_of(ByteView datagram) {
@@ -73,7 +88,12 @@ bool ReplayFilter::admit(const Envelope& envelope) {
 
 Receipt verify(ByteView datagram, const Envelope& envelope, const Key& key, Address self,
                ReplayFilter& replays) {
-  if (!authentic(datagram, key)) return Receipt::forged;
+  return verify_tag(datagram, envelope, tag_for(datagram, key), self, replays);
+}
+
+Receipt verify_tag(ByteView datagram, const Envelope& envelope, const Tag& tag, Address self,
+                   ReplayFilter& replays) {
+  if (!has_tag(datagram, tag)) return Receipt::forged;
   if (envelope.destination != self || !replays.admit(envelope)) return Receipt::replayed;
   return Receipt::accepted;
 }

@@ -9,7 +9,7 @@
 #include <array>
 #include <optional>
 
-#include "base/io_map.hpp"
+#include "net/wire/tags.hpp"
 
 namespace vplc::wire {
 
@@ -17,7 +17,6 @@ inline constexpr std::uint8_t kVersion = 1;
 /// What a 1,500-byte MTU leaves for UDP over IPv4.
 inline constexpr std::size_t kMaxDatagramBytes = 1472;
 inline constexpr std::size_t kHeaderBytes = 19;
-inline constexpr std::size_t kTagBytes = 16;
 inline constexpr std::size_t kMaxPayloadBytes = kMaxDatagramBytes - kHeaderBytes - kTagBytes;
 /// Any other key name is the id of the controller whose coupler key it is.
 inline constexpr std::uint32_t kHostKeyName = 0;
@@ -44,12 +43,19 @@ struct Datagram {
 
 /// Puts the header and tag around the first `payload_bytes` of the datagram's payload room.
 void seal(Datagram& datagram, std::size_t payload_bytes, const Envelope& envelope, const Key& key);
+/// The same, but leaves the tag to `compute_tags`.
+TagJob wrap(Datagram& datagram, std::size_t payload_bytes, const Envelope& envelope,
+            const Key& key);
 
 /// The header, not yet authenticated. Nothing if the size or version is wrong.
 std::optional<Envelope> read_envelope(ByteView datagram);
 
-/// These two need a datagram that `read_envelope` accepted.
+using Tag = std::array<std::uint8_t, kTagBytes>;
+
+/// These need a datagram that `read_envelope` accepted.
 bool authentic(ByteView datagram, const Key& key);
+/// Finds the tag that the datagram should have.
+TagJob tag_job(ByteView datagram, const Key& key, Tag& tag);
 ByteView payload_of(ByteView datagram);
 
 /// What became of a datagram.
@@ -75,5 +81,8 @@ class ReplayFilter {
 /// Checks the tag, the destination and the sequence number, in that order.
 Receipt verify(ByteView datagram, const Envelope& envelope, const Key& key, Address self,
                ReplayFilter& replays);
+/// The same, with the result of its `tag_job`.
+Receipt verify_tag(ByteView datagram, const Envelope& envelope, const Tag& tag, Address self,
+                   ReplayFilter& replays);
 
 }  // namespace vplc::wire
