@@ -9,6 +9,7 @@
 #include "host/call.hpp"
 #include "host/work_account.hpp"
 #include "net/udp_socket.hpp"
+#include "os/quick_clock.hpp"
 #include "os/seqlock.hpp"
 #include "record/lane_recorder.hpp"
 #include "replica/lane.hpp"
@@ -78,7 +79,7 @@ class LaneThread final : private replica::Platform {
     Call* call = nullptr;
   };
 
-  Instant now() override { return os::now(); }
+  Instant now() override { return clock_.now(); }
   Duration calendar() override { return os::calendar_now(); }
   void send(std::span<const wire::Datagram> datagrams) override;
   void program_begins() override { book(&replica::Work::own_ns); }
@@ -97,7 +98,7 @@ class LaneThread final : private replica::Platform {
   /// Tells the recorder if the last pass was long ago.
   void note_progress();
   void book(WorkAccount::Part part) {
-    if (setup_.record) account_.book(part, os::now());
+    if (setup_.record) account_.book(part, clock_.now());
   }
   void settle_account();
   /// Gives the lane its datagrams. Returns a time before which none is still unread.
@@ -109,6 +110,7 @@ class LaneThread final : private replica::Platform {
   LaneSetup setup_;
   net::Transport& network_ = *setup_.transport;
   net::ReceiveBuffer buffer_;
+  os::QuickClock clock_;
   os::Wakeup wakeup_;
   const store::Flusher* flusher_ = nullptr;
 
