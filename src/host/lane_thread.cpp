@@ -127,7 +127,7 @@ void LaneThread::run() {
 
 void LaneThread::note_progress() {
   if (!setup_.record) return;
-  const Instant now = os::now();
+  const Instant now = clock_.now();
   const Instant last = std::exchange(seen_at_, now);
   account_.begin(now);
   if (last < now - lane_->shortest_period() / kStallsPerPeriod) {
@@ -158,8 +158,8 @@ Instant LaneThread::drain() {
     account_.work().received += std::ssize(datagrams);
     for (const net::Received& datagram : datagrams) {
       account_.work().received_bytes += std::ssize(datagram.bytes);
-      lane_->receive(datagram.bytes, datagram.arrived);
     }
+    lane_->receive(datagrams);
     if (network_.drained()) break;
     book(&replica::Work::own_ns);
   }

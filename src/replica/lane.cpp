@@ -8,6 +8,9 @@ namespace {
 
 /// Each filter remembers a dozen sessions. A seat hears from a few hosts and its own segments.
 constexpr std::size_t kFewestReplayFilters = 16;
+/// A seat whose role has changed is slower for at most so many turns.
+constexpr std::uint32_t kTurnsPerOutline = 128;
+constexpr std::size_t kOpenedAtOnce = 8;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ void Lane::add(Spec spec, const OnDisk& on_disk) {
                         entry);
   seats_.push_back(std::make_unique<Seat>(std::move(spec), on_disk, *services_));
   deadlines_.emplace_back();
+  habits_.emplace_back();
   stirred_.emplace_back();
   due_.reserve(seats_.size());
   note_turn(entry.index);
@@ -40,6 +44,10 @@ void Lane::note_turn(std::size_t index) {
   deadlines_[index] = seats_[index]->deadline();
   stirred_[index] = 1;
   earliest_.reset();
+  Habit& habit = habits_[index];
+  if (habit.turns_left-- > 0) return;
+  habit.turns_left = kTurnsPerOutline;
+  seats_[index]->outline(habit.lines);
 }
 
 Instant Lane::earliest() {
@@ -59,6 +67,7 @@ void Lane::remove(std::uint32_t controller) {
   const std::uint32_t index = find(controller)->index;
   seats_.erase(seats_.begin() + index);
   deadlines_.erase(deadlines_.begin() + index);
+  habits_.erase(habits_.begin() + index);
   stirred_.erase(stirred_.begin() + index);
   earliest_.reset();
   std::erase_if(by_controller_, [&](const Entry& entry) { return entry.index == index; });
@@ -69,37 +78,85 @@ void Lane::move_seats(std::uint32_t controller, const std::vector<SeatPlace>& se
   with_seat(controller, [&](Seat& seat) { seat.move_seats(seats); });
 }
 
-void Lane::receive(ByteView datagram, Instant arrived) {
-  ++services_->counters.received[static_cast<std::size_t>(open(datagram, arrived))];
+void Lane::receive(std::span<const net::Received> datagrams) {
+  while (!datagrams.empty()) {
+    const std::size_t count = std::min(datagrams.size(), kOpenedAtOnce);
+    open_together(datagrams.first(count));
+    datagrams = datagrams.subspan(count);
+  }
 }
 
-wire::Receipt Lane::open(ByteView datagram, Instant arrived) {
-  const std::optional<wire::Envelope> envelope = wire::read_envelope(datagram);
-  if (!envelope) return wire::Receipt::malformed;
-  const bool from_field = envelope->key_name != wire::kHostKeyName;
-  const Entry* keyholder = from_field ? find(envelope->key_name) : nullptr;
-  if (from_field && keyholder == nullptr) return wire::Receipt::forged;
-  const LaneConfig& config = services_->config;
-  const Key& own = from_field ? seats_[keyholder->index]->coupler_key() : config.host_key;
-  const Key& key = spare_keys_ == nullptr
-                       ? own
-                       : spare_keys_->choose(datagram, envelope->key_name, own, arrived);
-  const wire::Receipt receipt = wire::verify(datagram, *envelope, key, config.address,
-                                             replays_[envelope->session % replays_.size()]);
-  if (receipt != wire::Receipt::accepted) return receipt;
+void Lane::open_together(std::span<const net::Received> datagrams) {
+  struct Letter {
+    const net::Received* datagram;
+    wire::Envelope envelope;
+    wire::Tag tag;
+  };
+  std::array<Letter, kOpenedAtOnce> letters;
+  std::array<wire::TagJob, kOpenedAtOnce> jobs;
+  std::size_t count = 0;
+  const auto note = [&](wire::Receipt receipt) {
+    ++services_->counters.received[static_cast<std::size_t>(receipt)];
+  };
+  const auto replays_of = [&](const wire::Envelope& envelope) -> wire::ReplayFilter& {
+    return replays_[envelope.session % replays_.size()];
+  };
+  for (const net::Received& datagram : datagrams) {
+    const std::optional<wire::Envelope> envelope = wire::read_envelope(datagram.bytes);
+    const bool from_field = envelope && envelope->key_name != wire::kHostKeyName;
+    const Entry* keyholder = from_field ? find(envelope->key_name) : nullptr;
+    if (!envelope || (from_field && keyholder == nullptr)) {
+      note(envelope ? wire::Receipt::forged : wire::Receipt::malformed);
+      continue;
+    }
+    __builtin_prefetch(&replays_of(*envelope));
+    const Key& own =
+        from_field ? seats_[keyholder->index]->coupler_key() : services_->config.host_key;
+    const Key& key =
+        spare_keys_ == nullptr
+            ? own
+            : spare_keys_->choose(datagram.bytes, envelope->key_name, own, datagram.arrived);
+    letters[count] = {&datagram, *envelope};
+    jobs[count] = wire::tag_job(datagram.bytes, key, letters[count].tag);
+    ++count;
+  }
+  wire::compute_tags({jobs.data(), count});
+  for (const auto& [datagram, envelope, tag] : std::span(letters).first(count)) {
+    const wire::Receipt receipt = wire::verify_tag(datagram->bytes, envelope, tag,
+                                                   services_->config.address, replays_of(envelope));
+    note(receipt == wire::Receipt::accepted
+             ? deliver(wire::payload_of(datagram->bytes), envelope.key_name, datagram->arrived)
+             : receipt);
+  }
+}
 
+wire::Receipt Lane::deliver(ByteView payload, std::uint32_t key_name, Instant arrived) {
+  const bool from_field = key_name != wire::kHostKeyName;
+  if (!from_field) expect(payload);
   bool sound = true;
-  for (wire::Reader reader(wire::payload_of(datagram)); reader.more();) {
+  for (wire::Reader reader(payload); reader.more();) {
     const wire::Parcel parcel = wire::read_parcel(reader);
     if (!reader.ok()) return wire::Receipt::malformed;
     // A coupler's key speaks for its own controller alone.
-    if (from_field && parcel.controller != envelope->key_name) return wire::Receipt::forged;
+    if (from_field && parcel.controller != key_name) return wire::Receipt::forged;
     const bool known = with_seat(parcel.controller, [&](Seat& seat) {
       sound = seat.receive(parcel, from_field, arrived) && sound;
     });
     sound = sound && known;
   }
   return sound ? wire::Receipt::accepted : wire::Receipt::malformed;
+}
+
+void Lane::expect(ByteView payload) const {
+  for (wire::Reader reader(payload); reader.more();) {
+    const wire::Parcel parcel = wire::read_parcel(reader);
+    // The seat of an acknowledgement has only just sent its record.
+    const Entry* const entry = parcel.kind == wire::Kind::sync ? find(parcel.controller) : nullptr;
+    if (entry == nullptr) continue;
+    const Outline& lines = habits_[entry->index].lines;
+    lines.control.fetch();
+    lines.state.fetch();
+  }
 }
 
 Instant Lane::poll(Instant drained) {
@@ -109,6 +166,7 @@ Instant Lane::poll(Instant drained) {
   due_.clear();
   for (std::uint32_t index = 0; index < seats_.size(); ++index) {
     if (deadlines_[index] > drained) continue;
+    habits_[index].lines.control.fetch();
     due_.push_back({seats_[index]->scan_due(drained), deadlines_[index], index});
   }
   std::ranges::sort(due_, {}, [](const Due& due) {
@@ -130,6 +188,7 @@ void Lane::run_round(std::span<const Due> due, Instant drained) {
   for (; turns < due.size(); ++turns) {
     const auto& [scan, since, index] = due[turns];
     if (scan && !round.has_room(*scan, now)) break;
+    (scan ? habits_[index].lines.state : habits_[index].lines.frames).fetch();
     seats_[index]->poll(drained);
     if (!scan && turns + 1 < due.size()) continue;
     now = services_->platform.now();

@@ -9,7 +9,9 @@
 #include <memory>
 #include <utility>
 
+#include "net/transport.hpp"
 #include "replica/key_ring.hpp"
+#include "replica/outline.hpp"
 #include "replica/platform.hpp"
 #include "replica/request.hpp"
 #include "replica/status.hpp"
@@ -50,7 +52,12 @@ class Lane {
   void move_seats(std::uint32_t controller, const std::vector<SeatPlace>& seats);
 
   /// `arrived` is when the kernel received the datagram. Replies wait for `poll`.
-  void receive(ByteView datagram, Instant arrived);
+  void receive(ByteView datagram, Instant arrived) {
+    const net::Received only{datagram, {}, arrived};
+    receive({&only, 1});
+  }
+  /// The same for each in turn, but quicker.
+  void receive(std::span<const net::Received> datagrams);
 
   /// Does what is due at `drained`, but at most one schedule::Round of scans, and sends everything
   /// queued. Returns when to call again, which may be at once.
@@ -89,19 +96,30 @@ class Lane {
     std::uint32_t index;
   };
 
+  /// What a seat touched when it was last asked.
+  struct Habit {
+    std::uint32_t turns_left = 0;
+    Outline lines;
+  };
+
+  /// Asks the processor for what the seats will need to take these messages.
+  void expect(ByteView payload) const;
   /// Gives as many seats their turn as one round has room for, and then sends for them all.
   void run_round(std::span<const Due> due, Instant drained);
   /// Call whenever a seat has done anything.
   void note_turn(std::size_t index);
   Instant earliest();
   [[nodiscard]] const Entry* find(std::uint32_t controller) const;
-  wire::Receipt open(ByteView datagram, Instant arrived);
+  void open_together(std::span<const net::Received> datagrams);
+  /// The payload of an authentic datagram.
+  wire::Receipt deliver(ByteView payload, std::uint32_t key_name, Instant arrived);
   /// Calls `action` on the controller's seat, if there is one, and notes its next deadline.
   bool with_seat(std::uint32_t controller, auto&& action);
 
   std::unique_ptr<Services> services_;
   std::vector<std::unique_ptr<Seat>> seats_;
   std::vector<Instant> deadlines_;
+  std::vector<Habit> habits_;
   /// The first of them, if it is known.
   std::optional<Instant> earliest_;
   std::vector<Due> due_;

@@ -35,6 +35,7 @@ class Seat {
   [[nodiscard]] SeatStatus status() const;
   /// The controller does not depend on this host.
   [[nodiscard]] bool vacated() const;
+  void outline(Outline& lines) const;
   [[nodiscard]] const Key& coupler_key() const { return context_.spec.coupler_key; }
   [[nodiscard]] ByteSpan memory() { return copy_ ? copy_->image.program() : ByteSpan(); }
 

@@ -68,6 +68,44 @@ TEST_F(ImageTest, EveryWayToCompareLinesNamesTheSameBytes) {
   }
 }
 
+TEST_F(ImageTest, EveryMeansWritesAndReadsTheSameDelta) {
+  for (int i = 0; i < 4000; ++i) {
+    std::uint64_t changed = random_.next();
+    for (int thinning = 0; thinning < i % 4; ++thinning) changed &= random_.next();
+    changed |= i % 8 == 0 ? random_.next() : bit(random_.below(64));
+    Line before;
+    for (std::uint8_t& byte : before.bytes) byte = static_cast<std::uint8_t>(random_.next());
+    Line after = before;
+    for (const std::size_t byte : Bits(changed)) after.bytes[byte] ^= bit(random_.below(8));
+    std::vector<Bytes> deltas;
+    for (const Means means : {Means::plain, quickest_means()}) {
+      Bytes room(kMostBytesPerLine);
+      DeltaWriter writer(room, means);
+      writer.difference(i * 16, changed, after);
+      const Bytes& delta = deltas.emplace_back(writer.written().begin(), writer.written().end());
+      for (const std::size_t lacking : {0, 1}) {
+        DeltaReader reader(ByteView(delta).first(delta.size() - lacking), 1 << 16, means);
+        Line line = before;
+        ASSERT_EQ(reader.next(), i * 16);
+        reader.apply(line);
+        ASSERT_EQ(reader.complete(), lacking == 0);
+        ASSERT_TRUE(lacking != 0 || line == after);
+      }
+    }
+    ASSERT_EQ(deltas[0], deltas[1]);
+  }
+}
+
+TEST_F(ImageTest, SpotChecksCoverTwoLinesForEachCall) {
+  const std::size_t lines = standby_.most_delta_bytes() / kMostBytesPerLine;
+  for (std::size_t at = 0; at < kProgramBytes; at += sizeof(Line) + 1) {
+    standby_.program()[at] ^= 1;
+    std::size_t calls = 1;
+    while (standby_.spot_check()) ASSERT_LE(++calls, (lines + 1) / 2) << at;
+    standby_.program()[at] ^= 1;
+  }
+}
+
 TEST_F(ImageTest, ADeltaHasTheFormatOfEarlierReleases) {
   for (const std::uint32_t byte : {65, 70, 127}) primary_.program()[byte] = byte;
   primary_.mark({0, kProgramBytes});

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/footprint.hpp"
+
 namespace vplc::replica {
 namespace {
 
 constexpr std::size_t kUdpAndIpHeaderBytes = 28;
+constexpr std::size_t kUsualDatagramBytes = 512;
 
 }  // namespace
 
@@ -36,6 +39,7 @@ std::size_t Outbox::start_datagram(ChannelIndex channel) {
   if (share_datagrams_ && to_host) channels_[channel].open_datagram = count_;
   channel_of_[count_] = channel;
   datagrams_[count_].size = 0;
+  if (count_ + 1 < kBatch) prefetch(&datagrams_[count_ + 1], kUsualDatagramBytes);
   return count_++;
 }
 
@@ -59,11 +63,12 @@ void Outbox::flush() {
     Channel& channel = channels_[channel_of_[i]];
     channel.open_datagram = kNone;
     channel.envelope.advance();
-    wire::seal(datagrams_[i], datagrams_[i].size, channel.envelope, channel.key);
+    tags_[i] = wire::wrap(datagrams_[i], datagrams_[i].size, channel.envelope, channel.key);
     if (channel.envelope.key_name == wire::kHostKeyName) {
       counters_.replication_bytes += datagrams_[i].size + kUdpAndIpHeaderBytes;
     }
   }
+  wire::compute_tags({tags_.data(), count_});
   counters_.datagrams_sent += count_;
   platform_.send({datagrams_.data(), std::exchange(count_, 0)});
 }

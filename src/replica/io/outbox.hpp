@@ -64,6 +64,7 @@ class Outbox {
   std::vector<Channel> channels_;
   std::size_t count_ = 0;
   std::array<ChannelIndex, kBatch> channel_of_{};
+  std::array<wire::TagJob, kBatch> tags_;
   std::array<wire::Datagram, kBatch> datagrams_;
 };
 

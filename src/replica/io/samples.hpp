@@ -60,6 +60,8 @@ class Samples {
   /// Makes the inputs and status bytes of these couplers 0, as those of no coupler are.
   void unwire(Image& image, CouplerSet couplers) const;
 
+  void outline(Outline& lines) const;
+
  private:
   struct Sample {
     Life clock = 0;

@@ -31,6 +31,7 @@ class Follower {
   [[nodiscard]] bool is_standby() const;
   /// Its owner may have paired it, even if it has not heard so.
   [[nodiscard]] bool caught_up() const { return adopted_; }
+  void outline(Outline& lines) const;
 
  private:
   [[nodiscard]] bool paired() const { return copy_.has_base() && copy_.base == copy_.epoch; }

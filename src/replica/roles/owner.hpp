@@ -31,6 +31,7 @@ class Owner {
   }
   [[nodiscard]] Instant deadline() const;
   void describe(SeatStatus& status) const;
+  void outline(Outline& lines) const;
 
  private:
   /// Frames are `early` when nothing but their time holds them back.

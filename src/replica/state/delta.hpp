@@ -13,26 +13,32 @@ namespace vplc::replica {
 
 inline constexpr std::size_t kMostBytesPerLine = 4 + sizeof(Line);
 
+/// How bytes are picked out of words and put back. The result is the same.
+enum class Means : std::uint8_t { plain, bmi2 };
+Means quickest_means();
+
 /// Lines must be written in rising order. The buffer needs kMostBytesPerLine for each.
 class DeltaWriter {
  public:
-  explicit DeltaWriter(ByteSpan buffer) : writer_(buffer) {}
+  explicit DeltaWriter(ByteSpan buffer, Means means = quickest_means())
+      : buffer_(buffer), means_(means) {}
 
   void whole(std::size_t index, const Line& line);
   /// `changed` is the line's `differing_bytes`, and not 0.
   void difference(std::size_t index, std::uint64_t changed, const Line& after);
-  [[nodiscard]] ByteView written() const { return writer_.written(); }
+  [[nodiscard]] ByteView written() const { return buffer_.first(size_); }
 
  private:
-  void begin_line(std::size_t index, std::uint8_t words);
-
-  wire::Writer writer_;
+  ByteSpan buffer_;
+  Means means_;
+  std::size_t size_ = 0;
   std::size_t next_ = 0;
 };
 
 class DeltaReader {
  public:
-  DeltaReader(ByteView delta, std::size_t line_count) : reader_(delta), line_count_(line_count) {}
+  DeltaReader(ByteView delta, std::size_t line_count, Means means = quickest_means())
+      : reader_(delta), line_count_(line_count), means_(means) {}
 
   /// The index of the next changed line. Nothing at the end, or if the delta is malformed.
   std::optional<std::size_t> next() {
@@ -51,6 +57,7 @@ class DeltaReader {
  private:
   wire::Reader reader_;
   std::size_t line_count_;
+  Means means_;
   std::size_t next_ = 0;
 };
 

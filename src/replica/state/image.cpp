@@ -12,6 +12,8 @@ namespace vplc::replica {
 namespace {
 
 constexpr std::size_t kSpotCheckLines = 2;
+/// These lines are in no cache, and the wait for many neighbours is hardly longer than for one.
+constexpr std::uint32_t kSpotChecksAtOnce = 16;
 /// An edit that adds a few variables then takes no new memory, whose page faults would stall a
 /// lane.
 constexpr std::size_t kSpareLines = 32;
@@ -23,6 +25,7 @@ std::uint64_t hash_of(const Line& line, std::size_t index) {
 }  // namespace
 
 Image::Image(std::size_t program_bytes, bool large) : ledger_at_(large ? kAnnexBytes : 0) {
+  recent_.reserve(kMostRecent);
   reserve(program_bytes);
   set(ledger().program_bytes, program_bytes);
   const std::size_t line = (ledger_at_ + offsetof(Ledger, program_bytes)) / sizeof(Line);
@@ -73,16 +76,7 @@ void Image::load(ByteView state) {
   settled_checksum_ = checksum_ = sum_of(working_);
 }
 
-void Image::prefetch(std::size_t index) const {
-  __builtin_prefetch(&working_[index]);
-  __builtin_prefetch(&shadow_[index]);
-}
-
 void Image::settle() {
-  // A spot check follows, of lines that have not been touched for a whole sweep.
-  for (std::size_t i = 1; i <= kSpotCheckLines && next_spot_ + i < working_.size(); ++i) {
-    prefetch(next_spot_ + i);
-  }
   for (const std::uint32_t index : unsettled_) shadow_[index] = working_[index];
   unsettled_.clear();
   settled_checksum_ = checksum_;
@@ -100,6 +94,8 @@ void Image::undo_captured() {
 }
 
 ByteView Image::capture(Cycle cycle, ByteSpan buffer) {
+  captures_ = true;
+  recent_.clear();
   DeltaWriter delta(buffer);
   for (std::size_t group = 0; group < marks_.size(); ++group) {
     const std::uint64_t marked = differing_bytes(marks_[group], {});
@@ -107,6 +103,7 @@ ByteView Image::capture(Cycle cycle, ByteSpan buffer) {
     marks_[group] = {};
     for (const std::size_t place : Bits(marked)) {
       const std::size_t i = group * sizeof(Line) + place;
+      note_recent(i);
       const std::uint64_t changed = differing_bytes(shadow_[i], working_[i]);
       if (changed == 0) continue;
       delta.difference(i, changed, working_[i]);
@@ -128,11 +125,8 @@ ByteView Image::encode_since(std::optional<Cycle> cycle, ByteSpan buffer) const 
 }
 
 bool Image::apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole) {
-  // A delta names its lines one by one, but they are mostly those of the last.
-  for (const std::uint32_t index : std::span(recent_).first(std::exchange(recent_count_, 0))) {
-    prefetch(index);
-    __builtin_prefetch(&changed_at_[index]);
-  }
+  captures_ = false;
+  recent_.clear();
   settle();
   DeltaReader reader(delta, working_.size());
   while (const std::optional<std::size_t> index = reader.next()) {
@@ -142,7 +136,7 @@ bool Image::apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole
     if (!whole) checksum_ += hash_of(line, *index);
     shadow_[*index] = line;
     changed_at_[*index] = cycle;
-    if (recent_count_ < recent_.size()) recent_[recent_count_++] = *index;
+    note_recent(*index);
   }
   if (whole) {
     for (std::size_t i = lines_in_use(); i < working_.size(); ++i) {
@@ -155,12 +149,14 @@ bool Image::apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole
 }
 
 bool Image::spot_check() {
-  bool same = true;
-  for (std::size_t i = 0; i < kSpotCheckLines; ++i) {
-    if (++next_spot_ == working_.size()) next_spot_ = 0;
-    same = same && working_[next_spot_] == shadow_[next_spot_];
-  }
-  return same;
+  if (checks_ahead_-- > 0) return true;
+  const std::size_t first = next_spot_ < working_.size() ? next_spot_ : 0;
+  const std::size_t count = std::min(kSpotCheckLines * kSpotChecksAtOnce, working_.size() - first);
+  next_spot_ = first + count;
+  checks_ahead_ = (count - 1) / kSpotCheckLines;
+  prefetch(&working_[first], count * sizeof(Line));
+  prefetch(&shadow_[first], count * sizeof(Line));
+  return std::memcmp(&working_[first], &shadow_[first], count * sizeof(Line)) == 0;
 }
 
 bool Image::matches_shadow(Region in_program) const {

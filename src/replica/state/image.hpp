@@ -4,6 +4,7 @@
 // programs. What the present one leaves over is zero, and does not count in the checksum.
 #pragma once
 
+#include "replica/outline.hpp"
 #include "replica/state/delta.hpp"
 #include "replica/state/ledger.hpp"
 #include "replica/state/write_dates.hpp"
@@ -81,7 +82,8 @@ class Image {
   /// which leaves the image useless.
   bool apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole);
 
-  /// Compares the next few lines with their shadow. Only for a settled image.
+  /// Compares the next lines with their shadow, two for each call but in batches. Only for a
+  /// settled image.
   [[nodiscard]] bool spot_check();
   [[nodiscard]] bool matches_shadow(Region in_program) const;
   /// Checks every line against the checksum.
@@ -89,7 +91,14 @@ class Image {
   /// Restores a settled image from whichever half is intact. False if neither is.
   bool repair();
 
+  /// For a controller with so many segments and couplers. It expects the next scan to change the
+  /// lines that the last one did.
+  void outline(Outline& lines, std::size_t segments, std::size_t couplers) const;
+  void outline_part(Footprint& lines, Region in_program) const;
+
  private:
+  static constexpr std::size_t kMostRecent = 56;
+
   static const std::uint8_t* bytes_of(const std::vector<Line>& lines) {
     return reinterpret_cast<const std::uint8_t*>(lines.data());
   }
@@ -117,7 +126,9 @@ class Image {
     marks()[first] = marks()[last] = 1;
     if (last > first + 1) std::memset(marks() + first, 1, last - first);
   }
-  void prefetch(std::size_t index) const;
+  void note_recent(std::size_t index) {
+    if (recent_.size() < kMostRecent) recent_.push_back(index);
+  }
   static std::uint64_t sum_of(const std::vector<Line>& lines);
 
   std::size_t ledger_at_;
@@ -135,9 +146,12 @@ class Image {
   /// The same sum, if every line were zero.
   std::uint64_t blank_checksum_ = 0;
   std::size_t next_spot_ = 0;
-  /// The first lines of the last delta that was applied.
-  std::size_t recent_count_ = 0;
-  std::array<std::uint32_t, 48> recent_{};
+  /// Calls of `spot_check` that its last batch of lines still covers.
+  std::uint32_t checks_ahead_ = 0;
+  /// The last change was its own, and not applied.
+  bool captures_ = false;
+  /// The first lines that the last change touched.
+  std::vector<std::uint32_t> recent_;
   WriteDates write_dates_;
 };
 

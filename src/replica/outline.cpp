@@ -1,0 +1,96 @@
+// Each part of a seat names the memory that it touches while all is well. What is missing here
+// costs time, and so does what is named in vain. Neither changes what a seat does.
+#include "replica/outline.hpp"
+
+#include "replica/seat.hpp"
+
+namespace vplc::replica {
+namespace {
+
+void outline_context(const Context& context, Outline& lines, bool owns) {
+  const std::size_t couplers = context.spec.io.couplers.size();
+  lines.control.add_except(context, context.activity);
+  lines.control.add_elements(context.spec.seats);
+  lines.control.add_elements(context.spec.io.segments);
+  lines.control.add_elements(context.editions.all());
+  if (couplers > 0)
+    (owns ? lines.state : lines.frames).add(&context.wiring_of(0), couplers * sizeof(Wiring));
+  if (owns) lines.state.add(&context.activity, offsetof(Activity, safe_samples) + couplers);
+}
+
+}  // namespace
+
+void Seat::outline(Outline& lines) const {
+  lines.control.clear();
+  lines.state.clear();
+  lines.frames.clear();
+  if (!copy_) return;
+  const auto* const owner = std::get_if<Owner>(&role_);
+  outline_context(context_, lines, owner != nullptr);
+  lines.control.add(storage_);
+  lines.control.add(&starter_, kCacheLineBytes);
+  lines.control.add(copy_);
+  if (owner != nullptr) owner->outline(lines);
+  if (const auto* follower = std::get_if<Follower>(&role_)) follower->outline(lines);
+  // The variant's index lies just before it.
+  lines.control.add(resignation_);
+
+  const Copy& copy = *copy_;
+  lines.control.add(&copy, 1);
+  copy.image.outline(lines, context_.spec.io.segments.size(), context_.spec.io.couplers.size());
+  lines.control.add(reinterpret_cast<const char*>(&copy.samples) - kCacheLineBytes / 2, 1);
+  lines.control.add(copy.releaser);
+  const auto* const rest = reinterpret_cast<const char*>(&copy.record_buffer);
+  lines.control.add(rest, reinterpret_cast<const char*>(&copy.agreed.far.lives) - rest);
+  lines.control.add(&copy.due, kCacheLineBytes);
+  if (owner != nullptr) {
+    copy.samples.outline(lines);
+    lines.state.add(copy.planner);
+    lines.state.add(copy.record_buffer.data(), 8 * kCacheLineBytes);
+  } else {
+    copy.image.outline_part(lines.frames, context_.wired_outputs(copy.ledger()));
+  }
+}
+
+void Owner::outline(Outline& lines) const {
+  lines.control.add_except(*this, clients_, sizeof(std::size_t));
+}
+
+void Follower::outline(Outline& lines) const {
+  lines.control.add_except(*this, reassembly_);
+}
+
+void Samples::outline(Outline& lines) const {
+  lines.control.add_except(*this, witnesses_);
+  lines.control.add_elements(segments_);
+  lines.state.add_elements(validity_);
+  for (const Sample& sample : segments_) lines.control.add_elements(sample.entries);
+}
+
+void Image::outline(Outline& lines, std::size_t segments, std::size_t couplers) const {
+  lines.control.add_except(*this, write_dates_, sizeof(std::uint64_t));
+  const Ledger& own = ledger();
+  lines.control.add(&own, offsetof(Ledger, sampled) + segments * sizeof(Instant));
+  lines.control.add(own.clocks.data(), segments * sizeof(Life));
+  lines.control.add(own.voters);
+  lines.control.add(&own.edition, sizeof own - offsetof(Ledger, edition));
+
+  lines.state.add(own.valid_for.data(), std::min(couplers, own.valid_for.size()) * 2);
+  if (captures_) {
+    lines.state.add(own.strikes);
+    lines.state.add_elements(marks_);
+    lines.state.add_elements(unsettled_);
+  }
+  for (const std::vector<Line>* half : {&working_, &shadow_}) {
+    for (const std::uint32_t index : recent_) lines.state.add((*half)[index]);
+  }
+  for (const std::uint32_t index : recent_) lines.state.add(changed_at_[index]);
+}
+
+void Image::outline_part(Footprint& lines, Region in_program) const {
+  for (const std::vector<Line>* half : {&working_, &shadow_}) {
+    lines.add(bytes_of(*half) + program_at() + in_program.offset, in_program.size);
+  }
+}
+
+}  // namespace vplc::replica
