@@ -170,9 +170,17 @@ void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
       fmt::format("nothing was changed:\n  {}{}", fmt::join(objections, "\n  "), advice));
 }
 
-void say_what_is_left(const deploy::Reshaping& change, std::vector<std::string> absent) {
+void say_what_is_left(const deploy::Reshaping& change, const plant::Plant& after,
+                      std::vector<std::string> absent) {
   if (stopped) return;
   for (const std::string& host : change.added_hosts) std::erase(absent, host);
+  if (!absent.empty()) {
+    // They were last asked before the controllers changed, which may have taken minutes.
+    const client::PlantStatus status = client::Client(after, plant::Access::read_only).status();
+    for (std::size_t host = 0; host < after.hosts.size(); ++host) {
+      if (status.hosts[host]) std::erase(absent, after.hosts[host].name);
+    }
+  }
   if (!absent.empty()) {
     fmt::print("These hosts did not answer, and take it up when they are back: {}\n",
                fmt::join(absent, ", "));
@@ -431,7 +439,7 @@ int run() {
     require_confirmed(unconfirmed(out_of_reach, *archive, number, local), number, changed);
   deploy::mark_rollback(local, 0);
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
-  say_what_is_left(change, absent);
+  say_what_is_left(change, after, absent);
   say_who_is_silent(change, after);
   say_if_held_back(plan);
   if (!stopped && changed + change.added.size() > 0)

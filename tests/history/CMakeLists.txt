@@ -1,0 +1,1 @@
+vplc_test(history vplc_history)

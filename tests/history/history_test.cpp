@@ -1,0 +1,223 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "history/calls.hpp"
+#include "history/copier.hpp"
+#include "history/reading.hpp"
+#include "history/seat_watch.hpp"
+#include "st/runtime/temporary_folder.hpp"
+
+namespace vplc::history {
+namespace {
+
+using namespace std::chrono_literals;
+using replica::Role;
+using replica::RunState;
+using testing::ElementsAre;
+
+std::string lines_of(History& history) {
+  return history.log().newest(SIZE_MAX, {}, [](const Entry&) { return true; });
+}
+
+std::vector<std::string> told(const std::vector<Event>& events) {
+  std::vector<std::string> texts;
+  for (const Event& event : events) {
+    if (event.kind != "host_started") texts.push_back(event.kind + ": " + event.message);
+  }
+  return texts;
+}
+
+class HistoryTest : public testing::Test {
+ protected:
+  HistoryTest() {
+    plant_.hosts = {host("a"), host("b"), host("c")};
+    plant::Controller& filler = plant_.controllers.emplace_back();
+    filler.name = "filler";
+    filler.period = 10ms;
+    filler.seats = {0, 1, 2};
+    for (int number = 0; number < 15; ++number) {
+      filler.io.couplers.push_back({.name = fmt::format("io{}", number)});
+    }
+    seat_.valid_couplers = filler.io.all();
+  }
+
+  plant::Host host(const std::string& name) {
+    plant::Host made;
+    made.name = name;
+    made.data_folder = folder_.path() / name;
+    return made;
+  }
+
+  /// Looks every 50 ms.
+  void look(History& history, SeatWatch& watch, Duration length = 1s) {
+    const plant::Controller& controller = plant_.controllers.front();
+    for (const Instant end = now_ + length; now_ < end; now_ += 50ms) {
+      watch.update(history,
+                   {plant_, controller, seat_, start_ + duration_cast<Time>(now_ - Instant()), now_,
+                    controller.io.all(), [] { return Event{.message = "oops"}; }});
+    }
+  }
+
+  std::vector<Event> events() { return events_in(lines_of(a_) + lines_of(b_), {}); }
+
+  st::TemporaryFolder folder_;
+  plant::Plant plant_;
+  History a_{host("a")};
+  History b_{host("b")};
+  SeatWatch on_a_;
+  SeatWatch on_b_;
+  replica::SeatStatus seat_{.role = Role::owner, .state = RunState::protected_};
+  Time start_ = time_now();
+  Instant now_;
+};
+
+TEST_F(HistoryTest, ATroubleThatOutlastsATakeoverIsToldOnce) {
+  for (const bool news_has_spread : {false, true}) {
+    seat_.valid_couplers ^= only(3);
+    seat_.fault = {st::FaultKind::division_by_zero, 1};
+    seat_.state = RunState::faulted;
+    look(a_, on_a_);
+    if (news_has_spread) b_.log().add(lines_of(a_));
+    look(b_, on_b_);
+  }
+  EXPECT_THAT(told(events()), testing::UnorderedElementsAre(
+                                  "fault: oops", "couplers_silent: coupler io3 went silent",
+                                  "couplers_back: coupler io3 answered again"));
+}
+
+TEST_F(HistoryTest, TheSameFaultAfterAResumeIsANewEvent) {
+  for (int round = 0; round < 2; ++round) {
+    seat_.fault = {st::FaultKind::division_by_zero, 1};
+    look(a_, on_a_, 50ms);
+    seat_.fault = {};
+    look(a_, on_a_, 50ms);
+  }
+  EXPECT_THAT(told(events()), ElementsAre("fault: oops", "fault: oops"));
+}
+
+TEST_F(HistoryTest, TellsOfCouplersAndStandbysOnlyWhatLasts) {
+  look(a_, on_a_);
+  for (const Duration length : {Duration(100ms), Duration(2s)}) {
+    seat_.state = RunState::degraded;
+    seat_.activity.locked_couplers = only(1) | only(2);
+    look(a_, on_a_, length);
+    seat_.state = RunState::protected_;
+    seat_.activity.locked_couplers = 0;
+    look(a_, on_a_);
+  }
+  EXPECT_THAT(
+      told(events()),
+      ElementsAre("degraded: has no standby", "couplers_locked: couplers io1, io2 locked safe",
+                  "protected: has a standby again",
+                  "couplers_unlocked: couplers io1, io2 took outputs again"));
+}
+
+TEST_F(HistoryTest, AStormIsTwoRowsAndLosesNoName) {
+  plant::Controller& controller = plant_.controllers.front();
+  seat_.activity.takeovers.add(1);
+  for (int number = 0; number < 1000; ++number) {
+    controller.name = fmt::format("machine{}", number);
+    for (std::size_t coupler = 0; number == 400 && coupler < 15; ++coupler) {
+      seat_.activity.note_trip(coupler);
+    }
+    SeatWatch watch;
+    now_ = Instant(1ms * number);
+    look(a_, watch, 50ms);
+  }
+  EXPECT_EQ(told(events()).size(), 1600);
+  const std::vector<Event> rows = grouped(events());
+  EXPECT_THAT(told(rows),
+              ElementsAre("takeover: taken over from b", "trip: 9000 couplers tripped"));
+  EXPECT_EQ(rows.back().total, 600);
+}
+
+TEST_F(HistoryTest, WhatKeepsHappeningIsFoldedAndStillCounted) {
+  for (int round = 0; round < 1000; ++round) {
+    seat_.activity.note_trip(0);
+    seat_.valid_couplers ^= only(0);
+    look(a_, on_a_, 400ms);
+    record_denial(a_, plant_, {"GET", fmt::format("/v1/{}", round), "", "somewhere", "no token"});
+  }
+  a_.close("stopped");
+  std::map<std::string, std::uint64_t> counts;
+  std::string last_of_couplers;
+  for (const Event& event : events()) {
+    const bool of_couplers = event.kind.starts_with("couplers_");
+    counts[of_couplers ? "couplers" : event.kind] += 1 + event.repeats;
+    if (of_couplers) last_of_couplers = event.kind;
+  }
+  EXPECT_LT(events().size(), 70);
+  for (const char* kind : {"trip", "couplers", "refused"}) EXPECT_EQ(counts[kind], 1000) << kind;
+  EXPECT_EQ(last_of_couplers, "couplers_back");
+}
+
+TEST(Repeats, ANightOfTripsTakesFewEvents) {
+  Repeats repeats;
+  std::uint64_t events = 0;
+  std::uint64_t counted = 0;
+  Instant now;
+  const auto count_due = [&] {
+    for (const Note& note : repeats.take_due(now)) ++events, counted += 1 + note.event.repeats;
+  };
+  for (; now < Instant(12h); now += 1s, count_due()) {
+    if (repeats.passes("trips", {}, now)) ++events, ++counted;
+  }
+  now += Repeats::kPause;
+  count_due();
+  EXPECT_EQ(counted, 12 * 3600);
+  EXPECT_LT(events, 110);
+}
+
+TEST_F(HistoryTest, ADeathThatTwoHostsSeeIsToldOnce) {
+  for (const bool up : {false, true, false}) {
+    for (History* watcher : {&a_, &b_}) watcher->record_host("c", 5, up, start_ += 1s);
+  }
+  EXPECT_THAT(told(events()), ElementsAre("host_down: is down, or out of reach of a",
+                                          "host_up: answers again, and has not restarted",
+                                          "host_down: is down, or out of reach of a"));
+}
+
+TEST_F(HistoryTest, AHostTellsOfItsOwnDeathOnlyIfNobodyHas) {
+  for (const bool stops : {true, false, true}) {
+    History life(host("c"));
+    life.set_caught_up();
+    stops ? life.close("stopped") : life.tidy();
+  }
+  History last(host("c"));
+  EXPECT_THAT(
+      told(events_in(lines_of(last), {})),
+      testing::UnorderedElementsAre("host_stopped: stopped", "host_stopped: stopped",
+                                    testing::StartsWith("host_down: ended without a stop")));
+}
+
+TEST_F(HistoryTest, ACallThatIsRepeatedAtAnotherHostIsToldOnce) {
+  client::Call call{
+      .verb = client::Verb::stop, .id = "1", .user = "root from here", .holder = "ann"};
+  const client::Reply done{.result = client::Result::done, .message = "Stopped."};
+  for (History* history : {&a_, &a_, &b_}) record_call(*history, plant_, call, done);
+  call.verb = client::Verb::write;
+  record_call(a_, plant_, call, done);
+  EXPECT_THAT(told(events()), ElementsAre("stop: Stopped."));
+  EXPECT_THAT(events(), testing::Contains(testing::Field(&Event::user, "ann (root from here)")));
+}
+
+TEST(Sources, NewsReachesEveryLiveHostWhicheverAreDown) {
+  constexpr std::uint32_t kMostHosts = 10;
+  for (std::uint32_t hosts = 1; hosts <= kMostHosts; ++hosts) {
+    for (std::uint32_t live = 1; live < 1U << hosts; ++live) {
+      const auto is_live = [&](std::uint32_t host) { return (live >> host & 1) != 0; };
+      std::uint32_t told = live & -live;
+      for (std::uint32_t step = 0; step < hosts * hosts; ++step) {
+        const std::uint32_t host = step % hosts;
+        for (const std::uint32_t source : sources_of(host, hosts, is_live)) {
+          if (is_live(host) && (told >> source & 1) != 0) told |= 1U << host;
+        }
+      }
+      ASSERT_EQ(told, live) << hosts;
+    }
+  }
+  EXPECT_EQ(sources_of(0, 300, [](std::uint32_t) { return true; }).size(), 2);
+}
+
+}  // namespace
+}  // namespace vplc::history
