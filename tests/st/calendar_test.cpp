@@ -62,7 +62,8 @@ TEST(Calendar, RtcRunsOnFromItsPreset) {
 TEST(Calendar, AProgramMayUseThoseNamesForItsOwnThings) {
   const std::string source =
       "TYPE Origin : (Manual, RTC, SysTime); TIMESTRUCT : STRUCT h : INT; END_STRUCT END_TYPE\n"
-      "FUNCTION CURRENT_DT : INT CURRENT_DT := 4; END_FUNCTION // not NT_GetTime\n" +
+      "FUNCTION CURRENT_DT : INT CURRENT_DT := 4; END_FUNCTION\n"
+      "FUNCTION_BLOCK NT_GetTime VAR_OUTPUT TIMESTR : TIMESTRUCT; END_VAR END_FUNCTION_BLOCK\n" +
       program_of("o : Origin := SysTime; t : TIMESTRUCT; F_GetSystemTime : INT;",
                  "o := RTC; F_GetSystemTime := CURRENT_DT(); t.h := F_GetSystemTime;");
   Machine machine(source);

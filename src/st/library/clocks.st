@@ -31,20 +31,16 @@ FUNCTION_BLOCK RTC
   Q := IN;
 END_FUNCTION_BLOCK
 
-FUNCTION LOCAL_TIMESTRUCT : TIMESTRUCT
-  VAR T : TIMESTRUCT; END_VAR
-  SPLIT_LDT(CURRENT_LOCAL_LDT(), T.wYear, T.wMonth, T.wDay, T.wHour, T.wMinute, T.wSecond,
-            T.wMilliseconds);
-  T.wDayOfWeek := DAY_OF_WEEK(DT_TO_DATE(CURRENT_LOCAL_DT()));
-  LOCAL_TIMESTRUCT := T;
-END_FUNCTION
-
 FUNCTION_BLOCK FB_LocalSystemTime
   VAR_INPUT sNetID : STRING(23); bEnable : BOOL; dwCycle, dwOpt : DWORD; tTimeout : TIME; END_VAR
   VAR_OUTPUT bValid : BOOL; systemTime : TIMESTRUCT; END_VAR
   // It cannot ask another machine.
   bValid := bEnable AND sNetID = '';
-  IF bValid THEN systemTime := LOCAL_TIMESTRUCT(); END_IF;
+  IF bValid THEN
+    SPLIT_LDT(CURRENT_LOCAL_LDT(), systemTime.wYear, systemTime.wMonth, systemTime.wDay,
+              systemTime.wHour, systemTime.wMinute, systemTime.wSecond, systemTime.wMilliseconds);
+    systemTime.wDayOfWeek := DAY_OF_WEEK(DT_TO_DATE(CURRENT_LOCAL_DT()));
+  END_IF;
 END_FUNCTION_BLOCK
 
 FUNCTION_BLOCK NT_GetTime
@@ -55,7 +51,11 @@ FUNCTION_BLOCK NT_GetTime
   IF BUSY THEN
     ERR := NETID <> '';
     ERRID := SEL(ERR, 0, 7);
-    IF NOT ERR THEN TIMESTR := LOCAL_TIMESTRUCT(); END_IF;
+    IF NOT ERR THEN
+      SPLIT_LDT(CURRENT_LOCAL_LDT(), TIMESTR.wYear, TIMESTR.wMonth, TIMESTR.wDay, TIMESTR.wHour,
+                TIMESTR.wMinute, TIMESTR.wSecond, TIMESTR.wMilliseconds);
+      TIMESTR.wDayOfWeek := DAY_OF_WEEK(DT_TO_DATE(CURRENT_LOCAL_DT()));
+    END_IF;
   END_IF;
   BUSY := START AND NOT M;
   M := START;

@@ -20,7 +20,11 @@ Expression check_calendar(StandardCall& call) {
   Expression now =
       make_intrinsic(kCalendarIntrinsic, elementary("LDT"),
                      list_of(make_constant(elementary("LINT"), {offset}, call.position)));
-  return convert_explicitly(std::move(now), elementary(call.name.substr(call.name.rfind('_') + 1)));
+  if (call.name.ends_with("_LDT")) return now;
+  // By way of its count of seconds, so that it equals a DT literal for a whole second.
+  for (const char* type : {"DT", "LINT", "DT"})
+    now = convert_explicitly(std::move(now), elementary(type));
+  return now;
 }
 
 /// ADD_TOD_TIME and its like: the name gives the operator and the first operand's type.
