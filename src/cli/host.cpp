@@ -12,12 +12,14 @@
 #include "deploy/converger.hpp"
 #include "deploy/installer.hpp"
 #include "deploy/rollout.hpp"
+#include "history/recorder.hpp"
 #include "host/event_log.hpp"
 #include "host/spec.hpp"
 #include "host/threads.hpp"
 #include "lab/drill/cpu_note.hpp"
 #include "lab/faults/faulty_transport.hpp"
 #include "os/stop_signals.hpp"
+#include "os/time_zone.hpp"
 #include "plant/keys.hpp"
 #include "stream/modbus/server.hpp"
 
@@ -93,10 +95,12 @@ std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
 }
 
 /// Until the host is asked to stop, or is removed from the plant.
-void keep_log(host::EventLog& log, host::Host& host, const deploy::Installer& installer,
-              std::shared_ptr<const plant::Plant>& logged_plant, const os::Descriptor& stop) {
+void keep_log(host::EventLog& log, history::Recorder& recorder, host::Host& host,
+              const deploy::Installer& installer, std::shared_ptr<const plant::Plant>& logged_plant,
+              const os::Descriptor& stop) {
   Instant read_keys_at;
-  for (std::uint64_t logged = 0; !os::asked_to_stop(stop, kLogEvery); log.update()) {
+  for (std::uint64_t logged = 0; !os::asked_to_stop(stop, kLogEvery); recorder.look(log.update())) {
+    os::refresh_time_zone();
     if (installer.dismissed()) return log.write("removed");
     if (os::now() >= read_keys_at) {
       read_keys_at = os::now() + kReadKeysEvery;
@@ -134,23 +138,31 @@ int run() {
   drill::follow_note(plant, index, options);
 
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
+  os::refresh_time_zone();
+  // Before the host writes to its data folder, whose dates tell when an earlier one died.
+  history::History history(plant.hosts[index]);
   host::Host host(plant, index, options);
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
-  host::EventLog log(plant, index, host, stderr);
+  history::Recorder recorder(history, installer);
+  host::EventLog log(plant, index, host, stderr,
+                     std::bind_front(&history::Recorder::alarm, &recorder));
   if (accept_loss) accept_every_loss(host);
   const std::jthread follower = installer.follow(host);
   const stream::ModbusServer modbus([&] { return installer.plant(); }, host_name);
   const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo,
-                           {[&] { return modbus.alarm(); }});
+                           {[&] { return modbus.alarm(); }}, &history);
   installer.release_starts();
   const std::jthread converger = deploy::converge(installer);
 
   std::shared_ptr<const plant::Plant> logged_plant;
-  keep_log(log, host, installer, logged_plant, stop);
+  keep_log(log, recorder, host, installer, logged_plant, stop);
   const bool vacated = shut_down(host);
-  log.update();
+  recorder.look(log.update());
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");
+  history.close(installer.dismissed() ? "was removed from the plant"
+                : vacated             ? "stopped"
+                                      : "stopped while a controller still needed it");
   return kDone;
 }
 
