@@ -12,13 +12,15 @@ from scada_case import Panel, Subscriber, addresses_of, open_stream, panel_at
 PORT = 5020
 BAD_FUNCTION, BAD_ADDRESS, BAD_VALUE, MISFIT, BUSY, NOT_GOOD = 1, 2, 3, 4, 6, 11
 GOOD, STOPPED = 1, 3
-PROGRAM = """TYPE Mode : (Idle, Run := 7); Step : STRUCT Volume : REAL; Name : STRING; END_STRUCT END_TYPE
+PROGRAM = """TYPE Mode : (Idle, Run := 7);
+    Step : STRUCT Volume : REAL; Name : STRING; END_STRUCT END_TYPE
 PROGRAM Line
 VAR
     Sensor AT %IW0 : INT; Status AT %IB2 : BYTE; Lamp AT %QX0.0 : BOOL;
     Divisor : INT := 1; Ratio : INT; Spare : INT;
     State : Mode := Run; Delay : TIME := T#1.5s; Day : DATE := D#2027-01-05;
-    Big : ULINT := 18446744073709551615; Wide : WSTRING := "$20AC$D83D$DE00"; Old : STRING := '$E4"';
+    Big : ULINT := 18446744073709551615; Wide : WSTRING := "$20AC$D83D$DE00";
+    Old : STRING := '$E4"';
     Steps : ARRAY[1..2] OF Step := [(Volume := 0.1, Name := 'rinse')];
 END_VAR
 VAR RETAIN Count : DINT; Twice : DINT; Speed : REAL := 1.5; Enable : BOOL; Level : DINT; END_VAR
@@ -156,7 +158,8 @@ class SubscriptionTest(ScadaCase):
 
         def go_on():
             goal = self.read("line", "Count") + 5
-            self.wait_for(lambda: (subscriber.latest("line.Count").get("value") or 0) > goal, "news")
+            self.wait_for(
+                lambda: (subscriber.latest("line.Count").get("value") or 0) > goal, "news")
             self.wait_for(
                 lambda: any(not it.isError() and count_in(it) > goal for it in panel.seen[-3:]),
                 "the panel to go on")
