@@ -65,7 +65,11 @@ def measure(variant: str, plant: Path, seed: int, options: argparse.Namespace) -
         time.sleep(options.seconds)
         stack.close()
         drill.communicate()
-    result = summarise(json.loads(report.read_text(encoding="utf-8")))
+    found = json.loads(report.read_text(encoding="utf-8"))
+    # The drill's overhead includes the threads that serve the stream, which no scan waits for.
+    lanes = "/".join(f"{each['overhead_kernel_us'] + each['overhead_own_us']:.1f}"
+                     for each in found["periods"])
+    result = f"{summarise(found)}\n    lanes alone: {lanes} us a scan"
     return result if variant == "none" else f"{result}\n    {count(output, options.seconds)}"
 
 
