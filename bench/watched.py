@@ -42,7 +42,10 @@ class Process:
     cpu_seconds: float
 
     def words(self) -> list[str]:
-        return Path(f"/proc/{self.pid}/cmdline").read_text(encoding="utf-8").split("\0")
+        """Empty if it has ended, as a drill's compilers soon do."""
+        with contextlib.suppress(OSError):
+            return Path(f"/proc/{self.pid}/cmdline").read_text(encoding="utf-8").split("\0")
+        return []
 
     def pin(self, cpus: set[int]) -> None:
         for thread in Path(f"/proc/{self.pid}/task").glob("*"):
