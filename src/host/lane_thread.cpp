@@ -230,7 +230,9 @@ void LaneThread::submit(std::uint32_t controller, const std::shared_ptr<Call>& c
   calls_in_flight_.push_back(call);
   queue_[queued_ % kMaxQueuedCalls] = {controller, call.get()};
   ++queued_;
-  notify();
+  has_mail_ = true;
+  // A sample waits for the next scan, and the lane reads its mail before that.
+  if (!call->sampling) wakeup_.ring();
 }
 
 void LaneThread::set_presence(replica::Presence presence) {
