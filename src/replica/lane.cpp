@@ -132,6 +132,7 @@ void Lane::open_together(std::span<const net::Received> datagrams) {
 
 wire::Receipt Lane::deliver(ByteView payload, std::uint32_t key_name, Instant arrived) {
   const bool from_field = key_name != wire::kHostKeyName;
+  wanted_at_ = std::min(wanted_at_, arrived);
   if (!from_field) expect(payload);
   bool sound = true;
   for (wire::Reader reader(payload); reader.more();) {
@@ -161,8 +162,15 @@ void Lane::expect(ByteView payload) const {
 
 Instant Lane::poll(Instant drained) {
   services_->outbox.flush();
-  if (earliest() > drained) return earliest();
+  if (wanted_at_ <= drained && !seats_.empty()) {
+    services_->lag.note(drained - wanted_at_);
+    services_->lag.advance(shortest_period_, drained);
+  }
+  if (earliest() <= drained) run_due(drained);
+  return wanted_at_ = std::max(earliest(), drained);
+}
 
+void Lane::run_due(Instant drained) {
   due_.clear();
   for (std::uint32_t index = 0; index < seats_.size(); ++index) {
     if (deadlines_[index] > drained) continue;
@@ -177,7 +185,6 @@ Instant Lane::poll(Instant drained) {
   // Frames and claims are quick, and wait for no scan.
   run_round({due_.begin(), scans}, drained);
   run_round({scans, due_.end()}, drained);
-  return std::max(earliest(), drained);
 }
 
 void Lane::run_round(std::span<const Due> due, Instant drained) {

@@ -104,6 +104,7 @@ class Lane {
 
   /// Asks the processor for what the seats will need to take these messages.
   void expect(ByteView payload) const;
+  void run_due(Instant drained);
   /// Gives as many seats their turn as one round has room for, and then sends for them all.
   void run_round(std::span<const Due> due, Instant drained);
   /// Call whenever a seat has done anything.
@@ -129,6 +130,8 @@ class Lane {
   /// Null unless a key is being replaced.
   const KeyRing* spare_keys_ = nullptr;
   Duration shortest_period_ = Duration::max();
+  /// Since when a timer or a datagram has been waiting for the next `poll`.
+  Instant wanted_at_ = kNever;
 };
 
 }  // namespace vplc::replica

@@ -3,6 +3,7 @@
 #include "replica/io/outbox.hpp"
 #include "replica/lane.hpp"
 #include "schedule/detector.hpp"
+#include "schedule/lag.hpp"
 #include "schedule/pacer.hpp"
 #include "schedule/spare_effort.hpp"
 
@@ -49,6 +50,7 @@ struct Services {
   Presence presence = Presence::serving;
   Instant presence_since;
   schedule::Paths paths;
+  schedule::Lag lag;
 };
 
 }  // namespace vplc::replica

@@ -32,6 +32,9 @@ struct Timing {
   Duration grace = period / 5;
   /// How late a claim may make the outputs, if there is cause to doubt that the partner has failed.
   Duration utmost = std::max(suspicion + grace - lead * 2 / 5, Duration());
+  /// The most that a lane adds to a wait because all around it is slow. A death just then still
+  /// leaves a gap of under two periods.
+  Duration most_lag = std::min(period / 10 + lead * 4 / 5, period / 2);
   /// How long a lane that has itself stalled waits before it blames a partner.
   Duration after_stall = period / 8;
   /// About what it takes to send to every segment twice, which a rival needs to finish a claim.

@@ -72,6 +72,7 @@ void Host::freeze(Duration length) {
 void Host::mend() {
   strike_.reset();
   sluggishness_ = {};
+  slowdown_ = 1;
   set_drift(0);
   disk_.mend();
 }

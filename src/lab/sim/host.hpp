@@ -45,6 +45,8 @@ class Host {
   [[nodiscard]] bool awaits_strike() const { return strike_.has_value(); }
   /// Every wake-up is up to this much later than usual.
   void set_sluggishness(Duration delay) { sluggishness_ = delay; }
+  /// All its work takes this many times as long.
+  void set_slowdown(double factor) { slowdown_ = factor; }
   void set_drift(double drift) { clock_.set_drift(around_.timeline.now(), drift); }
   /// Ends whatever makes it slow, and calls off a strike.
   void mend();
@@ -97,6 +99,7 @@ class Host {
   std::uint32_t incarnation_ = 0;
   Duration frozen_until_{};
   Duration sluggishness_{};
+  double slowdown_ = 1;
   std::optional<Strike> strike_;
   std::optional<Revisions> revisions_;
   /// By lane.

@@ -186,7 +186,7 @@ void Worker::wake_at(Duration time) {
 void Worker::pass() {
   next_pass_ = kForever;
   if (timeline_.now() < host_.frozen_until_) return wake_at(host_.frozen_until_);
-  time_ = timeline_.now();
+  time_ = stretched_until_ = timeline_.now();
   const Instant drained = now();
   Instant next;
   {
@@ -200,6 +200,7 @@ void Worker::pass() {
     next = lane_->poll(drained);
   }
   time_ += kPassCost;
+  stretch_work();
   wake_at(std::min(host_.clock_.when(next), inbox_.empty() ? kForever : inbox_.front().arrived));
 }
 
@@ -209,8 +210,15 @@ void Worker::affect(std::function<void()> action) {
   });
 }
 
+void Worker::stretch_work() {
+  time_ += duration_cast<Duration>((time_ - stretched_until_) * (host_.slowdown_ - 1));
+  stretched_until_ = time_;
+}
+
 Instant Worker::now() {
-  return host_.clock_.read(time_ += kClockCost);
+  time_ += kClockCost;
+  stretch_work();
+  return host_.clock_.read(time_);
 }
 
 void Worker::count_toward_strike() {
@@ -229,6 +237,7 @@ void Worker::send(std::span<const wire::Datagram> datagrams) {
   for (const wire::Datagram& datagram : datagrams) {
     count_toward_strike();
     time_ += offload && datagram.destination == previous ? kOffloadedSendCost : kSendCost;
+    stretch_work();
     previous = datagram.destination;
     host_.around_.network.send(host_.node_, datagram, time_);
   }

@@ -49,6 +49,7 @@ class Worker final : Socket, replica::Platform, replica::Observer {
   void take_seats(const plant::Plant& layout);
   void wake_at(Duration time);
   void pass();
+  void stretch_work();
   /// Runs `action` at the pass's present time, unless the host has crashed by then.
   void affect(std::function<void()> action);
   void count_toward_strike();
@@ -78,6 +79,8 @@ class Worker final : Socket, replica::Platform, replica::Observer {
   std::vector<std::pair<std::uint32_t, wire::SeatIndex>> seats_;
   /// How far the present or last pass has got.
   Duration time_{};
+  /// Its work until then has been slowed as much as its host is.
+  Duration stretched_until_{};
   Duration next_pass_ = kForever;
   std::deque<Packet> inbox_;
   std::vector<std::function<void(replica::Lane&)>> posted_;

@@ -50,7 +50,7 @@ std::uint64_t Releaser::posts() const {
 }
 
 void Releaser::release(const Terms& terms, Instant now) {
-  watch(terms, now + context_.timing.frame_retry);
+  watch(terms, now + context_.timing.frame_retry + context_.lag());
   for (const wire::PostIndex post : Bits(posts() & ~terms.served)) send(post, false);
   context_.note(Milestone::released, terms.epoch, scan_.cycle);
 }
@@ -116,7 +116,8 @@ void Releaser::poll(Instant now) {
     }
     context_.note(Milestone::resent, terms_.epoch, scan_.cycle);
   }
-  retry_at_ = ++retries_ < kMostRetries ? now + context_.timing.frame_retry : kNever;
+  retry_at_ =
+      ++retries_ < kMostRetries ? now + context_.timing.frame_retry + context_.lag() : kNever;
 }
 
 void Releaser::give_last_chance(Instant now) {

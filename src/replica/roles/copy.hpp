@@ -90,6 +90,11 @@ struct Copy {
   [[nodiscard]] Instant takeover_due() const {
     return due + context.timing.lead + context.timing.frame_retry - scan_allowance;
   }
+  /// The lane's lag, as far as a claim has time for it. The scan is waited for, and then run again.
+  [[nodiscard]] Duration claim_lag() const {
+    const Duration room = context.timing.most_lag - 2 * scan_allowance - context.timing.two_rounds;
+    return std::min(context.lag(), std::max(room, Duration()));
+  }
   void note(Milestone milestone) { context.note(milestone, epoch, held.cycle); }
   [[nodiscard]] RosterView roster() const { return image.roster(); }
   void learn_of(Epoch other) { highest = std::max(highest, other); }

@@ -141,7 +141,7 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
                                     timing.claim_retry +
                                     std::min(both_records, timing.longest_record - timing.lead);
   }
-  const Duration turn = second ? timing.stagger : Duration();
+  const Duration turn = copy_.claim_lag() + (second ? timing.stagger : Duration());
   detector_.expect(timing,
                    {std::max(late_at + turn, outrun_until_), grace_ends + turn, utmost + turn});
   doubted_ = doubted_ && detector_.late_at() - timing.doubt <= arrived;
@@ -245,7 +245,8 @@ void Follower::perform(Duty duty, Instant arrived) {
   const Instant sent_at = std::max(arrived, copy_.outputs_due());
   if (duty == Duty::release) return releaser.pass_on(terms, sent_at, arrived);
   terms.listener = copy_.context.address();
-  if (duty == Duty::watch) releaser.watch(terms, sent_at + copy_.context.timing.frame_retry);
+  if (duty == Duty::watch)
+    releaser.watch(terms, sent_at + copy_.context.timing.frame_retry + copy_.context.lag());
   if (duty == Duty::probe) {
     probing_ = true;
     releaser.begin(copy_.held);

@@ -115,10 +115,11 @@ SeatIndex Group::send_record(const Record& record, Instant now) {
     const bool has_duty = index < members_ && may_release_alone(index);
     if (index == 0) duties_withheld_ = members_ > 0 && !has_duty;
     link.send_record(record.changes, record.from, has_duty ? duties[index] : Duty::none, now);
-    // A lone member that is late causes a claim, and is blamed then.
-    if (members_ > 1 && index < members_ && link.deserves_blame()) {
-      copy_.planner.strike(link.peer().seat);
-    }
+  }
+  // A lone member that is late causes a claim, and is blamed then.
+  for (std::size_t place = 0; members_ > 1 && place < members_; ++place) {
+    links_[place]->judge(member(1 - place));
+    if (member(place).unfit()) copy_.planner.shun(seat_at(place));
   }
   return delegate && !duties_withheld_ ? seat_at(0) : wire::kNoSeat;
 }
@@ -175,8 +176,6 @@ bool Group::on_ack(const wire::Ack& ack, Instant arrived) {
 
 void Group::note_failure(SeatIndex seat) {
   if (Link* link = find(seat)) link->note_failure();
-  // In reserve it is still better than a vacant place.
-  if (copy_.context.spec.seats.size() > kMostMembers + 1) copy_.planner.strike(seat);
 }
 
 void Group::recruit(SeatIndex seat, Instant now) {

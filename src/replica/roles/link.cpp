@@ -6,8 +6,8 @@ namespace {
 
 using wire::Progress;
 
-/// One stall is one fault, however many scans it makes late.
-constexpr Cycle kScansPerBlame = 12;
+/// Of the last 64 scans in which it could be judged. A host that stalls now and then has a few.
+constexpr int kLapsesToBeUnfit = 16;
 
 }  // namespace
 
@@ -35,11 +35,14 @@ void Link::set_place(wire::Place place, bool newcomer) {
   informed_ = newcomer;
 }
 
-bool Link::deserves_blame() {
-  if (!confirmed_ || !slow_ || copy_->held.cycle < blamed_in_ + kScansPerBlame) return false;
-  if (!std::exchange(heard_since_blame_, false)) return false;
-  blamed_in_ = copy_->held.cycle;
-  return true;
+void Link::judge(const Link& sibling) {
+  // One stall is one lapse, however long. What delays both members is the fault of neither.
+  if (!confirmed_ || !std::exchange(heard_since_judged_, false) || sibling.slow_) return;
+  lapses_ = lapses_ << 1 | (slow_ || let_down_ ? 1 : 0);
+}
+
+bool Link::unfit() const {
+  return std::popcount(lapses_) >= kLapsesToBeUnfit;
 }
 
 void Link::announce(wire::Duty duty, Instant now) {
@@ -53,9 +56,10 @@ void Link::send_record(ByteView record, ScanId from, wire::Duty duty, Instant no
   const bool kept_pace = holds_ == copy_->fallback;
   late_ = !kept_pace || tardy_;
   // A second member gets what bandwidth is left, and is not to blame if that is too little.
-  slow_ = tardy_ || silent_since_ <= now - copy_->context.timing.suspicion;
+  slow_ = tardy_ || silent_since_ <= now - prompt_time();
   steady_scans_ = !(paired() ? slow_ : late_) && began_scan_ ? steady_scans_ + 1 : 0;
-  if (std::exchange(failed_, false)) {
+  let_down_ = std::exchange(failed_, false);
+  if (let_down_) {
     late_ = true;
     steady_scans_ = 0;
   }
@@ -133,17 +137,18 @@ void Link::await_ack(Instant now, bool hurry) {
   const Duration backed_off = std::clamp(now - silent_since_, unhurried, timing.abandonment);
   const Duration hurried = transfer_.fragments > 1 ? timing.fragments_retry : timing.record_retry;
   // A member that has missed a whole scan gets the next one instead.
-  next_at_ = now + (paired() && hurry && (!late() || !informed_) ? hurried : backed_off);
+  next_at_ = now + (paired() && hurry && (!late() || !informed_) ? hurried : backed_off) +
+             copy_->context.lag();
 }
 
 bool Link::on_ack(const wire::Ack& ack, bool may_fill, Instant arrived) {
   if (peer_.life != 0 && peer_.life != ack.life) return false;
   peer_.life = ack.life;
   heard_at_ = arrived;
-  heard_since_blame_ = true;
-  if (arrived - copy_->context.timing.suspicion >= silent_since_) {
+  heard_since_judged_ = true;
+  if (arrived - prompt_time() >= silent_since_) {
     tardy_ = true;
-    prompt_answers_ = 0;
+    fail_trial();
   }
   leaving_ = ack.leaving;
   silent_since_ = std::max(silent_since_, arrived);
@@ -193,7 +198,7 @@ void Link::poll(Instant drained, bool awaited) {
   if (drained < next_at_) return;
   const Instant now = copy_->context.now();
   if (sending()) return pump(now);
-  prompt_answers_ = 0;
+  fail_trial();
   // The last fragment draws an Ack that says what else is missing.
   const bool is_record = transfer_.fragments > 0 && !transfer_.fill;
   if (!is_record || copy_->context.services.spare_effort.spend(1)) {

@@ -23,17 +23,17 @@ class Link {
   /// The copy may no longer rescue the controller.
   void disinherit() { standing_ = wire::Standing::learner; }
   void announce(wire::Duty duty, Instant now);
-  /// The next acknowledgement would say so too, but that may be a long period away.
   /// The frames that it was to send did not arrive.
   void note_failure() { failed_ = true; }
+  /// The next acknowledgement would say so too, but that may be a long period away.
   void note_leaving() { leaving_ = true; }
 
   /// False if the copy is not the one that this link began with.
   bool on_ack(const wire::Ack& ack, bool may_fill, Instant arrived);
   /// It repeats less and less often unless the outputs are `awaited`.
   void poll(Instant drained, bool awaited);
-  /// True for a late scan, but only once in a run of several.
-  bool deserves_blame();
+  /// Call after each `send_record`, if there are two members.
+  void judge(const Link& sibling);
 
   [[nodiscard]] Instant deadline() const { return next_at_; }
   [[nodiscard]] Rival peer() const { return peer_; }
@@ -57,6 +57,8 @@ class Link {
   [[nodiscard]] bool owes_place() const { return place_.version != 0; }
   /// It did not acknowledge the scan before the newest in time.
   [[nodiscard]] bool late() const { return confirmed_ && late_; }
+  /// It has been late again and again while its sibling was not.
+  [[nodiscard]] bool unfit() const;
   [[nodiscard]] bool filling() const { return transfer_.fill; }
   [[nodiscard]] bool leaving() const { return leaving_; }
   [[nodiscard]] Cycle saved_cycle() const { return saved_cycle_; }
@@ -64,6 +66,8 @@ class Link {
   [[nodiscard]] std::uint32_t steady_scans() const { return tardy_ ? 0 : steady_scans_; }
   /// How many Syncs in a row it has answered in time, and without a repeat.
   [[nodiscard]] std::uint32_t prompt_answers() const { return prompt_answers_; }
+  /// How often it has been late after a prompt answer.
+  [[nodiscard]] std::uint32_t failed_trials() const { return failed_trials_; }
   [[nodiscard]] Instant paired_since() const { return paired_since_; }
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   [[nodiscard]] Instant spoke_at() const { return spoke_at_; }
@@ -87,6 +91,10 @@ class Link {
     std::uint16_t sent = 0;
   };
 
+  [[nodiscard]] Duration prompt_time() const {
+    return copy_->context.timing.suspicion + copy_->context.lag();
+  }
+  void fail_trial() { failed_trials_ += std::exchange(prompt_answers_, 0) > 0 ? 1 : 0; }
   void fill(ScanId from, Instant now, bool sequel = false);
   void start(Transfer transfer, Instant now);
   void pump(Instant now);
@@ -104,16 +112,20 @@ class Link {
   bool informed_ = false;
   bool late_ = false;
   bool slow_ = false;
-  Cycle blamed_in_ = 0;
-  bool heard_since_blame_ = false;
+  /// A bit for each scan that it was judged by, newest lowest.
+  std::uint64_t lapses_ = 0;
+  bool heard_since_judged_ = false;
   bool leaving_ = false;
   /// It has been sent a record, and was slow to answer since the last.
   bool began_scan_ = false;
   bool tardy_ = false;
+  /// The frames that it was to send did not arrive: in the newest scan, and in the one before.
   bool failed_ = false;
+  bool let_down_ = false;
   Cycle saved_cycle_ = 0;
   std::uint32_t steady_scans_ = 0;
   std::uint32_t prompt_answers_ = 0;
+  std::uint32_t failed_trials_ = 0;
   Instant paired_since_;
   /// When a fragment was last sent for the first time.
   Instant heard_at_ = Instant::min();

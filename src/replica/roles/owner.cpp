@@ -168,7 +168,9 @@ void Owner::await_record(std::size_t bytes, Instant now) {
   const Duration sending = copy_.context.services.record_pacer.time_for(bytes);
   // With both members silent the fault is more likely here, so they get to claim first.
   const bool either_will_do = group_.size() > 1 && copy_.agreed == copy_.roster();
-  const Instant expected = now + (either_will_do ? timing.stagger : Duration());
+  const Instant expected = now + copy_.claim_lag() + (either_will_do ? timing.stagger : Duration());
+  // A lone member that is slow must not become its own excuse.
+  timed_from_ = either_will_do && bytes <= wire::kFragmentBytes ? now : kNever;
   // If both are needed, a claim costs no protection, and must come before the prompt member's.
   const Duration grace = group_.size() > 1 && !either_will_do ? Duration() : timing.grace;
   detector_.expect(timing,
@@ -219,13 +221,16 @@ void Owner::release(Instant now) {
   const bool passed_on =
       sender != nullptr && sender->level() && (!overdue || copy_.releaser.heard() != 0);
   answers_by_ = is_late || overdue ? now + timing.frame_retry / 2 : Instant::min();
-  if (!passed_on && sent_at > now) {
+  own_frames_at_ =
+      copy_.outputs_due() + (sender != nullptr && !overdue ? copy_.context.lag() / 2 : Duration());
+  if (!passed_on && own_frames_at_ > now) {
     frames_ = Frames::early;
     return;
   }
   if (paired) copy_.note(Milestone::acknowledged);
   if (passed_on) {
-    copy_.releaser.watch(terms(), sent_at + timing.frame_retry / (is_late ? 4 : 1));
+    copy_.releaser.watch(terms(),
+                         sent_at + timing.frame_retry / (is_late ? 4 : 1) + copy_.context.lag());
   } else {
     copy_.releaser.release(terms(), now);
   }
@@ -297,6 +302,9 @@ Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
   const bool was_settled = link == nullptr || (link->confirmed() && !link->owes_place());
   if (!group_.on_ack(ack, arrived)) copy_.planner.forget(ack.seat);
   if (!was_settled) recruiter_.reconsider(arrived);
+  if (timed_from_ != kNever && group_.holders() > 0) {
+    copy_.context.services.lag.note(arrived - std::exchange(timed_from_, kNever));
+  }
   const Turn turn = proceed(arrived);
   link = ack.seat == probing_ ? group_.find(ack.seat) : nullptr;
   const bool probed = link != nullptr && link->peer().life == ack.life &&
@@ -404,7 +412,7 @@ void Owner::review(Instant now, bool urgent) {
   const std::size_t holder = group_.size() > 1 && !group_.member(0).vouches() ? 1 : 0;
   probing_ = due_to_move ? successor->peer().seat : group_.seat_at(holder);
   group_.find(probing_)->announce(wire::Duty::probe, now);
-  probe_ends_ = now + timing.suspicion;
+  probe_ends_ = now + timing.suspicion + copy_.context.lag();
   if (newly_silent != 0) deaf_at_ = probe_ends_;
 }
 
@@ -484,7 +492,7 @@ Turn Owner::poll(Instant drained) {
 Instant Owner::deadline() const {
   const Instant step = group_.awaited()                ? detector_.deadline()
                        : alone_from_ != Instant::min() ? alone_from_
-                       : frames_ == Frames::early      ? copy_.outputs_due()
+                       : frames_ == Frames::early      ? own_frames_at_
                                                        : std::min(scan_at(), regroup_at());
   return std::min({step, group_.deadline(), recruiter_.deadline(), copy_.releaser.deadline(),
                    review_at_, postpone_at_, outbid_at_, deaf_at_, resign_at_,

@@ -71,6 +71,8 @@ class Owner {
   Frames frames_ = Frames::withheld;
   /// The member that was told to send them, if any.
   SeatIndex sender_ = wire::kNoSeat;
+  /// When frames that are `early` leave from here.
+  Instant own_frames_at_;
   bool secure_ = false;
   /// The last scan would have changed the roster, if the group had allowed it.
   bool roster_waits_ = false;
@@ -83,6 +85,8 @@ class Owner {
   /// After a takeover, it waits until then for a member that is nearly ready.
   Instant alone_from_ = Instant::min();
   schedule::Detector detector_;
+  /// When a short record left, until a member holds it.
+  Instant timed_from_ = kNever;
   /// When to claim above a promise that a voter has given to another copy.
   Instant outbid_at_ = kNever;
   SeatIndex outbid_by_ = wire::kNoSeat;

@@ -37,13 +37,26 @@ void Planner::strike(SeatIndex seat) {
   strikes = {time_, time_ - strikes.last <= memory ? strikes.count + 1 : 1};
 }
 
+void Planner::shun(SeatIndex seat) {
+  for (std::uint64_t count = 0; count < kStrikesToShun; ++count) strike(seat);
+}
+
 bool Planner::shunned(SeatIndex seat) const {
   return time_ - strikes_[seat].last < shun_time(strikes_[seat].count);
 }
 
+bool Planner::distrusts(SeatIndex seat) const {
+  return shunned(seat) && !shunned(context_.spec.seat);
+}
+
+bool Planner::late_again(SeatIndex seat) const {
+  return strikes_[seat].count > 1 && !shunned(context_.spec.seat);
+}
+
 bool Planner::late_lately(SeatIndex seat) const {
   const Duration memory = std::max(kFirstShunTime, context_.timing.period * kTrialScans * 20);
-  return strikes_[seat].count > 0 && time_ - strikes_[seat].last < memory;
+  if (shunned(context_.spec.seat)) return false;
+  return shunned(seat) || (strikes_[seat].count > 0 && time_ - strikes_[seat].last < memory);
 }
 
 void Planner::survey(std::uint64_t edition, Duration interval) {
@@ -126,7 +139,7 @@ std::uint64_t Planner::best_members(const Others& others, std::size_t count) con
     if (count > 1 && (seats & ~others.witnesses & ~others.leaving) != 0) seats &= ~others.witnesses;
     SeatIndex best = wire::kNoSeat;
     for (const SeatIndex seat : Bits(seats)) {
-      if (chosen != 0 && shunned(seat)) continue;
+      if (chosen != 0 && (count > 1 ? has_bit(others.unfit, seat) : shunned(seat))) continue;
       if (best == wire::kNoSeat || drawbacks(seat) < drawbacks(best)) best = seat;
     }
     if (best != wire::kNoSeat) chosen |= bit(best);

@@ -16,6 +16,8 @@ class Planner {
     /// Those that have answered.
     std::uint64_t learners = 0;
     std::uint64_t leaving = 0;
+    /// Members that are late most of the time, just now.
+    std::uint64_t unfit = 0;
     /// Seats whose witness is a voter.
     std::uint64_t witnesses = 0;
   };
@@ -28,11 +30,16 @@ class Planner {
   void set_time(Duration time) { time_ = time; }
   /// The seat's copy was late. One that is late again and again is shunned, for ever longer.
   void strike(SeatIndex seat);
+  void shun(SeatIndex seat);
   [[nodiscard]] bool shunned(SeatIndex seat) const;
+
+  // These three are false while this seat is shunned. Where all are late, any copy is welcome.
+
+  [[nodiscard]] bool distrusts(SeatIndex seat) const;
   /// It has been late in the last few seconds, or few hundred scans.
   [[nodiscard]] bool late_lately(SeatIndex seat) const;
   /// Its last strike came soon after another.
-  [[nodiscard]] bool late_again(SeatIndex seat) const { return strikes_[seat].count > 1; }
+  [[nodiscard]] bool late_again(SeatIndex seat) const;
 
   /// Asks the other seats whether they would take a copy, and gives them `interval` to answer.
   void survey(std::uint64_t edition, Duration interval);

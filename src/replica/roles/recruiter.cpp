@@ -8,6 +8,7 @@ using wire::Standing;
 constexpr Duration kSurveyInterval = 100ms;
 /// How long a copy that is being filled may be silent before another is tried.
 constexpr int kLearnerPatiences = 3;
+constexpr std::uint32_t kMostFailedTrials = 12;
 constexpr std::uint32_t kProofScans = 2;
 constexpr int kMostProofPeriods = 8;
 
@@ -34,6 +35,7 @@ Planner::Others Recruiter::others() const {
     if (link.paired()) others.members |= seat;
     if (link.standing() == Standing::learner && link.peer().life != 0) others.learners |= seat;
     if (link.leaving()) others.leaving |= seat;
+    if (link.unfit()) others.unfit |= seat;
   }
   others.witnesses = witnesses_among(copy_.roster().members());
   return others;
@@ -149,7 +151,7 @@ bool Recruiter::heir_must_wait(SeatIndex best, const Link& heir, Instant now) co
   const Planner& planner = copy_.planner;
   const Timing& timing = copy_.context.timing;
   // A copy that keeps being late is still better than none, so it gets its turn last.
-  if (planner.shunned(heir.peer().seat) &&
+  if (planner.distrusts(heir.peer().seat) &&
       (now < began_ + timing.patience || (best != wire::kNoSeat && !planner.shunned(best)))) {
     return true;
   }
@@ -170,15 +172,15 @@ void Recruiter::improve(Instant now) {
   // A copy that is at hand fills a vacancy, and a better one can replace it later.
   const std::uint64_t at_hand = joiners & ~known.witnesses & ~best;
   if (group_.size() < wanted() && at_hand != 0 && (best & known.learners) == 0 &&
-      !copy_.planner.shunned(*Bits(at_hand))) {
+      !copy_.planner.distrusts(*Bits(at_hand))) {
     return try_out(*Bits(at_hand), false, 0, now);
   }
   for (const SeatIndex seat : Bits(known.learners & ~best)) group_.drop(seat);
   const std::uint64_t surplus = known.members & ~best;
   const std::uint64_t missing = best & ~known.members;
   // A member that keeps being late protects little, and its repeats crowd out a replacement.
-  const bool is_useless = surplus != 0 && (copy_.planner.shunned(*Bits(surplus)) || wanted() == 1 ||
-                                           (surplus & known.witnesses) != 0);
+  const bool is_useless =
+      surplus != 0 && (wanted() == 1 || (surplus & (known.unfit | known.witnesses)) != 0);
   if (group_.size() == Group::kMostMembers && surplus != 0 && (missing == 0 || is_useless)) {
     // A member that leaves is kept until the seats have had time to offer a replacement.
     const Duration patience = copy_.context.timing.patience;
@@ -218,6 +220,8 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
   if (!has_vacancy && learner->steady_scans() < trial) return;
   if (has_vacancy && seat != trusted_ && copy_.planner.late_lately(seat) &&
       learner->prompt_answers() < trial) {
+    // Another seat gets its turn.
+    if (learner->failed_trials() >= kMostFailedTrials) copy_.planner.shun(seat);
     // Slow scans would keep the place vacant for seconds.
     const Instant again_at = learner->spoke_at() + copy_.context.timing.trial_interval;
     if (learner->silent_since() == kNever && has_come(again_at, now)) learner->greet(now);

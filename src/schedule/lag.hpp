@@ -1,0 +1,43 @@
+// How much slower than usual everything around a lane is. Its copies add that to every wait that
+// ends in a repeat or a claim, since those would be more work for hosts that have too much already.
+// journal/lag.md has the measurements.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/time.hpp"
+
+namespace vplc::schedule {
+
+class Lag {
+ public:
+  /// Something took `time` that a round of scans is the only excuse for: the lane's getting to a
+  /// datagram or a timer, or the quicker of two members' acknowledgements.
+  void note(Duration time) { worst_.front() = std::max(worst_.front(), time); }
+
+  /// Call in every pass.
+  void advance(Duration period, Instant now) {
+    if (now < next_at_) return;
+    // One stall or one lost datagram says nothing about the next scan, so the worst is left out.
+    std::array sorted = worst_;
+    std::ranges::nth_element(sorted, sorted.end() - 2);
+    value_ = kSteps * std::clamp(sorted.end()[-2] - period / 8, Duration(), period);
+    std::shift_right(worst_.begin(), worst_.end(), 1);
+    worst_.front() = {};
+    next_at_ = now + period;
+  }
+
+  [[nodiscard]] Duration value() const { return value_; }
+
+ private:
+  /// An exchange waits for this lane, for the other, and for this one again.
+  static constexpr int kSteps = 3;
+
+  /// For each of the last few periods, newest first.
+  std::array<Duration, 8> worst_{};
+  Duration value_{};
+  Instant next_at_ = Instant::min();
+};
+
+}  // namespace vplc::schedule

@@ -1,0 +1,44 @@
+#include "schedule/lag.hpp"
+
+#include <gtest/gtest.h>
+
+namespace vplc::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LagTest : public testing::Test {
+ protected:
+  void period_with(Duration time) {
+    lag.note(time);
+    lag.advance(2ms, now += 2ms);
+  }
+
+  Lag lag;
+  Instant now;
+};
+
+TEST_F(LagTest, WaitingForARoundOfScansIsNoLag) {
+  for (int i = 0; i < 20; ++i) period_with(250us);
+  EXPECT_EQ(lag.value(), 0us);
+}
+
+TEST_F(LagTest, OneStallIsNoLag) {
+  lag.note(19ms);
+  period_with(20ms);
+  period_with(100us);
+  EXPECT_EQ(lag.value(), 0us);
+}
+
+TEST_F(LagTest, FollowsTheSecondLongestWaitAndForgetsIt) {
+  period_with(900us);
+  period_with(450us);
+  EXPECT_EQ(lag.value(), 600us);
+  for (int i = 0; i < 6; ++i) period_with(100us);
+  EXPECT_EQ(lag.value(), 600us);
+  period_with(100us);
+  EXPECT_EQ(lag.value(), 0us);
+}
+
+}  // namespace
+}  // namespace vplc::schedule
