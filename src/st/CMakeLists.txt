@@ -4,8 +4,10 @@ vplc_library(st vplc_base PkgConfig::PUGIXML PkgConfig::SLEEF PkgConfig::xxhash 
 
 # The compiler carries these files as text: st/embedded.hpp names each after its file.
 set(embedded "#pragma once\n#include <string_view>\nnamespace vplc::st::embedded {\n")
-foreach(path library/blocks.st library/clocks.st library/counters.st library/timers.st
-             runtime/abi.h runtime/prelude.h runtime/maths.h runtime/text.h runtime/calendar.h)
+foreach(path library/blocks.st library/clocks.st library/counters.st library/pid.st
+             library/timers.st
+             runtime/abi.h runtime/prelude.h runtime/maths.h runtime/text.h runtime/calendar.h
+             runtime/references.h)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   file(READ ${path} content)
   get_filename_component(name ${path} NAME)

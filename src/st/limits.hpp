@@ -26,5 +26,9 @@ inline constexpr std::uint32_t kMaxAreaBytes = 1U << 20;
 inline constexpr std::size_t kMaxInitialValueBytes = 64U << 20;
 /// In one scan, outside loops. Calls that fan out could otherwise take years with no loop at all.
 inline constexpr std::uint64_t kMaxOperations = 1U << 28;
+/// Of calls that come back to the same methods through interfaces or references.
+inline constexpr std::uint32_t kMaxReentry = 32;
+/// Variables, methods and operations that blocks and structures inherit, all together.
+inline constexpr std::size_t kMaxInherited = 1'000'000;
 
 }  // namespace vplc::st

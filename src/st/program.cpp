@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/error.hpp"
 #include "st/calendar.hpp"
 #include "st/carry_plan.hpp"
 #include "st/files/folders.hpp"
@@ -26,6 +27,7 @@ class CompiledProgram final : public Program {
         module_(std::move(translation.module)),
         plan_(translation.plan),
         sites_(std::move(translation.emitted.fault_sites)),
+        causes_(std::move(translation.emitted.causes)),
         warnings_(std::move(translation.warnings)),
         code_(translation.emitted.code, options),
         image_(st::initial_image(*module_, translation.emitted.image_size)),
@@ -34,6 +36,7 @@ class CompiledProgram final : public Program {
         step_budget_(options.step_budget),
         marks_writes_(options.mark_writes) {
     if (translation.emitted.reads_calendar) image_[kReadsCalendarAt] = 1;
+    if (!module_->start.body.empty()) start();
     const std::string text = code_.machine_code().id + layout_;
     fingerprint_ =
         XXH3_64bits_withSeed(image_.data(), image_.size(), XXH3_64bits(text.data(), text.size()));
@@ -67,7 +70,8 @@ class CompiledProgram final : public Program {
     const Position position = sites_[fault.site];
     const std::string file =
         position.file < files_.size() ? files_[position.file].string() : "standard library";
-    return fmt::format("{}:{}:{}: {}", file, position.line, position.column, cause(fault.kind));
+    return fmt::format("{}:{}:{}: {}", file, position.line, position.column,
+                       causes_.contains(fault.site) ? causes_.at(fault.site) : cause(fault.kind));
   }
 
   [[nodiscard]] Tag find_tag(std::string_view path) const override {
@@ -83,6 +87,17 @@ class CompiledProgram final : public Program {
   }
 
  private:
+  /// Completes the initial image: see check/start.cpp.
+  void start() {
+    Bytes marks(image_.size() / kLineBytes);
+    image_[kStartFlag] = 1;
+    if (const Fault fault = scan(image_.data(), {}, marks.data())) {
+      throw InputError(describe(fault) + ", while the instances were being set up");
+    }
+    image_[kStartFlag] = 0;
+    std::fill_n(image_.begin(), sizeof(std::uint64_t), 0);  // That was no scan to count.
+  }
+
   [[nodiscard]] std::string cause(FaultKind kind) const {
     switch (kind) {
       case FaultKind::none:
@@ -105,6 +120,7 @@ class CompiledProgram final : public Program {
   std::unique_ptr<const Module> module_;  ///< Owns the types that tags point to.
   ImagePlan plan_;
   std::vector<Position> sites_;
+  std::map<std::uint32_t, std::string> causes_;
   std::vector<std::string> warnings_;
   NativeCode code_;
   Bytes image_;

@@ -149,16 +149,11 @@ TEST(Diagnostics, MistakesInDeclarations) {
 TEST(Diagnostics, UnsupportedFeaturesAreNamed) {
   expect_errors(
       {{"\nCLASS Motor END_CLASS", "2:1: error: classes are not supported"},
-       {"INTERFACE I END_INTERFACE", "interfaces are not supported"},
-       {"FUNCTION_BLOCK A EXTENDS B END_FUNCTION_BLOCK", "(EXTENDS) is not supported"},
-       {"FUNCTION_BLOCK A METHOD Go : BOOL END_METHOD END_FUNCTION_BLOCK",
-        "methods are not supported"},
        {"NAMESPACE N END_NAMESPACE", "namespaces are not supported"},
        {"TYPE U : UNION a : INT; END_UNION END_TYPE", "unions are not supported"},
        {statement("INITIAL_STEP Start: END_STEP"), "sequential function charts are not supported"},
        {statement("LD x\nST x"), "Instruction List is not supported"},
        {statement("{IF defined (X)}"), "conditional compilation is not supported"},
-       {variable("x AT %I* : BOOL;"), "incomplete addresses"},
        {variable("x : ANY_NUM;"), "generic types"},
        {"CONFIGURATION C TASK T(SINGLE := go); END_CONFIGURATION", "event tasks"}});
 }

@@ -71,6 +71,12 @@ TEST(VendorText, AssignmentsChainSetAndReset) {
   EXPECT_EQ(machine.get_all("a b r s"), "6 6 FALSE TRUE");
 }
 
+TEST(VendorText, StringFunctionsTakeTheVendorsNames) {
+  expect_values("s : STRING := 'abcd';", {{"STRING", "CONCAT(STR2 := s, STR1 := 'x')", "'xabcd'"},
+                                          {"STRING", "MID(POS := 2, LEN := 1, STR := s)", "'b'"},
+                                          {"STRING", "LEFT(SIZE := 2, STR := s)", "'ab'"}});
+}
+
 TEST(VendorText, AStaticVariableIsSharedByAllCalls) {
   Machine machine(
       "FUNCTION Next : INT VAR_STAT n : INT := 10; END_VAR n := n + 1; Next := n; END_FUNCTION\n"
@@ -148,9 +154,113 @@ TEST(VendorFiles, PlcOpenXmlRunsWithItsTypesValuesAndTasks) {
 <arrayValue><value repetitionValue="2"><simpleValue value="1"/></value><value><simpleValue value="4"/>
 </value></arrayValue></value></structValue></initialValue></variable></globalVars>
 </resource></configuration></configurations></instances>)");
-  EXPECT_EQ(outcome_of({{"plc.xml", text}, {"build/plc.st", "rubbish"}}), "32");
+  EXPECT_EQ(outcome_of({{"plc.xml", text},
+                        {"build/plc.st", "rubbish"},
+                        {"beremiz.xml", "<x/>"},
+                        {"made.st", "rubbish"}}),
+            "32");
   EXPECT_THAT(errors_of(std::string(text).replace(text.rfind("Recipe"), 1, "X")),
               HasSubstr("main.st:16:53: error: unknown type 'Xecipe'"));
+}
+
+TEST(VendorFiles, TwinCatMembersRunAndErrorsNameTheirOwnLines) {
+  const auto member = [](std::string_view kind, std::string_view declaration,
+                         std::string_view rest) {
+    return fmt::format("<{0} Name='Bump'><Declaration>{1}</Declaration>{2}</{0}>\n", kind,
+                       declaration, rest);
+  };
+  const auto counter = [&](std::string_view step) {
+    return twincat("POU", "Counter",
+                   "FUNCTION_BLOCK Counter IMPLEMENTS I_Count VAR n : INT; END_VAR",
+                   body("") + "<Action Name='Bump'>" + body("n := n + 1;") + "</Action>\n" +
+                       member("Method", "METHOD Add VAR_INPUT k : INT; END_VAR", body(step)) +
+                       member("Property", "PROPERTY PUBLIC Count : INT",
+                              member("Get", "PUBLIC VAR END_VAR", body("Count := n;")) +
+                                  member("Set", "", body("n := Count;"))));
+  };
+  Files files{
+      {"I.TcIO", twincat("Itf", "I_Count", "INTERFACE I_Count",
+                         member("Method", "METHOD Add VAR_INPUT k : INT; END_VAR", "") +
+                             member("Property", "PROPERTY Count : INT", member("Get", "", "")))},
+      {"Counter.TcPOU", counter("Bump(); n := n + k;")},
+      {"main.st", program_of("q AT %QW0 : INT; c : Counter; i : I_Count := c;",
+                             "c.Count := 2 * c.Count; i.Add(2); q := i.Count;")}};
+  EXPECT_EQ(outcome_of(files), "21");
+  files["Counter.TcPOU"] = counter("\nn := k / n;");
+  EXPECT_THAT(outcome_of(files), HasSubstr("Counter.TcPOU:7:6: division by zero"));
+}
+
+TEST(VendorFiles, TwinCatTasksChooseTheProgramsAndTheirIntervals) {
+  const auto task = [](std::string_view name, int microseconds, int priority) {
+    return fmt::format(
+        "<TcPlcObject><Task Name='{0}Task'><CycleTime>{1}</CycleTime><Priority>{2}"
+        "</Priority><PouCall><Name>{0}</Name></PouCall></Task></TcPlcObject>",
+        name, microseconds, priority);
+  };
+  Files files{{"a.TcTTO", task("Slow", 20000, 20)},
+              {"b.TcTTO", task("Fast", 10000, 1)},
+              {"main.st",
+               "VAR_GLOBAL n AT %QW0 : INT; END_VAR PROGRAM Fast n := n + 1; "
+               "PROGRAM Slow n := n * 10; PROGRAM Spare VAR k : INT; END_VAR k := 1;"
+               "PROGRAM Unused n := Spare.k;"}};
+  files["c.TcTTO"] = task("VisuElems.Visu_Prg", 1, 30);
+  EXPECT_EQ(outcome_of(files), "120");
+  files["a.TcTTO"] = task("Slow", 15000, 20);
+  EXPECT_THAT(outcome_of(files), HasSubstr("a.TcTTO:1:15: error: the interval must be a multiple"));
+  files["own.st"] = "CONFIGURATION C PROGRAM Fast : Fast; END_CONFIGURATION";
+  EXPECT_EQ(outcome_of(files), "3");
+}
+
+TEST(VendorText, VarConfigGivesOpenAddresses) {
+  const std::string text =
+      "FUNCTION_BLOCK Valve VAR Open AT %I* : BOOL; Flow AT %Q* : INT; END_VAR\n"
+      "Flow := SEL(Open, 0, 7); END_FUNCTION_BLOCK VAR_GLOBAL Lamp AT %Q* : BOOL; END_VAR" +
+      program_of("v : ARRAY[1..2] OF Valve; Go, Spare AT %I* : BOOL;",
+                 "v[1](); v[2](); Lamp := Go;");
+  const auto wired = [&](std::string_view lines) {
+    return fmt::format("{} VAR_CONFIG {} END_VAR", text, lines);
+  };
+  Machine machine(
+      wired("Main.Go AT %IX0.0 : BOOL; main.Lamp AT %QX0.3 : BOOL;"
+            "Main.v[2].Open AT %IX0.1 : BOOL; Main.v[2].Flow AT %QW2 : INT;"));
+  machine.image()[machine.program().inputs().offset] = 3;
+  machine.scan();
+  const auto outputs = machine.image().begin() + machine.program().outputs().offset;
+  EXPECT_EQ(Bytes(outputs, outputs + 4), (Bytes{8, 0, 7, 0}));
+  EXPECT_THAT(machine.program().warnings(),
+              testing::ElementsAre(HasSubstr("'Spare' has no address")));
+  EXPECT_THAT(errors_of(wired("Main.Go AT %QX0.0 : BOOL;")), HasSubstr("declared with %I*"));
+  EXPECT_THAT(errors_of(wired("Main.v[1].Flow AT %QW0 : WORD;")), HasSubstr("is INT"));
+  EXPECT_THAT(errors_of(wired("Main.v[3].Flow AT %QW0 : INT;")), HasSubstr("no such element"));
+  EXPECT_THAT(errors_of(wired("Main.v AT %QB0 : INT;")), HasSubstr("not declared with"));
+}
+
+TEST(VendorFiles, PlcOpenXmlRunsWithItsMethodsPropertiesAndInterfaces) {
+  EXPECT_EQ(
+      outcome_of(
+          {{"export.xml",
+            plcopen(
+                R"(<pous>
+<pou name="Base" pouType="functionBlock"><interface><localVars><variable name="n"><type><INT/></type>
+</variable></localVars></interface><actions><action name="Bump"><body><ST>n := n + 1;</ST></body>
+</action></actions><body><ST/></body><addData><data><Method name="FB_init"><interface><inputVars>
+<variable name="a"><type><BOOL/></type></variable><variable name="b"><type><BOOL/></type></variable>
+<variable name="First"><type><INT/></type></variable></inputVars></interface>
+<body><ST>n := First;</ST></body></Method></data></addData></pou>
+<pou name="Heir" pouType="functionBlock"><interface><addData><data><Inheritance><Extends>Base</Extends>
+<Implements>I</Implements></Inheritance></data></addData></interface><body><ST>Bump();</ST></body>
+<addData><data><Property name="P"><interface><returnType><INT/></returnType></interface><GetAccessor>
+<interface/><body><ST>P := 2 * n;</ST></body></GetAccessor></Property></data></addData></pou>
+<pou name="Main" pouType="program"><interface><localVars>
+<variable name="q" address="%QW0"><type><INT/></type></variable>
+<variable name="r"><type><derived name="REFERENCE TO Base"/></type></variable>
+<variable name="i"><type><derived name="I"/></type></variable>
+<variable name="h"><type><derived name="Heir"/></type><addData><data><InputAssignments><InputAssignment>
+<Name>First</Name><Value>10</Value></InputAssignment></InputAssignments></data></addData></variable>
+</localVars></interface><body><ST>r REF= h; r(); i := h; q := i.P;</ST></body></pou></pous>)",
+                R"(<addData><data><Interface name="I"><Properties><Property name="P"><interface><returnType><INT/>
+</returnType></interface><GetAccessor/></Property></Properties></Interface></data></addData>)")}}),
+      "26");
 }
 
 TEST(VendorFiles, OpenPlcMayLeaveOutTheQuotesOfAString) {
@@ -174,27 +284,19 @@ TEST(Unsupported, IsNamedInOneMessageThatSaysWhatToDo) {
     return plcopen(fmt::format("<pous><pou name='P' pouType='program'>{}</pou></pous>", rest));
   };
   const std::vector<std::pair<std::string, std::string>> cases{
-      {pou("<Method/><Method/>"), "5:2: error: methods are"},
-      {pou("<Property/>"), "properties are"},
-      {pou("<Action/>"), "actions are"},
+      {pou("<Method><Implementation><NWL/></Implementation></Method>"), "5:26: error: graphical"},
+      {exported("<actions><action name='A'><body><LD/></body></action></actions>"), "ladder is"},
+      {"VAR_CONFIG Main.n : INT := 1; END_VAR", "initial values in VAR_CONFIG"},
+      {pou(body("ADSLOGSTR(); DRAND(); ADSLOGSTR();")), "the source of ADSLOGSTR, DRAND\n"},
       {pou("<Implementation><NWL/></Implementation>"), "graphical bodies"},
-      {twincat("Itf", "I", "INTERFACE I"), "interfaces are"},
       {exported("<body><LD/></body>"), "ladder is"},
       {exported("<body><SFC/></body>"), "sequential function charts are"},
       {exported("<body><ST/><addData><data><CFC/></data></addData></body>"), "graphical bodies"},
-      {exported("<addData><data><Method/></data></addData>"), "methods are"},
-      {exported("<actions><action/></actions>"), "actions are"},
       {"<RSLogix5000Content/>", "Rockwell"},
       {"IF Line.Go THEN n := 1; END_IF", "text outside a unit"},
       {"IE_VER := 2.26;", "Rockwell"},
       {program_of("n : INT;", "<<<<<<< HEAD\nn := 1;\n=======\n>>>>>>> new"), "merge conflict"},
       {"<html/>", "this kind of XML"},
-      {"FUNCTION_BLOCK ABSTRACT A EXTENDS B VAR n : INT; END_VAR n := 1;", "(EXTENDS)"},
-      {"TYPE A EXTENDS B : STRUCT n : INT; END_STRUCT END_TYPE", "(EXTENDS)"},
-      {"FUNCTION_BLOCK A IMPLEMENTS I, J", "interfaces are"},
-      {"FUNCTION_BLOCK A ; METHOD PUBLIC Go : BOOL VAR n : INT; END_VAR END_METHOD", "methods are"},
-      {program_of("a, b : REFERENCE TO INT; n : INT;", "a REF= n; b REF= n;"), "REFERENCE TO"},
-      {program_of("a AT %I* : BOOL; b AT %Q* : BOOL;", ""), "incomplete addresses"},
       {program_of("a : AXIS_REF; m : MC_Power;", "m(Axis := a);"), "motion libraries"},
       {program_of("m : Tc2_MC2.MC_Power;", ""), "libraries"},
       {program_of("x : BOOL;", "IF x := TRUE THEN END_IF"), "within an expression"},

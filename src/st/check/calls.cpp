@@ -27,17 +27,22 @@ const syntax::Expression* first_operand_name(const syntax::Expression& argument)
   return first.form == Form::name ? &first : first_operand_name(first);
 }
 
-bool is_parameter(const Variable& variable) {
-  return variable.section == Section::input || variable.section == Section::in_out ||
-         variable.section == Section::output;
-}
-
 /// Some vendors spell out the inputs of the standard counters and bistables.
 std::string_view standard_name(const Pou& callee, std::string_view name) {
   static const std::map<std::string, std::string_view> names{
       {"RESET", "R"}, {"RESET1", "R1"}, {"SET", "S"}, {"SET1", "S1"}, {"LOAD", "LD"}};
   const auto entry = callee.standard ? names.find(upper(name)) : names.end();
   return entry == names.end() ? name : entry->second;
+}
+
+/// The place of a standard function's input. Some vendors have other names for those of strings.
+std::size_t slot_of(const std::vector<std::string>& names, const std::string& name) {
+  static const std::map<std::string, std::string> others{
+      {"STR", "IN"}, {"STR1", "IN1"}, {"STR2", "IN2"}, {"SIZE", "L"}, {"LEN", "L"}, {"POS", "P"}};
+  auto found = std::ranges::find(names, name);
+  if (found == names.end() && others.contains(name))
+    found = std::ranges::find(names, others.at(name));
+  return found - names.begin();
 }
 
 /// The parameter that an argument is for. Unnamed ones take inputs in order, and then outputs.
@@ -65,37 +70,27 @@ const Variable& find_parameter(const Pou& callee, const syntax::Expression& argu
   return *parameters[index];
 }
 
-bool suits_reference(const Type& parameter, const Type& argument) {
-  if (parameter.is(Kind::string) && argument.is(Kind::string)) {
-    return parameter.element == argument.element && parameter.size <= argument.size;
-  }
-  if (!parameter.is(Kind::open_array) || argument.is(Kind::open_array)) {
-    return same_type(parameter, argument);
-  }
-  const Type* element = &argument;
-  for (std::uint32_t dimension = 0; dimension < parameter.rank; ++dimension) {
-    if (!element->is(Kind::array)) return false;
-    element = element->element;
-  }
-  return same_type(*parameter.element, *element);
-}
-
 /// The standard timers call the standard MIN, whatever the program declares. Its own MIN of times
 /// still serves them, since the C of a program that 0.3.0 accepted must not change.
 bool is_hidden_from(const Pou* caller, const Pou* callee) {
   if (caller == nullptr || !caller->standard) return false;
-  return callee == nullptr || callee->result == nullptr || callee->result->type == nullptr ||
-         !callee->result->type->is(Kind::duration);
-}
-
-void take_address(const Expression& place) {
-  if (place.op == Op::part || (place.op == Op::variable && place.variable->location.bit)) {
-    fail(place.position, "a bit or a part of a word has no address; copy it to a variable");
-  }
-  if (const Variable* root = root_variable(place)) root->address_taken = true;
+  const bool is_timer = caller->variables.find("PT") != nullptr;
+  return !is_timer || callee == nullptr || callee->result == nullptr ||
+         callee->result->type == nullptr || !callee->result->type->is(Kind::duration);
 }
 
 }  // namespace
+
+bool is_parameter(const Variable& variable) {
+  return variable.section == Section::input || variable.section == Section::in_out ||
+         variable.section == Section::output;
+}
+
+Statement make_call(Expression call) {
+  const Position position = call.position;
+  const std::uint32_t size = 1 + call.size;
+  return {StatementKind::call, position, list_of(std::move(call)), {}, {}, size};
+}
 
 Checker::Arguments Checker::split_arguments(const std::vector<syntax::Expression>& list,
                                             std::size_t first, const Pou* callee) {
@@ -118,26 +113,39 @@ Checker::Arguments Checker::split_arguments(const std::vector<syntax::Expression
 Expression Checker::call(const syntax::Expression& source, const Type* hint) {
   const syntax::Expression& target = source.operands[0];
   const Variable* variable = target.form == Form::name ? find_variable(target.text) : nullptr;
+  const Type* named = variable == nullptr ? nullptr : variable->type;
+  if (named != nullptr && named->is_reference()) named = named->element;
+  const bool is_super = is_own(target, "SUPER");
   std::optional<Expression> instance;
+  std::optional<Expression> method;
   const Pou* callee = nullptr;
-  if (target.form != Form::name || (variable != nullptr && variable->type->is(Kind::block))) {
-    instance = place(target);
-    callee = instance->type->pou;
-    if (callee == nullptr) fail(target.position, "{} cannot be called", instance->type->name);
-    if (const Variable* root = root_variable(*instance)) {
-      ++root->writes;
-      called_.insert(root);
+  if (is_super) {
+    callee = &own_view(true, target.position);
+  } else if (target.form != Form::name || (named != nullptr && named->is(Kind::block))) {
+    instance = designator(target);
+    if (instance->op == Op::routine && find_member(*instance, syntax::Role::method) != nullptr) {
+      method.swap(instance);
+    } else {
+      instance = follow(std::move(*instance));
+      if (!is_place(*instance)) fail(target.position, "expected a variable that is not a constant");
+      if (!instance->type->is(Kind::block))
+        fail(target.position, "{} cannot be called", instance->type->name);
+      callee = instance->type->pou;
     }
+  } else if (has_routine(origin(), target.text)) {
+    method = make_routine(own_instance(target.position), *origin(), target);
   } else if (const auto entry = definitions_.find(upper(target.text));
              entry != definitions_.end() && !is_hidden_from(scope_, entry->second.pou)) {
     callee = entry->second.pou;
     if (callee != nullptr && callee->kind == PouKind::program) {
       instance = program_instance(entry->second, target.position);
-      ++instance->variable->writes;
     }
-    if (callee == nullptr || callee->kind == PouKind::block) {
+    if (callee == nullptr || callee->kind == PouKind::block || callee->kind == PouKind::interface) {
       fail(target.position, "'{}' is a type; declare a variable of it, and call that", target.text);
     }
+  }
+  if (const Member* member = method ? find_member(*method, syntax::Role::method) : nullptr) {
+    callee = &routine_of(*member->origin, *member);
   }
   Arguments arguments = split_arguments(source.operands, 1, callee);
   // The body sets the instance's ENO, but not when it is skipped.
@@ -147,9 +155,17 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
     own_enable_out = make_node(Op::member, elementary("BOOL"), source.position, list_of(*instance));
     own_enable_out->variable = callee->enable_out;
   }
-  Expression result = callee != nullptr
-                          ? call_pou(*callee, std::move(instance), arguments, source.position)
-                          : call_standard(target, arguments, hint);
+  Expression result;
+  if (is_super) {
+    result = call_base_body(arguments, source.position);
+  } else if (method) {
+    result = call_member(std::move(*method), syntax::Role::method, arguments);
+  } else if (instance) {
+    result = call_body(std::move(*instance), arguments, source.position);
+  } else {
+    result = callee != nullptr ? call_pou(*callee, std::nullopt, arguments, source.position)
+                               : call_standard(target, arguments, hint);
+  }
   if (arguments.enable == nullptr && arguments.enable_out == nullptr) return result;
   const Type& boolean = elementary("BOOL");
   std::vector<Expression> operands =
@@ -167,7 +183,25 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
 
 Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instance,
                              Arguments& arguments, Position position) {
+  Expression result = bind_call(callee, std::move(instance), arguments, position);
+  note_call(result, callee);
+  return result;
+}
+
+void Checker::note_call(Expression& call, const Pou& callee) {
+  call.callee = &callee;
+  scope_->calls.try_emplace(label_of(callee), &callee, call.position);
+}
+
+Expression Checker::bind_call(const Pou& callee, std::optional<Expression> instance,
+                              Arguments& arguments, Position position) {
   if (scope_ == nullptr) fail(position, "this must be a constant");
+  if (const Variable* root = instance ? root_variable(*instance) : nullptr) {
+    ++root->writes;
+    called_.insert(root);
+  }
+  // The body of a base shares each VAR_IN_OUT with that of its extension.
+  const bool is_own_body = instance && instance->op == Op::self;
   if (arguments.enable_out != nullptr && callee.variables.find("ENO") != nullptr) {
     arguments.list.push_back(arguments.enable_out);
   }
@@ -177,7 +211,7 @@ Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instan
   for (const syntax::Expression* argument : arguments.list) {
     if (const syntax::Expression* first = first_operand_name(*argument);
         first != nullptr && find_variable(first->text) == nullptr &&
-        !enumerations_.contains(upper(first->text))) {
+        !has_routine(origin(), first->text) && !enumerations_.contains(upper(first->text))) {
       const Variable* meant = callee.variables.find(first->text);
       if (meant != nullptr && is_parameter(*meant)) {
         fail(first->position, "'{}' is a parameter of {}; connect it with '{}'", meant->name,
@@ -196,14 +230,15 @@ Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instan
   }
   const bool in_order = !arguments.list.empty() && !is_named(*arguments.list.front());
   for (const Variable& parameter : callee.variables) {
-    const bool needed = parameter.storage == Storage::reference ||
-                        (in_order && !instance && parameter.section == Section::input &&
-                         complete(parameter).initial.empty());
+    const bool needed =
+        parameter.storage == Storage::reference ||
+        (parameter.section == Section::in_out && !is_own_body) ||
+        (in_order && callee.kind == PouKind::function && parameter.section == Section::input &&
+         complete(parameter).initial.empty());
     if (needed && !given.contains(&parameter)) {
       fail(position, "this call of {} needs a value for '{}'", callee.name, parameter.name);
     }
   }
-  scope_->calls.try_emplace(callee.name, &callee, position);
   const Type& type = callee.result != nullptr ? *complete(*callee.result).type : nothing_type();
   Expression result = make_node(Op::call, type, position, std::move(operands));
   result.callee = &callee;
@@ -222,6 +257,7 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
   if (is_output) {
     operands.push_back(writable_place(source));
     Expression value = make_node(Op::produced, type, argument.position);
+    if (type.is_reference()) value = dereference(std::move(value));
     if (argument.form == Form::negated_output)
       value = apply_unary("NOT", std::move(value), nullptr);
     operands.push_back(convert(std::move(value), *operands[0].type));
@@ -261,7 +297,13 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
     Expression target = place(value_of(*arguments.list[0]));
     take_address(target);
     if (const Variable* root = root_variable(target)) ++root->writes;
+    if (target.op == Op::dereference && target.operands[0].type->is_reference()) {
+      return address_of(std::move(target), any_pointer_type());
+    }
     return make_node(Op::address, any_pointer_type(), position, list_of(std::move(target)));
+  }
+  if (key == "__ISVALIDREF" || key == "__QUERYINTERFACE" || key == "__QUERYPOINTER") {
+    return query(key, arguments, position);
   }
   const std::optional<StandardFunction> standard = find_standard_function(key);
   if (!standard) {
@@ -271,7 +313,7 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
     if (scope_ != nullptr) std::ranges::move(scope_->variables.names(), std::back_inserter(names));
     if (find_variable(key) != nullptr)
       fail(position, "'{}' is a variable, and cannot be called", function.text);
-    fail(position, "unknown function '{}'{}", function.text, suggestion(function.text, names));
+    fail_unknown("function", function.text, position, names);
   }
   const std::vector<std::string> names = parameter_names(*standard, arguments.list.size());
   if (names.size() != arguments.list.size()) {
@@ -280,8 +322,7 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
   StandardCall checked{key, position, std::vector<Expression>(names.size()), hint};
   for (std::size_t at = 0; at < names.size(); ++at) {
     const syntax::Expression& argument = *arguments.list[at];
-    const std::size_t slot =
-        is_named(argument) ? std::ranges::find(names, upper(argument.text)) - names.begin() : at;
+    const std::size_t slot = is_named(argument) ? slot_of(names, upper(argument.text)) : at;
     if (slot == names.size() || checked.operands[slot].type != nullptr) {
       fail(argument.position, "{} takes ({})", key, fmt::join(names, ", "));
     }

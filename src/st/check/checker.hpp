@@ -21,6 +21,12 @@ class Checker {
  private:
   enum class Progress : std::uint8_t { waiting, started, done, failed };
 
+  /// A method, an accessor of a property, or the body of a block.
+  struct Member {
+    const syntax::Pou* source = nullptr;
+    const Pou* origin = nullptr;
+  };
+
   /// A TYPE or a POU.
   struct Definition {
     syntax::Name name;
@@ -29,6 +35,13 @@ class Checker {
     const syntax::Pou* source = nullptr;
     Pou* pou = nullptr;
     Progress progress = Progress::waiting;
+    /// Of finding its ancestors and members.
+    Progress descent = Progress::waiting;
+    /// Its own and those that it inherits, by `key_of`.
+    std::map<std::string, Member> members;
+    bool is_extended = false;
+    bool has_instances = false;
+    Pou* starter = nullptr;
   };
 
   struct PendingVariable {
@@ -48,6 +61,7 @@ class Checker {
   // declarations.cpp
   Definition& define(syntax::Name name);
   void declare_pou(const syntax::Pou& source);
+  void declare_own_variables(const syntax::Pou& source, Pou& pou);
   void declare_variables(const syntax::Declaration& declaration, Variables& into, Pou* scope);
   void declare_variable(syntax::Name name, const syntax::Declaration& declaration, Variables& into,
                         Pou* scope);
@@ -55,7 +69,65 @@ class Checker {
   void complete_all(const Variables& variables);
   void resolve_variable(Variable& variable, const syntax::Declaration& declaration);
   void check_externals(const syntax::Declaration& declaration);
-  void check_body(const Definition& definition);
+  void check_body(Pou& pou, const syntax::Pou& source);
+  void begin_with_declarations(const syntax::Pou& source, bool is_inherited);
+
+  // classes.cpp
+  Definition& definition_of(const Pou& pou) { return definitions_.at(upper(pou.name)); }
+  /// The blocks that it extends and itself, the base of all first.
+  std::vector<Definition*> lineage_of(const Pou& pou);
+  void find_ancestors(Definition& definition);
+  void inherit(Definition& heir, syntax::Name name, PouKind kind);
+  void add_members(Definition& definition);
+  void declare_class(Definition& definition);
+  void charge_inheritance(std::size_t count, Position position);
+  void check_class(Definition& definition);
+  void check_signature(const Member& member, const Member& model);
+  void note_instance(const Variable& variable);
+
+  // methods.cpp
+  /// The copy of a member that runs on `owner`. Its body is checked later.
+  Pou& routine_of(const Pou& owner, const Member& member);
+  void check_routines();
+  const Variable* find_member_variable(std::string_view name);
+  [[nodiscard]] bool has_routine(const Pou* pou, std::string_view name);
+  /// The block whose instance the present code runs on, and the one whose names it sees. Or null.
+  [[nodiscard]] const Pou* self() const;
+  [[nodiscard]] const Pou* origin() const;
+  /// Whether it is THIS^ or SUPER^, with or without the '^'.
+  bool is_own(const syntax::Expression& source, std::string_view word);
+  Expression own_instance(Position position);
+  /// The block whose members THIS^ or SUPER^ stands for.
+  const Pou& own_view(bool is_super, Position position);
+  Expression make_routine(Expression instance, const Pou& view, const syntax::Expression& name,
+                          bool is_super = false);
+  const Member* find_member(const Expression& routine, syntax::Role role);
+  Expression call_member(Expression routine, syntax::Role role, Arguments& arguments);
+  Expression call_body(Expression instance, Arguments& arguments, Position position);
+  Expression call_base_body(Arguments& arguments, Position position);
+  void dispatch(Expression& call, const Pou& view, const std::string& key);
+  bool is_polymorphic(const Expression& instance);
+  Expression query(const std::string& function, const Arguments& arguments, Position position);
+
+  // start.cpp
+  void plan_start();
+  const Pou& starter_of(Definition& definition);
+  /// Adds the statements that set up those of `variables` that are stored so to the present body.
+  void start_variables(const Variables& variables, Storage storage);
+  void start_variable(const Expression& place, const Variable& variable, Block& into);
+  void start_instances(const Expression& place, const syntax::TypeSpec* spec, Block& into);
+  void call_initialisers(const Expression& instance, std::span<const syntax::Expression> given,
+                         Block& into);
+  void assign_late(const Expression& place, const syntax::Expression& value, bool all, Block& into);
+  void call_after_init(const Expression& place, Block& into);
+
+  // wires.cpp
+  /// Its own, or with the address that a VAR_CONFIG gives it by one of these names.
+  const syntax::Declaration& wired(const syntax::Declaration& declaration, std::string_view owner,
+                                   std::string_view name);
+  void index_wires(const std::vector<syntax::Wire>& wires);
+  void connect_wires();
+  Expression wired_place(const syntax::Expression& path);
 
   // qualified_names.cpp
   void declare_globals(const std::vector<syntax::Declaration>& declarations);
@@ -75,6 +147,8 @@ class Checker {
   void resolve_declared_type(Definition& definition);
   const Type& find_type(syntax::Name name);
   const Type& resolve_type(const syntax::TypeSpec& spec);
+  const Type& resolve_pointer(const syntax::TypeSpec& target, Binding binding);
+  const Type& resolve_shared(const syntax::TypeSpec& spec);
   Type resolve_array(const syntax::TypeSpec& spec);
   Type resolve_subrange(const syntax::TypeSpec& spec);
   Type resolve_enumeration(const syntax::TypeSpec& spec);
@@ -88,10 +162,16 @@ class Checker {
 
   // expressions.cpp
   Expression expression(const syntax::Expression& source, const Type* hint);
+  /// The same, but a reference is not followed, and a property is not read.
+  Expression bare(const syntax::Expression& source, const Type* hint);
+  /// As `bare`, but a constant stays a variable.
+  Expression designator(const syntax::Expression& source);
+  Expression follow(Expression value);
   Expression expression_as(const syntax::Expression& source, const Type& type);
   /// An expression that names something in memory.
   Expression place(const syntax::Expression& source);
   Expression writable_place(const syntax::Expression& source);
+  Expression require_writable(Expression value, Position position);
   const Variable* find_variable(std::string_view name);
   Expression name(const syntax::Expression& source, const Type* hint);
   Expression typed_literal(const syntax::Expression& source, const Type* hint);
@@ -104,6 +184,10 @@ class Checker {
   Expression call(const syntax::Expression& source, const Type* hint);
   Expression call_pou(const Pou& callee, std::optional<Expression> instance, Arguments& arguments,
                       Position position);
+  /// As `call_pou`, for a call that may run other code than `callee`.
+  Expression bind_call(const Pou& callee, std::optional<Expression> instance, Arguments& arguments,
+                       Position position);
+  void note_call(Expression& call, const Pou& callee);
   Expression bind(const Variable& parameter, const syntax::Expression& argument);
   Expression call_standard(const syntax::Expression& function, const Arguments& arguments,
                            const Type* hint);
@@ -114,6 +198,7 @@ class Checker {
   // statements.cpp
   Block block(const syntax::Block& source);
   Statement statement(const syntax::Statement& source);
+  void check_assignment(const syntax::Statement& source, Statement& result);
   void check_if(const syntax::Statement& source, Statement& result);
   void check_case(const syntax::Statement& source, Statement& result);
   void check_loop(const syntax::Statement& source, Statement& result);
@@ -123,6 +208,8 @@ class Checker {
   void plan_scan(const syntax::Tree& user, const CompileOptions& options);
   Statement instantiate(const syntax::ProgramInstance& instance);
   void plan_tasks(const syntax::Configuration& configuration, Duration period);
+
+  // call_order.cpp
   void order_calls();
 
   // warnings.cpp
@@ -147,8 +234,24 @@ class Checker {
   std::map<std::string, std::map<std::string, const Variable*>> global_lists_;
   /// Names that several lists declare, each with one of its qualified names.
   std::map<std::string, std::string> shared_globals_;
-  /// The PROGRAMs that code uses by name, and where it first does.
-  std::map<std::string, Position> named_programs_;
+  /// The PROGRAMs that code uses by name, and where it does.
+  std::map<std::string, std::multimap<Position, const Pou*>> named_programs_;
+  std::map<std::pair<const Pou*, const syntax::Pou*>, Pou*> routines_;
+  std::deque<std::pair<Pou*, const syntax::Pou*>> unchecked_routines_;
+  /// By the block or interface, and the member's key.
+  std::map<std::pair<const Pou*, std::string>, const Dispatch*> dispatches_;
+  std::map<const syntax::TypeSpec*, const Type*> inherited_types_;
+  std::set<std::uint32_t> class_marks_;
+  std::size_t inherited_ = 0;
+  /// Of the variables that code sets up, or that a VAR_CONFIG may name.
+  std::map<const Variable*, const syntax::Declaration*> declarations_;
+  /// Set while an initial value is worked out that may leave parts to code. Notes if it does.
+  bool* starts_late_ = nullptr;
+  /// The lines of VAR_CONFIG that have not yet been used, by their paths.
+  std::map<std::string, const syntax::Wire*> wires_;
+  std::deque<syntax::Declaration> wired_declarations_;
+  /// The variables that are declared with %I* or the like, and have no address so far.
+  std::map<Position, std::string> unwired_;
   Pou* scope_ = nullptr;
   int resolve_depth_ = 0;
   int loop_depth_ = 0;
@@ -160,7 +263,30 @@ inline std::string hidden_name(std::string_view name, std::string_view role) {
   return fmt::format("__{}_{}", name, role);
 }
 
+inline constexpr std::string_view kStarterName = "(start)";
+
+/// What tells the members of a block apart. Its body has the empty key.
+std::string key_of(std::string_view name, syntax::Role role);
+/// What tells POUs apart, and each copy of a method from the others.
+std::string label_of(const Pou& pou);
+/// The name among the globals, or in the instance, of a VAR_STAT or VAR_INST of a method.
+inline std::string static_name(std::string_view origin, std::string_view method,
+                               std::string_view name) {
+  return fmt::format("{}.{}_{}", origin, method, name);
+}
+inline std::string instance_name(std::string_view origin, std::string_view method,
+                                 std::string_view name) {
+  return hidden_name(fmt::format("{}_{}", origin, method), name);
+}
+
+bool is_parameter(const Variable& variable);
+/// Whether this initial value of a pointer, reference or interface is left to code.
+bool is_late(const Type& type, const syntax::Expression& value);
+
 Statement assign(const Variable& target, Expression value);
+Statement assign(Expression target, Expression value);
+Statement make_call(Expression call);
+Expression make_member(Expression whole, const Variable& field);
 
 /// The variable that a place is a part of, or null if it is reached through a pointer.
 const Variable* root_variable(const Expression& place);

@@ -5,7 +5,6 @@
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
-#include "st/limits.hpp"
 
 namespace vplc::st {
 namespace {
@@ -15,40 +14,15 @@ struct Schedule {
   Integer every = 1;
 };
 
-/// Puts callees before callers, and refuses recursion so that a scan's stack is bounded.
-class CallOrder {
- public:
-  /// Returns how deep the calls from `pou` go.
-  int visit(const Pou& pou, Position call) {
-    if (const auto known = heights_.find(&pou); known != heights_.end()) {
-      if (known->second == kOpen)
-        fail(call, "this call of {} is recursive, which is not allowed", pou.name);
-      return known->second;
-    }
-    const NestingGuard guard(depth_, kMaxNesting, call);
-    heights_[&pou] = kOpen;
-    int height = 0;
-    for (const auto& [name, callee] : pou.calls)
-      height = std::max(height, 1 + visit(*callee.first, callee.second));
-    if (height > kMaxNesting)
-      fail(call, "calls nest deeper than the limit of {} levels", kMaxNesting);
-    order.push_back(&pou);
-    return heights_[&pou] = height;
-  }
-
-  std::vector<const Pou*> order;
-
- private:
-  static constexpr int kOpen = -1;
-  std::map<const Pou*, int> heights_;
-  int depth_ = 0;
-};
-
 syntax::Name choose_program(const syntax::Tree& user, const Module& module,
                             const std::string& wanted) {
   std::set<std::string_view> called;
   for (const Pou& pou : module.pous) {
-    for (const auto& [name, call] : pou.calls) called.insert(name);
+    for (const auto& [name, call] : pou.calls) {
+      const Pou* unit = call.first->owner != nullptr ? call.first->owner : call.first;
+      if (call.first->owner == nullptr || (unit != &pou && unit != pou.owner))
+        called.insert(unit->name);
+    }
   }
   std::vector<std::string> names;
   syntax::Name last;
@@ -69,15 +43,33 @@ syntax::Name choose_program(const syntax::Tree& user, const Module& module,
   return last;
 }
 
+/// TwinCAT's task files make one together, unless the user has written one.
+std::vector<syntax::Configuration> configurations_of(const syntax::Tree& user) {
+  std::vector<syntax::Configuration> written;
+  syntax::Configuration joined;
+  for (const syntax::Configuration& each : user.configurations) {
+    if (each.name.text != syntax::kTaskFiles) {
+      written.push_back(each);
+      continue;
+    }
+    joined.name = each.name;
+    std::ranges::copy(each.tasks, std::back_inserter(joined.tasks));
+    std::ranges::copy(each.instances, std::back_inserter(joined.instances));
+  }
+  if (written.empty() && !joined.instances.empty()) written.push_back(std::move(joined));
+  return written;
+}
+
 }  // namespace
 
 void Checker::plan_scan(const syntax::Tree& user, const CompileOptions& options) {
   scope_ = &module_.scan;
-  if (options.program_name.empty() && !user.configurations.empty()) {
-    if (user.configurations.size() > 1) {
-      fail(user.configurations[1].name.position, "a controller runs one CONFIGURATION");
+  const std::vector<syntax::Configuration> configurations = configurations_of(user);
+  if (options.program_name.empty() && !configurations.empty()) {
+    if (configurations.size() > 1) {
+      fail(configurations[1].name.position, "a controller runs one CONFIGURATION");
     }
-    return plan_tasks(user.configurations[0], options.period);
+    return plan_tasks(configurations[0], options.period);
   }
   const syntax::Name program = choose_program(user, module_, options.program_name);
   module_.scan.position = program.position;
@@ -154,13 +146,6 @@ void Checker::plan_tasks(const syntax::Configuration& configuration, Duration pe
   }
   if (by_priority.empty()) fail(configuration.name.position, "this CONFIGURATION runs no PROGRAM");
   for (auto& [priority, when_due] : by_priority) module_.scan.body.push_back(std::move(when_due));
-}
-
-void Checker::order_calls() {
-  CallOrder calls;
-  calls.visit(module_.scan, module_.scan.position);
-  module_.call_order = calls.order;
-  for (const Pou& pou : module_.pous) calls.visit(pou, pou.position);
 }
 
 }  // namespace vplc::st

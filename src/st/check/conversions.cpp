@@ -41,6 +41,7 @@ bool converts_implicitly(const Expression& value, const Type& to) {
   if (from.is(Kind::any_integer) && (to.is(Kind::boolean) || to.is_integer())) {
     return to.root().holds(value.value.integer);
   }
+  if (from.binding != Binding::raw || to.is_reference()) return false;
   if (to.is_real()) return from.is_number();
   if (to.is(Kind::pointer)) return from.is(Kind::pointer) || from.is_integer();
   if (to.is_integer()) {
@@ -170,6 +171,7 @@ const Type* common_with_literal(const Type& type, const Expression& literal, con
 
 Expression convert(Expression value, const Type& to) {
   const Type& from = value.declared_type();
+  if (to.is_interface()) return to_interface(std::move(value), to);
   if (to.is_subrange() && from.is_integer()) return to_subrange(std::move(value), to);
   if (!converts_implicitly(value, to)) {
     if (from.is(Kind::any_integer) && to.is_integer()) {

@@ -12,7 +12,11 @@ namespace {
 Storage storage_of(const syntax::Declaration& declaration, const Pou* scope) {
   if (declaration.location) return Storage::located;
   if (declaration.section == Section::global) return Storage::global;
-  if (declaration.section == Section::in_out) return Storage::reference;
+  if (declaration.section == Section::in_out) {
+    const std::vector<syntax::Expression>& ranges = declaration.type.arguments;
+    const bool is_open = !ranges.empty() && ranges[0].form == syntax::Form::open_range;
+    return scope != nullptr && scope->is_class && !is_open ? Storage::member : Storage::reference;
+  }
   const bool in_function = scope != nullptr && scope->kind == PouKind::function;
   return in_function || declaration.section == Section::temporary ? Storage::local
                                                                   : Storage::member;
@@ -65,6 +69,7 @@ void detect_edge(Pou& pou, syntax::Name name, syntax::Edge edge) {
 bool starts_as_reference(const syntax::Declaration& declaration, const Pou* scope) {
   if (scope == nullptr || !declaration.initial || declaration.initial->form != syntax::Form::call)
     return false;
+  if (scope->is_class || scope->owner != nullptr) return false;
   const std::string function = upper(declaration.initial->text);
   return (function == "REF" || function == "ADR") && !declaration.constant &&
          (declaration.section == Section::plain || declaration.section == Section::temporary);
@@ -90,6 +95,17 @@ Statement assign(const Variable& target, Expression value) {
           list_of(make_variable(target, target.position), std::move(value))};
 }
 
+Statement assign(Expression target, Expression value) {
+  const Position position = target.position;
+  const std::uint32_t size = 1 + target.size + value.size;
+  return {StatementKind::assignment,
+          position,
+          list_of(std::move(target), std::move(value)),
+          {},
+          {},
+          size};
+}
+
 void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
                     const CompileOptions& options) {
   dialect_ = options.dialect;
@@ -98,6 +114,7 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
       diagnostics_.attempt([&] { define(type_name).declaration = &declaration; });
     }
   }
+  index_wires(user.wires);
   declare_globals(user.globals);
   for (const syntax::Pou& pou : user.pous) diagnostics_.attempt([&] { declare_pou(pou); });
   for (const syntax::Declaration& declaration : library.types) {
@@ -109,6 +126,11 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
     declare_pou(pou);
     module_.pous.back().standard = true;
   }
+  for (auto& entry : definitions_) {
+    if (entry.second.pou != nullptr) diagnostics_.attempt([&] { find_ancestors(entry.second); });
+  }
+  diagnostics_.throw_if_any();
+  for (Pou& pou : module_.pous) diagnostics_.attempt([&] { declare_class(definition_of(pou)); });
   for (const bool pous : {false, true}) {
     for (auto& entry : definitions_) {
       if ((entry.second.pou != nullptr) != pous) continue;
@@ -117,11 +139,20 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
   }
   complete_all(module_.globals);
   for (const Pou& pou : module_.pous) complete_all(pou.variables);
-  for (const auto& [key, definition] : definitions_) {
-    if (definition.pou != nullptr) check_body(definition);
+  for (auto& entry : definitions_) {
+    if (entry.second.pou != nullptr) diagnostics_.attempt([&] { check_class(entry.second); });
   }
-  diagnostics_.throw_if_any();
-  diagnostics_.attempt([&] { plan_scan(user, options), order_calls(), check_named_programs(); });
+  for (const auto& [key, definition] : definitions_) {
+    if (definition.pou != nullptr) check_body(*definition.pou, *definition.source);
+  }
+  check_routines();
+  diagnostics_.attempt([&] {
+    plan_scan(user, options);
+    connect_wires();
+    plan_start();
+    order_calls();
+    check_named_programs();
+  });
   diagnostics_.throw_if_any();
   warn_of_instances();
   for (const Area area : {Area::input, Area::output, Area::memory}) check_overlaps(area);
@@ -143,29 +174,45 @@ void Checker::declare_pou(const syntax::Pou& source) {
       Pou{source.kind, std::string(source.name.text), source.name.position});
   definition.source = &source;
   definition.pou = &pou;
+}
+
+/// Those of a class that methods see are declared with those of its bases.
+void Checker::declare_own_variables(const syntax::Pou& source, Pou& pou) {
+  const bool is_copy = pou.owner != pou.origin;
   if (source.result) {
     declare_variables(*source.result, pou.variables, &pou);
     pou.result = pou.variables.find(pou.name);
   }
   for (const syntax::Declaration& declaration : source.variables) {
-    if (declaration.is_static) {
+    const bool is_shared = source.role == syntax::Role::none && (pou.is_class || is_copy) &&
+                           declaration.section != Section::temporary;
+    if (declaration.section == Section::global && is_copy) continue;
+    if (declaration.of_instance) {
+      if (source.role != syntax::Role::none) continue;
+      diagnostics_.report({declaration.names[0].position, "VAR_INST belongs in a METHOD"});
+    } else if (declaration.is_static) {
       for (const auto& [name, position] : declaration.names) {
-        declare_variable({fmt::format("{}.{}", pou.name, name), position}, declaration,
-                         module_.globals, &pou);
+        declare_variable({pou.origin != nullptr ? static_name(pou.origin->name, pou.name, name)
+                                                : fmt::format("{}.{}", pou.name, name),
+                          position},
+                         declaration, module_.globals, &pou);
       }
     } else if (declaration.section == Section::global) {
       declare_variables(declaration, module_.globals, nullptr);
-    } else if (declaration.section != Section::external) {
+    } else if (declaration.section != Section::external && !is_shared) {
       declare_variables(declaration, pou.variables, &pou);
     }
   }
-  declare_enable(source, pou);
+  if (pou.owner == nullptr) declare_enable(source, pou);
 }
 
 void Checker::declare_variables(const syntax::Declaration& declaration, Variables& into,
                                 Pou* scope) {
-  for (const syntax::Name& name : declaration.names)
-    declare_variable(name, declaration, into, scope);
+  const bool in_program = scope != nullptr && scope->kind == PouKind::program;
+  for (const syntax::Name& name : declaration.names) {
+    declare_variable(name, in_program ? wired(declaration, scope->name, name.text) : declaration,
+                     into, scope);
+  }
 }
 
 void Checker::declare_variable(syntax::Name name, const syntax::Declaration& declaration,
@@ -174,6 +221,7 @@ void Checker::declare_variable(syntax::Name name, const syntax::Declaration& dec
     Variable& variable = into.add({std::string(name.text), name.position, nullptr,
                                    declaration.section, storage_of(declaration, scope)});
     variable.constant = declaration.constant && declaration.section != Section::input;
+    if (declaration.open_area) unwired_.emplace(name.position, name.text);
     variable.retained = declaration.retained;
     variable.non_retain =
         declaration.non_retain && !declaration.retained && dialect_.rules != Rules::first;
@@ -186,11 +234,12 @@ void Checker::declare_variable(syntax::Name name, const syntax::Declaration& dec
       add_flag("set", variable.storage == Storage::local ? Storage::local : Storage::member);
     }
     if (declaration.edge == syntax::Edge::none) return;
-    if (variable.storage != Storage::member || variable.section != Section::input) {
+    if (scope == nullptr || variable.storage != Storage::member ||
+        variable.section != Section::input) {
       fail(variable.position, "R_EDGE and F_EDGE are for the inputs of a function block");
     }
     add_flag("last", Storage::member);
-    add_flag("edge", Storage::local);
+    add_flag("edge", scope->is_class ? Storage::member : Storage::local);
   });
 }
 
@@ -203,7 +252,9 @@ const Variable& Checker::complete(const Variable& variable) {
     const NestingGuard guard(resolve_depth_, 2 * kMaxNesting, variable.position);
     pending.progress = Progress::started;
     Pou* const outer = std::exchange(scope_, pending.scope);
+    bool* const outer_late = std::exchange(starts_late_, nullptr);
     diagnostics_.attempt([&] { resolve_variable(*pending.variable, *pending.declaration); });
+    starts_late_ = outer_late;
     scope_ = outer;
     pending_.erase(entry);
   }
@@ -216,6 +267,11 @@ void Checker::complete_all(const Variables& variables) {
 }
 
 void Checker::resolve_variable(Variable& variable, const syntax::Declaration& declaration) {
+  if (variable.section == Section::in_out && variable.storage == Storage::member) {
+    variable.constant = false;
+    variable.type = &resolve_pointer(declaration.type, Binding::reference);
+    return;
+  }
   const Type& type = resolve_type(declaration.type);
   if (type.is(Kind::open_array)) {
     const bool function_input =
@@ -227,7 +283,7 @@ void Checker::resolve_variable(Variable& variable, const syntax::Declaration& de
     variable.constant |= function_input;
   }
   if (variable.storage == Storage::located) locate(variable, type, declaration, dialect_.addresses);
-  if (variable.retained && type.holds_pointers) {
+  if (variable.retained && type.holds_raw_pointers) {
     fail(variable.position, "a retained variable cannot hold references");
   }
   if (variable.retained &&
@@ -241,13 +297,21 @@ void Checker::resolve_variable(Variable& variable, const syntax::Declaration& de
   const bool set_by_body = scope_ != nullptr &&
                            scope_->variables.find(variable.name) == &variable &&
                            starts_as_reference(declaration, scope_);
-  if (declaration.initial && !set_by_body)
+  if (declaration.initial && !set_by_body) {
+    const bool is_field = variable.storage == Storage::member &&
+                          (scope_ == nullptr || scope_->variables.find(variable.name) != &variable);
+    if (!is_field && !variable.constant) starts_late_ = &variable.starts_late;
     variable.initial = make_initial(type, *declaration.initial);
+  }
+  if (variable.starts_late || type.needs_start || declaration.open_area) {
+    declarations_[&variable] = &declaration;
+  }
   if (!declaration.initial && scope_ != nullptr && scope_->skipped_if_disabled &&
       scope_->enable == &variable) {
     variable.initial = {1};  // A call that does not connect EN runs.
   }
   variable.type = &type;
+  note_instance(variable);
 }
 
 void Checker::check_externals(const syntax::Declaration& declaration) {
@@ -266,12 +330,24 @@ void Checker::check_externals(const syntax::Declaration& declaration) {
   }
 }
 
-void Checker::check_body(const Definition& definition) {
-  scope_ = definition.pou;
-  diagnostics_.attempt([&] { begin_with_enable(*scope_); });
-  for (const syntax::Declaration& declaration : definition.source->variables) {
+void Checker::check_body(Pou& pou, const syntax::Pou& source) {
+  scope_ = &pou;
+  diagnostics_.attempt([&] { begin_with_enable(pou); });
+  if (pou.base != nullptr) {
+    for (const Definition* level : lineage_of(*pou.base))
+      begin_with_declarations(*level->source, true);
+  }
+  begin_with_declarations(source, false);
+  start_variables(pou.variables, Storage::local);
+  for (Statement& checked : block(source.body)) pou.body.push_back(std::move(checked));
+  scope_ = nullptr;
+}
+
+void Checker::begin_with_declarations(const syntax::Pou& source, bool is_inherited) {
+  for (const syntax::Declaration& declaration : source.variables) {
     diagnostics_.attempt([&] {
-      if (declaration.section == Section::external) return check_externals(declaration);
+      if (declaration.section == Section::external && !is_inherited) check_externals(declaration);
+      if (declaration.section == Section::external || scope_->owner != nullptr) return;
       for (const syntax::Name& variable : declaration.names) {
         if (declaration.edge != syntax::Edge::none)
           detect_edge(*scope_, variable, declaration.edge);
@@ -281,9 +357,6 @@ void Checker::check_body(const Definition& definition) {
       }
     });
   }
-  for (Statement& checked : block(definition.source->body))
-    scope_->body.push_back(std::move(checked));
-  scope_ = nullptr;
 }
 
 }  // namespace vplc::st

@@ -3,23 +3,16 @@
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
-#include "st/syntax/unsupported.hpp"
 
 namespace vplc::st {
 namespace {
 
 using syntax::Form;
 
-bool is_place(const Expression& value) {
-  if (value.op == Op::variable || value.op == Op::dereference) return true;
-  return (value.op == Op::member || value.op == Op::index || value.op == Op::part) &&
-         is_place(value.operands[0]);
-}
-
 /// A scalar CONSTANT stands for its value.
 Expression variable_value(const Variable& variable, Position position) {
   const bool known = variable.constant && variable.storage != Storage::reference &&
-                     variable.storage != Storage::located &&
+                     variable.storage != Storage::located && !variable.type->is_reference() &&
                      (variable.type->is_scalar() || variable.type->is(Kind::string));
   if (!known) return make_variable(variable, position);
   return make_constant(*variable.type, load(*variable.type, initial_bytes(variable)), position);
@@ -95,24 +88,34 @@ Expression part(Expression whole, const syntax::Expression& source) {
   return result;
 }
 
-Expression dereference(Expression pointer) {
-  const Type& type = *pointer.type;
-  const Position position = pointer.position;
-  if (!type.is(Kind::pointer)) fail(position, "'^' needs a reference, but this is {}", type.name);
-  if (type.element->is(Kind::nothing) || type.element->is(Kind::open_array)) {
-    fail(position, "a reference to {} cannot be followed", type.element->name);
-  }
-  return make_node(Op::dereference, *type.element, position, list_of(std::move(pointer)));
-}
-
 }  // namespace
 
 const Variable* root_variable(const Expression& place) {
   if (place.op == Op::variable) return place.variable;
-  return place.op == Op::dereference ? nullptr : root_variable(place.operands[0]);
+  return place.op == Op::dereference || place.op == Op::self ? nullptr
+                                                             : root_variable(place.operands[0]);
+}
+
+Expression make_member(Expression whole, const Variable& field) {
+  const Position position = whole.position;
+  Expression result = make_node(Op::member, *field.type, position, list_of(std::move(whole)));
+  result.variable = &field;
+  return result;
 }
 
 Expression Checker::expression(const syntax::Expression& source, const Type* hint) {
+  return follow(bare(source, hint));
+}
+
+Expression Checker::follow(Expression value) {
+  if (value.op == Op::routine) {
+    Arguments none;
+    value = call_member(std::move(value), syntax::Role::getter, none);
+  }
+  return value.type->is_reference() ? dereference(std::move(value)) : value;
+}
+
+Expression Checker::bare(const syntax::Expression& source, const Type* hint) {
   switch (source.form) {
     case Form::number:
     case Form::boolean:
@@ -136,6 +139,7 @@ Expression Checker::expression(const syntax::Expression& source, const Type* hin
     case Form::index:
       return index(source);
     case Form::dereference:
+      if (is_own(source, "THIS")) return own_instance(source.position);
       return dereference(expression(source.operands[0], nullptr));
     case Form::call:
       return call(source, hint);
@@ -145,26 +149,35 @@ Expression Checker::expression(const syntax::Expression& source, const Type* hin
 }
 
 Expression Checker::expression_as(const syntax::Expression& source, const Type& type) {
+  if (type.is_reference()) return to_reference(follow(designator(source)), type);
   return convert(expression(source, &type), type);
 }
 
-Expression Checker::place(const syntax::Expression& source) {
+Expression Checker::designator(const syntax::Expression& source) {
   const Variable* variable =
       source.form == Form::name ? find_variable(source.text) : find_qualified(source);
-  Expression result =
-      variable != nullptr ? make_variable(*variable, source.position) : expression(source, nullptr);
+  return variable != nullptr ? make_variable(*variable, source.position) : bare(source, nullptr);
+}
+
+Expression Checker::place(const syntax::Expression& source) {
+  Expression result = follow(designator(source));
   if (!is_place(result)) fail(source.position, "expected a variable that is not a constant");
   return result;
 }
 
 Expression Checker::writable_place(const syntax::Expression& source) {
-  Expression result = place(source);
-  for (const Expression* step = &result; step->op != Op::dereference; step = &step->operands[0]) {
+  return require_writable(follow(designator(source)), source.position);
+}
+
+Expression Checker::require_writable(Expression value, Position position) {
+  if (!is_place(value)) fail(position, "expected a variable that is not a constant");
+  for (const Expression* step = &value; step->op != Op::dereference && step->op != Op::self;
+       step = &step->operands[0]) {
     const Variable* variable = step->variable;
     if (variable != nullptr &&
         (variable->constant || (scope_ != nullptr && variable->section == Section::global &&
                                 scope_->constant_externals.contains(variable->name)))) {
-      fail(source.position, "'{}' is a constant", variable->name);
+      fail(position, "'{}' is a constant", variable->name);
     }
     if (variable == nullptr) continue;
     if (step->op == Op::variable) {
@@ -172,10 +185,10 @@ Expression Checker::writable_place(const syntax::Expression& source) {
       break;
     }
     if (step->operands[0].type->is(Kind::block) && variable->section != Section::input) {
-      fail(source.position, "only the inputs of a function block can be set from outside it");
+      fail(position, "only the inputs of a function block can be set from outside it");
     }
   }
-  return result;
+  return value;
 }
 
 const Variable* Checker::find_variable(std::string_view name) {
@@ -183,9 +196,19 @@ const Variable* Checker::find_variable(std::string_view name) {
   if (scope_ != nullptr) {
     variable = scope_->variables.find(hidden_name(name, "edge"));
     if (variable == nullptr) variable = scope_->variables.find(name);
+    if (variable == nullptr && scope_->owner != nullptr) {
+      const std::string& block = scope_->origin->name;
+      variable = scope_->owner->variables.find(instance_name(block, scope_->name, name));
+      if (variable == nullptr)
+        variable = module_.globals.find(static_name(block, scope_->name, name));
+      if (variable == nullptr) variable = find_member_variable(name);
+    }
     // A VAR_STAT.
-    if (variable == nullptr)
-      variable = module_.globals.find(fmt::format("{}.{}", scope_->name, name));
+    for (const Pou* level = scope_->origin != nullptr ? scope_->origin : scope_;
+         level != nullptr && variable == nullptr; level = level->base) {
+      variable = module_.globals.find(fmt::format("{}.{}", level->name, name));
+    }
+    if (variable == nullptr && has_routine(origin(), name)) return nullptr;
   }
   if (variable == nullptr) variable = module_.globals.find(name);
   return variable == nullptr ? nullptr : &complete(*variable);
@@ -198,6 +221,9 @@ Expression Checker::name(const syntax::Expression& source, const Type* hint) {
     if (std::optional<Expression> value = find_enumerator(*hint, source)) return std::move(*value);
   }
   if (variable != nullptr) return variable_value(*variable, source.position);
+  if (has_routine(origin(), source.text)) {
+    return make_routine(own_instance(source.position), *origin(), source);
+  }
   const std::string key = upper(source.text);
   if (enumerations_.count(key) > 1) {
     fail(source.position, "several enumerations have '{0}'; write it like {1}#{0}", source.text,
@@ -205,7 +231,8 @@ Expression Checker::name(const syntax::Expression& source, const Type* hint) {
   }
   if (enumerations_.contains(key)) return enumerator(*enumerations_.find(key)->second, source);
   if (key == "NULL") return make_constant(any_pointer_type(), {}, source.position);
-  if (key == "SUPER") fail_unsupported(source.position, "SUPER^");
+  if (key == "THIS") return address_of(own_instance(source.position), any_pointer_type());
+  if (key == "SUPER") fail(source.position, "write SUPER^(), or SUPER^ and a member of the base");
   refuse_shared_global({source.text, source.position});
   std::vector<std::string> names =
       wants_enumerator ? enumerator_names(*hint) : module_.globals.names();
@@ -244,8 +271,13 @@ Expression Checker::member(const syntax::Expression& source) {
   if (const Variable* variable = find_qualified(source))
     return variable_value(*variable, source.position);
   const syntax::Expression& owner = source.operands[0];
+  if (const bool is_super = is_own(owner, "SUPER"); is_super || is_own(owner, "THIS")) {
+    return make_routine(own_instance(owner.position), own_view(is_super, owner.position), source,
+                        is_super);
+  }
   Definition* program = nullptr;
-  if (owner.form == Form::name && find_variable(owner.text) == nullptr) {
+  if (owner.form == Form::name && find_variable(owner.text) == nullptr &&
+      !has_routine(origin(), owner.text)) {
     const auto entry = definitions_.find(upper(owner.text));
     if (entry != definitions_.end() && entry->second.pou == nullptr) {
       return enumerator(resolve(entry->second), source);
@@ -261,10 +293,18 @@ Expression Checker::member(const syntax::Expression& source) {
         constant_of({Form::name, source.position, source.text}, elementary("LINT")).integer);
     return part(std::move(whole), {Form::part, source.position, number});
   }
+  if (has_routine(type.pou, source.text)) return make_routine(std::move(whole), *type.pou, source);
   const Variable* field = type.fields == nullptr ? nullptr : type.fields->find(source.text);
   if (field == nullptr) {
+    std::vector<std::string> names;
+    if (type.fields != nullptr) names = type.fields->names();
+    if (type.pou != nullptr && scope_ != nullptr) {
+      for (const auto& [key, routine] : definition_of(*type.pou).members) {
+        if (!key.empty()) names.emplace_back(routine.source->name.text);
+      }
+    }
     fail(source.position, "{} has no member '{}'{}", type.name, source.text,
-         type.fields == nullptr ? "" : suggestion(source.text, type.fields->names()));
+         suggestion(source.text, names));
   }
   if (program != nullptr && field->storage == Storage::located)
     return make_variable(complete(*field), source.position);
@@ -275,10 +315,7 @@ Expression Checker::member(const syntax::Expression& source) {
   if (field->section == Section::output && is_place(whole) && program == nullptr) {
     if (const Variable* root = root_variable(whole)) consulted_.try_emplace(root, position);
   }
-  Expression result =
-      make_node(Op::member, *complete(*field).type, position, list_of(std::move(whole)));
-  result.variable = field;
-  return result;
+  return make_member(std::move(whole), complete(*field));
 }
 
 Expression Checker::index(const syntax::Expression& source) {

@@ -87,7 +87,7 @@ Expression make_node(Op op, const Type& type, Position position, std::vector<Exp
     fail(position, "this expression is beyond the limit of {} operations, {} of them in a row",
          kMaxExpressionSize, kMaxExpressionDepth);
   }
-  node.has_call = op == Op::call || op == Op::enabled || op == Op::output ||
+  node.has_call = op == Op::call || op == Op::enabled || op == Op::output || op == Op::query ||
                   std::ranges::any_of(node.operands, &Expression::has_call);
   node.can_fault = op == Op::checked || op == Op::dereference ||
                    std::ranges::any_of(node.operands, &Expression::can_fault);

@@ -39,7 +39,7 @@ Constant Checker::constant_of(const syntax::Expression& source, const Type& type
   value = convert(std::move(value), type);
   if (value.op == Op::address)
     fail(source.position,
-         "REF as an initial value is not supported here; it is in VAR and VAR_TEMP");
+         "REF as an initial value is not supported here; give it where a variable is declared");
   if (!value.is_constant()) fail(source.position, "this must be a constant");
   return std::move(value.value);
 }
@@ -60,12 +60,18 @@ void Checker::write_value(const Type& type, const syntax::Expression& value, Byt
     ByteSpan rest = bytes.first(type.size);
     return write_elements(type, value.operands, 0, rest);
   }
+  if (starts_late_ != nullptr && is_late(type, value)) {
+    *starts_late_ = true;
+    return;
+  }
+  if (type.is_reference() && value.form == Form::number && value.text == "0") return;
   if (value.form != Form::structure_value) return store(type, constant_of(value, type), bytes);
   if (type.fields == nullptr)
     fail(value.position, "expected {}, but this is a structure", type.name);
   for (const syntax::Expression& item : value.operands) {
     const Variable* field = type.fields->find(item.text);
-    if (field == nullptr || field->storage != Storage::member) {
+    if (field == nullptr || field->storage != Storage::member ||
+        (type.class_mark != 0 && field->offset == 0)) {
       fail(item.position, "{} has no member '{}'{}", type.name, item.text,
            suggestion(item.text, type.fields->names()));
     }

@@ -26,7 +26,16 @@ enum class Op : std::uint8_t {
   produced,    ///< The value of the output in question.
   distribute,  ///< Operand 0 is what is `produced` for the other operands, which are outputs.
   enabled,     ///< Operand 1 if EN, operand 0, is true. Any others receive ENO.
+  self,        ///< THIS^.
+  /// The method or property `name` of operand 0, as `callee` knows it. Only within the checker.
+  routine,
+  is_bound,  ///< Whether the reference in operand 0 can be followed.
+  /// Whether operand 0 leads to one of the classes of `dispatch`. If so, operand 1 is set to it.
+  query,
 };
+
+/// What a call runs for each type that its instance may have.
+using Dispatch = std::vector<std::pair<const Type*, const Pou*>>;
 
 struct Expression {
   Op op = Op::constant;
@@ -37,6 +46,8 @@ struct Expression {
   std::string name;
   const Variable* variable = nullptr;
   const Pou* callee = nullptr;
+  /// If set, `callee` only gives the parameters.
+  const Dispatch* dispatch = nullptr;
   /// Set where the value is carried in a wider `type` than the language gives it: INT + INT is
   /// an INT that is worked out in 32 bits.
   const Type* narrow_type = nullptr;
@@ -80,7 +91,8 @@ inline std::uint32_t size_of(std::span<const Statement> body) {
   return size;
 }
 
-/// A program organisation unit: a PROGRAM, FUNCTION or FUNCTION_BLOCK.
+/// A program organisation unit: a PROGRAM, FUNCTION, FUNCTION_BLOCK or INTERFACE. A method is a
+/// FUNCTION that has an instance, and each block has its own copy of those that it inherits.
 struct Pou {
   PouKind kind = PouKind::program;
   std::string name;
@@ -98,6 +110,30 @@ struct Pou {
   Block body;
   std::map<std::string, std::pair<const Pou*, Position>> calls;
   std::set<std::string> constant_externals;
+
+  const Pou* base = nullptr;
+  /// Every block that it extends and every interface that it implements, directly or not.
+  std::map<std::string, const Pou*> ancestors;
+  /// Has methods, a base or extensions. It keeps each VAR_IN_OUT as a reference, for its methods.
+  bool is_class = false;
+  /// Of a method: the block that it runs on, and the one whose text it is.
+  const Pou* owner = nullptr;
+  const Pou* origin = nullptr;
+  /// What it may call by a Dispatch.
+  std::map<std::string, std::pair<const Pou*, Position>> dispatches;
+  /// Shared by those that may come to call each other by a Dispatch, or 0.
+  mutable std::size_t cycle = 0;
+
+  [[nodiscard]] bool is_a(const Pou& other) const {
+    return this == &other || ancestors.contains(other.name);
+  }
+  [[nodiscard]] std::vector<std::pair<const Pou*, Position>> callees() const {
+    std::vector<std::pair<const Pou*, Position>> all;
+    for (const auto* list : {&calls, &dispatches}) {
+      for (const auto& [key, callee] : *list) all.push_back(callee);
+    }
+    return all;
+  }
 };
 
 struct Module {
@@ -109,8 +145,13 @@ struct Module {
   Variables instances;
   /// One scan: calls each instance that is due.
   Pou scan;
-  bool counts_scans = false;  ///< Some task is not due in every scan.
-  /// `scan` and all that it can reach, each after those that it calls.
+  /// Sets references and calls each FB_init. `scan` runs only this, if the image asks for it.
+  Pou start;
+  std::deque<Dispatch> dispatches;
+  bool has_references = false;  ///< Some type is a REFERENCE TO or an interface.
+  bool counts_scans = false;    ///< Some task is not due in every scan.
+  /// `scan` and all that it can reach, each after those that it calls. Those of a cycle are
+  /// together.
   std::vector<const Pou*> call_order;
 };
 

@@ -39,6 +39,19 @@ const Type& common_type(const std::vector<Expression>& operands, const Type* hin
 /// Converts all operands to their common type, which it returns.
 const Type& unify(std::vector<Expression>& operands, const Type* hint);
 
+// references.cpp
+bool is_place(const Expression& value);
+/// Refuses a place that has no address, and notes that this one is reached by another name.
+void take_address(const Expression& place);
+Expression dereference(Expression pointer);
+/// Whether a variable of type `argument` can stand for one of type `parameter`.
+bool suits_reference(const Type& parameter, const Type& argument);
+/// A pointer, reference or interface of this type that leads to `place`.
+Expression address_of(Expression place, const Type& type);
+/// As REF= and the arguments of a call convert.
+Expression to_reference(Expression value, const Type& to);
+Expression to_interface(Expression value, const Type& to);
+
 // operators.cpp. A `sign` is in capitals.
 bool is_comparison(std::string_view sign);
 Expression apply_unary(std::string_view sign, Expression operand, const Type* hint);

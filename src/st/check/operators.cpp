@@ -93,6 +93,13 @@ std::optional<Expression> arithmetic(std::string_view name, std::vector<Expressi
 
 std::optional<Expression> compare(std::string_view name, std::vector<Expression>& operands) {
   const Type& boolean = elementary("BOOL");
+  for (const std::size_t side : {0, 1}) {
+    const Type& type = *operands[side].type;
+    if (!type.is_interface()) continue;
+    Expression& other = operands[1 - side];
+    if (!other.type->is_interface()) other = convert(std::move(other), type);
+    return make_intrinsic(name, boolean, std::move(operands));
+  }
   const Type& common = common_type(operands, nullptr);
   if (common.is_integer()) {
     const Type& working = working_type(common, operands);

@@ -22,7 +22,9 @@ void Checker::declare_globals(const std::vector<syntax::Declaration>& declaratio
       const bool shared = lists[upper(name.text)].size() > 1;
       const std::string own =
           shared ? fmt::format("{}.{}", declaration.list, name.text) : std::string(name.text);
-      declare_variable({own, name.position}, declaration, module_.globals, nullptr);
+      const syntax::Declaration& listed = wired(declaration, declaration.list, name.text);
+      declare_variable({own, name.position}, shared ? listed : wired(listed, "", name.text),
+                       module_.globals, nullptr);
       global_lists_[upper(declaration.list)][upper(name.text)] = module_.globals.find(own);
       if (shared) shared_globals_.emplace(upper(name.text), own);
     }
@@ -39,11 +41,15 @@ void Checker::refuse_shared_global(syntax::Name name) const {
 const Variable* Checker::find_qualified(const syntax::Expression& source) {
   if (source.form != Form::member) return nullptr;
   const syntax::Expression& owner = source.operands[0];
-  if (owner.form == Form::dereference && upper(owner.operands[0].text) == "THIS" &&
-      owner.operands[0].form == Form::name && find_variable("THIS") == nullptr &&
-      scope_ != nullptr) {
-    if (scope_->variables.find(source.text) != nullptr) return find_variable(source.text);
-    fail(source.position, "{} has no member '{}'", scope_->name, source.text);
+  if (const bool is_super = is_own(owner, "SUPER"); is_super || is_own(owner, "THIS")) {
+    const Pou& view = own_view(is_super, owner.position);
+    if (has_routine(&view, source.text)) return nullptr;
+    if (view.variables.find(source.text) != nullptr) {
+      const Variable* variable =
+          scope_->owner != nullptr ? find_member_variable(source.text) : find_variable(source.text);
+      if (variable != nullptr) return &complete(*variable);
+    }
+    fail(source.position, "{} has no member '{}'", view.name, source.text);
   }
   if (owner.form != Form::name) return nullptr;
   if (owner.text == ".") {
@@ -75,15 +81,23 @@ Expression Checker::program_instance(Definition& program, Position position) {
   if (instance == nullptr) {
     instance = &module_.instances.add({std::string(program.name.text), program.name.position, &type,
                                        Section::global, Storage::global});
-    named_programs_.emplace(upper(program.name.text), position);
   }
+  named_programs_[upper(program.name.text)].emplace(position, scope_);
   return make_variable(*instance, position);
 }
 
+/// Code that never runs may name any PROGRAM.
 void Checker::check_named_programs() const {
-  for (const auto& [name, position] : named_programs_) {
+  const std::set<const Pou*> reached(module_.call_order.begin(), module_.call_order.end());
+  std::set<const Pou*> running = reached;
+  for (const Pou* pou : reached) {
+    if (pou->name != kStarterName) running.insert(pou->owner);
+  }
+  for (const auto& [name, users] : named_programs_) {
     const Pou* program = definitions_.at(name).pou;
-    if (std::ranges::count(module_.call_order, program) == 0) {
+    if (running.contains(program)) continue;
+    for (const auto& [position, user] : users) {
+      if (!reached.contains(user)) continue;
       fail(position, "the PROGRAM {} never runs; call it, or give it a TASK", program->name);
     }
   }

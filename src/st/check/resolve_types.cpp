@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
 #include "st/limits.hpp"
@@ -33,6 +32,13 @@ void Checker::resolve_declared_type(Definition& definition) {
   Type& type = *definition.type;
   if (Pou* pou = definition.pou) {
     if (pou->kind == PouKind::function) return;
+    if (pou->kind == PouKind::interface) {
+      type = make_pointer(nothing_type(), Binding::interface);
+      type.name = pou->name;
+      type.pou = pou;
+      module_.has_references = true;
+      return;
+    }
     for (const Variable& variable : pou->variables) {
       if (variable.storage == Storage::member) diagnostics_.attempt([&] { complete(variable); });
     }
@@ -41,6 +47,7 @@ void Checker::resolve_declared_type(Definition& definition) {
     type.pou = pou;
     pou->instance_type = &type;
     type.holds_instances = true;
+    type.holds_pointers |= type.class_mark != 0;
     return;
   }
   const syntax::Declaration& declaration = *definition.declaration;
@@ -74,9 +81,10 @@ const Type& Checker::find_type(syntax::Name name) {
       fail_unsupported(name.position, "MC_");
     std::vector<std::string> names = elementary_names();
     for (const auto& [other, definition] : definitions_) names.push_back(definition.type->name);
-    fail(name.position, "unknown type '{}'{}", name.text, suggestion(name.text, names));
+    fail_unknown("type", name.text, name.position, names);
   }
-  if (const Pou* pou = entry->second.pou; pou != nullptr && pou->kind != PouKind::block) {
+  if (const Pou* pou = entry->second.pou;
+      pou != nullptr && pou->kind != PouKind::block && pou->kind != PouKind::interface) {
     fail(name.position, "'{}' is a {}, not a type", name.text,
          pou->kind == PouKind::function ? "FUNCTION" : "PROGRAM");
   }
@@ -85,8 +93,29 @@ const Type& Checker::find_type(syntax::Name name) {
 
 const Type& Checker::resolve_type(const syntax::TypeSpec& spec) {
   const NestingGuard guard(resolve_depth_, 2 * kMaxNesting, spec.name.position);
+  if (spec.form == TypeForm::subrange || spec.form == TypeForm::enumeration ||
+      spec.form == TypeForm::instances) {
+    const auto entry = definitions_.find(upper(spec.name.text));
+    if (entry != definitions_.end() && entry->second.members.contains("FB_INIT")) {
+      return find_type(spec.name);
+    }
+    if (spec.form == TypeForm::instances ||
+        (entry != definitions_.end() && entry->second.pou != nullptr)) {
+      fail(spec.name.position, "{} has no method FB_init to take arguments", spec.name.text);
+    }
+  }
+  const bool is_copied = scope_ != nullptr && (scope_->is_class || scope_->owner != nullptr);
+  if (!is_copied) return resolve_shared(spec);
+  const Type*& type = inherited_types_[&spec];
+  if (type == nullptr) type = &resolve_shared(spec);
+  return *type;
+}
+
+/// Makes the type, which all copies of an inherited declaration then share.
+const Type& Checker::resolve_shared(const syntax::TypeSpec& spec) {
   switch (spec.form) {
     case TypeForm::named:
+    case TypeForm::instances:
       return find_type(spec.name);
     case TypeForm::string: {
       const Integer length = constant_of(spec.arguments[0], elementary("LINT")).integer;
@@ -108,15 +137,21 @@ const Type& Checker::resolve_type(const syntax::TypeSpec& spec) {
       return type;
     }
     case TypeForm::pointer:
+    case TypeForm::reference:
       break;
   }
-  // A named target is left for later, so that a structure can point to its own kind.
-  const auto target = definitions_.find(upper(spec.element->name.text));
-  const bool deferred =
-      spec.element->form == TypeForm::named && target != definitions_.end() &&
-      (target->second.pou == nullptr || target->second.pou->kind == PouKind::block);
+  return resolve_pointer(*spec.element,
+                         spec.form == TypeForm::pointer ? Binding::raw : Binding::reference);
+}
+
+/// A named target is left for later, so that a structure can point to its own kind.
+const Type& Checker::resolve_pointer(const syntax::TypeSpec& target, Binding binding) {
+  const auto named = definitions_.find(upper(target.name.text));
+  const bool deferred = target.form == TypeForm::named && named != definitions_.end() &&
+                        (named->second.pou == nullptr || named->second.pou->kind == PouKind::block);
+  module_.has_references |= binding != Binding::raw;
   return module_.types.emplace_back(
-      make_pointer(deferred ? *target->second.type : resolve_type(*spec.element)));
+      make_pointer(deferred ? *named->second.type : resolve_type(target), binding));
 }
 
 std::pair<Integer, Integer> Checker::resolve_range(const syntax::Expression& range,
@@ -132,6 +167,8 @@ Type Checker::resolve_array(const syntax::TypeSpec& spec) {
   const Position position = spec.name.position;
   const Type* element = &resolve_type(*spec.element);
   if (element->is(Kind::open_array)) fail(position, "ARRAY[*] cannot be an element");
+  if (element->is_reference())
+    fail(position, "a REFERENCE TO cannot be an element; use POINTER TO");
   const auto is_open = [](const syntax::Expression& range) {
     return range.form == Form::open_range;
   };
@@ -188,6 +225,19 @@ Type Checker::resolve_enumeration(const syntax::TypeSpec& spec) {
 
 Type Checker::resolve_structure(const syntax::TypeSpec& spec) {
   Variables& fields = module_.field_lists.emplace_back();
+  Type type{Kind::structure, "a structure"};
+  if (!spec.name.text.empty()) {
+    type.extends = &find_type(spec.name);
+    if (!type.extends->is(Kind::structure)) {
+      fail(spec.name.position, "a structure can only extend a structure");
+    }
+    for (const Variable& field : *type.extends->fields) {
+      charge_inheritance(1 + field.initial.size() / kLineBytes, spec.name.position);
+      const Variable& copy = fields.add(field);
+      if (declarations_.contains(&field)) declarations_[&copy] = declarations_[&field];
+    }
+  }
+  const std::ptrdiff_t inherited = fields.end() - fields.begin();
   for (const syntax::Declaration& field : spec.fields) {
     if (field.location)
       fail(field.location->position,
@@ -199,7 +249,7 @@ Type Checker::resolve_structure(const syntax::TypeSpec& spec) {
       entry->second.scope = scope_;
   }
   complete_all(fields);
-  Type type{Kind::structure, "a structure"};
+  if (fields.begin() + inherited != fields.end()) fields.begin()[inherited].begins_extension = true;
   lay_out(type, fields, spec.name.position);
   return type;
 }

@@ -24,14 +24,11 @@ Block Checker::block(const syntax::Block& source) {
 Statement Checker::statement(const syntax::Statement& source) {
   Statement result{source.kind, source.position};
   switch (source.kind) {
-    case StatementKind::assignment: {
-      Expression target = writable_place(source.operands[0]);
-      Expression value = expression_as(source.operands[1], *target.type);
-      result.operands = list_of(std::move(target), std::move(value));
+    case StatementKind::assignment:
+      check_assignment(source, result);
       break;
-    }
     case StatementKind::call:
-      result.operands.push_back(settle(expression(source.operands[0], nullptr), nullptr));
+      result.operands.push_back(settle(bare(source.operands[0], nullptr), nullptr));
       break;
     case StatementKind::if_then:
       check_if(source, result);
@@ -60,6 +57,32 @@ Statement Checker::statement(const syntax::Statement& source) {
   result.size += size_of(result.body);
   warn_of_statement(source, result);
   return result;
+}
+
+void Checker::check_assignment(const syntax::Statement& source, Statement& result) {
+  const Position position = source.operands[0].position;
+  Expression target = designator(source.operands[0]);
+  if (target.op == Op::routine) {
+    // A property that is a reference can also be written through.
+    const Member* setter = find_member(target, syntax::Role::setter);
+    const Member* accessor = setter != nullptr ? setter : find_member(target, syntax::Role::getter);
+    const bool refers =
+        accessor != nullptr &&
+        complete(*routine_of(*accessor->origin, *accessor).variables.begin()).type->is_reference();
+    if (source.binds && !refers) fail(position, "REF= needs a REFERENCE TO on its left");
+    if (source.binds || !refers) {
+      Arguments arguments{{&source.operands[1]}};
+      result.kind = StatementKind::call;
+      result.operands.push_back(call_member(std::move(target), syntax::Role::setter, arguments));
+      return;
+    }
+  }
+  if (source.binds && !target.type->is_reference()) {
+    fail(position, "REF= needs a REFERENCE TO on its left");
+  }
+  target = require_writable(source.binds ? std::move(target) : follow(std::move(target)), position);
+  Expression value = expression_as(source.operands[1], *target.type);
+  result.operands = list_of(std::move(target), std::move(value));
 }
 
 void Checker::check_if(const syntax::Statement& source, Statement& result) {
@@ -136,7 +159,8 @@ void Checker::check_loop(const syntax::Statement& source, Statement& result) {
   ++loop_depth_;
   result.body = block(source.body);
   --loop_depth_;
-  result.assigns_counter = counter == nullptr || counter->writes != writes_before;
+  result.assigns_counter = counter == nullptr || counter->writes != writes_before ||
+                           (counter->storage == Storage::member && self()->is_class);
   result.returns = std::ranges::any_of(result.body, &Statement::returns);
 }
 

@@ -30,7 +30,7 @@ void Checker::warn_of_operands(const syntax::Expression& source, const Expressio
 void Checker::warn_of_statement(const syntax::Statement& source, const Statement& checked) {
   if (checked.operands.empty()) return;
   const Variable* target =
-      source.kind == StatementKind::assignment ? root_variable(checked.operands[0]) : nullptr;
+      checked.kind == StatementKind::assignment ? root_variable(checked.operands[0]) : nullptr;
   if (target != nullptr && target->storage == Storage::located &&
       target->location.area == Area::input) {
     diagnostics_.warn(source.position,

@@ -4,10 +4,6 @@ namespace vplc::st {
 
 std::string Emitter::call(const Expression& source) {
   const Pou& callee = *source.callee;
-  const Routine& routine = routines_.at(&callee);
-  routine_.cost += routine.cost;
-  routine_.can_fault |= routine.can_fault;
-  routine_.most_steps = std::min(routine_.most_steps + routine.most_steps, kUnbounded);
   std::optional<Place> instance;
   if (callee.instance_type != nullptr) instance = checked_place(source.operands[0]);
   const auto arguments = std::span(source.operands).subspan(instance ? 1 : 0);
@@ -27,32 +23,52 @@ std::string Emitter::call(const Expression& source) {
             given);
     }
   }
-  std::string list = instance ? ", &" + instance->lvalue : "";
+  CArguments list;
   std::map<const Variable*, Place> results;
   for (const Variable& variable : callee.variables) {
     const Type& type = *variable.type;
     const bool is_default =
         variable.storage == Storage::local && variable.section == Section::input;
     if (passed.contains(&variable)) {
-      list += ", " + passed[&variable];
+      list[upper(variable.name)] = passed[&variable];
     } else if (is_default || is_returned(callee, variable)) {
       const Place& room = results[&variable] =
           type.is_scalar() ? Place{temporary(types_.stored(type), "0"), &type} : scratch(type);
       if (is_default) initialise(room, initial_bytes(variable));
       const bool by_value = is_default && (type.is_scalar() || type.is(Kind::string));
-      list += ", " + (by_value ? read(room) : "&" + room.lvalue);
+      list[upper(variable.name)] = by_value ? read(room) : "&" + room.lvalue;
     }
   }
-  if (instance) mark_parts(*instance, routine.instance_writes);
-  line("{}({}{}));", routine.can_fault ? "TRY" : "", call_of(routine.function), list);
+  if (source.dispatch != nullptr && instance) {
+    dispatch(source, *instance, list);
+  } else {
+    invoke(callee, instance ? &*instance : nullptr, list, source.position);
+  }
   for (const Expression& output : arguments) {
     if (output.op != Op::output) continue;
     const Variable& variable = *output.variable;
     deliver(output, read(variable.storage == Storage::located ? variable_place(variable)
-                         : instance                           ? member_place(*instance, variable)
-                                                              : results.at(&variable)));
+                         : instance && variable.storage == Storage::member
+                             ? member_place(*instance, variable)
+                             : results.at(&variable)));
   }
   return callee.result != nullptr ? read(results.at(callee.result)) : "";
+}
+
+void Emitter::invoke(const Pou& callee, const Place* instance, const CArguments& arguments,
+                     Position position) {
+  const Routine& routine = routines_.at(&callee);
+  routine_.cost += routine.cost;
+  routine_.can_fault |= routine.can_fault;
+  routine_.most_steps = std::min(routine_.most_steps + routine.most_steps, kUnbounded);
+  std::string list = instance != nullptr ? ", &" + instance->lvalue : "";
+  for (const Variable& variable : callee.variables) {
+    if (variable.storage != Storage::local && variable.storage != Storage::reference) continue;
+    const auto argument = arguments.find(upper(variable.name));
+    if (argument != arguments.end()) list += ", " + argument->second;
+  }
+  if (instance != nullptr) mark_parts(*instance, routine.instance_writes);
+  line("{}({}{}));", routine.can_fault ? "TRY" : "", call_of(callee, position), list);
 }
 
 std::string Emitter::pass(const Expression& argument, bool calls_follow) {

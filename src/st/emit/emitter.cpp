@@ -12,7 +12,11 @@ bool is_returned(const Pou& pou, const Variable& variable) {
 }
 
 EmittedProgram Emitter::emit() {
-  for (const Pou* pou : module_.call_order) emit_pou(*pou);
+  plan_loans();
+  for (std::span<const Pou* const> rest = module_.call_order; !rest.empty();) {
+    const auto group = take_group(rest);
+    group[0]->cycle != 0 ? emit_cycle(group) : emit_pou(*group[0]);
+  }
   // The spare room lets a pointer to a long string type read a short string at the very end.
   const std::uint32_t end = routine_.frame_end + (follows_pointers_ ? kSmallBytes : 0);
   const std::uint32_t size = align_up(end, kLineBytes);
@@ -26,9 +30,13 @@ EmittedProgram Emitter::emit() {
       size, plan_.scratch, options_.step_budget, routine_.most_steps > options_.step_budget,
       embedded::abi_h, embedded::prelude_h, embedded::maths_h, embedded::text_h,
       embedded::calendar_h, types_.definitions());
-  CProgram code{std::move(header), divide_into_units(functions_)};
+  if (module_.has_references || !module_.start.body.empty()) {
+    header += fmt::format("#define LOANS_END {}\n#define START_FLAG {}\n{}", loans_end_, kStartFlag,
+                          embedded::references_h);
+  }
+  CProgram code{header + declarations_, divide_into_units(functions_)};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
-  return {std::move(code), size, std::move(sites_), reads_calendar_};
+  return {std::move(code), size, std::move(sites_), std::move(causes_), reads_calendar_};
 }
 
 void Emitter::emit_entry() {
@@ -56,20 +64,35 @@ std::string Emitter::call_of(std::size_t function) {
 }
 
 void Emitter::emit_pou(const Pou& pou) {
+  // What only the start writes need not be marked in every scan.
+  const std::optional<WriteSet> before =
+      &pou == &module_.start ? std::optional(image_writes_) : std::nullopt;
+  auto [parameters, body] = emit_body(pou);
+  if (before) image_writes_ = *before;
+  routine_.function = add_function(before.has_value(), parameters, std::move(body));
+  routines_[&pou] = routine_;
+}
+
+std::pair<std::string, std::string> Emitter::emit_body(const Pou& pou) {
   pou_ = &pou;
-  routine_ = {.frame_end = plan_.scratch};
+  routine_ = {.frame_end = first_frame_};
   outlining_ = size_of(pou.body) > kLargestBody;
-  for (const auto& [name, callee] : pou.calls) {
-    routine_.frame_end = std::max(routine_.frame_end, routines_.at(callee.first).frame_end);
+  for (const auto& [callee, position] : pou.callees()) {
+    routine_.frame_end = std::max(routine_.frame_end, routines_.at(callee).frame_end);
   }
   frame_top_ = routine_.frame_end;
   names_used_ = 0;
+  lent_bytes_ = 0;
   locals_.clear();
   std::string parameters;
   if (pou.instance_type != nullptr)
     parameters = fmt::format(", {} *s", types_.stored(*pou.instance_type));
   part_parameters_ = parameters;
   part_arguments_ = parameters.empty() ? "" : ", s";
+  if (pou.cycle != 0) {
+    part_parameters_ += ", u32 d";
+    part_arguments_ += ", d";
+  }
   std::string closing;
   const std::string body = capture([&] {
     for (const Variable& variable : pou.variables)
@@ -77,8 +100,8 @@ void Emitter::emit_pou(const Pou& pou) {
     block(pou.body);
   });
   check_cost(routine_.cost, pou.position);
-  routine_.function = add_function(false, parameters, body + "done:;\n" + closing + "return 0;\n");
-  routines_[&pou] = routine_;
+  return {parameters,
+          flag_loans(true) + body + "done:;\n" + closing + flag_loans(false) + "return 0;\n"};
 }
 
 /// Returns the C parameter that the variable needs, if any.
@@ -98,8 +121,9 @@ std::string Emitter::declare_variable(const Variable& variable, std::string& clo
     return declaration;
   }
   const bool in_register = type.is_scalar() && !outlining_ && !variable.address_taken;
-  const Place& local = locals_[&variable] =
-      in_register ? Place{temporary(c_type, "0"), &type} : scratch(type);
+  const Place& local = locals_[&variable] = in_register ? Place{temporary(c_type, "0"), &type}
+                                            : is_lent(variable) ? loan(type)
+                                                                : scratch(type);
   if (variable.section == Section::input) {
     if (type.is_scalar() || type.is(Kind::string)) {
       if (type.is(Kind::string) && variable.address_taken) initialise(local, Bytes(type.size));
@@ -142,10 +166,12 @@ Emitter::Place Emitter::scratch(const Type& type) {
     fail(pou_->position, "the variables exceed the limit of {} bytes", kMaxImageBytes);
   }
   routine_.frame_end = std::max(routine_.frame_end, frame_top_);
-  return {fmt::format("AT({}, {})", types_.stored(type), offset), &type};
+  const std::string level = pou_->cycle != 0 ? fmt::format(" + d * FRAME{}", pou_->cycle) : "";
+  return {fmt::format("AT({}, {}{})", types_.stored(type), offset, level), &type};
 }
 
-std::uint32_t Emitter::site(Position position) {
+std::uint32_t Emitter::site(Position position, std::string_view cause) {
+  if (!cause.empty()) causes_.emplace(sites_.size(), cause);
   routine_.can_fault = true;
   sites_.push_back(position);
   return sites_.size() - 1;

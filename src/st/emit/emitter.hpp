@@ -20,6 +20,8 @@ struct EmittedProgram {
   CProgram code;
   std::uint32_t image_size = 0;
   std::vector<Position> fault_sites;
+  /// For the sites that can say more than the kind of their fault does.
+  std::map<std::uint32_t, std::string> causes;
   bool reads_calendar = false;
 };
 
@@ -45,6 +47,14 @@ class Emitter {
 
   /// More steps or rounds than any budget allows.
   static constexpr std::uint64_t kUnbounded = 1ULL << 32;
+
+  /// A round of a loop costs one step, and one more for each so many operations in it.
+  static constexpr std::uint64_t kOperationsPerStep = 256;
+
+  static constexpr std::string_view kUnbound = "this reference is NULL, or what it led to is gone";
+
+  /// The C that is passed for each parameter, by its name in capitals.
+  using CArguments = std::map<std::string, std::string>;
 
   /// How a write to a place gets marked.
   enum class Marking : std::uint8_t { not_needed, in_instance, in_image, before_loop, at_run_time };
@@ -85,6 +95,8 @@ class Emitter {
 
   // emitter.cpp
   void emit_pou(const Pou& pou);
+  /// Returns the C parameters and the C body.
+  std::pair<std::string, std::string> emit_body(const Pou& pou);
   std::string declare_variable(const Variable& variable, std::string& closing);
   void emit_entry();
   static void check_cost(std::uint64_t cost, Position position);
@@ -107,7 +119,23 @@ class Emitter {
   std::string fresh(char prefix) { return fmt::format("{}{}", prefix, names_used_++); }
   std::string temporary(std::string_view c_type, std::string_view value);
   Place scratch(const Type& type);
-  std::uint32_t site(Position position);
+  std::uint32_t site(Position position, std::string_view cause = "");
+
+  // frames.cpp
+  [[nodiscard]] bool is_lent(const Variable& variable) const;
+  void plan_loans();
+  /// Takes one POU, or a whole cycle, off the front.
+  static std::span<const Pou* const> take_group(std::span<const Pou* const>& rest);
+  [[nodiscard]] std::string loan_offset(std::uint32_t within) const;
+  Place loan(const Type& type);
+  [[nodiscard]] std::string flag_loans(bool live) const;
+  void emit_cycle(std::span<const Pou* const> members);
+  std::string call_of(const Pou& callee, Position position);
+
+  // dispatch.cpp
+  void dispatch(const Expression& source, const Place& instance, const CArguments& arguments);
+  std::string query(const Expression& source);
+  void copy_instance(const Place& target, std::string_view value);
 
   // places.cpp
   Place place(const Expression& source);
@@ -134,6 +162,8 @@ class Emitter {
 
   // calls.cpp
   std::string call(const Expression& source);
+  void invoke(const Pou& callee, const Place* instance, const CArguments& arguments,
+              Position position);
   std::string pass(const Expression& argument, bool calls_follow);
   std::string pass_open_array(const Type& parameter, const Place& array);
   void deliver(const Expression& output, std::string produced);
@@ -169,6 +199,13 @@ class Emitter {
   std::map<const Pou*, Routine> routines_;
   WriteSet image_writes_;
   bool follows_pointers_ = false;
+  std::map<std::uint32_t, std::string> causes_;
+  /// The end of the header.
+  std::string declarations_;
+  /// The scratch space begins with the variables that a reference may lead to: see references.h.
+  std::map<const Pou*, Region> loans_;
+  std::uint32_t loans_end_ = 0;
+  std::uint32_t first_frame_ = 0;
   bool reads_calendar_ = false;
 
   // Of the POU being written.
@@ -187,6 +224,7 @@ class Emitter {
   std::set<std::string> swept_arrays_;
   std::string produced_;
   std::uint32_t frame_top_ = 0;
+  std::uint32_t lent_bytes_ = 0;
   std::uint32_t names_used_ = 0;
 };
 

@@ -36,6 +36,7 @@ std::string Emitter::unsettled_value(const Expression& source) {
     case Op::member:
     case Op::index:
     case Op::part:
+    case Op::self:
     case Op::dereference:
       return read(checked_place(source));
     case Op::address: {
@@ -51,6 +52,11 @@ std::string Emitter::unsettled_value(const Expression& source) {
       return select(source);
     case Op::call:
       return call(source);
+    case Op::is_bound:
+      return temporary("u8",
+                       fmt::format("IS_BOUND({})", temporary("u32", value(source.operands[0]))));
+    case Op::query:
+      return query(source);
     case Op::enabled:
       return enabled(source);
     case Op::distribute: {

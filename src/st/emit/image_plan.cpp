@@ -10,7 +10,8 @@ namespace {
 /// The located variables of the globals and of the code that can run.
 template <typename ModuleType, typename Visit>
 void for_each_located(ModuleType& module, const Visit& visit) {
-  const std::set<const Pou*> reached(module.call_order.begin(), module.call_order.end());
+  std::set<const Pou*> reached;
+  for (const Pou* pou : module.call_order) reached.insert({pou, pou->owner});
   const auto visit_all = [&](auto& variables) {
     for (auto& variable : variables) {
       if (variable.storage == Storage::located) visit(variable);
@@ -23,6 +24,7 @@ void for_each_located(ModuleType& module, const Visit& visit) {
     visit_all(pou.direct_variables);
   }
   visit_all(module.scan.direct_variables);
+  visit_all(module.start.direct_variables);
 }
 
 }  // namespace

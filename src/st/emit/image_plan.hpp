@@ -4,6 +4,9 @@
 
 namespace vplc::st {
 
+/// The byte of the first line that makes a scan set the program up, and do nothing else.
+inline constexpr std::uint32_t kStartFlag = 9;
+
 /// Where the parts of an image lie. Each starts on a line. The first line, which no reference
 /// can reach, holds the count of scans that tasks go by.
 struct ImagePlan {

@@ -16,6 +16,8 @@ Emitter::Place Emitter::place(const Expression& source) {
   switch (source.op) {
     case Op::variable:
       return variable_place(*source.variable);
+    case Op::self:
+      return {"(*s)", source.type, Marking::in_instance, {0, source.type->size}};
     case Op::member:
       return member_place(place(source.operands[0]), *source.variable);
     case Op::index:
@@ -31,7 +33,12 @@ Emitter::Place Emitter::place(const Expression& source) {
     case Op::dereference: {
       follows_pointers_ = true;
       const std::string offset = temporary("u32", value(source.operands[0]));
-      line("CHECK_POINTER({}, {});", site(source.position), offset);
+      if (source.operands[0].type->binding == Binding::raw) {
+        line("CHECK_POINTER({}, {});", site(source.position), offset);
+      } else {
+        line("REQUIRE(IS_BOUND({}), FAULT_REFERENCE, {});", offset,
+             site(source.position, kUnbound));
+      }
       return {.lvalue = fmt::format("AT({}, {})", types_.stored(*source.type), offset),
               .type = source.type,
               .marking = Marking::at_run_time,
@@ -150,6 +157,8 @@ void Emitter::write(const Place& place, std::string_view value) {
     line("write_text(&{}, {}, {});", place.lvalue, type.count(), value);
   } else {
     line("__builtin_memmove(&{}, &{}, {});", place.lvalue, value, type.size);
+    // The value may be the base of an extension.
+    if (type.class_mark != 0) line("*(u32 *)&{} = {}U;", place.lvalue, type.class_mark);
   }
 }
 

@@ -3,9 +3,6 @@
 namespace vplc::st {
 namespace {
 
-/// A round of a loop costs one step, and one more for each so many operations in it.
-constexpr std::uint64_t kOperationsPerStep = 256;
-
 /// An arm of a CASE, summed up as one statement.
 Statement summary_of(const Branch& arm) {
   return {.size = 1 + size_of(arm.body),
@@ -89,6 +86,7 @@ void Emitter::statement(const Statement& source) {
       const Expression& target = source.operands[0];
       std::string result = value(source.operands[1]);
       if (target.has_call) result = hold(result, *source.operands[1].type);
+      if (target.type->class_mark != 0) return copy_instance(checked_place(target), result);
       return write(checked_place(target), result);
     }
     case StatementKind::call:

@@ -63,7 +63,8 @@ class Divider {
 std::vector<std::string> divide_into_units(const std::vector<CFunction>& functions) {
   std::string whole;
   for (const CFunction& function : functions) {
-    whole += fmt::format("static {} {{\n{}}}\n", function.heading, function.body);
+    whole += fmt::format("{}{} {{\n{}}}\n", function.is_declared ? "" : "static ", function.heading,
+                         function.body);
     if (whole.size() > kUnitBytes) return Divider(functions).divide();
   }
   return {whole};

@@ -11,6 +11,7 @@ struct CFunction {
   std::string heading;
   std::string body;
   std::set<std::size_t> callees;  ///< Indexes of earlier functions.
+  bool is_declared = false;       ///< By the header, so that any function can call it.
 };
 
 struct CProgram {

@@ -6,11 +6,6 @@
 
 namespace vplc::st {
 
-bool is_xml(std::string_view text) {
-  const std::size_t first = text.find_first_not_of(" \t\r\n\xEF\xBB\xBF");
-  return first != std::string_view::npos && text[first] == '<';
-}
-
 std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
                                  Diagnostics& diagnostics) {
   std::vector<Excerpt> excerpts;

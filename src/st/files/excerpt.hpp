@@ -19,7 +19,6 @@ struct Excerpt {
   std::string list;
 };
 
-bool is_xml(std::string_view text);
 /// Tells the kind of file by its content.
 std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
                                  Diagnostics& diagnostics);

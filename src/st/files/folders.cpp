@@ -22,13 +22,18 @@ bool is_plcopen(const fs::path& file) {
 }
 
 bool is_program_file(const fs::path& file) {
-  static const std::set<std::string> endings{".ST", ".TCPOU", ".TCGVL", ".TCDUT", ".TCIO"};
+  static const std::set<std::string> endings{".ST",    ".TCPOU", ".TCGVL",
+                                             ".TCDUT", ".TCIO",  ".TCTTO"};
   const std::string ending = upper(file.extension().string());
   return endings.contains(ending) || (ending == ".XML" && is_plcopen(file));
 }
 
-/// Hidden, or where OpenPLC's editor puts the text that it makes of plc.xml.
+/// Hidden, or the text that OpenPLC's editor makes of plc.xml.
 bool is_passed_over(const fs::path& path) {
+  if (path.extension() == ".st" && exists(path.parent_path() / "plc.xml") &&
+      exists(path.parent_path() / "beremiz.xml")) {
+    return true;
+  }
   return path.filename().string().starts_with('.') ||
          (path.filename() == "build" && exists(path.parent_path() / "plc.xml"));
 }

@@ -19,6 +19,19 @@ std::string listed(Node parent, const char* name, const Spell& spell) {
   return fmt::to_string(fmt::join(items, ", "));
 }
 
+/// One of the vendors' additions to an element.
+Node addition(Node owner, const char* name) {
+  for (const Node data : owner.child("addData")) {
+    if (const Node found = data.child(name)) return found;
+  }
+  return {};
+}
+
+std::string argument_of(Node assignment) {
+  const std::string_view name = assignment.child_value("Name");
+  return fmt::format("{}{}{}", name, name.empty() ? "" : " := ", assignment.child_value("Value"));
+}
+
 std::string range_of(Node range) {
   return fmt::format("{}..{}", get(range, "lower"), get(range, "upper"));
 }
@@ -60,13 +73,13 @@ class Reader {
     for (const Node node : parent) {
       const std::string_view kind = node.name();
       diagnostics_.attempt([&] {
-        if (kind == "pou") return add_pou(node);
+        if (kind == "pou") return add_pou(node, get(node, "pouType"));
+        if (kind == "Interface") return add_pou(node, "INTERFACE");
         if (kind == "dataType") return add_data_type(node);
         if (kind == "globalVars") return begin(node), add_section(node);
         if (kind == "configuration") add_configuration(node);
-        if (kind == "Interface" || kind == "union" || !node.child("configVariable").empty()) {
-          xml_.refuse_unsupported(node);
-        }
+        if (kind == "configVariable") add_wire(node);
+        if (kind == "union") xml_.refuse_unsupported(node);
         visit(node);
       });
     }
@@ -85,11 +98,12 @@ class Reader {
         {fmt::format(format, std::forward<Arguments>(arguments)...), xml_.position(node), true});
   }
 
-  /// Methods, properties and inheritance are additions of the vendors.
-  void refuse_additions(Node owner) const {
-    for (const Node data : owner.child("addData")) {
-      xml_.refuse_unsupported(data.first_child());
-      for (const Node relation : data.child("Inheritance")) xml_.refuse_unsupported(relation);
+  void add_ancestors(Node owner) {
+    const Node inheritance = addition(owner, "Inheritance");
+    for (const char* word : {"Extends", "Implements"}) {
+      const std::string names =
+          listed(inheritance, word, [](Node name) { return name.child_value(); });
+      if (!names.empty()) add(inheritance, "{} {}", word, names);
     }
   }
 
@@ -124,8 +138,14 @@ class Reader {
 
   void add_declaration(Node node, const char* type) {
     const std::string_view address = get(node, "address");
-    add(node, "{} {} {} :", get(node, "name"), address.empty() ? "" : "AT", address);
+    add(node, "{}{} {} {}", get(node, "name"), get(node, "instancePathAndName"),
+        address.empty() ? "" : "AT", address);
+    add_ancestors(node);
+    add(node, ":");
     add_type_in(node.child(type));
+    if (const Node arguments = addition(node, "InputAssignments")) {
+      add(arguments, "({})", listed(arguments, "InputAssignment", argument_of));
+    }
     std::string value = value_in(node.child("initialValue"));
     // OpenPLC's editor, which writes this version, saves a string as it was typed, quoted or not.
     if (!node.child(type).child("string").empty() && !value.empty() && !value.starts_with('\'') &&
@@ -148,10 +168,9 @@ class Reader {
     const auto section = sections.find(list.name());
     if (section == sections.end()) return xml_.refuse_unsupported(list);
     // CODESYS repeats a list whose sections differ, and only the copy says what is retained.
-    for (const Node data : list.child("addData")) {
-      const Node mixed = data.child("MixedAttrsVarList");
+    if (const Node mixed = addition(list, "MixedAttrsVarList")) {
       for (const Node part : mixed) add_section(part);
-      if (!mixed.empty()) return;
+      return;
     }
     add(list, "{}", section->second);
     for (const char* qualifier : {"constant", "retain", "persistent"}) {
@@ -162,37 +181,82 @@ class Reader {
     add(list, "END_VAR");
   }
 
+  void add_wire(Node variable) {
+    begin(variable);
+    add(variable, "VAR_CONFIG");
+    add_declaration(variable, "type");
+    add(variable, "END_VAR");
+  }
+
   void add_data_type(Node type) {
-    refuse_additions(type);
     begin(type);
     add(type, "TYPE");
     add_declaration(type, "baseType");
     add(type, "END_TYPE");
   }
 
-  void add_pou(Node pou) {
-    const Node interface = pou.child("interface");
-    refuse_additions(pou);
-    refuse_additions(interface);
-    std::vector<Passage> bodies;
-    for (const Node body : pou.children("body")) bodies.push_back(xml_.body_of(body));
-    xml_.refuse_unsupported(pou.child("actions").first_child());
-    begin(pou);
-    const std::string_view kind = get(pou, "pouType");
-    add(pou, "{} {}", kind == "functionBlock" ? "FUNCTION_BLOCK" : kind, get(pou, "name"));
+  void add_heading(Node node, std::string_view word) {
+    const Node interface = node.child("interface");
+    for (const Node attribute : addition(interface, "Attributes")) {
+      if (get(attribute, "Name") == "call_after_init")
+        word = "{attribute 'call_after_init'} METHOD";
+    }
+    add(node, "{}", word);
+    for (const pugi::xml_attribute modifier : addition(interface, "AccessModifiers").attributes()) {
+      if (modifier.as_bool()) add(node, "{}", modifier.name());
+    }
+    add(node, "{}", get(node, "name"));
+    add_ancestors(interface);
+    add_ancestors(node);
     if (const Node result = interface.child("returnType")) {
       add(result, ":");
       add_type_in(result);
     }
-    for (const Node list : interface) add_section(list);
-    add(pou, ";");
-    std::ranges::move(bodies, std::back_inserter(excerpts.back().passages));
+  }
+
+  void add_code(Node node) {
+    for (const Node list : node.child("interface")) add_section(list);
+    add(node, ";");
+    for (const Node body : node.children("body")) {
+      excerpts.back().passages.push_back(xml_.body_of(body));
+    }
+  }
+
+  void add_member(Node member) {
+    const std::string word = upper(member.name());
+    if (word != "METHOD" && word != "PROPERTY" && word != "ACTION") return;
+    add_heading(member, word);
+    add_code(member);
+    for (const auto& [element, accessor] :
+         {std::pair{"GetAccessor", "GET"}, {"SetAccessor", "SET"}}) {
+      if (member.child(element).empty()) continue;
+      add(member.child(element), "{}", accessor);
+      add_code(member.child(element));
+      add(member.child(element), "END_{}", accessor);
+    }
+    add(member, "END_{}", word);
+  }
+
+  void add_pou(Node pou, std::string_view kind) {
+    // A unit that is refused leaves no half of itself to be parsed.
+    const std::size_t before = excerpts.size();
+    const bool added = diagnostics_.attempt([&] {
+      begin(pou);
+      add_heading(pou, kind == "functionBlock" ? "FUNCTION_BLOCK" : kind);
+      add_code(pou);
+      for (const char* list : {"actions", "Methods", "Properties"}) {
+        for (const Node member : pou.child(list)) add_member(member);
+      }
+      for (const Node data : pou.child("addData")) add_member(data.first_child());
+    });
+    if (!added) excerpts.resize(before);
   }
 
   /// CODESYS names only the PROGRAM.
   void add_instances(Node owner, std::string_view task) {
     for (const Node instance : owner.children("pouInstance")) {
       const std::string_view name = get(instance, "name");
+      if (is_visualisation(name)) continue;
       const std::string_view type = get(instance, "typeName");
       add(instance, "PROGRAM {} {} {} : {};", name, task.empty() ? "" : "WITH", task,
           type.empty() ? name : type);
@@ -208,7 +272,10 @@ class Reader {
     add(configuration, "CONFIGURATION Exported");
     for (const Node resource : configuration.children("resource")) {
       for (const Node task : resource.children("task")) {
-        if (task.child("pouInstance").empty()) continue;
+        const Node first = task.child("pouInstance");
+        if (first.empty() ||
+            (is_visualisation(get(first, "name")) && first.next_sibling("pouInstance").empty()))
+          continue;
         add(task, "TASK {}(INTERVAL := {}, PRIORITY := {}{});", get(task, "name"),
             interval_of(task), task.attribute("priority").as_string("0"),
             get(task, "single").empty() ? "" : ", SINGLE := TRUE");

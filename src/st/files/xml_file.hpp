@@ -30,6 +30,11 @@ class XmlFile {
   pugi::xml_document document_;
 };
 
+/// The vendors' editors add a task for their own screens, which is no part of the control.
+inline bool is_visualisation(std::string_view program) {
+  return program.starts_with("VisuElems.");
+}
+
 std::vector<Excerpt> read_twincat(const XmlFile& xml, Diagnostics& diagnostics);
 std::vector<Excerpt> read_plcopen(const XmlFile& xml, Diagnostics& diagnostics);
 

@@ -17,6 +17,18 @@ struct Item {
   std::size_t offset;
 };
 
+/// Whether a reference of the one type may lead to a variable of the other.
+bool may_lead_to(const json& reference, const json& type) {
+  const json& wanted = reference.at("points_to");
+  if (type.at("name") == wanted) return true;
+  if (const auto others = type.find("is_a"); others != type.end()) {
+    return std::find(others->begin(), others->end(), wanted) != others->end();
+  }
+  const auto target = reference.find("target");
+  return target != reference.end() && target->contains("stored_as") && type.contains("stored_as") &&
+         target->at("stored_as") == type["stored_as"] && target->at("size") <= type.at("size");
+}
+
 class Carrier {
  public:
   Carrier(const json& old_layout, std::size_t old_bytes, const json& new_layout,
@@ -29,6 +41,17 @@ class Carrier {
         same_layout_(old_layout == new_layout) {
     const auto is_reference = [](const json& type) { return type.contains("points_to"); };
     if (std::any_of(old_types_.begin(), old_types_.end(), is_reference)) moves_.emplace();
+    const auto is_typed = [](const json& type) { return type.contains("target"); };
+    notes_places_ =
+        carry == Carry::everything && std::any_of(old_types_.begin(), old_types_.end(), is_typed);
+  }
+
+  /// Whether a retained reference may lead to a variable that was passed over.
+  [[nodiscard]] bool lacks_places() const {
+    return carry_ == Carry::retained_only && !same_layout_ &&
+           std::ranges::any_of(references_, [](const auto& each) {
+             return std::get<0>(each).type.contains("target");
+           });
   }
 
   /// Call last. A reference follows the variable of its own type that it pointed to.
@@ -44,11 +67,19 @@ class Carrier {
         continue;
       }
       const auto type = from.type["points_to"].get<std::string>();
-      std::shared_ptr<Targets>& known = by_type[type];
+      const bool is_typed = from.type.contains("target");
+      std::shared_ptr<Targets>& known =
+          by_type[is_typed ? from.type.dump() + to.type.dump() : type];
       if (!known) {
         known = std::make_shared<Targets>(Targets{{0, 0}});
         for (const auto& [source, target] : *moves_) {
-          if (source.second == type) known->emplace(source.first, target);
+          if (!is_typed && source.second == type) known->emplace(source.first, target);
+        }
+        for (const auto& [source, target] : places) {
+          if (is_typed && may_lead_to(from.type, source.type) &&
+              may_lead_to(to.type, target.type)) {
+            known->emplace(source.offset, target.offset);
+          }
         }
       }
       const auto follow = [&stored, targets = known](ByteView before, ByteSpan after) {
@@ -101,6 +132,8 @@ class Carrier {
   }
 
   CarryPlan plan;
+  /// Each value before and after, for references that may lead to several types.
+  std::vector<std::pair<Item, Item>> places;
 
  private:
   template <typename... Arguments>
@@ -131,6 +164,7 @@ class Carrier {
       return from.type.contains(key) && to.type.contains(key);
     };
     if (moves_) moves_->try_emplace({from.offset, from.type.at("name")}, to.offset);
+    if (notes_places_) places.emplace_back(from, to);
     if (both("points_to")) {
       references_.emplace_back(from, to, name);
     } else if (both("members")) {
@@ -249,6 +283,7 @@ class Carrier {
   std::size_t new_bytes_;
   Carry carry_;
   bool same_layout_;
+  bool notes_places_ = false;
   /// Where each value went, by its old offset and type. Kept only if there are references.
   std::optional<std::map<std::pair<std::size_t, std::string>, std::size_t>> moves_;
   std::vector<std::tuple<Item, Item, std::string>> references_;
@@ -268,6 +303,11 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     Carrier carrier(from, old_bytes, to, new_bytes, carry);
 
     carrier.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
+    if (carrier.lacks_places()) {
+      Carrier all(from, old_bytes, to, new_bytes, Carry::everything);
+      all.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
+      carrier.places = std::move(all.places);
+    }
     carrier.move_references();
     return std::move(carrier.plan);
   } catch (const json::exception& error) {

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "st/types/value.hpp"
+#include "st/check/module.hpp"
 
 namespace vplc::st {
 namespace {
@@ -31,6 +31,13 @@ class LayoutWriter {
     if (const auto known = indexes_.find(&type); known != indexes_.end()) return known->second;
     json entry{{"name", type.name}, {"size", type.size}};
     if (type.holds_retained) entry["holds_retained"] = true;
+    if (type.class_mark != 0) {
+      entry["is_a"] = {type.pou->name};
+      for (const auto& [name, ancestor] : type.pou->ancestors) entry["is_a"].push_back(name);
+    }
+    for (const Type* base = type.extends; base != nullptr; base = base->extends) {
+      entry["is_a"].push_back(base->name);
+    }
     if (type.fields != nullptr) {
       entry["members"] = json::array();
       for (const Variable& field : *type.fields) {
@@ -47,7 +54,13 @@ class LayoutWriter {
         entry["values"][upper(name)] = static_cast<std::int64_t>(value);
       }
     } else if (type.is(Kind::pointer)) {
-      entry["points_to"] = type.element->name;
+      const Type& target = *type.element;
+      entry["points_to"] = type.is_interface() ? type.pou->name : target.name;
+      if (type.binding != Binding::raw || target.class_mark != 0) {
+        entry["target"] = {{"size", target.size}};
+        if (target.is(Kind::string)) entry["target"]["stored_as"] = target.element->name;
+        if (target.is_scalar()) entry["target"]["stored_as"] = target.root().name;
+      }
     } else {
       entry["stored_as"] = type.root().name;
     }

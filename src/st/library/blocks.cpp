@@ -59,6 +59,7 @@ std::string standard_blocks(const std::vector<Source>& sources) {
   add(embedded::timers_st, {"TON", "TOF", "TP"}, {"TIME", "TIME", "LTIME"});
   add(embedded::counters_st, {"CTU", "CTD", "CTUD"},
       {"INT", "INT", "DINT", "LINT", "UINT", "UDINT", "ULINT"});
+  if (has_word(mentioned, "PID")) text += embedded::pid_st;
   return text + paragraphs_in_use(embedded::clocks_st, mentioned);
 }
 

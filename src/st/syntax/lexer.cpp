@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "st/limits.hpp"
 #include "st/syntax/literals.hpp"
@@ -98,6 +99,7 @@ class Lexer {
     if (!rest_.empty()) token.kind = scan(after_dot);
     token.text = {start, rest_.data()};
     token.end = position_;
+    token.after_init = std::exchange(after_init_, false);
     if (token.kind == TokenKind::type_prefix) token.text.remove_suffix(1);
     return token;
   }
@@ -159,7 +161,9 @@ class Lexer {
   void skip_pragma() {
     const Position start = position_;
     const std::string opening = upper(rest_.substr(0, 4));
-    advance(rest_.find('}'));
+    const std::string_view pragma = rest_.substr(0, rest_.find('}'));
+    after_init_ |= pragma.find("'call_after_init'") != std::string_view::npos;
+    advance(pragma.size());
     if (!accept("}")) fail(start, "this pragma has no closing '}}'");
     // Skipping these would silently compile both branches.
     if (opening == "{IF ") fail_unsupported(start, "{IF");
@@ -248,6 +252,7 @@ class Lexer {
 
   std::string_view rest_;
   Position position_;
+  bool after_init_ = false;
 };
 
 }  // namespace

@@ -20,7 +20,8 @@ struct Token {
   TokenKind kind = TokenKind::end;
   Position position;
   std::string_view text;
-  Position end;  ///< Just after the token.
+  Position end;             ///< Just after the token.
+  bool after_init = false;  ///< It follows {attribute 'call_after_init'}.
 };
 
 /// Drops comments and pragmas. The last token is `end`. Unless there are errors, tokens point into

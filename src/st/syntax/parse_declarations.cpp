@@ -15,8 +15,18 @@ void Parser::parse_top_level(Tree& tree) {
     tree.pous.push_back(parse_pou(PouKind::function, "END_FUNCTION"));
   } else if (accept("FUNCTION_BLOCK")) {
     tree.pous.push_back(parse_pou(PouKind::block, "END_FUNCTION_BLOCK"));
+  } else if (at_heading({"INTERFACE"})) {
+    take();
+    tree.pous.push_back(parse_pou(PouKind::interface, "END_INTERFACE"));
+  } else if (at_member()) {
+    if (!saw_pou_ || tree.pous.empty()) {
+      fail(peek().position, "put this {} in the file of its block, after that", upper(peek().text));
+    }
+    parse_members(tree.pous.back());
+  } else if (at("VAR_CONFIG")) {
+    parse_wires(tree);
   } else if (accept("TYPE")) {
-    skip_access_words();
+    parse_modifiers();
     parse_declarations({}, "END_TYPE", tree.types);
   } else if (accept("CONFIGURATION")) {
     parse_configuration(tree);
@@ -31,28 +41,37 @@ void Parser::parse_top_level(Tree& tree) {
   }
 }
 
-/// They limit who may use a name, and change nothing that runs. They are not reserved, so one
-/// counts only before a name that starts no statement.
-void Parser::skip_access_words() {
+/// They are not reserved, so one counts only before a name that starts no statement.
+Modifiers Parser::parse_modifiers() {
+  Modifiers modifiers;
   const auto follows = [this](std::string_view sign) { return at(sign, 2); };
-  while (at_any({"PUBLIC", "PRIVATE", "PROTECTED", "INTERNAL", "FINAL", "ABSTRACT"}) &&
+  while (at_any({"PUBLIC", "PRIVATE", "PROTECTED", "INTERNAL", "FINAL", "ABSTRACT", "OVERRIDE"}) &&
          peek(1).kind == TokenKind::name &&
          std::ranges::none_of(std::array{":=", "(", "[", ".", "^"}, follows)) {
+    if (at("PRIVATE")) modifiers.access = Access::owner;
+    if (at("PROTECTED")) modifiers.access = Access::descendants;
+    modifiers.is_abstract |= at("ABSTRACT");
+    modifiers.is_final |= at("FINAL");
     take();
   }
+  return modifiers;
 }
 
 Pou Parser::parse_pou(PouKind kind, std::string_view closing) {
-  skip_access_words();
-  Pou pou{kind, expect_name()};
+  saw_pou_ = true;
+  Pou pou{.kind = kind, .modifiers = parse_modifiers()};
+  pou.name = expect_name();
+  parse_ancestors(pou);
   if (kind == PouKind::function && accept(":")) pou.result = {{pou.name}, parse_type()};
   accept(";");
   while (parse_section(pou.variables)) accept(";");
   refuse_unsupported();
   refuse_misspelt_section();
+  parse_members(pou);
   saw_eno_ = false;
   pou.body = parse_block();
   pou.mentions_eno = saw_eno_;
+  parse_members(pou);
   // The editors of CODESYS and TwinCAT show no closing keyword. Where an earlier unit has one, the
   // file has more likely been cut short.
   if (accept_end(closing)) {
@@ -73,13 +92,16 @@ bool Parser::parse_section(std::vector<Declaration>& into) {
                                                        {"VAR_EXTERNAL", Section::external}};
   const auto section = sections.find(upper(peek().text));
   const bool is_static = at("VAR_STAT") && at_stray_name();
-  if (section == sections.end() && !is_static) return false;
+  const bool of_instance = at("VAR_INST") && at_stray_name();
+  if (section == sections.end() && !is_static && !of_instance) return false;
   take();
-  Declaration qualifiers{.section = is_static ? Section::global : section->second,
+  Declaration qualifiers{.section = is_static ? Section::global : Section::plain,
                          .list = list_,
-                         .is_static = is_static};
+                         .is_static = is_static,
+                         .of_instance = of_instance};
+  if (section != sections.end()) qualifiers.section = section->second;
   while (true) {
-    skip_access_words();
+    parse_modifiers();
     if (accept("CONSTANT")) {
       qualifiers.constant = true;
     } else if (accept("RETAIN") || accept("PERSISTENT")) {
@@ -122,14 +144,25 @@ Declaration Parser::parse_declaration(Declaration declaration) {
   if (accept("AT")) {
     if (peek().kind != TokenKind::address) fail_expecting("an address such as %IX0.0");
     declaration.location = {peek().text, peek().position};
-    if (take(), at("*")) fail_unsupported(peek().position, "%I*");
+    const bool is_area = at_any({"%I", "%Q", "%M"});
+    take();
+    if (is_area && accept("*")) declaration.open_area.swap(declaration.location);
   }
+  const Name base = accept("EXTENDS") ? parse_type_name() : Name{};
   refuse_unsupported();
   expect(":");
   declaration.type = parse_type();
+  if (!base.text.empty()) {
+    if (declaration.type.form != TypeForm::structure) fail(base.position, "expected a STRUCT");
+    declaration.type.name = base;
+  }
   if (accept("R_EDGE")) declaration.edge = Edge::rising;
   if (accept("F_EDGE")) declaration.edge = Edge::falling;
-  if (!accept(":=")) return declaration;
+  if (at("REF") && at("=", 1)) {
+    next_ += 2;
+  } else if (!accept(":=")) {
+    return declaration;
+  }
   if (declaration.type.form == TypeForm::array && !at("[") && peek().kind != TokenKind::name) {
     // Older tools write an array's values without brackets.
     declaration.initial = {Form::array_value, peek().position};
@@ -156,10 +189,10 @@ TypeSpec Parser::parse_type() {
   } else if (accept("STRUCT")) {
     type.form = TypeForm::structure;
     parse_declarations({}, "END_STRUCT", type.fields);
-  } else if (at("REF_TO") || (at("POINTER") && at("TO", 1))) {
+  } else if (at("REF_TO") || (at_any({"POINTER", "REFERENCE"}) && at("TO", 1))) {
+    type.form = at("REFERENCE") ? TypeForm::reference : TypeForm::pointer;
     take();
     accept("TO");
-    type.form = TypeForm::pointer;
     type.element = std::make_shared<TypeSpec>(parse_type());
   } else if (accept("(")) {
     type.form = TypeForm::enumeration;
@@ -171,15 +204,19 @@ TypeSpec Parser::parse_type() {
   return type;
 }
 
-void Parser::parse_named_type(TypeSpec& type) {
+Name Parser::parse_type_name() {
   if (peek().kind != TokenKind::name) fail_expecting("a type");
   if (at(".", 1)) {
     if (!at_any({"Standard", "Tc2_Standard"})) fail_unsupported(peek().position, "LIBRARY.");
     take();
     take();
   }
+  return expect_name();
+}
+
+void Parser::parse_named_type(TypeSpec& type) {
   const bool is_string = at_any({"STRING", "WSTRING"});
-  type.name = expect_name();
+  type.name = parse_type_name();
   if (is_string && at_any({"(", "["})) {
     const std::string_view closing = take().text == "(" ? ")" : "]";
     type.form = TypeForm::string;
@@ -188,7 +225,26 @@ void Parser::parse_named_type(TypeSpec& type) {
   } else if (accept("(")) {
     const bool enumerated = at(":=", 1) || at(",", 1);
     type.form = enumerated ? TypeForm::enumeration : TypeForm::subrange;
-    type.arguments = parse_list(enumerated ? &Parser::parse_argument : &Parser::parse_range, ")");
+    type.arguments = parse_list(&Parser::parse_type_argument, ")");
+  } else if (at("[") && at("(", 1)) {
+    take();
+    type.form = TypeForm::instances;
+    type.arguments = parse_list(&Parser::parse_argument_list, "]");
+  }
+}
+
+void Parser::parse_wires(Tree& tree) {
+  expect("VAR_CONFIG");
+  while (!accept_end("END_VAR")) {
+    if (accept(";")) continue;
+    Expression path = parse_postfix();
+    if (!at("AT") || peek(1).kind != TokenKind::address)
+      fail_unsupported(path.position, "(CONFIG)");
+    Declaration declaration = parse_declaration({.section = Section::global});
+    if (!declaration.location) fail(path.position, "expected a whole address, such as %IX0.0");
+    if (declaration.initial) fail_unsupported(declaration.initial->position, "(CONFIG)");
+    expect(";");
+    tree.wires.push_back({std::move(path), std::move(declaration)});
   }
 }
 
@@ -198,6 +254,8 @@ void Parser::parse_configuration(Tree& tree) {
   while (!accept("END_CONFIGURATION")) {
     if (at("VAR_GLOBAL")) {
       parse_section(tree.globals);
+    } else if (at("VAR_CONFIG")) {
+      parse_wires(tree);
     } else if (accept("RESOURCE")) {
       expect_name();
       expect("ON");

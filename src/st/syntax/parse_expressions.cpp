@@ -152,6 +152,17 @@ Expression Parser::parse_range() {
   return node(Form::range, first, std::move(low), parse_expression());
 }
 
+/// A range, a value of an enumeration, or an argument of FB_init.
+Expression Parser::parse_type_argument() {
+  return at(":=", 1) ? parse_argument() : parse_range();
+}
+
+Expression Parser::parse_argument_list() {
+  const Token& first = peek();
+  expect("(");
+  return node(Form::structure_value, first, parse_call_arguments());
+}
+
 Expression Parser::parse_initial_value() {
   const Token& first = peek();
   const NestingGuard guard(bracket_depth_, kMaxNesting, first.position);

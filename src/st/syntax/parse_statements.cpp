@@ -30,8 +30,8 @@ bool has_call(const Expression& value) {
 Block Parser::parse_block(bool in_case) {
   const NestingGuard guard(block_depth_, kMaxNesting, peek().position);
   Block block;
-  while (!at_top_level() && !(in_case && at_case_label()) && !at_misspelt_end() &&
-         !at_misspelt_elsif() &&
+  while (!at_top_level() && !at_member_end() && !(in_case && at_case_label()) &&
+         !at_misspelt_end() && !at_misspelt_elsif() &&
          !at_any({"ELSE", "ELSIF", "UNTIL", "END_IF", "END_CASE", "END_FOR", "END_WHILE",
                   "END_REPEAT", "END_PROGRAM", "END_FUNCTION", "END_FUNCTION_BLOCK"})) {
     if (accept(";")) continue;
@@ -92,6 +92,13 @@ void Parser::parse_simple(Statement& statement) {
     }
     statement.operands.push_back(parse_postfix());
     if (statement.operands[0].form == Form::call && !at(":=")) return;
+    if (at("REF") && at("=", 1)) {
+      next_ += 2;
+      statement.kind = StatementKind::assignment;
+      statement.binds = true;
+      statement.operands.push_back(parse_expression());
+      return;
+    }
     at_set_or_reset() ? parse_set_or_reset(statement) : parse_assignment(statement);
   }
 }

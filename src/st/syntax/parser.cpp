@@ -25,7 +25,9 @@ bool Parser::at_any(std::initializer_list<std::string_view> words) const {
 
 bool Parser::at_top_level() const {
   return peek().kind == TokenKind::end ||
-         at_any({"PROGRAM", "FUNCTION", "FUNCTION_BLOCK", "TYPE", "CONFIGURATION", "VAR_GLOBAL"});
+         at_any({"PROGRAM", "FUNCTION", "FUNCTION_BLOCK", "TYPE", "CONFIGURATION", "VAR_GLOBAL",
+                 "VAR_CONFIG"}) ||
+         at_member() || at_heading({"INTERFACE"});
 }
 
 const Token& Parser::take() {
@@ -77,7 +79,7 @@ void Parser::refuse_unsupported() const {
   const bool word_follows = peek(1).kind == TokenKind::name || at("TO", 1) || at("FROM", 1);
   if (peek().kind != TokenKind::keyword && !(word_follows && peek().kind == TokenKind::name))
     return;
-  const bool assigns = at("=", 2) && (at("S", 1) || at("R", 1));
+  const bool assigns = at("=", 2) && (at("S", 1) || at("R", 1) || at("REF", 1));
   const std::string word = upper(peek().text);
   if (!assigns && is_unsupported(word)) fail_unsupported(peek().position, word);
 }
@@ -87,11 +89,10 @@ void Parser::refuse_foreign_syntax() const {
   const Position position = peek().position;
   const Token& last = tokens_[next_ > 0 ? next_ - 1 : 0];
   const std::string before = upper(last.text);
-  if (at("REF") && at("=", 1)) fail_unsupported(position, "REF=");
   if (peek().text.starts_with('"') && (before.starts_with("FUNCTION") || before == "TYPE")) {
     fail_unsupported(position, "#");
   }
-  if (at_any({"EXTENDS", "IMPLEMENTS", "ACCESS", "DATA_BLOCK", "ORGANIZATION_BLOCK", "IE_VER"})) {
+  if (at_any({"ACCESS", "DATA_BLOCK", "ORGANIZATION_BLOCK", "IE_VER"})) {
     fail_unsupported(position, upper(peek().text));
   }
   for (const std::string_view word : {"BEGIN", "REGION", "__TRY", "UNION", "LD", "LDN"}) {

@@ -47,16 +47,27 @@ class Parser {
 
   // parse_declarations.cpp
   void parse_top_level(Tree& tree);
-  void skip_access_words();
+  Modifiers parse_modifiers();
   Pou parse_pou(PouKind kind, std::string_view closing);
   bool parse_section(std::vector<Declaration>& into);
   void parse_declarations(const Declaration& qualifiers, std::string_view closing,
                           std::vector<Declaration>& into);
   Declaration parse_declaration(Declaration declaration);
   TypeSpec parse_type();
+  Name parse_type_name();
   void parse_named_type(TypeSpec& type);
+  void parse_wires(Tree& tree);
   void parse_configuration(Tree& tree);
   ProgramInstance parse_instance();
+
+  // parse_members.cpp
+  [[nodiscard]] bool at_heading(std::initializer_list<std::string_view> words) const;
+  [[nodiscard]] bool at_member() const;
+  [[nodiscard]] bool at_member_end() const;
+  void parse_ancestors(Pou& pou);
+  void parse_members(Pou& owner);
+  void parse_member(Pou& owner);
+  void parse_code(Pou& member, std::string_view closing);
 
   // parse_statements.cpp
   Block parse_block(bool in_case = false);
@@ -81,6 +92,8 @@ class Parser {
   Expression parse_argument();
   std::vector<Expression> parse_call_arguments();
   Expression parse_range();
+  Expression parse_type_argument();
+  Expression parse_argument_list();
   Expression parse_initial_value();
   Expression parse_array_item();
   Expression parse_field_value();
@@ -95,6 +108,7 @@ class Parser {
   int block_depth_ = 0;
   bool saw_eno_ = false;
   bool saw_closing_ = false;
+  bool saw_pou_ = false;
 };
 
 }  // namespace vplc::st::syntax

@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/suggest.hpp"
 #include "st/limits.hpp"
 #include "st/syntax/unicode.hpp"
 
 namespace vplc::st {
 namespace {
+
+constexpr std::string_view kLibraries =
+    "vendors' libraries are not supported; add to the program's files the source of ";
 
 std::string_view line_of(std::string_view text, std::uint32_t line) {
   for (; line > 1; --line) text.remove_prefix(text.find('\n') + 1);
@@ -35,8 +39,26 @@ std::string excerpt(const Source& source, Position position) {
 
 }  // namespace
 
+bool is_xml(std::string_view text) {
+  const std::size_t first = text.find_first_not_of(" \t\r\n\xEF\xBB\xBF");
+  return first != std::string_view::npos && text[first] == '<';
+}
+
+void fail_unknown(std::string_view kind, std::string_view name, Position position,
+                  const std::vector<std::string>& names) {
+  const std::string near = suggestion(name, names);
+  throw CompileError{position, fmt::format("unknown {} '{}'{}", kind, name, near), false,
+                     std::string(name)};
+}
+
 void Diagnostics::report(const CompileError& error) {
   if (error.message.empty()) return;
+  // An editor has saved this, so the name is more likely from a library than mistyped.
+  if (!error.missing.empty() && is_xml(sources_.at(error.position.file).text)) {
+    if (from_libraries_.size() < kMaxErrors) from_libraries_.insert(error.missing);
+    const bool has_suggestion = error.message.ends_with('?');
+    if (!has_suggestion) return report({error.position, std::string(kLibraries), true});
+  }
   if (!errors_.empty() && errors_.front().unsupported) {
     if (!error.unsupported ||
         std::ranges::count(errors_, error.message, &CompileError::message) > 0)
@@ -53,7 +75,8 @@ void Diagnostics::throw_if_any() {
   if (errors_.empty()) return;
   std::ranges::stable_sort(errors_, std::less(), &CompileError::position);
   std::vector<std::string> lines;
-  for (const auto& [position, message, unsupported] : errors_) {
+  for (auto [position, message, unsupported, missing] : errors_) {
+    if (message == kLibraries) message += fmt::to_string(fmt::join(from_libraries_, ", "));
     const Source& source = sources_.at(position.file);
     lines.push_back(fmt::format("{}:{}:{}: error: {}\n{}", source.name, position.line,
                                 position.column, message, excerpt(source, position)));

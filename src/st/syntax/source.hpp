@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -48,6 +49,8 @@ struct CompileError {
   std::string message;
   /// Names a feature that is not supported. It is reported once, and hides all ordinary errors.
   bool unsupported = false;
+  /// A type or function that nothing declares.
+  std::string missing;
 };
 
 template <typename... Arguments>
@@ -61,6 +64,12 @@ template <typename... Arguments>
   fail(position, "'{}' is already declared on line {}{}", name, first.line,
        first.file == position.file ? "" : " of another file");
 }
+
+/// `kind` is "type" or "function", and `names` are those that there are.
+[[noreturn]] void fail_unknown(std::string_view kind, std::string_view name, Position position,
+                               const std::vector<std::string>& names);
+
+bool is_xml(std::string_view text);
 
 /// Collects errors, so that several are reported at once.
 class Diagnostics {
@@ -98,6 +107,7 @@ class Diagnostics {
   const std::vector<Source>& sources_;
   std::vector<CompileError> errors_;
   std::map<Position, std::string> warnings_;
+  std::set<std::string> from_libraries_;
 };
 
 /// Counts one level of recursion for as long as it lives, and refuses to go beyond `limit`.

@@ -9,7 +9,7 @@
 namespace vplc::st {
 
 enum class Section : std::uint8_t { plain, input, output, in_out, temporary, global, external };
-enum class PouKind : std::uint8_t { program, function, block };
+enum class PouKind : std::uint8_t { program, function, block, interface };
 enum class StatementKind : std::uint8_t {
   assignment,
   call,
@@ -80,6 +80,7 @@ struct Statement {
   std::vector<Expression> operands;
   std::vector<Branch> branches;
   Block body;
+  bool binds = false;  ///< An assignment with REF=.
 };
 
 struct Declaration;
@@ -91,13 +92,15 @@ enum class TypeForm : std::uint8_t {
   enumeration,
   array,
   structure,
-  pointer
+  pointer,
+  reference,
+  instances,  ///< Block[(arguments), (arguments)], as an array's element.
 };
 
 struct TypeSpec {
   TypeForm form = TypeForm::named;
-  Name name;  ///< Of the type, or of the base of a subrange or enumeration.
-  /// A string's length, ranges, or enumerators as names and inputs.
+  Name name;  ///< Of the type, or of the base of a subrange, enumeration or structure.
+  /// A string's length, ranges, enumerators as names and inputs, or the arguments of FB_init.
   std::vector<Expression> arguments;
   std::shared_ptr<TypeSpec> element;
   std::vector<Declaration> fields;
@@ -118,8 +121,22 @@ struct Declaration {
   Edge edge = Edge::none;
   /// Of a global: the name of its list, which is that of its file.
   std::string_view list;
-  bool is_static = false;  ///< A global that only its POU sees.
+  bool is_static = false;    ///< A global that only its POU sees.
+  bool of_instance = false;  ///< VAR_INST: a member that only its method sees.
+  /// The %I of `AT %I*`. The variable is an ordinary one until a VAR_CONFIG gives the address.
+  std::optional<Name> open_area;
 };
+
+enum class Access : std::uint8_t { anyone, descendants, owner };
+
+struct Modifiers {
+  Access access = Access::anyone;
+  bool is_abstract = false;
+  bool is_final = false;
+};
+
+/// What a unit is to the block, PROGRAM or INTERFACE that holds it. An action is a method.
+enum class Role : std::uint8_t { none, method, getter, setter };
 
 struct Pou {
   PouKind kind = PouKind::program;
@@ -128,6 +145,19 @@ struct Pou {
   std::vector<Declaration> variables;
   Block body;
   bool mentions_eno = false;
+  Modifiers modifiers;
+  Role role = Role::none;
+  bool called_after_init = false;
+  std::optional<Name> base;
+  /// Those that it implements, or as an INTERFACE extends.
+  std::vector<Name> interfaces;
+  std::vector<Pou> members;
+};
+
+/// A line of VAR_CONFIG.
+struct Wire {
+  Expression path;
+  Declaration declaration;
 };
 
 struct Task {
@@ -155,7 +185,11 @@ struct Tree {
   std::vector<Declaration> globals;
   std::vector<Pou> pous;
   std::vector<Configuration> configurations;
+  std::vector<Wire> wires;
 };
+
+/// The name under which each of TwinCAT's task files gives its task.
+inline constexpr std::string_view kTaskFiles = "__TaskFiles";
 
 }  // namespace syntax
 }  // namespace vplc::st

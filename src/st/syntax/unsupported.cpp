@@ -16,15 +16,6 @@ struct Feature {
 const Feature* find_feature(std::string_view word) {
   static const std::vector<Feature> features{
       {{"CLASS"}, "classes are not supported; write a FUNCTION_BLOCK"},
-      {{"INTERFACE", "IMPLEMENTS", "<ITF>", "<INTERFACE>", "<IMPLEMENTS>"},
-       "interfaces are not supported; declare each instance as its own FUNCTION_BLOCK, and choose "
-       "among them with CASE"},
-      {{"METHOD", "VAR_INST", "<METHOD>"},
-       "methods are not supported; move this code into the block's body, or into a FUNCTION with a "
-       "VAR_IN_OUT"},
-      {{"PROPERTY", "<PROPERTY>"}, "properties are not supported; use a VAR_INPUT or VAR_OUTPUT"},
-      {{"EXTENDS", "SUPER^", "<EXTENDS>"},
-       "inheritance (EXTENDS) is not supported; declare a variable of the base type instead"},
       {{"NAMESPACE", "USING"}, "namespaces are not supported; give each unit a name of its own"},
       {{"LIBRARY."},
        "vendors' libraries are not supported; add the source of this type to the program's files, "
@@ -37,8 +28,6 @@ const Feature* find_feature(std::string_view word) {
        "before it, as the editor's upper pane shows them"},
       {{"<<<<<<<"},
        "the marks of a merge conflict are not supported; keep one of the two versions"},
-      {{"ACTION", "<ACTION>"},
-       "actions are not supported; move this code to where the action is called"},
       {{"INITIAL_STEP", "STEP", "TRANSITION", "<SFC>", "<TRANSITION>"},
        "sequential function charts are not supported; write the steps as a CASE in Structured "
        "Text"},
@@ -50,15 +39,10 @@ const Feature* find_feature(std::string_view word) {
       {{"JMP", "GOTO"}, "JMP is not supported; use IF, EXIT or RETURN"},
       {{"UNION", "<UNION>"},
        "unions are not supported; use parts such as Word.%B0, or a POINTER TO the other type"},
-      {{"REFERENCE", "REF=", "__ISVALIDREF"},
-       "REFERENCE TO is not supported; use VAR_IN_OUT, or REF_TO with REF() and '^'"},
       {{"VAR_ACCESS", "<ACCESSVARS>"},
        "VAR_ACCESS is not supported; leave it out, since clients reach variables by their names"},
-      {{"VAR_CONFIG", "<CONFIGVARS>"},
-       "VAR_CONFIG is not supported; give each address or value where its variable is declared"},
-      {{"%I*"},
-       "incomplete addresses such as %I* are not supported; give the address that the variable has "
-       "on its coupler, such as %IX0.0"},
+      {{"(CONFIG)"},
+       "initial values in VAR_CONFIG are not supported; give each where its instance is declared"},
       {{"{IF"}, "conditional compilation is not supported; keep only the branch that applies"},
       {{"(:=)"},
        "an assignment within an expression is not supported; make it a statement of its own, or "

@@ -74,6 +74,8 @@ void include_part(Type& whole, const Type& part, Position position) {
   whole.depth = std::max(whole.depth, part.depth + 1);
   whole.alignment = std::max(whole.alignment, part.alignment);
   whole.holds_pointers |= part.holds_pointers;
+  whole.holds_raw_pointers |= part.holds_raw_pointers;
+  whole.needs_start |= part.needs_start;
   whole.holds_retained |= part.holds_retained;
   whole.holds_non_retain |= part.holds_non_retain;
   whole.holds_partly_retained |= part.holds_partly_retained;
@@ -149,8 +151,11 @@ const Type& string_type(std::uint32_t character_size, std::uint32_t length) {
   return types.try_emplace({character_size, length}, type).first->second;
 }
 
-Type make_pointer(const Type& target) {
-  Type type{Kind::pointer, "REF_TO " + target.name, 4, 4, 0, UINT32_MAX, &target};
+Type make_pointer(const Type& target, Binding binding) {
+  const char* const words = binding == Binding::raw ? "REF_TO " : "REFERENCE TO ";
+  Type type{Kind::pointer, words + target.name, 4, 4, 0, UINT32_MAX, &target};
+  type.binding = binding;
+  type.holds_raw_pointers = binding == Binding::raw;
   type.holds_pointers = true;
   return type;
 }
@@ -170,7 +175,9 @@ Type make_array(const Type& element, Integer low, Integer high, Position positio
 void lay_out(Type& type, Variables& fields, Position position) {
   std::uint32_t end = 0;
   for (Variable& field : fields) {
+    if (field.begins_extension) end = align_up(end, type.alignment);
     if (field.storage != Storage::member || field.type == nullptr) continue;
+    type.needs_start |= field.starts_late;
     field.offset = checked_size(align_up(end, field.type->alignment), field.position);
     end = checked_size(field.offset + field.type->size, field.position);
     include_part(type, *field.type, field.position);
@@ -184,7 +191,11 @@ void lay_out(Type& type, Variables& fields, Position position) {
 
 bool same_type(const Type& left, const Type& right) {
   if (left.kind != right.kind || left.low != right.low || left.high != right.high) return false;
-  if (left.is(Kind::pointer)) return true;
+  if (left.binding != right.binding) return false;
+  if (left.is_reference()) {
+    return !left.element->is_reference() && same_type(*left.element, *right.element);
+  }
+  if (left.is(Kind::pointer)) return left.pou == right.pou;
   if (left.is(Kind::string) || left.is(Kind::array) || left.is(Kind::open_array)) {
     return left.rank == right.rank && same_type(*left.element, *right.element);
   }

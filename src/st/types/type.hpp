@@ -41,6 +41,13 @@ enum class Storage : std::uint8_t {
   reference,  ///< VAR_IN_OUT: the caller's variable, for one call.
 };
 
+/// What a type of the kind `pointer` stands for. All are offsets into the image.
+enum class Binding : std::uint8_t {
+  raw,        ///< POINTER TO and REF_TO.
+  reference,  ///< REFERENCE TO, which is followed wherever it is named.
+  interface,  ///< Any instance that implements `pou`.
+};
+
 struct Type;
 struct Pou;
 
@@ -57,6 +64,10 @@ struct Variable {
   bool retained = false;
   /// Not retained, even as a member of something that is.
   bool non_retain = false;
+  /// The first that an extension adds, so it lies beyond all of the base.
+  bool begins_extension = false;
+  /// Its initial value names other variables, so code sets it: see check/start.cpp.
+  bool starts_late = false;
   /// What the checker learns from the statements that use the variable.
   mutable bool address_taken = false;
   mutable std::uint32_t writes = 0;
@@ -102,7 +113,14 @@ struct Type {
   std::int64_t unit = 1;
   std::uint32_t rank = 0;  ///< The dimensions of an open array.
   int depth = 0;           ///< Levels of arrays and structures.
+  Binding binding = Binding::raw;
+  /// Or the mark of a class. Clients can write only the other parts.
   bool holds_pointers = false;
+  bool holds_raw_pointers = false;
+  bool needs_start = false;  ///< Code sets up some part of it.
+  /// The first four bytes of each instance of a block that code may reach by another type, or 0.
+  std::uint32_t class_mark = 0;
+  const Type* extends = nullptr;  ///< Of a structure.
   bool holds_retained = false;
   bool holds_non_retain = false;
   /// Some retained member has a NON_RETAIN member of its own.
@@ -115,6 +133,8 @@ struct Type {
 
   [[nodiscard]] const Type& root() const { return base != nullptr ? *base : *this; }
   [[nodiscard]] bool is(Kind other) const { return kind == other; }
+  [[nodiscard]] bool is_reference() const { return binding == Binding::reference; }
+  [[nodiscard]] bool is_interface() const { return binding == Binding::interface; }
   [[nodiscard]] bool is_integer() const {
     return is(Kind::signed_integer) || is(Kind::unsigned_integer) || is(Kind::bits) ||
            is(Kind::any_integer);
@@ -152,7 +172,7 @@ const Type& integer_type(Kind kind, std::uint32_t size);
 
 /// A STRING or WSTRING with room for `length` characters, or for as many as any string may have.
 const Type& string_type(std::uint32_t character_size, std::uint32_t length);
-Type make_pointer(const Type& target);
+Type make_pointer(const Type& target, Binding binding = Binding::raw);
 /// Throws CompileError if it is too large.
 Type make_array(const Type& element, Integer low, Integer high, Position position);
 /// Gives the members of `fields` their offsets, and `type` its size. Throws CompileError.

@@ -1,0 +1,133 @@
+// VAR_CONFIG, which gives addresses to the variables that are declared with %I*, %Q* or %M*.
+//
+// A global or a variable of a PROGRAM is simply located. A member of an instance or a structure
+// cannot be, so an input is copied to it before each scan, and an output from it afterwards.
+#include "st/check/checker.hpp"
+#include "st/check/operations.hpp"
+
+namespace vplc::st {
+namespace {
+
+using syntax::Form;
+
+std::string text_of(const syntax::Expression& path) {
+  if (path.form == Form::member) {
+    const std::string owner = text_of(path.operands[0]);
+    return (owner == "." ? "" : owner) + "." + upper(path.text);
+  }
+  if (path.form != Form::index)
+    return path.form == Form::name ? upper(path.text) : "?" + upper(path.text);
+  std::string text = text_of(path.operands[0]);
+  for (std::size_t at = 1; at < path.operands.size(); ++at) {
+    const syntax::Expression& index = path.operands[at];
+    text += fmt::format("[{}{}]", index.text, index.operands.empty() ? "" : index.operands[0].text);
+  }
+  return text;
+}
+
+void check_area(const syntax::Declaration& declared, const syntax::Wire& wire) {
+  const syntax::Name address = wire.declaration.location.value_or(syntax::Name{});
+  const std::string area = upper(declared.open_area.value_or(syntax::Name{}).text);
+  if (!upper(address.text).starts_with(area)) {
+    fail(address.position, "this variable is declared with {}*", area);
+  }
+}
+
+}  // namespace
+
+void Checker::index_wires(const std::vector<syntax::Wire>& wires) {
+  for (const syntax::Wire& wire : wires) {
+    const std::string path = text_of(wire.path);
+    if (!wires_.emplace(wire.path.form == Form::name ? "." + path : path, &wire).second) {
+      diagnostics_.report({wire.path.position, "this variable has been given an address already"});
+    }
+  }
+}
+
+const syntax::Declaration& Checker::wired(const syntax::Declaration& declaration,
+                                          std::string_view owner, std::string_view name) {
+  if (!declaration.open_area) return declaration;
+  const auto entry = wires_.find(upper(fmt::format("{}.{}", owner, name)));
+  if (entry == wires_.end()) return declaration;
+  const syntax::Wire& wire = *entry->second;
+  wires_.erase(entry);
+  diagnostics_.attempt([&] { check_area(declaration, wire); });
+  syntax::Declaration& located = wired_declarations_.emplace_back(declaration);
+  located.names.resize(1);
+  located.location = wire.declaration.location;
+  located.open_area.reset();
+  return located;
+}
+
+Expression Checker::wired_place(const syntax::Expression& path) {
+  if (path.form != Form::name && path.form != Form::member && path.form != Form::index) {
+    fail(path.position, "expected the name of a variable");
+  }
+  if (const Variable* global = find_qualified(path)) return make_variable(*global, path.position);
+  if (path.form != Form::index) {
+    // The name of a resource may stand before that of a PROGRAM's instance.
+    const bool is_first =
+        path.form == Form::name ||
+        (path.operands[0].form == Form::name && find_variable(path.operands[0].text) == nullptr &&
+         module_.instances.find(path.operands[0].text) == nullptr);
+    const Variable* instance = is_first ? module_.instances.find(path.text) : nullptr;
+    if (instance != nullptr) return make_variable(*instance, path.position);
+    if (path.form == Form::name) return designator(path);
+  }
+  Expression whole = wired_place(path.operands[0]);
+  if (path.form == Form::index) {
+    for (const syntax::Expression& index : std::span(path.operands).subspan(1)) {
+      const Type& array = *whole.type;
+      Expression number =
+          make_constant(elementary("DINT"), constant_of(index, elementary("DINT")), index.position);
+      if (!array.is(Kind::array) || !array.holds(number.value.integer)) {
+        fail(index.position, "{} has no such element", array.name);
+      }
+      whole = make_node(Op::index, *array.element, path.position,
+                        list_of(std::move(whole), std::move(number)));
+    }
+    return whole;
+  }
+  const Variable* field =
+      whole.type->fields == nullptr ? nullptr : whole.type->fields->find(path.text);
+  if (field == nullptr) fail(path.position, "{} has no member '{}'", whole.type->name, path.text);
+  return make_member(std::move(whole), *field);
+}
+
+void Checker::connect_wires() {
+  Block inputs;
+  for (const auto& entry : wires_) {
+    const syntax::Wire& wire = *entry.second;
+    diagnostics_.attempt([&] {
+      Expression place = wired_place(wire.path);
+      const auto declared = declarations_.find(place.variable);
+      if (declared == declarations_.end() || !declared->second->open_area ||
+          (place.op == Op::member && place.variable->storage != Storage::member)) {
+        fail(wire.path.position, "this is not declared with %I*, %Q* or %M*");
+      }
+      check_area(*declared->second, wire);
+      declare_variables(wire.declaration, module_.globals, nullptr);
+      const Variable& located = complete(*module_.globals.find(wire.declaration.names[0].text));
+      if (!same_type(*located.type, *place.type)) {
+        fail(wire.declaration.type.name.position, "this variable is {}", place.type->name);
+      }
+      unwired_.erase(place.variable->position);
+      const Expression address = make_variable(located, wire.path.position);
+      if (located.location.area != Area::output) {
+        inputs.push_back(assign(place, convert(address, *place.type)));
+      }
+      if (located.location.area != Area::input) {
+        module_.scan.body.push_back(assign(located, std::move(place)));
+      }
+    });
+  }
+  module_.scan.body.insert(module_.scan.body.begin(), inputs.begin(), inputs.end());
+  for (const auto& [position, name] : unwired_) {
+    diagnostics_.warn(position,
+                      fmt::format("'{}' has no address, so no coupler reaches it; give it "
+                                  "one in a VAR_CONFIG",
+                                  name));
+  }
+}
+
+}  // namespace vplc::st

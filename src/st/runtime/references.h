@@ -1,0 +1,10 @@
+// Added only for a program with references, interfaces or code that sets it up, since the C of
+// the others must stay as it was released.
+
+// The variables of calls that a reference may lead to lie from SCRATCH to LOANS_END. A byte for
+// each of their lines follows, which is set for as long as that call lasts.
+#define LOAN_FLAG(offset) m[LOANS_END + ((offset)-SCRATCH) / LINE]
+#define IS_BOUND(offset) \
+  ((offset) >= LINE && ((offset) < SCRATCH || ((offset) < LOANS_END && LOAN_FLAG(offset) != 0)))
+
+#define STARTING(T) UNLIKELY(m[START_FLAG] != 0)
