@@ -29,7 +29,7 @@ constexpr std::size_t kSmallestRingBytes = 1 << 20;
 constexpr std::size_t kRecordedBytesPerFrame = 160;
 
 struct Load {
-  double frames_per_second = 0;
+  double cpu = 0;
   double recorded_bytes_per_second = 0;
   Duration shortest_period = plant::kLongestPeriod;
 };
@@ -42,7 +42,7 @@ Load load_of(const Rigs& rigs, const std::deque<Port>& ports) {
     for (const CouplerMap& map : rigs.spec(port.rig()).wirings[port.post()].couplers)
       bytes += map.inputs.size + map.outputs.size;
     const double scans_per_second = 1000 / to_ms(controller.period);
-    load.frames_per_second += scans_per_second;
+    load.cpu += plant::cpu_of_segment(controller, controller.io.segments[port.post()]);
     load.recorded_bytes_per_second += scans_per_second * static_cast<double>(bytes);
     load.shortest_period = std::min(load.shortest_period, controller.period);
   }
@@ -50,8 +50,7 @@ Load load_of(const Rigs& rigs, const std::deque<Port>& ports) {
 }
 
 std::size_t threads_for(const Load& load) {
-  const auto wanted =
-      static_cast<std::size_t>(plant::cpu_of_field(load.frames_per_second) / kLoadOfAThread) + 1;
+  const auto wanted = static_cast<std::size_t>(load.cpu / kLoadOfAThread) + 1;
   return std::min(std::max(wanted, kFewestThreads), os::allowed_cpus().size());
 }
 

@@ -9,34 +9,31 @@ namespace {
 
 // Fitted to the reference load on a virtual machine whose CPUs share no cache. journal/cpu-plan.md
 // has the measurements.
-constexpr double kSecondsToSend = 3.2e-6;
-constexpr double kSecondsToReceive = 1e-6;
+/// A frame and an answer, each in a datagram of its own.
+constexpr double kSecondsToSend = 5.5e-6;
+constexpr double kSecondsToReceive = 2e-6;
 /// Inputs and outputs, and what a program loses by sharing its caches.
-constexpr double kSecondsPerScan = 14e-6;
-/// Whatever the number of its controllers.
-constexpr double kLaneSecondsPerPeriod = 15e-6;
-/// Finding or applying one scan's changes, and its checksum.
-constexpr double kSecondsPerRecord = 3e-6;
+constexpr double kSecondsPerScan = 6e-6;
+/// Whatever the number of its controllers. Their records share a few datagrams, as do their
+/// acknowledgements.
+constexpr double kLaneSecondsPerPeriod = 30e-6;
+/// Finding or applying one scan's changes, with its checksum and its acknowledgement.
+constexpr double kSecondsPerRecord = 3.5e-6;
 constexpr double kSecondsPerRecordByte = 2e-9;
 /// From this period on, a copy finds nothing of its last scan in the caches.
 constexpr Duration kColdPeriod = std::chrono::milliseconds(5);
 constexpr double kSecondsWhenCold = 8e-6;
 /// For one scan at one copy: it wakes several times, with cold caches.
 constexpr double kSecondsToWake = 130e-6;
-constexpr double kFieldSecondsPerFrame = 15e-6;
+constexpr double kFieldSecondsPerFrame = 8.5e-6;
+constexpr double kFieldSecondsPerCoupler = 0.35e-6;
 constexpr double kCheckerSecondsPerScan = 10e-6;
 /// Ethernet, IP, UDP, and vplc's own header and signature.
 constexpr double kHeaderBytes = 130;
 constexpr double kPayloadBytes = 1'400;
 
-void send(Work& work, double datagrams, double bytes) {
-  work.cpu += datagrams * kSecondsToSend;
-  work.bits_out += 8 * (datagrams * kHeaderBytes + bytes);
-}
-
-void receive(Work& work, double datagrams, double bytes) {
-  work.cpu += datagrams * kSecondsToReceive;
-  work.bits_in += 8 * (datagrams * kHeaderBytes + bytes);
+double bits_of(double datagrams, double bytes) {
+  return 8 * (datagrams * kHeaderBytes + bytes);
 }
 
 double scans_per_second(const Controller& controller) {
@@ -67,16 +64,23 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
   if (rank == 0) {
     const auto standbys = static_cast<double>(copies - 1);
     work.cpu += controller.scan_load() + rate * kSecondsPerScan;
-    send(work, standbys * record_datagrams, standbys * record);
-    receive(work, standbys * rate, 0);
+    work.bits_out += standbys * bits_of(record_datagrams, record);
+    work.bits_in += standbys * bits_of(rate, 0);
   } else {
-    receive(work, record_datagrams, record);
-    send(work, rate, 0);
+    work.bits_in += bits_of(record_datagrams, record);
+    work.bits_out += bits_of(rate, 0);
   }
-  // A segment answers the primary and one standby.
-  if (rank < 2) receive(work, frames_per_second(controller), inputs);
+  const double frames = rate * static_cast<double>(controller.io.segments.size());
   const std::size_t releaser = copies > 1 && plant.tuning.release == Release::by_standby ? 1 : 0;
-  if (rank == releaser) send(work, frames_per_second(controller), outputs);
+  // A segment answers the primary, and a standby that is only watching.
+  if (rank == 0 || (rank == 1 && releaser == 0)) {
+    work.cpu += frames * kSecondsToReceive;
+    work.bits_in += bits_of(frames, inputs);
+  }
+  if (rank == releaser) {
+    work.cpu += frames * kSecondsToSend;
+    work.bits_out += bits_of(frames, outputs);
+  }
   return work;
 }
 
@@ -97,12 +101,10 @@ double cpu_of_waking(const Controller& controller) {
   return copies * scans_per_second(controller) * kSecondsToWake;
 }
 
-double cpu_of_field(double frames_per_second) {
-  return frames_per_second * kFieldSecondsPerFrame;
-}
-
-double frames_per_second(const Controller& controller) {
-  return scans_per_second(controller) * static_cast<double>(controller.io.segments.size());
+double cpu_of_segment(const Controller& controller, const SegmentMap& segment) {
+  const auto couplers = static_cast<double>(count_bits(segment.couplers));
+  return scans_per_second(controller) *
+         (kFieldSecondsPerFrame + couplers * kFieldSecondsPerCoupler);
 }
 
 double cpu_of_checking(const Controller& controller) {

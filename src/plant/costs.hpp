@@ -27,9 +27,8 @@ double cpu_of_waking(const Controller& controller);
 /// What a lane takes besides its copies, by their shortest period.
 double cpu_of_lane(Duration period);
 
-/// The cores that a field needs for so many frames a second, with their answers.
-double cpu_of_field(double frames_per_second);
-double frames_per_second(const Controller& controller);
+/// The cores that a field needs for one segment's frames and answers.
+double cpu_of_segment(const Controller& controller, const SegmentMap& segment);
 
 /// The cores that it takes to check the controller's scans.
 double cpu_of_checking(const Controller& controller);

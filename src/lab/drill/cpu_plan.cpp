@@ -75,7 +75,9 @@ Demand demand_of(const plant::Plant& plant) {
     const std::vector<double> copies = plant::cpu_of_copies(plant, controller);
     demand.lanes.at(controller.period_class) += std::reduce(copies.begin(), copies.end());
     demand.waking.at(controller.period_class) += plant::cpu_of_waking(controller);
-    demand.field += plant::cpu_of_field(plant::frames_per_second(controller));
+    for (const SegmentMap& segment : controller.io.segments) {
+      demand.field += plant::cpu_of_segment(controller, segment);
+    }
     Duration& shortest = demand.shortest_period.at(controller.period_class);
     shortest = std::min(shortest, controller.period);
   }
