@@ -9,6 +9,7 @@ namespace {
 
 /// States are compared in pieces of this size.
 constexpr std::size_t kPieceBytes = 16;
+constexpr std::size_t kStretchBytes = 1024;
 constexpr std::size_t kGrowthBeforeRewrite = 3;
 
 struct Record {
@@ -62,6 +63,11 @@ void absorb_changes(ByteView state, ByteSpan stored, Bytes& patches) {
                : std::memcmp(&state[at], &stored[at], state.size() - at) != 0;
   };
   for (std::size_t at = 0; at < state.size(); at += kPieceBytes) {
+    // Little changes between two saves, and the library compares long stretches far quicker.
+    while (at % kStretchBytes == 0 && at + kStretchBytes <= state.size() &&
+           std::memcmp(&state[at], &stored[at], kStretchBytes) == 0) {
+      at += kStretchBytes;
+    }
     const std::size_t first = at;
     while (at < state.size() && differs(at)) at += kPieceBytes;
     if (at == first) continue;
