@@ -78,9 +78,7 @@ class HostBackend final : public Backend {
   }
 
   [[nodiscard]] SeatStatus seat(std::uint32_t controller) const override {
-    const std::vector<SeatStatus> seats = host_.snapshot().seats;
-    const auto found = std::ranges::find(seats, controller, &SeatStatus::controller);
-    return found != seats.end() ? *found : SeatStatus{};
+    return host_.seat(controller);
   }
 
   [[nodiscard]] std::shared_ptr<const plant::Loaded> loaded(

@@ -383,6 +383,13 @@ Snapshot Host::snapshot() const {
   return snapshot;
 }
 
+replica::SeatStatus Host::seat(std::uint32_t controller) const {
+  const std::shared_lock lock(parts_->mutex);
+  const auto found = parts_->seated.find(controller);
+  if (found == parts_->seated.end()) return {};
+  return parts_->lanes.at(found->second.place.lane).seat(controller);
+}
+
 std::shared_ptr<const plant::Loaded> Host::loaded(std::uint32_t controller) const {
   const std::shared_lock seats_lock(parts_->mutex);
   const auto found = parts_->seated.find(controller);
@@ -390,10 +397,8 @@ std::shared_ptr<const plant::Loaded> Host::loaded(std::uint32_t controller) cons
   const Parts::Seated& seated = found->second;
   const std::scoped_lock lock(parts_->offers_mutex);
   if (seated.offered.empty()) return std::make_shared<plant::Loaded>(seated.place.loaded);
-  std::vector<replica::SeatStatus> seats;
-  parts_->lanes.at(seated.place.lane).append_seats(seats);
-  const auto seat = std::ranges::find(seats, controller, &replica::SeatStatus::controller);
-  const plant::Loaded& loaded = seated.loaded(seat->edition);
+  const plant::Loaded& loaded =
+      seated.loaded(parts_->lanes.at(seated.place.lane).seat(controller).edition);
   return std::make_shared<plant::Loaded>(loaded);
 }
 

@@ -66,6 +66,8 @@ class Host {
   void reshape(const plant::Plant& plant, std::uint32_t host_index);
 
   [[nodiscard]] Snapshot snapshot() const;
+  /// One seat of it, or a vacant one of no controller.
+  [[nodiscard]] replica::SeatStatus seat(std::uint32_t controller) const;
   /// The program of the copy here, or else the newest. Null if the controller has no seat here.
   [[nodiscard]] std::shared_ptr<const plant::Loaded> loaded(std::uint32_t controller) const;
   /// The ids of the programs that its seats have.

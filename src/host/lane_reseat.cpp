@@ -22,7 +22,7 @@ void LaneThread::apply(Reseating& change) {
   if (change.keys != nullptr) lane_->rekey(*change.keys);
   if (seats_.size() != setup_.slots.size()) seats_ = decltype(seats_)(setup_.slots.size());
   flusher_ = change.flusher;
-  sweep_by_ = {};
+  stale_at_.clear();
   publish();
   reseating_ = nullptr;
 }

@@ -188,14 +188,18 @@ void LaneThread::read_mail() {
 }
 
 void LaneThread::publish() {
-  // A seat that does nothing can still change, as when its owner has been silent for long.
-  const bool sweep = os::now() >= sweep_by_;
-  if (sweep) sweep_by_ = os::now() + kSweepEvery;
+  const Instant now = clock_.now();
+  stale_at_.resize(seats_.size());
   for (std::size_t seat = 0; seat < seats_.size(); ++seat) {
-    if (lane_->take_stirred(seat) || sweep) seats_[seat].store(lane_->status(seat));
+    if (!lane_->take_stirred(seat) && now < stale_at_[seat]) continue;
+    const replica::SeatStatus status = lane_->status(seat);
+    seats_[seat].store(status);
+    // A copy that does nothing can still change, as when its owner has been silent for long.
+    stale_at_[seat] = status.role >= replica::Role::learner ? now + kSweepEvery : kNever;
   }
+  const bool vacated = presence_ != replica::Presence::serving && lane_->vacated();
   account_.work().scans = static_cast<std::int64_t>(lane_->counters().scans);
-  report_.store({lane_->counters(), network_.counters(), presence_, lane_->vacated(),
+  report_.store({lane_->counters(), network_.counters(), presence_, vacated,
                  setup_.record ? std::optional(account_.work()) : std::nullopt});
 }
 
@@ -246,7 +250,14 @@ void LaneThread::notify() {
 }
 
 void LaneThread::append_seats(std::vector<replica::SeatStatus>& seats) const {
+  seats.reserve(seats.size() + seats_.size());
   for (const auto& seat : seats_) seats.push_back(seat.load());
+}
+
+replica::SeatStatus LaneThread::seat(std::uint32_t controller) const {
+  const auto found = std::ranges::find(setup_.slots, controller, &store::Slot::controller);
+  return found != setup_.slots.end() ? seats_[found - setup_.slots.begin()].load()
+                                     : replica::SeatStatus{};
 }
 
 }  // namespace vplc::host

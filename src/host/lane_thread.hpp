@@ -35,6 +35,7 @@ struct LaneReport {
   replica::Counters counters;
   net::SocketCounters socket;
   replica::Presence presence = replica::Presence::serving;
+  /// Never while it is serving.
   bool vacated = false;
   /// Only a lane that records keeps this account.
   std::optional<replica::Work> work;
@@ -60,7 +61,7 @@ class LaneThread final : private replica::Platform {
   std::future<os::Shortfalls> start(const store::Flusher& flusher);
   void stop();
   /// Waits until the lane has made the change, between two scans. No other thread may be in
-  /// `submit` or `append_seats` meanwhile.
+  /// `submit`, `append_seats` or `seat` meanwhile.
   void reseat(Reseating change);
 
   // The rest is safe from any thread.
@@ -70,6 +71,7 @@ class LaneThread final : private replica::Platform {
   void notify();
   [[nodiscard]] LaneReport report() const { return report_.load(); }
   void append_seats(std::vector<replica::SeatStatus>& seats) const;
+  [[nodiscard]] replica::SeatStatus seat(std::uint32_t controller) const;
 
  private:
   static constexpr std::size_t kMaxQueuedCalls = 256;
@@ -128,10 +130,11 @@ class LaneThread final : private replica::Platform {
   replica::Presence presence_ = replica::Presence::serving;
 
   Instant seen_at_ = kNever;
-  Instant sweep_by_;
   WorkAccount account_;
   os::Seqlock<LaneReport> report_;
   std::vector<os::Seqlock<replica::SeatStatus>> seats_;
+  /// When each is to be published again, even if it has done nothing.
+  std::vector<Instant> stale_at_;
 
   std::optional<record::LaneRecorder> recorder_;
   std::optional<replica::Lane> lane_;
