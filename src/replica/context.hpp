@@ -23,7 +23,10 @@ class Context {
 
   [[nodiscard]] Instant now() const { return services.platform.now(); }
   /// What to add to a wait that ends in a repeat or a claim.
-  [[nodiscard]] Duration lag() const { return std::min(services.lag.value(), timing.most_lag); }
+  [[nodiscard]] Duration lag() const { return lag_within(timing.most_lag); }
+  [[nodiscard]] Duration lag_within(Duration room) const {
+    return std::max(std::min(services.lag.value(), room), services.lag.overload());
+  }
   [[nodiscard]] Address address_of(SeatIndex seat) const { return spec.seats[seat].lane; }
   [[nodiscard]] Address address() const { return address_of(spec.seat); }
   [[nodiscard]] std::uint64_t all_seats() const { return bit(spec.seats.size()) - 1; }

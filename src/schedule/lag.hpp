@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "base/time.hpp"
 
@@ -19,16 +20,19 @@ class Lag {
   /// Call in every pass.
   void advance(Duration period, Instant now) {
     if (now < next_at_) return;
-    // One stall or one lost datagram says nothing about the next scan, so the worst is left out.
     std::array sorted = worst_;
-    std::ranges::nth_element(sorted, sorted.end() - 2);
-    value_ = kSteps * std::clamp(sorted.end()[-2] - period / 8, Duration(), period);
+    std::ranges::sort(sorted, std::greater());
+    // One stall or one lost datagram says nothing about the next scan, so the worst is left out.
+    value_ = kSteps * std::clamp(sorted[1] - period / 8, Duration(), period);
+    overload_ = kSteps * std::clamp(sorted[sorted.size() / 2] - period / 4, Duration(), period * 2);
     std::shift_right(worst_.begin(), worst_.end(), 1);
     worst_.front() = {};
     next_at_ = now + period;
   }
 
   [[nodiscard]] Duration value() const { return value_; }
+  /// What this lane would need in most periods. It is no use to hurry for a deadline that is less.
+  [[nodiscard]] Duration overload() const { return overload_; }
 
  private:
   /// An exchange waits for this lane, for the other, and for this one again.
@@ -37,6 +41,7 @@ class Lag {
   /// For each of the last few periods, newest first.
   std::array<Duration, 8> worst_{};
   Duration value_{};
+  Duration overload_{};
   Instant next_at_ = Instant::min();
 };
 

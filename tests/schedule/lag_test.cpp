@@ -40,5 +40,12 @@ TEST_F(LagTest, FollowsTheSecondLongestWaitAndForgetsIt) {
   EXPECT_EQ(lag.value(), 0us);
 }
 
+TEST_F(LagTest, OverloadIsWhatMostPeriodsShow) {
+  for (int i = 0; i < 4; ++i) period_with(1500us);
+  EXPECT_EQ(lag.overload(), 0us);
+  period_with(1000us);
+  EXPECT_EQ(lag.overload(), 1500us);
+}
+
 }  // namespace
 }  // namespace vplc::schedule

@@ -59,6 +59,18 @@ TEST(Lag, HostsThatAllSlowDownSendHardlyMoreAndMoveNoCopy) {
   }
 }
 
+TEST(Lag, HostsThatCannotKeepUpLeaveTheirControllersWhereTheyAre) {
+  Busy plant(1);
+  plant.world.excuse_deadlines();
+  slow_all(plant, 6);
+  plant.run_periods(20);
+  const std::uint64_t at_onset = plant.count(Milestone::claimed);
+  plant.run_periods(100);
+  EXPECT_LT(plant.count(Milestone::claimed) - at_onset, plant.shape.controllers);
+  slow_all(plant, 1);
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_healthy(); }, 100ms));
+}
+
 TEST(Lag, LongScansMakeNoTakeoverLate) {
   for (const Duration cost : {300us, 400us, 500us}) {
     for (int phase = 0; phase < 10; ++phase) {

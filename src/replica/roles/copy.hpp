@@ -92,8 +92,8 @@ struct Copy {
   }
   /// The lane's lag, as far as a claim has time for it. The scan is waited for, and then run again.
   [[nodiscard]] Duration claim_lag() const {
-    const Duration room = context.timing.most_lag - 2 * scan_allowance - context.timing.two_rounds;
-    return std::min(context.lag(), std::max(room, Duration()));
+    return context.lag_within(context.timing.most_lag - 2 * scan_allowance -
+                              context.timing.two_rounds);
   }
   void note(Milestone milestone) { context.note(milestone, epoch, held.cycle); }
   [[nodiscard]] RosterView roster() const { return image.roster(); }

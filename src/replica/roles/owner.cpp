@@ -444,7 +444,8 @@ Instant Owner::regroup_at() const {
   const Timing& timing = copy_.context.timing;
   const Instant since = group_.laggard_silent_since();
   if (since == kNever || frames_ != Frames::sent || !copy_.releaser.settled()) return kNever;
-  const Instant at = since + (roster_waits_ ? timing.suspicion + timing.grace : timing.absence);
+  const Instant at = since + copy_.context.services.lag.overload() +
+                     (roster_waits_ ? timing.suspicion + timing.grace : timing.absence);
   const RosterView roster = copy_.roster();
   // A claim that cannot win would stop the couplers that are left.
   const bool can_win = roster.is_majority(copy_.samples.voters_heard_at(copy_.held.cycle, roster));
