@@ -13,12 +13,14 @@
 namespace vplc::stream {
 namespace {
 
-void append_change(std::string& out, const std::string& tag, const Reading& reading) {
+void append_change(std::string& out, const std::string& tag, const Reading& reading,
+                   const std::string& refusal) {
   append_quoted(out += R"({"tag":)", tag);
   append_json(out += R"(,"value":)", reading.value);
   append_quoted(out += R"(,"type":)", reading.type);
   append_quoted(out += R"(,"quality":)", name_of(reading.quality));
-  if (!reading.problem.empty()) append_quoted(out += R"(,"problem":)", reading.problem);
+  const std::string& problem = reading.quality == Quality::stale ? refusal : reading.problem;
+  if (!problem.empty()) append_quoted(out += R"(,"problem":)", problem);
   out += '}';
 }
 
@@ -47,6 +49,7 @@ void Changes::add(const std::vector<std::uint32_t>& tags) {
 }
 
 std::string Changes::take() {
+  const std::string refusal = subscription_.refusal();
   std::string out;
   for (const auto& [controller, tags] : std::exchange(by_controller_, {})) {
     const Reading& newest = subscription_.reading(std::ranges::max(tags, {}, [&](auto tag) {
@@ -57,7 +60,7 @@ std::string Changes::take() {
                        newest.scan.cycle);
     for (const std::uint32_t tag : tags) {
       if (out.back() != '[') out += ',';
-      append_change(out, subscription_.tags()[tag].tag, subscription_.reading(tag));
+      append_change(out, subscription_.tags()[tag].tag, subscription_.reading(tag), refusal);
       waiting_[tag] = false;
     }
     out += "]}\n";

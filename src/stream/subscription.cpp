@@ -10,6 +10,7 @@
 #include "client/caller.hpp"
 #include "client/fetch.hpp"
 #include "client/json.hpp"
+#include "client/limits.hpp"
 #include "os/clock.hpp"
 #include "stream/board.hpp"
 
@@ -41,6 +42,11 @@ class Subscription::Merger {
         source_(std::move(source)),
         interval_(interval) {
     follow(source_());
+    for (const Leg& leg : legs_) {
+      if (leg.order.size() <= client::kMaxValueBytes) continue;
+      throw InputError(
+          fmt::format("the names of one host's tags may take {} MB", client::kMaxValueBytes >> 20));
+    }
     read_credentials();
   }
 

@@ -151,6 +151,18 @@ class SubscriptionTest(ScadaCase):
         self.wait_for(lambda: not answers[0].readline(), "the stream to end")
         self.assertTrue(all(answers[1].readline() for _ in range(3)))
 
+    def test_a_client_that_does_not_read_is_kept_and_then_gets_the_newest(self):
+        tags = "line.Count;" * 20_000
+        with open_stream(self.hosts["host1"], self.token, tags, "?interval=10ms") as answer:
+            # Each line takes over a megabyte, so these are more than the sockets can hold.
+            goal = self.read("line", "Count") + 60
+            self.wait_for(lambda: self.read("line", "Count") > goal, "more scans")
+            counts = [0]
+            while counts[-1] <= goal:
+                counts += [it["value"] or 0 for it in json.loads(answer.readline())["changes"][:1]]
+        self.assertEqual(counts, sorted(counts))
+        self.assertLess(len(counts), 40)
+
     def test_nothing_goes_back_while_each_host_is_frozen_and_killed(self):
         subscriber = self.subscribe("Count", "Twice")
         panel = Panel(list(self.hosts.values()), PORT, lambda it: it.read_holding_registers(0, 2))
