@@ -11,6 +11,7 @@
 #include "base/file.hpp"
 #include "deploy/base64.hpp"
 #include "deploy/io_map_json.hpp"
+#include "deploy/links_json.hpp"
 #include "deploy/packing.hpp"
 #include "st/files/folders.hpp"
 
@@ -51,16 +52,18 @@ auto or_damaged(const auto& decode) {
 }
 
 /// Empty for what release 0.3.0 knew.
-Json dialect_of(const Sources& sources) {
+Json additions_of(const Sources& sources) {
   Json json = Json::object();
   if (sources.dialect.addresses == st::Addresses::words) json["word_addresses"] = true;
   if (sources.dialect.rules == st::Rules::present) json["second_rules"] = true;
+  if (!sources.links.empty()) json["links"] = json_of(sources.links);
   return json;
 }
 
-void read_dialect(const Json& json, Sources& sources) {
+void read_additions(const Json& json, Sources& sources) {
   if (json.value("word_addresses", false)) sources.dialect.addresses = st::Addresses::words;
   if (json.value("second_rules", false)) sources.dialect.rules = st::Rules::present;
+  if (json.contains("links")) sources.links = links_of(json["links"]);
 }
 
 Json head_of(const Revision& revision, int format) {
@@ -133,7 +136,7 @@ void to_json(Json& json, const Sources& sources) {
           {"program_name", sources.program_name},
           {"step_budget", sources.step_budget},
           {"initial_values", sources.initial_values}};
-  json.update(dialect_of(sources));
+  json.update(additions_of(sources));
   if (sources.io) json["io"] = json_of(*sources.io);
 }
 
@@ -142,7 +145,7 @@ void from_json(const Json& json, Sources& sources) {
   json.at("program_name").get_to(sources.program_name);
   json.at("step_budget").get_to(sources.step_budget);
   json.at("initial_values").get_to(sources.initial_values);
-  read_dialect(json, sources);
+  read_additions(json, sources);
   if (json.contains("io")) sources.io = io_map_of(json["io"]);
 }
 
@@ -205,6 +208,7 @@ void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint
     const plant::Controller& controller = plant.controllers[index];
     Sources sources{.program_name = controller.program_name, .step_budget = controller.step_budget};
     sources.dialect.addresses = controller.dialect.addresses;
+    sources.links = controller.links;
     for (const auto& [tag, text] : controller.initial_values) {
       sources.initial_values.emplace_back(tag, text);
     }
@@ -254,6 +258,7 @@ void apply(const Revision& revision, const fs::path& folder,
     controller.program_name = sources.program_name;
     controller.step_budget = sources.step_budget;
     controller.dialect = sources.dialect;
+    controller.links = sources.links;
     controller.initial_values.clear();
     for (const auto& [tag, text] : sources.initial_values) {
       controller.initial_values.push_back({tag, text});
@@ -294,8 +299,8 @@ std::string encode(const Revision& revision) {
   Json head = head_of(revision, kFormatPacked);
   // Not in the bulk, whose format the fields of release 0.3.0 must go on reading.
   for (const auto& [name, sources] : revision.controllers) {
-    if (Json dialect = dialect_of(sources); !dialect.empty())
-      head["dialects"][name] = std::move(dialect);
+    if (Json additions = additions_of(sources); !additions.empty())
+      head["dialects"][name] = std::move(additions);
   }
   return head.dump() + '\n' + pack(flatten(revision));
 }
@@ -314,7 +319,7 @@ Revision decode_revision(std::string_view text) {
     unflatten(unpack(text.substr(end + 1)), revision);
     const Json dialects = json.value("dialects", Json::object());
     for (auto& [name, sources] : revision.controllers) {
-      if (dialects.contains(name)) read_dialect(dialects[name], sources);
+      if (dialects.contains(name)) read_additions(dialects[name], sources);
     }
     require_whole(revision);
     return revision;

@@ -21,6 +21,7 @@ struct Sources {
   /// Its couplers, if changes to the running controller have numbered them otherwise than the
   /// description does.
   std::optional<IoMap> io;
+  plant::Links links;
 
   bool operator==(const Sources&) const = default;
 };

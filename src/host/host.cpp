@@ -37,7 +37,7 @@ struct Place {
   std::size_t terms = 0;
   std::shared_ptr<const IoMap> io;
   plant::Loaded loaded;
-  /// The machines of its segments and seats.
+  /// The machines of its segments, its seats and its senders' seats.
   std::vector<std::uint32_t> neighbours;
 };
 
@@ -47,6 +47,9 @@ std::vector<std::uint32_t> neighbours_of(const plant::Plant& plant,
   for (const std::uint32_t host : controller.seats) ips.push_back(plant.hosts[host].address.ip);
   for (const SegmentMap& segment : controller.io.segments) {
     if ((segment.couplers & controller.io.in_use()) != 0) ips.push_back(segment.address.ip);
+  }
+  for (const auto& [sender, lanes] : senders_of(plant, controller)) {
+    for (const Address lane : lanes) ips.push_back(lane.ip);
   }
   return ips;
 }
@@ -321,7 +324,9 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     seated.place.io = found->second.io;
     const std::scoped_lock lock(parts.mutex);
     seated.place.neighbours = found->second.neighbours;
-    change.moved.emplace_back(id, seat_places(plant, plant.controllers[found->second.index]));
+    const plant::Controller& controller = plant.controllers[found->second.index];
+    change.moved.emplace_back(id, seat_places(plant, controller));
+    change.senders.emplace_back(id, senders_of(plant, controller));
     arriving.erase(found);
   }
   load_programs(plant, arriving);

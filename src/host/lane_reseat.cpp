@@ -15,6 +15,7 @@ void LaneThread::apply(Reseating& change) {
     std::erase(setup_.slots, &slot_of(controller));
   }
   for (const auto& [controller, seats] : change.moved) lane_->move_seats(controller, seats);
+  for (const auto& [controller, senders] : change.senders) lane_->move_senders(controller, senders);
   for (auto& [spec, slot] : change.added) {
     lane_->add(std::move(spec), slot->on_disk());
     setup_.slots.push_back(slot);

@@ -45,6 +45,7 @@ struct LaneReport {
 struct Reseating {
   std::vector<std::uint32_t> removed;
   std::vector<std::pair<std::uint32_t, std::vector<replica::SeatPlace>>> moved;
+  std::vector<std::pair<std::uint32_t, replica::Senders>> senders;
   std::vector<std::pair<replica::Spec, store::Slot*>> added;
   /// Null: the keys stay.
   const replica::KeyRing* keys = nullptr;

@@ -30,7 +30,22 @@ replica::Spec make_spec(const plant::Plant& plant, std::uint32_t controller, wir
       .ship_whole_image = plant.tuning.changes == plant::ChangeDetection::whole_image,
       .suspicion = plant.tuning.suspicion,
       .lead = plant.tuning.lead,
+      .senders = senders_of(plant, described),
   };
+}
+
+replica::Senders senders_of(const plant::Plant& plant, const plant::Controller& controller) {
+  replica::Senders senders;
+  for (const plant::IncomingLink& link : controller.links.incoming) {
+    const auto [lanes, is_new] = senders.try_emplace(plant::controller_id(link.sender));
+    if (!is_new) continue;
+    const auto sender = std::ranges::find(plant.controllers, lanes->first, &plant::Controller::id);
+    if (sender == plant.controllers.end()) continue;
+    for (const replica::SeatPlace& place : seat_places(plant, *sender)) {
+      lanes->second.push_back(place.lane);
+    }
+  }
+  return senders;
 }
 
 std::vector<replica::SeatPlace> seat_places(const plant::Plant& plant,

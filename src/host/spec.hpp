@@ -14,5 +14,6 @@ replica::Spec make_spec(const plant::Plant& plant, std::uint32_t controller, wir
 
 std::vector<replica::SeatPlace> seat_places(const plant::Plant& plant,
                                             const plant::Controller& controller);
+replica::Senders senders_of(const plant::Plant& plant, const plant::Controller& controller);
 
 }  // namespace vplc::host

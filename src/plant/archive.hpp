@@ -36,10 +36,13 @@ void visit_members(Part& part, auto& io) {
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, dialect, values,
            standbys, stop, cost, bytes, wiring, field, model, seats, source_line, pinned, empty,
-           numbers, closed] = part;
+           numbers, closed, links] = part;
     io(name, id, line, period, phase, period_class, files, program, steps, dialect, values,
        standbys, stop, cost, bytes, wiring, field, model, seats, source_line, pinned, empty,
-       numbers, closed);
+       numbers, closed, links);
+  } else if constexpr (std::is_same_v<Type, IncomingLink>) {
+    auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring] = part;
+    io(sender, from, to, valid, substitute, hold, watchdog, period, ring);
   } else if constexpr (std::is_same_v<Type, Plant>) {
     auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
            code_source] = part;

@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "base/parallel.hpp"
 #include "os/memory.hpp"
-#include "plant/plant.hpp"
+#include "plant/link_programs.hpp"
 #include "plant/tag_names.hpp"
 #include "st/carry_plan.hpp"
 
@@ -39,6 +39,33 @@ ProgramPointer compile(const Plant& plant, const Controller& controller) {
                       .mark_writes = plant.tuning.changes == ChangeDetection::marks,
                       .cache_folder = plant.cache_folder,
                       .code_source = plant.code_source});
+}
+
+ProgramPointer linked(const Plant& plant, const Controller& controller, ProgramPointer program) {
+  try {
+    return with_links(controller, std::move(program));
+  } catch (const InputError& error) {
+    refuse(plant, controller, error.what());
+  }
+}
+
+void check_all_links(const Plant& plant, const std::vector<ProgramPointer>& programs) {
+  std::map<std::string_view, const st::Program*> by_name;
+  for (const std::uint32_t index : plant.all_controllers()) {
+    if (!plant.controllers[index].links.empty()) {
+      by_name[plant.controllers[index].name] = programs[index].get();
+    }
+  }
+  in_parallel(programs.size(), [&](std::size_t at) {
+    const Controller& controller = plant.controllers[at];
+    try {
+      check_links(controller,
+                  [&](const std::string& name) -> const st::Program& { return *by_name.at(name); });
+    } catch (const InputError& error) {
+      refuse(plant, controller, error.what());
+    }
+    linked(plant, controller, programs[at]);
+  });
 }
 
 }  // namespace
@@ -86,6 +113,7 @@ std::vector<ProgramPointer> check_programs(const Plant& plant) {
   std::vector<ProgramPointer> programs = compile_programs(plant, all);
   in_parallel(all.size(),
               [&](std::size_t at) { initial_image(plant, plant.controllers[at], *programs[at]); });
+  check_all_links(plant, programs);
   check_exposed(plant, programs);
   return programs;
 }
@@ -96,8 +124,9 @@ std::vector<Loaded> load_programs(const Plant& plant,
       images;
   std::vector<Loaded> loaded;
   loaded.reserve(controllers.size());
-  for (const ProgramPointer& program : compile_programs(plant, controllers)) {
+  for (const ProgramPointer& compiled : compile_programs(plant, controllers)) {
     const Controller& controller = plant.controllers[controllers[loaded.size()]];
+    const ProgramPointer program = linked(plant, controller, compiled);
     std::vector<std::string> values;
     for (const auto& [tag, text] : controller.initial_values)
       values.insert(values.end(), {tag, text});

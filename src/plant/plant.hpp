@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/io_map.hpp"
+#include "plant/links.hpp"
 #include "plant/scada.hpp"
 #include "st/program.hpp"
 
@@ -102,6 +103,7 @@ struct Controller {
   std::vector<std::uint8_t> seat_numbers;
   /// A bit for each seat that is about to get another host, and so takes no copy.
   std::uint8_t closed_seats = 0;
+  Links links;
 
   /// The share of a core that is taken by spending `cost` in each of its periods.
   [[nodiscard]] double share_of_core(Duration cost) const { return to_ms(cost) / to_ms(period); }
@@ -199,7 +201,7 @@ bool every_controller(const Plant& plant, const Controller& controller);
 Wanted seated_on(std::string_view host_name);
 
 /// As `load`, if `file` held this text. A controller that is not wanted is an outline: it has no
-/// program or initial values, and in place of its couplers just one, with their total sizes.
+/// program, initial values or links, and in place of its couplers just one, with their total sizes.
 Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,
                 const Resolver& resolve = resolve_by_system);
 
@@ -233,7 +235,7 @@ struct Loaded {
 /// Compiles in parallel, each distinct program once. The result follows `controllers`.
 std::vector<Loaded> load_programs(const Plant& plant,
                                   const std::vector<std::uint32_t>& controllers);
-/// The same without the initial images, whose values it does not check.
+/// The same without the initial images and the links, which it does not check.
 std::vector<std::shared_ptr<const st::Program>> compile_programs(
     const Plant& plant, const std::vector<std::uint32_t>& controllers);
 

@@ -9,6 +9,7 @@
 #include "model/catalog.hpp"
 #include "plant/placement.hpp"
 #include "plant/read_io.hpp"
+#include "plant/read_links.hpp"
 #include "plant/read_scada.hpp"
 #include "plant/toml_text.hpp"
 
@@ -35,19 +36,6 @@ Tuning read_tuning(const Value& value) {
   if (const auto flag = table.find("share_datagrams")) tuning.share_datagrams = flag->boolean();
   if (const auto flag = table.find("offload")) tuning.offload = flag->boolean();
   return tuning;
-}
-
-/// The value as a Structured Text initial value. Text is taken to be one already.
-std::string to_literal(const Value& value) {
-  const toml::node& node = value.node();
-  if (node.is_string()) return value.text();
-  if (node.is_boolean()) return value.boolean() ? "TRUE" : "FALSE";
-  if (node.is_integer()) return std::to_string(node.as_integer()->get());
-  if (node.is_floating_point()) return fmt::format("{:#}", node.as_floating_point()->get());
-  if (!node.is_array()) value.expected("a number, true, false, an array, or a literal in quotes");
-  std::vector<std::string> elements;
-  for (const Value& element : value.list()) elements.push_back(to_literal(element));
-  return fmt::format("[{}]", fmt::join(elements, ", "));
 }
 
 /// TOML reads `Recipe.Volume = 5` as a table in a table, so nested keys join into one tag.
@@ -102,7 +90,7 @@ class Reader {
   void read(const Value& document) {
     const Table table =
         document.table({"name", "keys", "cache", "revisions", "etcd", "partners", "tuning", "host",
-                        "field", "controller", "expose", "modbus_server"});
+                        "field", "controller", "link", "expose", "modbus_server"});
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();
     plant_.keys_folder = read_path(table.find("keys"), "keys");
@@ -139,10 +127,12 @@ class Reader {
       read_controller(controller);
       plant_.controllers.back().source_line += lines_before;
     }
+    links_.read(table, lines_before);
   }
 
   Plant finish() && {
     find_exposed_controllers(plant_);
+    std::move(links_).finish(plant_);
     assign_seats(plant_, partners_);
     return std::move(plant_);
   }
@@ -276,6 +266,7 @@ class Reader {
   Unique<std::string> controller_names_;
   Unique<std::uint32_t> controller_ids_;
   std::map<std::string, std::filesystem::path> program_paths_;
+  LinkReader links_;
   Partners partners_ = Partners::four;
   Plant plant_;
 };
@@ -290,8 +281,8 @@ std::string_view take_piece(std::string_view& text) {
 }
 
 /// A cut inside a value leaves a piece that does not parse, and a later piece with anything but
-/// controllers is refused. So what this accepts is what the whole text means, but its refusals may
-/// be wrong, and so may their lines.
+/// controllers and links is refused. So what this accepts is what the whole text means, but its
+/// refusals may be wrong, and so may their lines.
 Plant read_in_pieces(const std::filesystem::path& file, std::string_view text,
                      const Resolver& resolve) {
   Reader reader(file, resolve);
@@ -302,7 +293,7 @@ Plant read_in_pieces(const std::filesystem::path& file, std::string_view text,
     if (lines_before == 0) {
       reader.read(document);
     } else {
-      reader.read_controllers(document.table({"controller"}), lines_before);
+      reader.read_controllers(document.table({"controller", "link"}), lines_before);
     }
     lines_before += std::ranges::count(piece, '\n');
   }
@@ -310,6 +301,18 @@ Plant read_in_pieces(const std::filesystem::path& file, std::string_view text,
 }
 
 }  // namespace
+
+std::string to_literal(const Value& value) {
+  const toml::node& node = value.node();
+  if (node.is_string()) return value.text();
+  if (node.is_boolean()) return value.boolean() ? "TRUE" : "FALSE";
+  if (node.is_integer()) return std::to_string(node.as_integer()->get());
+  if (node.is_floating_point()) return fmt::format("{:#}", node.as_floating_point()->get());
+  if (!node.is_array()) value.expected("a number, true, false, an array, or a literal in quotes");
+  std::vector<std::string> elements;
+  for (const Value& element : value.list()) elements.push_back(to_literal(element));
+  return fmt::format("[{}]", fmt::join(elements, ", "));
+}
 
 Plant read_description(const std::filesystem::path& file, std::string_view text,
                        const Resolver& resolve) {

@@ -5,6 +5,11 @@
 
 namespace vplc::plant {
 
+class Value;
+
+/// The value as a Structured Text initial value. Text is taken to be one already.
+std::string to_literal(const Value& value);
+
 /// `file` is the path as the user gave it. Throws InputError naming file, line and cause.
 Plant read_description(const std::filesystem::path& file, std::string_view text,
                        const Resolver& resolve);

@@ -220,11 +220,8 @@ class IoReader {
 
 IoMap read_io(const Table& controller, Duration period, AddressBook& addresses) {
   IoReader reader(controller, period);
-  const Value segments = controller.require("segment");
-  for (const Value& segment : segments.list()) reader.read_segment(segment, addresses);
-  IoMap io = std::move(reader).finish();
-  if (io.segments.empty()) segments.refuse("a controller needs at least one segment");
-  return io;
+  for (const Value& segment : controller.list("segment")) reader.read_segment(segment, addresses);
+  return std::move(reader).finish();
 }
 
 }  // namespace vplc::plant

@@ -67,6 +67,8 @@ struct Scanned {
   ByteView forces;
   /// 0 if it is not known.
   wire::Digest edition;
+  /// A run of wire::Patch. The event may end before it.
+  ByteView linked;
 
   /// Calls `use` with the patches of each write.
   void for_each_write(auto&& use) const {
@@ -85,6 +87,10 @@ struct Scanned {
   static void fields(auto& m, auto& io) {
     leading_fields(m, io);
     io(m.writes);
+    if constexpr (requires { io.more(); }) {
+      if (!io.more()) return;
+    }
+    io(m.linked);
   }
 };
 

@@ -21,7 +21,8 @@ void LaneRecorder::scanned(const replica::ScanInput& input) {
   std::size_t write_bytes = 0;
   for (const ByteView write : input.writes) write_bytes += sizeof(std::uint32_t) + write.size();
 
-  const std::size_t content = sampled.size() + inputs.size() + input.forces.size() + write_bytes;
+  const std::size_t content =
+      sampled.size() + inputs.size() + input.forces.size() + write_bytes + input.linked.size();
   write_batch(sink_, input.controller, content, [&](wire::Writer& writer) {
     writer(Scanned::kKind);
     Scanned::leading_fields(event, writer);
@@ -30,6 +31,7 @@ void LaneRecorder::scanned(const replica::ScanInput& input) {
       writer(static_cast<std::uint32_t>(write.size()));
       writer.raw(write);
     }
+    if (!input.linked.empty()) writer(input.linked);
   });
 }
 

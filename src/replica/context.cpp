@@ -83,9 +83,13 @@ void Context::move_seats(const std::vector<SeatPlace>& seats) {
   spec.seats = seats;
   standbys_ = std::max<std::size_t>(std::ranges::count_if(seats, &SeatPlace::usual), 2) - 1;
   for (const SeatIndex seat : Bits(all_seats())) {
-    seat_channels_[seat] = services.outbox.channel(address_of(seat), wire::kHostKeyName,
-                                                   services.config.host_key, services.random);
+    seat_channels_[seat] = channel_to(address_of(seat));
   }
+}
+
+Outbox::ChannelIndex Context::channel_to(Address lane) {
+  return services.outbox.channel(lane, wire::kHostKeyName, services.config.host_key,
+                                 services.random);
 }
 
 std::uint64_t Context::posts_of(CouplerSet voters) const {

@@ -16,6 +16,8 @@ struct Wiring {
 using namespace std::chrono_literals;
 using schedule::Timing;
 
+class Exchange;
+
 /// One seat's fixed surroundings: its controller's description, and the ways out of the lane.
 class Context {
  public:
@@ -70,6 +72,9 @@ class Context {
     }
   }
 
+  /// Finds or makes the channel to a lane of any host.
+  Outbox::ChannelIndex channel_to(Address lane);
+
   /// Asks for an answer, and gives no outputs.
   void probe(std::uint64_t posts, Cycle cycle) {
     to_posts(posts, wire::Frame{.scan = {.cycle = cycle}, .owner = address()});
@@ -107,6 +112,8 @@ class Context {
   Editions editions;
   Services& services;
   Activity activity;
+  /// The seat's. Null unless the controller has links, or no couplers.
+  Exchange* exchange = nullptr;
 
  private:
   [[nodiscard]] Edition wired(Edition edition) const;

@@ -78,6 +78,10 @@ void Lane::move_seats(std::uint32_t controller, const std::vector<SeatPlace>& se
   with_seat(controller, [&](Seat& seat) { seat.move_seats(seats); });
 }
 
+void Lane::move_senders(std::uint32_t controller, const Senders& senders) {
+  with_seat(controller, [&](Seat& seat) { seat.move_senders(senders); });
+}
+
 void Lane::receive(std::span<const net::Received> datagrams) {
   while (!datagrams.empty()) {
     const std::size_t count = std::min(datagrams.size(), kOpenedAtOnce);

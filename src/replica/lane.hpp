@@ -50,6 +50,7 @@ class Lane {
   /// To the other seats this is like the death of the host.
   void remove(std::uint32_t controller);
   void move_seats(std::uint32_t controller, const std::vector<SeatPlace>& seats);
+  void move_senders(std::uint32_t controller, const Senders& senders);
 
   /// `arrived` is when the kernel received the datagram. Replies wait for `poll`.
   void receive(ByteView datagram, Instant arrived) {

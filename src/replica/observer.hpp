@@ -19,6 +19,8 @@ struct ScanInput {
   ByteView inputs;
   /// Each a run of wire::Patch. They were applied next, in order.
   std::span<const ByteView> writes;
+  /// A run of wire::Patch: what links changed. It was applied next.
+  ByteView linked;
   /// A run of Force. They were applied next, and again at the end of the scan.
   ByteView forces;
   /// Then the program ran, unless it is faulted or stopped. A run that faults is undone, and is
@@ -55,8 +57,9 @@ enum class Milestone : std::uint8_t {
   stopped_cleanly,  ///< The run has ended, with nothing lost.
   regrouped,        ///< It owns the epoch, was the primary, and has kept one of its two standbys.
   complete,         ///< The controller has its full number of standbys again.
+  secured,          ///< The scan can no longer be lost. Only of a controller with no couplers.
 };
-inline constexpr std::size_t kMilestones = 17;
+inline constexpr std::size_t kMilestones = 18;
 
 class Observer {
  public:

@@ -14,7 +14,27 @@ Seat::Seat(Spec spec, const OnDisk& on_disk, Services& services)
     : context_(std::move(spec), services),
       storage_(context_, on_disk),
       witness_(context_),
-      starter_(context_, storage_) {}
+      starter_(context_, storage_) {
+  provide_exchange();
+}
+
+void Seat::provide_exchange() {
+  if (exchange_ || !Exchange::is_needed(context_)) return;
+  exchange_ = std::make_unique<Exchange>(context_);
+  context_.exchange = exchange_.get();
+}
+
+void Seat::move_senders(const Senders& senders) {
+  // A link that a deploy removes is in use until the program has changed.
+  for (const auto& [sender, lanes] : senders) context_.spec.senders[sender] = lanes;
+  if (exchange_) exchange_->find_senders();
+}
+
+template <typename Message>
+bool Seat::pass_to_exchange(ByteView body, Instant arrived) {
+  const std::optional<Message> message = wire::decode<Message>(body);
+  return message && (!exchange_ || exchange_->on(*message, copy_.get(), is_owner(), arrived));
+}
 
 bool Seat::is_other_seat(SeatIndex seat) const {
   return seat < context_.spec.seats.size() && seat != context_.spec.seat;
@@ -57,7 +77,11 @@ bool Seat::receive(const wire::Parcel& parcel, bool from_field, Instant arrived)
             type_identity<wire::Vote>(), type_identity<wire::Frame>(), type_identity<wire::Claim>(),
             type_identity<wire::Dismiss>(), type_identity<wire::Dismissed>(),
             type_identity<wire::Survey>(), type_identity<wire::Report>(),
-            type_identity<wire::Word>());
+            type_identity<wire::Word>()) ||
+         (!from_field && parcel.kind == wire::Kind::want &&
+          pass_to_exchange<wire::Want>(parcel.body, arrived)) ||
+         (!from_field && parcel.kind == wire::Kind::values &&
+          pass_to_exchange<wire::Values>(parcel.body, arrived));
 }
 
 void Seat::hear_of(Epoch epoch) {
@@ -288,6 +312,7 @@ void Seat::poll(Instant drained) {
   if (!copy_) return;
   if (drained >= storage_.retry_at()) storage_.retry(copy_->image);
   copy_->tenure.poll(drained);
+  if (exchange_ && is_owner()) exchange_->poll(*copy_, drained);
   if (auto* owner = std::get_if<Owner>(&role_)) return take(owner->poll(drained));
   if (auto* claimant = std::get_if<Claimant>(&role_)) return take(claimant->poll(drained));
   auto& follower = std::get<Follower>(role_);
@@ -328,7 +353,9 @@ Instant Seat::orphaned_at(const Follower& follower) const {
 Instant Seat::deadline() const {
   const Instant own = std::min(
       {starter_.deadline(), storage_.retry_at(), copy_ ? copy_->tenure.deadline() : kNever});
-  if (const auto* owner = std::get_if<Owner>(&role_)) return std::min(own, owner->deadline());
+  if (const auto* owner = std::get_if<Owner>(&role_)) {
+    return std::min({own, owner->deadline(), exchange_ ? exchange_->deadline(*copy_) : kNever});
+  }
   if (const auto* follower = std::get_if<Follower>(&role_)) {
     return std::min({own, follower->deadline(), idle_until(*follower), orphaned_at(*follower)});
   }
@@ -340,6 +367,7 @@ void Seat::submit(Request& request) {
   if (request.kind == Request::Kind::offer) {
     context_.take_offer(request);
     if (copy_) copy_->reserve();
+    provide_exchange();
     return request.finish(Outcome::done);
   }
   if (request.kind == Request::Kind::withdraw) {

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "replica/exchange/exchange.hpp"
 #include "replica/io/witness.hpp"
 #include "replica/roles/claimant.hpp"
 #include "replica/roles/follower.hpp"
@@ -29,6 +30,7 @@ class Seat {
   void on_start_saved(Epoch epoch) { storage_.on_start_saved(epoch); }
   void set_coupler_key(const Key& key) { context_.spec.coupler_key = key; }
   void move_seats(const std::vector<SeatPlace>& seats) { context_.move_seats(seats); }
+  void move_senders(const Senders& senders);
 
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] Duration period() const { return context_.timing.period; }
@@ -45,6 +47,10 @@ class Seat {
   [[nodiscard]] bool is_other_seat(SeatIndex seat) const;
   [[nodiscard]] bool is_post(wire::PostIndex post, wire::CouplerMask present, bool in_field) const;
   [[nodiscard]] bool live() const;
+  [[nodiscard]] bool is_owner() const { return std::holds_alternative<Owner>(role_); }
+  void provide_exchange();
+  template <typename Message>
+  bool pass_to_exchange(ByteView body, Instant arrived);
   /// When to drop a copy that no owner speaks to.
   [[nodiscard]] Instant idle_until(const Follower& follower) const;
 
@@ -77,6 +83,7 @@ class Seat {
   Storage storage_;
   Witness witness_;
   Starter starter_;
+  std::unique_ptr<Exchange> exchange_;
   std::unique_ptr<Copy> copy_;
   std::variant<std::monostate, Follower, Claimant, Owner> role_;
   Resignation resignation_;

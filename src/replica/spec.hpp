@@ -1,6 +1,7 @@
 // What one host needs to know to take part in one controller.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/io_map.hpp"
@@ -26,6 +27,9 @@ struct SeatPlace {
   /// It has a copy while all is well. Their number, less the owner, is that of the standbys.
   bool usual = false;
 };
+
+/// By a controller's id, the lane of each of its seats.
+using Senders = std::map<std::uint32_t, std::vector<Address>>;
 
 struct Spec {
   std::uint32_t id = 0;
@@ -53,6 +57,8 @@ struct Spec {
   double lead = 0.5;
   /// Where a first start begins counting.
   Cycle first_cycle = 1;
+  /// Those that its links come from.
+  Senders senders;
 };
 
 }  // namespace vplc::replica

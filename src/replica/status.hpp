@@ -57,7 +57,9 @@ struct SeatStatus {
   CouplerSet valid_couplers = 0;
   /// While it is halted: those that have reported safe outputs.
   CouplerSet safe_couplers = 0;
-  /// A vital coupler is silent, so it is halted whatever an operator has ordered.
+  /// A bit for each of its program's st::Feed that has a link which is not valid.
+  std::uint64_t silent_feeds = 0;
+  /// A vital coupler or link is silent, so it is halted whatever an operator has ordered.
   bool lacks_inputs = false;
   /// A Modbus device with outputs is silent, and nothing but its own watchdog may drop them.
   bool outputs_unknown = false;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "st/links.hpp"
+
 namespace vplc::st {
 
 void CarryPlan::copy(Region from, std::uint32_t to) {
@@ -72,6 +74,8 @@ CarryPlan plan_online_change(const Program& from, const Program& to) {
                                       to.initial_image().size(), Carry::everything);
   plan.copy({from.inputs().offset, std::min(from.inputs().size, to.inputs().size)},
             to.inputs().offset);
+  if (from.links() != nullptr && to.links() != nullptr)
+    carry_links(*from.links(), *to.links(), plan);
   return plan;
 }
 

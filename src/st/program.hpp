@@ -38,6 +38,7 @@ struct Fault {
 };
 
 class CarryPlan;
+struct Links;
 struct Type;
 
 /// A variable, or a part of one, such as `Recipe[3].Volume`.
@@ -92,6 +93,8 @@ class Program {
   /// Where %I and %Q lie in the image. Each ends after its last declared variable.
   [[nodiscard]] virtual Region inputs() const = 0;
   [[nodiscard]] virtual Region outputs() const = 0;
+  /// Null unless it came from `with_links`.
+  [[nodiscard]] virtual const Links* links() const { return nullptr; }
   [[nodiscard]] virtual bool marks_writes() const = 0;
   /// Equal for two programs only if they have one layout and compute the same bits.
   [[nodiscard]] virtual std::uint64_t fingerprint() const = 0;

@@ -10,9 +10,9 @@ namespace vplc::sim {
 namespace {
 
 constexpr std::array<std::string_view, replica::kMilestones> kMilestoneNames{
-    "held",      "acknowledged",  "released",        "resent",    "claimed", "promised",
-    "took over", "went on alone", "handed over",     "sealed",    "paired",  "yielded",
-    "mismatch",  "faulted",       "stopped cleanly", "regrouped", "complete"};
+    "held",      "acknowledged",  "released",        "resent",    "claimed",  "promised",
+    "took over", "went on alone", "handed over",     "sealed",    "paired",   "yielded",
+    "mismatch",  "faulted",       "stopped cleanly", "regrouped", "complete", "secured"};
 
 std::vector<verify::Subject> subjects_of(const Setup& setup) {
   std::vector<verify::Subject> subjects =

@@ -4,6 +4,7 @@
 
 #include "net/wire/field_messages.hpp"
 #include "net/wire/host_messages.hpp"
+#include "net/wire/link_messages.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -89,6 +90,19 @@ std::string text(const wire::Report& m) {
                      flag(m.start_saved, " saved"));
 }
 
+std::string text(const wire::Want& m) {
+  return fmt::format("want receiver={} epoch={} stream={:x} version={}{}{}", m.receiver,
+                     number(m.epoch), m.stream, m.version,
+                     name(m.urgency, {"", " overdue", " unanswered"}),
+                     flag(!m.missing.empty(), " partial"));
+}
+
+std::string text(const wire::Values& m) {
+  return fmt::format("values sender={} scan={} halt={} stream={:x} versions={}..{} part={}/{}",
+                     m.sender, describe(m.origin.scan), m.origin.halt, m.stream, m.from, m.version,
+                     m.fragment, m.fragments);
+}
+
 template <typename Message, typename... Others>
 std::string text_of(const wire::Parcel& parcel) {
   if (parcel.kind == Message::kKind) {
@@ -117,10 +131,9 @@ std::string describe(const wire::Datagram& datagram) {
   using namespace wire;
   std::string result;
   for (const Parcel& parcel : parcels_of(datagram)) {
-    result += fmt::format(
-        "[#{} {}]", parcel.controller,
-        text_of<Frame, Answer, Claim, Vote, Sync, Ack, Dismiss, Dismissed, Survey, Report, Word>(
-            parcel));
+    result += fmt::format("[#{} {}]", parcel.controller,
+                          text_of<Frame, Answer, Claim, Vote, Sync, Ack, Dismiss, Dismissed, Survey,
+                                  Report, Word, Want, Values>(parcel));
   }
   return result;
 }

@@ -81,8 +81,9 @@ void Reference::scanned(const record::Scanned& scan, ByteView event, std::uint32
   kept->edition = edition;
   kept->event.assign(event.begin(), event.end());
   kept->scan = scan;
-  for (ByteView* view :
-       {&kept->scan.sampled, &kept->scan.inputs, &kept->scan.writes, &kept->scan.forces}) {
+  for (ByteView* view : {&kept->scan.sampled, &kept->scan.inputs, &kept->scan.writes,
+                         &kept->scan.forces, &kept->scan.linked}) {
+    if (view->empty()) continue;
     *view = ByteView(kept->event).subspan(view->data() - event.data(), view->size());
   }
 }
@@ -313,11 +314,14 @@ void Reference::run_scan(const Reported& reported) {
   const Region inputs = program.inputs();
   const ByteSpan area = ByteSpan(image_).subspan(inputs.offset, inputs.size);
   inputs_.unwire(couplers_before & ~case_.couplers(), area);
+  // Links come after clients' writes, but may lead into the inputs that the scan reports.
+  wire::apply_patches(scan.linked, image_, [](Region) {});
   inputs_.take(scan, area);
   scan.for_each_write([&](ByteView patches) {
     wire::apply_patches(patches, image_, [&](Region part) { counts_.written(part, image_); });
     clients_.entered(patches, scan.scan.cycle);
   });
+  wire::apply_patches(scan.linked, image_, [&](Region part) { counts_.written(part, image_); });
   replica::apply_forces(scan.forces, image_, [](Region) {});
   const st::Fault fault =
       scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};

@@ -19,7 +19,9 @@ enum class Kind : std::uint8_t {
   survey,
   report,
   word,
-  last = word,
+  want,
+  values,
+  last = values,
 };
 
 /// A message whose body is not decoded yet.

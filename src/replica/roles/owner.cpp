@@ -1,5 +1,7 @@
 #include "replica/roles/owner.hpp"
 
+#include "replica/exchange/exchange.hpp"
+
 namespace vplc::replica {
 namespace {
 
@@ -272,6 +274,9 @@ Turn Owner::check_secure() {
     // A member that lacks the scan could rescue the one before, until a voter has applied this.
     const bool beyond_rescue = group_.holders() == group_.size() || copy_.releaser.applied() != 0;
     secure_ = paired ? !group_.awaited() && beyond_rescue : group_.sealed() && vouched;
+    // Links do not wait for a seal: what a voter has applied is released in any case.
+    Exchange* const exchange = copy_.context.exchange;
+    if (exchange != nullptr && (secure_ || copy_.releaser.applied() != 0)) exchange->release(copy_);
     const std::uint8_t copies = 1 + group_.holders();
     if (secure_ && clients_.want_secure_scan()) {
       const bool current = copy_.is_current(copies);
@@ -528,7 +533,9 @@ void Owner::describe(SeatStatus& status) const {
       std::ranges::any_of(copy_.context.spec.io.devices, [&](const ModbusDevice& device) {
         return has_bit(silent, device.coupler) && !device.writes.empty();
       });
-  status.lacks_inputs = (ledger.stopped & kStoppedForInputs) != 0;
+  status.lacks_inputs = (ledger.stopped & (kStoppedForInputs | kStoppedForLinks)) != 0;
+  if (const Exchange* exchange = copy_.context.exchange)
+    status.silent_feeds = exchange->silent_feeds();
   const bool awaits_first_inputs =
       ledger.awaits_inputs() && ledger.unrun != 0 &&
       copy_.held.cycle - ledger.run_from < copy_.context.timing.scans_in(kFirstInputsWait, 3);

@@ -1,5 +1,6 @@
 #include "replica/roles/scan.hpp"
 
+#include "replica/exchange/exchange.hpp"
 #include "replica/state/force_table.hpp"
 
 namespace vplc::replica {
@@ -23,6 +24,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   input.refreshed = taken.refreshed;
   input.valid = taken.valid;
   input.writes = clients.apply_writes(image);
+  if (Exchange* exchange = copy.context.exchange) exchange->take(image, input);
   input.forces = force_bytes(ledger);
   input.ran = !ledger.halted();
 }

@@ -245,7 +245,7 @@ std::optional<Launch> Starter::launch() {
     reach = reach_of_run(saved, calendar, spec.period);
     ledger = {.time = saved.time,
               .write_count = saved.write_count,
-              .stopped = saved.stopped,
+              .stopped = with_flag(saved.stopped, kStoppedForLinks, false),
               .writes = saved.writes};
   } else {
     restored.state.resize(kLedgerBytes);

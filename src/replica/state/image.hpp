@@ -36,6 +36,8 @@ class Image {
     return ledger().edition == edition ||
            reinterpret_cast<const Ledger*>(bytes_of(shadow_) + ledger_at_)->edition == edition;
   }
+  /// False only if no captured scan after that cycle has changed these bytes.
+  [[nodiscard]] bool changed_after(Region in_program, Cycle cycle) const;
   [[nodiscard]] wire::Digest checksum() const { return {checksum_ - blank_checksum_}; }
   [[nodiscard]] std::size_t most_delta_bytes() const { return working_.size() * kMostBytesPerLine; }
 

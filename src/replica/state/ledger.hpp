@@ -14,9 +14,10 @@ struct Strikes {
   bool operator==(const Strikes&) const = default;
 };
 
-/// Bits of Ledger::stopped. Release 0.3.0 knows only the first, but halts for either.
+/// Bits of Ledger::stopped. Release 0.3.0 knows only the first, but halts for any.
 inline constexpr std::uint8_t kStoppedByOperator = 1;
 inline constexpr std::uint8_t kStoppedForInputs = 2;
+inline constexpr std::uint8_t kStoppedForLinks = 4;
 
 constexpr std::uint8_t with_flag(std::uint8_t flags, std::uint8_t flag, bool set) {
   return set ? flags | flag : flags & ~flag;
@@ -65,9 +66,9 @@ struct Ledger {
     return {forces.data(), force_count};
   }
   [[nodiscard]] st::Fault fault() const { return {fault_kind, fault_site}; }
-  /// Nothing but a silent coupler keeps the program from running.
+  /// Nothing but a silent coupler or link keeps the program from running.
   [[nodiscard]] bool awaits_inputs() const {
-    return stopped == kStoppedForInputs && !fault() && final == 0;
+    return stopped != 0 && (stopped & kStoppedByOperator) == 0 && !fault() && final == 0;
   }
   [[nodiscard]] bool halted() const { return fault() || stopped != 0 || final != 0; }
 };

@@ -1,0 +1,54 @@
+// The [[link]] tables of a description, as each controller has them. docs/links.md explains them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace vplc::plant {
+
+/// What one datagram can ask for.
+inline constexpr std::size_t kMaxLinksPerSender = 100;
+inline constexpr std::size_t kMaxSenders = 64;
+/// Of all links from one controller to another.
+inline constexpr std::size_t kMaxLinkedBytes = 256 << 10;
+
+/// A link, at its receiver.
+struct IncomingLink {
+  std::string sender;
+  /// A variable of the sender, and two of the receiver. `valid` may be empty.
+  std::string from;
+  std::string to;
+  std::string valid;
+  /// A literal, or empty.
+  std::string substitute;
+  bool hold_inputs = false;
+  Duration watchdog{};
+  Duration senders_period{};
+  /// See st::Feed::ring.
+  std::uint32_t ring = 0;
+
+  /// As CouplerMap::is_vital.
+  [[nodiscard]] bool is_vital() const {
+    return valid.empty() && substitute.empty() && !hold_inputs;
+  }
+  bool operator==(const IncomingLink&) const = default;
+};
+
+/// Both are sorted, so the order in the description changes no program.
+struct Links {
+  std::vector<IncomingLink> incoming;
+  /// The variables that others follow.
+  std::vector<std::string> outgoing;
+
+  [[nodiscard]] bool empty() const { return incoming.empty() && outgoing.empty(); }
+  bool operator==(const Links&) const = default;
+};
+
+/// Covers a value's greatest age, and a period more for a takeover at either end.
+constexpr Duration shortest_link_watchdog(Duration sender, Duration receiver) {
+  return 2 * sender + receiver + std::max(sender, receiver);
+}
+
+}  // namespace vplc::plant

@@ -1,0 +1,187 @@
+#include "replica/exchange/delivery.hpp"
+
+namespace vplc::replica {
+namespace {
+
+/// One clock may gain on another by one part in this many.
+constexpr std::int64_t kLeastTicksPerGain = 50;
+/// Between two scans. Each scan brings a try of its own.
+constexpr std::uint32_t kMostRetries = 2;
+
+}  // namespace
+
+std::optional<Delivery> Delivery::of(const wire::Want& want, Context& context) {
+  Delivery delivery(context);
+  std::uint64_t size = 0;
+  for (wire::Reader list(want.list); list.more();) {
+    wire::Wanted wanted;
+    list(wanted);
+    if (!list.ok() || size + 1 + wanted.size > wire::kMostBundleBytes) return std::nullopt;
+    delivery.items_.push_back(
+        {wanted.key.value,
+         {static_cast<std::uint32_t>(size + 1), static_cast<std::uint32_t>(wanted.size)}});
+    size += 1 + wanted.size;
+  }
+  if (size == 0) return std::nullopt;
+  delivery.receiver_ = want.receiver;
+  delivery.list_.assign(want.list.begin(), want.list.end());
+  delivery.stream_ = context.services.draw();
+  delivery.bundle_.resize(size);
+  delivery.changed_in_.resize(wire::blocks_in(size), 1);
+  delivery.blocks_.reserve(wire::blocks_in(size));
+  return delivery;
+}
+
+bool Delivery::serves(const wire::Want& want) const {
+  return want.list.empty() ? want.ticket == ticket_ : std::ranges::equal(want.list, list_);
+}
+
+void Delivery::on_want(const wire::Want& want, Instant arrived) {
+  const Duration lead = want.asked - arrived;
+  if (std::exchange(ticket_, want.ticket) != want.ticket || heard_at_ == Instant::min()) {
+    channel_ = context_->channel_to(want.lane);
+    lane_ = want.lane;
+    relay_ = wire::kNoSeat;
+    clock_lead_ = lead;
+  } else {
+    // A message that was held up must not make the values look older than they are.
+    clock_lead_ = std::max(lead, clock_lead_ - (arrived - heard_at_) / kLeastTicksPerGain);
+  }
+  epoch_ = want.epoch;
+  heard_at_ = arrived;
+  quiet_ = want.quiet;
+  // Only an acknowledgement that comes straight shows that the path works both ways.
+  if (want.relay != wire::kNoSeat || want.list.empty()) relay_ = want.relay;
+  if (version_ == 0) return;
+
+  const std::uint64_t had = want.stream == stream_ ? std::min(want.version, version_) : 0;
+  if (std::exchange(from_, had) != had) {
+    begin_transfer();
+    if (from_ == version_) unsent_.reset();
+  } else if (awaits_receiver() && !want.missing.empty()) {
+    for (std::size_t each = 0; each < std::min(fragments_, 8 * want.missing.size()); ++each) {
+      if (has_bit(want.missing[each / 8], each % 8)) unsent_.set(each);
+    }
+    unsent_.set(fragments_ - 1);
+    retries_ = 0;
+  }
+  if (want.urgency != wire::Urgency::routine) unsent_.set(fragments_ - 1);
+}
+
+void Delivery::offer(const Image& image, const wire::Origin& origin, Instant now) {
+  if (origin.scan == origin_.scan) return;
+  // A transfer from before another copy's term would be turned away.
+  const bool same_term = origin.scan.epoch == origin_.scan.epoch;
+  if (same_term && awaits_receiver()) {
+    unsent_.set(fragments_ - 1);
+    retries_ = 0;
+    return poll(now);
+  }
+  const bool changed = refresh(image, same_term);
+  const bool is_news = changed || !same_term || origin.halt != origin_.halt;
+  origin_ = origin;
+  if (changed || !same_term) begin_transfer();
+  if (is_news || origin.began - quiet_ >= told_) {
+    told_ = origin.began;
+    unsent_.set(fragments_ - 1);
+  }
+  poll(now);
+}
+
+bool Delivery::refresh(const Image& image, bool follows_last) {
+  const bool same_places =
+      std::exchange(edition_, image.ledger().edition) == image.ledger().edition;
+  const st::Links* links = context_->program_of(image.ledger()).links();
+  const ByteView variables = image.state().subspan(kLedgerBytes);
+  stirred_ = version_ == 0;
+  for (const Item& item : items_) {
+    const st::Outlet* outlet = links != nullptr ? links->find_outlet(item.key) : nullptr;
+    const std::uint8_t present = outlet != nullptr && outlet->end.region.size == item.region.size;
+    put(item.region.offset - 1, {&present, 1});
+    if (present == 0) continue;
+    const auto [region, mask] = outlet->end;
+    if (follows_last && same_places && !image.changed_after(region, origin_.scan.cycle)) continue;
+    const std::uint8_t bit = (variables[region.offset] & mask) != 0;
+    put(item.region.offset,
+        mask != 0xff ? ByteView(&bit, 1) : variables.subspan(region.offset, region.size));
+  }
+  if (stirred_) ++version_;
+  return stirred_;
+}
+
+void Delivery::put(std::uint32_t offset, ByteView bytes) {
+  while (!bytes.empty()) {
+    const std::size_t size = std::min(bytes.size(), wire::kBlockBytes - offset % wire::kBlockBytes);
+    if (std::memcmp(&bundle_[offset], bytes.data(), size) != 0) {
+      std::memcpy(&bundle_[offset], bytes.data(), size);
+      changed_in_[offset / wire::kBlockBytes] = version_ + 1;
+      stirred_ = true;
+    }
+    offset += size;
+    bytes = bytes.subspan(size);
+  }
+}
+
+void Delivery::begin_transfer() {
+  blocks_.clear();
+  for (std::size_t block = 0; block < changed_in_.size(); ++block) {
+    if (changed_in_[block] > from_) blocks_.push_back(block);
+  }
+  fragments_ = (std::max<std::size_t>(blocks_.size(), 1) - 1) / wire::kBlocksPerFragment + 1;
+  unsent_.reset();
+  for (std::size_t fragment = 0; fragment < fragments_; ++fragment) unsent_.set(fragment);
+  retry_at_ = kNever;
+  retries_ = 0;
+}
+
+void Delivery::poll(Instant now) {
+  if (now >= retry_at_) {
+    retry_at_ = kNever;
+    ++retries_;
+    unsent_.set(fragments_ - 1);
+  }
+  if (unsent_.none()) return;
+  schedule::Pacer& pacer = context_->services.record_pacer;
+  for (std::size_t fragment = 0; fragment < fragments_; ++fragment) {
+    if (!unsent_[fragment]) continue;
+    // Outputs wait for records, so those go first.
+    if (fragments_ > 1 && !pacer.take(wire::kMostBlocksBytes, now, true)) return;
+    unsent_.reset(fragment);
+    send(fragment);
+  }
+  // The last fragment makes the receiver say which it lacks.
+  const bool again = awaits_receiver() && retries_ < kMostRetries;
+  retry_at_ = again ? now + context_->timing.record_retry : kNever;
+}
+
+Instant Delivery::deadline() const {
+  if (unsent_.none()) return retry_at_;
+  return fragments_ > 1 ? context_->services.record_pacer.ready_at(true) : Instant::min();
+}
+
+void Delivery::send(std::size_t fragment) {
+  std::array<std::uint8_t, wire::kMostBlocksBytes> buffer;
+  wire::Writer blocks(buffer);
+  const auto rest = std::span(blocks_).subspan(fragment * wire::kBlocksPerFragment);
+  for (const std::uint16_t block : rest.first(std::min(rest.size(), wire::kBlocksPerFragment))) {
+    blocks(block);
+    blocks.raw(wire::block_of(bundle_, block));
+  }
+  wire::Values values{.sender = context_->spec.id,
+                      .senders_seat = context_->spec.seat,
+                      .ticket = ticket_,
+                      .stream = stream_,
+                      .from = from_,
+                      .version = version_,
+                      .origin = origin_,
+                      .fragment = static_cast<std::uint16_t>(fragment),
+                      .fragments = static_cast<std::uint16_t>(fragments_),
+                      .blocks = blocks.written()};
+  values.origin.began += clock_lead_;
+  context_->services.outbox.post(channel_, receiver_, values);
+  if (relay_ == wire::kNoSeat) return;
+  values.onward = {receiver_, lane_};
+  context_->to_seat(relay_, values);
+}
+
+}  // namespace vplc::replica

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <bitset>
+
+#include "net/wire/link_messages.hpp"
+#include "replica/context.hpp"
+#include "replica/state/image.hpp"
+#include "st/links.hpp"
+
+namespace vplc::replica {
+
+/// What one seat of a sender keeps for one receiver: the bundle as of a released scan, and how much
+/// of that has arrived. Nothing waits for it. A bundle of several fragments stays as it is until it
+/// is acknowledged, so a receiver that is slow or dead costs a datagram a scan.
+class Delivery {
+ public:
+  /// Nothing if the list is malformed.
+  static std::optional<Delivery> of(const wire::Want& want, Context& context);
+
+  [[nodiscard]] std::uint32_t receiver() const { return receiver_; }
+  [[nodiscard]] bool is_wanted(Instant now) const { return now - wire::kLinkLease < heard_at_; }
+  /// The asker has been deposed.
+  [[nodiscard]] bool outranks(const wire::Want& want) const { return want.epoch < epoch_; }
+  /// The message is about this bundle.
+  [[nodiscard]] bool serves(const wire::Want& want) const;
+
+  void on_want(const wire::Want& want, Instant arrived);
+  /// The image holds that released scan. Its time is by this host's clock.
+  void offer(const Image& image, const wire::Origin& origin, Instant now);
+  /// Sends what is due.
+  void poll(Instant now);
+  [[nodiscard]] Instant deadline() const;
+
+ private:
+  struct Item {
+    std::uint64_t key = 0;
+    /// In the bundle, after the byte that says whether it is there.
+    Region region;
+  };
+
+  explicit Delivery(Context& context) : context_(&context) {}
+
+  /// False if the bundle stays as it was.
+  bool refresh(const Image& image, bool follows_last);
+  void put(std::uint32_t offset, ByteView bytes);
+  void begin_transfer();
+  void send(std::size_t fragment);
+  [[nodiscard]] bool awaits_receiver() const { return fragments_ > 1 && from_ != version_; }
+
+  Context* context_;
+  std::uint32_t receiver_ = 0;
+  Bytes list_;
+  std::vector<Item> items_;
+
+  Epoch epoch_{};
+  std::uint32_t ticket_ = 0;
+  Address lane_;
+  Outbox::ChannelIndex channel_ = 0;
+  SeatIndex relay_ = wire::kNoSeat;
+  Instant heard_at_ = Instant::min();
+  /// The receiver's clock is at least so far ahead of this one.
+  Duration clock_lead_{};
+  Duration quiet_{};
+
+  std::uint32_t stream_ = 0;
+  Bytes bundle_;
+  wire::Origin origin_;
+  std::uint64_t edition_ = 0;
+  std::uint64_t version_ = 0;
+  /// For each block, the version that last changed it.
+  std::vector<std::uint64_t> changed_in_;
+  /// `refresh` has changed a block.
+  bool stirred_ = false;
+  /// When the scan that was last told of began.
+  Instant told_ = Instant::min();
+
+  /// The version that the receiver has, and the blocks that changed after it.
+  std::uint64_t from_ = 0;
+  std::vector<std::uint16_t> blocks_;
+  std::size_t fragments_ = 0;
+  std::bitset<wire::kMostLinkFragments> unsent_;
+  Instant retry_at_ = kNever;
+  std::uint32_t retries_ = 0;
+};
+
+}  // namespace vplc::replica

@@ -1,0 +1,85 @@
+#include "replica/exchange/exchange.hpp"
+
+namespace vplc::replica {
+
+bool Exchange::is_needed(const Context& context) {
+  const auto has_links = [](const Edition& edition) { return edition.program->links() != nullptr; };
+  return context.spec.io.couplers.empty() || std::ranges::any_of(context.editions.all(), has_links);
+}
+
+bool Exchange::on(const wire::Want& want, const Copy* copy, bool is_owner, Instant arrived) {
+  if (want.relay != wire::kNoSeat && want.relay >= context_.spec.seats.size()) return false;
+  if (copy != nullptr && !is_owner) relay(want, *copy);
+  std::erase_if(deliveries_, [&](const Delivery& each) { return !each.is_wanted(arrived); });
+  auto delivery = std::ranges::find(deliveries_, want.receiver, &Delivery::receiver);
+  if (delivery != deliveries_.end() && delivery->outranks(want)) return true;
+  if (delivery == deliveries_.end() || !delivery->serves(want)) {
+    if (want.list.empty()) return true;
+    std::optional<Delivery> fresh = Delivery::of(want, context_);
+    if (!fresh) return false;
+    if (delivery != deliveries_.end()) deliveries_.erase(delivery);
+    delivery = deliveries_.insert(deliveries_.end(), std::move(*fresh));
+  }
+  delivery->on_want(want, arrived);
+  if (is_owner && released_ && copy->held == newest_.scan) {
+    delivery->offer(copy->image, newest_, context_.now());
+  }
+  return true;
+}
+
+void Exchange::relay(wire::Want want, const Copy& copy) {
+  const SeatIndex owner = wire::seat_of(copy.epoch);
+  const bool is_for_owner = want.urgency == wire::Urgency::unanswered || want.list.empty();
+  if (!is_for_owner || want.relay != wire::kNoSeat || owner == context_.spec.seat) return;
+  want.relay = context_.spec.seat;
+  context_.to_seat(owner, want);
+}
+
+bool Exchange::on(const wire::Values& values, const Copy* copy, bool is_owner, Instant arrived) {
+  if (values.onward == wire::Onward{}) {
+    return !is_owner || inflow_.on_values(values, copy->epoch, arrived);
+  }
+  wire::Values passed = values;
+  passed.onward = {};
+  passed.senders_seat = context_.spec.seat;
+  passed.relayed = true;
+  context_.services.outbox.post(context_.channel_to(values.onward.lane), values.onward.receiver,
+                                passed);
+  return true;
+}
+
+void Exchange::take(Image& image, ScanInput& input) {
+  newest_ = {.scan = input.scan, .began = input.began};
+  released_ = false;
+  inflow_.take(image, input);
+}
+
+void Exchange::release(const Copy& copy) {
+  // When a scan that it inherited began, it cannot know. The next is about to follow.
+  if (copy.held != newest_.scan || std::exchange(released_, true)) return;
+  if (context_.spec.io.couplers.empty()) {
+    context_.note(Milestone::secured, copy.held.epoch, copy.held.cycle);
+  }
+  const Ledger& ledger = copy.ledger();
+  const bool only_links = ledger.awaits_inputs() && ledger.stopped == kStoppedForLinks;
+  newest_.run_began = ledger.run_began;
+  newest_.halt = only_links ? inflow_.halt() : ledger.halted() ? 1 : 0;
+  if (deliveries_.empty()) return;
+  const Instant now = context_.now();
+  for (Delivery& delivery : deliveries_) {
+    if (delivery.is_wanted(now)) delivery.offer(copy.image, newest_, now);
+  }
+}
+
+void Exchange::poll(const Copy& copy, Instant now) {
+  inflow_.poll(copy.epoch, now);
+  for (Delivery& delivery : deliveries_) delivery.poll(now);
+}
+
+Instant Exchange::deadline(const Copy& copy) const {
+  Instant first = inflow_.deadline(copy.epoch);
+  for (const Delivery& delivery : deliveries_) first = std::min(first, delivery.deadline());
+  return first;
+}
+
+}  // namespace vplc::replica

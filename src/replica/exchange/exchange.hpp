@@ -1,0 +1,46 @@
+// A seat's part in its controller's links. A seat has one only if it needs it. It keeps these
+// invariants:
+//  - Only a scan that no takeover or rescue can lose leaves by a link.
+//  - No scan, and no release of outputs, waits for a link.
+#pragma once
+
+#include "replica/exchange/delivery.hpp"
+#include "replica/exchange/inflow.hpp"
+#include "replica/roles/copy.hpp"
+
+namespace vplc::replica {
+
+class Exchange {
+ public:
+  /// With no couplers, only the exchange can tell a recorder which scans were released.
+  static bool is_needed(const Context& context);
+
+  explicit Exchange(Context& context) : context_(context), inflow_(context) {}
+
+  /// `copy` is the seat's, and may be null. False if the message is malformed.
+  bool on(const wire::Want& want, const Copy* copy, bool is_owner, Instant arrived);
+  bool on(const wire::Values& values, const Copy* copy, bool is_owner, Instant arrived);
+  void find_senders() { inflow_.find_senders(); }
+
+  // The rest is for an owner.
+
+  /// See Inflow::take.
+  void take(Image& image, ScanInput& input);
+  /// The held scan can no longer be lost.
+  void release(const Copy& copy);
+  void poll(const Copy& copy, Instant now);
+  [[nodiscard]] Instant deadline(const Copy& copy) const;
+  [[nodiscard]] std::uint64_t silent_feeds() const { return inflow_.silent_feeds(); }
+
+ private:
+  void relay(wire::Want want, const Copy& copy);
+
+  Context& context_;
+  Inflow inflow_;
+  std::vector<Delivery> deliveries_;
+  /// The last scan that this seat computed. The rest is filled in once it is released.
+  wire::Origin newest_;
+  bool released_ = false;
+};
+
+}  // namespace vplc::replica

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "net/wire/link_messages.hpp"
+#include "replica/context.hpp"
+#include "st/links.hpp"
+
+namespace vplc::replica {
+
+/// What one seat of a receiver keeps of one sender: its newest whole bundle. It keeps these
+/// invariants:
+///  - The bundle is all of one scan, and is never replaced by an earlier one.
+///  - That scan began no earlier than its origin says.
+class Intake {
+ public:
+  Intake(Context& context, const st::Feed& feed);
+
+  /// It asks for what that feed needs.
+  [[nodiscard]] bool fits(const st::Feed& feed) const;
+  [[nodiscard]] std::uint32_t sender() const { return sender_; }
+  /// Takes up the sender's addresses from the seat's description.
+  void find_sender();
+
+  /// `epoch` is the one that this copy owns. False if the message is malformed.
+  bool on_values(const wire::Values& values, Epoch epoch, Instant arrived);
+  void poll(Epoch epoch, Instant now);
+  [[nodiscard]] Instant deadline(Epoch epoch) const;
+
+  /// Its scan is nothing until a bundle has come.
+  [[nodiscard]] const wire::Origin& origin() const { return origin_; }
+  [[nodiscard]] ByteView bundle() const { return bundle_; }
+  /// Whether that part of the bundle may have changed since `forget_changes`.
+  [[nodiscard]] bool changed(Region region) const;
+  void forget_changes();
+
+ private:
+  /// The fragments that have come of a transfer that has several.
+  struct Transfer {
+    std::uint32_t stream = 0;
+    std::uint64_t from = 0;
+    std::uint64_t version = 0;
+    std::size_t fragments = 0;
+    std::size_t arrived = 0;
+    std::array<std::uint8_t, wire::kMostLinkFragments / 8> missing{};
+    std::array<std::uint16_t, wire::kMostLinkFragments> sizes{};
+  };
+
+  /// Calls `use` with each block's number and bytes. False at one that does not fit the bundle.
+  bool for_each_block(ByteView blocks, auto&& use);
+  void apply(ByteView blocks);
+  /// True once the transfer is whole, and applied.
+  bool gather(const wire::Values& values);
+  [[nodiscard]] Instant overdue_at() const;
+  void acknowledge(Epoch epoch);
+  [[nodiscard]] wire::Want want(Epoch epoch) const;
+
+  Context* context_;
+  std::uint32_t sender_;
+  Duration period_;
+  Duration quiet_;
+  Bytes list_;
+  std::uint32_t ticket_;
+  /// By the sender's seat. Nothing for one that has no address.
+  std::array<std::optional<Outbox::ChannelIndex>, kMaxSeats> channels_;
+
+  Bytes bundle_;
+  /// A byte for each block.
+  Bytes changed_;
+  bool any_changed_ = false;
+  wire::Origin origin_;
+  std::uint32_t stream_ = 0;
+  std::uint64_t version_ = 0;
+  Transfer transfer_;
+  Bytes fragments_;
+
+  /// The sender's seat that it acknowledges to, and when it last heard an owner with no relay.
+  SeatIndex source_ = 0;
+  Instant heard_straight_at_ = Instant::min();
+  /// How often it has asked since it last had news.
+  std::uint32_t tries_ = 0;
+  /// The epoch in which it last asked all seats, since when it has owned that, and when it asked.
+  Epoch asked_in_{};
+  Instant asking_since_;
+  Instant asked_at_;
+  Instant tried_at_;
+  Instant acknowledged_at_;
+};
+
+/// Whether a scan may take the place of one that is `age` old.
+bool may_succeed(const wire::Origin& next, ScanId scan, Duration run_began, Duration age);
+
+}  // namespace vplc::replica

@@ -1,0 +1,114 @@
+#include "st/links.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "st/carry_plan.hpp"
+#include "st/types/type.hpp"
+#include "st/wrapped_program.hpp"
+
+namespace vplc::st {
+namespace {
+
+std::string text_of(const Type& type) {
+  std::string text = fmt::format("{} {} {} {} {}", static_cast<int>(type.kind), type.size, type.low,
+                                 type.high, type.unit);
+  if (type.element != nullptr) text += fmt::format("[{}]", text_of(*type.element));
+  for (const Enumerator& each : type.enumerators) {
+    text += fmt::format(",{}={}", upper(each.name), each.value);
+  }
+  if (type.fields == nullptr) return text;
+  for (const Variable& field : *type.fields) {
+    text += fmt::format("({} {} {})", upper(field.name), field.offset, text_of(*field.type));
+  }
+  return text;
+}
+
+std::string text_of(const LinkEnd& end) {
+  return fmt::format("{} {} {}", end.region.offset, end.region.size, end.mask);
+}
+
+std::uint64_t digest_of(const Links& links, std::uint64_t seed) {
+  std::string text;
+  for (const Outlet& outlet : links.outlets) {
+    text += fmt::format("{} {};", outlet.key, text_of(outlet.end));
+  }
+  for (const Feed& feed : links.feeds) {
+    text += fmt::format("\n{} {} {}:", feed.sender, feed.period.count(), feed.ring);
+    for (const Inlet& inlet : feed.inlets) {
+      text += fmt::format("{} {} {} {} {} {};", inlet.key, text_of(inlet.end),
+                          text_of(inlet.valid.value_or(LinkEnd{})),
+                          fmt::join(inlet.substitute, ","), inlet.watchdog.count(), inlet.vital);
+    }
+  }
+  return XXH3_64bits_withSeed(text.data(), text.size(), seed);
+}
+
+class LinkedProgram final : public WrappedProgram {
+ public:
+  LinkedProgram(const std::shared_ptr<const Program>& program, Links links)
+      : WrappedProgram(program),
+        links_(std::move(links)),
+        fingerprint_(digest_of(links_, program->fingerprint())),
+        image_(program->initial_image().begin(), program->initial_image().end()) {
+    std::uint32_t size = image_.size();
+    for (Feed& feed : links_.feeds) {
+      feed.note_at = size;
+      size += kFeedNoteBytes;
+      for (Inlet& inlet : feed.inlets) inlet.state_at = size++;
+    }
+    image_.resize(align_up(size, kLineBytes));
+  }
+
+  [[nodiscard]] ByteView initial_image() const override { return image_; }
+  [[nodiscard]] const Links* links() const override { return &links_; }
+  [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
+
+ private:
+  Links links_;
+  std::uint64_t fingerprint_;
+  Bytes image_;
+};
+
+}  // namespace
+
+const Outlet* Links::find_outlet(std::uint64_t key) const {
+  const auto found = std::ranges::lower_bound(outlets, key, {}, &Outlet::key);
+  return found != outlets.end() && found->key == key ? &*found : nullptr;
+}
+
+LinkEnd link_end_of(const Tag& tag) {
+  return {tag.region, static_cast<std::uint8_t>(tag.bit ? 1 << *tag.bit : 0xff)};
+}
+
+std::string link_type_of(const Tag& tag) {
+  return text_of(*tag.type);
+}
+
+std::uint64_t link_key_of(std::string_view path, const Tag& tag) {
+  const std::string text = upper(path) + ':' + link_type_of(tag);
+  return XXH3_64bits(text.data(), text.size());
+}
+
+std::shared_ptr<const Program> with_links(std::shared_ptr<const Program> program, Links links) {
+  std::ranges::sort(links.outlets, {}, &Outlet::key);
+  return std::make_shared<LinkedProgram>(std::move(program), std::move(links));
+}
+
+void carry_links(const Links& from, const Links& to, CarryPlan& plan) {
+  for (const Feed& feed : to.feeds) {
+    const auto old = std::ranges::find(from.feeds, feed.sender, &Feed::sender);
+    if (old == from.feeds.end()) continue;
+    plan.copy({old->note_at, kFeedNoteBytes}, feed.note_at);
+    for (const Inlet& inlet : feed.inlets) {
+      for (const Inlet& before : old->inlets) {
+        if (before.key != inlet.key || upper(before.name) != upper(inlet.name)) continue;
+        plan.copy({before.state_at, 1}, inlet.state_at);
+      }
+    }
+  }
+}
+
+}  // namespace vplc::st

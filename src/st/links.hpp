@@ -1,0 +1,86 @@
+// The ends of a program's links to other controllers. What the runtime must remember of them lies
+// behind the variables in the program's own image, so it is replicated, undone and recorded with
+// them, and starts afresh with each run.
+#pragma once
+
+#include "st/program.hpp"
+
+namespace vplc::st {
+
+/// Where a variable lies. A link carries a BOOL as one byte, even if it is a bit at either end.
+struct LinkEnd {
+  Region region;
+  std::uint8_t mask = 0xff;
+
+  bool operator==(const LinkEnd&) const = default;
+};
+
+/// A variable that other controllers may ask for.
+struct Outlet {
+  /// Of its name and type, so that ends which disagree never meet.
+  std::uint64_t key = 0;
+  LinkEnd end;
+};
+
+/// A variable that follows another controller's.
+struct Inlet {
+  /// That of the sender's Outlet.
+  std::uint64_t key = 0;
+  /// The variable's name. It and the key tell which inlet of another program this one succeeds.
+  std::string name;
+  LinkEnd end;
+  std::optional<LinkEnd> valid;
+  /// What it gets while it is not valid. Empty: it keeps its value.
+  Bytes substitute;
+  /// The age up to which a value is valid.
+  Duration watchdog{};
+  /// The program could not tell that the value is old, so it must not run without it.
+  bool vital = false;
+  /// The place of its InletState. `with_links` fills it in.
+  std::uint32_t state_at = 0;
+};
+
+enum class InletState : std::uint8_t {
+  /// The sender has not been heard to have the variable.
+  unheard,
+  behind,
+  /// The variable has the value of the scan in its feed's note.
+  current,
+};
+
+inline constexpr std::uint32_t kFeedNoteBytes = 40;
+
+/// All links from one sender. Their values come together, from one scan.
+struct Feed {
+  std::string name;
+  std::uint32_t sender = 0;
+  /// The sender's.
+  Duration period{};
+  /// If sender and receiver wait for each other by vital links, how many controllers do. Else 0.
+  std::uint32_t ring = 0;
+  /// Those that share a `valid` stand together.
+  std::vector<Inlet> inlets;
+  /// The place of its replica::FeedNote. `with_links` fills it in.
+  std::uint32_t note_at = 0;
+};
+
+struct Links {
+  std::vector<Outlet> outlets;
+  std::vector<Feed> feeds;
+
+  /// Null if there is none.
+  [[nodiscard]] const Outlet* find_outlet(std::uint64_t key) const;
+};
+
+LinkEnd link_end_of(const Tag& tag);
+/// Equal for two types only if a link may join them: same layout, ranges and names of members.
+std::string link_type_of(const Tag& tag);
+/// `path` is as the description has it, in any letter case.
+std::uint64_t link_key_of(std::string_view path, const Tag& tag);
+
+/// The same program with a longer image and another fingerprint.
+std::shared_ptr<const Program> with_links(std::shared_ptr<const Program> program, Links links);
+/// Adds what an online change keeps of the links that stay.
+void carry_links(const Links& from, const Links& to, CarryPlan& plan);
+
+}  // namespace vplc::st
