@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/error.hpp"
 #include "model/catalog.hpp"
@@ -160,6 +161,7 @@ class Reader {
     Host host{.name = read_process_name(table)};
     const std::optional<Value> rack = table.find("rack");
     host.rack = rack ? rack->text() : host.name;
+    racks_.insert(host.rack);
     if (const auto cores = table.find("cores")) host.cores = cores->integer(1, kMaxCores);
     addresses_.claim_for(host, table.require("address"));
     if (const auto link = table.find("link_gbit")) {
@@ -191,6 +193,10 @@ class Reader {
       controller.field = look_up(*field, &Plant::field_index);
     }
     read_model(table, controller);
+    // With no couplers a witness decides who is primary, and no rack may take it and a copy too.
+    if (controller.io.couplers.empty() && !table.find("standbys") && racks_.size() < 4) {
+      controller.standbys = std::min(controller.standbys, 1U);
+    }
     plant_.controllers.push_back(std::move(controller));
   }
 
@@ -266,6 +272,7 @@ class Reader {
   Unique<std::string> controller_names_;
   Unique<std::uint32_t> controller_ids_;
   std::map<std::string, std::filesystem::path> program_paths_;
+  std::set<std::string> racks_;
   LinkReader links_;
   Partners partners_ = Partners::four;
   Plant plant_;

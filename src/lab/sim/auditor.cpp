@@ -36,6 +36,11 @@ Auditor::Auditor(const Setup& setup, Timeline& timeline)
 
 void Auditor::reached(std::uint32_t host, std::uint32_t controller, replica::Milestone milestone,
                       wire::ScanId where) {
+  if (milestone == replica::Milestone::secured) {
+    const std::vector<plant::Controller>& all = setup_.plant.controllers;
+    return applied(std::ranges::find(all, controller, &plant::Controller::id) - all.begin(),
+                   where.cycle, false);
+  }
   const auto index = static_cast<std::size_t>(milestone);
   ++milestones_[index];
   if (milestone == replica::Milestone::claimed || milestone == replica::Milestone::promised) {

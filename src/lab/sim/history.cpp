@@ -84,6 +84,33 @@ void with_many_couplers_in_haste(Shape& shape) {
   shape.unmarked = shape.deploys == Deploys::none;
 }
 
+/// What was drawn for other purposes decides which has a coordinator, and which vital links.
+void with_links(Shape& shape) {
+  // Two hosts that are parted may each be left with one end of a link.
+  with_spare(shape);
+  shape.linking = shape.substitute ? Linking::flagged : Linking::vital;
+  shape.controllers = std::max(shape.controllers, 2U);
+  shape.couplers = std::min(shape.couplers, kMostReshapedCouplers);
+  shape.stay_safe = false;
+  shape.coordinator = shape.couplers % 2 == 0;
+  // A new recipe goes to two standbys at each end, and between the ends: 2.6 ms of a gigabit link.
+  if (shape.large && shape.period < 10ms) shape.link_bits_per_second = 10'000'000'000;
+}
+
+void with_any_links(Shape& shape) {
+  const std::uint32_t hosts = std::max(shape.hosts, 2U);
+  const std::uint64_t speed = shape.link_bits_per_second;
+  with_links(shape);
+  shape.link_bits_per_second = speed;
+  shape.hosts = hosts;
+  shape.coordinator = shape.hosts > 2 && shape.couplers % 2 == 0;
+  shape.coordinators_standbys = shape.hosts > 3 ? 2 : 1;
+}
+
+void run_fault_or_losses(Trial& trial) {
+  trial.world.random().chance(0.85) ? run_single_fault(trial) : run_lossy(trial);
+}
+
 void run_losses_or_storm(Trial& trial) {
   trial.world.random().chance(0.4) ? run_lossy(trial) : run_storm(trial);
 }
@@ -108,6 +135,8 @@ constexpr std::array kFamilies{
     Family{"overlap", with_three_copies, run_overlap},
     Family{"crowd", with_many_couplers, run_single_fault},
     Family{"throng", with_many_couplers_in_haste, run_storm_or_restarts},
+    Family{"links", with_links, run_fault_or_losses},
+    Family{"tangle", with_any_links, run_storm_or_restarts},
 };
 
 Shape draw_shape(Random& random) {
@@ -148,13 +177,16 @@ std::uint32_t draw_standbys(Random random) {
 
 std::string describe(const Shape& shape) {
   return fmt::format(
-      "{} hosts, {} standbys, {} x {}, {} couplers by {}, {} Gbit/s, {} releases, lead {}{}{}{}{}",
+      "{} hosts, {} standbys, {} x {}, {} couplers by {}, {} Gbit/s, {} releases, lead "
+      "{}{}{}{}{}{}{}",
       shape.hosts, shape.standbys, shape.controllers, format_duration(shape.period), shape.couplers,
       shape.segment, shape.link_bits_per_second / 1'000'000'000,
       shape.tuning.release == plant::Release::by_standby ? "standby" : "primary", shape.tuning.lead,
       shape.large ? ", 64 KB" : "", shape.stay_safe ? ", stay safe" : "",
       shape.stop_on_standby_loss ? ", stop on standby loss" : "",
-      shape.rewires ? ", couplers change" : "");
+      shape.rewires ? ", couplers change" : "",
+      std::array{"", ", links", ", vital links"}[static_cast<std::size_t>(shape.linking)],
+      shape.coordinator ? ", a coordinator" : "");
 }
 
 }  // namespace

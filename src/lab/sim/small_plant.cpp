@@ -7,6 +7,7 @@
 
 #include "base/file.hpp"
 #include "base/random.hpp"
+#include "plant/link_programs.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::sim {
@@ -73,20 +74,26 @@ constexpr std::array kVersions{
             "Digest := Digest + Table[5 + Digest MOD 16] + DINT_TO_UDINT(Trips + Produced);"},
 };
 
+constexpr Version kLinked{
+    0, "DINT", "Heard : UDINT; HeardValid : BOOL; Flags : BYTE; Copy : ARRAY[0..{1} - 1] OF UDINT;",
+    "Digest := Digest + Heard + Copy[Heard MOD 512] + BYTE_TO_UDINT(Flags) + "
+    "BOOL_TO_UDINT(HeardValid);"};
+
 /// How many couplers the program has room for.
 std::uint32_t slots_of(const Shape& shape) {
   return shape.couplers > kMostSmallCouplers ? kMaxCouplersPerController : kMostSmallCouplers;
 }
 
 plant::Loaded compile(const Version& version, std::uint32_t slots, bool large, bool mark_writes) {
+  const int recipe = large ? 16384 : 512;
   const st::TemporaryFolder temporary;
   const std::filesystem::path& folder = temporary.path();
   write_file(folder / "hasher.st",
-             fmt::format(kSource, fmt::arg("recipe", large ? 16384 : 512), fmt::arg("slots", slots),
+             fmt::format(kSource, fmt::arg("recipe", recipe), fmt::arg("slots", slots),
                          fmt::arg("inputs", version.inputs != 0 ? version.inputs : slots),
                          fmt::arg("trips", version.trips),
-                         fmt::arg("variables",
-                                  fmt::format(fmt::runtime(version.variables), 3 * slots + 180)),
+                         fmt::arg("variables", fmt::format(fmt::runtime(version.variables),
+                                                           3 * slots + 180, recipe)),
                          fmt::arg("statements", version.statements)));
   const auto program =
       st::compile({folder / "hasher.st"}, {.mark_writes = mark_writes, .cache_folder = folder});
@@ -94,13 +101,13 @@ plant::Loaded compile(const Version& version, std::uint32_t slots, bool large, b
   return {program, std::make_shared<Bytes>(image.begin(), image.end())};
 }
 
-plant::Loaded program_for(const Shape& shape, std::size_t version) {
+plant::Loaded program_for(const Shape& shape, const Version& version) {
   static std::mutex mutex;
-  static std::map<std::tuple<std::size_t, std::uint32_t, bool, bool>, plant::Loaded> compiled;
+  static std::map<std::tuple<const Version*, std::uint32_t, bool, bool>, plant::Loaded> compiled;
   const bool marks = shape.tuning.changes == plant::ChangeDetection::marks;
   const std::lock_guard lock(mutex);
-  plant::Loaded& loaded = compiled[{version, slots_of(shape), shape.large, marks}];
-  if (!loaded.program) loaded = compile(kVersions.at(version), slots_of(shape), shape.large, marks);
+  plant::Loaded& loaded = compiled[{&version, slots_of(shape), shape.large, marks}];
+  if (!loaded.program) loaded = compile(version, slots_of(shape), shape.large, marks);
   return loaded;
 }
 
@@ -174,6 +181,29 @@ CouplerSet draw_rewiring(const IoMap& io, Random& random) {
   return couplers ^ io.original();
 }
 
+void link_in_a_ring(const Shape& shape, Setup& setup) {
+  const bool vital = shape.linking == Linking::vital;
+  for (std::uint32_t i = 0; i < shape.controllers; ++i) {
+    plant::Controller& controller = setup.plant.controllers[i];
+    const std::uint32_t sender = (i + shape.controllers - 1) % shape.controllers;
+    for (const auto& [from, to] :
+         {std::pair{"Closed", "Flags.3"}, {"Digest", "Heard"}, {"Recipe", "Copy"}}) {
+      controller.links.outgoing.emplace_back(from);
+      controller.links.incoming.push_back(
+          {.sender = setup.plant.controllers[sender].name,
+           .from = from,
+           .to = to,
+           .valid = vital ? "" : "HeardValid",
+           .watchdog = plant::shortest_link_watchdog(shape.period, shape.period),
+           .senders_period = shape.period,
+           .ring = vital ? shape.controllers : 0});
+    }
+    const auto program = plant::with_links(controller, setup.programs[i].program);
+    const ByteView image = program->initial_image();
+    setup.programs[i] = {program, std::make_shared<Bytes>(image.begin(), image.end())};
+  }
+}
+
 }  // namespace
 
 Setup small_plant(const Shape& shape, std::uint64_t seed) {
@@ -191,23 +221,28 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
                                  .link_bits_per_second = shape.link_bits_per_second});
   }
   for (std::uint32_t i = 0; i < shape.controllers; ++i) {
-    plant::Controller controller{.name = fmt::format("c{}", i + 1),
-                                 .id = i + 1,
-                                 .period = shape.period,
-                                 .phase = Duration(random.below(shape.period.count())),
-                                 .standbys = std::min(shape.standbys, shape.hosts - 1),
-                                 .stop_on_standby_loss = shape.stop_on_standby_loss,
-                                 .scan_cost = shape.scan_cost,
-                                 .io = io_for(shape, i, extras),
-                                 .model = {"loopback"}};
+    const std::string name = fmt::format("c{}", i + 1);
+    plant::Controller controller{
+        .name = name,
+        .id = shape.linking == Linking::none ? i + 1 : plant::controller_id(name),
+        .period = shape.period,
+        .phase = Duration(random.below(shape.period.count())),
+        .standbys = std::min(i < shape.machines() ? shape.standbys : shape.coordinators_standbys,
+                             shape.hosts - 1),
+        .stop_on_standby_loss = shape.stop_on_standby_loss,
+        .scan_cost = shape.scan_cost,
+        .io = i < shape.machines() ? io_for(shape, i, extras) : IoMap(),
+        .model = {"loopback"}};
     for (std::uint32_t seat = 0; seat < shape.hosts; ++seat) {
       controller.seats.push_back((i + seat) % shape.hosts);
     }
     setup.plant.controllers.push_back(std::move(controller));
-    setup.programs.push_back(program_for(shape, 0));
+    setup.programs.push_back(
+        program_for(shape, shape.linking == Linking::none ? kVersions[0] : kLinked));
   }
+  if (shape.linking != Linking::none) link_in_a_ring(shape, setup);
   for (std::size_t i = 1; shape.deploys != Deploys::none && i < kVersions.size(); ++i) {
-    setup.other_programs.push_back(program_for(shape, i));
+    setup.other_programs.push_back(program_for(shape, kVersions[i]));
   }
   if (!shape.rewires) return setup;
   setup.other_programs.push_back(setup.programs.front());

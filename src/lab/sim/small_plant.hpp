@@ -8,6 +8,9 @@
 //   Changeover   makes one scan rewrite them all.
 //   Divisor      makes the program fault if it is 0.
 //
+// With links, its sender's Digest, Closed and Recipe arrive as Heard, Flags.3 and Copy, and are
+// hashed too. HeardValid covers all three.
+//
 // Where there are deploys, two more versions of it differ in layout, types and formula.
 #pragma once
 
@@ -21,6 +24,9 @@ inline constexpr std::uint32_t kMostExtraCouplers = 3;
 
 /// See Deployer and Reshaper.
 enum class Deploys : std::uint8_t { none, careful, hasty };
+
+/// Links have a validity flag, or else are vital.
+enum class Linking : std::uint8_t { none, flagged, vital };
 
 struct Shape {
   /// Host `i` is in rack `i % 3`.
@@ -52,6 +58,13 @@ struct Shape {
   plant::Tuning tuning;
   /// Only the first coupler has a status byte, so without `substitute` the others are vital.
   bool unmarked = false;
+  /// Each controller follows the one before it, and the first the last. Not with deploys.
+  Linking linking = Linking::none;
+  /// The last controller has no couplers.
+  bool coordinator = false;
+  std::uint32_t coordinators_standbys = 1;
+
+  [[nodiscard]] std::uint32_t machines() const { return controllers - (coordinator ? 1 : 0); }
 };
 
 /// Compiles the program on first use. Thread-safe.

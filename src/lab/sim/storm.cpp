@@ -45,10 +45,11 @@ class Storm {
   };
 
   std::uint32_t draw_host();
-  Machine& draw_machine() { return world_.machine(random_.below(world_.controller_count())); }
+  Machine& draw_machine() { return world_.machine(random_.below(trial_.shape.machines())); }
   Duration draw_length() { return trial_.draw_length(random_.chance(0.7) ? 6 : 300); }
   void await_movement();
   void calm();
+  void resume_the_lost(Duration patience);
 
   void crash(std::uint32_t host);
   void freeze(std::uint32_t host);
@@ -344,7 +345,8 @@ void Storm::calm() {
     world_.host(i).set_presence(Presence::serving);
   }
   for (std::uint32_t i = 0; i < world_.controller_count(); ++i) {
-    for (std::size_t k = 0; k < trial_.shape.couplers; ++k) world_.machine(i).set_power(k, true);
+    for (std::size_t k = 0; i < trial_.shape.machines() && k < trial_.shape.couplers; ++k)
+      world_.machine(i).set_power(k, true);
   }
   world_.run_until(
       [&] {
@@ -357,10 +359,23 @@ void Storm::calm() {
   world_.let_claimants_retry();
 }
 
+/// A controller is halted while its sender is lost, so none can be healthy before all are back.
+void Storm::resume_the_lost(Duration patience) {
+  for (std::uint32_t i = 0; i < world_.controller_count(); ++i) {
+    const auto scans = [&] {
+      const wire::Cycle before = world_.status(i).cycle;
+      trial_.run_periods(25);
+      return before != 0 && world_.status(i).cycle > before + 20;
+    };
+    if (!world_.run_until(scans, patience)) world_.resume(i);
+  }
+}
+
 void Storm::recover() {
   calm();
   if (trial_.finish_reshaping()) ++losses_;
   const Duration patience = 3s + trial_.periods(50);
+  if (trial_.shape.linking == Linking::vital && losses_ > 0) resume_the_lost(patience);
   for (std::uint32_t i = 0; i < world_.controller_count(); ++i) {
     const auto healthy = [&] {
       world_.machine(i).reset_trips();

@@ -120,7 +120,7 @@ void freeze(Trial& trial, std::uint32_t victim) {
   const Shape& shape = trial.shape;
   const bool is_only_member = has_three_copies(trial) && victim >= shape.controllers;
   const Duration round_trip = 2 * shape.latency + 200us;
-  if (is_only_member && !shape.rewires && length + round_trip < kAbsence) {
+  if (is_only_member && !shape.rewires && !shape.coordinator && length + round_trip < kAbsence) {
     trial.require(trial.world.auditor().count(Milestone::claimed) == claims,
                   "a member's short stall caused a claim");
   }

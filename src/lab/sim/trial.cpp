@@ -10,7 +10,7 @@ namespace vplc::sim {
 using namespace std::chrono_literals;
 
 bool Trial::start() {
-  for (std::uint32_t i = 0; i < shape.controllers; ++i) world.machine(i).set_switch(false);
+  for (std::uint32_t i = 0; i < shape.machines(); ++i) world.machine(i).set_switch(false);
   if (shape.reshapes != Deploys::none) reshaper_.emplace(world, shape.reshapes == Deploys::hasty);
   world.start_hosts();
   // If a spare answers first, the usual standby has to prove itself before it takes its place.
@@ -30,7 +30,7 @@ void Trial::pulse() {
   if (!pulsing_) return;
   ++pulses_;
   const auto set_switches = [this](bool closed) {
-    for (std::uint32_t i = 0; i < shape.controllers; ++i) world.machine(i).set_switch(closed);
+    for (std::uint32_t i = 0; i < shape.machines(); ++i) world.machine(i).set_switch(closed);
   };
   set_switches(true);
   world.timeline().after(between(world.random(), {}, shape.period), [=] { set_switches(false); });
@@ -86,7 +86,7 @@ void Trial::drain_clients() {
 
 void Trial::count_pulses() {
   pulsing_ = false;
-  for (std::uint32_t i = 0; i < shape.controllers; ++i) {
+  for (std::uint32_t i = 0; i < shape.machines(); ++i) {
     // Edges that queued up while no scan was released pass at one a scan.
     std::uint32_t counted = 0;
     for (std::uint32_t tries = 0; tries < 8 + pulses_ && counted < pulses_; ++tries) {
@@ -110,6 +110,7 @@ verify::Report Trial::finish() {
                         timing.in_periods(timing.gap_max), when, timing.trips));
   }
   if (deadlines_) require(timing.old_outputs == 0, "an output was past the input age");
+  if (deadlines_) require(report.counts.link_lapses == 0, "a link timed out");
   if (every_cycle_) require(report.counts.skipped_cycles == 0, "a coupler skipped a cycle");
   return report;
 }

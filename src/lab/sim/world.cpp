@@ -128,7 +128,9 @@ bool World::all_complete() const {
   for (std::uint32_t i = 0; i < controller_count(); ++i) {
     const plant::Controller& placed = layout_->controllers[i];
     const auto is_up = [&](std::uint32_t host) { return hosts_[host]->up(); };
-    const bool needs_two = placed.standbys > 1 && std::ranges::count_if(placed.seats, is_up) > 2;
+    // With no couplers, one host is needed as a witness.
+    const bool needs_two = placed.standbys > 1 && std::ranges::count_if(placed.seats, is_up) >
+                                                      (placed.io.couplers.empty() ? 3 : 2);
     if (!healthy(i)) return false;
     if (!needs_two) continue;
     const auto second = placed.host_at(status(i).second_standby);
@@ -144,7 +146,7 @@ bool World::all_at_home() const {
     if (owner(i) != seats[0] || (seats.size() > 1 && standby(i) != seats[1])) return false;
     if (!healthy(i)) return false;
     const plant::Controller& placed = layout_->controllers[i];
-    if (placed.standbys > 1 && seats.size() > 2 &&
+    if (placed.standbys > 1 && seats.size() > (placed.io.couplers.empty() ? 3 : 2) &&
         placed.host_at(status(i).second_standby) != seats[2]) {
       return false;
     }

@@ -27,6 +27,7 @@ class ClientCheck {
   [[nodiscard]] ScanId newest_seen(Epoch epoch) const;
   /// `whole`: the reference run followed the history to its end.
   void finish(bool whole);
+  [[nodiscard]] bool in_history(ScanId scan) const;
 
  private:
   struct Write {
@@ -38,7 +39,6 @@ class ClientCheck {
   };
 
   void see(ScanId scan) { seen_[scan.epoch] = std::max(seen_[scan.epoch], scan.cycle); }
-  [[nodiscard]] bool in_history(ScanId scan) const;
   [[nodiscard]] bool has_one_type(const st::Tag* tag) const;
   void judge(const ClientRead& read);
   void judge(Write& write);

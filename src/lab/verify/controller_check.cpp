@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMostWaitingBatches = 32'768;
 /// The same, once the field is known to have lost some.
 constexpr std::size_t kMostWaitingAfterLoss = 1024;
+/// The hosts' events are fed in turns, each of far less than this.
+constexpr Duration kLongestTurn = std::chrono::seconds(2);
 constexpr const char* kRebuilt =
     "a deploy changed its couplers' settings, period, field or standby rules";
 
@@ -52,6 +54,23 @@ void ControllerCheck::feed_host(const record::Batch& batch) {
     notes_.add(*milestone, case_.host_of(batch.source));
     protection_.reached(*milestone, batch.source);
     if (milestone->is(replica::Milestone::stopped_cleanly)) deadlines_.stopped_cleanly();
+    if (milestone->is(replica::Milestone::secured)) {
+      secured_.emplace(ScanId{milestone->epoch, milestone->cycle}, milestone->time);
+      follow_secured(kLongestTurn / case_.period + 2);
+    }
+  }
+}
+
+void ControllerCheck::follow_secured(std::size_t left) {
+  while (secured_.size() > left) {
+    const auto secured = secured_.extract(secured_.begin());
+    // An owner that has been frozen says so late.
+    if (clients().in_history(secured.key())) continue;
+    case_.now = secured.mapped();
+    if (const PastScan* scan = reference_.reach(secured.key())) {
+      case_.copies.released(case_.now, scan->host, case_.controller.seats.size() == 1);
+    }
+    notes_.forget_before(reference_.horizon());
   }
 }
 
@@ -161,6 +180,7 @@ void ControllerCheck::judge(const record::Retired& event) {
 
 void ControllerCheck::finish(Instant end) {
   check();
+  follow_secured(0);
   if (case_.subject.rebuilt) give_up(kRebuilt);
   if (is_waiting()) {
     // A hole after the end is only a batch that was still being written.
@@ -176,6 +196,7 @@ void ControllerCheck::finish(Instant end) {
   case_.now = end;
   if (!whole) watchdogs_.field_restarted();
   reference_.finish(whole);
+  reference_.links().finish(end);
   protection_.finish(end, whole);
   watchdogs_.finish(end);
   deadlines_.finish(end, whole);

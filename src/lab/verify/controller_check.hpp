@@ -26,6 +26,8 @@ class ControllerCheck {
   using Place = std::pair<std::uint64_t, std::uint64_t>;
 
   void give_up(const std::string& reason);
+  /// Follows all but the newest `left` of the secure scans.
+  void follow_secured(std::size_t left);
   void judge_batch(ByteView batch);
   /// Counts the scans that couplers applied after the check was given up.
   void count_unchecked(ByteView batch);
@@ -47,6 +49,8 @@ class ControllerCheck {
   DeadlineCheck deadlines_;
   RecyclingMap<Place, Bytes> batches_;
   Place next_{0, 1};
+  /// With no couplers: when each scan became secure. Another host's events may still precede them.
+  std::map<ScanId, Instant> secured_;
   /// While the field does not have the couplers, its life in which it last had them, or 0.
   std::optional<std::uint64_t> retired_in_;
   std::uint32_t run_ = 0;

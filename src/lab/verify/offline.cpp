@@ -127,7 +127,9 @@ void tell_faults(Checker& checker, const Subject& subject, const Circumstances& 
 Report check_controller(const Subject& subject, const record::Recording& recording,
                         const Coverage& coverage, const Circumstances& circumstances) {
   // The recording may have ended before its field took it up.
-  if (subject.added && !coverage.has_couplers_of(subject)) return {};
+  if (subject.added && !subject.controller->io.couplers.empty() &&
+      !coverage.has_couplers_of(subject))
+    return {};
   const TimeSpan span = coverage.of(subject);
   const Instant end = std::max(span.first, span.last - kRaggedEnd);
   const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());

@@ -31,14 +31,15 @@ ByteView part_of(ByteView image, Region region) {
 
 }  // namespace
 
-Reference::Reference(Case& which) : case_(which), inputs_(which), counts_(which), clients_(which) {
+Reference::Reference(Case& which)
+    : case_(which), inputs_(which), counts_(which), clients_(which), links_(which) {
   for (const CouplerMap& coupler : which.controller.io.couplers) {
     depth_ = std::max<std::size_t>(depth_, coupler.watchdog / which.period);
     wired_output_bytes_ = std::max(wired_output_bytes_, coupler.outputs.end());
   }
   depth_ = std::min(depth_ + kSpareDepth, kMostDepth);
   past_.resize(depth_);
-  applied_.resize(which.controller.io.segments.size());
+  applied_.resize(std::max<std::size_t>(which.controller.io.segments.size(), 1));
 }
 
 const Edition* Reference::edition_of(wire::Digest edition, ScanId scan) {
@@ -88,17 +89,21 @@ void Reference::scanned(const record::Scanned& scan, ByteView event, std::uint32
   }
 }
 
-PastScan* Reference::compare(const record::Applied& frame) {
-  PastScan* scan = find_past(frame.scan);
-  if (scan == nullptr) {
-    const Link link = trace_back(frame.scan, chain_);
-    if (link == Link::forks || link == Link::missing) {
-      lose_track(frame.scan, link);
-      return nullptr;
-    }
-    run_chain(link);
-    scan = find_past(frame.scan);
+PastScan* Reference::reach(ScanId scan) {
+  if (case_.controller.io.segments.empty()) applied_.front() = scan.cycle;
+  if (PastScan* past = find_past(scan)) return past;
+  const Link link = trace_back(scan, chain_);
+  if (link == Link::forks || link == Link::missing) {
+    lose_track(scan, link);
+    return nullptr;
   }
+  run_chain(link);
+  return find_past(scan);
+}
+
+PastScan* Reference::compare(const record::Applied& frame) {
+  PastScan* scan = reach(frame.scan);
+  if (scan == nullptr) return nullptr;
   applied_[case_.controller.io.segment_of(*Bits(frame.couplers))] =
       std::max(frame.scan.cycle, run_from_);
 
@@ -171,6 +176,7 @@ void Reference::lose_track(ScanId target, Link link) {
   following_ = false;
   ever_lost_ = true;
   inputs_.forget_old_samples();
+  links_.interrupt();
   if (target.cycle > head_.cycle) ++case_.counts.scans;
   head_ = std::max(head_, target, [](ScanId a, ScanId b) { return a.cycle < b.cycle; });
   reported_.remove_below({head_.cycle + 1, Epoch::none});
@@ -200,6 +206,7 @@ void Reference::begin_run(ScanId from, Start start) {
   }
   take_image(*start.edition, std::move(start.image), from.cycle + 1);
   inputs_.run_began();
+  links_.interrupt();
   counts_.began(image_, initial && runs_ == 0);
   keep_for_lagging_segments();
   head_ = from;
@@ -322,6 +329,7 @@ void Reference::run_scan(const Reported& reported) {
     clients_.entered(patches, scan.scan.cycle);
   });
   wire::apply_patches(scan.linked, image_, [&](Region part) { counts_.written(part, image_); });
+  links_.took(scan, image_);
   replica::apply_forces(scan.forces, image_, [](Region) {});
   const st::Fault fault =
       scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
@@ -333,6 +341,7 @@ void Reference::run_scan(const Reported& reported) {
   head_ = scan.scan;
   counts_.scanned(scan, image_, inputs_);
   clients_.scanned(head_, image_);
+  links_.scanned(scan, image_);
   remember(reported);
   ++case_.counts.scans;
   ++case_.counts.scans_checked;

@@ -1,11 +1,13 @@
 // The reference run: one fault-free copy of a controller, fed the input images that its scans
 // used. The couplers decide which scans are the history. A scan joins it when a coupler applies
 // it, or applies one that builds on it. Where the history changes program, the reference carries
-// its own variables over, and follows the couplers that come and go.
+// its own variables over, and follows the couplers that come and go. A controller
+// with no couplers says itself which scans are secure, and they too must form one chain.
 #pragma once
 
 #include "lab/verify/client_check.hpp"
 #include "lab/verify/count_check.hpp"
+#include "lab/verify/link_check.hpp"
 
 namespace vplc::verify {
 
@@ -44,6 +46,8 @@ class Reference {
   /// Runs up to the frame's scan if need be, and compares the frame's outputs with its own.
   /// Null if the reference has no such scan. Valid until the next call.
   PastScan* compare(const record::Applied& frame);
+  /// Runs up to that scan, which must be of the history. Null as for `compare`.
+  PastScan* reach(ScanId scan);
   /// `whole`: the couplers' record reaches the end of the run.
   void finish(bool whole);
 
@@ -52,6 +56,7 @@ class Reference {
   InputCheck& inputs() { return inputs_; }
   CountCheck& counts() { return counts_; }
   ClientCheck& clients() { return clients_; }
+  LinkCheck& links() { return links_; }
 
  private:
   struct Reported {
@@ -98,6 +103,7 @@ class Reference {
   InputCheck inputs_;
   CountCheck counts_;
   ClientCheck clients_;
+  LinkCheck links_;
   RecyclingMap<ScanKey, Reported> reported_;
   /// The images of runs that have not joined the history yet, by the scan that they start after.
   std::map<ScanId, Start> starts_;

@@ -14,22 +14,16 @@ struct ViolationKind {
 
 /// In the order of Violation.
 constexpr std::array<ViolationKind, kViolations> kViolationKinds = {{
-    {"early_release", Promise::held_first},
-    {"lost_count", Promise::held_first},
-    {"lost_write", Promise::held_first},
-    {"repeated_write", Promise::held_first},
-    {"wrong_read", Promise::held_first},
-    {"repeated_cycle", Promise::ordered},
-    {"epoch_went_back", Promise::ordered},
-    {"two_owners", Promise::ordered},
-    {"split_history", Promise::ordered},
-    {"stale_output", Promise::fresh_or_safe},
-    {"wrong_output", Promise::like_reference},
-    {"forged_input", Promise::like_reference},
-    {"wrong_time", Promise::like_reference},
-    {"wrong_start", Promise::like_reference},
-    {"unflagged_alone", Promise::flagged},
-    {"not_safe_when_lost", Promise::flagged},
+    {"early_release", Promise::held_first},    {"lost_count", Promise::held_first},
+    {"lost_write", Promise::held_first},       {"repeated_write", Promise::held_first},
+    {"wrong_read", Promise::held_first},       {"repeated_cycle", Promise::ordered},
+    {"epoch_went_back", Promise::ordered},     {"two_owners", Promise::ordered},
+    {"split_history", Promise::ordered},       {"stale_output", Promise::fresh_or_safe},
+    {"wrong_output", Promise::like_reference}, {"forged_input", Promise::like_reference},
+    {"wrong_time", Promise::like_reference},   {"wrong_start", Promise::like_reference},
+    {"unflagged_alone", Promise::flagged},     {"not_safe_when_lost", Promise::flagged},
+    {"unreleased_link", Promise::held_first},  {"link_went_back", Promise::ordered},
+    {"stale_link", Promise::fresh_or_safe},    {"wrong_link", Promise::like_reference},
 }};
 
 constexpr auto kNamedCounts = std::to_array<NamedCount>({
@@ -44,6 +38,8 @@ constexpr auto kNamedCounts = std::to_array<NamedCount>({
     {"reads_checked", &Counts::reads_checked},
     {"reads_unchecked", &Counts::reads_unchecked},
     {"writes_checked", &Counts::writes_checked},
+    {"links_checked", &Counts::links_checked},
+    {"link_lapses", &Counts::link_lapses},
     {"produced", &Counts::produced},
     {"model_damage", &Counts::model_damage},
     {"program_changes", &Counts::program_changes},
@@ -189,9 +185,10 @@ Duration Report::machine_stop_max() const {
 
 Verdict Report::verdict(Promise promise) const {
   if (count(promise) != 0) return Verdict::broken;
-  const bool late = std::ranges::any_of(periods, [](const PeriodReport& period) {
-    return period.misses + period.old_outputs + period.trips != 0;
-  });
+  const bool late =
+      counts.link_lapses != 0 || std::ranges::any_of(periods, [](const PeriodReport& period) {
+        return period.misses + period.old_outputs + period.trips != 0;
+      });
   if (late && promise == Promise::fresh_or_safe) return Verdict::late;
   // A plant that missed every deadline has no scans either, and is late.
   const bool shown = counts.events_lost == 0 && complaints.empty() && (counts.scans != 0 || late);
@@ -227,6 +224,7 @@ void Report::merge(const Report& other) {
         &Report::full_standbys_max, &Report::field_stall_max}) {
     this->*longest = std::max(this->*longest, other.*longest);
   }
+  link_age_max = std::max(link_age_max, other.link_age_max);
   // Every checker is told of the same stalls.
   field_stalls = std::max(field_stalls, other.field_stalls);
   for (const NamedCount& named : kNamedCounts) counts.*named.member += other.counts.*named.member;

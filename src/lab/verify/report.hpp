@@ -36,8 +36,12 @@ enum class Violation : std::uint8_t {
   wrong_start,         ///< A run began from the wrong image.
   unflagged_alone,     ///< An unflagged output while no standby could be reached.
   not_safe_when_lost,  ///< A coupler held its outputs after the controller was lost.
+  unreleased_link,     ///< A link gave a scan that is not in its sender's history.
+  link_went_back,      ///< A link gave an earlier scan than before.
+  stale_link,          ///< A link was valid past its watchdog time.
+  wrong_link,          ///< A link's value or validity differs from its sender's reference run.
 };
-inline constexpr std::size_t kViolations = 16;
+inline constexpr std::size_t kViolations = 20;
 std::string_view name_of(Violation violation);
 Promise promise_of(Violation violation);
 /// Whether a faultless run could seem to have it, if some of its events were missing.
@@ -207,6 +211,10 @@ struct Counts {
   std::uint64_t reads_checked = 0;
   std::uint64_t reads_unchecked = 0;
   std::uint64_t writes_checked = 0;
+  /// One for each scan of a receiver and each of its senders.
+  std::uint64_t links_checked = 0;
+  /// How often a sender's links timed out with no fault to excuse it. Any makes the verdict `late`.
+  std::uint64_t link_lapses = 0;
   std::uint64_t produced = 0;
   std::uint64_t model_damage = 0;
   /// Online changes of one controller's program that the reference run followed.
@@ -267,6 +275,8 @@ struct Report {
   Duration reprotect_max_by_hosts{};
   /// From losing a standby, other than by plan, to having the full number again.
   Duration full_standbys_max{};
+  /// Of a valid link, as a share of two of its sender's periods and one of its receiver's.
+  double link_age_max = 0;
   std::uint64_t field_stalls = 0;
   Duration field_stall_max{};
   /// In order, and apart.

@@ -114,6 +114,7 @@ Json headline_of(const Report& report) {
           {"began", iso_beginning_of(report)},
           {"duration_s", to_seconds(report.duration)},
           {"wrong_outputs", report.count(Promise::like_reference)},
+          {"link_age_max", report.link_age_max},
           {"order_violations", report.count(Promise::ordered)},
           {"lost_counts", lost},
           {"safe_trips", report.safe_trips()},

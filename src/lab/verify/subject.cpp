@@ -2,10 +2,20 @@
 
 #include <algorithm>
 
+#include "lab/verify/link_board.hpp"
+#include "st/links.hpp"
+
 namespace vplc::verify {
 
 void Subject::add_edition(const plant::Loaded& loaded) {
   if ((loaded.rewired & ~controller->io.all()) != 0) return;
+  if (const st::Links* links = loaded.program->links()) {
+    for (const st::Feed& feed : links->feeds) {
+      LinkPost& post = link_board->posts[feed.sender];
+      post.name = feed.name;
+      post.followers[controller->id].name = controller->name;
+    }
+  }
   Edition edition(loaded, watched_tags);
   if (find_edition(edition.id) == nullptr) editions.push_back(std::move(edition));
 }
@@ -18,8 +28,10 @@ const Edition* Subject::find_edition(std::uint64_t id) const {
 std::vector<Subject> subjects_of(const plant::Plant& plant, std::span<const plant::Loaded> programs,
                                  const std::vector<std::string>& watched_tags) {
   std::vector<Subject> subjects;
+  const auto link_board = std::make_shared<LinkBoard>();
   for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
     subjects.push_back({&plant, &plant.controllers[index], index, watched_tags});
+    subjects.back().link_board = link_board;
     subjects.back().add_edition(programs[index]);
   }
   return subjects;

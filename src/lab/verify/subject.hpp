@@ -5,6 +5,8 @@
 
 namespace vplc::verify {
 
+struct LinkBoard;
+
 /// What the checker needs to know of one controller. It is worked out once, and may serve any
 /// number of checkers.
 struct Subject {
@@ -26,6 +28,8 @@ struct Subject {
   /// See Lineage.
   bool added = false;
   bool rebuilt = false;
+  /// All subjects of a plant share it. With links, a subject therefore serves only one run.
+  std::shared_ptr<LinkBoard> link_board;
 };
 
 /// `programs` follows `plant.controllers`. A program need not have the watched tags.

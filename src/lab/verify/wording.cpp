@@ -24,9 +24,13 @@ std::string deadline_evidence(const Report& report) {
     stalled += period.misses_in_field_stalls;
     old += period.old_outputs;
   }
-  return fmt::format("{} misses{}, {} trips, {} outputs past the input age", misses,
+  const Counts& counts = report.counts;
+  const std::string links = counts.links_checked + counts.link_lapses == 0
+                                ? ""
+                                : fmt::format(", {} links timed out", counts.link_lapses);
+  return fmt::format("{} misses{}, {} trips, {} outputs past the input age{}", misses,
                      stalled == 0 ? "" : fmt::format(" ({} while the field stalled)", stalled),
-                     report.safe_trips(), old);
+                     report.safe_trips(), old, links);
 }
 
 std::string machine_stops(const Report& report) {

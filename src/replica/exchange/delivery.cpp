@@ -51,7 +51,8 @@ void Delivery::on_want(const wire::Want& want, Instant arrived) {
   heard_at_ = arrived;
   quiet_ = want.quiet;
   // Only an acknowledgement that comes straight shows that the path works both ways.
-  if (want.relay != wire::kNoSeat || want.list.empty()) relay_ = want.relay;
+  const bool went_unheard = arrived - 2 * context_->timing.period - quiet_ < sent_at_;
+  if (want.list.empty() || (want.relay != wire::kNoSeat && went_unheard)) relay_ = want.relay;
   if (version_ == 0) return;
 
   const std::uint64_t had = want.stream == stream_ ? std::min(want.version, version_) : 0;
@@ -145,8 +146,10 @@ void Delivery::poll(Instant now) {
   for (std::size_t fragment = 0; fragment < fragments_; ++fragment) {
     if (!unsent_[fragment]) continue;
     // Outputs wait for records, so those go first.
-    if (fragments_ > 1 && !pacer.take(wire::kMostBlocksBytes, now, true)) return;
+    const std::size_t bytes = wire::kMostBlocksBytes * (relay_ != wire::kNoSeat ? 2 : 1);
+    if (fragments_ > 1 && !pacer.take(bytes, now, true)) return;
     unsent_.reset(fragment);
+    sent_at_ = now;
     send(fragment);
   }
   // The last fragment makes the receiver say which it lacks.

@@ -79,6 +79,7 @@ class Delivery {
   std::vector<std::uint16_t> blocks_;
   std::size_t fragments_ = 0;
   std::bitset<wire::kMostLinkFragments> unsent_;
+  Instant sent_at_ = Instant::min();
   Instant retry_at_ = kNever;
   std::uint32_t retries_ = 0;
 };

@@ -9,7 +9,8 @@ bool Exchange::is_needed(const Context& context) {
 
 bool Exchange::on(const wire::Want& want, const Copy* copy, bool is_owner, Instant arrived) {
   if (want.relay != wire::kNoSeat && want.relay >= context_.spec.seats.size()) return false;
-  if (copy != nullptr && !is_owner) relay(want, *copy);
+  if (!is_owner) relay(want, copy);
+  if (!is_owner && want.relay != wire::kNoSeat) return true;
   std::erase_if(deliveries_, [&](const Delivery& each) { return !each.is_wanted(arrived); });
   auto delivery = std::ranges::find(deliveries_, want.receiver, &Delivery::receiver);
   if (delivery != deliveries_.end() && delivery->outranks(want)) return true;
@@ -27,12 +28,16 @@ bool Exchange::on(const wire::Want& want, const Copy* copy, bool is_owner, Insta
   return true;
 }
 
-void Exchange::relay(wire::Want want, const Copy& copy) {
-  const SeatIndex owner = wire::seat_of(copy.epoch);
+void Exchange::relay(wire::Want want, const Copy* copy) {
   const bool is_for_owner = want.urgency == wire::Urgency::unanswered || want.list.empty();
-  if (!is_for_owner || want.relay != wire::kNoSeat || owner == context_.spec.seat) return;
+  if (!is_for_owner || want.relay != wire::kNoSeat) return;
   want.relay = context_.spec.seat;
-  context_.to_seat(owner, want);
+  for (const SeatIndex seat : Bits(context_.other_seats())) {
+    // A seat with no part in the run can only guess.
+    const bool may_own = copy != nullptr && copy->has_base() ? seat == wire::seat_of(copy->epoch)
+                                                             : context_.spec.seats[seat].usual;
+    if (may_own) context_.to_seat(seat, want);
+  }
 }
 
 bool Exchange::on(const wire::Values& values, const Copy* copy, bool is_owner, Instant arrived) {

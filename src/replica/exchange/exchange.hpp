@@ -33,7 +33,7 @@ class Exchange {
   [[nodiscard]] std::uint64_t silent_feeds() const { return inflow_.silent_feeds(); }
 
  private:
-  void relay(wire::Want want, const Copy& copy);
+  void relay(wire::Want want, const Copy* copy);
 
   Context& context_;
   Inflow inflow_;

@@ -105,6 +105,9 @@ bool Intake::on_values(const wire::Values& values, Epoch epoch, Instant arrived)
     const bool follows = values.from <= (same_stream ? version_ : 0);
     if (!follows || (values.fragments > 1 && !gather(values))) {
       if (is_last) acknowledge(epoch);
+      // The sender is alive, and itself sees to what is missing.
+      if (follows) tried_at_ = std::max(tried_at_, arrived);
+      if (follows) tries_ = 0;
       return true;
     }
     if (values.fragments == 1) apply(values.blocks);

@@ -239,8 +239,12 @@ SeatIndex Samples::best_witness(const Members& members) const {
   };
   // One that answered only earlier may have died since.
   const auto drawbacks = [&](SeatIndex seat) {
-    return std::tuple(seat == members[0], seat == spec.seat, seat == members[1],
-                      ~witnesses_[seat].asked,
+    // One that is needed for good must not keep a standby from its seat.
+    const bool for_good = spec.io.couplers.empty();
+    return std::tuple(seat == members[0], seat == spec.seat,
+                      for_good && witnesses_[seat].unanswered > 0,
+                      for_good && spec.seats[seat].usual, seat == members[1],
+                      for_good ? 0 : ~witnesses_[seat].asked,
                       shares_rack(seat, spec.seat) || shares_rack(seat, members[0]));
   };
   SeatIndex best = wire::kNoSeat;

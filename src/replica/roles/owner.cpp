@@ -111,8 +111,9 @@ Roster Owner::next_roster(CouplerSet couplers, Instant now) {
   if (witness_is_member) recruiter_.narrow_to(group_.seat_at(0), now);
   roster_waits_ = !group_.may_change_roster() && proposed != present;
   if (!roster_waits_) return proposed;
-  if ((proposed.members() & kCouplerVoters & ~present.shared_with(proposed)) != 0 &&
-      group_.size() > 0) {
+  // With no couplers, nothing is released while a witness waits.
+  const CouplerSet needed = couplers != 0 ? kCouplerVoters : ~kCouplerVoters;
+  if ((proposed.members() & needed & ~present.shared_with(proposed)) != 0 && group_.size() > 0) {
     held_up_since_ = std::min(since, now);
   }
   if (!proposed.has_lives_of(present)) recruiter_.need_seal(now);
