@@ -65,7 +65,9 @@ void record_call(History& history, const plant::Plant& plant, const client::Call
       reply.done() ? "" : fmt::format("{}/{}/{}", event.kind, event.controller, call.holder);
   history.record({.event = std::move(event), .id = id}, series);
   // A deploy makes its calls one after another, and its revision is on record anyway.
-  if (reply.done() && call.verb != Verb::deploy) history.await_copy();
+  if (!reply.done() || call.verb == Verb::deploy) return;
+  history.log().flush();
+  history.await_copy();
 }
 
 void record_denial(History& history, const plant::Plant& plant, const Denial& denial) {

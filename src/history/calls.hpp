@@ -7,8 +7,8 @@
 
 namespace vplc::history {
 
-/// For a call that this host has answered itself. What an operator has changed is on another host
-/// too when this returns, unless none took it within a moment.
+/// For a call that this host has answered itself. What an operator has changed is on disk when this
+/// returns, and on another host too, unless none took it within a moment.
 void record_call(History& history, const plant::Plant& plant, const client::Call& call,
                  const client::Reply& reply);
 

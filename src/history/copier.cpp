@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 /// Between two requests to one host, so that a storm travels in batches.
 constexpr Duration kLeastInterval = 100ms;
 constexpr Duration kRetryInterval = 1s;
+/// A refused connection costs little, and a host that starts should soon have its events copied.
+constexpr Duration kClosedPortInterval = 200ms;
 /// For an answer that is due.
 constexpr Duration kPatience = 1s;
 /// The second request is for when it was this host that stalled.
@@ -111,7 +113,8 @@ class Copier {
   void take(const client::Fetched& answer) {
     const std::string& name = plant_->hosts[answer.key].name;
     Source& source = source_at(answer.key);
-    if (answer.end != client::Fetched::End::answered) return fail(name, source);
+    if (answer.end != client::Fetched::End::answered)
+      return fail(name, source, answer.end == client::Fetched::End::port_closed);
     const std::optional<FeedPage> page = decode_feed_page(answer.body);
     source.useless = !page;
     if (answer.status == kUnauthorized) credentials_.reset();
@@ -129,10 +132,12 @@ class Copier {
     source.not_before = source.asked + (!page ? kRetryInterval : page->more ? 0s : kLeastInterval);
   }
 
-  void fail(const std::string& name, Source& source) {
+  void fail(const std::string& name, Source& source, bool port_closed) {
     if (source.failures == 0) source.missed = std::min(source.due, time_now());
     source.failures = std::min(source.failures + 1, kFailuresToBeDown + 1);
-    source.not_before = source.asked + (source.usable() ? 0s : kRetryInterval);
+    source.not_before = source.asked + (source.usable() ? 0s
+                                        : port_closed   ? kClosedPortInterval
+                                                        : kRetryInterval);
     if (source.failures != kFailuresToBeDown) return;
     if (source.cursor.life == 0) return;
     history_.record_host(name, source.cursor.life, false, source.missed);

@@ -10,7 +10,7 @@
 namespace vplc::history {
 namespace {
 
-constexpr Duration kPatienceWithKeeper = std::chrono::milliseconds(500);
+constexpr Duration kPatienceWithKeeper = std::chrono::seconds(1);
 
 std::string lives_of(const std::string& host) {
   return fmt::format("host/{}/", host);
@@ -126,6 +126,11 @@ FeedPage History::feed(const FeedRequest& request) {
   if (request.waits) log_.await(from, kFeedWait);
   Page page = log_.read(from, request.since, request.own ? host_ : "");
   return {{life_, page.next}, page.more, caught_up, std::move(page.lines)};
+}
+
+void History::expect_keeper() {
+  const std::scoped_lock lock(mutex_);
+  copied_at_ = os::now();
 }
 
 void History::await_copy() const {

@@ -35,6 +35,8 @@ class History {
   bool await_caught_up(Duration timeout) const;
 
   FeedPage feed(const FeedRequest& request);
+  /// Another host will soon ask, so `await_copy` is to wait for it.
+  void expect_keeper();
   /// Waits a moment for another host to have all that is recorded so far, if any is asking.
   void await_copy() const;
 

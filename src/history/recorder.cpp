@@ -23,7 +23,9 @@ Recorder::Recorder(History& history, const deploy::Installer& installer)
       writer_(deploy::repeat(kEvery, [this] { history_.tidy(); })),
       surveyor_(deploy::repeat(kEvery, [this] { look_for_losses(); })),
       copier_(keep_copying(
-          history, [this] { return installer_.plant(); }, [this] { surveys_left_ = kSurveys; })) {}
+          history, [this] { return installer_.plant(); }, [this] { surveys_left_ = kSurveys; })) {
+  if (installer.plant()->hosts.size() > 1) history.expect_keeper();
+}
 
 void Recorder::follow_revision() {
   if (std::shared_ptr<const plant::Plant> plant = installer_.plant(); plant != plant_) {
