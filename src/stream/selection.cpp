@@ -110,7 +110,7 @@ Sample Selection::compare(replica::Request& request) {
     Chosen& chosen = chosen_[index];
     const Quality before = std::exchange(chosen.quality, quality_of(chosen, request));
     if (!sample.whole && before == chosen.quality && !differs(chosen)) continue;
-    Sample::Entry& entry = sample.entries.emplace_back(index, chosen.quality);
+    Sample::Entry& entry = sample.entries.emplace_back(Sample::Entry{index, chosen.quality});
     entry.problem = chosen.problem;
     if (!chosen.problem.empty()) continue;
     entry.value = value_of(chosen.tag, ByteView(request.bytes).subspan(chosen.at));
