@@ -87,14 +87,12 @@ void split_into_rounds(const Plant& plant, Controllers controllers, std::vector<
   }
 }
 
-/// Those that start together: in the faster classes, as many of one lane as make a round.
+/// Those that start together: as many of one lane as make a round.
 std::vector<Phase> group_by_phase(const Plant& plant, const Controllers& controllers) {
-  std::map<std::tuple<std::string_view, std::uint32_t, std::uint32_t>, Controllers> groups;
+  std::map<std::tuple<std::string_view, std::uint32_t>, Controllers> groups;
   for (Controller* controller : controllers) {
     const Host& primary = plant.hosts[controller->seats[0]];
-    const bool shares = controller->period_class + 1 < kPeriodClasses;
-    groups[{primary.name, lane_of(primary, *controller), shares ? 0 : controller->id}].push_back(
-        controller);
+    groups[{primary.name, lane_of(primary, *controller)}].push_back(controller);
   }
   std::vector<Phase> phases;
   for (auto& [key, group] : groups) split_into_rounds(plant, std::move(group), phases);

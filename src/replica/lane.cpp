@@ -193,7 +193,7 @@ void Lane::run_due(Instant drained) {
 
 void Lane::run_round(std::span<const Due> due, Instant drained) {
   if (due.empty()) return;
-  schedule::Round round;
+  schedule::Round round(shortest_period_);
   std::size_t turns = 0;
   Instant now = drained;
   for (; turns < due.size(); ++turns) {
@@ -203,7 +203,7 @@ void Lane::run_round(std::span<const Due> due, Instant drained) {
     seats_[index]->poll(drained);
     if (!scan && turns + 1 < due.size()) continue;
     now = services_->platform.now();
-    round.add(seats_[index]->period(), now);
+    round.add(now);
   }
   for (const Due& each : due.first(turns)) {
     seats_[each.index]->dispatch(now);

@@ -33,7 +33,6 @@ class Seat {
   void move_senders(const Senders& senders);
 
   [[nodiscard]] Instant deadline() const;
-  [[nodiscard]] Duration period() const { return context_.timing.period; }
   [[nodiscard]] SeatStatus status() const;
   /// The controller does not depend on this host.
   [[nodiscard]] bool vacated() const;
