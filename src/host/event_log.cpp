@@ -41,6 +41,7 @@ EventLog::EventLog(const plant::Plant& plant, std::uint32_t host_index, const Ho
 
 void EventLog::follow(const plant::Plant& plant) {
   plant_ = &plant;
+  looked_at_ = Instant::min();
   controllers_.clear();
   for (const plant::Controller& controller : plant.controllers) {
     if (host_.loaded(controller.id) != nullptr) controllers_[controller.id] = &controller;
@@ -61,7 +62,7 @@ void EventLog::write(std::string_view event, std::string_view pairs) const {
 }
 
 const Snapshot& EventLog::update() {
-  Snapshot next = host_.snapshot();
+  Snapshot next = host_.snapshot(std::exchange(looked_at_, os::now()));
   std::erase_if(next.seats,
                 [&](const auto& seat) { return !controllers_.contains(seat.controller); });
   for (const SeatStatus& seat : next.seats) {

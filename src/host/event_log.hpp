@@ -21,7 +21,8 @@ class EventLog {
 
   /// The host has been reshaped to this plant, which must last until the next such call.
   void follow(const plant::Plant& plant);
-  /// Logs what has changed since the last call, and gives what it saw.
+  /// Logs what has changed since the last call, and gives what it saw. That leaves out vacant seats
+  /// that have not changed.
   const Snapshot& update();
   /// `pairs` is already in the form key=value.
   void write(std::string_view event, std::string_view pairs = {}) const;
@@ -39,6 +40,7 @@ class EventLog {
   std::size_t losses_logged_ = 0;
   /// The controllers of which that has been logged.
   std::set<std::uint32_t> awaiting_consent_;
+  Instant looked_at_;
   Snapshot last_;
 };
 

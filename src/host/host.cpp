@@ -265,7 +265,7 @@ void Host::Parts::hand_out_keys() {
 std::set<std::uint32_t> Host::Parts::neighbours() {
   const std::shared_lock lock(mutex);
   std::vector<replica::SeatStatus> seats;
-  for (const auto& [number, lane] : lanes) lane.append_seats(seats);
+  for (const auto& [number, lane] : lanes) lane.append_seats(seats, kNever);
   std::set<std::uint32_t> ips;
   for (const replica::SeatStatus& seat : seats) {
     const auto found = seated.find(seat.controller);
@@ -372,11 +372,11 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
   if (failure) std::rethrow_exception(failure);
 }
 
-Snapshot Host::snapshot() const {
+Snapshot Host::snapshot(Instant since) const {
   const std::shared_lock lock(parts_->mutex);
   Snapshot snapshot{.alarms = parts_->flusher->alarms(), .disk_error = parts_->flusher->error()};
   for (const auto& [number, lane] : parts_->lanes) {
-    lane.append_seats(snapshot.seats);
+    lane.append_seats(snapshot.seats, since);
     const LaneReport report = lane.report();
     add(snapshot, report);
     if (!report.work) continue;
@@ -481,7 +481,7 @@ void Host::accept_loss(std::uint32_t controller, std::uint64_t edition) {
 std::map<std::uint32_t, std::vector<std::string>> Host::unaccepted_losses() const {
   const std::shared_lock seats_lock(parts_->mutex);
   std::vector<replica::SeatStatus> seats;
-  for (const auto& [number, lane] : parts_->lanes) lane.append_seats(seats);
+  for (const auto& [number, lane] : parts_->lanes) lane.append_seats(seats, kNever);
   std::map<std::uint32_t, std::vector<std::string>> losses;
   for (const replica::SeatStatus& seat : seats) {
     if (seat.role != replica::Role::starting && seat.role != replica::Role::lost) continue;

@@ -21,7 +21,10 @@ void LaneThread::apply(Reseating& change) {
     setup_.slots.push_back(slot);
   }
   if (change.keys != nullptr) lane_->rekey(*change.keys);
-  if (seats_.size() != setup_.slots.size()) seats_ = decltype(seats_)(setup_.slots.size());
+  if (seats_.size() != setup_.slots.size()) {
+    seats_ = decltype(seats_)(setup_.slots.size());
+    vacant_since_ = decltype(vacant_since_)(seats_.size());
+  }
   flusher_ = change.flusher;
   stale_at_.clear();
   publish();

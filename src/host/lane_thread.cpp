@@ -35,7 +35,8 @@ std::size_t heap_for_copies(const std::vector<replica::Spec>& specs) {
 
 }  // namespace
 
-LaneThread::LaneThread(LaneSetup setup) : setup_(std::move(setup)), seats_(setup_.specs.size()) {
+LaneThread::LaneThread(LaneSetup setup)
+    : setup_(std::move(setup)), seats_(setup_.specs.size()), vacant_since_(seats_.size()) {
   if (setup_.record) recorder_.emplace(*setup_.record);
 }
 
@@ -193,7 +194,11 @@ void LaneThread::publish() {
   for (std::size_t seat = 0; seat < seats_.size(); ++seat) {
     if (!lane_->take_stirred(seat) && now < stale_at_[seat]) continue;
     const replica::SeatStatus status = lane_->status(seat);
+    vacant_since_[seat].store(kNever, std::memory_order_relaxed);
     seats_[seat].store(status);
+    if (status.role == replica::Role::vacant && status.started == wire::Epoch::none) {
+      vacant_since_[seat] = os::now();
+    }
     // A copy that does nothing can still change, as when its owner has been silent for long.
     stale_at_[seat] = status.role >= replica::Role::learner ? now + kSweepEvery : kNever;
   }
@@ -249,9 +254,11 @@ void LaneThread::notify() {
   wakeup_.ring();
 }
 
-void LaneThread::append_seats(std::vector<replica::SeatStatus>& seats) const {
+void LaneThread::append_seats(std::vector<replica::SeatStatus>& seats, Instant since) const {
   seats.reserve(seats.size() + seats_.size());
-  for (const auto& seat : seats_) seats.push_back(seat.load());
+  for (std::size_t seat = 0; seat < seats_.size(); ++seat) {
+    if (vacant_since_[seat].load() >= since) seats.push_back(seats_[seat].load());
+  }
 }
 
 replica::SeatStatus LaneThread::seat(std::uint32_t controller) const {

@@ -71,7 +71,8 @@ class LaneThread final : private replica::Platform {
   /// Makes the lane look at its slots, calls and presence.
   void notify();
   [[nodiscard]] LaneReport report() const { return report_.load(); }
-  void append_seats(std::vector<replica::SeatStatus>& seats) const;
+  /// `since` is as for Host::snapshot.
+  void append_seats(std::vector<replica::SeatStatus>& seats, Instant since) const;
   [[nodiscard]] replica::SeatStatus seat(std::uint32_t controller) const;
 
  private:
@@ -134,6 +135,8 @@ class LaneThread final : private replica::Platform {
   WorkAccount account_;
   os::Seqlock<LaneReport> report_;
   std::vector<os::Seqlock<replica::SeatStatus>> seats_;
+  /// By when each was published as vacant, or kNever.
+  std::vector<std::atomic<Instant>> vacant_since_;
   /// When each is to be published again, even if it has done nothing.
   std::vector<Instant> stale_at_;
 
