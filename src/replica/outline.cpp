@@ -81,10 +81,11 @@ void Image::outline(Outline& lines, std::size_t segments, std::size_t couplers) 
     lines.state.add_elements(marks_);
     lines.state.add_elements(unsettled_);
   }
+  const std::span recent = std::span(recent_).first(recent_count_);
   for (const std::vector<Line>* half : {&working_, &shadow_}) {
-    for (const std::uint32_t index : recent_) lines.state.add((*half)[index]);
+    for (const std::size_t index : recent) lines.state.add((*half)[index]);
   }
-  for (const std::uint32_t index : recent_) lines.state.add(changed_at_[index]);
+  for (const std::size_t index : recent) lines.state.add(changed_at_[index]);
 }
 
 void Image::outline_part(Footprint& lines, Region in_program) const {

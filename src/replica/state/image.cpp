@@ -25,7 +25,6 @@ std::uint64_t hash_of(const Line& line, std::size_t index) {
 }  // namespace
 
 Image::Image(std::size_t program_bytes, bool large) : ledger_at_(large ? kAnnexBytes : 0) {
-  recent_.reserve(kMostRecent);
   reserve(program_bytes);
   set(ledger().program_bytes, program_bytes);
   const std::size_t line = (ledger_at_ + offsetof(Ledger, program_bytes)) / sizeof(Line);
@@ -95,7 +94,7 @@ void Image::undo_captured() {
 
 ByteView Image::capture(Cycle cycle, ByteSpan buffer) {
   captures_ = true;
-  recent_.clear();
+  recent_count_ = 0;
   DeltaWriter delta(buffer);
   for (std::size_t group = 0; group < marks_.size(); ++group) {
     const std::uint64_t marked = differing_bytes(marks_[group], {});
@@ -133,7 +132,7 @@ ByteView Image::encode_since(std::optional<Cycle> cycle, ByteSpan buffer) const 
 
 bool Image::apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole) {
   captures_ = false;
-  recent_.clear();
+  recent_count_ = 0;
   settle();
   DeltaReader reader(delta, working_.size());
   while (const std::optional<std::size_t> index = reader.next()) {

@@ -99,8 +99,6 @@ class Image {
   void outline_part(Footprint& lines, Region in_program) const;
 
  private:
-  static constexpr std::size_t kMostRecent = 56;
-
   static const std::uint8_t* bytes_of(const std::vector<Line>& lines) {
     return reinterpret_cast<const std::uint8_t*>(lines.data());
   }
@@ -129,7 +127,7 @@ class Image {
     if (last > first + 1) std::memset(marks() + first, 1, last - first);
   }
   void note_recent(std::size_t index) {
-    if (recent_.size() < kMostRecent) recent_.push_back(index);
+    if (recent_count_ < recent_.size()) recent_[recent_count_++] = index;
   }
   static std::uint64_t sum_of(const std::vector<Line>& lines);
 
@@ -152,8 +150,9 @@ class Image {
   std::uint32_t checks_ahead_ = 0;
   /// The last change was its own, and not applied.
   bool captures_ = false;
-  /// The first lines that the last change touched.
-  std::vector<std::uint32_t> recent_;
+  /// The first lines that the last change touched. Only a hint, so the largest numbers may wrap.
+  std::uint16_t recent_count_ = 0;
+  std::array<std::uint16_t, 56> recent_{};
   WriteDates write_dates_;
 };
 
