@@ -14,6 +14,11 @@ namespace {
 void run(const Translation& translation) {
   const NativeCode code(translation.emitted.code, {});
   Bytes image = initial_image(*translation.module, translation.emitted.image_size);
+  if (!translation.module->start.body.empty()) {
+    image[kStartFlag] = 1;
+    code.scan(image.data(), 0, Bytes(image.size() / kLineBytes).data());
+    image[kStartFlag] = 0;
+  }
   for (int scan = 0; scan < 4; ++scan) {
     std::fill_n(image.begin() + translation.plan.inputs.offset, translation.plan.inputs.size,
                 85 * scan);

@@ -17,7 +17,9 @@ constexpr std::array kElements{
     "enum", "values", "value member='a' repetitionValue='2'", "subrangeSigned", "pointer",
     "range lower='0' upper='1'", "initialValue", "simpleValue value='1'", "arrayValue",
     "structValue", "dataType", "body", "addData", "data", "MixedAttrsVarList", "configuration",
-    "resource", "task interval='PT1S'", "pouInstance", "Method"};
+    "resource", "task interval='PT1S'", "pouInstance", "Method", "Itf", "Property", "Get", "Set",
+    "Action", "Task", "PouCall", "Name", "Interface", "Methods", "GetAccessor", "actions", "action",
+    "Inheritance", "Extends", "Implements", "InputAssignments", "InputAssignment", "configVariable"};
 // clang-format on
 
 /// A byte below 128 is text, and any other opens or closes an element.

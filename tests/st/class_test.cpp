@@ -113,6 +113,22 @@ TEST(Inheritance, WhatAnExtensionAddsIsHiddenFromItsBase) {
   EXPECT_EQ(machine.get_all("h.o h.mode e.d e.c"), "218 On 5 9");
 }
 
+TEST(Inheritance, DeclarationsKeepTheMeaningThatTheyHaveInTheBase) {
+  Machine machine(R"(
+    VAR_GLOBAL CONSTANT Size : INT := 2; END_VAR VAR_GLOBAL g : INT := 5; END_VAR
+    FUNCTION_BLOCK Z VAR_INPUT EN : BOOL; END_VAR VAR_OUTPUT n : INT := Size; END_VAR
+      VAR a : ARRAY[1..Size] OF INT; r : REFERENCE TO INT REF= g; END_VAR
+      METHOD Z VAR_STAT unused : INT; END_VAR n := n + 100; END_METHOD
+      n := n + r + SIZEOF(a);
+    END_FUNCTION_BLOCK
+    FUNCTION_BLOCK A EXTENDS Z VAR CONSTANT Size : INT := 9; END_VAR VAR g : INT; END_VAR
+      SUPER^(); SUPER^.Z();
+    END_FUNCTION_BLOCK)" +
+                  program_of("a : A;", "a(); a(EN := FALSE);"));
+  ASSERT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get("a.n"), "111");
+}
+
 TEST(Inheritance, CopyingAnInstanceLeavesItsClass) {
   Machine machine(
       kDrives +

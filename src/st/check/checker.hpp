@@ -49,6 +49,7 @@ class Checker {
     const syntax::Declaration* declaration = nullptr;
     Pou* scope = nullptr;
     Progress progress = Progress::waiting;
+    bool is_field = false;  ///< Of a structure.
   };
 
   /// A call's arguments, with EN and ENO set apart.

@@ -84,7 +84,7 @@ void Checker::inherit(Definition& heir, syntax::Name name, PouKind kind) {
   if (kind == pou.kind) heir.members.insert(parent.members.begin(), parent.members.end());
   if (kind != PouKind::block) return;
   pou.base = parent.pou;
-  parent.is_extended = true;
+  parent.is_extended = parent.pou->is_class = true;
 }
 
 void Checker::add_members(Definition& definition) {
@@ -119,6 +119,7 @@ void Checker::add_members(Definition& definition) {
     definition.members[key] = {&member, definition.pou};
     definition.type->needs_start |= key == "FB_INIT" || member.called_after_init;
   }
+  definition.pou->is_class |= !definition.members.empty() || !definition.pou->ancestors.empty();
   if (const Pou* base = definition.pou->base) {
     definition.type->needs_start |= definition_of(*base).type->needs_start;
   }
@@ -127,10 +128,7 @@ void Checker::add_members(Definition& definition) {
 /// An extension begins with the variables of its base, at the same offsets.
 void Checker::declare_class(Definition& definition) {
   Pou& pou = *definition.pou;
-  const bool is_marked =
-      pou.kind == PouKind::block && (definition.is_extended || !pou.ancestors.empty());
-  pou.is_class = is_marked || !definition.members.empty();
-  if (is_marked) {
+  if (pou.kind == PouKind::block && (definition.is_extended || !pou.ancestors.empty())) {
     const std::string key = upper(pou.name);
     std::uint32_t mark = XXH32(key.data(), key.size(), 0);
     while (mark == 0 || !class_marks_.insert(mark).second) ++mark;
@@ -143,27 +141,27 @@ void Checker::declare_class(Definition& definition) {
   const std::vector<Definition*> lineage =
       pou.is_class ? lineage_of(pou) : std::vector<Definition*>();
   for (const Definition* level : lineage) {
-    const std::ptrdiff_t before = pou.variables.end() - pou.variables.begin();
+    const std::size_t before = pou.variables.size();
     for (const syntax::Declaration& declaration : level->source->variables) {
       if (declaration.section == Section::global || declaration.section == Section::external ||
           declaration.section == Section::temporary) {
         continue;
       }
-      declare_variables(declaration, pou.variables, &pou);
+      declare_variables(declaration, pou.variables, level->pou);
     }
     for (const syntax::Pou& member : level->source->members) {
       for (const syntax::Declaration& declaration : member.variables) {
         if (!declaration.of_instance) continue;
         for (const auto& [name, position] : declaration.names) {
           declare_variable({instance_name(level->pou->name, member.name.text, name), position},
-                           declaration, pou.variables, &pou);
+                           declaration, pou.variables, level->pou);
         }
       }
     }
-    if (level == &definition) declare_own_variables(*definition.source, pou);
-    const std::ptrdiff_t count = pou.variables.end() - pou.variables.begin() - before;
-    if (count > 0 && level != lineage.front())
-      pou.variables.begin()[before].begins_extension = true;
+    level == &definition ? declare_own_variables(*level->source, pou)
+                         : declare_enable(*level->source, pou);
+    const std::size_t count = pou.variables.size() - before;
+    if (count > 0 && level != lineage.front()) pou.variables[before].begins_extension = true;
     if (level != &definition) charge_inheritance(1 + count, pou.position);
   }
   if (!pou.is_class) declare_own_variables(*definition.source, pou);
@@ -195,7 +193,8 @@ void Checker::check_class(Definition& definition) {
       if (member == definition.members.end()) {
         if (is_concrete) fail(pou.position, "{} lacks {} of {}", pou.name, describe(model), name);
         definition.members[key] = {&model, ancestor};
-      } else if (key != "FB_INIT" && model.modifiers.access != syntax::Access::owner) {
+      } else if (ancestor->kind == PouKind::interface ||
+                 (key != "FB_INIT" && model.modifiers.access != syntax::Access::owner)) {
         diagnostics_.attempt([&] { check_signature(member->second, {&model, ancestor}); });
       }
     }

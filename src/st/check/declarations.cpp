@@ -138,10 +138,12 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
     }
   }
   complete_all(module_.globals);
-  for (const Pou& pou : module_.pous) complete_all(pou.variables);
+  // By index, since a mistaken initial value may add a method.
+  for (std::size_t at = 0; at < module_.pous.size(); ++at) complete_all(module_.pous[at].variables);
   for (auto& entry : definitions_) {
     if (entry.second.pou != nullptr) diagnostics_.attempt([&] { check_class(entry.second); });
   }
+  complete_all(module_.globals);  // Now with each VAR_STAT of a method.
   for (const auto& [key, definition] : definitions_) {
     if (definition.pou != nullptr) check_body(*definition.pou, *definition.source);
   }
@@ -263,7 +265,8 @@ const Variable& Checker::complete(const Variable& variable) {
 }
 
 void Checker::complete_all(const Variables& variables) {
-  for (const Variable& variable : variables) diagnostics_.attempt([&] { complete(variable); });
+  for (std::size_t at = 0; at < variables.size(); ++at)
+    diagnostics_.attempt([&] { complete(variables[at]); });
 }
 
 void Checker::resolve_variable(Variable& variable, const syntax::Declaration& declaration) {
@@ -298,16 +301,17 @@ void Checker::resolve_variable(Variable& variable, const syntax::Declaration& de
                            scope_->variables.find(variable.name) == &variable &&
                            starts_as_reference(declaration, scope_);
   if (declaration.initial && !set_by_body) {
-    const bool is_field = variable.storage == Storage::member &&
-                          (scope_ == nullptr || scope_->variables.find(variable.name) != &variable);
-    if (!is_field && !variable.constant) starts_late_ = &variable.starts_late;
+    const bool is_passed = variable.storage == Storage::local && variable.section == Section::input;
+    if (!pending_.at(&variable).is_field && !is_passed && !variable.constant)
+      starts_late_ = &variable.starts_late;
     variable.initial = make_initial(type, *declaration.initial);
   }
   if (variable.starts_late || type.needs_start || declaration.open_area) {
     declarations_[&variable] = &declaration;
   }
   if (!declaration.initial && scope_ != nullptr && scope_->skipped_if_disabled &&
-      scope_->enable == &variable) {
+      scope_->enable != nullptr && upper(variable.name) == "EN" &&
+      variable.section == Section::input) {
     variable.initial = {1};  // A call that does not connect EN runs.
   }
   variable.type = &type;

@@ -43,10 +43,14 @@ bool declares_flag(const syntax::Pou& source, std::string_view name, Section sec
 
 void Checker::declare_enable(const syntax::Pou& source, Pou& pou) const {
   if (dialect_.rules != Rules::first && pou.kind != PouKind::program) {
-    if (declares_flag(source, "EN", Section::input)) pou.enable = pou.variables.find("EN");
+    if (declares_flag(source, "EN", Section::input)) {
+      pou.enable = pou.variables.find("EN");
+      pou.skipped_if_disabled = pou.enable != nullptr;
+    }
     if (declares_flag(source, "ENO", Section::output)) pou.enable_out = pou.variables.find("ENO");
     // Older libraries have an ordinary input called EN, and reset their outputs while it is FALSE.
-    pou.skipped_if_disabled = pou.enable != nullptr && !uses_enable(source.body);
+    pou.skipped_if_disabled = pou.skipped_if_disabled && !uses_enable(source.body) &&
+                              std::ranges::none_of(source.members, uses_enable, &syntax::Pou::body);
   }
   if ((!source.mentions_eno && pou.enable == nullptr) || pou.variables.find("ENO") != nullptr) {
     return;

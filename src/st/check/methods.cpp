@@ -14,8 +14,8 @@ using syntax::Role;
 
 std::string label_of(const Pou& pou) {
   if (pou.owner == nullptr) return pou.name;
-  return fmt::format("{}.{}.{}{}", pou.owner->name, pou.origin->name, pou.name,
-                     pou.result != nullptr ? ":" : "");
+  return fmt::format("{}.{}.{} {}:{}{}", pou.owner->name, pou.origin->name, pou.name,
+                     pou.position.line, pou.position.column, pou.result != nullptr ? ":" : "");
 }
 
 Pou& Checker::routine_of(const Pou& owner, const Member& member) {
@@ -47,9 +47,7 @@ void Checker::check_routines() {
     complete_all(routine->variables);
     check_body(*routine, *source);
     if (is_copy) {
-      charge_inheritance(
-          size_of(routine->body) + (routine->variables.end() - routine->variables.begin()),
-          routine->position);
+      charge_inheritance(size_of(routine->body) + routine->variables.size(), routine->position);
     }
   }
   diagnostics_.throw_if_any();

@@ -237,7 +237,7 @@ Type Checker::resolve_structure(const syntax::TypeSpec& spec) {
       if (declarations_.contains(&field)) declarations_[&copy] = declarations_[&field];
     }
   }
-  const std::ptrdiff_t inherited = fields.end() - fields.begin();
+  const std::size_t inherited = fields.size();
   for (const syntax::Declaration& field : spec.fields) {
     if (field.location)
       fail(field.location->position,
@@ -245,11 +245,13 @@ Type Checker::resolve_structure(const syntax::TypeSpec& spec) {
     declare_variables(field, fields, nullptr);
   }
   for (const Variable& field : fields) {
-    if (const auto entry = pending_.find(&field); entry != pending_.end())
+    if (const auto entry = pending_.find(&field); entry != pending_.end()) {
       entry->second.scope = scope_;
+      entry->second.is_field = true;
+    }
   }
   complete_all(fields);
-  if (fields.begin() + inherited != fields.end()) fields.begin()[inherited].begins_extension = true;
+  if (inherited < fields.size()) fields[inherited].begins_extension = true;
   lay_out(type, fields, spec.name.position);
   return type;
 }

@@ -40,11 +40,10 @@ void for_each_element(Pou& scope, const Expression& place, Block& into, const Vi
   if (!place.type->is(Kind::array)) return visit(place, into);
   const Type& number = elementary("DINT");
   const Position position = place.position;
-  const Expression counter = make_variable(
-      scope.variables.add(
-          {fmt::format("(element {})", scope.variables.end() - scope.variables.begin()), position,
-           &number, Section::temporary, Storage::local}),
-      position);
+  const Expression counter =
+      make_variable(scope.variables.add({fmt::format("(element {})", scope.variables.size()),
+                                         position, &number, Section::temporary, Storage::local}),
+                    position);
   Statement loop{StatementKind::for_loop, position,
                  list_of(counter, make_constant(number, {place.type->low}, position),
                          make_constant(number, {place.type->high}, position),
@@ -70,9 +69,8 @@ void Checker::plan_start() {
   scope_ = &start;
   start_variables(module_.globals, Storage::global);
   // The code that is checked here may name more PROGRAMs.
-  for (std::ptrdiff_t at = 0;
-       check_routines(), module_.instances.begin() + at != module_.instances.end(); ++at) {
-    const Variable& instance = module_.instances.begin()[at];
+  for (std::size_t at = 0; check_routines(), at < module_.instances.size(); ++at) {
+    const Variable& instance = module_.instances[at];
     scope_ = &start;
     start_variable(make_variable(instance, instance.position), instance, start.body);
   }
@@ -96,15 +94,24 @@ const Pou& Checker::starter_of(Definition& definition) {
   starter.instance_type = definition.type;
   Pou* const outer = std::exchange(scope_, &starter);
   start_variables(definition.pou->variables, Storage::member);
+  starter.origin = definition.pou;
   scope_ = outer;
   return starter;
 }
 
 void Checker::start_variables(const Variables& variables, Storage storage) {
-  for (std::ptrdiff_t at = 0; variables.begin() + at != variables.end(); ++at) {
-    const Variable& variable = variables.begin()[at];
+  for (std::size_t at = 0; at < variables.size(); ++at) {
+    const Variable& variable = variables[at];
     const bool is_passed = storage == Storage::local && variable.section == Section::input;
     if (variable.storage != storage || variable.type == nullptr || is_passed) continue;
+    if (storage ==
+        Storage::member) {  // Its initial value sees the names of the block that declares it.
+      scope_->origin = scope_->owner;
+      while (scope_->origin->base != nullptr &&
+             scope_->origin->base->variables.find(variable.name) != nullptr) {
+        scope_->origin = scope_->origin->base;
+      }
+    }
     diagnostics_.attempt([&] {
       start_variable(make_variable(variable, variable.position), variable, scope_->body);
     });

@@ -90,7 +90,10 @@ Expression Checker::wired_place(const syntax::Expression& path) {
   }
   const Variable* field =
       whole.type->fields == nullptr ? nullptr : whole.type->fields->find(path.text);
-  if (field == nullptr) fail(path.position, "{} has no member '{}'", whole.type->name, path.text);
+  if (field == nullptr || field->storage != Storage::member) {
+    fail(path.position, "{} has no member '{}' that can take an address", whole.type->name,
+         path.text);
+  }
   return make_member(std::move(whole), *field);
 }
 
@@ -101,8 +104,7 @@ void Checker::connect_wires() {
     diagnostics_.attempt([&] {
       Expression place = wired_place(wire.path);
       const auto declared = declarations_.find(place.variable);
-      if (declared == declarations_.end() || !declared->second->open_area ||
-          (place.op == Op::member && place.variable->storage != Storage::member)) {
+      if (declared == declarations_.end() || !declared->second->open_area) {
         fail(wire.path.position, "this is not declared with %I*, %Q* or %M*");
       }
       check_area(*declared->second, wire);

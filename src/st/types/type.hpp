@@ -81,6 +81,9 @@ class Variables {
   [[nodiscard]] const Variable* find(std::string_view name) const;
   [[nodiscard]] std::vector<std::string> names() const;
 
+  [[nodiscard]] std::size_t size() const { return list_.size(); }
+  const Variable& operator[](std::size_t at) const { return list_[at]; }
+  Variable& operator[](std::size_t at) { return list_[at]; }
   [[nodiscard]] auto begin() const { return list_.begin(); }
   [[nodiscard]] auto end() const { return list_.end(); }
   auto begin() { return list_.begin(); }
