@@ -25,6 +25,8 @@ constexpr int kWatchdogsOfQuiet = 4;
 /// come back it must be quicker, or a device that is only just too slow would come and go.
 constexpr int kQuickExchangesPerWatchdog = 3;
 constexpr int kQuickExchangesToReturn = 3;
+/// A wait for a silent unit on the same connection must leave time for the rest of the exchange.
+constexpr int kWaitsPerWatchdog = 4;
 
 }  // namespace
 
@@ -40,15 +42,17 @@ DeviceThread::DeviceThread(Rigs& rigs, record::Sink* sink, std::size_t rig,
 void DeviceThread::run(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { bell_.ring(); });
   await_address(stop);
-  while (!stop.stop_requested()) {
+  gateway_ = modbus::Gateway::join(device_.address, device_.unit);
+  for (bool goes_on = !stop.stop_requested(); goes_on;) {
     try {
-      serve(stop);
+      goes_on = serve(stop);
     } catch (const modbus::Failure& failure) {
       tend(Reading{});
       quick_exchanges_ = 0;
       if (!make_safe(stop)) return;
       report(fmt::format("absent: {}", failure.what()));
       pause(kReconnectAfter, stop);
+      goes_on = !stop.stop_requested();
     }
   }
 }
@@ -63,11 +67,15 @@ void DeviceThread::await_address(const std::stop_token& stop) {
   }
 }
 
-void DeviceThread::serve(const std::stop_token& stop) {
-  modbus::Client client(device_, timeout());
-  client.set_up();
-  while (!stop.stop_requested()) bell_.wait(exchange(client));
-  client.write(coupler_.safe_outputs);
+bool DeviceThread::serve(const std::stop_token& stop) {
+  const bool was_shared = gateway_->is_shared();
+  const std::unique_ptr<modbus::Client> client = connect();
+  client->set_up();
+  while (!stop.stop_requested() && gateway_->is_shared() == was_shared)
+    bell_.wait(exchange(*client));
+  if (!stop.stop_requested()) return true;
+  client->write(coupler_.safe_outputs);
+  return false;
 }
 
 bool DeviceThread::make_safe(const std::stop_token& stop) {
@@ -76,7 +84,7 @@ bool DeviceThread::make_safe(const std::stop_token& stop) {
   Duration quiet = kReconnectAfter;
   for (bool has_answered = false;;) {
     const modbus::SafeAttempt attempt =
-        modbus::make_safe(device_, coupler_.safe_outputs, timeout());
+        modbus::make_safe(device_, coupler_.safe_outputs, [this] { return connect(); });
     if (attempt.failure.empty()) return true;
     has_answered = has_answered || attempt.answered;
     report(
@@ -97,8 +105,10 @@ void DeviceThread::pause(Duration length, const std::stop_token& stop) const {
   while (os::now() < end && !stop.stop_requested()) bell_.wait(end);
 }
 
-Duration DeviceThread::timeout() const {
-  return std::max(coupler_.watchdog, kShortestTimeout);
+std::unique_ptr<modbus::Client> DeviceThread::connect() {
+  return std::make_unique<modbus::Client>(device_, std::max(coupler_.watchdog, kShortestTimeout),
+                                          gateway_->is_shared() ? gateway_.get() : nullptr,
+                                          coupler_.watchdog / kWaitsPerWatchdog);
 }
 
 Instant DeviceThread::exchange(modbus::Client& client) {

@@ -13,6 +13,7 @@
 #include <span>
 
 #include "base/handle.hpp"
+#include "gateway/modbus/gateway.hpp"
 
 namespace vplc::modbus {
 namespace {
@@ -25,9 +26,18 @@ using Registers = std::array<std::uint16_t, MODBUS_MAX_READ_REGISTERS>;
 constexpr std::array<std::string_view, 4> kTableNames{"coils", "holding registers",
                                                       "discrete inputs", "input registers"};
 
-void close_and_free(modbus_t* context) {
-  modbus_close(context);
-  modbus_free(context);
+/// It does not own its socket.
+using Context = Handle<modbus_t, modbus_free>;
+
+Context make_context(Address address, Duration timeout) {
+  Context context(modbus_new_tcp(format_ip(address.ip).c_str(), address.port));
+  if (context == nullptr) throw std::bad_alloc();
+  const auto microseconds = std::chrono::duration_cast<std::chrono::microseconds>(timeout).count();
+  modbus_set_response_timeout(context.get(), microseconds / std::micro::den,
+                              microseconds % std::micro::den);
+  // So that the response timeout covers the whole answer.
+  modbus_set_byte_timeout(context.get(), 0, 0);
+  return context;
 }
 
 void check(int result, std::string_view verb, const ModbusBlock& block) {
@@ -113,31 +123,33 @@ void read_block(modbus_t* context, const ModbusBlock& block, ByteSpan bytes) {
 
 }  // namespace
 
-struct Client::Connection {
-  Handle<modbus_t, close_and_free> context;
-};
-
-Client::Client(const ModbusDevice& device, Duration timeout)
-    : device_(device), connection_(std::make_unique<Connection>()) {
-  modbus_t* const context =
-      modbus_new_tcp(format_ip(device.address.ip).c_str(), device.address.port);
-  if (context == nullptr) throw std::bad_alloc();
-  connection_->context.reset(context);
-  modbus_set_slave(context, device.unit);
-  const auto microseconds = std::chrono::duration_cast<std::chrono::microseconds>(timeout).count();
-  modbus_set_response_timeout(context, microseconds / std::micro::den,
-                              microseconds % std::micro::den);
-  // So that the response timeout covers the whole answer.
-  modbus_set_byte_timeout(context, 0, 0);
-  if (modbus_connect(context) != 0) {
+os::Descriptor connect_to(Address address, Duration timeout) {
+  const Context context = make_context(address, timeout);
+  if (modbus_connect(context.get()) != 0) {
     // This is how libmodbus reports a connection that timed out.
     const int error = errno == EINPROGRESS ? ETIMEDOUT : errno;
     throw Failure(fmt::format("cannot connect: {}", modbus_strerror(error)), false);
   }
-  // Closing must discard what is unsent. Otherwise the kernel would go on trying to deliver old
-  // outputs, and they could arrive after those of the next connection.
+  os::Descriptor socket(modbus_get_socket(context.get()));
+  // Otherwise the kernel would go on trying to deliver old outputs, and they could arrive after
+  // those of the next connection.
   const linger discard{1, 0};
-  setsockopt(modbus_get_socket(context), SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
+  return socket;
+}
+
+struct Client::Connection {
+  Context context;
+  os::Descriptor socket;
+};
+
+Client::Client(const ModbusDevice& device, Duration timeout, Gateway* gateway, Duration patience)
+    : device_(device), connection_(std::make_unique<Connection>()) {
+  connection_->context = make_context(device.address, timeout);
+  connection_->socket =
+      gateway != nullptr ? gateway->open(timeout, patience) : connect_to(device.address, timeout);
+  modbus_set_socket(connection_->context.get(), connection_->socket.get());
+  modbus_set_slave(connection_->context.get(), device.unit);
 }
 
 Client::~Client() = default;

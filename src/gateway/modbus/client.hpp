@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "base/modbus_device.hpp"
+#include "os/descriptor.hpp"
 
 namespace vplc::modbus {
 
@@ -17,6 +18,11 @@ class Failure : public std::runtime_error {
   bool answered;
 };
 
+class Gateway;
+
+/// A TCP connection that discards what is unsent when it is closed. Throws Failure.
+os::Descriptor connect_to(Address address, Duration timeout);
+
 /// One connection to one device, with one request in flight, so that the device gets its outputs
 /// in order. Every call blocks, and throws Failure, after which the client must be destroyed
 /// unless the device answered.
@@ -24,8 +30,10 @@ class Failure : public std::runtime_error {
 /// In bytes, a register has its low byte first, as %IW and %QW do. Bits fill each byte from bit 0.
 class Client {
  public:
-  /// Connects. `timeout` is for each request.
-  Client(const ModbusDevice& device, Duration timeout);
+  /// Connects, through `gateway` if that is not null. `timeout` is for each request, and `patience`
+  /// is how long one waits for that of another unit.
+  Client(const ModbusDevice& device, Duration timeout, Gateway* gateway = nullptr,
+         Duration patience = {});
   ~Client();
 
   /// Writes the device's setup. A refusal does not count if the register holds that value already.

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <string>
 
-#include "base/bytes.hpp"
-#include "base/modbus_device.hpp"
+#include "gateway/modbus/client.hpp"
 
 namespace vplc::modbus {
 
@@ -15,6 +16,7 @@ struct SafeAttempt {
 };
 
 /// Writes the setup and every block of `safe`, whichever of them fail, on connections of its own.
-SafeAttempt make_safe(const ModbusDevice& device, ByteView safe, Duration timeout);
+SafeAttempt make_safe(const ModbusDevice& device, ByteView safe,
+                      const std::function<std::unique_ptr<Client>()>& make_client);
 
 }  // namespace vplc::modbus
