@@ -8,6 +8,7 @@
 #include "os/memory.hpp"
 #include "plant/link_programs.hpp"
 #include "plant/tag_names.hpp"
+#include "plant/word_order.hpp"
 #include "st/carry_plan.hpp"
 
 namespace vplc::plant {
@@ -113,6 +114,10 @@ std::vector<ProgramPointer> check_programs(const Plant& plant) {
   std::vector<ProgramPointer> programs = compile_programs(plant, all);
   in_parallel(all.size(),
               [&](std::size_t at) { initial_image(plant, plant.controllers[at], *programs[at]); });
+  for (const std::uint32_t index : all) {
+    const std::string cause = find_unstated_word_order(plant.controllers[index], *programs[index]);
+    if (!cause.empty()) refuse(plant, plant.controllers[index], cause);
+  }
   check_all_links(plant, programs);
   check_exposed(plant, programs);
   return programs;

@@ -23,7 +23,7 @@ std::string doubt_of(const st::Type& type, std::int64_t at, const ModbusBlock& b
   } else if (!type.is_scalar()) {
     return "";
   } else if (block.word_order == WordOrder::unstated && type.size > 2) {
-    return R"(takes several registers of a block that states no 'word_order', so the low word is taken to come first. Give "low_first" or "high_first", as the device's manual says)";
+    return R"(takes several registers of a block that states no 'word_order', so give it "low_first" or "high_first", as the device's manual says. Releases up to 0.3.0 took "low_first")";
   } else if (block.word_order == WordOrder::high_first && type.size > 1 &&
              (type.size != 2U * block.value_words || at % type.size != 0)) {
     return fmt::format(
@@ -34,10 +34,10 @@ std::string doubt_of(const st::Type& type, std::int64_t at, const ModbusBlock& b
   return doubt;
 }
 
-std::string doubt_of(const st::Tag& tag, const std::vector<ModbusBlock>& blocks,
-                     std::int64_t start) {
+std::string doubt_of(const st::Tag& tag, const std::vector<ModbusBlock>& blocks, std::int64_t start,
+                     WordOrder order) {
   for (const ModbusBlock& block : blocks) {
-    if (!block.holds_bits()) {
+    if (!block.holds_bits() && block.word_order == order) {
       std::string doubt = doubt_of(*tag.type, tag.region.offset - start, block);
       if (!doubt.empty()) return doubt;
     }
@@ -50,23 +50,32 @@ bool lies_in(const st::Tag& tag, Region area) {
   return tag.region.offset >= area.offset && tag.region.offset < area.offset + area.size;
 }
 
-}  // namespace
-
-std::string warn_of_word_order(const Controller& controller, const st::Program& program) {
+std::string first_doubt(const Controller& controller, const st::Program& program, WordOrder order) {
   if (controller.io.devices.empty()) return "";
   for (const st::Tag& tag : program.tags()) {
     for (const ModbusDevice& device : controller.io.devices) {
       const CouplerMap& coupler = controller.io.couplers[device.coupler];
       std::string doubt;
       if (lies_in(tag, program.inputs())) {
-        doubt = doubt_of(tag, device.reads, program.inputs().offset + coupler.inputs.offset);
+        doubt = doubt_of(tag, device.reads, program.inputs().offset + coupler.inputs.offset, order);
       } else if (lies_in(tag, program.outputs())) {
-        doubt = doubt_of(tag, device.writes, program.outputs().offset + coupler.outputs.offset);
+        doubt =
+            doubt_of(tag, device.writes, program.outputs().offset + coupler.outputs.offset, order);
       }
       if (!doubt.empty()) return fmt::format("'{}' of {} {}", tag.name, controller.name, doubt);
     }
   }
   return "";
+}
+
+}  // namespace
+
+std::string find_unstated_word_order(const Controller& controller, const st::Program& program) {
+  return first_doubt(controller, program, WordOrder::unstated);
+}
+
+std::string warn_of_word_order(const Controller& controller, const st::Program& program) {
+  return first_doubt(controller, program, WordOrder::high_first);
 }
 
 }  // namespace vplc::plant

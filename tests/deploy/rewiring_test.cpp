@@ -95,6 +95,19 @@ TEST_F(Rewire, ACouplerMayTakeTheAddressesAndDeviceOfAnother) {
   EXPECT_NE(io().device_of(2), nullptr);
 }
 
+TEST_F(Rewire, StatingTheWordOrderThatADeviceHadIsNoChange) {
+  const auto with = [&](const std::string& order) {
+    return segment(1, a_ +
+                          "{name='b', inputs_at=4, modbus={address='127.0.1.2:502', "
+                          "read={table='input_registers', first=0, count=2" +
+                          order + "}}}");
+  };
+  begin(with(""));
+  EXPECT_THAT(change_to(with(", word_order='low_first'")).rebuilt, IsEmpty());
+  EXPECT_EQ(io().rewired(), 0);
+  EXPECT_THAT(change_to(with(", word_order='high_first'")).rebuilt, ElementsAre("line"));
+}
+
 TEST_F(Rewire, ACouplerChangesOnlyInTwoStepsOrWithAStop) {
   begin(segment(1, a_ + b_));
   const Reshaping moved = change_to(segment(1, a_ + coupler("b", 5)));

@@ -28,11 +28,11 @@ substitute = [0]
 [controller.segment.couplers.modbus]
 address = "{ip}:{port}"
 read = [
-  {{ table = "input_registers", first = 0, count = 2 }},
+  {{ table = "input_registers", first = 0, count = 2, word_order = "low_first" }},
   {{ table = "discrete_inputs", first = 0, count = 10 }},
 ]
 write = [
-  {{ table = "holding_registers", first = 0, count = 2 }},
+  {{ table = "holding_registers", first = 0, count = 2, word_order = "low_first" }},
   {{ table = "coils", first = 0, count = 10 }},
 ]
 setup = {{ register = 101, value = 1500 }}

@@ -67,10 +67,10 @@ TEST_F(Modbus, AVariableOverSeveralRegistersNeedsTheirOrder) {
     return warn_of_word_order(plant.controllers[0], *check_programs(plant)[0]);
   };
   const std::string high = "count = 4, word_order = 'high_first'";
-  EXPECT_THAT(warning("count = 4", "Level AT %ID4 : REAL"),
-              testing::HasSubstr("states no 'word_order'"));
-  EXPECT_THAT(warning("count = 4", "Levels AT %IB0 : ARRAY[0..1] OF REAL"),
-              testing::HasSubstr("'Levels'"));
+  EXPECT_THAT([&] { warning("count = 4", "Level AT %ID4 : REAL"); },
+              refuses("states no 'word_order'"));
+  EXPECT_THAT([&] { warning("count = 4", "Levels AT %IB0 : ARRAY[0..1] OF REAL"); },
+              refuses("'Levels'"));
   EXPECT_EQ(warning("count = 4", "Level AT %IW2 : INT"), "");
   EXPECT_EQ(warning("count = 4, word_order = 'low_first'", "Level AT %ID2 : REAL"), "");
   EXPECT_EQ(warning(high, "Level AT %ID4 : REAL"), "");
