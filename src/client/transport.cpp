@@ -17,7 +17,9 @@ Fetch fetch_from(const plant::Plant& plant, const Credentials& credentials, std:
 }
 
 void Transport::send(std::uint32_t host, const Call& call) {
-  Fetch fetch = fetch_from(plant_, credentials_, host, path_of(plant_, call));
+  const Credentials credentials{call.token.empty() ? credentials_.token : call.token,
+                                credentials_.pin};
+  Fetch fetch = fetch_from(plant_, credentials, host, path_of(plant_, call));
   if (is_change(call.verb)) {
     fetch.method = method_of(call.verb);
     fetch.body = call.value;
