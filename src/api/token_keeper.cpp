@@ -19,8 +19,6 @@ namespace {
 using namespace std::chrono_literals;
 using client::TokenNews;
 
-/// Calls that wait while the host compares its list with others.
-constexpr std::ptrdiff_t kMaxWaiting = 8;
 /// The least time from the end of one comparison to the next, whoever asks.
 constexpr Duration kPause = 250ms;
 constexpr Duration kLongestPause = 5s;
@@ -80,7 +78,7 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
 }
 
 TokenKeeper::Verdict TokenKeeper::look_up(std::string_view token) {
-  const Turn turn(waiting_, kMaxWaiting);
+  const Turn turn(waiting_, client::kMaxAwaitingTokens);
   if (turn.granted()) renew_if_due();
   // Before the list is read, which may only get newer.
   const bool current = lease_left() > 0s;

@@ -24,6 +24,11 @@ bool hosts_only = false;
 bool force = false;
 Duration timeout = 10min;
 
+plant::Plant running_plant() {
+  return deploy::in_effect(deploy::read_own(plant_file, plant::every_controller).plant,
+                           plant::every_controller);
+}
+
 bool has_step(const client::HostReport& report, const plant::HostKeys& keys) {
   return report.key_id == plant::key_id(keys.own.hosts) &&
          report.key_step == static_cast<std::uint8_t>(keys.step) &&
@@ -31,9 +36,8 @@ bool has_step(const client::HostReport& report, const plant::HostKeys& keys) {
 }
 
 /// What is still to be done before the next step. Empty if nothing is.
-std::string awaited(const Session& session, const plant::HostKeys& keys) {
-  const plant::Plant& plant = session.plant;
-  const client::PlantStatus status = session.client.status();
+std::string awaited(const plant::Plant& plant, const plant::HostKeys& keys) {
+  const client::PlantStatus status = client::Client(plant, plant::Access::read_only).status();
   std::vector<std::string> silent;
   std::vector<std::string> behind;
   std::set<std::string> fields;
@@ -59,10 +63,10 @@ std::string awaited(const Session& session, const plant::HostKeys& keys) {
                      fmt::join(fields, ", "));
 }
 
-void await(const Session& session, const plant::HostKeys& keys) {
+void await(const plant::Plant& plant, const plant::HostKeys& keys) {
   const Instant began = Instant::clock::now();
   std::string said;
-  for (std::string lacking; !(lacking = awaited(session, keys)).empty();) {
+  for (std::string lacking; !(lacking = awaited(plant, keys)).empty();) {
     const Duration waited = Instant::clock::now() - began;
     if (waited > timeout) {
       throw std::runtime_error(lacking + ". The plant runs on as it is. Repeat this to go on");
@@ -79,19 +83,21 @@ int run() {
   constexpr std::array kDoing{"4 of 4: hosts and fields drop the old key",
                               "1 of 4: hosts learn the new key", "2 of 4: fields go over to it",
                               "3 of 4: hosts go over to it"};
-  const Session session(plant_file, plant::Access::read_only);
-  const std::filesystem::path& folder = session.plant.keys_folder;
+  const plant::Plant first = running_plant();
+  const std::filesystem::path& folder = first.keys_folder;
   plant::HostKeys keys = plant::read_host_keys(folder);
   if (keys.step == KeyStep::settled) {
-    await(session, keys);
+    await(first, keys);
     keys = keys.begun(hosts_only);
   }
   for (;; keys = keys.next()) {
     fmt::print("Step {}\n", kDoing[static_cast<std::size_t>(keys.step)]);
     std::fflush(stdout);
+    // A step may take long enough for a deploy to add controllers.
+    const plant::Plant plant = running_plant();
     plant::write_host_keys(folder, keys);
-    plant::create_keys(session.plant);
-    await(session, keys);
+    plant::create_keys(plant);
+    await(plant, keys);
     if (keys.step == KeyStep::settled) break;
   }
   fmt::print("Hosts have the key {}\n", plant::key_id(keys.own.hosts));

@@ -36,9 +36,12 @@ inline constexpr std::ptrdiff_t kShares = 4;
 inline constexpr std::ptrdiff_t kMaxAwaitingSurvey = 8;
 /// Calls that read the history, and again other hosts' calls that wait for more of it.
 inline constexpr std::ptrdiff_t kMaxHistoryCalls = 8;
+/// Calls with a named token that wait while their host compares its list with others.
+inline constexpr std::ptrdiff_t kMaxAwaitingTokens = 16;
 /// Enough for every call that may wait, and some over for those that never do, such as reports.
 inline constexpr std::size_t kMaxThreads = kShares * (kMaxRelayedCalls + kMaxLocalCalls) +
-                                           2 * kMaxAwaitingSurvey + 2 * kMaxHistoryCalls + 8;
+                                           2 * kMaxAwaitingSurvey + 2 * kMaxHistoryCalls +
+                                           kMaxAwaitingTokens + 8;
 
 /// Connections that have yet to send a whole head, to take their answer or to close, and the
 /// answers that they have yet to take. Past either limit the oldest is closed.

@@ -29,9 +29,15 @@ bool is_made_of(std::string_view text, std::string_view signs) {
   });
 }
 
-std::string_view tag_of(std::string_view pattern) {
-  const std::size_t dot = pattern.find('.');
-  return dot == pattern.npos ? "" : pattern.substr(dot + 1);
+/// The tag's part, for each way to split the pattern that covers this controller. There may be
+/// several, since controllers and tags both may have dots in their names.
+std::vector<std::string_view> tags_of(const std::string& pattern, const std::string& controller) {
+  std::vector<std::string_view> tags;
+  for (auto dot = pattern.find('.'); dot != pattern.npos; dot = pattern.find('.', dot + 1)) {
+    if (fnmatch(pattern.substr(0, dot).c_str(), controller.c_str(), 0) != 0) continue;
+    tags.push_back(std::string_view(pattern).substr(dot + 1));
+  }
+  return tags;
 }
 
 bool covers_tag(std::string_view listed, std::string_view tag) {
@@ -70,7 +76,8 @@ bool Grant::has(Role role) const {
 
 bool Grant::may_write(const std::string& controller, std::string_view tag) const {
   return operates || std::ranges::any_of(writes, [&](const std::string& pattern) {
-           return covers_controller(pattern, controller) && covers_tag(tag_of(pattern), tag);
+           return std::ranges::any_of(tags_of(pattern, controller),
+                                      [&](auto listed) { return covers_tag(listed, tag); });
          });
 }
 
@@ -90,9 +97,10 @@ void check(const Grant& grant) {
                     kMaxHolderBytes));
   }
   for (const std::string_view pattern : grant.writes) {
-    const std::string_view tag = tag_of(pattern);
+    const std::size_t dot = pattern.rfind('.');
+    const std::string_view last = dot == pattern.npos ? "" : pattern.substr(dot + 1);
     if (!is_made_of(pattern.substr(0, pattern.find('.')), "-_*") ||
-        (tag != "*" && !is_made_of(tag, "_.[],-"))) {
+        !is_made_of(pattern, "-_*.[],") || (last != "*" && !is_made_of(last, "_[],-"))) {
       throw InputError(fmt::format(
           "'{}' is not CONTROLLER.TAG, such as filler.Speed, line01-*.Recipe or filler.*",
           pattern));
@@ -101,7 +109,7 @@ void check(const Grant& grant) {
 }
 
 bool covers_controller(const std::string& pattern, const std::string& controller) {
-  return fnmatch(pattern.substr(0, pattern.find('.')).c_str(), controller.c_str(), 0) == 0;
+  return !tags_of(pattern, controller).empty();
 }
 
 std::string new_token() {

@@ -9,6 +9,7 @@ import urllib.error
 import urllib.request
 from unittest import mock
 
+import test_deploy
 from plant_case import PlantCase, own_network
 
 PROGRAM = """
@@ -140,6 +141,27 @@ class RolesTest(TokenCase):
             self.wait_for_answer(host, old, 401)
         self.run_vplc("write", self.plant, "line", "Speed", "3")
         self.wait_for_answer("host1", named, 200)
+
+
+class EtcdTest(test_deploy.EtcdCase):
+    def test_a_deployer_needs_no_key_and_their_revisions_outlast_their_token(self):
+        self.start_etcd()
+        self.run_vplc("check", self.plant)
+        self.up()
+        desk = self.folder / "desk"
+        (desk / "keys").mkdir(parents=True)
+        self.edit(2)
+        for name in ("plant.toml", "counter.st", "keys/revisions.pub"):
+            shutil.copy(self.folder / name, desk / name)
+        self.run_vplc("token", self.plant, "issue", "dana", "--deploy", "--file", desk / "token")
+        with mock.patch.dict(os.environ, VPLC_TOKEN_FILE=str(desk / "token")):
+            self.run_vplc("deploy", desk / "plant.toml")
+        self.assertEqual(os.listdir(desk / "keys"), ["revisions.pub"])
+        self.run_vplc("token", self.plant, "revoke", "dana")
+        victim = self.kill_primary()
+        shutil.rmtree(self.folder / "data" / victim)
+        self.bring_back(victim)
+        self.assert_runs(2)
 
 
 class RevocationTest(TokenCase):

@@ -1,0 +1,49 @@
+#include "client/token_list.hpp"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "client/token_round.hpp"
+
+namespace vplc::client {
+namespace {
+
+TEST(Grant, AListedTagCoversItsPartsAndNothingThatOnlyBeginsLikeIt) {
+  const Grant grant{.holder = "panel", .writes = {"line1-*.Pump", "hall.2.Recipe[1]", "oven.*"}};
+  check(grant);
+  EXPECT_TRUE(grant.may_write("line1-filler", "PUMP.Speed"));
+  EXPECT_TRUE(grant.may_write("hall.2", "Recipe[1].Time"));
+  EXPECT_TRUE(grant.may_write("oven", "Anything"));
+  EXPECT_FALSE(grant.may_write("line1-filler", "Pump2"));
+  EXPECT_FALSE(grant.may_write("line10-filler", "Pump"));
+  EXPECT_FALSE(grant.may_write("hall.2", "Recipe"));
+  EXPECT_FALSE(grant.may_write("hall.2", "Recipe[10]"));
+  EXPECT_FALSE(grant.may_write("oven2", "Anything"));
+}
+
+TEST(TokenList, ARevocationWinsInEitherOrder) {
+  const TokenList old{{"1", {{"ann"}}}, {"2", {{"bob"}}}};
+  const TokenList newer{{"1", {.grant = {"ann"}, .revoked = Signed{"then", "root"}}}};
+  TokenList one = old;
+  TokenList other = decode_token_news(encode(TokenNews{.entries = newer})).value().entries;
+  EXPECT_EQ(merge(one, newer).size(), 1);
+  EXPECT_EQ(merge(other, old).size(), 1);
+  EXPECT_TRUE(other.at("1").revoked);
+  EXPECT_EQ(summary_of(one), summary_of(other));
+  EXPECT_NE(summary_of(one), summary_of(old));
+}
+
+TEST(Registrars, AreEnoughWithoutAnyOneOfThreeRacks) {
+  plant::Plant plant;
+  for (int host = 0; host < 300; ++host) {
+    plant.hosts.push_back(
+        {.name = fmt::format("h{:03}", host), .rack = std::to_string(host / 100)});
+  }
+  const Registrars registrars(plant);
+  EXPECT_THAT(registrars.hosts, testing::UnorderedElementsAre(0, 1, 2, 100, 101, 200, 201));
+  EXPECT_EQ(registrars.to_save(), 4);
+  EXPECT_EQ(registrars.to_ask(), 4);
+}
+
+}  // namespace
+}  // namespace vplc::client
