@@ -18,6 +18,7 @@
 #include "host/threads.hpp"
 #include "lab/drill/cpu_note.hpp"
 #include "lab/faults/faulty_transport.hpp"
+#include "mqtt/publisher.hpp"
 #include "os/stop_signals.hpp"
 #include "os/time_zone.hpp"
 #include "plant/keys.hpp"
@@ -150,8 +151,11 @@ int run() {
   if (accept_loss) accept_every_loss(host);
   const std::jthread follower = installer.follow(host);
   const stream::ModbusServer modbus([&] { return installer.plant(); }, host_name);
+  const mqtt::Publisher publisher([&] { return installer.plant(); }, host_name,
+                                  [&](const std::string& pairs) { log.write("mqtt", pairs); });
   const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo,
-                           {[&] { return modbus.alarm(); }}, &history);
+                           {[&] { return modbus.alarm(); }, [&] { return publisher.alarm(); }},
+                           &history);
   installer.release_starts();
   const std::jthread converger = deploy::converge(installer);
 

@@ -47,6 +47,12 @@ void visit_members(Part& part, auto& io) {
     auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
            code_source] = part;
     io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada);
+  } else if constexpr (std::is_same_v<Type, Scada>) {
+    auto& [tags, modbus, mqtt] = part;
+    io(tags, modbus, mqtt);
+  } else if constexpr (std::is_same_v<Type, Mqtt>) {
+    auto& [machine, port, tls, user, group, node, primary_host, interval] = part;
+    io(machine, port, tls, user, group, node, primary_host, interval);
   } else if constexpr (std::is_same_v<Type, Exposed>) {
     auto& [name, writable, modbus, source_line] = part;
     io(name, writable, modbus, source_line);

@@ -91,7 +91,7 @@ class Reader {
   void read(const Value& document) {
     const Table table =
         document.table({"name", "keys", "cache", "revisions", "etcd", "partners", "tuning", "host",
-                        "field", "controller", "link", "expose", "modbus_server"});
+                        "field", "controller", "link", "expose", "modbus_server", "mqtt"});
     const std::optional<Value> name = table.find("name");
     plant_.name = name ? name->text() : folder_.filename().string();
     plant_.keys_folder = read_path(table.find("keys"), "keys");

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/error.hpp"
+#include "plant/read_mqtt.hpp"
 #include "plant/tag_names.hpp"
 #include "st/syntax/source.hpp"
 
@@ -64,7 +65,7 @@ ModbusPlace read_place(const Table& table, Addresses& coils, Addresses& register
 }  // namespace
 
 Scada read_scada(const Table& document, const Plant& plant) {
-  Scada scada;
+  Scada scada{.mqtt = read_mqtt(document)};
   if (const auto server = document.find("modbus_server")) {
     scada.modbus = read_server(*server, plant);
   }

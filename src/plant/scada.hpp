@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.hpp"
+
 namespace vplc::plant {
 
 /// How a value lies in Modbus registers, whatever its variable's type.
@@ -51,9 +53,28 @@ struct ModbusServer {
   bool low_word_first = false;
 };
 
+/// The [mqtt] table.
+struct Mqtt {
+  /// The broker's. Port 0: there is none.
+  std::string machine;
+  std::uint16_t port = 0;
+  bool tls = false;
+  /// Empty: no login.
+  std::string user;
+  std::string group;
+  std::string node;
+  /// Empty: the node is born whether or not a SCADA system is there.
+  std::string primary_host;
+  Duration interval{};
+
+  bool operator==(const Mqtt&) const = default;
+};
+
 struct Scada {
   std::vector<Exposed> tags;
   ModbusServer modbus;
+  /// Only with tags.
+  Mqtt mqtt;
 
   [[nodiscard]] bool empty() const { return tags.empty() && modbus.port == 0; }
 };

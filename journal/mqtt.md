@@ -1,0 +1,36 @@
+# MQTT with Sparkplug B
+
+No SCADA system could connect. Sparkplug assumes an edge node that is one process on one machine, and ours must outlive any host with no value going back.
+The rules were taken from the normative statements in chapters 4 to 6 of the Eclipse Sparkplug specification, as of February 2024.
+
+## What is the node
+
+Weighed on paper.
+
+| Option | Why not |
+|---|---|
+| A node for each host, with its primaries as devices | A tag's path in SCADA would change at each takeover |
+| A node for each controller, published by its primary | 600 connections, and a death and birth at each takeover, even a harmless one |
+| A gateway process | One more thing to keep alive, with the same question of which copy |
+| **One node, on one host, fed by a subscription** | Chosen. Takeovers do not show. The loss of that one host costs a rebirth |
+
+## Which host
+
+An election among the hosts could choose one that cannot reach the broker, and could not stop a frozen one from publishing when it thaws. The broker can do both:
+
+- All hosts use one client id for the node, and MQTT drops the older connection. What a frozen node still has in its buffers goes nowhere.
+- A new node subscribes to the controllers only after the broker has accepted it. So its first values are newer than the old node's last, whatever the election did.
+- Hosts claim the node on one topic. All see one order, and the first claim wins. A claim carries the next `bdSeq`, and is retained, so the number survives either the hosts or the broker.
+
+The first plan staggered the hosts by rank. Waiting for one's own claim to come back does the same with no delay. It also keeps a thawed host from acting on an old timer,
+and shows an access list that drops the topic, which would otherwise have had hosts taking the node from each other for ever.
+
+Commands needed a fence of their own. A frozen node finds old commands in its socket when it thaws, and would write them over newer ones. So it begins a write only within 1 s of sending a
+heartbeat that has come back, and others wait 2 s. A freeze between that test and the call itself is not covered. A retained command would be carried out at every change of node, and is refused.
+
+## Libraries
+
+protozero is a header-only encoder, so the package needs no protobuf runtime and the build no generator. The tests decode with Google's protobuf, from a schema written apart.
+libmosquitto's own loop is not used. It reconnects by itself, which would take the node back from its successor, and waits with `select`.
+
+Aliases would shorten messages, but a subscriber that joins late could read nothing until a rebirth.

@@ -1,0 +1,65 @@
+// The exposed tags as Sparkplug sees them: a device for each controller, and a metric for each tag.
+// This works out the births, deaths and data that bring SCADA up to the present readings.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "mqtt/connection.hpp"
+#include "mqtt/payload.hpp"
+
+namespace vplc::mqtt {
+
+/// A tag is named by its place in Scada::tags.
+class Devices {
+ public:
+  using Readings = std::function<const stream::Reading&(std::uint32_t tag)>;
+
+  /// `number` is the session's bdSeq.
+  Devices(plant::Scada scada, std::uint8_t number, Readings readings);
+
+  void note_change(std::uint32_t tag);
+  void ask_rebirth() { born_ = false; }
+  /// Changes that were noted since the last call come as one.
+  std::vector<Message> take_messages(Duration time);
+
+  [[nodiscard]] std::optional<std::uint32_t> find(const plant::TagName& name) const;
+  /// DataType::unknown while its device is dead.
+  [[nodiscard]] DataType born_as(std::uint32_t tag) const;
+  [[nodiscard]] bool any_dead() const;
+  [[nodiscard]] const plant::Scada& scada() const { return scada_; }
+
+ private:
+  struct Metric {
+    std::uint32_t device = 0;
+    DataType type = DataType::unknown;
+    /// As last published.
+    stream::Quality quality = stream::Quality::stale;
+    Duration time{};
+    bool changed = false;
+  };
+  struct Device {
+    std::string name;
+    std::vector<std::uint32_t> tags;
+    std::vector<std::uint32_t> changed;
+    bool alive = false;
+  };
+
+  [[nodiscard]] bool in_sight(const Device& device) const;
+  [[nodiscard]] bool has_new_type(std::uint32_t tag) const;
+  Message node_birth(Duration time);
+  Message birth(Device& device, Duration time);
+  Message data(const Device& device, Duration time);
+
+  plant::Scada scada_;
+  std::uint8_t number_;
+  Readings readings_;
+  std::vector<Metric> metrics_;
+  std::vector<Device> devices_;
+  /// By the controller, and the tag in upper case.
+  std::map<std::pair<std::string, std::string>, std::uint32_t> by_name_;
+  bool born_ = false;
+  std::uint8_t seq_ = 0;
+};
+
+}  // namespace vplc::mqtt

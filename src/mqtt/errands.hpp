@@ -1,0 +1,56 @@
+// The writes that commands ask for. Each may take seconds, so they have threads of their own. Those
+// for one controller are made in order, and a controller that is lost holds up no other.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <set>
+#include <thread>
+
+#include "client/reply.hpp"
+#include "plant/plant.hpp"
+
+namespace vplc::mqtt {
+
+/// Thread-safe.
+class Errands {
+ public:
+  static constexpr std::size_t kMaxWaiting = 1000;
+  /// A command that could not be begun by then is no longer what its sender wants.
+  static constexpr Duration kMaxAge = std::chrono::seconds(10);
+
+  struct Errand {
+    std::shared_ptr<const plant::Plant> plant;
+    plant::TagName name;
+    std::string literal;
+    Instant taken_at;
+  };
+  struct Failure {
+    plant::TagName name;
+    std::string cause;
+  };
+
+  /// Throws InputError if too many wait.
+  void add(Errand errand);
+  /// None is begun after this time.
+  void allow_until(Instant time);
+  /// Those that wait fail.
+  void cancel();
+  std::vector<Failure> take_failures();
+
+ private:
+  void work(const std::stop_token& stop);
+  [[nodiscard]] std::deque<Errand>::iterator next();
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::deque<Errand> waiting_;
+  /// The controllers that are being written to.
+  std::set<std::string> busy_;
+  Instant allowed_until_ = Instant::min();
+  std::vector<Failure> failures_;
+  std::list<std::jthread> workers_;
+};
+
+}  // namespace vplc::mqtt

@@ -1,0 +1,232 @@
+#include "mqtt/publisher.hpp"
+
+#include <algorithm>
+#include <future>
+
+#include "base/error.hpp"
+#include "client/client.hpp"
+#include "mqtt/election.hpp"
+#include "mqtt/session.hpp"
+#include "mqtt/topics.hpp"
+#include "os/clock.hpp"
+#include "stream/background.hpp"
+
+namespace vplc::mqtt {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLookEvery = 500ms;
+constexpr Duration kConnectEvery = 500ms;
+constexpr Duration kListenFor = 100ms;
+constexpr Duration kRejectionShown = 10s;
+/// More than this are counted, and not logged.
+constexpr std::uint32_t kRefusalsPerSecond = 20;
+constexpr std::size_t kLoggedBytes = 200;
+
+/// Whatever the text, it stays one value of one line.
+std::string quoted_value(std::string_view text) {
+  return fmt::format("{:?}", text.substr(0, kLoggedBytes));
+}
+
+/// Counts the hosts that answer, in the background.
+class Reach {
+ public:
+  /// The latest count, or 0 before the first. A new one is begun now and then.
+  std::uint32_t get(const std::shared_ptr<const plant::Plant>& plant) {
+    if (counting_.valid() && counting_.wait_for(0s) == std::future_status::ready) {
+      count_ = counting_.get();
+    }
+    if (counting_.valid() || os::now() < count_at_) return count_;
+    count_at_ = os::now() + kCountEvery;
+    counting_ = std::async(std::launch::async, [plant] {
+      const client::PlantStatus status = client::Client(*plant, plant::Access::read_only).status();
+      const auto silent = std::ranges::count_if(status.hosts, std::logical_not{});
+      return static_cast<std::uint32_t>(
+          std::max<std::ptrdiff_t>(std::ssize(status.hosts) - silent, 1));
+    });
+    return count_;
+  }
+
+  std::uint32_t forget() { return count_ = 0; }
+
+ private:
+  static constexpr Duration kCountEvery = 2s;
+
+  std::future<std::uint32_t> counting_;
+  Instant count_at_;
+  std::uint32_t count_ = 0;
+};
+
+}  // namespace
+
+/// Lasts while the [mqtt] table stays the same.
+class Publisher::Term {
+ public:
+  Term(Publisher& owner, plant::Mqtt mqtt)
+      : owner_(owner), mqtt_(std::move(mqtt)), election_(owner.host_) {}
+
+  void run(const std::stop_token& stop) {
+    while (!stop.stop_requested() && (plant_ = owner_.source_())->scada.mqtt == mqtt_) {
+      if (!listener_) listen();
+      take_part();
+      if (!listener_->failure().empty()) {
+        owner_.set_alarm(broker_trouble(listener_->failure()));
+        listener_.reset();
+        end_session("the broker is out of reach");
+        stream::rest_until(os::now() + kConnectEvery, stop);
+        continue;
+      }
+      serve();
+      if (listening_) owner_.set_alarm(trouble());
+    }
+  }
+
+ private:
+  void listen() {
+    listening_ = false;
+    listener_.emplace(mqtt_, plant_->keys_folder,
+                      Connection::Terms{node_name(mqtt_) + '/' + owner_.host_,
+                                        {node_name(mqtt_), topic_of(mqtt_, "NDEATH")}});
+  }
+
+  void take_part() {
+    const std::vector<Message> messages = listener_->pump(session_ ? 0s : kListenFor);
+    if (!listener_->ready()) return;
+    if (!std::exchange(listening_, true)) election_.listen(os::now());
+    for (const Message& message : messages) hear(message);
+    if (const std::optional<Word> word = election_.speak(os::now(), reach())) {
+      // The broker keeps the last claim, so bdSeq goes on when all hosts have restarted.
+      listener_->publish({node_name(mqtt_), encode(*word), word->claim});
+    }
+  }
+
+  void hear(const Message& message) {
+    if (message.topic == node_name(mqtt_)) {
+      if (const auto word = decode_word(message.payload)) {
+        election_.hear(*word, message.retained, os::now());
+      }
+      return;
+    }
+    try {
+      for (const Command& metric : decode_commands(message.payload)) {
+        const auto* const number = std::get_if<std::uint64_t>(&metric.value);
+        if (metric.name == kBirthNumber && number != nullptr)
+          election_.hear_death(*number, os::now());
+      }
+    } catch (const InputError& error) {
+      refuse(message.topic, error.what());
+    }
+  }
+
+  /// Others count only when the node has lost most hosts, since each count calls them all.
+  std::uint32_t reach() {
+    const bool needed = session_ ? session_->lacks_devices()
+                                 : election_.node_reach() != 0 &&
+                                       2 * election_.node_reach() <= plant_->hosts.size();
+    return needed ? reach_.get(plant_) : reach_.forget();
+  }
+
+  void serve() {
+    if (!election_.elected()) end_session("another host has taken over");
+    if (election_.elected() && !session_) {
+      session_.emplace(owner_.source_, election_.number(), errands_,
+                       [this](const auto& what, const auto& cause) { refuse(what, cause); });
+      owner_.log_(fmt::format("node=true bdSeq={}", election_.number()));
+    }
+    for (const auto& [name, cause] : errands_.take_failures()) {
+      refuse(name.full(), cause);
+      if (session_) session_->repeat(name);
+    }
+    if (!session_) return;
+    errands_.allow_until(election_.lease_end());
+    session_->step();
+    if (session_->dismissed()) return end_session(mqtt_.primary_host + " is offline");
+    if (session_->failure().empty()) return;
+    if (!session_->was_accepted()) {
+      rejection_ = session_->failure();
+      rejected_at_ = os::now();
+    }
+    end_session(session_->failure());
+  }
+
+  void end_session(const std::string& cause) {
+    election_.resign(os::now());
+    if (!session_) return;
+    owner_.log_("node=false cause=" + quoted_value(cause));
+    session_.reset();
+  }
+
+  void refuse(const std::string& what, const std::string& cause) {
+    if (os::now() >= refusals_since_ + 1s) {
+      if (refusals_ > kRefusalsPerSecond) {
+        owner_.log_(fmt::format("more_refused={}", refusals_ - kRefusalsPerSecond));
+      }
+      refusals_since_ = os::now();
+      refusals_ = 0;
+    }
+    if (++refusals_ > kRefusalsPerSecond) return;
+    owner_.log_(fmt::format("refused={} cause={}", quoted_value(what), quoted_value(cause)));
+  }
+
+  [[nodiscard]] std::string broker_trouble(const std::string& cause) const {
+    return fmt::format("it cannot use the MQTT broker at {}:{}: {}", mqtt_.machine, mqtt_.port,
+                       cause);
+  }
+
+  [[nodiscard]] std::string trouble() const {
+    if (!rejection_.empty() && os::now() < rejected_at_ + kRejectionShown)
+      return broker_trouble(rejection_);
+    if (!election_.unheard(os::now())) return "";
+    return broker_trouble("it must be allowed to read and write the topic " + node_name(mqtt_));
+  }
+
+  Publisher& owner_;
+  const plant::Mqtt mqtt_;
+  std::shared_ptr<const plant::Plant> plant_;
+  Election election_;
+  /// For the election, under a client id of this host's own.
+  std::optional<Connection> listener_;
+  bool listening_ = false;
+  Reach reach_;
+  /// Why the broker last turned the node away.
+  std::string rejection_;
+  Instant rejected_at_;
+  Instant refusals_since_;
+  std::uint32_t refusals_ = 0;
+  Errands errands_;
+  std::optional<Session> session_;
+};
+
+Publisher::Publisher(stream::PlantSource source, std::string host, Log log)
+    : source_(std::move(source)),
+      host_(std::move(host)),
+      log_(std::move(log)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void Publisher::run(const std::stop_token& stop) {
+  stream::enter_background("mqtt");
+  do {
+    try {
+      if (const plant::Mqtt mqtt = source_()->scada.mqtt; mqtt.port != 0)
+        Term(*this, mqtt).run(stop);
+      set_alarm("");
+    } catch (const std::exception& error) {
+      set_alarm(fmt::format("it cannot publish with MQTT: {}", error.what()));
+    }
+  } while (stream::rest_until(os::now() + kLookEvery, stop));
+}
+
+std::string Publisher::alarm() const {
+  const std::scoped_lock lock(mutex_);
+  return alarm_;
+}
+
+void Publisher::set_alarm(std::string text) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(alarm_, text) == text) return;
+  lock.unlock();
+  log_("alarm=" + quoted_value(text));
+}
+
+}  // namespace vplc::mqtt

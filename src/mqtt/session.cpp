@@ -1,0 +1,151 @@
+#include "mqtt/session.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/error.hpp"
+#include "mqtt/topics.hpp"
+#include "os/clock.hpp"
+#include "stream/write.hpp"
+
+namespace vplc::mqtt {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStep = 20ms;
+constexpr std::size_t kMaxCommandBytes = 1U << 20;
+
+std::string state_topic(const plant::Mqtt& mqtt) {
+  return "spBv1.0/STATE/" + mqtt.primary_host;
+}
+
+Connection::Terms terms_of(const plant::Mqtt& mqtt, std::uint8_t number) {
+  PayloadWriter death(os::calendar_now());
+  death.add(kBirthNumber, DataType::int64, std::int64_t{number});
+  Connection::Terms terms{node_name(mqtt),
+                          {topic_of(mqtt, "NCMD"), topic_of(mqtt, "DCMD", "+")},
+                          Message{topic_of(mqtt, "NDEATH"), death.finish(std::nullopt)}};
+  if (!mqtt.primary_host.empty()) terms.subscriptions.push_back(state_topic(mqtt));
+  return terms;
+}
+
+bool same_tags(const plant::Scada& one, const plant::Scada& other) {
+  return std::ranges::equal(one.tags, other.tags, [](const auto& left, const auto& right) {
+    return left.name == right.name && left.writable == right.writable;
+  });
+}
+
+}  // namespace
+
+Session::Session(stream::PlantSource source, std::uint8_t number, Errands& errands, Refused refused)
+    : source_(std::move(source)),
+      plant_(source_()),
+      mqtt_(plant_->scada.mqtt),
+      number_(number),
+      errands_(errands),
+      refused_(std::move(refused)),
+      connection_(mqtt_, plant_->keys_folder, terms_of(mqtt_, number)),
+      wanted_(mqtt_.primary_host.empty()) {}
+
+Session::~Session() {
+  errands_.cancel();
+  connection_.take_leave();
+}
+
+void Session::step() {
+  const bool waits_for_broker = !subscription_ || connection_.congested();
+  for (const Message& message : connection_.pump(waits_for_broker ? kStep : 0s)) receive(message);
+  if (!connection_.ready() || !wanted_) return;
+  follow_plant();
+  if (!subscription_ || !devices_) return;
+  for (const std::uint32_t tag : subscription_->next(os::now() + (waits_for_broker ? 0s : kStep))) {
+    devices_->note_change(tag);
+  }
+  // While the broker is behind, changes replace each other here, and no queue grows.
+  if (!subscription_->complete() || connection_.congested()) return;
+  for (const Message& message : devices_->take_messages(os::calendar_now())) {
+    connection_.publish(message);
+  }
+}
+
+void Session::follow_plant() {
+  const std::shared_ptr<const plant::Plant> before = std::exchange(plant_, source_());
+  if (plant_->scada.mqtt != mqtt_) return;
+  if (devices_ && (before == plant_ || same_tags(devices_->scada(), plant_->scada))) return;
+  std::vector<plant::TagName> names;
+  for (const plant::Exposed& exposed : plant_->scada.tags) names.push_back(exposed.name);
+  // Only now, when the broker has dropped any earlier node, so that every value is newer than all
+  // which that one has published.
+  const stream::Subscription& readings =
+      subscription_.emplace(source_, std::move(names), mqtt_.interval);
+  devices_.emplace(
+      plant_->scada,
+      number_, [&readings](std::uint32_t tag) -> const auto& { return readings.reading(tag); });
+}
+
+void Session::receive(const Message& message) {
+  if (message.topic == state_topic(mqtt_)) return hear_state(message.payload);
+  try {
+    if (message.retained) throw InputError("it is retained, so it may be of any age");
+    if (message.payload.size() > kMaxCommandBytes) {
+      throw InputError(fmt::format("a command may be at most {} bytes", kMaxCommandBytes));
+    }
+    const bool for_node = message.topic == topic_of(mqtt_, "NCMD");
+    for (const Command& command : decode_commands(message.payload)) {
+      if (!for_node) {
+        obey(message.topic.substr(message.topic.rfind('/') + 1), command);
+      } else if (command.name != kRebirth) {
+        refused_(command.name, "the node has no such command");
+      } else if (devices_ && command.value == stream::Value(true)) {
+        devices_->ask_rebirth();
+      }
+    }
+  } catch (const InputError& error) {
+    refused_(message.topic, error.what());
+  }
+}
+
+void Session::hear_state(std::string_view payload) {
+  try {
+    const auto state = nlohmann::json::parse(payload);
+    const bool online = state.at("online");
+    const std::uint64_t time = state.at("timestamp");
+    if (time < state_time_) return;
+    state_time_ = time;
+    dismissed_ |= wanted_ && !online;
+    wanted_ = online;
+  } catch (const nlohmann::json::exception&) {
+    refused_(state_topic(mqtt_), "it is not a STATE of Sparkplug 3");
+  }
+}
+
+void Session::obey(const std::string& device, const Command& command) {
+  const plant::TagName name{device, command.name};
+  try {
+    if (!devices_ || !subscription_) throw InputError("the node is not born yet");
+    const std::optional<std::uint32_t> tag = devices_->find(name);
+    if (!tag) throw InputError("it is not exposed");
+    if (!devices_->scada().tags[*tag].writable) throw InputError("it is not exposed as writable");
+    const DataType type = devices_->born_as(*tag);
+    if (type == DataType::unknown) throw InputError("its controller is out of sight");
+    errands_.add(
+        {plant_, name,
+         stream::literal_of(command.value_for(type), subscription_->reading(*tag).elementary),
+         os::now()});
+  } catch (const InputError& error) {
+    refused_(name.full(), error.what());
+    repeat(name);
+  }
+}
+
+void Session::repeat(const plant::TagName& name) {
+  if (!devices_) return;
+  if (const std::optional<std::uint32_t> tag = devices_->find(name)) devices_->note_change(*tag);
+}
+
+bool Session::lacks_devices() const {
+  return subscription_ && devices_ && subscription_->complete() && devices_->any_dead();
+}
+
+}  // namespace vplc::mqtt

@@ -1,0 +1,2 @@
+vplc_test(mqtt vplc_mqtt PkgConfig::toml)
+vplc_python_tests(mqtt test_sparkplug)
