@@ -25,7 +25,11 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
   if (turn == Turn::inherit) copy.note(Milestone::handed_over);
   const Milestone stayed = copy.ready_heir != 0 ? Milestone::regrouped : Milestone::went_on_alone;
   if (turn == Turn::win) copy.note(was_owner ? stayed : Milestone::took_over);
-  if (turn == Turn::win && !was_owner) copy.planner.strike(former_owner);
+  if (turn == Turn::inherit) copy.context.activity.handovers.add(former_owner);
+  if (turn == Turn::win && !was_owner) {
+    copy.planner.strike(former_owner);
+    copy.context.activity.takeovers.add(former_owner);
+  }
   return copy;
 }
 
