@@ -35,6 +35,8 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"couplers_back", "info", "answered again"},
     {"couplers_locked", "alarm", "locked safe"},
     {"couplers_unlocked", "info", "took outputs again"},
+    {"link_silent", "alarm", "a link is not valid"},
+    {"link_back", "info", "a link is valid again"},
     {"stop", "warning"},
     {"start", "info"},
     {"resume", "warning", "resumed"},

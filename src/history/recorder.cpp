@@ -63,6 +63,7 @@ void Recorder::look(const host::Snapshot& snapshot) {
     watches_[seat.controller].update(
         history_, {*plant_, controller, seat, time, now,
                    owns ? controller.io.driven_by(loaded->rewired) : CouplerSet(0),
+                   owns ? loaded->program->links() : nullptr,
                    [&] { return describe_fault(controller, *loaded, seat.fault); }});
   }
 }
@@ -86,7 +87,9 @@ void Recorder::alarm(std::string_view name, bool raised, std::string_view cause)
 
 void Recorder::look_for_losses() try {
   std::map<std::string, Time> before = std::exchange(missing_, {});
-  if (surveys_left_ <= 0) return;
+  // When a whole plant stops, its controllers end with their hosts.
+  if (surveys_left_ <= 0 || installer_.host().presence() == replica::Presence::shutting_down)
+    return;
   --surveys_left_;
   const Time time = time_now();
   const std::shared_ptr<const plant::Plant> plant = installer_.plant();

@@ -60,6 +60,29 @@ void record_couplers(History& history, const Look& look, const char* begins, con
                   to_state(couplers)});
 }
 
+std::set<std::string> silent_senders(const Look& look) {
+  std::set<std::string> names;
+  for (const std::size_t feed : Bits(look.seat.silent_feeds)) {
+    if (look.links != nullptr && feed < look.links->feeds.size())
+      names.insert(look.links->feeds[feed].name);
+  }
+  return names;
+}
+
+void record_links(History& history, const Look& look, const std::set<std::string>& silent,
+                  Time time) {
+  if (look.links == nullptr) return;
+  for (const st::Feed& feed : look.links->feeds) {
+    const bool valid = !silent.contains(feed.name);
+    Event event = event_of(
+        look, valid ? "link_back" : "link_silent",
+        fmt::format("its link from {} is {}", feed.name, valid ? "valid again" : "not valid"),
+        time);
+    history.record({std::move(event), fmt::format("link/{}/{}", look.controller.name, feed.name),
+                    valid ? "" : "silent"});
+  }
+}
+
 void record_moves(History& history, const Look& look, const char* kind, const replica::Moves& moves,
                   const replica::Moves& before) {
   if (moves.count == before.count) return;
@@ -98,6 +121,10 @@ void SeatWatch::update(History& history, const Look& look) {
   const CouplerSet silent = look.driven & ~seat.valid_couplers;
   if (const std::optional<Time> time = states_.silent.update(silent, look, settling)) {
     record_couplers(history, look, "couplers_silent", "couplers_back", silent, *time);
+  }
+  const std::set<std::string> senders = silent_senders(look);
+  if (const std::optional<Time> time = states_.silent_senders.update(senders, look, settling)) {
+    record_links(history, look, senders, *time);
   }
   record_run(history, look, settling);
   if (seat.state != RunState::protected_ && seat.state != RunState::degraded) return;
@@ -150,7 +177,8 @@ void SeatWatch::record_run(History& history, const Look& look, Duration settling
     event = event_of(look, "fault", fault.message, *time);
     event.revision = fault.revision;
   } else if (state == "waiting") {
-    event = event_of(look, "waiting", "is halted until its silent couplers answer", *time);
+    event =
+        event_of(look, "waiting", "is halted until its silent couplers or links are back", *time);
   } else if (state == "running" && (before == "waiting" || before == "lost")) {
     event =
         event_of(look, "running", before == "lost" ? "has a primary again" : "runs again", *time);

@@ -11,6 +11,7 @@
 #include "net/udp_socket.hpp"
 #include "os/quick_clock.hpp"
 #include "os/seqlock.hpp"
+#include "os/time_zone.hpp"
 #include "record/lane_recorder.hpp"
 #include "replica/lane.hpp"
 #include "store/flusher.hpp"
@@ -85,6 +86,7 @@ class LaneThread final : private replica::Platform {
 
   Instant now() override { return clock_.now(); }
   Duration calendar() override { return os::calendar_now(); }
+  Duration time_zone_offset() override { return os::time_zone_offset(); }
   void send(std::span<const wire::Datagram> datagrams) override;
   void program_begins() override { book(&replica::Work::own_ns); }
   void program_ended() override { book(&replica::Work::program_ns); }

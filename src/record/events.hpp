@@ -67,7 +67,7 @@ struct Scanned {
   ByteView forces;
   /// 0 if it is not known.
   wire::Digest edition;
-  /// A run of wire::Patch. The event may end before it.
+  /// A run of wire::Patch: what links changed, and the time of day. The event may end before it.
   ByteView linked;
 
   /// Calls `use` with the patches of each write.

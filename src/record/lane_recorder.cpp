@@ -1,8 +1,19 @@
 #include "record/lane_recorder.hpp"
 
+#include "net/wire/patch.hpp"
 #include "record/write_batch.hpp"
 
 namespace vplc::record {
+namespace {
+
+ByteView patch_of(const st::Calendar& calendar, ByteSpan room) {
+  wire::Writer writer(room);
+  writer(wire::Patch{.offset = st::kCalendar.offset,
+                     .bytes = {reinterpret_cast<const std::uint8_t*>(&calendar), sizeof calendar}});
+  return writer.written();
+}
+
+}  // namespace
 
 void LaneRecorder::started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,
                            ByteView image) {
@@ -20,9 +31,12 @@ void LaneRecorder::scanned(const replica::ScanInput& input) {
                       sampled,     inputs,         {},         input.forces, {input.edition}};
   std::size_t write_bytes = 0;
   for (const ByteView write : input.writes) write_bytes += sizeof(std::uint32_t) + write.size();
+  std::array<std::uint8_t, 2 * sizeof(st::Calendar)> room{};
+  const ByteView calendar = input.calendar ? patch_of(*input.calendar, room) : ByteView();
+  const std::size_t linked_bytes = input.linked.size() + calendar.size();
 
   const std::size_t content =
-      sampled.size() + inputs.size() + input.forces.size() + write_bytes + input.linked.size();
+      sampled.size() + inputs.size() + input.forces.size() + write_bytes + linked_bytes;
   write_batch(sink_, input.controller, content, [&](wire::Writer& writer) {
     writer(Scanned::kKind);
     Scanned::leading_fields(event, writer);
@@ -31,7 +45,10 @@ void LaneRecorder::scanned(const replica::ScanInput& input) {
       writer(static_cast<std::uint32_t>(write.size()));
       writer.raw(write);
     }
-    if (!input.linked.empty()) writer(input.linked);
+    if (linked_bytes == 0) return;
+    writer(linked_bytes);
+    writer.raw(input.linked);
+    writer.raw(calendar);
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "st/calendar.hpp"
+
 namespace vplc::replica {
 
 Edition make_edition(std::shared_ptr<const st::Program> program,
@@ -10,7 +12,8 @@ Edition make_edition(std::shared_ptr<const st::Program> program,
       XXH3_64bits_withSeed(initial_image->data(), initial_image->size(), program->fingerprint());
   const std::size_t bytes = rewired.is_narrow() ? sizeof(std::uint64_t) : sizeof rewired;
   if (rewired != 0) id = XXH3_64bits_withSeed(&rewired, bytes, id);
-  return {std::move(program), std::move(initial_image), rewired, id | 1};
+  const bool reads_calendar = st::reads_calendar(program->initial_image());
+  return {std::move(program), std::move(initial_image), rewired, id | 1, reads_calendar};
 }
 
 }  // namespace vplc::replica

@@ -16,6 +16,7 @@ struct Edition {
   CouplerSet rewired = 0;
   /// Covers all three, and is never 0.
   std::uint64_t id = 0;
+  bool reads_calendar = false;
   /// What `rewired` comes to, as voters and as their posts. The seat that takes it fills these in.
   CouplerSet couplers = 0;
   std::uint64_t posts = 0;

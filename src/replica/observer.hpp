@@ -2,6 +2,7 @@
 #pragma once
 
 #include "replica/spec.hpp"
+#include "st/calendar.hpp"
 
 namespace vplc::replica {
 
@@ -21,6 +22,8 @@ struct ScanInput {
   std::span<const ByteView> writes;
   /// A run of wire::Patch: what links changed. It was applied next.
   ByteView linked;
+  /// The time of day, if the program ran and asks for it.
+  std::optional<st::Calendar> calendar;
   /// A run of Force. They were applied next, and again at the end of the scan.
   ByteView forces;
   /// Then the program ran, unless it is faulted or stopped. A run that faults is undone, and is

@@ -38,8 +38,11 @@ class Platform {
   virtual ~Platform() = default;
 
   virtual Instant now() = 0;
-  /// The time since 1970. Hosts agree on it only roughly. Called only when a run starts.
+  /// The time since 1970. Hosts agree on it only roughly. Called when a run starts, and for a
+  /// program that asks for the time of day.
   virtual Duration calendar() = 0;
+  /// How far local time is ahead of that.
+  virtual Duration time_zone_offset() { return {}; }
   virtual void send(std::span<const wire::Datagram> datagrams) = 0;
   /// Around each run of a program, for a platform that accounts for its time.
   virtual void program_begins() {}

@@ -54,7 +54,7 @@ class HistoryTest : public testing::Test {
     for (const Instant end = now_ + length; now_ < end; now_ += 50ms) {
       watch.update(history,
                    {plant_, controller, seat_, start_ + duration_cast<Time>(now_ - Instant()), now_,
-                    controller.io.all(), [] { return Event{.message = "oops"}; }});
+                    controller.io.all(), &links_, [] { return Event{.message = "oops"}; }});
     }
   }
 
@@ -62,6 +62,7 @@ class HistoryTest : public testing::Test {
 
   st::TemporaryFolder folder_;
   plant::Plant plant_;
+  st::Links links_{.feeds = {{.name = "rinser"}, {.name = "capper"}}};
   History a_{host("a")};
   History b_{host("b")};
   SeatWatch on_a_;
@@ -110,6 +111,15 @@ TEST_F(HistoryTest, TellsOfCouplersAndStandbysOnlyWhatLasts) {
       ElementsAre("degraded: has no standby", "couplers_locked: couplers io1, io2 locked safe",
                   "protected: has a standby again",
                   "couplers_unlocked: couplers io1, io2 took outputs again"));
+}
+
+TEST_F(HistoryTest, ASilentLinkIsToldByItsSender) {
+  for (const std::uint64_t feeds : {0b00, 0b10, 0b00}) {
+    seat_.silent_feeds = feeds;
+    look(a_, on_a_);
+  }
+  EXPECT_THAT(told(events()), ElementsAre("link_silent: its link from capper is not valid",
+                                          "link_back: its link from capper is valid again"));
 }
 
 TEST_F(HistoryTest, AStormIsTwoRowsAndLosesNoName) {

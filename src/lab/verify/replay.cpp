@@ -93,6 +93,7 @@ bool run_scan(const st::Program& program, const record::Scanned& scan, Bytes& im
   std::fill(std::ranges::copy(scan.inputs, inputs.begin()).out, inputs.end(), 0);
   scan.for_each_write(
       [&](ByteView patches) { wire::apply_patches(patches, image, [](Region) {}); });
+  wire::apply_patches(scan.linked, image, [](Region) {});
   replica::apply_forces(scan.forces, image, [](Region) {});
   if (scan.ran && program.scan(image.data(), scan.time, marks.data())) return false;
   replica::apply_forces(scan.forces, image, [](Region) {});

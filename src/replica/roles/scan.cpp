@@ -1,6 +1,7 @@
 #include "replica/roles/scan.hpp"
 
 #include "replica/exchange/exchange.hpp"
+#include "replica/roles/time_of_day.hpp"
 #include "replica/state/force_table.hpp"
 
 namespace vplc::replica {
@@ -95,7 +96,9 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   const bool was_halted = ledger.halted();
   take_input_image(copy, clients, orders, input);
   pass_time(copy, input, was_halted);
-  const st::Program& program = context.program_of(ledger);
+  const Edition& edition = context.edition_of(ledger);
+  const st::Program& program = *edition.program;
+  if (edition.reads_calendar && input.ran) input.calendar = take_time_of_day(copy);
   // A program may write to its own inputs, so a recorder gets them as they were before.
   if (context.services.observer != nullptr) {
     const Region area = program.inputs();
@@ -118,6 +121,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     image.set(ledger.fault_kind, fault.kind);
     image.set(ledger.fault_site, fault.site);
     input.ran = false;
+    input.calendar.reset();
     pass_time(copy, input, was_halted);
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
