@@ -7,10 +7,18 @@
 
 namespace vplc::record {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Names::Coupler, name, input_bytes, safe_outputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Names::Coupler, name, input_bytes, safe_outputs,
+                                                segment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Names::Controller, name, id, period_ns, couplers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Names::Host, name, ip, port, lanes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Names, controllers, hosts)
+
+void to_json(nlohmann::json& json, const Names& names) {
+  json = {{"controllers", names.controllers}, {"hosts", names.hosts}, {"plant", names.plant}};
+}
+
+void from_json(const nlohmann::json& json, Names& names) {
+  names = {json.at("controllers"), json.at("hosts"), json.value("plant", "")};
+}
 
 namespace {
 
@@ -95,12 +103,13 @@ std::uint32_t source_id(std::string_view name) {
 }
 
 Names names_of(const plant::Plant& plant) {
-  Names names;
+  Names names{.plant = plant.name};
   for (const plant::Controller& controller : plant.controllers) {
     names.controllers.push_back({controller.name, controller.id, controller.period.count()});
     for (const CouplerMap& coupler : controller.io.couplers) {
-      names.controllers.back().couplers.push_back(
-          {coupler.name, coupler.inputs.size, coupler.safe_outputs});
+      std::vector<Names::Coupler>& couplers = names.controllers.back().couplers;
+      couplers.push_back({coupler.name, coupler.inputs.size, coupler.safe_outputs,
+                          static_cast<int>(controller.io.segment_of(couplers.size()))});
     }
   }
   for (const plant::Host& host : plant.hosts) {

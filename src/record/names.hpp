@@ -10,8 +10,13 @@ struct Names {
     std::string name;
     std::uint32_t input_bytes = 0;
     Bytes safe_outputs;
+    /// Among the controller's. -1 in older recordings, so it is not compared.
+    int segment = -1;
 
-    bool operator==(const Coupler&) const = default;
+    bool operator==(const Coupler& other) const {
+      return name == other.name && input_bytes == other.input_bytes &&
+             safe_outputs == other.safe_outputs;
+    }
   };
   struct Controller {
     std::string name;
@@ -37,10 +42,14 @@ struct Names {
 
   /// Empty if no host has a lane there. `time` is since 1970, and decides if several have had.
   [[nodiscard]] std::string_view host_at(Address lane, Duration time) const;
-  bool operator==(const Names&) const = default;
+  bool operator==(const Names& other) const {
+    return controllers == other.controllers && hosts == other.hosts;
+  }
 
   std::vector<Controller> controllers;
   std::vector<Host> hosts;
+  /// Empty in older recordings, so it is not compared.
+  std::string plant;
 };
 
 /// Stands for a host or field in its batches. Unlike its index, no deploy changes it. No index is

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 #include <system_error>
 
 #include "base/bits.hpp"
@@ -83,11 +84,16 @@ class Tracer {
     }
     const std::string origin =
         fmt::format(",{},{},{},", wire::number(frame.epoch), frame.scan.cycle, host_);
+    const std::string more =
+        fmt::format(",{:d},{},", frame.degraded, frame.sampled.time_since_epoch().count());
     wire::Reader outputs(frame.outputs);
     for (const std::size_t index : Bits(frame.couplers)) {
       const ByteView bytes = outputs.raw(coupler(index).safe_outputs.size());
       rows_[index].origin = origin;
-      print(index, frame.time, "applied", bytes);
+      begin_row(index, frame.time, "applied", bytes);
+      output_.add(more);
+      output_.add_hex(inputs_at(index, frame.sampled));
+      output_.end_row();
     }
   }
   void operator()(const WentSafe& event) {
@@ -97,17 +103,37 @@ class Tracer {
     print(event.coupler, event.time, event.on ? "power_on" : "power_off",
           coupler(event.coupler).safe_outputs);
   }
-  void operator()(const Sampled& /*sample*/) {}
+  void operator()(const Sampled& sample) {
+    wire::Reader entries(sample.entries);
+    std::size_t place = 0;
+    for (std::size_t index = 0; index < rows_.size(); ++index) {
+      if (coupler(index).segment != sample.segment || !has_bit(sample.present, place++)) continue;
+      entries.raw(sizeof(wire::Life) + 1);  // And its status.
+      const ByteView inputs = entries.raw(coupler(index).input_bytes);
+      std::deque<Sample>& samples = rows_[index].samples;
+      samples.push_back({sample.time, {inputs.begin(), inputs.end()}});
+      if (samples.size() > kSamplesKept) samples.pop_front();
+    }
+  }
   void operator()(const Tallied& /*tally*/) {}
   void operator()(const Retired& /*event*/) { ended_ = controller_.rewired; }
 
  private:
+  /// A frame whose sample is older than these is far past the input age.
+  static constexpr std::size_t kSamplesKept = 256;
+
+  struct Sample {
+    Instant time;
+    Bytes inputs;
+  };
   struct Row {
     /// Both have a comma on either side.
     std::string names;
     /// The epoch, cycle and host of the last output.
     std::string origin = ",0,0,,";
     Instant time = Instant::min();
+    /// Oldest first.
+    std::deque<Sample> samples;
   };
 
   [[nodiscard]] const Names::Coupler& coupler(std::size_t index) const {
@@ -115,7 +141,20 @@ class Tracer {
     throw InputError("the recording is damaged: " + controller_.name + " has no such coupler");
   }
 
+  /// What the coupler itself sent then. Empty if it sent nothing.
+  [[nodiscard]] ByteView inputs_at(std::size_t index, Instant time) const {
+    const std::deque<Sample>& samples = rows_[index].samples;
+    const auto found = std::ranges::find(samples.rbegin(), samples.rend(), time, &Sample::time);
+    return found == samples.rend() ? ByteView() : found->inputs;
+  }
+
   void print(std::size_t index, Instant time, std::string_view event, ByteView outputs) {
+    begin_row(index, time, event, outputs);
+    output_.add(",,,");
+    output_.end_row();
+  }
+
+  void begin_row(std::size_t index, Instant time, std::string_view event, ByteView outputs) {
     // A frame may wait in the socket while its coupler's power is switched.
     Row& row = rows_[index];
     row.time = std::max(row.time, time);
@@ -125,7 +164,6 @@ class Tracer {
     output_.add(event);
     output_.add(row.origin);
     output_.add_hex(outputs);
-    output_.end_row();
   }
 
   const Names& names_;
@@ -151,7 +189,8 @@ std::uint64_t print_trace(const Recording& recording, std::string_view only, std
     throw InputError(fmt::format("the recording has no controller named '{}'", only));
   }
   Output output(file);
-  output.add("time_ns,controller,coupler,event,epoch,cycle,host,outputs\n");
+  output.add(
+      "time_ns,controller,coupler,event,epoch,cycle,host,outputs,degraded,sampled_ns,inputs\n");
   std::uint64_t holes = 0;
   for (const Names::Controller& controller : names.controllers) {
     if (!only.empty() && controller.name != only) continue;

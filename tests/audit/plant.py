@@ -111,7 +111,7 @@ def trace(folder, controller):
     rows = (row.split(",") for row in done.stdout.splitlines()[1:])
     return [
         record.Event(int(at), coupler, kind, int(epoch), int(cycle), host, outputs)
-        for at, _, coupler, kind, epoch, cycle, host, outputs in rows
+        for at, _, coupler, kind, epoch, cycle, host, outputs, *_ in rows
     ]
 
 

@@ -67,7 +67,9 @@ class Release010(ReleaseCase):
 
     def test_a_recording_is_traced(self) -> None:
         trace = self.run_vplc("trace", self.stored / "recording").stdout
-        self.assertEqual(trace, (self.stored / "trace.csv").read_text())
+        # Later columns follow the eight that were released.
+        released = [",".join(row.split(",")[:8]) for row in trace.splitlines()]
+        self.assertEqual(released, (self.stored / "trace.csv").read_text().splitlines())
 
     def test_a_recording_is_replayed_and_verified(self) -> None:
         if not is_released_platform():

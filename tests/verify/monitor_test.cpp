@@ -232,11 +232,18 @@ TEST_F(Recorded, AFlippedBitIsFoundInARecording) {
 }
 
 TEST_F(Recorded, TheTraceNamesEverythingWithoutThePlant) {
-  record_run();
+  record_run({.degraded = true});
   const std::string csv = trace(folder_ / "field");
-  EXPECT_THAT(csv, StartsWith("time_ns,controller,coupler,event,epoch,cycle,host,outputs\n"
-                              "100010300000,counter,c0,applied,8,1,a,01000000\n"));
-  EXPECT_THAT(csv, testing::EndsWith("101020300000,counter,c2,safe,8,100,a,ab000000\n"));
+  EXPECT_THAT(
+      csv,
+      StartsWith(
+          "time_ns,controller,coupler,event,epoch,cycle,host,outputs,degraded,sampled_ns,inputs\n"
+          "100010300000,counter,c0,applied,8,1,a,01000000,0,100002000000,00000000\n"
+          "100010300000,counter,c1,applied,8,1,a,02000000,0,100002000000,00000000\n"
+          "100010300000,counter,c2,applied,8,1,a,01000000,0,100002000000,02000000\n"));
+  EXPECT_THAT(csv, HasSubstr(",c0,applied,8,51,a,33000000,1,100501000000,"));
+  EXPECT_THAT(csv, HasSubstr(",c0,applied,8,52,a,34000000,0,100511000000,"));
+  EXPECT_THAT(csv, testing::EndsWith("101020300000,counter,c2,safe,8,100,a,ab000000,,,\n"));
   EXPECT_EQ(std::ranges::count(csv, '\n'), 1 + 101 * kCouplers);
   EXPECT_THAT([&] { trace(folder_ / "field", "filler"); }, refuses("no controller named 'filler'"));
 }
