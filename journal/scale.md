@@ -1,6 +1,6 @@
 # Scale
 
-[docs/scale.md](../docs/scale.md) has the current figures. This is how they came about.
+[docs/scale.md](../docs/scale.md) has the current figures, and [another entry](scale-runs.md) every run. This is how they came about.
 
 ## Reading a description of 5 MB
 
