@@ -102,3 +102,11 @@ The lock lived in the field's memory, so a restart of the field, or a reboot of 
 | **Write the file first, and remove it at a clean end** | Chosen. No disk is touched while a coupler is driven |
 
 A field that is killed while its controller is stopped also comes back locked, which errs on the safe side.
+
+## Latched inputs
+
+A pulse that begins and ends between two scans is missed, and a takeover makes that stretch longer. With `latch`, the coupler counts a bit's edges, and shows each
+level until a released scan has used it. That scan's frame is the proof, so no takeover can lose an edge or show it twice.
+
+No bit is latched by default. Each edge takes at least a scan, so a bit that chatters falls behind its sensor, which is wrong for a level or an interlock.
+A third party's coupler may lack it, too. Its cost was not measured.

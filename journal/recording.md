@@ -44,6 +44,11 @@ A full-size drill that recorded, checked and deployed at once still lost events:
 same three CPUs. Running the readers at nice -15 was tried once. It lost 1.4 million, and the drill's own thread made no progress for
 12 s, so that was taken back. More spare CPUs were not tried.
 
+## Keeping only windows
+
+Even packed, the reference load fills the default limit in four minutes. With `--windows` a drill keeps only the quarter of a second on either side of a fault,
+a miss or a violation, so the size follows the trouble and not the time. It is off because `vplc verify` and `vplc replay` need every scan.
+
 ## Reading
 
 `vplc verify` read every batch three times on one thread before it began on all: 24.6 s for the first recording, of which 11 s could be

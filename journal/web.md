@@ -55,3 +55,7 @@ a trip, a late gap or a change, since those are totals.
 To see the alert for a lost controller, the Prometheus test first stopped its primary and then its
 standby. The alert never came: the controller lived on, on the two other hosts. Finding the second process
 had evidently taken long enough for a new standby to be paired. The test now kills every host and starts one.
+
+## Killing a host from the page
+
+A button that kills a host shows a takeover better than any text. It exists only with `--demo`, since on a real plant one wrong click would spend a standby.

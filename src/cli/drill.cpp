@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "lab/drill/part/part.hpp"
 #include "lab/drill/up.hpp"
 #include "lab/verify/report_files.hpp"
 
@@ -13,6 +14,9 @@ namespace {
 std::string plant_file;
 std::string record_folder;
 std::uint32_t record_megabytes = verify::MonitorOptions{}.keep_bytes >> 20;
+/// Keeps a long drill's recording small, since only the moments around trouble stay. It is off
+/// because `vplc verify` and `vplc replay` need every scan. Turn it on to hunt a rare miss for
+/// hours with `vplc trace`. See journal/recording.md.
 bool only_windows = false;
 bool demo = false;
 bool accept_loss = false;
@@ -22,6 +26,7 @@ bool xdp = false;
 std::string report_file;
 std::string html_file;
 drill::Options options;
+drill::PartOptions part;
 
 verify::MonitorOptions recording() {
   if (record_folder.empty()) {
@@ -41,8 +46,27 @@ int run_up() {
                                                                                     : kFailed;
 }
 
+int run_part(const os::Descriptor& stop) {
+  if (record_folder.empty()) throw InputError("--at needs --record");
+  if (options.deploys > 0 || options.reshapes > 0 || options.rolling_restart || on_ethernet ||
+      xdp || check_live || only_windows) {
+    throw InputError(
+        "--at does not go with --deploys, --reshapes, --rolling-restart, --ethernet, --xdp, "
+        "--check-live or --windows");
+  }
+  if (!report_file.empty() || !html_file.empty())
+    throw InputError("with --at, the report comes from `vplc verify` of every machine's folder");
+  // The shell that started it may be gone.
+  std::signal(SIGPIPE, SIG_IGN);
+  options.recording = recording();
+  return drill::run_part(plant::load(plant_file), options, part, stop) ? kDone : kFailed;
+}
+
 int run_drill() {
   const os::Descriptor stop = os::catch_stop_signals();
+  if (part.at != 0) return run_part(stop);
+  if (part.overlaps > 0 || !part.desk.empty() || !part.data_folder.empty())
+    throw InputError("--overlaps, --desk and --data need --at");
   if (xdp && !on_ethernet) throw InputError("--xdp needs --ethernet");
   const verify::ReportFiles files(report_file, html_file);
   options.recording = recording();
@@ -100,6 +124,17 @@ const Registration kDrill({
         kRecord,
         kRecordLimit,
         {"--windows", &only_windows, "Keep only the events around faults, misses and violations"},
+        {"--at", &part.at,
+         "Run this machine's part of a drill on several, which measures from this time, in seconds "
+         "since 1970"},
+        {"--overlaps", &part.overlaps,
+         "With --at: stall this many hosts, and meanwhile kill another of the same controller"},
+        {"--desk", &part.desk,
+         "With --at: the machine that runs the clients, if not the first field's"},
+        {"--data", &part.data_folder,
+         "With --at: keep the hosts' state here, not in the recording's folder"},
+        {"--probe-port", &part.probe_port,
+         "With --at: the UDP port on which the machines probe each other"},
     },
     run_drill,
 });

@@ -11,7 +11,6 @@
 namespace vplc::cli {
 namespace {
 
-std::string plant_file;
 std::vector<std::string> folders;
 std::string report_file;
 std::string html_file;
@@ -24,13 +23,16 @@ verify::Fault read_fault(const plant::Plant& plant, const std::string& text) {
   return drill::to_tell(plan, from, plan.length ? from + *plan.length : kNever);
 }
 
-verify::Circumstances read_circumstances(const plant::Plant& plant) {
+verify::Circumstances read_circumstances(const plant::Plant& plant,
+                                         std::span<const std::filesystem::path> paths) {
   constexpr double kLatestSeconds = 4e9;
   if (!(from_seconds >= 0 && from_seconds < kLatestSeconds)) {
     throw InputError("--from takes seconds since 1970, as `date +%s.%N` prints them");
   }
-  verify::Circumstances circumstances;
+  verify::Circumstances circumstances = verify::circumstances_in(plant, paths);
   if (from_seconds > 0) {
+    if (circumstances.drill)
+      throw InputError("--from is not for a drill, which knows its own times");
     circumstances.measured_from = round<Duration>(std::chrono::duration<double>(from_seconds));
   }
   for (const std::string& text : faults) circumstances.faults.push_back(read_fault(plant, text));
@@ -39,11 +41,14 @@ verify::Circumstances read_circumstances(const plant::Plant& plant) {
 
 int run() {
   const verify::ReportFiles files(report_file, html_file);
-  const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
+  const bool described = folders.size() > 1 && !std::filesystem::is_directory(folders.front());
+  const std::vector<std::filesystem::path> paths(folders.begin() + (described ? 1 : 0),
+                                                 folders.end());
   const record::Recording recording(paths);
-  const verify::RecordedPlant recorded(plant::load(plant_file), recording, paths);
-  verify::Circumstances circumstances = read_circumstances(recorded.lineage().plant);
-  circumstances.calls = verify::read_calls(paths);
+  const verify::RecordedPlant recorded =
+      described ? verify::RecordedPlant(plant::load(folders.front()), recording, paths)
+                : verify::RecordedPlant(recording, paths);
+  const verify::Circumstances circumstances = read_circumstances(recorded.lineage().plant, paths);
   std::vector<verify::Subject> subjects = verify::subjects_of(recorded.lineage());
   fmt::print(stderr, "{}", verify::add_recorded_editions(subjects, recording, paths));
   const verify::Report report = verify::check_recording(subjects, recording, circumstances);
@@ -56,8 +61,10 @@ const Registration kVerify({
     "verify",
     "Check every promise against a recording",
     {
-        plant_argument(plant_file),
-        {"DIR", &folders, "The recording, or one from each machine", true},
+        {"DIR", &folders,
+         "The recording, or one from each machine. For one from before 0.4.0, name the plant "
+         "description first",
+         true},
         {"--from", &from_seconds,
          "When measuring began, in seconds since 1970; excuses the start-up"},
         {"--fault", &faults, "A fault that struck, written as for a drill; may be repeated"},

@@ -57,6 +57,15 @@ void put(const Placement& placement, const plant::Plant& plant, plant::Controlle
       placement, [&](const std::string& host) { return plant.host_index(host); }, controller);
 }
 
+Revision revision_of_files(const plant::Plant& plant) {
+  Revision revision{.description = plant::read_text(plant.file)};
+  revision.take_files(plant, plant.all_controllers());
+  for (const plant::Controller& controller : plant.controllers) {
+    revision.placements[controller.name] = placement_of(plant, controller);
+  }
+  return revision;
+}
+
 plant::Plant read_beside(const plant::Plant& local, std::string_view text,
                          const plant::Wanted& wanted) {
   plant::Plant plant = plant::load_text(local.file, text, wanted);

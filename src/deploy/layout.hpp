@@ -10,6 +10,9 @@ Placement placement_of(const plant::Plant& plant, const plant::Controller& contr
 /// Throws std::runtime_error if the plant lacks one of its hosts.
 void put(const Placement& placement, const plant::Plant& plant, plant::Controller& controller);
 
+/// What the files of a plant that was just loaded say. It has no number. Throws InputError.
+Revision revision_of_files(const plant::Plant& plant);
+
 /// The plant of a description's text, placed as if it had no past. What belongs to this machine
 /// comes from `local`: its folders, and where the revisions are.
 plant::Plant read_beside(const plant::Plant& local, std::string_view text,

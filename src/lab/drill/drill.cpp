@@ -29,35 +29,6 @@ constexpr std::uint32_t kMostReshapes = 100;
 /// The injector's ids begin at 1.
 constexpr std::uint32_t kStartUpId = 0;
 
-/// The last to strike comes first.
-std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& options) {
-  if (options.duration <= Duration{}) throw InputError("--duration must be more than 0");
-  if (std::max({options.kills, options.chaos, options.deploys}) > kMostRandomFaults) {
-    throw InputError(
-        fmt::format("--kills, --chaos and --deploys are at most {} each", kMostRandomFaults));
-  }
-  if (options.reshapes > kMostReshapes) {
-    throw InputError(fmt::format("--reshapes is at most {}", kMostReshapes));
-  }
-  if (options.rolling_restart &&
-      options.kills + options.chaos + options.deploys + options.reshapes > 0) {
-    throw InputError(
-        "--rolling-restart goes with --fault, but not with --kills, --chaos, --deploys or "
-        "--reshapes");
-  }
-  if (plant.controllers.empty()) throw InputError("the plant has no controller to drill");
-  std::vector<PlannedFault> script;
-  for (const std::string& text : options.faults) {
-    script.push_back(parse_fault(plant, text));
-    if (script.back().at < options.duration) continue;
-    throw InputError(
-        fmt::format("--fault {}: the drill ends at {}", text, format_duration(options.duration)));
-  }
-  std::ranges::stable_sort(script, {}, &PlannedFault::at);
-  std::ranges::reverse(script);
-  return script;
-}
-
 verify::MonitorOptions monitor_options(const Options& options, const Launch& launch,
                                        const std::optional<ChangedPrograms>& changed,
                                        const Shapes* shapes) {
@@ -293,6 +264,34 @@ Outcome Drill::run() {
 }
 
 }  // namespace
+
+std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& options) {
+  if (options.duration <= Duration{}) throw InputError("--duration must be more than 0");
+  if (std::max({options.kills, options.chaos, options.deploys}) > kMostRandomFaults) {
+    throw InputError(
+        fmt::format("--kills, --chaos and --deploys are at most {} each", kMostRandomFaults));
+  }
+  if (options.reshapes > kMostReshapes) {
+    throw InputError(fmt::format("--reshapes is at most {}", kMostReshapes));
+  }
+  if (options.rolling_restart &&
+      options.kills + options.chaos + options.deploys + options.reshapes > 0) {
+    throw InputError(
+        "--rolling-restart goes with --fault, but not with --kills, --chaos, --deploys or "
+        "--reshapes");
+  }
+  if (plant.controllers.empty()) throw InputError("the plant has no controller to drill");
+  std::vector<PlannedFault> script;
+  for (const std::string& text : options.faults) {
+    script.push_back(parse_fault(plant, text));
+    if (script.back().at < options.duration) continue;
+    throw InputError(
+        fmt::format("--fault {}: the drill ends at {}", text, format_duration(options.duration)));
+  }
+  std::ranges::stable_sort(script, {}, &PlannedFault::at);
+  std::ranges::reverse(script);
+  return script;
+}
 
 Outcome run(const plant::Plant& plant, const Options& options, const os::Descriptor& stop) {
   return Drill(plant, options, stop).run();

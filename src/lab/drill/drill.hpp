@@ -30,6 +30,9 @@ struct Outcome {
   std::vector<Kill> kills;
 };
 
+/// Checks the options, and reads their faults. The last to strike comes first. Throws InputError.
+std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& options);
+
 /// `stop` is from os::catch_stop_signals, and ends the run early. Prints each fault as it strikes.
 Outcome run(const plant::Plant& plant, const Options& options, const os::Descriptor& stop);
 

@@ -16,12 +16,12 @@ namespace vplc::drill {
 namespace {
 
 /// In the order of Kind.
-constexpr std::array<std::string_view, 16> kNames{
+constexpr std::array<std::string_view, 17> kNames{
     "kill",    "freeze", "wipe",    "rack",      "both",
     "isolate", "cut-in", "cut-out", "cut-field", "block-replication",
     "loss",    "delay",  "slow",    "reboot",    "drain",
-    "dark"};
-static_assert(kNames.size() == static_cast<std::size_t>(Kind::dark) + 1);
+    "dark",    "power"};
+static_assert(kNames.size() == static_cast<std::size_t>(Kind::power) + 1);
 
 constexpr std::string_view kAll = "all";
 constexpr int kPeriodsToRecover = 10;
@@ -112,6 +112,10 @@ PlannedFault make_fault(const plant::Plant& plant, Kind kind, const std::string&
     aim_at_couplers(plant, fault);
   } else if (kind == Kind::both) {
     fault.controllers = {plant.controller_index(target)};
+  } else if (kind == Kind::power) {
+    if (target != kAll) throw InputError("its target is 'all'. For fewer hosts, use kill or rack");
+    fault.hosts = all_hosts(plant);
+    fault.controllers = plant.all_controllers();
   } else if (kind == Kind::rack) {
     fault.hosts = all_hosts(plant);
     std::erase_if(fault.hosts,
@@ -174,15 +178,15 @@ PlannedFault parse_fault(const plant::Plant& plant, const std::string& text) {
 }
 
 verify::Fault to_tell(const PlannedFault& plan, Instant from, Instant until) {
+  const bool loses_all = plan.kind == Kind::both || plan.kind == Kind::power;
   return {.kind = std::string(name_of(plan.kind)),
           .target = plan.target,
           .from = from,
           .until = until,
           .hosts = plan.hosts,
           .controllers = plan.controllers,
-          .excuses_deadlines =
-              plan.kind == Kind::both || plan.kind == Kind::reboot || plan.kind == Kind::dark,
-          .may_lose_state = plan.kind == Kind::both};
+          .excuses_deadlines = loses_all || plan.kind == Kind::reboot || plan.kind == Kind::dark,
+          .may_lose_state = loses_all};
 }
 
 PlannedFault draw_fault(const plant::Plant& plant, Random& random) {

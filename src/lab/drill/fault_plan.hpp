@@ -26,6 +26,8 @@ enum class Kind : std::uint8_t {
   drain,
   /// Never drawn at random, since it needs Ethernet.
   dark,
+  /// Nor this, which needs an operator for every controller.
+  power,
 };
 
 std::string_view name_of(Kind kind);

@@ -20,7 +20,7 @@ constexpr Duration kTimeForArp = 1200ms;
 
 bool stops_hosts(Kind kind) {
   return kind == Kind::kill || kind == Kind::freeze || kind == Kind::wipe || kind == Kind::rack ||
-         kind == Kind::both;
+         kind == Kind::both || kind == Kind::power;
 }
 
 bool has(const std::vector<std::uint32_t>& list, std::optional<std::uint32_t> index) {
@@ -29,7 +29,7 @@ bool has(const std::vector<std::uint32_t>& list, std::optional<std::uint32_t> in
 
 /// The controllers that have no copy left after the fault.
 std::vector<std::uint32_t> lost_by(const plant::Plant& plant, const PlannedFault& fault) {
-  if (fault.kind == Kind::both) return fault.controllers;
+  if (fault.kind == Kind::both || fault.kind == Kind::power) return fault.controllers;
   std::vector<std::uint32_t> lost;
   if (!stops_hosts(fault.kind) || fault.kind == Kind::freeze) return lost;
   for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
@@ -117,7 +117,7 @@ void Injector::strike(PlannedFault fault, const std::string& remark) {
   if (plan.length) active.heal_at = active.told.from + *plan.length;
   if (active.told.blocks_replication) active.told.until = active.heal_at;
   if (plan.kind == Kind::both) active.told.struck_by = active.told.from;
-  monitor_.tell(active.told);
+  tell(active.told);
 
   if (stops_hosts(plan.kind)) stop_hosts(plan);
   if (plan.kind == Kind::both) {
@@ -126,13 +126,18 @@ void Injector::strike(PlannedFault fault, const std::string& remark) {
     for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
       if (hosts_[host].stopped_by > 0 && !has(plan.hosts, host)) active.told.hosts.push_back(host);
     }
-    monitor_.tell(active.told);
+    tell(active.told);
   }
   cut_links();
   if (plan.kind == Kind::reboot) switch_couplers(plan, false);
   if (plan.kind == Kind::drain) active.errand = set_draining(client_, plan, true);
   say(active.told.from - start_,
       fmt::format("FAULT: {} {}{}", active.told.kind, plan.target, remark));
+}
+
+void Injector::tell(const verify::Fault& fault) {
+  monitor_.tell(fault);
+  if (listener_) listener_(fault);
 }
 
 void Injector::aim_at_both_copies(PlannedFault& fault) const {
@@ -240,6 +245,8 @@ void Injector::heal(Active& fault) {
   }
   if (plan.kind == Kind::reboot) switch_couplers(plan, true);
   if (plan.kind == Kind::drain) fault.errand = set_draining(client_, plan, false);
+  // On several machines, one of them resumes for all.
+  if (supervisor_.launch().share) return;
   if (const std::vector<std::uint32_t> lost = lost_by(plant_, plan); !lost.empty()) {
     fault.errand = std::async(std::launch::async, [this, &fault, lost] {
       std::string complaint = resume(plant_, client_, lost);
@@ -306,7 +313,7 @@ Instant Injector::advance() {
     }
     last_healed_ = os::now();
     if (!fault.told.blocks_replication) fault.told.until = last_healed_;
-    monitor_.tell(fault.told);
+    tell(fault.told);
     entry = active_.erase(entry);
   }
   return next;

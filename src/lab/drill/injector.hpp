@@ -19,6 +19,10 @@ class Injector {
   Injector(const plant::Plant& plant, Supervisor& supervisor, const client::Client& client,
            verify::Monitor& monitor, Instant start);
 
+  /// It hears whatever the checker is told.
+  void also_tell(std::function<void(const verify::Fault&)> listener) {
+    listener_ = std::move(listener);
+  }
   /// `remark` ends the line that it prints.
   void strike(PlannedFault fault, const std::string& remark = "");
   /// Does what is due, and says when there may be more to do.
@@ -49,6 +53,7 @@ class Injector {
     bool wiped = false;
   };
 
+  void tell(const verify::Fault& fault);
   void aim_at_both_copies(PlannedFault& fault) const;
   void switch_couplers(const PlannedFault& fault, bool on) const;
   /// The worst that the faults in force do to that host.
@@ -71,6 +76,7 @@ class Injector {
   Supervisor& supervisor_;
   const client::Client& client_;
   verify::Monitor& monitor_;
+  std::function<void(const verify::Fault&)> listener_;
   Instant start_;
   std::deque<faults::FaultBoard> boards_;
   std::vector<HostState> hosts_;

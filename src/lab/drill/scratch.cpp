@@ -12,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = "vplc-scratch-";
+constexpr std::string_view kRingsPrefix = "vplc-rings-";
 /// Made once the folder is locked, so that one which is only just being set up is left alone.
 constexpr std::string_view kMark = "in-use";
 
@@ -34,14 +35,18 @@ void remove_abandoned(const fs::path& parent) {
   }
 }
 
+fs::path make_folder(const fs::path& parent, std::string_view prefix) {
+  std::string name = (parent / prefix).string() + "XXXXXX";
+  os::checked(mkdtemp(name.data()) == nullptr ? -1 : 0,
+              "cannot make a folder in " + parent.string());
+  return name;
+}
+
 }  // namespace
 
 Scratch::Scratch(const fs::path& parent) {
   remove_abandoned(parent);
-  std::string name = (parent / kPrefix).string() + "XXXXXX";
-  os::checked(mkdtemp(name.data()) == nullptr ? -1 : 0,
-              "cannot make a folder in " + parent.string());
-  path_ = name;
+  path_ = make_folder(parent, kPrefix);
   lock_ = lock(path_);
   if (lock_) fs::create_directory(path_ / kMark);
 }
@@ -49,6 +54,14 @@ Scratch::Scratch(const fs::path& parent) {
 Scratch::~Scratch() {
   std::error_code ignored;
   fs::remove_all(path_, ignored);
+}
+
+fs::path make_rings_folder(const fs::path& parent) {
+  return make_folder(parent, kRingsPrefix);
+}
+
+bool is_rings_folder(const fs::path& folder) {
+  return folder.filename().string().starts_with(kRingsPrefix) && lock(folder);
 }
 
 fs::path place_for_rings(const plant::Plant& plant) {

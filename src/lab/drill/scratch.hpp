@@ -22,6 +22,11 @@ class Scratch {
   os::Descriptor lock_;
 };
 
+/// A private folder that stays if its process is killed, for the next one to go on with.
+std::filesystem::path make_rings_folder(const std::filesystem::path& parent);
+/// It is one of those, and this user's.
+bool is_rings_folder(const std::filesystem::path& folder);
+
 /// Memory, if there is room there for the plant's rings. Containers often have too little.
 std::filesystem::path place_for_rings(const plant::Plant& plant);
 

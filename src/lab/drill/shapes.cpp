@@ -122,13 +122,9 @@ void replace_host(toml::table& description, const plant::Plant& plant, std::uint
 
 Shapes::Shapes(const plant::Plant& plant, std::uint32_t rounds, std::uint64_t seed)
     : plant_(plant),
-      described_{.description = plant::read_text(plant.file)},
+      described_(deploy::revision_of_files(plant)),
       model_(choose_model(plant)),
       lineage_(plant) {
-  described_.take_files(plant, plant.all_controllers());
-  for (const plant::Controller& controller : plant.controllers) {
-    described_.placements[controller.name] = deploy::placement_of(plant, controller);
-  }
   const std::vector<std::uint32_t> candidates = replaceable_hosts(plant);
   plan_couplers();
   Random random(seed);

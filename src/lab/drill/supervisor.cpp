@@ -28,7 +28,8 @@ void require_loopback(const plant::Plant& plant, Address address, const std::str
   }
   throw InputError(fmt::format(
       "{}: {} has an address outside 127.0.0.0/8, and this command uses loopback only. Start each "
-      "machine with `vplc host` or `vplc field`, or try the plant with `vplc drill --ethernet`",
+      "machine with `vplc host` or `vplc field`, drill them with `vplc drill --at`, or try the "
+      "plant here with `vplc drill --ethernet`",
       plant.file.string(), name));
 }
 
@@ -110,7 +111,7 @@ Supervisor::Supervisor(const plant::Plant& plant, Launch launch, const os::Descr
   if (!start_fields()) return;
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
     hosts_.push_back(new_child("host", plant.hosts[host].name));
-    start_host(host);
+    if (!launch_.share) start_host(host);
   }
 }
 
@@ -130,14 +131,20 @@ void Supervisor::start_field(const std::string& name, const os::CpuList& cpus, b
   child.process = std::make_unique<Process>(std::move(words), child.log);
 }
 
+bool Supervisor::has_field(std::uint32_t index) const {
+  return !launch_.share || std::ranges::count(launch_.share->fields, index) > 0;
+}
+
 bool Supervisor::start_fields() {
   for (std::uint32_t index = 0; index < plant_.fields.size(); ++index) {
+    if (!has_field(index)) continue;
     const NetNamespace::Visit visit = visit_field(index);
     start_field(plant_.fields[index].name, launch_.cpus.fields[index], launch_.cpus.poll_fields);
   }
   for (std::uint32_t index = 0; index < plant_.fields.size(); ++index) {
     const NetNamespace::Visit visit = visit_field(index);
-    while (field::has_couplers(plant_, index) && !field::ask_counters(plant_, index)) {
+    while (has_field(index) && field::has_couplers(plant_, index) &&
+           !field::ask_counters(plant_, index)) {
       if (!wait_until(os::now() + kLookEvery)) return false;
     }
   }
@@ -164,7 +171,7 @@ std::vector<std::string> Supervisor::command(const std::string& role, const std:
                                              const os::CpuList& cpus) const {
   std::vector<std::string> words{program_, role, std::filesystem::absolute(plant_.file), name};
   if (!launch_.ring_folder.empty()) words.insert(words.end(), {"--record", launch_.ring_folder});
-  if (!launch_.sandbox.empty())
+  if (!launch_.sandbox.empty() && (!launch_.share || plant_.etcd.empty()))
     words.insert(words.end(), {"--revisions", launch_.revisions_folder()});
   if (launch_.ethernet != nullptr && launch_.ethernet->xdp()) words.emplace_back("--xdp");
   if (!cpus.empty()) words.insert(words.end(), {"--cpus", fmt::to_string(fmt::join(cpus, ","))});

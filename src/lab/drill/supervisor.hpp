@@ -10,6 +10,12 @@
 namespace vplc::drill {
 
 struct Launch {
+  /// By index.
+  struct Share {
+    std::vector<std::uint32_t> hosts;
+    std::vector<std::uint32_t> fields;
+  };
+
   CpuPlan cpus;
   /// Gets a file for each process, which begins empty.
   std::filesystem::path log_folder;
@@ -23,6 +29,9 @@ struct Launch {
   bool demo = false;
   /// As for `vplc host`.
   bool accept_loss = false;
+  /// What this machine runs of a plant on several. Its hosts are started only by `restart`, and go
+  /// by the revisions in etcd if the plant has that.
+  std::optional<Share> share;
 
   [[nodiscard]] std::filesystem::path data_folder(std::uint32_t host) const;
   [[nodiscard]] std::filesystem::path fault_board(std::uint32_t host) const;
@@ -95,6 +104,7 @@ class Supervisor {
   [[nodiscard]] Child new_child(const std::string& role, const std::string& name) const;
   /// False if this process has been asked to stop.
   bool start_fields();
+  [[nodiscard]] bool has_field(std::uint32_t index) const;
   void start_host(std::uint32_t host);
   void start_field(const std::string& name, const os::CpuList& cpus, bool poll);
   void notice_deaths();

@@ -61,6 +61,10 @@ void Checker::tell(const Fault& fault) {
   (known == run_->faults.end() ? run_->faults.emplace_back() : *known) = fault;
 }
 
+void Checker::tell(const Pause& pause) {
+  run_->stalls.add(pause);
+}
+
 ControllerCheck* Checker::at_index(std::uint32_t index) {
   if (plant_ == nullptr) return nullptr;
   const auto found = by_id_.find(plant_->controllers.at(index).id);

@@ -53,6 +53,8 @@ class Checker {
   void allow_for_loss(record::Role role);
 
   void tell(const Fault& fault);
+  /// It is taken to concern every controller of this checker.
+  void tell(const Pause& pause);
   /// Reads and writes may be told at any time before `finish`.
   void tell(const ClientRead& read);
   void tell(const ClientWrite& write);

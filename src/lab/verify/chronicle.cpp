@@ -2,15 +2,25 @@
 
 #include <fmt/core.h>
 
+#include "base/error.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/watch.hpp"
 
 namespace vplc::verify {
 namespace {
 
+/// A machine's name may have no address where the recording is read.
+void use_recorded_addresses(plant::Plant& plant, const record::Names& names) {
+  for (plant::Host& host : plant.hosts) {
+    const auto recorded = std::ranges::find(names.hosts, host.name, &record::Names::Host::name);
+    if (host.is_unresolved() && recorded != names.hosts.end()) host.address.ip = recorded->ip;
+  }
+}
+
 /// One for each layout among the recording's revisions.
 std::vector<plant::Plant> kept_plants(const plant::Plant& described,
                                       std::span<const std::filesystem::path> folders,
+                                      const record::Names& names,
                                       const std::filesystem::path& sources) {
   std::vector<plant::Plant> plants;
   std::set<std::string> layouts;
@@ -22,6 +32,7 @@ std::vector<plant::Plant> kept_plants(const plant::Plant& described,
                                     .placements = revision.placements};
       if (revision.description.empty() || !layouts.insert(encode(layout)).second) continue;
       plants.push_back(deploy::plant_of(revision, described, plant::every_controller));
+      use_recorded_addresses(plants.back(), names);
       deploy::apply(revision, sources, plants.back().controllers);
     }
   }
@@ -67,6 +78,22 @@ Lineage lineage_of(const plant::Plant& described, const std::vector<plant::Plant
   return lineage;
 }
 
+/// `room` stands in for the folder of the description.
+Lineage own_lineage(const record::Recording& recording,
+                    std::span<const std::filesystem::path> folders,
+                    const std::filesystem::path& room) {
+  const plant::Plant nowhere{.name = recording.names().plant,
+                             .file = room / "plant.toml",
+                             .cache_folder = room / "cache",
+                             .revisions_folder = room / "revisions"};
+  const std::vector<plant::Plant> kept = kept_plants(nowhere, folders, recording.all_names(), room);
+  if (std::ranges::count(kept, recording.names(), record::names_of) == 0) {
+    throw InputError(
+        "the recording does not hold its description, so name that before the folders");
+  }
+  return lineage_of(nowhere, kept, recording.names());
+}
+
 }  // namespace
 
 std::filesystem::path revisions_in(const std::filesystem::path& recording_folder) {
@@ -79,6 +106,7 @@ Chronicle::Chronicle(const plant::Plant& local, std::filesystem::path folder,
       folder_(std::move(folder)),
       names_(record::read_names(folder_)),
       newest_(first.number) {
+  if (first.description.empty()) keep(deploy::revision_of_files(local));
   if (first.number > 0) keep(first);
 }
 
@@ -108,7 +136,12 @@ void Chronicle::catch_up() {
 
 RecordedPlant::RecordedPlant(const plant::Plant& described, const record::Recording& recording,
                              std::span<const std::filesystem::path> folders)
-    : lineage_(lineage_of(described, kept_plants(described, folders, sources_.path()),
+    : lineage_(lineage_of(described,
+                          kept_plants(described, folders, recording.all_names(), sources_.path()),
                           recording.names())) {}
+
+RecordedPlant::RecordedPlant(const record::Recording& recording,
+                             std::span<const std::filesystem::path> folders)
+    : lineage_(own_lineage(recording, folders, sources_.path())) {}
 
 }  // namespace vplc::verify

@@ -14,7 +14,8 @@ std::filesystem::path revisions_in(const std::filesystem::path& recording_folder
 /// Adds revisions to a recording that has begun.
 class Chronicle {
  public:
-  /// `local` is this machine's description, and must outlive it. `first` is in effect.
+  /// `local` is this machine's description, and must outlive it. `first` is in effect. If it has no
+  /// description, the files are kept too.
   Chronicle(const plant::Plant& local, std::filesystem::path folder, const deploy::Revision& first);
 
   /// Throws std::runtime_error.
@@ -38,6 +39,8 @@ class RecordedPlant {
   /// else the plant's first revision. Throws InputError.
   RecordedPlant(const plant::Plant& described, const record::Recording& recording,
                 std::span<const std::filesystem::path> folders);
+  /// From the recording alone. Throws InputError if that was made before recordings kept the files.
+  RecordedPlant(const record::Recording& recording, std::span<const std::filesystem::path> folders);
 
   [[nodiscard]] const Lineage& lineage() const { return lineage_; }
 

@@ -207,9 +207,13 @@ void DeadlineCheck::explain(const Late& miss) {
   if (case_.run.stalls.confirmed_stop(miss.time))
     report_.misses_in_confirmed_stops += miss.couplers;
   if (stopped) report_.misses_in_machine_stops += miss.couplers;
+  const Pause* const pause = case_.run.stalls.pause_in(miss.time);
+  if (pause != nullptr && pause->network) episode.misses_in_network_pauses = miss.couplers;
+  report_.misses_in_network_pauses += episode.misses_in_network_pauses;
+  if (pause != nullptr && !pause->network) report_.misses_in_machine_stalls += miss.couplers;
   if (case_.run.stalls.field_stalled(miss.time)) {
     report_.misses_in_field_stalls += miss.couplers;
-  } else if (!stopped) {
+  } else if (!stopped && pause == nullptr) {
     episode.misses_unexplained = miss.couplers - episode.misses_with_no_copy_running;
   }
   report_.add(episode);
@@ -234,6 +238,9 @@ void DeadlineCheck::judge_misses(Instant end) {
   for (const Late& old : old_outputs_) {
     if (old.time.until > end || case_.excused(old.time)) continue;
     report_.old_outputs += old.couplers;
+    if (const Pause* pause = case_.run.stalls.pause_in(old.time);
+        pause != nullptr && pause->network)
+      report_.old_outputs_in_network_pauses += old.couplers;
     report_.input_age_max = std::max(report_.input_age_max, old.time.until - old.time.from);
   }
 }
@@ -250,6 +257,12 @@ void DeadlineCheck::finish(Instant end, bool whole) {
     if (gap.length <= case_.period || excused) continue;
     gap.field_stalled = case_.run.stalls.field_stalled(time);
     gap.machine_stopped = case_.run.stalls.machine_stopped(time) > Duration{};
+    if (const Pause* pause = case_.run.stalls.pause_in(time)) {
+      gap.pause = fmt::format("{} for {:.1f} ms",
+                              pause->network ? "the network paused " + pause->where
+                                             : "the machine of " + pause->where + " stalled",
+                              to_ms(pause->time.length()));
+    }
     for (const Stalls::OfThread& stall : case_.run.stalls.of_threads(time)) {
       const std::uint32_t host = case_.host_at(stall.thread);
       if (host == kNoHost) continue;

@@ -49,7 +49,9 @@ Survey survey_of(const Subject& subject, const record::Recording& recording) {
 /// The time that a recording covers. Each field has its own clock, and each file its own end.
 class Coverage {
  public:
-  Coverage(std::span<const Subject> subjects, const record::Recording& recording) {
+  Coverage(std::span<const Subject> subjects, const record::Recording& recording,
+           const std::optional<DrillRecord>& drill)
+      : drill_(drill) {
     std::vector<Survey> surveys(subjects.size());
     in_parallel(subjects.size(),
                 [&](std::size_t index) { surveys[index] = survey_of(subjects[index], recording); });
@@ -65,6 +67,9 @@ class Coverage {
         calendar_.cover({span.first + offset, span.last + offset});
       }
     }
+    if (drill)
+      calendar_ = {drill->span().from + drill->agreed_time(),
+                   drill->span().until + drill->agreed_time()};
   }
 
   [[nodiscard]] bool has_host(const plant::Plant& plant, std::uint32_t host) const {
@@ -77,7 +82,11 @@ class Coverage {
   [[nodiscard]] TimeSpan calendar() const { return calendar_; }
   /// A time since 1970, on the clock of a field that recorded something.
   [[nodiscard]] Instant on_clock_of(const Subject& subject, Duration calendar) const {
-    return Instant(calendar - calendar_offsets_.at(subject.controller->field));
+    const std::uint32_t field = subject.controller->field;
+    const Instant by_calendar(calendar - calendar_offsets_.at(field));
+    if (!drill_) return by_calendar;
+    return drill_->on_clock_of(field, Instant(calendar - drill_->agreed_time()))
+        .value_or(by_calendar);
   }
 
   /// Throws InputError if its field recorded nothing.
@@ -97,6 +106,7 @@ class Coverage {
   }
 
  private:
+  const std::optional<DrillRecord>& drill_;
   std::map<std::uint32_t, TimeSpan> by_field_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, TimeSpan> by_file_;
   std::map<std::uint32_t, std::set<std::uint32_t>> files_of_;
@@ -106,22 +116,38 @@ class Coverage {
 };
 
 void tell_faults(Checker& checker, const Subject& subject, const Circumstances& circumstances,
-                 Instant start, Instant measured_from) {
+                 const Coverage& coverage, Instant start) {
+  const Duration zero =
+      circumstances.measured_from.value_or(coverage.calendar().first.time_since_epoch());
+  const auto on_clock = [&](Instant time) {
+    return time == kNever ? kNever : coverage.on_clock_of(subject, zero + time.time_since_epoch());
+  };
   std::uint32_t id = 0;
   if (circumstances.measured_from) {
     checker.tell(Fault{.id = id++,
                        .kind = "start-up",
                        .target = subject.plant->name,
                        .from = start,
-                       .until = measured_from,
+                       .until = on_clock(Instant{}),
                        .excuses_deadlines = true});
   }
   for (Fault fault : circumstances.faults) {
     fault.id = id++;
-    fault.from += measured_from.time_since_epoch();
-    if (fault.until != kNever) fault.until += measured_from.time_since_epoch();
+    fault.from = on_clock(fault.from);
+    fault.until = on_clock(fault.until);
     checker.tell(fault);
   }
+  if (!circumstances.drill) return;
+  for (Pause& pause : circumstances.drill->pauses_of(*subject.controller)) {
+    pause.time = {on_clock(pause.time.from), on_clock(pause.time.until)};
+    checker.tell(pause);
+  }
+}
+
+bool is_field_batch_after(const record::Batch& batch, Instant time) {
+  record::FieldEvent event;
+  return batch.source.role == record::Role::field && record::FieldEvents(batch.bytes).next(event) &&
+         record::time_of(event) > time;
 }
 
 Report check_controller(const Subject& subject, const record::Recording& recording,
@@ -131,19 +157,23 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
       !coverage.has_couplers_of(subject))
     return {};
   const TimeSpan span = coverage.of(subject);
-  const Instant end = std::max(span.first, span.last - kRaggedEnd);
+  // The machines of a drill all record past its end, the hosts' no less than the fields'.
+  const Instant cut =
+      circumstances.drill
+          ? coverage.on_clock_of(subject, coverage.calendar().last.time_since_epoch()) + kRaggedEnd
+          : kNever;
+  const Instant end = std::max(span.first, std::min(span.last, cut) - kRaggedEnd);
   const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());
   Checker checker({&subject, 1}, {start, recording.shared_clock()});
   const std::optional<Duration> from = circumstances.measured_from;
   if (from && !coverage.calendar().contains(Instant(*from))) {
     throw InputError("the couplers' record does not cover the time at which measuring began");
   }
-  tell_faults(checker, subject, circumstances, start,
-              from ? coverage.on_clock_of(subject, *from) : start);
+  tell_faults(checker, subject, circumstances, coverage, start);
   for (const ClientCall& call : circumstances.calls) {
     // A call from outside the recording names a scan that cannot be in it.
-    const Instant ended = coverage.on_clock_of(subject, call.ended);
-    if (ended < start || ended > end) continue;
+    const Instant time = coverage.on_clock_of(subject, call.ended);
+    if (time < start || time > end) continue;
     std::visit(
         [&](const auto& which) {
           if (which.controller == subject.index) checker.tell(which);
@@ -159,7 +189,10 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
                              batch.source.index == field || batch.source.index == field_id;
     if (is_stall(batch) ? concerns_it : subject.index == 0) checker.feed(batch);
   });
+  bool ended = false;
   recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t /*file*/) {
+    ended = ended || (cut != kNever && is_field_batch_after(batch, cut));
+    if (ended && batch.source.role == record::Role::field) return;
     checker.feed(batch);
     checker.check();
   });
@@ -218,6 +251,13 @@ void allow_for_strangers(std::span<const Subject> subjects, const record::Record
 
 }  // namespace
 
+Circumstances circumstances_in(const plant::Plant& plant,
+                               std::span<const std::filesystem::path> folders) {
+  std::optional<DrillRecord> drill = DrillRecord::read(plant, folders);
+  if (!drill) return {.calls = read_calls(folders)};
+  return {drill->agreed_time(), drill->faults(), drill->calls(), std::move(drill)};
+}
+
 Report check_recording(std::span<const Subject> subjects, const record::Recording& recording,
                        const Circumstances& circumstances) {
   require_same_beginning(subjects, recording);
@@ -225,7 +265,7 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
     throw InputError(
         "the recording holds only windows around faults, and a check needs every scan");
   }
-  const Coverage coverage(subjects, recording);
+  const Coverage coverage(subjects, recording, circumstances.drill);
   std::vector<Report> reports(subjects.size());
   // Controllers differ fiftyfold in their number of scans, so each thread takes the next.
   std::atomic<std::size_t> next = 0;
@@ -240,6 +280,7 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
   sum.began = coverage.calendar().first.time_since_epoch();
   allow_for_lost_hosts(*subjects.front().plant, coverage, sum);
   allow_for_strangers(subjects, recording, sum);
+  if (circumstances.drill) circumstances.drill->complete(sum);
   return sum;
 }
 

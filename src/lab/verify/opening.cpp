@@ -30,6 +30,8 @@ constexpr Words kFaults[] = {
     {"reboot", "couplers were switched off and on"},
     {"drain", "a server was taken out of service"},
     {"dark", "couplers were unplugged"},
+    {"power", "every server lost power"},
+    {"outage", "a server's machine went down"},
 };
 
 /// What it means that each promise broke.

@@ -76,8 +76,10 @@ void merge_period(PeriodReport& sum, const PeriodReport& other) {
   for (const auto count :
        {&PeriodReport::controllers, &PeriodReport::couplers, &PeriodReport::misses,
         &PeriodReport::misses_in_field_stalls, &PeriodReport::misses_in_machine_stops,
-        &PeriodReport::misses_in_confirmed_stops, &PeriodReport::excused_misses,
-        &PeriodReport::old_outputs, &PeriodReport::trips, &PeriodReport::excused_trips}) {
+        &PeriodReport::misses_in_confirmed_stops, &PeriodReport::misses_in_network_pauses,
+        &PeriodReport::misses_in_machine_stalls, &PeriodReport::old_outputs_in_network_pauses,
+        &PeriodReport::excused_misses, &PeriodReport::old_outputs, &PeriodReport::trips,
+        &PeriodReport::excused_trips}) {
     sum.*count += other.*count;
   }
   sum.gap_max = std::max(sum.gap_max, other.gap_max);
@@ -135,8 +137,8 @@ void PeriodReport::add(Episode episode) {
     for (const auto most : {&Episode::lanes_stalled, &Episode::field_threads_stalled}) {
       episode.*most = std::max(episode.*most, other.*most);
     }
-    for (const auto count :
-         {&Episode::misses, &Episode::misses_with_no_copy_running, &Episode::misses_unexplained}) {
+    for (const auto count : {&Episode::misses, &Episode::misses_with_no_copy_running,
+                             &Episode::misses_unexplained, &Episode::misses_in_network_pauses}) {
       episode.*count += other.*count;
     }
   }

@@ -98,6 +98,8 @@ struct Gap {
   std::vector<StageTime> stages;
   /// Of the controller's own lanes. Empty in the same case.
   std::vector<LaneStall> stalls;
+  /// For people: what the probes of a drill on several machines found meanwhile, if anything.
+  std::string pause;
 };
 
 /// Misses of one period that overlap in time, and so mostly have one cause.
@@ -108,12 +110,13 @@ struct Episode {
   std::uint64_t misses = 0;
   /// Each copy was on a host that a fault had struck, or on a lane that stalled during the gap.
   std::uint64_t misses_with_no_copy_running = 0;
-  /// Neither that, nor a stall of the field, nor a machine stop.
+  /// Neither that, nor a stall of the field, nor a machine stop, nor a pause that probes found.
   std::uint64_t misses_unexplained = 0;
   /// The most threads that stalled during one of its gaps, and their longest stall.
   std::uint64_t lanes_stalled = 0;
   std::uint64_t field_threads_stalled = 0;
   Duration stall_max{};
+  std::uint64_t misses_in_network_pauses = 0;
 };
 
 struct Spell {
@@ -126,6 +129,30 @@ struct MachineStop {
   Duration until{};
   /// Most hosts' lanes stood still too.
   bool confirmed = false;
+};
+
+/// What the machines of a drill found by probing each other.
+struct Probing {
+  struct Entry {
+    Duration from{};
+    Duration length{};
+    std::string where;
+  };
+  /// Those that overlap count once.
+  struct Pauses {
+    std::uint64_t count = 0;
+    /// Longest first.
+    std::vector<Entry> longest;
+
+    [[nodiscard]] Duration max() const { return longest.empty() ? Duration{} : longest[0].length; }
+  };
+
+  std::uint64_t machines = 0;
+  std::uint64_t sent = 0;
+  std::uint64_t lost = 0;
+  Duration median_round_trip{};
+  Pauses network;
+  Pauses stalls;
 };
 
 /// What all hosts spend on one scan, on average. Times are microseconds of CPU.
@@ -167,11 +194,15 @@ struct PeriodReport {
   std::uint64_t misses_in_field_stalls = 0;
   std::uint64_t misses_in_machine_stops = 0;
   std::uint64_t misses_in_confirmed_stops = 0;
+  /// By the probes of a drill on several machines. No miss is in both.
+  std::uint64_t misses_in_network_pauses = 0;
+  std::uint64_t misses_in_machine_stalls = 0;
   /// Of the gaps that overlap a machine stop, the longest part outside the stops.
   Duration gap_beyond_stop_max{};
   std::uint64_t excused_misses = 0;
   /// Outputs applied past the input age. They are not fresh, so they end no gap.
   std::uint64_t old_outputs = 0;
+  std::uint64_t old_outputs_in_network_pauses = 0;
   std::uint64_t trips = 0;
   std::uint64_t excused_trips = 0;
   std::array<std::uint64_t, kGapBins> histogram{};
@@ -287,6 +318,7 @@ struct Report {
   /// The caller fills these in. `extra` joins the JSON's top level and the printed figures.
   std::uint64_t replication_bytes = 0;
   std::map<std::string, double> extra;
+  std::optional<Probing> probing;
   /// Why no canary looked for machine stops. Empty if one did.
   std::string no_canary = "only a drill runs one";
 

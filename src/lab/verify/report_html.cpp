@@ -209,6 +209,7 @@ std::string to_html(const Report& report) {
   html += promises(report) + section("Findings", findings) +
           section("Deadlines", period_table(report)) +
           section("Machine stops", stop_table(report)) +
+          section("Causes of misses", network_table(report)) +
           section("Cost of a scan, in microseconds of CPU on all hosts", cost_table(report));
   for (const PeriodReport& period : report.periods) html += period_section(report, period);
   return html + section("Largest episodes of misses", episode_table(report)) +

@@ -29,6 +29,7 @@ Json json_of(const Gap& gap, const PeriodReport& period) {
           {"field_stalled", gap.field_stalled},
           {"machine_stopped", gap.machine_stopped},
           {"fault", gap.fault},
+          {"pause", gap.pause},
           {"stages", stages},
           {"lane_stalls", stalls}};
 }
@@ -39,6 +40,7 @@ Json json_of(const Episode& episode, const PeriodReport& period) {
           {"gap_max_periods", period.in_periods(episode.gap_max)},
           {"misses", episode.misses},
           {"misses_with_no_copy_running", episode.misses_with_no_copy_running},
+          {"misses_in_network_pauses", episode.misses_in_network_pauses},
           {"misses_unexplained", episode.misses_unexplained},
           {"lanes_stalled", episode.lanes_stalled},
           {"field_threads_stalled", episode.field_threads_stalled},
@@ -79,8 +81,11 @@ Json json_of(const PeriodReport& period) {
                {"misses_in_machine_stops", period.misses_in_machine_stops},
                {"misses_outside_machine_stops", period.misses - period.misses_in_machine_stops},
                {"misses_outside_confirmed_stops", period.misses - period.misses_in_confirmed_stops},
+               {"misses_in_network_pauses", period.misses_in_network_pauses},
+               {"misses_in_machine_stalls", period.misses_in_machine_stalls},
                {"gap_beyond_stop_max_periods", period.in_periods(period.gap_beyond_stop_max)},
                {"old_outputs", period.old_outputs},
+               {"old_outputs_in_network_pauses", period.old_outputs_in_network_pauses},
                {"safe_trips", period.trips},
                {"excused_misses", period.excused_misses},
                {"excused_trips", period.excused_trips}};
@@ -90,6 +95,24 @@ Json json_of(const PeriodReport& period) {
                    {"gap_histogram", period.histogram},
                    {"timeline", timeline}});
   return json;
+}
+
+Json json_of(const Probing::Pauses& pauses) {
+  Json longest = Json::array();
+  for (const Probing::Entry& entry : pauses.longest) {
+    longest.push_back(
+        {{"at_s", to_seconds(entry.from)}, {"ms", to_ms(entry.length)}, {"where", entry.where}});
+  }
+  return {{"count", pauses.count}, {"ms_max", to_ms(pauses.max())}, {"longest", longest}};
+}
+
+Json json_of(const Probing& probing) {
+  return {{"machines", probing.machines},
+          {"sent", probing.sent},
+          {"lost", probing.lost},
+          {"round_trip_ms_median", to_ms(probing.median_round_trip)},
+          {"network_pauses", json_of(probing.network)},
+          {"machine_stalls", json_of(probing.stalls)}};
 }
 
 std::string_view cause_of(const Report& report) {
@@ -164,6 +187,7 @@ std::string to_json(const Report& report) {
                               {"from_s", to_seconds(fault.from)},
                               {"until_s", to_seconds(fault.until)}});
   }
+  if (report.probing) json["probes"] = json_of(*report.probing);
   for (const MachineStop& stop : report.machine_stops) {
     json["machine_stops"].push_back({{"at_s", to_seconds(stop.from)},
                                      {"ms", to_ms(stop.until - stop.from)},

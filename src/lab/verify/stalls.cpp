@@ -12,7 +12,8 @@ Duration shared(Interval one, Interval other) {
   return std::min(one.until, other.until) - std::max(one.from, other.from);
 }
 
-/// `intervals` are in order, and apart.
+}  // namespace
+
 Duration covered(Interval time, std::span<const Interval> intervals) {
   Duration sum{};
   for (auto each = std::ranges::lower_bound(intervals, time.from, {}, &Interval::until);
@@ -21,8 +22,6 @@ Duration covered(Interval time, std::span<const Interval> intervals) {
   }
   return sum;
 }
-
-}  // namespace
 
 void Stalls::add(record::Role role, const record::Stalled& event) {
   if (event.thread == Address{}) {
@@ -36,6 +35,8 @@ void Stalls::close(std::span<const Interval> machine_stops, std::size_t hosts) {
   machine_ = joined(std::vector(machine_stops.begin(), machine_stops.end()));
   field_ = joined(std::move(field_));
   std::ranges::sort(threads_, {}, [](const OfThread& stall) { return stall.time.from; });
+  std::ranges::sort(pauses_, {}, [](const Pause& pause) { return pause.time.from; });
+  for (const Pause& pause : pauses_) longest_pause_ = std::max(longest_pause_, pause.time.length());
   Instant latest = Instant::min();
   for (const OfThread& stall : threads_) {
     latest = std::max(latest, stall.time.until);
@@ -60,6 +61,19 @@ Duration Stalls::machine_stopped(Interval time) const {
 
 bool Stalls::confirmed_stop(Interval time) const {
   return covered(time, confirmed_) > Duration{};
+}
+
+const Pause* Stalls::pause_in(Interval time) const {
+  const Pause* best = nullptr;
+  Duration most{};
+  for (auto each = std::ranges::lower_bound(pauses_, time.from - longest_pause_, {},
+                                            [](const Pause& pause) { return pause.time.from; });
+       each != pauses_.end() && each->time.from < time.until; ++each) {
+    if (shared(each->time, time) <= most) continue;
+    most = shared(each->time, time);
+    best = &*each;
+  }
+  return best;
 }
 
 std::vector<Stalls::OfThread> Stalls::of_threads(Interval time) const {

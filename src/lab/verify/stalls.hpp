@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "record/events.hpp"
@@ -29,6 +31,17 @@ std::vector<Span> joined(std::vector<Span> spans) {
   return result;
 }
 
+/// How much of `time` they cover. They are in order, and apart.
+Duration covered(Interval time, std::span<const Interval> intervals);
+
+/// In a drill on several machines, the network carried nothing, or one machine stood still.
+struct Pause {
+  Interval time;
+  bool network = false;
+  /// Such as "host03", or for the network "at host03" and "between host03 and field1".
+  std::string where;
+};
+
 /// When the field answered late, and when single threads or the whole machine stood still. They
 /// explain misses, and excuse none.
 class Stalls {
@@ -40,6 +53,7 @@ class Stalls {
   };
 
   void add(record::Role role, const record::Stalled& event);
+  void add(const Pause& pause) { pauses_.push_back(pause); }
   /// Call once, after the last `add` and before the rest.
   /// `hosts` is how many the plant has.
   void close(std::span<const Interval> machine_stops, std::size_t hosts);
@@ -52,6 +66,8 @@ class Stalls {
   /// Whether that time overlaps a stop in which most hosts' lanes stood still too. A canary sleeps,
   /// and a busy hypervisor can be slow to wake its CPUs while the plant's run on.
   [[nodiscard]] bool confirmed_stop(Interval time) const;
+  /// The one that covers the most of that time, if any overlaps it.
+  [[nodiscard]] const Pause* pause_in(Interval time) const;
   /// The longest stall of each thread that had one in that time.
   [[nodiscard]] std::vector<OfThread> of_threads(Interval time) const;
 
@@ -59,6 +75,8 @@ class Stalls {
   std::vector<Interval> field_;
   std::vector<Interval> machine_;
   std::vector<Interval> confirmed_;
+  std::vector<Pause> pauses_;
+  Duration longest_pause_{};
   std::vector<OfThread> threads_;
   /// For each of `threads_`, the latest end up to it.
   std::vector<Instant> ended_by_;

@@ -43,6 +43,12 @@ std::string machine_stops(const Report& report) {
       to_ms(report.machine_stop_max()), to_ms(report.recovery_max()));
 }
 
+std::string pauses_in_words(const Probing::Pauses& pauses, std::string_view noun) {
+  if (pauses.longest.empty()) return fmt::format("no {}", noun);
+  return fmt::format("{} {}, longest {:.1f} ms ({})", pauses.count, noun, to_ms(pauses.max()),
+                     pauses.longest.front().where);
+}
+
 }  // namespace
 
 std::string_view statement_of(Promise promise) {
@@ -112,6 +118,7 @@ std::string explanation_of(const Gap& gap) {
   if (gap.takeover) parts.emplace_back("takeover");
   if (!gap.fault.empty()) parts.push_back("near the fault " + gap.fault);
   if (gap.machine_stopped) parts.emplace_back("the machine stopped");
+  if (!gap.pause.empty()) parts.push_back(gap.pause);
   if (gap.field_stalled) parts.emplace_back("the field stalled");
   for (const LaneStall& stall : gap.stalls) {
     parts.push_back(fmt::format("{} stalled for {:.2f} ms", stall.host, to_ms(stall.length)));
@@ -193,6 +200,20 @@ std::vector<std::vector<std::string>> stop_table(const Report& report) {
   return rows;
 }
 
+std::vector<std::vector<std::string>> network_table(const Report& report) {
+  std::vector<std::vector<std::string>> rows = {
+      {"Period", "Misses", "In pauses of the network", "In stalls of a machine", "In neither"}};
+  if (!report.probing) return rows;
+  for (const PeriodReport& period : report.periods) {
+    rows.push_back({format_duration(period.period), fmt::to_string(period.misses),
+                    fmt::to_string(period.misses_in_network_pauses),
+                    fmt::to_string(period.misses_in_machine_stalls),
+                    fmt::to_string(period.misses - period.misses_in_network_pauses -
+                                   period.misses_in_machine_stalls)});
+  }
+  return rows;
+}
+
 std::vector<std::pair<std::string, std::string>> figures_of(const Report& report) {
   const Counts& counts = report.counts;
   std::vector<std::pair<std::string, std::string>> figures = {
@@ -217,6 +238,15 @@ std::vector<std::pair<std::string, std::string>> figures_of(const Report& report
        fmt::format("{} stalls, longest {:.2f} ms; {} cases of damage to machines",
                    report.field_stalls, to_ms(report.field_stall_max), counts.model_damage)},
   };
+  if (const std::optional<Probing>& probing = report.probing) {
+    std::erase_if(figures, [](const auto& figure) { return figure.first == "Machine stops"; });
+    figures.emplace_back(
+        "Network", fmt::format("round trip {:.2f} ms; {} of {} probes lost; {}",
+                               to_ms(probing->median_round_trip), probing->lost, probing->sent,
+                               pauses_in_words(probing->network, "pauses")));
+    figures.emplace_back("Machines", fmt::format("{}; {}", probing->machines,
+                                                 pauses_in_words(probing->stalls, "stalls")));
+  }
   if (counts.checksum_mismatches + counts.program_faults + counts.rollbacks != 0) {
     figures.emplace_back(
         "Alarms",

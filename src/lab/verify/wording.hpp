@@ -18,6 +18,8 @@ std::vector<std::vector<std::string>> period_table(const Report& report);
 std::vector<std::vector<std::string>> cost_table(const Report& report);
 /// Headings, then a row for each period if the machine stopped.
 std::vector<std::vector<std::string>> stop_table(const Report& report);
+/// Only headings, unless the drill ran on several machines.
+std::vector<std::vector<std::string>> network_table(const Report& report);
 /// Headings, then a row for each of the largest episodes.
 std::vector<std::vector<std::string>> episode_table(const Report& report);
 /// A heading and a sentence for each further group of figures.
