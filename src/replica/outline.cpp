@@ -85,7 +85,7 @@ void Image::outline(Outline& lines, std::size_t segments, std::size_t couplers) 
   for (const std::vector<Line>* half : {&working_, &shadow_}) {
     for (const std::size_t index : recent) lines.state.add((*half)[index]);
   }
-  for (const std::size_t index : recent) lines.state.add(changed_at_[index]);
+  for (const std::size_t index : recent) lines.state.add(notes_[index]);
 }
 
 void Image::outline_part(Footprint& lines, Region in_program) const {

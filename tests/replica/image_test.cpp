@@ -190,6 +190,42 @@ TEST_F(ImageTest, DamageIsFoundAndRepairedFromTheShadow) {
   EXPECT_TRUE(equal());
 }
 
+TEST_F(ImageTest, OnlyZerosAreEverLeftOffTheEndOfAnArea) {
+  const Region area{100, 3000};
+  const auto check = [&](Image& image) {
+    const ByteView kept = image.without_final_zeros(area);
+    ASSERT_EQ(kept.data(), &image.program()[area.offset]);
+    const ByteView rest = image.program().subspan(area.offset, area.size).subspan(kept.size());
+    ASSERT_EQ(std::ranges::count(rest, 0), std::ssize(rest));
+  };
+  std::uint32_t place = 0;
+  const auto put = [&](std::uint8_t value) {
+    primary_.program()[place] = value;
+    primary_.mark({place, 1});
+  };
+  for (int i = 0; i < 3000; ++i) {
+    primary_.settle();
+    if (random_.chance(0.5)) put(0);
+    if (random_.chance(0.5)) check(primary_);
+    if (primary_.program()[place] == 0 && random_.chance(0.5)) {
+      place = random_.below(area.end() + 100);
+      put(1);
+    }
+    if (random_.chance(0.5)) check(primary_);
+    if (random_.chance(0.1)) primary_.undo();
+    const ByteView delta = primary_.capture(++cycle_, buffer_);
+    if (random_.chance(0.5)) check(primary_);
+    random_.chance(0.1) ? primary_.undo_captured() : void(ship(delta));
+    check(primary_);
+    check(standby_);
+    ASSERT_TRUE(equal() && primary_.intact() && standby_.intact());
+  }
+  std::ranges::fill(primary_.program(), 0);
+  primary_.mark({0, kProgramBytes});
+  primary_.capture(++cycle_, buffer_);
+  EXPECT_LE(primary_.without_final_zeros(area).size(), sizeof(Line));
+}
+
 TEST_F(ImageTest, ADeltaThatPointsPastTheImageIsRefused) {
   const Bytes delta{0xff, 0x7f, 0x01, 0x01, 0x2a};
   EXPECT_FALSE(standby_.apply(delta, 1, standby_.checksum(), false));

@@ -44,16 +44,6 @@ void pass_time(Copy& copy, ScanInput& input, bool was_halted) {
   if (input.ran && ledger.unrun != 0) copy.image.set(ledger.unrun, 0);
 }
 
-/// Programs often declare a far larger %I area than is wired.
-ByteView without_final_zeros(ByteView bytes) {
-  static constexpr std::array<std::uint8_t, 256> kZeros{};
-  while (bytes.size() >= kZeros.size() &&
-         std::memcmp(bytes.last(kZeros.size()).data(), kZeros.data(), kZeros.size()) == 0) {
-    bytes = bytes.first(bytes.size() - kZeros.size());
-  }
-  return bytes;
-}
-
 /// Follows about the 99th percentile, in steps so small that a stalled CPU barely moves it.
 void update_allowance(Copy& copy, Duration took) {
   const Duration period = copy.context.timing.period;
@@ -101,8 +91,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   if (edition.reads_calendar && input.ran) input.calendar = take_time_of_day(copy);
   // A program may write to its own inputs, so a recorder gets them as they were before.
   if (context.services.observer != nullptr) {
-    const Region area = program.inputs();
-    const ByteView inputs = without_final_zeros(image.program().subspan(area.offset, area.size));
+    const ByteView inputs = image.without_final_zeros(program.inputs());
     copy_bytes(inputs, copy.record_buffer.data());
     input.inputs = {copy.record_buffer.data(), inputs.size()};
   }

@@ -28,7 +28,8 @@ Image::Image(std::size_t program_bytes, bool large) : ledger_at_(large ? kAnnexB
   reserve(program_bytes);
   set(ledger().program_bytes, program_bytes);
   const std::size_t line = (ledger_at_ + offsetof(Ledger, program_bytes)) / sizeof(Line);
-  settled_checksum_ = checksum_ += hash_of(working_[line], line) - hash_of(shadow_[line], line);
+  rehash(line);
+  settled_checksum_ = checksum_;
   shadow_[line] = working_[line];
 }
 
@@ -37,12 +38,12 @@ void Image::reserve(std::size_t program_bytes) {
   if (needed <= working_.size()) return;
   const std::size_t lines = needed + kSpareLines;
   std::uint64_t added = 0;
-  for (std::size_t i = working_.size(); i < lines; ++i) added += hash_of({}, i);
+  notes_.resize(lines);
+  for (std::size_t i = working_.size(); i < lines; ++i) added += notes_[i].hash = hash_of({}, i);
   for (std::uint64_t* sum : {&checksum_, &settled_checksum_, &blank_checksum_}) *sum += added;
   working_.resize(lines);
   shadow_.resize(lines);
   marks_.resize(lines / sizeof(Line) + 1);
-  changed_at_.resize(lines);
   unsettled_.reserve(lines);
 }
 
@@ -64,6 +65,42 @@ std::uint64_t Image::sum_of(const std::vector<Line>& lines) {
   return sum;
 }
 
+void Image::rehash(std::size_t index) {
+  const std::uint64_t hash = hash_of(working_[index], index);
+  checksum_ += hash - std::exchange(notes_[index].hash, hash);
+  if (index - zero_lines_.offset < zero_lines_.size) zero_lines_ = {};
+}
+
+void Image::rehash_all() {
+  checksum_ = 0;
+  for (std::size_t i = 0; i < working_.size(); ++i) {
+    checksum_ += notes_[i].hash = hash_of(working_[i], i);
+  }
+  zero_lines_ = {};
+}
+
+ByteView Image::without_final_zeros(Region in_program) {
+  const std::size_t begin = program_at() + in_program.offset;
+  const std::size_t end = begin + in_program.size;
+  const ByteView all(bytes() + begin, in_program.size);
+  const auto are_zero = [](const std::uint8_t* start, std::size_t count) {
+    return count == 0 || (*start == 0 && std::memcmp(start, start + 1, count - 1) == 0);
+  };
+  // Its first and last lines may have other variables too.
+  const auto first = static_cast<std::uint32_t>(begin / sizeof(Line) + 1);
+  const auto last = static_cast<std::uint32_t>(end / sizeof(Line));
+  if (last <= first || !are_zero(bytes() + last * sizeof(Line), end % sizeof(Line))) return all;
+  if (zero_lines_.end() != last || zero_lines_.offset < first ||
+      !are_zero(marks() + zero_lines_.offset, zero_lines_.size)) {
+    zero_lines_ = {last, 0};
+  }
+  while (zero_lines_.offset > first && marks()[zero_lines_.offset - 1] == 0 &&
+         working_[zero_lines_.offset - 1] == Line{}) {
+    zero_lines_ = {zero_lines_.offset - 1, zero_lines_.size + 1};
+  }
+  return all.first(zero_lines_.offset * sizeof(Line) - begin);
+}
+
 void Image::load(ByteView state) {
   VPLC_INVARIANT(state.size() == size());
   const std::size_t program_bytes = ledger().program_bytes;
@@ -72,7 +109,8 @@ void Image::load(ByteView state) {
   set(ledger().program_bytes, program_bytes);
   shadow_ = working_;
   unsettled_.clear();
-  settled_checksum_ = checksum_ = sum_of(working_);
+  rehash_all();
+  settled_checksum_ = checksum_;
 }
 
 void Image::settle() {
@@ -83,11 +121,15 @@ void Image::settle() {
 
 void Image::undo() {
   working_ = shadow_;
+  zero_lines_ = {};
   undo_captured();
 }
 
 void Image::undo_captured() {
-  for (const std::uint32_t index : unsettled_) working_[index] = shadow_[index];
+  for (const std::uint32_t index : unsettled_) {
+    working_[index] = shadow_[index];
+    rehash(index);
+  }
   unsettled_.clear();
   checksum_ = settled_checksum_;
 }
@@ -106,8 +148,8 @@ ByteView Image::capture(Cycle cycle, ByteSpan buffer) {
       const std::uint64_t changed = differing_bytes(shadow_[i], working_[i]);
       if (changed == 0) continue;
       delta.difference(i, changed, working_[i]);
-      checksum_ += hash_of(working_[i], i) - hash_of(shadow_[i], i);
-      changed_at_[i] = cycle;
+      rehash(i);
+      notes_[i].changed_at = cycle;
       unsettled_.push_back(i);
     }
   }
@@ -117,15 +159,15 @@ ByteView Image::capture(Cycle cycle, ByteSpan buffer) {
 bool Image::changed_after(Region in_program, Cycle cycle) const {
   const std::size_t first = (program_at() + in_program.offset) / sizeof(Line);
   const std::size_t last = (program_at() + in_program.end() - 1) / sizeof(Line);
-  return std::any_of(&changed_at_[first], &changed_at_[last] + 1,
-                     [&](Cycle changed) { return changed > cycle; });
+  return std::any_of(&notes_[first], &notes_[last] + 1,
+                     [&](const Note& note) { return note.changed_at > cycle; });
 }
 
 ByteView Image::encode_since(std::optional<Cycle> cycle, ByteSpan buffer) const {
   DeltaWriter delta(buffer);
   const std::size_t lines = cycle ? working_.size() : lines_in_use();
   for (std::size_t i = 0; i < lines; ++i) {
-    if (!cycle || changed_at_[i] > *cycle) delta.whole(i, working_[i]);
+    if (!cycle || notes_[i].changed_at > *cycle) delta.whole(i, working_[i]);
   }
   return delta.written();
 }
@@ -137,18 +179,17 @@ bool Image::apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole
   DeltaReader reader(delta, working_.size());
   while (const std::optional<std::size_t> index = reader.next()) {
     Line& line = working_[*index];
-    if (!whole) checksum_ -= hash_of(line, *index);
     reader.apply(line);
-    if (!whole) checksum_ += hash_of(line, *index);
+    if (!whole) rehash(*index);
     shadow_[*index] = line;
-    changed_at_[*index] = cycle;
+    notes_[*index].changed_at = cycle;
     note_recent(*index);
   }
   if (whole) {
     for (std::size_t i = lines_in_use(); i < working_.size(); ++i) {
       shadow_[i] = working_[i] = {};
     }
-    checksum_ = sum_of(working_);
+    rehash_all();
   }
   settled_checksum_ = checksum_;
   return reader.complete() && checksum().value == expected.value;
@@ -162,6 +203,10 @@ bool Image::spot_check() {
   checks_ahead_ = (count - 1) / kSpotCheckLines;
   prefetch(&working_[first], count * sizeof(Line));
   prefetch(&shadow_[first], count * sizeof(Line));
+  prefetch(&notes_[first], count * sizeof(Note));
+  for (std::size_t i = first; i < first + count; ++i) {
+    if (notes_[i].hash != hash_of(working_[i], i)) return false;
+  }
   return std::memcmp(&working_[first], &shadow_[first], count * sizeof(Line)) == 0;
 }
 
@@ -178,6 +223,7 @@ bool Image::repair() {
   } else {
     return false;
   }
+  rehash_all();
   return true;
 }
 

@@ -61,6 +61,9 @@ class Image {
   }
   void mark(Region in_program) { mark_state(program_at() + in_program.offset, in_program.size); }
   [[nodiscard]] std::uint8_t* program_marks() { return marks() + program_at() / sizeof(Line); }
+  /// That part of the program, less some or all of the zeros at its end. Programs often declare a
+  /// far larger %I area than is wired, so this remembers which lines it need not read again.
+  [[nodiscard]] ByteView without_final_zeros(Region in_program);
   /// This copy's own notes on the ledger. They are no part of the state.
   [[nodiscard]] WriteDates& write_dates() { return write_dates_; }
 
@@ -84,8 +87,8 @@ class Image {
   /// which leaves the image useless.
   bool apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole);
 
-  /// Compares the next lines with their shadow, two for each call but in batches. Only for a
-  /// settled image.
+  /// Compares the next lines with their shadow and their hash, two for each call but in batches.
+  /// Only for a settled image.
   [[nodiscard]] bool spot_check();
   [[nodiscard]] bool matches_shadow(Region in_program) const;
   /// Checks every line against the checksum.
@@ -99,6 +102,18 @@ class Image {
   void outline_part(Footprint& lines, Region in_program) const;
 
  private:
+  /// One for each line.
+  struct Note {
+    /// It did not change later.
+    Cycle changed_at = 0;
+    /// Its share of `checksum_`.
+    std::uint64_t hash = 0;
+  };
+
+  /// Takes a changed line into the checksum.
+  void rehash(std::size_t index);
+  /// The same for all, after a change that may have been anywhere.
+  void rehash_all();
   static const std::uint8_t* bytes_of(const std::vector<Line>& lines) {
     return reinterpret_cast<const std::uint8_t*>(lines.data());
   }
@@ -136,8 +151,7 @@ class Image {
   std::vector<Line> shadow_;
   /// A byte for each line, padded to whole lines.
   std::vector<Line> marks_;
-  /// No line changed later than its entry says.
-  std::vector<Cycle> changed_at_;
+  std::vector<Note> notes_;
   /// Lines in which the working image and the shadow differ.
   std::vector<std::uint32_t> unsettled_;
   /// The sum of the lines' hashes, so a scan pays only for the lines that it changes.
@@ -145,6 +159,8 @@ class Image {
   std::uint64_t settled_checksum_ = 0;
   /// The same sum, if every line were zero.
   std::uint64_t blank_checksum_ = 0;
+  /// These lines were zero, and none has changed since, unless it is marked.
+  Region zero_lines_;
   std::size_t next_spot_ = 0;
   /// Calls of `spot_check` that its last batch of lines still covers.
   std::uint32_t checks_ahead_ = 0;
