@@ -45,6 +45,8 @@ const Registration kGenerate({
         {"--cores", &options.cores, "Cores for each host"},
         {"--host-addresses", &host_addresses, "Machines for the hosts, used in turn: a,b,..."},
         {"--field-addresses", &field_addresses, "Machines for the fields, used in turn: a,b,..."},
+        {"--interlocks", &options.interlocks,
+         "Link the machines of each line, so that they block and starve each other"},
         {"--tuning", &options.tuning, "An entry of [tuning], as key=value; may be repeated"},
     },
     run,

@@ -13,6 +13,29 @@ namespace {
 
 constexpr std::size_t kMostNames = 6;
 
+std::string describe_links(const plant::Links& from, const plant::Links& to) {
+  const auto line = [](char sign, const plant::IncomingLink& link) {
+    return fmt::format("  {} link from {}.{} to {}\n", sign, link.sender, link.from, link.to);
+  };
+  const auto namesake = [](const plant::Links& links, const plant::IncomingLink& wanted) {
+    return std::ranges::find_if(links.incoming, [&](const plant::IncomingLink& link) {
+      return link.sender == wanted.sender && link.from == wanted.from && link.to == wanted.to;
+    });
+  };
+  std::string text;
+  for (const plant::IncomingLink& link : to.incoming) {
+    const auto old = namesake(from, link);
+    if (old == from.incoming.end() || *old != link) {
+      text += line(old == from.incoming.end() ? '+' : '~', link);
+    }
+  }
+  for (const plant::IncomingLink& link : from.incoming) {
+    if (namesake(to, link) == to.incoming.end()) text += line('-', link);
+  }
+  if (from.outgoing != to.outgoing) text += "  the variables that links take from it\n";
+  return text;
+}
+
 std::string describe_sources(const Sources& from, const Sources& to) {
   std::string text;
   for (const auto& file : to.files) {
@@ -26,7 +49,7 @@ std::string describe_sources(const Sources& from, const Sources& to) {
   if (from.initial_values != to.initial_values) {
     text += "  initial values, which a variable that is carried over does not take\n";
   }
-  return text;
+  return text + describe_links(from.links, to.links);
 }
 
 std::string describe_variables(const st::Program& from, const st::Program& to) {

@@ -13,6 +13,7 @@
 #include "base/file.hpp"
 #include "model/wiring.hpp"
 #include "plant/embedded.hpp"
+#include "plant/interlocked_lines.hpp"
 #include "plant/keys.hpp"
 #include "plant/reference_load.hpp"
 
@@ -86,6 +87,7 @@ class Writer {
       throw InputError("--host-addresses and --field-addresses go together");
     }
     controllers_ = draw_controllers(options_);
+    if (options_.interlocks) lines_.emplace(controllers_);
     fields_ = fields_needed(options_, controllers_);
     if (options_.host_addresses.empty()) {
       options_.host_addresses = loopback_machines(folder, 1, kLoopbackHosts);
@@ -109,6 +111,7 @@ class Writer {
     for (std::size_t index = 0; index < controllers_.size(); ++index) {
       write_controller(controllers_[index], index % fields_);
     }
+    if (lines_) text_ += lines_->tables(options_.standbys);
     return std::move(text_);
   }
 
@@ -132,8 +135,9 @@ class Writer {
   void write_controller(const DrawnController& controller, std::size_t field) {
     add("\n[[controller]]\nname = \"{}\"\nline = \"{}\"\nperiod = \"{}\"\n", controller.name,
         controller.line, format_duration(controller.period));
-    add("program = [\"programs/{}.st\", \"programs/station.st\", \"programs/{}.st\"]\n",
-        controller.program, controller.trace_bytes > 0 ? "trace" : "no_trace");
+    add("program = [\"programs/{}.st\", \"programs/station.st\", \"programs/{}.st\"{}]\n",
+        controller.program, controller.trace_bytes > 0 ? "trace" : "no_trace",
+        lines_ ? InterlockedLines::kFiles : "");
     add("scan_cost = \"{}\"\nscan_bytes = {}\n", format_duration(controller.scan_cost),
         controller.scan_bytes);
     if (options_.standbys != kDefaultStandbys) add("standbys = {}\n", options_.standbys);
@@ -169,12 +173,14 @@ class Writer {
     add("[controller.initial]\nSeed = {}\nHorizon = {}\nNextChangeover = \"T#{}ms\"\n",
         controller.seed, controller.horizon, to_ms(controller.first_changeover));
     if (controller.trace_bytes > 0) add("TraceBytes = {}\n", controller.trace_bytes);
+    if (lines_) text_ += lines_->initial_values_of(controller);
     add("Couplers = {}\nInputBytes = \"[{}]\"\nOutputBytes = \"[{}]\"\n", inputs.size(),
         fmt::join(inputs, ","), fmt::join(outputs, ","));
   }
 
   GenerateOptions options_;
   std::vector<DrawnController> controllers_;
+  std::optional<InterlockedLines> lines_;
   std::size_t fields_ = 0;
   std::map<std::string, std::uint32_t> next_ports_;
   std::string text_;
@@ -198,6 +204,7 @@ fs::path generate(const fs::path& folder, const GenerateOptions& options) {
   }
   const std::string description = Writer(folder, options).write();
   write_embedded("programs", folder / "programs");
+  if (options.interlocks) InterlockedLines::write_programs(folder / "programs");
   write_file(file, description);
   // The machines' names may mean something only where the plant will run.
   std::uint32_t names = 0;

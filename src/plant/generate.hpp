@@ -29,6 +29,9 @@ struct GenerateOptions {
   std::vector<std::string> field_addresses;
   /// Entries of the [tuning] table, each "key=value".
   std::vector<std::string> tuning;
+  /// Links the machines of each line, and gives it a coordinator. It is off because that is no
+  /// longer the reference load. Use it to try links. journal/links.md has what they cost.
+  bool interlocks = false;
   /// Gives the certificate the addresses of the machines' names, where it knows them.
   Resolver resolve = [](const std::string&) { return std::nullopt; };
 };

@@ -36,6 +36,13 @@ std::string warn_of_unwired(const Controller& controller, const st::Program& pro
     wired_outputs.push_back(coupler.outputs);
     if (coupler.status_offset) wired_inputs.push_back({*coupler.status_offset, 1});
   }
+  for (const IncomingLink& link : controller.links.incoming) {
+    for (const std::string& name : {link.to, link.valid}) {
+      const Region place = name.empty() ? Region() : program.find_tag(name).region;
+      if (overlap(place, inputs))
+        wired_inputs.push_back({place.offset - inputs.offset, place.size});
+    }
+  }
   std::vector<std::string> unwired;
   for (const st::Tag& tag : program.tags()) {
     const bool is_input = overlap(tag.region, inputs);

@@ -52,6 +52,14 @@ TEST(ScanPath, AllocatesNothingThroughClientsChangeoversAndATakeover) {
   EXPECT_EQ(lane_allocations, 0U);
 }
 
+TEST(ScanPath, AllocatesNothingForLinksThatAreInUse) {
+  Scenario plant({.controllers = 2, .large = true, .linking = Linking::flagged});
+  lane_allocations = 0;
+  write_tag(plant.world, 0, "Changeover", 1);
+  plant.world.run_for(1500ms);
+  EXPECT_EQ(lane_allocations, 0U);
+}
+
 TEST(ScanPath, AllocatesNothingWithTwoStandbysThroughAPledgeARegroupAndAHandover) {
   Scenario plant({.standbys = 2, .large = true});
   lane_allocations = 0;

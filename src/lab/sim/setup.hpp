@@ -2,6 +2,7 @@
 
 #include "net/wire/ids.hpp"
 #include "plant/plant.hpp"
+#include "replica/observer.hpp"
 
 namespace vplc::sim {
 
@@ -24,6 +25,8 @@ struct Setup {
   /// Clocks gain or lose up to this share.
   double drift = 100e-6;
   wire::Cycle first_cycle = 1;
+  /// Alters what the checker is told of each scan, to show that it finds a fault. May be empty.
+  std::function<void(replica::ScanInput&)> falsify;
 };
 
 }  // namespace vplc::sim

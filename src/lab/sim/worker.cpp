@@ -285,6 +285,7 @@ void Worker::scanned(const replica::ScanInput& input) {
   const Running simulator(false);
   replica::ScanInput seen = input;
   for (Instant* time : {&seen.due, &seen.began, &seen.ended}) *time = true_time(*time);
+  if (const auto& falsify = host_.around_.setup.falsify) falsify(seen);
   record::LaneRecorder(*sink_).scanned(seen);
   host_.around_.auditor.scanned(seen);
 }

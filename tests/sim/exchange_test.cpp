@@ -1,0 +1,320 @@
+// Links between controllers. The second controller follows the first, and the first the second.
+#include "net/wire/link_messages.hpp"
+#include "net/wire/patch.hpp"
+#include "replica/exchange/feed_note.hpp"
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::HasSubstr;
+using verify::Violation;
+
+constexpr Shape kLinked{.hosts = 4, .controllers = 2, .standbys = 2, .linking = Linking::flagged};
+
+Shape linked(const std::function<void(Shape&)>& change) {
+  Shape shape = kLinked;
+  change(shape);
+  return shape;
+}
+
+bool is_valid(World& world, std::uint32_t controller) {
+  return world.owner(controller) && world.status(controller).silent_feeds == 0;
+}
+
+/// Ends the check, which must have found nothing.
+verify::Report finish(Trial& plant) {
+  verify::Report report = plant.finish();
+  EXPECT_THAT(plant.world.auditor().failures(), testing::IsEmpty());
+  EXPECT_GT(report.counts.links_checked, 0U);
+  return report;
+}
+
+/// The bytes of link messages for each period, over so many.
+double link_bytes(Trial& plant, double periods) {
+  const auto bytes = std::make_shared<std::size_t>();
+  plant.world.network().watch(
+      [bytes](const Packet& packet) {
+        for (const wire::Parcel& parcel : parcels_of(packet.datagram)) {
+          if (parcel.kind >= wire::Kind::want && parcel.kind <= wire::Kind::values) {
+            *bytes += parcel.body.size();
+          }
+        }
+      },
+      plant.world.now() + plant.periods(periods));
+  plant.run_periods(periods);
+  return static_cast<double>(*bytes) / periods;
+}
+
+TEST(Links, AreNoOlderThanTwoPeriodsOfTheSenderAndOneOfTheReceiver) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const Shape shape = linked([&](Shape& each) { each.large = seed % 2 == 0; });
+    Trial plant(shape, small_plant(shape, seed));
+    ASSERT_TRUE(plant.start());
+    plant.demand_deadlines();
+    plant.run_periods(100);
+    EXPECT_LE(finish(plant).link_age_max, 1.0) << "seed " << seed;
+  }
+}
+
+TEST(Links, StayValidWhenOneHostWithBothEndsDies) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const Shape shape = linked([&](Shape& each) { each.standbys = 1 + seed % 2; });
+    sim::Setup setup = small_plant(shape, seed);
+    setup.plant.controllers[1].seats = {0, 2, 1, 3};
+    Trial plant(shape, std::move(setup));
+    ASSERT_TRUE(plant.start());
+    plant.demand_deadlines();
+    plant.world.host(0).crash_after(plant.draw_datagrams());
+    plant.run_periods(30);
+    EXPECT_EQ(plant.world.auditor().count(Milestone::took_over), 2U);
+    EXPECT_LE(finish(plant).link_age_max, 4.0 / 3) << "seed " << seed;
+  }
+}
+
+TEST(Links, GoRoundABrokenPathBetweenTheTwoPrimaries) {
+  for (const bool both_ways : {false, true}) {
+    const Shape shape = linked([](Shape& each) { each.hosts = 6; });
+    sim::Setup setup = small_plant(shape, 1);
+    setup.plant.controllers[0].seats = {0, 2, 3};
+    setup.plant.controllers[1].seats = {1, 4, 5};
+    Trial plant(shape, std::move(setup));
+    ASSERT_TRUE(plant.start());
+    plant.demand_deadlines();
+    World& world = plant.world;
+    world.cut(both_ways ? world.between_hosts(0, 1) : world.from_to(0, 1), 5s);
+    world.run_for(6s);
+    EXPECT_EQ(world.auditor().count(Milestone::claimed), 0U);
+    finish(plant);
+  }
+}
+
+TEST(Links, CostAFewBytesWhileALargeValueStaysAndNoMoreForADeadReceiver) {
+  const Shape shape = linked([](Shape& each) {
+    each.large = true;
+    each.clients = each.standbys = 0;
+  });
+  sim::Setup setup = small_plant(shape, 1);
+  for (std::uint32_t i = 0; i < 2; ++i) setup.plant.controllers[i].seats = {i};
+  Trial plant(shape, std::move(setup));
+  ASSERT_TRUE(plant.start());
+  for (std::uint32_t i = 0; i < 2; ++i) write_tag(plant.world, i, "Churn", 0);
+  plant.run_periods(100);
+  // Each way, a message with the block that holds Digest.
+  EXPECT_LT(link_bytes(plant, 500), 2 * 130);
+  plant.world.machine(0).take_longest_gap();
+  plant.world.host(1).crash();
+  write_tag(plant.world, 0, "Churn", 1000);
+  EXPECT_LT(link_bytes(plant, 500), 4 * wire::kMaxPayloadBytes);
+  EXPECT_LT(plant.world.machine(0).take_longest_gap(), plant.periods(1.1));
+  plant.world.run_for(wire::kLinkLease);
+  EXPECT_LT(link_bytes(plant, 500), 10);
+}
+
+TEST(Links, OfAStoppedSenderAreNotValid) {
+  Scenario plant(kLinked);
+  plant.world.excuse_deadlines();
+  write_tag(plant.world, 0, "BatchTarget", 0, replica::RunCommand::stop);
+  plant.run_periods(3);
+  EXPECT_FALSE(is_valid(plant.world, 1));
+  EXPECT_EQ(plant.world.status(1).state, RunState::protected_);
+  const auto heard = read_tag(plant.world, 1, "Heard");
+  write_tag(plant.world, 0, "BatchTarget", 0, replica::RunCommand::run);
+  plant.run_periods(3);
+  EXPECT_TRUE(is_valid(plant.world, 1));
+  EXPECT_NE(read_tag(plant.world, 1, "Heard"), heard);
+}
+
+TEST(Links, ThatAreVitalHaltAWholeRingWhichThenStartsByItself) {
+  Scenario plant(linked([](Shape& each) {
+    each.controllers = 3;
+    each.linking = Linking::vital;
+  }));
+  World& world = plant.world;
+  const auto halted = [&] {
+    return static_cast<int>(world.machine(0).safe()) + world.machine(1).safe() +
+           world.machine(2).safe();
+  };
+  world.excuse_deadlines();
+  write_tag(world, 0, "BatchTarget", 0, replica::RunCommand::stop);
+  plant.run_periods(6);
+  EXPECT_FALSE(world.run_until([&] { return halted() != 3; }, 1s));
+  EXPECT_TRUE(world.status(2).lacks_inputs);
+  write_tag(world, 0, "BatchTarget", 0, replica::RunCommand::run);
+  plant.run_periods(12);
+  EXPECT_FALSE(world.run_until([&] { return halted() != 0; }, 1s));
+}
+
+TEST(Links, ThatAreVitalHaltTheReceiverOfALostSender) {
+  const Shape shape = linked([](Shape& each) {
+    each.linking = Linking::vital;
+    each.clients = 0;
+  });
+  sim::Setup setup = small_plant(shape, 1);
+  setup.plant.controllers[0].seats = {0, 2};
+  setup.plant.controllers[1].seats = {1, 3};
+  Scenario plant(shape, std::move(setup));
+  World& world = plant.world;
+  world.excuse_deadlines();
+  for (const std::uint32_t host : {0, 2}) world.host(host).crash();
+  plant.run_periods(6);
+  EXPECT_FALSE(is_valid(world, 1));
+  EXPECT_FALSE(world.machine(1).safe());
+  world.run_for(20ms);
+  EXPECT_TRUE(world.machine(1).safe());
+  for (const std::uint32_t host : {0, 2}) world.host(host).start();
+  ASSERT_TRUE(world.resume(0));
+  EXPECT_TRUE(world.run_until([&] { return is_valid(world, 1) && world.all_healthy(); }, 2s));
+}
+
+TEST(Links, ACoordinatorWithNoCouplersOutlivesEachOfThreeHosts) {
+  Scenario plant(linked([](Shape& each) {
+    each.hosts = 3;
+    each.coordinator = true;
+  }));
+  for (const std::uint32_t host : {1, 2, 0, 1}) {
+    plant.host(host).crash();
+    plant.world.run_for(200ms);
+    EXPECT_TRUE(plant.world.healthy(1));
+    plant.host(host).start();
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
+    plant.run_periods(20);
+  }
+}
+
+/// Each test plants one fault in a healthy plant, and expects the checker to find it.
+class PlantedInLinks : public testing::Test {
+ protected:
+  PlantedInLinks() : plant_(shape_, setup()) {
+    plant_.start();
+    plant_.run_periods(10);
+  }
+
+  /// From now on the first controller's messages are altered on their way, as by a faulty sender.
+  void alter(const std::function<void(wire::Values&)>& change) {
+    World& world = plant_.world;
+    const auto intercepts = [&world, change, this](const Packet& packet) {
+      const wire::Parcel parcel = parcels_of(packet.datagram).front();
+      if (parcel.kind != wire::Kind::values || parcel.controller != receiver().id) return false;
+      wire::Envelope envelope = wire::read_envelope(packet.datagram.bytes()).value();
+      if (envelope.session == 0) return false;
+      envelope.session = 0;
+      wire::Values values = wire::decode<wire::Values>(parcel.body).value();
+      change(values);
+      wire::Datagram altered;
+      wire::Writer writer(altered.payload_room());
+      wire::write_parcel(writer, parcel.controller, values);
+      wire::seal(altered, writer.written().size(), envelope, kHostKey);
+      world.timeline().after({}, [&world, altered, from = packet.from] {
+        world.network().send(*from, altered, world.now());
+      });
+      return true;
+    };
+    world.cut(intercepts, 1h);
+  }
+
+  /// The checker is told that the receiver's next scan also wrote this.
+  void misreport(const wire::Patch& patch) { wire::append_patch(extra_, patch); }
+
+  verify::Report expect(Violation violation) {
+    plant_.run_periods(20);
+    verify::Report report = plant_.finish();
+    EXPECT_GT(report.count(violation), 0U);
+    EXPECT_EQ(report.verdict(), verify::Verdict::broken);
+    return report;
+  }
+
+  void expect_only(Violation violation) {
+    expect(violation);
+    EXPECT_THAT(plant_.world.auditor().failures(),
+                Each(HasSubstr(std::string(name_of(violation)))));
+  }
+
+  const plant::Controller& receiver() { return plant_.world.setup().plant.controllers[1]; }
+  const st::Feed& feed() {
+    return plant_.world.setup().programs[1].program->links()->feeds.front();
+  }
+
+  const Shape shape_ = linked([](Shape& each) {
+    each.clients = 0;
+    each.tuning.share_datagrams = false;
+  });
+  Bytes extra_;
+  Bytes told_;
+  Trial plant_;
+
+ private:
+  sim::Setup setup() {
+    sim::Setup made = small_plant(shape_, 1);
+    made.falsify = [this](replica::ScanInput& input) {
+      if (extra_.empty() || input.controller != receiver().id) return;
+      told_ = std::exchange(extra_, {});
+      told_.insert(told_.begin(), input.linked.begin(), input.linked.end());
+      input.linked = told_;
+    };
+    return made;
+  }
+};
+
+TEST_F(PlantedInLinks, NothingIsFoundInMessagesThatAreOnlyPassedOn) {
+  alter([](wire::Values&) {});
+  plant_.demand_deadlines();
+  plant_.run_periods(20);
+  EXPECT_EQ(finish(plant_).verdict(), verify::Verdict::held);
+}
+
+TEST_F(PlantedInLinks, ATornValue) {
+  // The first block is of the new scan, and the recipe stays behind.
+  alter([](wire::Values& values) {
+    values.blocks = values.blocks.first(std::min(values.blocks.size(), 1 + wire::kBlockBytes));
+  });
+  expect_only(Violation::wrong_link);
+}
+
+TEST_F(PlantedInLinks, AScanThatWasNeverReleased) {
+  alter([](wire::Values& values) {
+    values.origin.scan.epoch = wire::epoch_above(values.origin.scan.epoch, 2);
+  });
+  expect_only(Violation::unreleased_link);
+}
+
+TEST_F(PlantedInLinks, AnOldValueThatPassesForNew) {
+  alter([first = std::optional<wire::Values>()](wire::Values& values) mutable {
+    if (!first) return void(first = values);
+    values.origin.scan = first->origin.scan;
+    values.blocks = {};
+  });
+  expect_only(Violation::stale_link);
+}
+
+TEST_F(PlantedInLinks, AValueThatGoesBack) {
+  const wire::ScanId earlier{plant_.world.status(0).epoch, plant_.world.status(0).cycle - 5};
+  misreport(
+      {feed().note_at, 0xff, {reinterpret_cast<const std::uint8_t*>(&earlier), sizeof earlier}});
+  expect(Violation::link_went_back);
+}
+
+TEST_F(PlantedInLinks, AFlagThatIsClearedForNoReason) {
+  const std::uint8_t cleared = 0;
+  misreport({feed().inlets.front().valid.value().region.offset, 0xff, {&cleared, 1}});
+  expect(Violation::wrong_link);
+  EXPECT_THAT(plant_.world.auditor().failures(), Contains(HasSubstr("not valid, and it was")));
+}
+
+TEST_F(PlantedInLinks, ASenderThatRunsAndIsSaidToBeHalted) {
+  alter([](wire::Values& values) { values.origin.halt = 1; });
+  expect_only(Violation::wrong_link);
+}
+
+TEST_F(PlantedInLinks, ALinkThatTimesOutWithNoFaultIsLate) {
+  plant_.world.cut(carrying(wire::Kind::values), plant_.periods(6));
+  plant_.run_periods(20);
+  const verify::Report report = plant_.finish();
+  EXPECT_EQ(report.counts.link_lapses, 2U);
+  EXPECT_EQ(report.verdict(), verify::Verdict::late);
+}
+
+}  // namespace
+}  // namespace vplc::sim
