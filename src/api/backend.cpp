@@ -9,6 +9,7 @@
 #include "base/bits.hpp"
 #include "deploy/installer.hpp"
 #include "plant/keys.hpp"
+#include "st/links.hpp"
 
 namespace vplc::api {
 namespace {
@@ -107,6 +108,7 @@ class HostBackend final : public Backend {
     const std::shared_ptr<const plant::Loaded> loaded = host_.loaded(seat.controller);
     if (loaded == nullptr || !wiring_.contains(seat.controller)) return report;
     if (seat.fault) report.fault = loaded->program->describe(seat.fault);
+    report.silent_links = st::senders_of(*loaded->program, seat.silent_feeds);
     const IoMap& io = *wiring_.at(seat.controller);
     for (const std::size_t index : Bits(io.driven_by(loaded->rewired) & ~seat.valid_couplers)) {
       report.silent_couplers.push_back(io.couplers[index].name);

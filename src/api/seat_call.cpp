@@ -15,6 +15,7 @@
 #include "host/spec.hpp"
 #include "net/wire/patch.hpp"
 #include "os/clock.hpp"
+#include "st/links.hpp"
 
 namespace vplc::api {
 namespace {
@@ -233,6 +234,12 @@ class SeatCall {
                                      controller_.name, program_.describe(seat_.fault))};
     }
     if (call_.verb == client::Verb::stop) return stop();
+    if (seat_.lacks_inputs && seat_.silent_feeds != 0) {
+      return saying(
+          change({}, RunCommand::run),
+          fmt::format("Not running yet. It waits for inputs, and has no valid links from {}",
+                      fmt::join(st::senders_of(program_, seat_.silent_feeds), ", ")));
+    }
     if (seat_.lacks_inputs) {
       return saying(
           change({}, RunCommand::run),

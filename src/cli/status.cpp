@@ -64,6 +64,10 @@ void print_controllers(const plant::Plant& plant, const client::PlantStatus& sta
     };
     note_couplers(now.silent_couplers, "silent");
     note_couplers(now.locked_couplers, "locked safe");
+    if (!now.silent_links.empty()) {
+      notes.push_back(
+          fmt::format("links from {} are not valid", fmt::join(now.silent_links, ", ")));
+    }
     if (!now.unasked.empty()) {
       notes.push_back("it may be running on " + host_names(now.unasked, " or "));
     }

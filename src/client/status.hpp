@@ -41,6 +41,8 @@ struct SeatReport {
   Totals totals;
   /// Those that it hears and drives, and that keep their outputs safe all the same.
   std::vector<std::string> locked_couplers;
+  /// The senders whose links are not valid.
+  std::vector<std::string> silent_links;
 };
 
 struct HostReport {
@@ -114,6 +116,7 @@ struct ControllerStatus {
   bool writes_unsaved = false;
   /// As in replica::SeatStatus.
   bool lacks_inputs = false;
+  std::vector<std::string> silent_links;
   bool outputs_unknown = false;
   std::vector<std::string> locked_couplers;
   /// For `unknown`, the hosts that could not be asked.

@@ -6,6 +6,7 @@
 #include "deploy/watch.hpp"
 #include "history/copier.hpp"
 #include "os/clock.hpp"
+#include "st/links.hpp"
 
 namespace vplc::history {
 namespace {
@@ -61,10 +62,12 @@ void Recorder::look(const host::Snapshot& snapshot) {
     const auto loaded = owns ? installer_.host().loaded(seat.controller) : nullptr;
     if (owns && loaded == nullptr) continue;
     watches_[seat.controller].update(
-        history_, {*plant_, controller, seat, time, now,
-                   owns ? controller.io.driven_by(loaded->rewired) : CouplerSet(0),
-                   owns ? loaded->program->links() : nullptr,
-                   [&] { return describe_fault(controller, *loaded, seat.fault); }});
+        history_,
+        {*plant_, controller, seat, time, now,
+         owns ? controller.io.driven_by(loaded->rewired) : CouplerSet(0),
+         owns ? loaded->program->links() : nullptr,
+         [&] { return describe_fault(controller, *loaded, seat.fault); },
+         owns ? st::senders_of(*loaded->program, seat.silent_feeds) : std::vector<std::string>()});
   }
 }
 

@@ -83,6 +83,15 @@ void record_links(History& history, const Look& look, const std::set<std::string
   }
 }
 
+void record_links(History& history, const Look& look, Time time) {
+  const std::vector<std::string>& senders = look.silent_links;
+  const std::string message =
+      fmt::format("has no valid values from {}", name_some(senders, senders.size()));
+  history.record({senders.empty() ? event_of(look, "links_back", "has valid links again", time)
+                                  : event_of(look, "links_silent", message, time),
+                  "links/" + look.controller.name, fmt::to_string(fmt::join(senders, " "))});
+}
+
 void record_moves(History& history, const Look& look, const char* kind, const replica::Moves& moves,
                   const replica::Moves& before) {
   if (moves.count == before.count) return;
@@ -125,6 +134,15 @@ void SeatWatch::update(History& history, const Look& look) {
   const std::set<std::string> senders = silent_senders(look);
   if (const std::optional<Time> time = states_.silent_senders.update(senders, look, settling)) {
     record_links(history, look, senders, *time);
+  }
+  Duration slowest{};
+  for (const plant::IncomingLink& link : look.controller.links.incoming) {
+    slowest = std::max(slowest, 3 * link.senders_period);
+  }
+  // A sender that starts at the same time has yet to scan.
+  if (const auto time =
+          states_.links.update(look.silent_links, look, std::max(settling, slowest))) {
+    record_links(history, look, *time);
   }
   record_run(history, look, settling);
   if (seat.state != RunState::protected_ && seat.state != RunState::degraded) return;

@@ -31,6 +31,8 @@ class SeatWatch {
     const st::Links* links;
     /// Gives the `message` and `revision` of its fault.
     std::function<Event()> describe_fault;
+    /// The senders whose links to it are not valid.
+    std::vector<std::string> silent_links;
   };
 
   void update(History& history, const Look& look);
@@ -62,6 +64,7 @@ class SeatWatch {
     Settled<bool> degraded;
     Settled<CouplerSet> silent;
     Settled<CouplerSet> locked;
+    Settled<std::vector<std::string>> links;
     Settled<std::set<std::string>> silent_senders;
   };
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/bits.hpp"
 #include "st/carry_plan.hpp"
 #include "st/types/type.hpp"
 #include "st/wrapped_program.hpp"
@@ -77,6 +78,14 @@ class LinkedProgram final : public WrappedProgram {
 const Outlet* Links::find_outlet(std::uint64_t key) const {
   const auto found = std::ranges::lower_bound(outlets, key, {}, &Outlet::key);
   return found != outlets.end() && found->key == key ? &*found : nullptr;
+}
+
+std::vector<std::string> senders_of(const Program& program, std::uint64_t feeds) {
+  std::vector<std::string> names;
+  for (const std::size_t feed : Bits(program.links() != nullptr ? feeds : 0)) {
+    if (feed < program.links()->feeds.size()) names.push_back(program.links()->feeds[feed].name);
+  }
+  return names;
 }
 
 LinkEnd link_end_of(const Tag& tag) {

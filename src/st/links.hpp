@@ -72,6 +72,9 @@ struct Links {
   [[nodiscard]] const Outlet* find_outlet(std::uint64_t key) const;
 };
 
+/// The senders of the feeds whose bits are set.
+std::vector<std::string> senders_of(const Program& program, std::uint64_t feeds);
+
 LinkEnd link_end_of(const Tag& tag);
 /// Equal for two types only if a link may join them: same layout, ranges and names of members.
 std::string link_type_of(const Tag& tag);

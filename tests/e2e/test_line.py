@@ -8,7 +8,6 @@ import signal
 from plant_case import PlantCase, own_network
 
 EXAMPLE = pathlib.Path(__file__).parents[2] / "examples" / "line"
-MACHINES = ("tank", "filler", "capper", "packer")
 
 
 class LineCase(PlantCase):
@@ -62,3 +61,89 @@ class KillTest(LineCase):
         self.interrupt(running)
         for process in restarted:
             self.interrupt(process)
+
+
+class InterlockTest(LineCase):
+    period = "40ms"
+
+    def test_a_stuck_packer_blocks_the_line_and_a_stopped_tank_starves_it(self) -> None:
+        running = self.up()
+        self.run_vplc("write", self.plant, "packer", "Speed", "0")
+        self.wait_until("capper", "Own.Doing", "Blocked")
+        self.assertEqual(self.read("capper", "Produced") - self.read("packer", "Produced"), 3)
+        self.run_vplc("stop", self.plant, "tank")
+        self.wait_until("filler", "Own.Doing", "NoSignal")
+        self.wait_for(lambda: "links_silent" in self.events(), "the history to have it")
+        self.run_vplc("start", self.plant, "tank")
+        self.wait_until("filler", "BeforeValid", "TRUE")
+        self.wait_for(lambda: "links_back" in self.events(), "the history to have its end")
+        self.interrupt(running)
+
+    def events(self) -> str:
+        return str(self.run_vplc("events", self.plant, "--json").stdout)
+
+
+class DeployTest(LineCase):
+    period = "300ms"
+
+    def deploy(self, text: str) -> str:
+        self.rewrite_plant(text)
+        return str(self.run_vplc("deploy", self.plant).stdout)
+
+    def test_links_come_and_go_while_the_others_stay_valid(self) -> None:
+        record = self.folder / "record"
+        running = self.up("--record", record)
+        before = self.plant.read_text()
+        self.deploy(before)
+        # With no flag the link is vital, and its sender had none to this receiver.
+        added = before + '[[link]]\nfrom = "tank.Setpoint"\nto = "packer.Speed"\n'
+        added += '[[link]]\nfrom = "line.Volume"\nto = "tank.Setpoint"\n'
+        self.assertIn("+ link from tank.Setpoint to Speed", self.deploy(added))
+        self.wait_until("packer", "Speed", "20000")
+        self.assertIn("No changes", self.deploy(added))
+
+        self.rewrite_plant(added.replace("tank.Setpoint", "tank.Produced", 1))
+        refusal = self.run_vplc("deploy", self.plant, statuses=(2,)).stderr
+        self.assertIn("Produced is DINT, but Speed is INT", refusal)
+
+        self.assertIn("- link from tank.Setpoint to Speed", self.deploy(before))
+        self.run_vplc("write", self.plant, "packer", "Speed", "7")
+        self.let_signals_pass()
+        self.assertEqual(self.read("packer", "Speed"), 7)
+        self.run_vplc("deploy", self.plant, "--rollback")
+        self.wait_until("packer", "Speed", "20000")
+        self.assert_no_signal_failed()
+        self.interrupt(running)
+        report = self.verify(record)
+        self.assertGreater(report["links_checked"], 0)
+        self.assertEqual(report["link_lapses"], 0)
+        self.assertEqual(report["controllers_lost"], 0)
+
+    def test_a_coordinator_is_added_to_a_running_plant_and_survives_a_restart(self) -> None:
+        running = self.up()
+        text = self.plant.read_text()
+        self.deploy(text)
+        text += '[[controller]]\nname = "tally"\nperiod = "300ms"\n'
+        text += 'program = ["line.st", "signals.st"]\n'
+        text += '[[link]]\nfrom = "packer.Own"\nto = "tally.Last"\n'
+        text += '[[link]]\nfrom = "tally.Volume"\nto = "tank.Setpoint"\n'
+        self.deploy(text)
+        self.controllers.append("tally")
+        self.wait_until_whole()
+        self.run_vplc("write", self.plant, "tally", "Volume", "15000")
+        self.wait_until("tank", "Setpoint", "15000")
+        self.interrupt(running)
+        running = self.up()
+        self.assertEqual(self.read("tally", "Volume"), 15000)
+        self.wait_for(lambda: self.read("tally", "Last.Scans") > 0, "the packer's report")
+        self.interrupt(running)
+
+
+class GeneratedTest(PlantCase):
+    size = ["--hosts", "4", "--controllers", "40ms=4", "--couplers", "2", "--interlocks"]
+
+    def test_a_drill_checks_links_through_a_kill_and_new_programs(self) -> None:
+        report = self.drill("--duration", "5s", "--kills", "1", "--deploys", "1")
+        self.assertGreater(report["links_checked"], report["scans"])
+        self.assertGreater(report["program_changes"], 0)
+        self.assertEqual(report["controllers_lost"], 0)

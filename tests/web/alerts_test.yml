@@ -20,6 +20,7 @@ tests:
       - {series: 'vplc_controller_trips_total{controller="tripped"}', values: 0 0 3x7}
       - {series: 'vplc_controller_trips_total{controller="quiet"}', values: 3x9}
       - {series: 'vplc_controller_silent_couplers{controller="silent"}', values: 2x9}
+      - {series: 'vplc_controller_silent_links{controller="silent"}', values: 2x9}
       - {series: 'vplc_controller_gap_periods_count{controller="near"}', values: 0+100x9}
       - {series: 'vplc_controller_gap_periods_bucket{controller="near",le="1.75"}', values: 0+98x9}
       - {series: 'vplc_controller_gap_periods_bucket{controller="near",le="2.0"}', values: 0+100x9}
@@ -57,6 +58,7 @@ tests:
           - {value: 1, labels: '{alertname="VplcStandbyMissing",controller="short"}'}
           - {value: 1, labels: '{alertname="VplcCouplersTripped",controller="tripped"}'}
           - {value: 1, labels: '{alertname="VplcCouplersSilent",controller="silent"}'}
+          - {value: 1, labels: '{alertname="VplcLinksSilent",controller="silent"}'}
           - {value: 1, labels: '{alertname="VplcNearDeadline",controller="near"}'}
           - {value: 1, labels: '{alertname="VplcDeadlineMissed",controller="late"}'}
           - {value: 1, labels: '{alertname="VplcControllerOutdated",controller="behind"}'}

@@ -142,6 +142,9 @@ void add_states(Exposition& out, const std::vector<Seat>& primaries) {
   for (const Seat& seat : primaries) {
     out.sample(count_bits(seat.controller->io.in_use() & ~seat.status.valid_couplers), seat.labels);
   }
+  out.begin("controller_silent_links", "Controllers whose links to this one are not valid.");
+  for (const Seat& seat : primaries)
+    out.sample(std::popcount(seat.status.silent_feeds), seat.labels);
 }
 
 void add_activity(Exposition& out, const std::vector<Seat>& copies) {

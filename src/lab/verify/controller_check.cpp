@@ -199,7 +199,7 @@ void ControllerCheck::finish(Instant end) {
   reference_.links().finish(end);
   protection_.finish(end, whole);
   watchdogs_.finish(end);
-  deadlines_.finish(end, whole);
+  if (!case_.controller.io.couplers.empty()) deadlines_.finish(end, whole);
   if (case_.was_lost) ++case_.counts.controllers_lost;
 }
 
