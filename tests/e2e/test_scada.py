@@ -4,9 +4,10 @@ import json
 import signal
 import socket
 import struct
+import subprocess
 import time
 
-from plant_case import PATIENCE_SECONDS, PlantCase, own_network
+from plant_case import PATIENCE_SECONDS, VPLC, PlantCase, own_network
 from scada_case import Panel, Subscriber, addresses_of, open_stream, panel_at
 
 PORT = 5020
@@ -199,6 +200,35 @@ class SubscriptionTest(ScadaCase):
         polled = [count_in(each) for each in list(panel.seen) if not each.isError()]
         self.assertEqual(polled, sorted(polled))
         self.assertGreater(min(len(subscriber.served_by), len(panel.served_by)), 1)
+
+
+class CommandOverTlsTest(ScadaCase):
+    def write_plant(self):
+        super().write_plant()
+        keys = self.folder / "keys"
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=a",
+                        "-keyout", keys / "api.key", "-out", keys / "api.crt"],
+                       check=True, capture_output=True)
+
+    def test_it_goes_on_through_a_drain_and_the_loss_of_every_host(self):
+        _, lines = self.start_device_program(VPLC, "subscribe", self.plant, "line.Count", "--json")
+
+        def expect(quality):
+            seen = len(lines())
+            self.wait_for(lambda: any(it["changes"][0]["quality"] == quality
+                                      for it in lines()[seen:]), f"a {quality} value")
+
+        expect("good")
+        self.run_vplc("drain", self.plant, self.primary_of("line"))
+        expect("good")
+        for host in self.hosts:
+            self.signal_host(host, signal.SIGSTOP)
+        self.wait_for(lambda: lines()[-1]["changes"][0]["quality"] == "stale", "a stale value")
+        for host in self.hosts:
+            self.signal_host(host, signal.SIGCONT)
+        expect("good")
+        counts = [it["changes"][0]["value"] or 0 for it in lines()]
+        self.assertEqual(counts, sorted(counts))
 
 
 class ModbusServerTest(ScadaCase):
