@@ -3,6 +3,7 @@
 
 #include "base/error.hpp"
 #include "st/machine.hpp"
+#include "st/translate.hpp"
 
 namespace vplc::st {
 namespace {
@@ -201,6 +202,23 @@ TEST(Interfaces, APartMayHoldPartsOfItsOwnKind) {
   machine.set("loop", "TRUE");
   EXPECT_THAT(machine.scan(),
               testing::AllOf(testing::StartsWith("6:"), HasSubstr("limit of 32 levels")));
+}
+
+TEST(Interfaces, CodeGrowsOnlyInProportionToTheBlocks) {
+  const auto bytes_for = [](int count) {
+    std::string text = kTree;
+    for (int at = 0; at < count; ++at) {
+      text += fmt::format(
+          " FUNCTION_BLOCK G{0} EXTENDS Group END_FUNCTION_BLOCK VAR_GLOBAL g{0} : G{0}; END_VAR",
+          at);
+    }
+    std::size_t bytes = 0;
+    const Translation made =
+        translate({{"main.st", text + program_of("s : STRING;", "g0.Total(s);")}}, {});
+    for (const std::string& unit : made.emitted.code.units) bytes += unit.size();
+    return bytes;
+  };
+  EXPECT_LT(bytes_for(200), 2.2 * bytes_for(100));
 }
 
 TEST(Interfaces, CallsThatFanOutAreChargedSteps) {

@@ -41,6 +41,8 @@ class Checker {
     std::map<std::string, Member> members;
     bool is_extended = false;
     bool has_instances = false;
+    /// Itself and those that extend or implement it, if they have instances.
+    std::vector<const Definition*> kinds;
     Pou* starter = nullptr;
   };
 
@@ -106,6 +108,7 @@ class Checker {
   Expression call_member(Expression routine, syntax::Role role, Arguments& arguments);
   Expression call_body(Expression instance, Arguments& arguments, Position position);
   Expression call_base_body(Arguments& arguments, Position position);
+  Dispatch& dispatch_of(const Pou& view, const std::string& key, Position position);
   void dispatch(Expression& call, const Pou& view, const std::string& key);
   bool is_polymorphic(const Expression& instance);
   Expression query(const std::string& function, const Arguments& arguments, Position position);
@@ -240,7 +243,7 @@ class Checker {
   std::map<std::pair<const Pou*, const syntax::Pou*>, Pou*> routines_;
   std::deque<std::pair<Pou*, const syntax::Pou*>> unchecked_routines_;
   /// By the block or interface, and the member's key.
-  std::map<std::pair<const Pou*, std::string>, const Dispatch*> dispatches_;
+  std::map<std::pair<const Pou*, std::string>, Dispatch*> dispatches_;
   std::map<const syntax::TypeSpec*, const Type*> inherited_types_;
   std::set<std::uint32_t> class_marks_;
   std::size_t inherited_ = 0;

@@ -2,6 +2,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "st/check/checker.hpp"
 #include "st/limits.hpp"
@@ -195,7 +196,8 @@ void Checker::check_class(Definition& definition) {
         definition.members[key] = {&model, ancestor};
       } else if (ancestor->kind == PouKind::interface ||
                  (key != "FB_INIT" && model.modifiers.access != syntax::Access::owner)) {
-        diagnostics_.attempt([&] { check_signature(member->second, {&model, ancestor}); });
+        const Member inherited{&model, ancestor};
+        diagnostics_.attempt([&] { check_signature(member->second, inherited); });
       }
     }
   }
@@ -232,7 +234,11 @@ void Checker::note_instance(const Variable& variable) {
   while (type->is(Kind::array)) type = type->element;
   if (!type->is(Kind::block) || variable.storage == Storage::reference) return;
   Definition& definition = definition_of(*type->pou);
-  definition.has_instances = true;
+  if (!std::exchange(definition.has_instances, true)) {
+    definition.kinds.push_back(&definition);
+    for (const auto& [name, ancestor] : type->pou->ancestors)
+      definition_of(*ancestor).kinds.push_back(&definition);
+  }
   if (definition.source->modifiers.is_abstract) {
     fail(variable.position, "{} is ABSTRACT, so it has no instances; use a block that extends it",
          type->name);

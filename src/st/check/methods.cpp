@@ -178,28 +178,34 @@ Expression Checker::call_base_body(Arguments& arguments, Position position) {
   return call;
 }
 
-void Checker::dispatch(Expression& call, const Pou& view, const std::string& key) {
-  const Dispatch*& known = dispatches_[{&view, key}];
-  if (known == nullptr) {
-    Dispatch& targets = module_.dispatches.emplace_back();
-    known = &targets;
-    for (const auto& [name, definition] : definitions_) {
-      if (!definition.has_instances || !definition.pou->is_a(view)) continue;
-      const auto member = definition.members.find(key);
-      if (key.empty()) {
-        targets.emplace_back(definition.type, definition.pou);
-      } else if (member != definition.members.end()) {
-        targets.emplace_back(definition.type, &routine_of(*definition.pou, member->second));
-      }
+Dispatch& Checker::dispatch_of(const Pou& view, const std::string& key, Position position) {
+  Dispatch*& known = dispatches_[{&view, key}];
+  if (known != nullptr) return *known;
+  known = &module_.dispatches.emplace_back();
+  for (const Definition* kind : definition_of(view).kinds) {
+    charge_inheritance(1, position);
+    const auto member = kind->members.find(key);
+    if (key.empty()) {
+      known->targets.emplace_back(kind->type, kind->pou);
+    } else if (member != kind->members.end()) {
+      known->targets.emplace_back(kind->type, &routine_of(*kind->pou, member->second));
     }
   }
-  call.dispatch = known;
-  call.can_fault = true;
-  charge_inheritance(known->size(), call.position);
-  if (call.op == Op::query) return;
-  for (const auto& [type, target] : *known) {
-    scope_->dispatches.try_emplace(label_of(*target), target, call.position);
+  return *known;
+}
+
+void Checker::dispatch(Expression& call, const Pou& view, const std::string& key) {
+  Dispatch& choice = dispatch_of(view, key, call.position);
+  if (choice.router == nullptr) {
+    Pou& router = module_.pous.emplace_back(
+        Pou{PouKind::function, fmt::format("({}.{})", view.name, key), call.position});
+    router.routes = &choice;
+    choice.router = &router;
+    choice.signature = call.callee;
   }
+  call.dispatch = &choice;
+  call.can_fault = true;
+  scope_->calls.try_emplace(choice.router->name, choice.router, call.position);
 }
 
 Expression Checker::query(const std::string& function, const Arguments& arguments,
@@ -236,7 +242,8 @@ Expression Checker::query(const std::string& function, const Arguments& argument
   }
   Expression result =
       make_node(Op::query, boolean, position, list_of(std::move(source), std::move(target)));
-  dispatch(result, wants_interface ? *wanted.pou : given, "");
+  result.dispatch = &dispatch_of(wants_interface ? *wanted.pou : given, "", position);
+  charge_inheritance(result.dispatch->targets.size(), position);
   return result;
 }
 

@@ -35,7 +35,12 @@ enum class Op : std::uint8_t {
 };
 
 /// What a call runs for each type that its instance may have.
-using Dispatch = std::vector<std::pair<const Type*, const Pou*>>;
+struct Dispatch {
+  std::vector<std::pair<const Type*, const Pou*>> targets;
+  const Pou* signature = nullptr;
+  /// Makes the choice for all such calls, so that the code does not grow with calls times targets.
+  const Pou* router = nullptr;
+};
 
 struct Expression {
   Op op = Op::constant;
@@ -119,8 +124,8 @@ struct Pou {
   /// Of a method: the block that it runs on, and the one whose text it is.
   const Pou* owner = nullptr;
   const Pou* origin = nullptr;
-  /// What it may call by a Dispatch.
-  std::map<std::string, std::pair<const Pou*, Position>> dispatches;
+  /// Of a router, which has no body.
+  const Dispatch* routes = nullptr;
   /// Shared by those that may come to call each other by a Dispatch, or 0.
   mutable std::size_t cycle = 0;
 
@@ -129,9 +134,10 @@ struct Pou {
   }
   [[nodiscard]] std::vector<std::pair<const Pou*, Position>> callees() const {
     std::vector<std::pair<const Pou*, Position>> all;
-    for (const auto* list : {&calls, &dispatches}) {
-      for (const auto& [key, callee] : *list) all.push_back(callee);
-    }
+    all.reserve(calls.size());
+    for (const auto& [key, callee] : calls) all.push_back(callee);
+    if (routes == nullptr) return all;
+    for (const auto& [type, target] : routes->targets) all.emplace_back(target, position);
     return all;
   }
 };

@@ -42,7 +42,9 @@ std::string Emitter::call(const Expression& source) {
   if (source.dispatch != nullptr && instance) {
     dispatch(source, *instance, list);
   } else {
-    invoke(callee, instance ? &*instance : nullptr, list, source.position);
+    if (instance) mark_parts(*instance, routines_.at(&callee).instance_writes);
+    invoke(callee, (instance ? ", &" + instance->lvalue : "") + listed(callee, list),
+           source.position);
   }
   for (const Expression& output : arguments) {
     if (output.op != Op::output) continue;
@@ -55,20 +57,22 @@ std::string Emitter::call(const Expression& source) {
   return callee.result != nullptr ? read(results.at(callee.result)) : "";
 }
 
-void Emitter::invoke(const Pou& callee, const Place* instance, const CArguments& arguments,
-                     Position position) {
+void Emitter::invoke(const Pou& callee, const std::string& list, Position position) {
   const Routine& routine = routines_.at(&callee);
   routine_.cost += routine.cost;
   routine_.can_fault |= routine.can_fault;
   routine_.most_steps = std::min(routine_.most_steps + routine.most_steps, kUnbounded);
-  std::string list = instance != nullptr ? ", &" + instance->lvalue : "";
+  line("{}({}{}));", routine.can_fault ? "TRY" : "", call_of(callee, position), list);
+}
+
+std::string Emitter::listed(const Pou& callee, const CArguments& arguments) {
+  std::string list;
   for (const Variable& variable : callee.variables) {
     if (variable.storage != Storage::local && variable.storage != Storage::reference) continue;
     const auto argument = arguments.find(upper(variable.name));
     if (argument != arguments.end()) list += ", " + argument->second;
   }
-  if (instance != nullptr) mark_parts(*instance, routine.instance_writes);
-  line("{}({}{}));", routine.can_fault ? "TRY" : "", call_of(callee, position), list);
+  return list;
 }
 
 std::string Emitter::pass(const Expression& argument, bool calls_follow) {

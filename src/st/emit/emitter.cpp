@@ -98,6 +98,7 @@ std::pair<std::string, std::string> Emitter::emit_body(const Pou& pou) {
     for (const Variable& variable : pou.variables)
       parameters += declare_variable(variable, closing);
     block(pou.body);
+    if (pou.routes != nullptr) parameters = route(*pou.routes);
   });
   check_cost(routine_.cost, pou.position);
   return {parameters,

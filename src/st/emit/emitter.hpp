@@ -134,6 +134,8 @@ class Emitter {
 
   // dispatch.cpp
   void dispatch(const Expression& source, const Place& instance, const CArguments& arguments);
+  /// Writes the body of a router, and returns its C parameters.
+  std::string route(const Dispatch& choice);
   std::string query(const Expression& source);
   void copy_instance(const Place& target, std::string_view value);
 
@@ -162,8 +164,9 @@ class Emitter {
 
   // calls.cpp
   std::string call(const Expression& source);
-  void invoke(const Pou& callee, const Place* instance, const CArguments& arguments,
-              Position position);
+  /// Each with a comma before it, in the order that `callee` takes them.
+  static std::string listed(const Pou& callee, const CArguments& arguments);
+  void invoke(const Pou& callee, const std::string& list, Position position);
   std::string pass(const Expression& argument, bool calls_follow);
   std::string pass_open_array(const Type& parameter, const Place& array);
   void deliver(const Expression& output, std::string produced);

@@ -108,6 +108,7 @@ std::string Emitter::call_of(const Pou& callee, Position position) {
   const std::size_t function = routines_.at(&callee).function;
   if (callee.cycle == 0) return call_of(function);
   if (callee.cycle != pou_->cycle) return fmt::format("round{}(c, m, k, 0", function);
+  if (pou_->routes != nullptr) return fmt::format("round{}(c, m, k, d", function);
   line("REQUIRE(d + 1 < {}, FAULT_STEPS, {});", kMaxReentry,
        site(position,
             fmt::format(
