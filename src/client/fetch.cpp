@@ -178,6 +178,7 @@ Fetcher::Fetcher() : state_(std::make_unique<State>()) {}
 
 Fetcher::~Fetcher() = default;
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): it does not see the move in try_emplace.
 void Fetcher::start(std::size_t key, Fetch fetch) {
   state_->open.try_emplace(key, state_->multi.get(), std::move(fetch));
 }

@@ -49,7 +49,8 @@ class PartsTest(PlantCase):
             boot = self.folder / f"boot-{name}"
             boot.write_text(f"{uuid.uuid4()}\n")
             self.shell(machine, f"ip addr add {address}/24 dev eth0; ip link set eth0 up;"
-                                f"ip link set lo up; mount --bind {boot} /proc/sys/kernel/random/boot_id")
+                                "ip link set lo up;"
+                                f"mount --bind {boot} /proc/sys/kernel/random/boot_id")
 
     def make_namespaces(self, seconds_ahead: int) -> int:
         """The id of a process that is in them."""
@@ -103,7 +104,8 @@ class PartsTest(PlantCase):
                   "12s:power:all:1s"]
         parts = self.start_all("--duration", "25s", *(f"--fault={fault}" for fault in script))
         self.sleep_until(8)
-        self.shell(self.switch, "ip link set field1 nomaster; sleep 1; ip link set field1 master lan")
+        port = "ip link set field1"
+        self.shell(self.switch, f"{port} nomaster; sleep 1; {port} master lan")
         self.finish(parts)
 
         report = self.verdict(list(MACHINES), statuses=(LATE,))

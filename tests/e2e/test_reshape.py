@@ -212,6 +212,10 @@ class UpTest(ReshapeCase):
         self.assertEqual(self.interrupt(up), 0)
         self.lines["steady"]["period"] = "80ms"
         self.describe()
+        self.verify(record)
+        # Up to release 0.3.0, such a recording kept no files.
+        shutil.rmtree(record / "revisions")
+        self.assertIn("name that before", self.run_vplc("verify", record, statuses=(2,)).stderr)
         refusal = self.run_vplc("verify", self.plant, record, statuses=(2,)).stderr
         self.assertIn("is of steady with a period of 50ms, not 80ms", refusal)
         for period in ("50ms", "80ms"):
