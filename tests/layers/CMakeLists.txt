@@ -1,0 +1,1 @@
+vplc_python_tests(layers)
