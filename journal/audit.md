@@ -1,6 +1,6 @@
 # Auditing from outside
 
-[Scale](../docs/scale.md#30-hosts-on-30-machines) and [Promises](../docs/promises.md#results) have the current figures. This is how they came about, and what release 0.3.0 measured.
+[Scale](../docs/scale.md#30-hosts-on-30-machines) and [Promises](../docs/promises.md#results) have the current figures, and [another entry](scale-runs.md) has each run on 30 machines. This is how they came about, and what release 0.3.0 measured.
 
 ## Three copies on separate machines
 
@@ -23,6 +23,18 @@ Three runs went wrong:
   Before the cut, that run's deploy had 16 trips, at a stall with a kill.
 - A run at stretch 15 with two standbys began after its measuring had, so `vplc verify` refused it. The audit counted 5 trips.
 - The first mixed run was judged with the fields' clocks scaled to the clients', which shortened some waits to just under the watchdog time. The audit then counted 81 trips, and `vplc verify` 149. The table has the latter.
+
+## Builds of release 0.4.0 on one machine
+
+Small plants, by the method in [Promises](../docs/promises.md#results).
+
+| Commit | Seeds | Faults | Outputs | Reads | Writes and restores | Backups | Longest unexcused gap | Unexcused trips | Findings |
+|---|---|---|---|---|---|---|---|---|---|
+| bb0fe85 | 9700 to 9739 | 1,305 | 9.1 million | 267,169 | 389,930 | 25,519 | 1.32 periods | 0 | `not_drained`, in seed 9731 |
+| 7b62a7f | 9600 to 9637, for 170 s | 1,360 | 10.1 million | 298,049 | 440,182 | 28,378 | 1.68 periods | 0 | `lost_write`, in seed 9615 |
+
+- **`not_drained`:** a host was killed during its drain, came back with no copy, and was drained again. The status still listed it as a standby of three controllers with a period of 2.5 s.
+- **`lost_write`:** all hosts were stopping. The last confirmed a write with `copies` 1, and its disk was then damaged. `vplc resume` restored an older state, and did not mention that disk.
 
 ## Release 0.3.0 on 30 machines
 
