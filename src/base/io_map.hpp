@@ -51,7 +51,10 @@ struct CouplerMap {
   Duration watchdog{};
   /// Where in %I the program finds the status byte.
   std::optional<std::uint32_t> status_offset;
-  /// Input bits, counted from the coupler's first, whose every edge must be seen by a scan.
+  /// Input bits, counted from the coupler's first, whose every edge must be seen by a scan. That
+  /// keeps a pulse shorter than a period or a takeover. It is off because edges queue up, so a bit
+  /// that chatters lags behind its sensor. Set it for pulses that are counted, and not for levels.
+  /// See journal/couplers.md.
   std::vector<std::uint16_t> latched_bits;
   /// After a trip it stays safe until an operator resets it. It is off because every trip, and
   /// every kill of its field, then needs an operator. Set it for outputs that must not start again

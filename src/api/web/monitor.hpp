@@ -20,7 +20,9 @@ class Monitor {
     std::function<client::HostReport()> report;
   };
 
-  /// With `demo`, an operator may kill this host.
+  /// With `demo`, an operator may kill this host, which shows a takeover at one click. It is off
+  /// because that click would spend a real line's standby. Turn it on only for a simulated plant.
+  /// See journal/web.md.
   Monitor(Sources sources, bool demo) : sources_(std::move(sources)), demo_(demo) {}
 
   /// For a request whose token has its role. Nothing if it is none of these calls.
