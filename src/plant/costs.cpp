@@ -23,8 +23,8 @@ constexpr double kSecondsPerRecordByte = 2e-9;
 /// From this period on, a copy finds nothing of its last scan in the caches.
 constexpr Duration kColdPeriod = std::chrono::milliseconds(5);
 constexpr double kSecondsWhenCold = 8e-6;
-/// For one scan at one copy: it wakes several times, with cold caches.
-constexpr double kSecondsToWake = 130e-6;
+/// For one scan at one copy: its share of a round's wake-ups, with cold caches.
+constexpr double kSecondsToWake = 100e-6;
 constexpr double kFieldSecondsPerFrame = 8.5e-6;
 constexpr double kFieldSecondsPerCoupler = 0.35e-6;
 constexpr double kCheckerSecondsPerScan = 10e-6;

@@ -9,6 +9,7 @@
 #include <chrono>
 
 #include "base/error.hpp"
+#include "base/footprint.hpp"
 
 namespace vplc::record {
 
@@ -33,7 +34,6 @@ static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
 constexpr std::uint64_t kFormat = 0x3167'6e72'636c'7076;  // "vplcrng1"
 constexpr std::size_t kDataBytesPerEntry = 128;
 constexpr std::size_t kLeastDataBytes = 4096;
-constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::size_t kPrefetchBytes = 2048;
 constexpr std::size_t kPrefetchEntries = 16;
 

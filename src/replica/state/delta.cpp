@@ -129,10 +129,10 @@ constexpr auto decode_quickly = decode<PlainBytes>;
 Means quickest_means() {
 #ifdef __x86_64__
   // AMD's processors before Zen 3 take hundreds of cycles over these instructions.
-  if (__builtin_cpu_supports("bmi2") && !__builtin_cpu_is("amdfam15h") &&
-      !__builtin_cpu_is("amdfam17h")) {
-    return Means::bmi2;
-  }
+  const bool is_quick =
+      __builtin_cpu_is("intel") ||
+      (__builtin_cpu_is("amd") && !__builtin_cpu_is("amdfam15h") && !__builtin_cpu_is("amdfam17h"));
+  if (is_quick && __builtin_cpu_supports("bmi2")) return Means::bmi2;
 #endif
   return Means::plain;
 }
