@@ -22,8 +22,9 @@ namespace fs = std::filesystem;
 
 /// In a backup of the whole plant, it has a file for each controller.
 constexpr std::string_view kValuesFolder = "retained-values";
-/// No more than one host takes, since all of them may be for the same.
-constexpr std::size_t kCallsAtOnce = client::kMaxLocalCalls;
+/// Each call mostly waits for a scan. A host has room for other clients beside so many.
+constexpr std::size_t kCallsForAHost = client::kMaxLocalCalls / 4;
+constexpr std::size_t kMostCallsAtOnce = 128;
 
 std::string plant_file;
 std::string controller_name;
@@ -69,25 +70,37 @@ bool is_for_all() {
 /// One that fails is named, and holds up no other. Returns how many were done.
 std::size_t for_each_controller(const Session& session, const std::vector<std::uint32_t>& indexes,
                                 const std::function<std::string(std::uint32_t)>& job) {
-  // Each call to a controller that is not there would wait for it, a whole plant's in turn.
   const client::PlantStatus status = session.client.status();
   if (!status.refusals.empty() && status.busy.empty())
     throw std::runtime_error(status.refusals.front());
   if (std::ranges::none_of(status.hosts, &std::optional<client::HostReport>::has_value)) {
     throw std::runtime_error("no host answers, so the plant may be stopped");
   }
+  std::map<std::optional<std::uint32_t>, std::size_t> seen;
+  std::map<std::pair<std::optional<std::uint32_t>, std::size_t>, std::vector<std::uint32_t>> dealt;
+  for (const std::uint32_t index : indexes) {
+    const std::optional<std::uint32_t> host = status.controllers[index].primary;
+    dealt[{host, seen[host]++ % kCallsForAHost}].push_back(index);
+  }
+  std::vector<std::vector<std::uint32_t>> queues;
+  for (auto& [caller, queue] : dealt) queues.push_back(std::move(queue));
   std::atomic<std::size_t> done = 0;
-  const auto attempt = [&](std::size_t at) {
-    const std::string& name = session.plant.controllers[indexes[at]].name;
-    try {
-      if (const std::string said = job(indexes[at]); !said.empty())
-        fmt::print("{}: {}\n", name, said);
-      ++done;
-    } catch (const std::runtime_error& error) {
-      fmt::print(stderr, "vplc: {}: {}\n", name, error.what());
+  const auto work_off = [&](std::size_t at) {
+    for (const std::uint32_t index : queues[at]) {
+      const std::string& name = session.plant.controllers[index].name;
+      try {
+        // A call would look for its primary in vain, for seconds.
+        if (status.controllers[index].state == client::State::lost) {
+          throw std::runtime_error("no host that answers has a copy of it");
+        }
+        if (const std::string said = job(index); !said.empty()) fmt::print("{}: {}\n", name, said);
+        ++done;
+      } catch (const std::runtime_error& error) {
+        fmt::print(stderr, "vplc: {}: {}\n", name, error.what());
+      }
     }
   };
-  in_parallel(indexes.size(), attempt, kCallsAtOnce);
+  in_parallel(queues.size(), work_off, kMostCallsAtOnce);
   return done;
 }
 
