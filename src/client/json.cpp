@@ -260,28 +260,6 @@ Json describe(const plant::Plant& plant, const PlantStatus& status) {
   return {{"hosts", std::move(hosts)}, {"controllers", std::move(controllers)}};
 }
 
-/// By the controller's id, and then by host. Each host counts for itself, and keeps its totals
-/// while another is the primary.
-std::map<std::uint32_t, Json> totals_by_host(const plant::Plant& plant, const PlantStatus& status) {
-  std::map<std::uint32_t, Json> found;
-  for (std::size_t host = 0; host < plant.hosts.size(); ++host) {
-    const std::optional<HostReport>& report = status.hosts[host];
-    if (!report) continue;
-    const auto put = [&](std::uint32_t controller, Totals totals) {
-      totals.scan_ns = 0;
-      put_totals(found[controller][plant.hosts[host].name] = Json::object(), totals);
-    };
-    for (const SeatReport& seat : report->seats) {
-      if (report->vacant || seat.status.role == replica::Role::owner) {
-        put(seat.status.controller, seat.totals);
-      }
-    }
-    if (!report->vacant) continue;
-    for (const VacantSeat& seat : *report->vacant) put(seat.controller, seat.totals);
-  }
-  return found;
-}
-
 }  // namespace
 
 std::string encode(const Reply& reply) {
@@ -328,8 +306,8 @@ std::string to_json(const plant::Plant& plant, const PlantStatus& status) {
 std::string encode_overview(const plant::Plant& plant, const PlantStatus& status, bool demo) {
   Json json = describe(plant, status);
   json["plant"] = plant.name;
+  json["description"] = plant.file.filename().string();
   json["demo"] = demo;
-  std::map<std::uint32_t, Json> totals = totals_by_host(plant, status);
   for (std::size_t index = 0; index < plant.hosts.size(); ++index) {
     Json& host = json["hosts"][index];
     host["address"] = format_address(plant.hosts[index].address);
@@ -337,9 +315,11 @@ std::string encode_overview(const plant::Plant& plant, const PlantStatus& status
   }
   for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
     Json& controller = json["controllers"][index];
+    if (const std::uint32_t field = plant.controllers[index].field; field < plant.fields.size()) {
+      controller["field"] = plant.fields[field].name;
+    }
     controller["model"] = plant.controllers[index].model.kind;
     put_totals(controller, status.controllers[index].totals);
-    put_unless_empty(controller, "totals_by_host", totals[plant.controllers[index].id]);
   }
   return dump(json);
 }

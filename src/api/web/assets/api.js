@@ -53,6 +53,11 @@ export async function fetchOverview() {
   throw failure;
 }
 
+/** The newest events of the plant, or of one controller, oldest first. */
+export function fetchEvents(controller, limit) {
+  return request(current, `/v1/events?${new URLSearchParams({ limit, ...controller ? { controller } : { grouped: 1 } })}`);
+}
+
 export async function listTags(controller) {
   return (await request(current, tagsPath(controller))).tags;
 }

@@ -1,9 +1,11 @@
 // One controller's page.
 
+import { findTroubles, showAdvice } from './advice.js';
 import { fetchSeat } from './api.js';
 import { byId, figure, html, number, reveal, set, show, write } from './dom.js';
 import { drawGaps } from './gaps.js';
 import { judgeController, lineOf } from './health.js';
+import { showHistory } from './history.js';
 import { MACHINE_TAGS, showMachines } from './machines.js';
 import { watchTags } from './tags.js';
 
@@ -43,17 +45,21 @@ export function closeController() {
   open = undefined;
 }
 
-export function drawController(controller, stale) {
+export function drawController(controller, plant) {
   if (open?.name !== controller.name) {
     closeController();
     clearSeat('');
     const favourites = controller.model ? MACHINE_TAGS : [];
     open = { name: controller.name, stopTags: watchTags(controller.name, favourites) };
   }
-  const { tone, text } = stale ? { tone: 'alarm', text: 'unknown' } : judgeController(controller);
+  const { tone, text } = plant.stale ? { tone: 'alarm', text: 'unknown' } : judgeController(controller);
   set(byId('summary'), { class: `panel ${tone}` });
   write(byId('controller-name'), controller.name);
-  write(byId('fault'), controller.fault ?? '');
+  const troubles = findTroubles(plant, [controller], []);
+  // Its own trouble most often comes from theirs.
+  if (troubles.length > 0 && !plant.stale) troubles.push(...findTroubles(plant, [], plant.hosts));
+  showAdvice(byId('own-advice'), troubles, plant);
+  showHistory(byId('controller'), controller.name);
   show(byId('facts'), [
     figure(text, 'state', tone),
     figure(lineOf(controller), 'line'),

@@ -1,6 +1,6 @@
-// What counts as trouble, and how bad it is.
+// How bad the state of a controller or a host is, in a word or two.
 
-import { count } from './dom.js';
+import { CONTROLLER_TROUBLES, HOST_TROUBLES } from './troubles.js';
 
 const TONES = ['normal', 'warning', 'alarm'];
 
@@ -9,28 +9,13 @@ export const worst = (items) => TONES[items.reduce((most, item) => Math.max(most
 
 export const isRunning = ({ state }) => state === 'protected' || state === 'degraded';
 
-export function judgeController(controller) {
-  const { state, primary, standbys, standbys_wanted: wanted, forces, unasked } = controller;
-  const { silent_couplers: silent = [], locked_couplers: locked = [] } = controller;
-  if (state === 'unknown') return { tone: 'alarm', text: `unknown: could not ask ${unasked.join(', ')}` };
-  if (state === 'lost' || state === 'faulted') return { tone: 'alarm', text: state };
-  if (controller.outputs_unknown) return { tone: 'alarm', text: 'outputs of a silent device may be on' };
-  if (controller.lacks_inputs && state === 'stopped') return { tone: 'alarm', text: 'waits for inputs' };
-  if (state === 'stopped' || state === 'starting') return { tone: 'warning', text: state };
-  if (primary === null) return { tone: 'warning', text: 'no primary answers' };
-  if (silent.length > 0) return { tone: 'alarm', text: count(silent.length, 'silent coupler') };
-  if (locked.length > 0) return { tone: 'alarm', text: `${count(locked.length, 'coupler')} locked safe` };
-  if (forces) return { tone: 'warning', text: `${state}, ${count(forces, 'force')}` };
-  if (state === 'protected' && standbys.length < wanted) return { tone: 'warning', text: 'protected, one standby of two' };
-  if (state === 'protected') return { tone: 'normal', text: state };
-  if (wanted === 0) return { tone: 'normal', text: 'no standby wanted' };
-  return { tone: 'warning', text: state };
+function judge(kinds, item, whenWell) {
+  const kind = kinds.find(({ applies }) => applies(item));
+  return kind ? { tone: kind.tone, text: kind.label(item) } : { tone: 'normal', text: whenWell };
 }
 
-export function judgeHost(host) {
-  if (!host.up) return { tone: 'alarm', text: host.unasked ? 'no answer' : 'down' };
-  if (host.alarms.length > 0) return { tone: 'warning', text: host.alarms.join(', and ') };
-  return { tone: 'normal', text: host.draining ? 'draining' : 'up' };
-}
+export const judgeController = (controller) =>
+  judge(CONTROLLER_TROUBLES, controller, controller.state === 'degraded' ? 'no standby wanted' : controller.state);
+export const judgeHost = (host) => judge(HOST_TROUBLES, host, 'up');
 
 export const lineOf = (controller) => controller.line || 'No line';

@@ -294,6 +294,7 @@ components:
         hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         plant: {type: string, description: Overview only}
+        description: {type: string, description: Overview only. The name of its file}
         demo: {type: boolean, description: Overview only. Hosts may be killed}
     Host:
       type: object
@@ -330,11 +331,8 @@ components:
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
         unasked: {type: array, items: {type: string}, description: "If unknown, the hosts that may run it"}
-        totals_by_host:
-          type: object
-          description: Overview only. The late_gaps, trips and changes that each of its hosts has counted
-          additionalProperties: {type: object}
         forces: *count
+        field: {type: string, description: Overview only}
         model: {type: string, description: Overview only}
         scan_ns: &total
           type: integer

@@ -1,16 +1,21 @@
 // The first screen: is every line running, and is it protected?
 
+import { findTroubles, showAdvice } from './advice.js';
 import { killHost } from './api.js';
 import { byId, controllerLink, count, figure, html, number, reveal, set, show, write } from './dom.js';
-import { isRunning, judgeController, judgeHost, lineOf, severity, worst } from './health.js';
+import { isRunning, judgeController, judgeHost, lineOf, worst } from './health.js';
+import { showHistory } from './history.js';
 import { showMachines } from './machines.js';
-import { drawTimeline } from './timeline.js';
+import { matching, query, searchFor } from './search.js';
+import { couplersAre, total } from './troubles.js';
 
-const MOST_TROUBLES = 9;
-/** Up to this many controllers on every line, there is room for their names. */
-const MOST_NAMED = 6;
+/** Up to this many controllers, or this many on every line, there is room for all their names. */
+const MOST_NAMED = 60;
+const MOST_NAMED_ON_A_LINE = 6;
 /** The hosts' load is the one figure that never rests, so it is the mean of this long. */
 const LOAD_EVERY_MS = 10_000;
+/** What changes from one overview to the next in a plant at rest. */
+const RESTLESS = new Set(['time', 'cycle', 'scan_ns']);
 
 let chosenLine;
 let latest;
@@ -20,21 +25,28 @@ let drawn;
 let busy = new Map();
 let counted;
 
-function headline(lines, controllers) {
+function headline(lines, controllers, hosts) {
   const linesWith = (test) => [...lines.values()].filter((line) => line.some(test)).length;
-  const halted = linesWith((each) => !isRunning(each) && each.state !== 'unknown');
-  if (halted > 0) return `Controllers are not running on ${halted} of ${count(lines.size, 'line')}`;
+  const ofLines = (amount) => `${amount} of ${count(lines.size, 'line')}`;
+  const parts = [];
+  const isHalted = (each) => !isRunning(each) && each.state !== 'unknown';
+  const halted = controllers.filter(isHalted).length;
+  if (halted > 0) {
+    parts.push(`${count(halted, 'controller')} ${halted === 1 ? 'is' : 'are'} not running on ${ofLines(linesWith(isHalted))}`);
+  }
   const unknown = linesWith((each) => each.state === 'unknown');
-  if (unknown > 0) return `The state of ${unknown} of ${count(lines.size, 'line')} is unknown`;
-  const locked = linesWith((each) => each.locked_couplers);
-  if (locked > 0) return `Couplers are locked safe on ${locked} of ${count(lines.size, 'line')}`;
-  const cutOff = linesWith((each) => each.silent_couplers);
-  if (cutOff > 0) return `Couplers are silent on ${cutOff} of ${count(lines.size, 'line')}`;
+  if (unknown > 0) parts.push(`The state of ${ofLines(unknown)} is unknown`);
+  for (const [list, how] of [['silent_couplers', 'silent'], ['locked_couplers', 'locked safe']]) {
+    const hit = linesWith((each) => each[list]);
+    if (hit > 0) parts.push(`${couplersAre(controllers, list)} ${how}${parts.length > 0 ? '' : ` on ${ofLines(hit)}`}`);
+  }
+  if (parts.length > 0) return parts.join('. ');
   const headless = controllers.filter((each) => each.primary === null).length;
   if (headless > 0) return `Waiting for a primary on ${count(headless, 'controller')}`;
   const alone = controllers.filter((each) => each.state === 'degraded').length;
   if (alone > 0) return `Every line is running, with ${count(alone, 'controller')} unprotected`;
-  return 'Every line is running and protected';
+  const down = hosts.filter((host) => !host.up).length;
+  return `Every line is running and protected${down > 0 ? `, with ${count(down, 'host')} down` : ''}`;
 }
 
 function drawVerdict(lines, controllers, hosts) {
@@ -45,45 +57,50 @@ function drawVerdict(lines, controllers, hosts) {
     return;
   }
   set(byId('verdict'), { class: `panel ${worst([...controllers, ...hosts])}` });
-  write(byId('headline'), headline(lines, controllers));
+  write(byId('headline'), headline(lines, controllers, hosts));
   const tally = (state) => {
     const found = controllers.filter((each) => each.state === state);
-    return figure(number(found.length), state, state === 'protected' ? 'normal' : worst(found));
+    if (state === 'protected') return figure(`${number(found.length)} / ${number(controllers.length)}`, state);
+    return found.length > 0 ? figure(number(found.length), state, worst(found)) : [];
   };
   const up = hosts.filter((host) => host.up).length;
+  const silent = total(controllers, 'silent_couplers');
   show(byId('counts'), [
-    ...['protected', 'degraded', 'starting', 'stopped', 'faulted', 'lost', 'unknown'].map(tally),
+    ...['lost', 'faulted', 'unknown', 'stopped', 'starting', 'degraded', 'protected'].flatMap(tally),
+    figure(number(silent), 'silent couplers', silent > 0 ? 'alarm' : 'normal'),
     figure(`${up} / ${hosts.length}`, 'hosts up', up < hosts.length ? 'alarm' : 'normal'),
   ]);
 }
 
-function lineRow(name, controllers, named) {
+/** Tab passes over marks, of which there may be thousands. Their line's button names them. */
+function cell({ name, tone, text }, named) {
+  const words = `${name}: ${text}`;
+  return html('a', {
+    class: `cell ${named ? 'named' : 'mark'} ${tone}`,
+    href: controllerLink(name),
+    'data-key': name,
+    'aria-label': words,
+    ...named ? {} : { tabindex: -1 },
+  }, named ? (tone === 'normal' ? name : words) : '');
+}
+
+function lineRow(name, controllers, found, allNamed) {
   const troubled = controllers.filter((each) => each.tone !== 'normal').length;
-  const cells = controllers.map((each) =>
-    html('a', {
-      class: `cell ${named ? 'named' : 'mark'} ${each.tone}`,
-      href: controllerLink(each.name),
-      title: `${each.name}: ${each.text}`,
-    }, named ? each.name : ''));
+  const named = allNamed || name === chosenLine;
   const note = troubled > 0 ? `${troubled} of ${controllers.length} in trouble` : `${controllers.length} running`;
-  return html('div', { class: 'line' },
+  return html('div', { class: 'line', 'data-key': name },
     html('button', { 'data-line': name, 'aria-pressed': name === chosenLine }, name),
-    html('div', { class: 'cells' }, ...cells),
+    html('div', { class: 'cells' }, ...found.map((each) => cell(each, named))),
     html('small', { class: worst(controllers) }, latest.stale ? 'unknown' : note));
 }
 
-function drawAttention(controllers, hosts) {
-  const troubles = [...hosts, ...controllers]
-    .filter((each) => each.tone !== 'normal')
-    .sort((a, b) => severity(b.tone) - severity(a.tone));
-  const rows = troubles.slice(0, MOST_TROUBLES).map((each) =>
-    html('li', { class: each.tone },
-      html('a', 'state' in each ? { href: controllerLink(each.name) } : {}, each.name),
-      html('small', {}, each.text)));
-  const rest = troubles.slice(MOST_TROUBLES);
-  if (rest.length > 0) rows.push(html('li', { class: worst(rest) }, `and ${number(rest.length)} more`));
-  if (latest.stale) rows.unshift(html('li', { class: 'alarm' }, 'No host answers'));
-  show(byId('attention'), rows.length > 0 ? rows : [html('li', {}, 'Nothing')]);
+function drawLines(lines, controllers) {
+  const found = matching(controllers);
+  const allNamed = query() !== '' || controllers.length <= MOST_NAMED ||
+    [...lines.values()].every((members) => members.length <= MOST_NAMED_ON_A_LINE);
+  show(byId('lines'), [...Map.groupBy(found, lineOf)].map(([name, some]) => lineRow(name, lines.get(name), some, allNamed)));
+  const hint = allNamed ? 'Choose a controller to look inside' : 'Choose a line to see its controllers by name';
+  write(byId('lines-note'), query() ? `${number(found.length)} of ${count(controllers.length, 'controller')} match “${query()}”` : hint);
 }
 
 /** The first figure comes as soon as there are two overviews. */
@@ -110,12 +127,11 @@ function hostTile(host, { primaries, standbys }, mostCopies) {
   };
   const load = busy.has(host.name) ? `${(100 * busy.get(host.name)).toFixed(0)}%` : '';
   const kill = html('button', { 'data-kill': host.name, 'aria-label': `Kill ${host.name}` }, 'kill');
-  const title = [host.name, host.rack, host.address, host.text].filter(Boolean).join(', ');
-  return html('div', { class: `host ${host.tone}`, title },
-    html('div', {}, html('b', {}, host.name), latest.demo && host.up ? kill : ''),
+  return html('div', { class: `host ${host.tone}`, 'data-key': host.name },
+    html('div', {}, html('button', { 'data-host': host.name }, host.name), latest.demo && host.up ? kill : ''),
     html('div', {},
       html('small', {}, host.up ? `${primaries} + ${standbys}` : host.text),
-      html('small', {}, host.draining ? 'draining' : host.up ? load : '')),
+      html('small', {}, !host.up ? '' : host.tone === 'normal' ? load : host.text)),
     html('div', { class: 'bar' }, ...host.up ? [part(primaries), part(standbys)] : []));
 }
 
@@ -134,39 +150,36 @@ function drawPanels() {
   const hosts = latest.hosts.map((each) => ({ ...each, ...judgeHost(each) }));
   const lines = Map.groupBy(controllers, lineOf);
   drawVerdict(lines, controllers, hosts);
-  const named = [...lines.values()].every((members) => members.length <= MOST_NAMED);
-  show(byId('lines'), [...lines].map(([name, members]) => lineRow(name, members, named)));
-  drawAttention(controllers, hosts);
+  drawLines(lines, controllers);
+  showAdvice(byId('attention'), findTroubles(latest, controllers, hosts), latest);
   drawHosts(hosts);
 }
 
 /** Each machine on show costs its host two reads a second, so outside a demo one must ask for them. */
 function drawMachines() {
-  const members = latest.controllers.filter((each) => lineOf(each) === chosenLine);
-  write(byId('machines-line'), `Live, one of each kind on ${chosenLine}`);
+  const line = chosenLine ?? (latest.demo ? latest.controllers.map(lineOf)[0] : undefined);
+  const members = latest.controllers.filter((each) => lineOf(each) === line);
+  write(byId('machines-line'), `Live, one of each kind on ${line}`);
   reveal(byId('machines-panel'), showMachines(byId('machines'), members));
 }
 
 export function drawOverview(overview) {
   latest = overview;
-  if (overview.demo && !overview.controllers.some((each) => lineOf(each) === chosenLine)) {
-    [chosenLine] = overview.controllers.map(lineOf);
-  }
   countLoad();
-  const looks = overview.controllers.map((each) =>
-    [each.name, each.line, each.state, each.primary, each.standbys, judgeController(each).text]);
-  const sources = JSON.stringify([looks, overview.hosts, overview.demo, overview.stale, chosenLine, counted.time]);
+  const sources = JSON.stringify([overview, chosenLine, query(), counted.time],
+    (key, value) => (RESTLESS.has(key) ? undefined : value));
   if (sources !== drawn) drawPanels();
   drawn = sources;
-  drawTimeline();
+  showHistory(byId('overview'));
   drawMachines();
 }
 
 byId('overview').addEventListener('click', ({ target }) => {
-  const { line, kill } = target.dataset;
+  const { line, host, kill } = target.dataset;
   if (line !== undefined) {
-    chosenLine = line === chosenLine && !latest.demo ? undefined : line;
+    chosenLine = line === chosenLine ? undefined : line;
     drawOverview(latest);
   }
+  if (host !== undefined) searchFor(query() === host.toLowerCase() ? '' : host);
   if (kill !== undefined) killHost(kill).catch((error) => alert(`${kill} was not killed: ${error.message}`));
 });

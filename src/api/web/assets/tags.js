@@ -1,7 +1,8 @@
 // One controller's live tags, each with its trend.
 
 import { listForces, listTags, readTags, repeat } from './api.js';
-import { byId, html, show, svg } from './dom.js';
+import { byId, html, show, write } from './dom.js';
+import { timeAxis, trend, valueOf } from './trend.js';
 
 const READ_EVERY_MS = 500;
 const TREND_MS = 60_000;
@@ -13,18 +14,12 @@ const PLAIN_TYPE = /^(BOOL|BYTE|[DL]?WORD|U?[SDL]?INT|L?REAL)$/;
 /** NaN for a value that has no trend. */
 const toNumber = (text) => Number({ TRUE: 1, FALSE: 0 }[text] ?? text.replace(/^16#/, '0x'));
 
-function trend(points, now) {
-  const values = points.map(({ value }) => value);
-  const [low, high] = [Math.min(...values), Math.max(...values)];
-  const span = Math.max(now - points[0]?.time, SHORTEST_TREND_MS);
-  const place = ({ time, value }) =>
-    `${100 - (100 * (now - time)) / span},${high > low ? 19 - (18 * (value - low)) / (high - low) : 10}`;
-  return svg('svg', { viewBox: '0 0 100 20', preserveAspectRatio: 'none' },
-    svg('polyline', { points: points.map(place).join(' ') }));
-}
-
-function forcedRow([name, text]) {
-  return html('tr', { class: 'warning' }, ...[name, text, 'forced'].map((cell) => html('td', {}, cell)));
+function tagRow(name, text, last, tone = 'normal') {
+  const value = valueOf(text);
+  const cells = value === text || last
+    ? [html('td', { class: 'value' }, value), html('td', {}, last)]
+    : [html('td', { colspan: 2 }, value)];
+  return html('tr', { class: tone, 'data-key': name }, html('td', { class: 'name' }, name), ...cells);
 }
 
 /** Throws if the controller cannot say just now. */
@@ -41,6 +36,7 @@ export function watchTags(controller, favourites) {
   const watched = new Map();
   let listed = false;
   let stopped = false;
+  const opened = Date.now();
 
   async function list() {
     const tags = await listTags(controller);
@@ -53,11 +49,11 @@ export function watchTags(controller, favourites) {
     listed = true;
   }
 
-  function row(name, text, now) {
-    const points = [...watched.get(name), { time: now, value: toNumber(text) }]
+  function row(name, text, now, spanMs) {
+    const points = [...watched.get(name), { time: now, value: toNumber(text), text }]
       .filter(({ time, value }) => now - time < TREND_MS && Number.isFinite(value));
     watched.set(name, points);
-    return html('tr', {}, html('td', {}, name), html('td', {}, text.slice(0, 80)), html('td', {}, trend(points, now)));
+    return tagRow(name, text, trend(points, now, spanMs));
   }
 
   async function read() {
@@ -69,8 +65,14 @@ export function watchTags(controller, favourites) {
     ]);
     if (stopped) return;
     const forced = new Map(forces);
-    const rows = names.map((name, index) => row(name, values[index], Date.now()));
-    show(byId('tags'), [...forces.map(forcedRow), ...rows.filter((_, index) => !forced.has(names[index]))]);
+    const now = Date.now();
+    const spanMs = Math.min(TREND_MS, SHORTEST_TREND_MS * Math.ceil((now - opened + 1) / SHORTEST_TREND_MS));
+    const rows = names.map((name, index) => row(name, values[index], now, spanMs));
+    show(byId('tags'), [
+      ...forces.map(([name, text]) => tagRow(name, text, 'forced', 'warning')),
+      ...rows.filter((_, index) => !forced.has(names[index])),
+    ]);
+    show(byId('time-axis'), [timeAxis(spanMs)]);
   }
 
   /** Goes on trying while the name stays in the box, since the primary may be moving. */
@@ -106,7 +108,7 @@ export function watchTags(controller, favourites) {
       listed = false;
     }
     byId('tags').classList.toggle('unread', Boolean(failure));
-    byId('tags-note').textContent = failure ? `Not read: ${failure.message}` : 'Up to the last minute';
+    write(byId('tags-note'), failure ? `Not read: ${failure.message}` : 'Each trend spans its lowest and highest value');
   }, READ_EVERY_MS);
   return () => {
     stopped = true;

@@ -1,0 +1,225 @@
+// Each kind of trouble: how it is known, what it means for the line, and what ends it.
+//
+// `applies` picks the controllers or hosts that have it, and `label` is its short name on one of
+// them. `title` is given them all. A step is a sentence and a function from each of them to a
+// command, less `vplc` and the description, and perhaps a test of whether the step is needed.
+// Kinds are in order of urgency.
+
+import { count } from './dom.js';
+
+const are = (amount, noun) => `${count(amount, noun)} ${amount === 1 ? 'is' : 'are'}`;
+const have = (amount, noun) => `${count(amount, noun)} ${amount === 1 ? 'has' : 'have'}`;
+export const total = (items, list) => items.reduce((sum, each) => sum + (each[list]?.length ?? 0), 0);
+export const couplersAre = (items, list) => are(total(items, list), 'coupler');
+
+const silentNames = (each) => each.silent_couplers?.join(', ');
+const waitsForInputs = (each) => each.lacks_inputs && each.state === 'stopped';
+
+const HEAR_COUPLERS = [
+  ['Check the power and the network cable of each coupler that is named.'],
+  ['If the field is not running, start it on its machine:', (each) => `field ${each.field ?? 'FIELD'}`],
+  ['If a simulated coupler was switched off:', (each) => each.model && `coupler ${each.name} on`],
+];
+const hostsInTrouble = (_, plant) => plant.hosts.some((host) => !host.up || host.draining);
+const FIND_STANDBYS = [
+  ['Bring back the hosts that are down or drained. The rest happens by itself.', undefined, hostsInTrouble],
+  ['A standby is found and filled by itself. If that takes over a minute, look for alarms on the hosts:', () => 'status',
+    (all, plant) => !hostsInTrouble(all, plant)],
+];
+
+export const CONTROLLER_TROUBLES = [
+  {
+    tone: 'alarm',
+    applies: (each) => each.outputs_unknown,
+    label: () => 'outputs of a silent device may be on',
+    title: (all) => `${have(all.length, 'controller')} a silent device whose outputs may be on`,
+    detail: silentNames,
+    effect: 'The device cannot be told to go safe. Unless its own watchdog has acted, the machine may still be moving.',
+    steps: [['Go to the machine, and make it safe by hand.'], ...HEAR_COUPLERS.slice(0, 2)],
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => each.state === 'lost',
+    label: () => 'lost',
+    title: (all) => `${are(all.length, 'controller')} lost`,
+    effect: 'No copy is left running. The outputs are safe, and the machine stands still until somebody restarts it.',
+    steps: [
+      ['Start the hosts that are down. A restart needs all of the controller\'s hosts.', undefined, hostsInTrouble],
+      ['Make sure that the machine may move. Then restart from the values on disk:',
+        (each, all) => (all.length > 1 ? 'resume --lost' : `resume ${each.name}`)],
+    ],
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => each.state === 'faulted',
+    label: () => 'faulted',
+    title: (all) => `${have(all.length, 'controller')} faulted`,
+    detail: (each) => each.fault,
+    effect: 'The program met an error. The outputs are safe, and the machine stands still. Retained values are kept.',
+    steps: [
+      ['Remove the cause: correct the value or the program, or roll back a deploy that brought it.'],
+      ['Make sure that the machine may move, and restart:', (each) => `resume ${each.name}`],
+    ],
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => each.state === 'unknown',
+    label: (each) => `unknown: could not ask ${each.unasked.join(', ')}`,
+    title: (all) => `The state of ${count(all.length, 'controller')} is unknown`,
+    detail: (each) => `could not ask ${each.unasked.join(', ')}`,
+    effect: 'The hosts that may run it do not answer. The machine may still be running.',
+    steps: [['Look at the line before you restart anything, and ask from another computer:', () => 'status']],
+  },
+  {
+    tone: 'alarm',
+    applies: waitsForInputs,
+    label: () => 'waits for inputs',
+    title: (all) => `${are(all.length, 'controller')} waiting for silent couplers`,
+    detail: silentNames,
+    effect: 'The program does not run, and all its outputs are safe. It goes on by itself when the inputs return, so keep clear of the machine.',
+    steps: HEAR_COUPLERS,
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => each.silent_couplers && !waitsForInputs(each) && !each.outputs_unknown,
+    label: (each) => count(each.silent_couplers.length, 'silent coupler'),
+    title: (all) => `${couplersAre(all, 'silent_couplers')} silent`,
+    detail: silentNames,
+    effect: 'The program has old or substitute inputs from them. One that hears no controller has put its outputs safe.',
+    steps: HEAR_COUPLERS,
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => each.locked_couplers,
+    label: (each) => `${count(each.locked_couplers.length, 'coupler')} locked safe`,
+    title: (all) => `${couplersAre(all, 'locked_couplers')} locked safe`,
+    detail: (each) => each.locked_couplers.join(', '),
+    effect: 'After a trip they keep their outputs safe, whatever the program says. The history says when they tripped.',
+    steps: [["Make sure that the machine may move. Then, on the field's machine:", (each) => `coupler ${each.name} reset`]],
+  },
+  {
+    tone: 'warning',
+    applies: (each) => each.state === 'stopped' && !each.lacks_inputs,
+    label: () => 'stopped',
+    title: (all) => `${are(all.length, 'controller')} stopped`,
+    effect: 'Somebody has stopped the program, and its outputs are safe. The history says who.',
+    steps: [['Make sure that nobody is working on the machine, and let it go on:', (each) => `start ${each.name}`]],
+  },
+  {
+    tone: 'warning',
+    applies: (each) => each.state === 'starting',
+    label: () => 'starting',
+    title: (all) => `${are(all.length, 'controller')} starting`,
+    effect: 'The outputs are safe until most of its hosts, and its couplers, have answered. It then starts by itself.',
+    steps: [
+      ['Start the hosts that are down.', undefined, hostsInTrouble],
+      HEAR_COUPLERS[1],
+    ],
+  },
+  {
+    tone: 'warning',
+    applies: (each) => each.state === 'degraded' && each.primary === null,
+    label: () => 'no primary answers',
+    title: (all) => `${are(all.length, 'controller')} waiting for a primary`,
+    effect: 'A standby is taking over, which normally takes under two scans. If this lasts, the outputs are safe and the machine stands still.',
+    steps: [['Check the network between the hosts and the couplers.'], HEAR_COUPLERS[1]],
+  },
+  {
+    tone: 'warning',
+    applies: (each) => each.forces,
+    label: (each) => `${each.state}, ${count(each.forces, 'force')}`,
+    title: (all) => `${have(all.length, 'controller')} forces`,
+    detail: (each) => count(each.forces, 'force'),
+    effect: "A force overrides the program's interlocks, and holds up a deploy. The history says who set it.",
+    steps: [['When the work is done, release them:', (each) => `force ${each.name} --release-all`]],
+  },
+  {
+    tone: 'warning',
+    applies: (each) => each.state === 'degraded' && each.primary !== null && each.standbys_wanted > 0,
+    label: () => 'degraded',
+    title: (all) => `${have(all.length, 'controller')} no standby`,
+    effect: 'The machine runs as usual, but stops if the host of its primary fails. Do not patch or restart that host now.',
+    detail: (each) => `only on ${each.primary}`,
+    steps: FIND_STANDBYS,
+  },
+  {
+    tone: 'warning',
+    applies: (each) => each.state === 'protected' && each.standbys.length < each.standbys_wanted,
+    label: () => 'protected, one standby of two',
+    title: (all) => `${have(all.length, 'controller')} one standby of two`,
+    effect: 'The machine runs as usual, and survives the loss of one host but not of two.',
+    steps: FIND_STANDBYS,
+  },
+];
+
+const START_HOST = ['Start it on its machine, by its vplc-host service or with:', (each) => `host ${each.name}`];
+const DRAIN_HOST = ['Move its controllers to other hosts, without a stop:', (each) => `drain ${each.name}`];
+const whereabouts = (each) => (each.rack === each.name ? each.address : `${each.rack}, ${each.address}`);
+const STANDBYS_TOOK_OVER = 'Standbys on other hosts have taken over its controllers, except any that are listed here.';
+
+/** Hosts word their alarms themselves. Each is of the first kind that it matches. */
+const ALARMS = [
+  [/\bdisk\b|cannot be written/, 'a disk alarm', 'Scans go on, but writes may not be confirmed, and a power cut could lose recent values.',
+    [DRAIN_HOST, ['Then free some space, or replace the disk.']]],
+  [/stored state/, 'damaged stored values', 'Running controllers are not affected. One that restarts from this disk may get older values.',
+    [DRAIN_HOST, ['Then check the disk, and restart the host.']]],
+  [/host\.key/, 'the wrong key', 'It cannot be a standby for the other hosts, nor they for it.',
+    [["Give it the others' host.key, and stop it."], START_HOST]],
+  [/no named token/, 'no list of tokens', "Scans go on, but it refuses personal tokens until it knows which have been revoked.",
+    [['Start the hosts that are down. Only if they cannot come back:', () => 'token trust']]],
+  [/datagrams/, 'a network alarm', 'Lost packets can cause takeovers, and at worst trips. The alarm ends a minute after the last loss.',
+    [['Check its network card, cable and firewall.'], DRAIN_HOST]],
+  [/deploy|revision|accept-loss/, 'a deploy to finish', 'Some controllers do not run the program that was last deployed, or cannot use this host.',
+    [['See what is held up, and why:', () => 'deploy --dry-run'], ['Once that is put right:', () => 'deploy']]],
+  [/./, 'an alarm', 'It may not be able to take over when another host fails.',
+    [['See its log. If the alarm lasts, move its controllers to other hosts:', DRAIN_HOST[1]]]],
+];
+const alarmsOf = (host, kind) => (host.alarms ?? []).filter((text) => ALARMS.find(([pattern]) => pattern.test(text)) === kind);
+
+export const HOST_TROUBLES = [
+  {
+    tone: 'alarm',
+    applies: (each) => !each.up && !each.unasked,
+    label: () => 'down',
+    title: (all) => `${are(all.length, 'host')} down`,
+    detail: whereabouts,
+    effect: `${STANDBYS_TOOK_OVER} They return when it does.`,
+    steps: [START_HOST],
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => !each.up && each.unasked,
+    label: () => 'no answer',
+    title: (all) => `${are(all.length, 'host')} not answering`,
+    detail: whereabouts,
+    effect: `It is switched off, frozen or cut off. ${STANDBYS_TOOK_OVER}`,
+    steps: [['Check its power and network. If it is frozen, restart the machine.'], START_HOST],
+  },
+  ...ALARMS.map((kind) => ({
+    tone: 'warning',
+    applies: (each) => alarmsOf(each, kind).length > 0,
+    label: () => 'alarm',
+    title: (all) => `${have(all.length, 'host')} ${kind[1]}`,
+    detail: (each) => alarmsOf(each, kind).join('; '),
+    effect: kind[2],
+    steps: kind[3],
+  })),
+  {
+    tone: 'warning',
+    applies: (each) => each.draining,
+    label: () => 'drained',
+    title: (all) => `${are(all.length, 'host')} drained`,
+    effect: 'It takes no controller, even if other hosts fail, and stays so through restarts.',
+    steps: [['When the work on it is done, put it back into service:', (each) => `drain ${each.name} --undo`]],
+  },
+];
+
+export const SILENT_PLANT = {
+  tone: 'alarm',
+  title: () => 'No host answers',
+  effect: 'The lines may still be running: it may be only this computer that is cut off. All else on this page is out of date.',
+  steps: [
+    ["Check this computer's network, and ask from another:", () => 'status'],
+    ['After a power cut, start the fields and hosts. Make sure that the machines may move, and then:', () => 'resume --lost'],
+  ],
+};
