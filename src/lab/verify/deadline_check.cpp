@@ -110,6 +110,7 @@ void DeadlineCheck::add_gap(Interval time, std::uint64_t couplers) {
     if (periods > kNearMissPeriods) near_misses_.push_back(time);
   } else {
     misses_.push_back({time, couplers});
+    missed_until_ = std::max(missed_until_, time.until);
     case_.run.misses += couplers;
   }
 }
@@ -148,14 +149,14 @@ void DeadlineCheck::judge_pace(Instant arrived, const PastScan& scan) {
     const Duration passed = scan.time - pace_.scan_time;
     if (std::max(wall, passed) < kPacePeriods * case_.period) return;
     const Duration allowed = std::max(wall, passed) / 10;
-    // Time may stand still while no scan runs.
-    const bool behind = wall - passed > allowed && misses_.size() == pace_.misses;
+    // Time may stand still while no scan runs. A field that is behind reports frames out of order.
+    const bool behind = wall - passed > allowed && missed_until_ <= pace_.arrived;
     if (behind || passed - wall > allowed) {
       case_.found(Violation::wrong_time, "the scan time moved {:.3f} ms in {:.3f} ms, up to {}",
                   to_ms(passed), to_ms(wall), describe(scan.id));
     }
   }
-  pace_ = {arrived, scan.time, scan.run, misses_.size()};
+  pace_ = {arrived, scan.time, scan.run};
 }
 
 void DeadlineCheck::add_final_gaps(Instant end, bool on_purpose) {

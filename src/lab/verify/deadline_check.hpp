@@ -39,7 +39,6 @@ class DeadlineCheck {
     Instant arrived;
     Duration scan_time{};
     std::uint32_t run = 0;
-    std::size_t misses = 0;
   };
 
   void add_gap(Interval time, std::uint64_t couplers);
@@ -66,6 +65,8 @@ class DeadlineCheck {
   /// Longest first.
   std::vector<Gap> worst_;
   PacePoint pace_;
+  /// The end of the latest miss.
+  Instant missed_until_ = Instant::min();
   /// kNever while the field does not have the couplers.
   Instant present_since_;
   bool stopped_cleanly_ = false;
