@@ -75,13 +75,11 @@ A life is a random number, and 0.3.0 always draws it odd. Ours are even. No form
 | Any level learner may be the second member | A frozen owner could wake, read an old acknowledgement, and pair a life that began after its epoch had ended | The first member must answer once more, which takes a round trip |
 | The first member is the one that answers promptly | On separate machines, one that was cut from the field kept the duty, and every frame was a repeat | A scan whose frames all needed repeating counts as late. It is a strike only if there is a spare, or the place stayed vacant for 2 s |
 | All of a fill goes at 4 to 8% of the link | At 1 Gbit/s, five of the reference plant's busiest controllers never got a second standby. One standby had hidden that, by pairing before the first scan | What changed during a fill goes at the pace of records, behind them |
-| Every late scan is a strike | One outage shunned a seat for minutes | One strike for each |
+| Every late scan is a strike | One outage shunned a seat for minutes. With one strike for each outage, noise still shunned every seat, and a second standby stayed out for 23 s | [A member is judged beside its sibling](lag.md) |
 
 ## What is left
 
 - Between sealing an epoch and pairing a learner, an owner with no member is the only copy that may go on. That is one round trip, and a death in it loses the controller.
   Naming the learner as heir in the seal would close it, but a learner has no base to rescue from.
-- On separate machines whose network paused for up to 3.5 periods, no seat passed the trial, and a second standby stayed out for up to 23 s. Ending the trial after 500 ms
-  made a grey host flap in and out in the simulator, so we took that out again. A late copy in reserve should be kept without being judged; that needs `grey` to tell harm from motion.
 - The owner stops between its two records, and the first member dies before it sends the frames. The second then waits two periods. Claiming sooner would fence a
   healthy owner whenever only that member's link is bad.

@@ -10,8 +10,8 @@
 //  4. This lane has heard some other host, or the outputs can wait no longer. So a host that is cut
 //     from the others loses to its partners, which can find new standbys.
 //  5. If this lane came late to the wait, a moment has passed since, and the outputs can hardly
-//  wait
-//     any longer. Hosts that stall together then find each other again.
+//     wait any longer. Hosts that stall together then find each other again.
+//  6. The lane's `Lag` has passed too. Callers add it to their terms.
 //
 // Nothing here bears on safety, and nothing here sends or reads a clock.
 #pragma once
