@@ -66,7 +66,14 @@ std::string awaited(const plant::Plant& plant, const plant::HostKeys& keys) {
 void await(const plant::Plant& plant, const plant::HostKeys& keys) {
   const Instant began = Instant::clock::now();
   std::string said;
-  for (std::string lacking; !(lacking = awaited(plant, keys)).empty();) {
+  const auto look = [&] {
+    std::string lacking = awaited(plant, keys);
+    if (!lacking.empty() || keys.step != KeyStep::fields) return lacking;
+    // Just after a stall of their machines, hosts have not heard the old key for a while either.
+    std::this_thread::sleep_for(kQuiet);
+    return awaited(plant, keys);
+  };
+  for (std::string lacking; !(lacking = look()).empty();) {
     const Duration waited = Instant::clock::now() - began;
     if (waited > timeout) {
       throw std::runtime_error(lacking + ". The plant runs on as it is. Repeat this to go on");

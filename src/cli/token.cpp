@@ -18,6 +18,9 @@ using namespace std::chrono_literals;
 using client::TokenNews;
 
 constexpr Duration kRoundTimeout = 3s;
+/// Once enough hosts have answered. It is quicker to wait out the lease of one that has not by
+/// then.
+constexpr Duration kTimeForTheRest = 500ms;
 /// For hosts whose clocks run slow.
 constexpr Duration kLeaseMargin = 100ms;
 
@@ -60,10 +63,10 @@ class Register {
     return fmt::to_string(fmt::join(each, ", "));
   }
 
-  /// True once most hosts have saved the list, and no host can still go by an older one.
-  bool spread(bool as_complete = false) {
+  /// True once most hosts have saved these entries of it, and no host can still go without them.
+  bool spread(const client::TokenList& entries, bool as_complete = false) {
     const auto saved_by_most = [&] {
-      tell({.summary = summary_of(list), .entries = list, .complete = as_complete});
+      tell({.summary = summary_of(list), .entries = entries, .complete = as_complete});
       return round_.count(registrars_, &TokenNews::saved) >= registrars_.to_save();
     };
     if (!saved_by_most()) return false;
@@ -78,7 +81,14 @@ class Register {
   void tell(const TokenNews& news) {
     std::vector<std::uint32_t> all(plant_.hosts.size());
     std::iota(all.begin(), all.end(), 0);
-    round_ = client::tell_hosts(plant_, credentials_, all, news, kRoundTimeout);
+    Instant give_up_at = kNever;
+    round_ =
+        client::tell_hosts(plant_, credentials_, all, news, kRoundTimeout, [&](const auto& so_far) {
+          const Instant now = Instant::clock::now();
+          if (so_far.count(registrars_) >= registrars_.to_save())
+            give_up_at = std::min(give_up_at, now + kTimeForTheRest);
+          return now >= give_up_at;
+        });
     for (const auto& [host, answer] : round_.answers) merge(list, answer.entries);
   }
 
@@ -90,6 +100,11 @@ class Register {
 
 bool is_held(const client::TokenList::value_type& each) {
   return each.second.grant.holder == holder;
+}
+
+client::TokenList held_in(client::TokenList list) {
+  std::erase_if(list, std::not_fn(is_held));
+  return list;
 }
 
 void require_controllers(const plant::Plant& plant) {
@@ -124,7 +139,7 @@ void issue(const plant::Plant& plant) {
         fmt::format("the list of tokens may be at most {} bytes", client::kMaxTokenListBytes));
   }
   plant::write_secret(file, token + '\n');
-  if (!hosts.spread()) {
+  if (!hosts.spread(held_in(hosts.list))) {
     std::filesystem::remove(file);
     throw std::runtime_error(fmt::format(
         "too few hosts saved it: {}. Revoke {} before you try again", hosts.failures(), holder));
@@ -142,7 +157,7 @@ void revoke(const plant::Plant& plant) {
   for (auto& each : hosts.list) {
     if (is_held(each) && !each.second.revoked) each.second.revoked = signed_now();
   }
-  if (!hosts.spread()) {
+  if (!hosts.spread(held_in(hosts.list))) {
     throw std::runtime_error(fmt::format(
         "the hosts that answered refuse the token from now on, but they are too few to speak for "
         "the plant. Repeat this when more are back: {}",
@@ -169,7 +184,7 @@ void list(const plant::Plant& plant) {
 
 void trust(const plant::Plant& plant) {
   Register hosts(plant);
-  if (!hosts.spread(true)) {
+  if (!hosts.spread(hosts.list, true)) {
     throw std::runtime_error("most hosts must answer, and these do not: " + hosts.failures());
   }
   fmt::print("The hosts that answered go by the tokens that they have between them\n");

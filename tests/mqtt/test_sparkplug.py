@@ -218,6 +218,15 @@ class SparkplugTest(SparkplugCase):
             self.signal_host(host, signal.SIGCONT)
         self.wait_for_tag("Count", quality=192)
 
+    def test_a_broker_that_stalls_gets_the_newest_values_afterwards(self):
+        self.broker.process.send_signal(signal.SIGSTOP)
+        self.wait_for(lambda: "MQTT broker" in self.alarms(), "an alarm")
+        self.wait_for_state("protected")
+        self.run_vplc("write", self.plant, "line", "Speed", "77")
+        self.broker.process.send_signal(signal.SIGCONT)
+        self.wait_for_tag("Speed", value=77)
+        self.wait_for_data()
+
     def test_a_deploy_changes_the_tags_and_their_types(self):
         self.rewrite_plant(self.plant.read_text().replace("line.Limit1", "line.Secret"))
         self.run_vplc("deploy", self.plant)
