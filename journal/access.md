@@ -30,6 +30,16 @@ Three things were wrong in the first draft:
 
 Comparing is lazy. It happens when a named token is shown and half the lease is gone, and sends only a digest if the lists agree. A plant with no named tokens makes no call.
 
+Measured with 30 hosts on loopback, on 16 CPUs of a busy machine, one run each:
+
+| | 2 tokens | 4,000 tokens |
+|---|---|---|
+| A call that must first compare | 13 to 19 ms | 10 to 23 ms |
+| Any other call, with `read.token` and with a named one | 6.7 and 8.2 ms. In an earlier run 8.1 and 8.3 | |
+| `vplc status` with a named token, every lease run out | 0.13 s | |
+| `issue` | 0.11 s | 0.3 s. It was 2.7 s while it sent every host the whole list |
+| `revoke` beside a frozen host | | 3.7 s. It was 11.3 s while each of three rounds waited 3 s for that host |
+
 ## Who signs
 
 A deployer's own key, listed beside the token, would have had to stay trusted after its revocation, or hosts could not restart from that person's revisions. Fields
@@ -49,8 +59,10 @@ A relayed call carries the caller's token, and the host that makes the change ch
 | **Two keys for a while, from files, in four steps** | Chosen |
 
 A field has no API, so nothing can ask which keys it has. It therefore goes over *before* the hosts do, and its own answers are the proof: step 2 ends when no host
-has had a datagram with the old key for a second and three periods. Nothing proves that a field has dropped the old key at step 4.
+has had a datagram with the old key for a second and three periods. Silence proves nothing, which the first version missed: it went through all four steps beside a field that was not running. It now waits for
+every coupler to be heard. Nothing proves that a field has dropped the old key at step 4.
 
 Outside a replacement a lane pays one test of a null pointer for each datagram, and a field nothing unless a tag is wrong. During one, a lane computes each incoming tag twice.
+Three replacements in a row, on three hosts with six controllers at 2 ms and three at 10 ms, took 12.2 s. Of 161,478 outputs none went safe, and no host dropped a datagram.
 
 Following the file blindly would have been a new hazard: someone who makes new keys for the next restart would cut running hosts apart. A process takes up only a file that still has its present key.

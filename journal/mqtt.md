@@ -28,6 +28,10 @@ and shows an access list that drops the topic, which would otherwise have had ho
 Commands needed a fence of their own. A frozen node finds old commands in its socket when it thaws, and would write them over newer ones. So it begins a write only within 1 s of sending a
 heartbeat that has come back, and others wait 2 s. A freeze between that test and the call itself is not covered. A retained command would be carried out at every change of node, and is refused.
 
+A node that reaches the broker and not the plant would publish only deaths, and keep its heartbeat. So while it lacks a device it says how many hosts answer it. If that is
+half or fewer, the others count too, and one that has reached more for 5 s takes over. Comparing, and not just resigning, keeps a plant that is cut in equal parts from passing the node round.
+With such a cut made by nftables, the node moved once, after 8.5 s.
+
 ## Libraries
 
 protozero is a header-only encoder, so the package needs no protobuf runtime and the build no generator. The tests decode with Google's protobuf, from a schema written apart.

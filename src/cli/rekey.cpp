@@ -35,6 +35,19 @@ bool has_step(const client::HostReport& report, const plant::HostKeys& keys) {
          (keys.step == KeyStep::settled || report.spare_key_id == plant::key_id(keys.spare.hosts));
 }
 
+/// Couplers that say nothing have shown no key.
+std::string unheard(const plant::Plant& plant, const client::PlantStatus& status) {
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    const client::ControllerStatus& seen = status.controllers[index];
+    const plant::Controller& controller = plant.controllers[index];
+    if (controller.io.couplers.empty() || (seen.primary && seen.silent_couplers.empty())) continue;
+    return fmt::format(
+        "not all couplers of {} are heard. If they will have their new key, give --force",
+        controller.name);
+  }
+  return "";
+}
+
 /// What is still to be done before the next step. Empty if nothing is.
 std::string awaited(const plant::Plant& plant, const plant::HostKeys& keys) {
   const client::PlantStatus status = client::Client(plant, plant::Access::read_only).status();
@@ -58,7 +71,11 @@ std::string awaited(const plant::Plant& plant, const plant::HostKeys& keys) {
     return fmt::format("no answer from {}", fmt::join(silent, ", "));
   }
   if (!behind.empty()) return fmt::format("copy host.key to {}", fmt::join(behind, ", "));
-  if (fields.empty()) return "";
+  if (fields.empty()) {
+    const bool fields_change =
+        keys.step == KeyStep::fields && keys.own.couplers != keys.spare.couplers;
+    return fields_change && !force ? unheard(plant, status) : "";
+  }
   return fmt::format("couplers still use the old key. Copy each to its field: {}",
                      fmt::join(fields, ", "));
 }
@@ -122,7 +139,7 @@ const Registration kRekey({
         // Off, since whoever had the old host.key can work out the couplers' keys. Turn it on for
         // couplers that hold a single key, and must not stop (journal/access.md).
         {"--hosts-only", &hosts_only, "Keep the couplers' keys"},
-        {"--force", &force, "Do not wait for hosts that give no answer. They must be off"},
+        {"--force", &force, "Do not wait for hosts and couplers that are silent. They must be off"},
         {"--timeout", &timeout, "How long to wait at each step"},
     },
     run,

@@ -222,7 +222,7 @@ std::string Publisher::alarm() const {
   return alarm_;
 }
 
-void Publisher::set_alarm(std::string text) {
+void Publisher::set_alarm(const std::string& text) {
   std::unique_lock lock(mutex_);
   if (std::exchange(alarm_, text) == text) return;
   lock.unlock();

@@ -23,7 +23,7 @@ class Publisher {
   class Term;
 
   void run(const std::stop_token& stop);
-  void set_alarm(std::string text);
+  void set_alarm(const std::string& text);
 
   stream::PlantSource source_;
   std::string host_;

@@ -92,7 +92,7 @@ class RolesTest(TokenCase):
             ("PUT", "/v1/controllers/line/forces/Speed", {"olga"}),
             ("DELETE", "/v1/controllers/line/forces", {"olga"}),
             ("PUT", "/v1/hosts/host1/signature", {"dana"}),
-            ("PUT", "/v1/hosts/host1/tokens", set()),
+            ("PUT", "/v1/hosts/host1/tokens", set[str]()),
         ):
             for holder, token in tokens.items():
                 wanted = 200 if holder in allowed else 403

@@ -53,17 +53,20 @@ class RekeyTest(PlantCase):
         remote = self.folder / "remote"
         shutil.copytree(self.folder, remote, ignore=shutil.ignore_patterns("remote"))
         (file,) = (self.folder / "keys").glob("field-*.key")
-        self.start("field", remote / "plant.toml", file.stem.removeprefix("field-"))
+        field = self.start("field", remote / "plant.toml", file.stem.removeprefix("field-"))
         for number in (1, 2, 3):
             self.start("host", self.plant, f"host0{number}")
         self.wait_until_whole()
 
-        def stops_at_the_field():
+        def stops_at(cause):
             done = self.run_vplc("rekey", self.plant, "--timeout", "4s", statuses=(1,))
-            return file.name in done.stderr.splitlines()[-1]
+            return cause in done.stderr.splitlines()[-1]
 
-        self.wait_for(stops_at_the_field, "the field's step")
+        self.wait_for(lambda: stops_at(file.name), "the field's step")
         self.wait_until_whole()
+        field.send_signal(signal.SIGSTOP)
+        self.wait_for(lambda: stops_at("are heard"), "a field that says nothing to be waited for")
+        field.send_signal(signal.SIGCONT)
         shutil.copy(file, remote / "keys")
         self.assertIn("Step 2", self.run_vplc("rekey", self.plant).stdout.splitlines()[0])
         self.require_couplers()

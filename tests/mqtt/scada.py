@@ -10,7 +10,7 @@ import threading
 from typing import Any
 
 import paho.mqtt.client
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory  # type: ignore
 
 # For each message: its fields as name, number, type, and "repeated" or "value" for the oneof.
 SCHEMA = {
@@ -131,7 +131,7 @@ class Scada:
     def ask_rebirth(self) -> None:
         self.send("NCMD/vplc", {"name": REBIRTH, "boolean_value": True})
 
-    def send(self, topic: str, *metrics: dict[str, Any], retain: bool = False) -> None:
+    def send(self, topic: str, *metrics: Any, retain: bool = False) -> None:
         payload = Payload(timestamp=1, metrics=metrics).SerializeToString()
         self.client.publish(self.prefix + topic, payload, retain=retain)
 
@@ -173,7 +173,8 @@ class Scada:
             return
         if self.seq is None:
             return
-        self.seq, expected = payload.seq, (self.seq + 1) % 256
+        expected = (self.seq + 1) % 256
+        self.seq = payload.seq
         require(payload.seq == expected, "seq counts on")
         require((device in self.devices) == (kind != "DBIRTH"), "born once, and before all else")
         if kind == "DDEATH":
