@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "client/credentials.hpp"
 #include "lab/drill/part/part.hpp"
 #include "lab/drill/up.hpp"
 #include "lab/verify/report_files.hpp"
@@ -39,6 +40,7 @@ verify::MonitorOptions recording() {
 }
 
 int run_up() {
+  client::use_no_named_token();
   const os::Descriptor stop = os::catch_stop_signals();
   // Ctrl-C also ends a reader such as `tee`, and the plant must still stop cleanly.
   std::signal(SIGPIPE, SIG_IGN);
@@ -63,6 +65,7 @@ int run_part(const os::Descriptor& stop) {
 }
 
 int run_drill() {
+  client::use_no_named_token();
   const os::Descriptor stop = os::catch_stop_signals();
   if (part.at != 0) return run_part(stop);
   if (part.overlaps > 0 || !part.desk.empty() || !part.data_folder.empty())

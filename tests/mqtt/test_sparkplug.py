@@ -209,9 +209,9 @@ class SparkplugTest(SparkplugCase):
 
     def test_a_lost_controller_dies_and_is_born_again(self):
         others = {"host1", "host2", "host3"} - {self.node()}
+        self.run_vplc("coupler", self.plant, "line", "off")
         for host in others:
             self.signal_host(host, signal.SIGSTOP)
-        self.run_vplc("coupler", self.plant, "line", "off")
         self.wait_for(lambda: "DDEATH" in self.scada.kinds, "its death")
         self.run_vplc("coupler", self.plant, "line", "on")
         for host in others:
