@@ -11,6 +11,7 @@ from plant_case import own_network
 from scada import Scada
 from scada_case import Panel, Subscriber, addresses_of
 
+MACHINES = ("tank", "filler", "capper", "packer")
 NO_SIGNAL = 4
 SCANS = "line.Orders.Scans"
 
@@ -30,14 +31,14 @@ class WholeLineTest(test_line.LineCase):
             room = subprocess.Popen(words, stdout=screen, stderr=screen)
         self.addCleanup(self.interrupt, room)
         self.wait_until_whole()
-        for machine in test_line.MACHINES:
+        for machine in MACHINES:
             self.wait_for(lambda: self.text_of(machine, "Own.Doing") != "NoSignal", "signals")
         self.let_signals_pass()
 
         # Clients of the test's own, which keep all that they are told.
         hosts = list(addresses_of(self.plant).values())
         token = (self.folder / "keys" / "read.token").read_text().strip()
-        doing = [f"{machine}.Own.Doing" for machine in test_line.MACHINES]
+        doing = [f"{machine}.Own.Doing" for machine in MACHINES]
         self.stream = self.enterContext(Subscriber(hosts, token, [SCANS, *doing]))
         self.panel = self.enterContext(Panel(hosts, 5020, lambda it: it.read_input_registers(2, 2)))
         self.scada = Scada("bottling")
@@ -84,7 +85,7 @@ class WholeLineTest(test_line.LineCase):
         self.assert_no_signal_failed()
         for name, values in self.scans_seen().items():
             self.assertEqual(values, sorted(values), name)
-        for machine in test_line.MACHINES:
+        for machine in MACHINES:
             name = f"{machine}.Own.Doing"
             self.assertNotIn(NO_SIGNAL, self.scada.history[name])
             self.assertNotIn(NO_SIGNAL, [each["value"] for each in self.stream.history(name)])

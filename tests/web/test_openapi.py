@@ -38,17 +38,19 @@ class OpenApiTest(WebCase):
         self.run_vplc("deploy", self.plant)
         self.bodies = {"restore": backup, "restore-partial": backup, "prepare": "1", "deploy": "1"}
         self.bodies["tokens"] = '{"tokens": {}}'
+        self.bodies["subscribe-to-list"] = "*.Produced"
 
     def perform(self, name, token="operate", tag="BatchTarget"):
         """Makes the call as it is described, validates the answer, and gives its status."""
         method, path, operation = self.operations[name]
         path = path.format(controller=self.controllers[0], tag=tag, host=self.host)
+        path += "?tags=*.Produced" if name == "subscribe" else ""
         body = self.bodies.get(name, "17") if "requestBody" in operation else None
         status, media, self.text = self.call(self.host, method, path, token, body)
         components = closed(self.description["components"])
         response = operation["responses"].get(str(status), components["responses"]["Failure"])
         schema = response["content"][media]["schema"] | {"components": components}
-        answer = json.loads(self.text) if media == "application/json" else self.text
+        answer = json.loads(self.text) if media.endswith("json") else self.text
         jsonschema.Draft202012Validator(schema).validate(answer)
         return status
 
@@ -65,7 +67,9 @@ class OpenApiTest(WebCase):
         for name, (method, _, _) in self.operations.items():
             with self.subTest(name):
                 self.assertEqual(self.perform(name, token=None), 401)
-                if method != "GET":
+                if name == "subscribe-to-list":
+                    self.assertEqual(self.perform(name, token="read"), 200)
+                elif method != "GET":
                     self.assertEqual(self.perform(name, token="read"), 403)
                 if name == "kill":
                     self.assertEqual(self.perform(name), 409, "this is no demo")

@@ -18,10 +18,12 @@ class WebCase(PlantCase):
         return (self.folder / "keys" / f"{kind}.token").read_text().strip()
 
     def call(self, host, method, path, token="operate", body=None):
-        """Gives the status, the media type and the text of the answer."""
+        """Gives the status, the media type and the text of the answer, or a stream's first line."""
         connection = http.client.HTTPConnection(self.addresses[host], timeout=PATIENCE_SECONDS)
         self.addCleanup(connection.close)
         headers = {"Authorization": f"Bearer {self.token(token)}"} if token else {}
         connection.request(method, path, body, headers)
         answer = connection.getresponse()
-        return answer.status, answer.headers.get_content_type(), answer.read().decode()
+        media = answer.headers.get_content_type()
+        text = answer.readline() if media == "application/x-ndjson" else answer.read()
+        return answer.status, media, text.decode()

@@ -62,6 +62,53 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Reply"}
         default: *failure
+  /v1/changes:
+    parameters:
+      - {name: interval, in: query, schema: {type: string, default: 100ms}}
+    get:
+      operationId: subscribe
+      summary: Streams every value of some tags, and then their changes
+      parameters:
+        - name: tags
+          in: query
+          required: true
+          description: Each is CONTROLLER.TAG, and they are joined by ';'. The controller may have a *
+          schema: {type: string}
+      responses: &changes
+        "200":
+          description: It never ends. The schema is that of one line
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [time, changes]
+                properties:
+                  time: {type: string, format: date-time}
+                  controller: {type: string}
+                  epoch: {type: integer}
+                  cycle: {type: integer}
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [tag, value, type, quality]
+                      properties:
+                        tag: {type: string}
+                        value: {}
+                        type: {type: string}
+                        quality:
+                          enum: [stale, good, forced, stopped, faulted, silent_coupler, bad_tag]
+                        problem: {type: string}
+        default: *failure
+    post:
+      operationId: subscribe-to-list
+      summary: The same, for names in the body, one to a line. It needs only the right to read
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            schema: {type: string}
+      responses: *changes
   /metrics:
     get:
       operationId: metrics
