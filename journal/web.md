@@ -43,12 +43,35 @@ and 48. We did not measure 600 controllers again.
 
 The price is that a browser must reach and trust every host, which failing over needs anyway.
 
-## The timeline is the browser's
+## The browser's own timeline was a mistake
 
-A timeline kept by hosts would reach back before the page was opened. But the host with the most to tell
-is the one that died, and the others' parts would have to be gathered and merged. Differences between
-overviews need only four totals for each controller. They miss a state that lasts under a second, but not
-a trip, a late gap or a change, since those are totals.
+At first the page made its timeline from the differences between overviews, so that hosts had nothing to gather or merge.
+But an operator opens the page because something has happened, and it then said "Nothing has happened yet". It now shows
+[the hosts' history](../docs/history.md), which it asks for every 2 s. That lost one row, for a gap over two periods with no trip. A controller's page
+and Prometheus still count those.
+
+## Saying what to do
+
+The page named a state, such as `lost`, and left the rest to the manual.
+
+| Option | For | Against |
+|---|---|---|
+| Buttons that resume, start and reset | One click | A page on the wall would need a token that moves machinery. A coupler is reset, and a host started, on another machine anyway |
+| Advice worded by the hosts | `vplc status` could share it | The worst trouble is that no host answers |
+| A table in the page: test, consequence, steps | Works with a token that only reads | Commands can drift from the program, and a host's alarm is sorted by its words |
+
+We took the third. Against drift, `tests/web/test_advice.py` causes troubles, runs the commands as the page prints them,
+and waits for each to end. It does not cause the hosts' alarms. One that no pattern knows is shown in its own words, with general advice.
+
+Screenshots changed the layout twice. In a side column, seven troubles took 1,350 pixels of height beside an empty page, and pushed the history out of
+sight. As rows across the page they take 620. And naming each troubled controller among the squares broke the grid of a 600-controller plant into ragged
+rows, so names are in the advice, and appear when a line is chosen or searched.
+
+## Keeping the focus
+
+The page replaced any row that differed, and a line's row holds 43 controllers, so any change among them took the keyboard's focus. It now changes
+elements in place, matched by a key. That also keeps a selected command and an open fold. A framework would do the same, but the page has no
+build step, and this takes 45 lines.
 
 ## A test that the plant outran
 

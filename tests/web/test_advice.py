@@ -114,3 +114,25 @@ class AdviceTest(PageCase):
         self.wait_for_text("#sign-in-problem", "revoked")
         self.assertEqual(self.texts("main"), [])
         self.assert_no_script_errors()
+
+
+class LinkAdviceTest(PageCase):
+    def write_plant(self) -> None:
+        program = "PROGRAM P VAR Speed : INT; Seen : INT; Sound : BOOL; END_VAR END_PROGRAM"
+        more = '[[controller]]\nname = "{}"\nprogram = "line.st"\nperiod = "200ms"\n'
+        link = '[[link]]\nfrom = "line.Speed"\nto = "{}.Seen"\n'
+        self.write_small_plant(
+            program,
+            'period = "200ms"\n' + more.format("waits") + more.format("goes") + link.format("waits")
+            + link.format("goes") + 'valid = "Sound"\n',
+        )
+
+    def test_a_sender_that_stops_is_named_beside_its_receivers(self):
+        self.up()
+        self.run_vplc("stop", self.plant, "line")
+        self.visit("host1", f"token={self.token('read')}")
+        self.wait_for_text(".trouble", "waiting for other controllerswaits no signals from line")
+        self.wait_for_text(".trouble", "links that are not validgoes no signals from line")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for_text("#headline", ALL_IS_WELL)
+        self.assert_no_script_errors()

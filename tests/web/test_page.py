@@ -123,7 +123,12 @@ class PageTest(PageCase):
         self.wait_for_text("#source", f"Live from (?!{victim})")
         self.wait_for_text("#history li", f"taken over from {victim}")
         self.wait_for_event(victim, "is down")
-        self.wait_for_event(victim, "answers .*again")
+        self.wait_for(
+            lambda: re.search(
+                f"{victim}: started.*{victim}: is down", " ".join(self.texts("#history .event"))
+            ),
+            "its return, after its death",
+        )
         self.wait_for_text("#headline", ALL_IS_WELL)
 
         self.interrupt(plant)

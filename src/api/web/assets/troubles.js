@@ -13,8 +13,15 @@ export const total = (items, list) => items.reduce((sum, each) => sum + (each[li
 export const couplersAre = (items, list) => are(total(items, list), 'coupler');
 
 const silentNames = (each) => each.silent_couplers?.join(', ');
+const senders = (each) => `no signals from ${each.silent_links.join(', ')}`;
 const waitsForInputs = (each) => each.lacks_inputs && each.state === 'stopped';
+const waitsForCouplers = (each) => waitsForInputs(each) && (each.silent_couplers || !each.silent_links);
 
+const WAITS = 'The program does not run, and all its outputs are safe. It goes on by itself when the inputs return, so keep clear of the machine.';
+const HEAR_SENDERS = [
+  ['End the trouble of the controllers that send. The signals then return by themselves.'],
+  ['If those are running, check the network between the hosts. This shows which they are:', () => 'status'],
+];
 const HEAR_COUPLERS = [
   ['Check the power and the network cable of each coupler that is named.'],
   ['If the field is not running, start it on its machine:', (each) => `field ${each.field ?? 'FIELD'}`],
@@ -72,12 +79,21 @@ export const CONTROLLER_TROUBLES = [
   },
   {
     tone: 'alarm',
-    applies: waitsForInputs,
+    applies: waitsForCouplers,
     label: () => 'waits for inputs',
     title: (all) => `${are(all.length, 'controller')} waiting for silent couplers`,
     detail: silentNames,
-    effect: 'The program does not run, and all its outputs are safe. It goes on by itself when the inputs return, so keep clear of the machine.',
+    effect: WAITS,
     steps: HEAR_COUPLERS,
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => waitsForInputs(each) && !waitsForCouplers(each),
+    label: () => 'waits for a link',
+    title: (all) => `${are(all.length, 'controller')} waiting for other controllers`,
+    detail: senders,
+    effect: WAITS,
+    steps: HEAR_SENDERS,
   },
   {
     tone: 'alarm',
@@ -126,6 +142,15 @@ export const CONTROLLER_TROUBLES = [
   },
   {
     tone: 'warning',
+    applies: (each) => each.silent_links && !waitsForInputs(each),
+    label: () => 'links not valid',
+    title: (all) => `${have(all.length, 'controller')} links that are not valid`,
+    detail: senders,
+    effect: 'It has no fresh signals from the controllers that are named. Its program runs on, and may hold the machine by an interlock.',
+    steps: HEAR_SENDERS,
+  },
+  {
+    tone: 'warning',
     applies: (each) => each.forces,
     label: (each) => `${each.state}, ${count(each.forces, 'force')}`,
     title: (all) => `${have(all.length, 'controller')} forces`,
@@ -167,11 +192,13 @@ const ALARMS = [
     [["Give it the others' host.key, and stop it."], START_HOST]],
   [/no named token/, 'no list of tokens', "Scans go on, but it refuses personal tokens until it knows which have been revoked.",
     [['Start the hosts that are down. Only if they cannot come back:', () => 'token trust']]],
+  [/MQTT|Modbus server/, 'trouble serving SCADA', 'Scans go on, but SCADA or a panel may not get values from this host.',
+    [['Put right what the alarm names: the broker, its rights or the port.']]],
   [/datagrams/, 'a network alarm', 'Lost packets can cause takeovers, and at worst trips. The alarm ends a minute after the last loss.',
     [['Check its network card, cable and firewall.'], DRAIN_HOST]],
   [/deploy|revision|accept-loss/, 'a deploy to finish', 'Some controllers do not run the program that was last deployed, or cannot use this host.',
     [['See what is held up, and why:', () => 'deploy --dry-run'], ['Once that is put right:', () => 'deploy']]],
-  [/./, 'an alarm', 'It may not be able to take over when another host fails.',
+  [/./, 'an alarm', 'Its controllers run on, but it may not do all that it should.',
     [['See its log. If the alarm lasts, move its controllers to other hosts:', DRAIN_HOST[1]]]],
 ];
 const alarmsOf = (host, kind) => (host.alarms ?? []).filter((text) => ALARMS.find(([pattern]) => pattern.test(text)) === kind);
