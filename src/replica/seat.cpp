@@ -137,7 +137,10 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   // To both sides this is a broken link, which every rule allows for.
   if (context_.editions.find(sync.edition.value) == nullptr) return;
   // So is this. An owner may not have heard yet that the seat is about to get another host.
-  if (context_.closed() && !(copy_ && copy_->has_base())) return;
+  // If it has paired this copy just now, though, silence would cost it a claim.
+  const bool is_paired =
+      copy_ && sync.life == copy_->life && sync.standing == wire::Standing::paired;
+  if (context_.closed() && !(copy_ && copy_->has_base()) && !is_paired) return;
   if (!copy_) {
     copy_ = std::make_unique<Copy>(context_, storage_);
     take(Turn::give_up);

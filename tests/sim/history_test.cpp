@@ -31,6 +31,12 @@ TEST(Histories, RunNoProgramWithoutAVitalCouplerThatIsStillOrAgainInTheRoster) {
   expect_sound("vital", 2135);
 }
 
+TEST(Histories, DegradeNoScanWhenASeatClosesJustAsItIsPaired) {
+  for (const std::uint64_t seed : {90030225, 90035251, 90048146, 90062514}) {
+    expect_sound("growth", seed);
+  }
+}
+
 TEST(Histories, AreTheSameEveryTime) {
   const auto trace_of = [](std::uint64_t seed) {
     std::string text;
