@@ -411,6 +411,11 @@ components:
         seats: {type: array, items: {$ref: "#/components/schemas/Copy"}}
         editions: {type: array, items: {type: integer}, description: The ids of the programs that it has}
         key_id: {type: string, description: Equal on hosts that have the same host.key}
+        key_step: {type: integer, description: 'From 1 to 3 while `vplc rekey` replaces the key'}
+        spare_key_id: {type: string, description: The other key that it takes meanwhile}
+        old_key_ms:
+          type: array
+          description: Pairs of a controller's id and the age of its couplers' last use of the old key
         vacant:
           type: array
           description: The seats that hold no copy
