@@ -113,6 +113,13 @@ With those constants, one fault-free run of 6 s each:
 
 The third run took 30 s in all, against 15 for the first, so the fourth may only have been slow to start. The cause was not looked for.
 
+### The model, fitted again
+
+With one coupler to a datagram, 15% of the load on 16 CPUs got three CPUs for its 2 ms lanes, which were full, and seven for the field, which was idle half
+of the time. The model had a frame and its answer at 5.2 µs for the hosts and 15 for the field. [Measured](cold-lines.md), they cost the hosts 7.5 µs, and the field 7 with
+one coupler and 9.5 with eight. It also still gave each record a datagram of its own, and each answer to two copies. With the new constants that plant got five and five:
+its longest gap went from 8.46 periods to 1.99, in one run each. A quarter of the load on those 16 CPUs did not start before, and now starts but does not hold.
+
 ### Wrong guesses
 
 - **That fewer spinning CPUs would be better in itself**, since bare threads stall less on fewer. In no pair of plans above was it. Room for a slow

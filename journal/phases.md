@@ -79,6 +79,8 @@ two, and a version of our own might save half.
 
 ## What is left
 
+[Cold lines and long paths](cold-lines.md) takes this up, and has later figures.
+
 Rounds spread a plant's scans less evenly. The fullest tenth of a period now has 2.00 times the emptiest at 2 ms, and 2.13 at 10 ms, where the test
 had demanded under 2. It now demands under 1.75 of sliding fifths, which is weaker.
 

@@ -158,6 +158,16 @@ TEST(CpuPlan, InAShortageNoKindOfWorkIsSaturatedWhileAnotherHasCpusToSpare) {
   EXPECT_THAT(plan_cpus(plant, first_cpus(12), true).overload(), HasSubstr("too large"));
 }
 
+TEST(CpuPlan, SmallSegmentsCostTheLanesTooAndNotOnlyTheField) {
+  const plant::Plant plant = generated(
+      {.hosts = 15, .controllers = "2ms=30,10ms=40,100ms=24", .segment = 1, .standbys = 1});
+  const CpuPlan plan = plan_cpus(plant, first_cpus(16), true);
+  std::set<std::uint32_t> fastest;
+  for (const os::CpuList& cpus : plan.hosts) fastest.insert(cpus[0]);
+  // They have 2.4 CPUs of work, which on three missed over a thousand deadlines.
+  EXPECT_GE(fastest.size(), 5U);
+}
+
 TEST(CpuPlan, NothingIsPinnedOnTwoCpus) {
   const CpuPlan plan = plan_cpus(small(), first_cpus(2), true);
   EXPECT_EQ(plan.hosts, std::vector<os::CpuList>(6));

@@ -126,6 +126,27 @@ TEST_F(HostTest, ACleanStopAndStartLosesNothing) {
   EXPECT_GT(seat_on(protected_owner())->cycle, before);
 }
 
+TEST_F(HostTest, ASnapshotLeavesOutOnlyASeatThatHasStayedVacant) {
+  const std::uint32_t owner = protected_owner();
+  const Instant before = os::now();
+  // The seat that began the run is always given.
+  const std::uint32_t next = (owner + 1) % kHosts;
+  Host& host = *hosts_[seat_on(next)->started == wire::Epoch::none ? next : (next + 1) % kHosts];
+  host.set_presence(replica::Presence::draining);
+  ASSERT_TRUE(eventually([&] { return host.snapshot(os::now()).seats.empty(); }));
+  EXPECT_EQ(host.seat(id_).controller, id_);
+  EXPECT_EQ(host.snapshot().seats.size(), 1U);
+  EXPECT_EQ(hosts_[protected_owner()]->snapshot(os::now()).seats.size(), 1U);
+
+  host.set_presence(replica::Presence::serving);
+  hosts_[owner].reset();
+  EXPECT_TRUE(eventually([&] {
+    const auto seats = host.snapshot(os::now()).seats;
+    return !seats.empty() && seats[0].role >= Role::standby;
+  }));
+  EXPECT_EQ(host.snapshot(before).seats.size(), 1U);
+}
+
 TEST_F(HostTest, AConfirmedWriteSurvivesTheDeathOfEveryHost) {
   write_target(target_);
   hosts_ = {};
