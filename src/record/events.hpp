@@ -45,26 +45,13 @@ struct Started {
   }
 };
 
-/// See replica::ScanInput.
-struct Scanned {
+/// A replica::ScanInput, with its lists as bytes.
+struct Scanned : replica::ScanFacts {
   static constexpr Kind kKind = Kind::scanned;
-  wire::ScanId scan;
-  wire::ScanId previous;
-  Duration time{};
-  bool ran = true;
-  CouplerSet refreshed = 0;
-  CouplerSet valid = 0;
-  std::uint32_t missed = 0;
-  Instant due;
-  Instant began;
-  Instant ended;
   /// An Instant for each segment, as it lies in memory.
   ByteView sampled;
-  /// The %I area, without some or all of the zeros at its end.
-  ByteView inputs;
   /// Each write with its 32-bit length before it.
   ByteView writes;
-  ByteView forces;
   /// 0 if it is not known.
   wire::Digest edition;
   /// A run of wire::Patch: what links changed, and the time of day. The event may end before it.

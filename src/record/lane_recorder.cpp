@@ -25,10 +25,7 @@ void LaneRecorder::started(std::uint32_t controller, wire::ScanId from, std::uin
 void LaneRecorder::scanned(const replica::ScanInput& input) {
   const ByteView sampled(reinterpret_cast<const std::uint8_t*>(input.sampled.data()),
                          input.sampled.size_bytes());
-  const ByteView inputs = input.inputs;
-  const Scanned event{input.scan,  input.previous, input.time, input.ran,    input.refreshed,
-                      input.valid, input.missed,   input.due,  input.began,  input.ended,
-                      sampled,     inputs,         {},         input.forces, {input.edition}};
+  const Scanned event{input, sampled, {}, {input.edition}};
   std::size_t write_bytes = 0;
   for (const ByteView write : input.writes) write_bytes += sizeof(std::uint32_t) + write.size();
   std::array<std::uint8_t, 2 * sizeof(st::Calendar)> room{};
@@ -36,7 +33,7 @@ void LaneRecorder::scanned(const replica::ScanInput& input) {
   const std::size_t linked_bytes = input.linked.size() + calendar.size();
 
   const std::size_t content =
-      sampled.size() + inputs.size() + input.forces.size() + write_bytes + linked_bytes;
+      sampled.size() + input.inputs.size() + input.forces.size() + write_bytes + linked_bytes;
   write_batch(sink_, input.controller, content, [&](wire::Writer& writer) {
     writer(Scanned::kKind);
     Scanned::leading_fields(event, writer);

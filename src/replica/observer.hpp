@@ -6,33 +6,21 @@
 
 namespace vplc::replica {
 
-/// Everything that one scan was computed from. It is reported before anything of the scan is
-/// sent. The scan may yet be discarded, if another copy takes over without it.
-struct ScanInput {
-  std::uint32_t controller = 0;
+/// The part of a scan's report that a recording keeps just as it is.
+struct ScanFacts {
   ScanId scan;
   ScanId previous;
-  /// The Edition that ran.
-  std::uint64_t edition = 0;
   /// What the program's timers saw.
   Duration time{};
-  /// The %I area, which is zero beyond these bytes. It was written first.
+  /// The %I area, which is zero beyond these bytes.
   ByteView inputs;
-  /// Each a run of wire::Patch. They were applied next, in order.
-  std::span<const ByteView> writes;
-  /// A run of wire::Patch: what links changed. It was applied next.
-  ByteView linked;
-  /// The time of day, if the program ran and asks for it.
-  std::optional<st::Calendar> calendar;
-  /// A run of Force. They were applied next, and again at the end of the scan.
+  /// A run of Force.
   ByteView forces;
-  /// Then the program ran, unless it is faulted or stopped. A run that faults is undone, and is
-  /// reported as not having run.
+  /// False if the program is faulted or stopped. A run that faults is undone, and is reported as
+  /// not having run.
   bool ran = true;
-  /// For each segment, its clock at the newest sample used so far.
-  std::span<const Instant> sampled;
-  /// Couplers whose inputs this scan took from that sample, and those that count as valid. The
-  /// others keep their last inputs, or take their substitute once invalid.
+  /// Couplers whose inputs this scan took from their newest sample, and those that count as valid.
+  /// The others keep their last inputs, or take their substitute once invalid.
   CouplerSet refreshed = 0;
   CouplerSet valid = 0;
   /// Periods skipped just before this scan.
@@ -40,6 +28,25 @@ struct ScanInput {
   Instant due;
   Instant began;
   Instant ended;
+};
+
+/// Everything that one scan was computed from. It is reported before anything of the scan is
+/// sent. The scan may yet be discarded, if another copy takes over without it.
+///
+/// The image got `inputs` first, and then `writes`, `linked` and `forces`. Then the program ran,
+/// and the forces were applied again.
+struct ScanInput : ScanFacts {
+  std::uint32_t controller = 0;
+  /// The Edition that ran.
+  std::uint64_t edition = 0;
+  /// For each segment, its clock at the newest sample used so far.
+  std::span<const Instant> sampled;
+  /// Each a run of wire::Patch, in order.
+  std::span<const ByteView> writes;
+  /// A run of wire::Patch: what links changed.
+  ByteView linked;
+  /// The time of day, if the program ran and asks for it.
+  std::optional<st::Calendar> calendar;
 };
 
 enum class Milestone : std::uint8_t {

@@ -116,14 +116,14 @@ void Script::beat(const Beat& how) {
   now_ += kPeriod;
   scan_time_ += kPeriod;
   const Instant began = now_ + how.delay;
-  replica::ScanInput input{.controller = plant_.controllers[0].id,
-                           .scan = {epoch_, scan_.cycle + 1},
-                           .previous = scan_,
-                           .edition = edition_->id,
-                           .time = scan_time_,
-                           .due = now_,
-                           .began = began,
-                           .ended = began + 100us};
+  replica::ScanInput input{{.scan = {epoch_, scan_.cycle + 1},
+                            .previous = scan_,
+                            .time = scan_time_,
+                            .due = now_,
+                            .began = began,
+                            .ended = began + 100us},
+                           plant_.controllers[0].id,
+                           edition_->id};
   const ByteSpan area = ByteSpan(image_).subspan(program.inputs().offset, program.inputs().size);
   take_inputs(input, area);
   const ByteView write = how.write;

@@ -76,12 +76,12 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   image.settle();
   if (!copy.audit(false)) return std::nullopt;
 
-  ScanInput input{.controller = context.spec.id,
-                  .scan = {copy.epoch, copy.held.cycle + 1},
-                  .previous = copy.held,
-                  .sampled = std::span(ledger.sampled).first(context.spec.io.segments.size()),
-                  .due = copy.due,
-                  .began = now};
+  ScanInput input{{.scan = {copy.epoch, copy.held.cycle + 1},
+                   .previous = copy.held,
+                   .due = copy.due,
+                   .began = now},
+                  context.spec.id};
+  input.sampled = std::span(ledger.sampled).first(context.spec.io.segments.size());
   input.missed = schedule_next_scan(copy, now);
   const bool was_halted = ledger.halted();
   take_input_image(copy, clients, orders, input);
