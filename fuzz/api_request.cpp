@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "../tests/api/fake_hosts.hpp"
-#include "../tests/api/memory_connection.hpp"
+#include "../tests/api/one_request.hpp"
 #include "base/error.hpp"
 #include "plant/generate.hpp"
 
@@ -38,7 +38,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   api::FakeController controller{bench.loaded};
   api::FakeHost host(bench.plant, controller, 0);
   api::Service service(bench.plant, 0, host);
-  api::MemoryConnection connection(request);
+  api::OneRequest connection(request);
   VPLC_INVARIANT(!connection.serve(service).starts_with("HTTP/1.1 500"));
   return 0;
 }

@@ -24,3 +24,15 @@ Four things in the library had to be allowed for:
 - Its orderly close would leave a TIME_WAIT timer for every call. `ClosingSocket` takes over a copy of the descriptor.
 
 What was lost: a request that is not HTTP, or whose head is over about 32 KB, gets the library's own page and not our JSON.
+
+## Cost
+
+CPU time of a host's API threads for one `GET /v1/host` over TLS, from 1,000 calls of a Python client, three times each on a busy machine:
+
+| | A connection for each call | One connection for all |
+|---|---|---|
+| Release 0.3.0, which closes each | 1,003 to 1,068 µs | 885 to 1,032 µs |
+| libmicrohttpd | 1,322 to 1,588 µs | 190 to 209 µs |
+
+So a client that keeps its connection costs a fifth, and one that does not costs 30 to 50% more. The likely cause is the handshake of GnuTLS, which the
+library uses in place of OpenSSL, but that was not profiled. The commands and the relay still open a connection for each call.

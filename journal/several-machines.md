@@ -46,3 +46,9 @@ A recording had the description only after a deploy. Now every recording keeps t
 
 The trace could have gained a row for each sample. That would double it, and a script that takes every other event for `safe` would go wrong in silence.
 Three more columns on each applied frame give the same for every sample that was used. The inputs come from the coupler's record, not from a host's.
+
+## A rehearsal
+
+34 network namespaces on one busy machine ran 30 hosts, three fields and a desk, with 165 controllers of 50 ms to 2.5 s. In 150 s they had 14 random faults and a power cut.
+The verdict was `held`, with all 286,198 scans checked in 3 s. Another run, of six hosts, followed a deploy through etcd. A bridge has no pauses of its own, so
+only the test that unplugs a field has shown a miss put down to the network.

@@ -2,7 +2,7 @@
 #include <latch>
 #include <thread>
 
-#include "api/memory_connection.hpp"
+#include "api/one_request.hpp"
 #include "api/served_plant.hpp"
 #include "client/json.hpp"
 
@@ -29,7 +29,7 @@ class HttpTest : public ServedPlant {
     return request("PUT /v1/controllers/mixer/tags/Target", headers, body);
   }
 
-  std::string ask(const std::string& text) { return MemoryConnection(text).serve(unseated_); }
+  std::string ask(const std::string& text) { return OneRequest(text).serve(unseated_); }
 
   std::string token_ = plant::read_token(plant_, plant::Access::operate);
   FakeHost host_{plant_, mixer_, 3};
@@ -63,7 +63,7 @@ TEST_F(HttpTest, AWriteWhoseCallerHasGoneIsDropped) {
   FakeHost owner(plant_, mixer_, 0);
   Service thawed(plant_, 0, owner);
   const std::string text = put_target("Content-Length: 1\r\nVplc-Direct: 1\r\n", "1");
-  MemoryConnection connection(text);
+  OneRequest connection(text);
   connection.gone = [] { return true; };
   EXPECT_THAT(connection.serve(thawed), answers(503, "gone"));
   EXPECT_EQ(writes_applied(), 0);
@@ -72,7 +72,7 @@ TEST_F(HttpTest, AWriteWhoseCallerHasGoneIsDropped) {
 TEST_F(HttpTest, ARelayStopsTryingWhenItsCallerGoes) {
   with_mixer([](FakeController& mixer) { mixer.outcomes.assign(10, replica::Outcome::busy); });
   const std::string text = put_target("Content-Length: 1\r\n", "1");
-  MemoryConnection connection(text);
+  OneRequest connection(text);
   connection.gone = [&] { return with_mixer([](auto& mixer) { return mixer.cycle > 0; }); };
   connection.serve(unseated_);
   EXPECT_EQ(with_mixer([](FakeController& mixer) { return mixer.cycle; }), 1);
@@ -161,7 +161,7 @@ TEST_F(HttpTest, ReadersThatFillTheirShareLeaveOperatorsTheirs) {
   readers.reserve(client::kMaxRelayedCalls);
   for (std::ptrdiff_t count = 0; count < client::kMaxRelayedCalls; ++count) {
     readers.emplace_back([&] {
-      MemoryConnection connection(read);
+      OneRequest connection(read);
       connection.gone = [&] {
         admitted.count_down();
         released.wait();
@@ -174,7 +174,7 @@ TEST_F(HttpTest, ReadersThatFillTheirShareLeaveOperatorsTheirs) {
   EXPECT_THAT(ask(read), answers(429, "at once"));
   EXPECT_THAT(ask(request("GET /v1/status")), answers(200, "mixer"));
   for (const std::string& operation : operations) {
-    MemoryConnection connection(operation);
+    OneRequest connection(operation);
     connection.gone = [] { return true; };
     EXPECT_THAT(connection.serve(unseated_), answers(503, "gone"));
   }

@@ -7,9 +7,9 @@
 
 namespace vplc::api {
 
-class MemoryConnection final : public Connection {
+class OneRequest final : public Connection {
  public:
-  explicit MemoryConnection(std::string_view request) : request_(request) {}
+  explicit OneRequest(std::string_view request) : request_(request) {}
 
   [[nodiscard]] bool abandoned() const override { return gone(); }
   [[nodiscard]] std::string peer() const override { return "127.0.0.9"; }
