@@ -77,6 +77,21 @@ TEST(VendorText, StringFunctionsTakeTheVendorsNames) {
                                           {"STRING", "LEFT(SIZE := 2, STR := s)", "'ab'"}});
 }
 
+TEST(VendorText, APointerMayBeIndexed) {
+  Machine machine(program_of(
+      "a : ARRAY[1..3] OF INT := [5, 6, 7]; p : POINTER TO INT; i : LINT := 1; none : BOOL;",
+      "p := SEL(none, ADR(a[2]), NULL);\np[i] := p[-1] + p[0];"));
+  ASSERT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get("a"), "[5, 6, 11]");
+  for (const char* index : {"100000", "-100000", "2147483648", "-9223372036854775808"}) {
+    machine.set("i", index);
+    EXPECT_THAT(machine.scan(), HasSubstr("3:1: this reference")) << index;
+  }
+  machine.set("i", "40");
+  machine.set("none", "TRUE");
+  EXPECT_THAT(machine.scan(), HasSubstr("this reference is NULL"));
+}
+
 TEST(VendorText, AStaticVariableIsSharedByAllCalls) {
   Machine machine(
       "FUNCTION Next : INT VAR_STAT n : INT := 10; END_VAR n := n + 1; Next := n; END_FUNCTION\n"
@@ -294,6 +309,7 @@ TEST(Unsupported, IsNamedInOneMessageThatSaysWhatToDo) {
       {exported("<body><ST/><addData><data><CFC/></data></addData></body>"), "graphical bodies"},
       {"<RSLogix5000Content/>", "Rockwell"},
       {"IF Line.Go THEN n := 1; END_IF", "text outside a unit"},
+      {"FUNCTION_BLOCK B VAR_GENERIC CONSTANT n : INT; END_VAR", "VAR_GENERIC"},
       {"IE_VER := 2.26;", "Rockwell"},
       {program_of("n : INT;", "<<<<<<< HEAD\nn := 1;\n=======\n>>>>>>> new"), "merge conflict"},
       {"<html/>", "this kind of XML"},

@@ -88,6 +88,30 @@ Expression part(Expression whole, const syntax::Expression& source) {
   return result;
 }
 
+/// `pointer[index]`, which counts in elements from the one that it points to.
+Expression pointed_element(Expression pointer, Expression index) {
+  const Type& type = *pointer.type;
+  const Position position = pointer.position;
+  const Type& wide = elementary("LINT");
+  // An index so large that it would wrap round to a sound place is made to lead outside instead.
+  const auto number = [&](Integer value) { return make_constant(wide, {value}, position); };
+  const auto apply = [&](std::string_view name, Expression left, Expression right) {
+    return make_intrinsic(name, wide, list_of(std::move(left), std::move(right)));
+  };
+  const auto clamp = [&](Expression value, Integer low, Integer high) {
+    return apply("MAX", apply("MIN", std::move(value), number(high)), number(low));
+  };
+  Expression steps = clamp(convert_explicitly(require_integer(std::move(index), "an index"), wide),
+                           INT32_MIN, INT32_MAX);
+  // Following it first makes NULL fault, whatever the index.
+  Expression first =
+      make_node(Op::address, type, position, list_of(dereference(std::move(pointer))));
+  Expression offset = apply("ADD", convert_explicitly(std::move(first), wide),
+                            apply("MUL", std::move(steps), number(type.element->size)));
+  return dereference(
+      make_intrinsic("CAST", type, list_of(clamp(std::move(offset), 0, UINT32_MAX))));
+}
+
 }  // namespace
 
 const Variable* root_variable(const Expression& place) {
@@ -323,6 +347,10 @@ Expression Checker::index(const syntax::Expression& source) {
   if (source.operands.size() == 1) fail(source.position, "expected an index between the brackets");
   for (std::size_t next = 1; next < source.operands.size();) {
     const Type& type = *array.type;
+    if (type.is(Kind::pointer) && !type.is_interface()) {
+      array = pointed_element(std::move(array), expression(source.operands[next++], nullptr));
+      continue;
+    }
     if (type.element == nullptr || type.is_scalar()) {
       fail(source.operands[next].position, "{} cannot be indexed", type.name);
     }

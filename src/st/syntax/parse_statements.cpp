@@ -47,7 +47,8 @@ bool Parser::at_case_label() const {
   if (peek().kind == TokenKind::keyword) return at_any({"TRUE", "FALSE"});
   if (peek().kind != TokenKind::name)
     return peek().kind != TokenKind::address && !at_any({";", "."});
-  const std::size_t after = at(".", 1) ? 3 : 1;
+  std::size_t after = 1;
+  while (at(".", after)) after += 2;
   return at(":", after) || at(",", after) || at("..", after) || at("+", after) || at("-", after);
 }
 

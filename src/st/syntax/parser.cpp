@@ -76,7 +76,8 @@ void Parser::fail_expecting(std::string_view wanted) const {
 
 /// These words are not reserved, so one counts only where a name could not stand.
 void Parser::refuse_unsupported() const {
-  const bool word_follows = peek(1).kind == TokenKind::name || at("TO", 1) || at("FROM", 1);
+  const bool word_follows =
+      peek(1).kind == TokenKind::name || at("TO", 1) || at("FROM", 1) || at("CONSTANT", 1);
   if (peek().kind != TokenKind::keyword && !(word_follows && peek().kind == TokenKind::name))
     return;
   const bool assigns = at("=", 2) && (at("S", 1) || at("R", 1) || at("REF", 1));

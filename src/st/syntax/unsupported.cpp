@@ -43,6 +43,7 @@ const Feature* find_feature(std::string_view word) {
        "VAR_ACCESS is not supported; leave it out, since clients reach variables by their names"},
       {{"(CONFIG)"},
        "initial values in VAR_CONFIG are not supported; give each where its instance is declared"},
+      {{"VAR_GENERIC"}, "VAR_GENERIC is not supported; size the block with a global constant"},
       {{"{IF"}, "conditional compilation is not supported; keep only the branch that applies"},
       {{"(:=)"},
        "an assignment within an expression is not supported; make it a statement of its own, or "
