@@ -1,7 +1,8 @@
 """A Modbus TCP gateway that takes one connection at a time: modbus_gateway.py IP PORT.
 
 Each unit has holding registers. It prints each connection, and each change of a unit's first
-register, as JSON. SIGUSR1 makes unit 2 silent or lets it answer again, and SIGUSR2 drops the connection.
+register, as JSON. SIGUSR1 makes unit 2 silent or lets it answer again. SIGUSR2 drops the
+connection.
 """
 
 import asyncio

@@ -140,6 +140,27 @@ TEST(Inheritance, CopyingAnInstanceLeavesItsClass) {
   EXPECT_EQ(machine.get("n"), "12");
 }
 
+TEST(Interfaces, PassEveryKindOfParameterInAnyOrder) {
+  Machine machine(R"(
+    TYPE Pair : STRUCT a, b : INT; END_STRUCT END_TYPE
+    INTERFACE I METHOD Mix : Pair VAR_INPUT p : Pair; s : STRING; x : LREAL; END_VAR
+      VAR_IN_OUT list : ARRAY[*] OF INT; n : INT; END_VAR VAR_OUTPUT text : STRING; END_VAR END_METHOD END_INTERFACE
+    FUNCTION_BLOCK B IMPLEMENTS I VAR k : INT; END_VAR
+      METHOD FB_init VAR_INPUT a, b : BOOL; first : INT; END_VAR k := first; END_METHOD
+      METHOD Mix : Pair VAR_OUTPUT text : STRING; END_VAR VAR_IN_OUT n : INT; list : ARRAY[*] OF INT; END_VAR
+        VAR_INPUT x : LREAL; s : STRING; p : Pair; END_VAR
+        Mix.a := p.b + k; Mix.b := TO_INT(x); text := CONCAT(s, '!'); n := n + 1; list[UPPER_BOUND(list, 1)] := 9;
+      END_METHOD
+    END_FUNCTION_BLOCK
+    FUNCTION Local : Pair VAR_INPUT k : INT; END_VAR VAR b : B(k); i : I := b; p : Pair := (b := 2); END_VAR
+      Local := i.Mix(p, 's', 3.0, list, n, text);
+    END_FUNCTION
+    VAR_GLOBAL list : ARRAY[1..2] OF INT; n : INT; text : STRING; END_VAR)" +
+                  program_of("p : Pair;", "p := Local(40);"));
+  ASSERT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("p list n text"), "(a := 42, b := 3) [0, 9] 1 's!'");
+}
+
 TEST(Interfaces, CanBeComparedAndQueried) {
   Machine machine(
       kDrives +
@@ -202,6 +223,32 @@ TEST(Interfaces, APartMayHoldPartsOfItsOwnKind) {
   machine.set("loop", "TRUE");
   EXPECT_THAT(machine.scan(),
               testing::AllOf(testing::StartsWith("6:"), HasSubstr("limit of 32 levels")));
+}
+
+TEST(Interfaces, ALongMethodKeepsItsVariablesWhileItIsCalledAgain) {
+  std::string sums;
+  for (int at = 0; at < 400; ++at) sums += "sum := sum + r;";
+  Machine machine(
+      "INTERFACE I METHOD M : DINT VAR_INPUT n : DINT; END_VAR END_METHOD END_INTERFACE "
+      "FUNCTION_BLOCK B IMPLEMENTS I VAR me : I := THIS^; END_VAR "
+      "METHOD M : DINT VAR_INPUT n : DINT; END_VAR VAR sum : DINT; r : REFERENCE TO DINT REF= n; "
+      "END_VAR "
+      "IF n > 0 THEN sum := me.M(n - 1); END_IF " +
+      sums + "M := sum; END_METHOD END_FUNCTION_BLOCK" +
+      program_of("b : B; n : DINT := 31; sum : DINT;", "sum := b.M(n);"));
+  ASSERT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get("sum"), std::to_string(400 * 31 * 32 / 2));
+  machine.set("n", "32");
+  EXPECT_THAT(machine.scan(), HasSubstr("limit of 32 levels"));
+}
+
+TEST(Methods, OfAProgramMayRunWithoutItsBody) {
+  Machine machine(
+      "PROGRAM Belt VAR On AT %QX0.0 : BOOL; n : INT; END_VAR n := -1; END_PROGRAM "
+      "ACTION Go: On := TRUE; n := n + 1; END_ACTION" +
+      program_of("n : INT;", "Belt.Go(); n := Belt.n;"));
+  ASSERT_EQ(machine.scan(2), "");
+  EXPECT_EQ(machine.get_all("Main.n Belt.On"), "2 TRUE");
 }
 
 TEST(Interfaces, CodeGrowsOnlyInProportionToTheBlocks) {
@@ -363,9 +410,18 @@ TEST(Classes, MistakesAreNamed) {
       {block + "A METHOD PRIVATE M END_METHOD " + block + "B EXTENDS A M();", "PRIVATE"},
       {block + "ABSTRACT A" + program_of("a : A;", ""), "A is ABSTRACT"},
       {kStarted + program_of("b : Base;", ""), "takes 1 arguments"},
+      {heir("VAR n : INT := M(); END_VAR METHOD M : INT END_METHOD"), "contains itself"},
       {"METHOD M END_METHOD", "in the file of its block"}};
   for (const auto& [source, message] : cases)
     EXPECT_THAT(errors_of(source), HasSubstr(message)) << message;
+}
+
+TEST(Classes, InheritanceHasALimit) {
+  std::string text = "FUNCTION_BLOCK A VAR ";
+  for (int at = 0; at < 2000; ++at) text += fmt::format("v{} : INT;", at);
+  text += " END_VAR";
+  for (int at = 0; at < 2000; ++at) text += fmt::format(" FUNCTION_BLOCK B{} EXTENDS A", at);
+  EXPECT_THAT(errors_of(text), HasSubstr("limit of 1000000"));
 }
 
 TEST(Classes, TheirWordsAreStillNames) {
