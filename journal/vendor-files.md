@@ -21,7 +21,9 @@ Each extension is accepted only where 0.3.0 gave an error, and becomes statement
 
 - A global keeps its plain tag unless two lists share the name. Always qualifying it would have renamed retained variables.
 - A missing closing keyword could also be a file that was cut short. So it is refused where an earlier unit in the file has one.
-- `AT %I*` stays refused. Taking it as an ordinary variable would run more TwinCAT projects, with outputs that drive nothing.
+- `AT %I*` was refused at first, since as an ordinary variable it drives nothing. But it alone stopped five of 27 TwinCAT projects, and TwinCAT
+  runs unlinked variables too. Now `VAR_CONFIG` gives the address with no edit to the project, and each that has none gets a warning.
+- In XML an unknown type or function is far more often from a library than mistyped, so all are listed in one message.
 - An unsupported feature hides ordinary errors, which mostly follow from it, and is named once however often it occurs.
 
 Seeding the fuzzer with published programs found an older fault: a program's own `MIN` replaced the one that the standard timers call.
@@ -30,10 +32,19 @@ We had also guessed that PLCopen's strings are always quoted. OpenPLC's editor s
 ## Devices
 
 Refusing a 32-bit variable over a block with no stated order would stop plants that followed 0.3.0's manual, which promised the low
-word first. So `vplc check` warns instead. Write functions are set for the device, not the block, since `setup` and the watchdog need them too.
+word first. So hosts and fields take such a block, as they must beside those of 0.3.0, which do not know the key. A warning let a
+wrong number through, so `vplc check` and `vplc deploy` refuse it. Stating `"low_first"` would have counted as a new coupler and needed a stop, and now does not. Write functions are set for the device, not the block, since `setup` and the watchdog need them too.
 
 Beckhoff's BK7300 manual says that the watchdog time can be written only while the watchdog is not active, so a `setup` that is repeated on
 each connection could keep such a device absent. Ignoring every refusal would hide a wrong time. The field reads the register back instead.
 
-Units behind one gateway still have a connection each. On a shared one, a unit that does not answer would hold up the others for a
-whole timeout, and closing it to discard old outputs would interrupt them all.
+Many gateways take only one or two connections, so the units behind one share it.
+
+| Option | Why not |
+|---|---|
+| A lock around each request | A silent unit holds the others for a whole timeout, at least a second, and they all go absent. Its late answer would reach the wrong unit |
+| Every unit's request in flight at once | The standard allows it, but a small gateway may serve only one |
+| **One at a time, but overtake after a quarter of the watchdog** | Chosen. Answers are matched by their transaction's number |
+
+Each unit keeps its libmodbus client, on a local socket to one thread that renumbers the frames. A lone device connects directly, as before.
+A unit that gives up closes the shared connection only if no later request was answered, since only then can old outputs still be on their way.

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "st/carry_plan.hpp"
 #include "st/machine.hpp"
 #include "st/translate.hpp"
 
@@ -370,6 +371,19 @@ TEST(Changes, ReferencesAndInterfacesFollowTheirVariables) {
     EXPECT_EQ(after.get_all("g[0].turns g[1].turns kind.turns text gone"), "0 20 10 'abc' TRUE");
     EXPECT_EQ(after.get("g[2].turns"), what == Carry::everything ? "20" : "10");
   }
+}
+
+TEST(Changes, AreARiskOnlyIfSomethingThatAReferenceMayLeadToGoes) {
+  const auto with = [](const std::string& variables) {
+    return compile_text(
+        kDrives +
+        " FUNCTION_BLOCK B VAR_IN_OUT n : DINT; END_VAR METHOD M END_METHOD END_FUNCTION_BLOCK" +
+        program_of(variables + "d : Drive; b : B;", ""));
+  };
+  const auto before = with("g : Geared; l : Lamp; n : DINT;");
+  EXPECT_THAT(plan_online_change(*before, *with("x : STRING; g : Motor;")).risks(), IsEmpty());
+  EXPECT_THAT(plan_online_change(*before, *with("l : Lamp;")).risks(),
+              ElementsAre(HasSubstr("d is made NULL")));
 }
 
 TEST(Classes, MistakesAreNamed) {

@@ -17,6 +17,8 @@ struct Item {
   std::size_t offset;
 };
 
+using Places = std::vector<std::pair<Item, Item>>;
+
 /// Whether a reference of the one type may lead to a variable of the other.
 bool may_lead_to(const json& reference, const json& type) {
   const json& wanted = reference.at("points_to");
@@ -41,21 +43,27 @@ class Carrier {
         same_layout_(old_layout == new_layout) {
     const auto is_reference = [](const json& type) { return type.contains("points_to"); };
     if (std::any_of(old_types_.begin(), old_types_.end(), is_reference)) moves_.emplace();
-    const auto is_typed = [](const json& type) { return type.contains("target"); };
-    notes_places_ =
-        carry == Carry::everything && std::any_of(old_types_.begin(), old_types_.end(), is_typed);
   }
 
-  /// Whether a retained reference may lead to a variable that was passed over.
-  [[nodiscard]] bool lacks_places() const {
-    return carry_ == Carry::retained_only && !same_layout_ &&
-           std::ranges::any_of(references_, [](const auto& each) {
-             return std::get<0>(each).type.contains("target");
-           });
+  [[nodiscard]] bool needs_places() const {
+    return !same_layout_ && std::ranges::any_of(references_, [](const auto& each) {
+      return std::get<0>(each).type.contains("target");
+    });
   }
 
-  /// Call last. A reference follows the variable of its own type that it pointed to.
-  void move_references() {
+  /// Each value that both layouts have, before and after. The layouts must outlive the result.
+  static Places places_between(const json& from, std::size_t old_bytes, const json& to,
+                               std::size_t new_bytes) {
+    Carrier all(from, old_bytes, to, new_bytes, Carry::everything);
+    all.places_.emplace();
+    all.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
+    return std::move(*all.places_);
+  }
+
+  /// Call last. A pointer follows the variable of its own type that it pointed to. An interface or
+  /// a REFERENCE TO follows any that fits it, among those that are `kept` of all that were `there`.
+  void move_references(const Places& kept, const Places& there) {
+    std::set<std::string> at_risk;
     const Type& stored = any_pointer_type();
     using Targets = std::map<Integer, std::size_t>;
     std::map<std::string, std::shared_ptr<Targets>> by_type;
@@ -68,27 +76,35 @@ class Carrier {
       }
       const auto type = from.type["points_to"].get<std::string>();
       const bool is_typed = from.type.contains("target");
-      std::shared_ptr<Targets>& known =
-          by_type[is_typed ? from.type.dump() + to.type.dump() : type];
+      const std::string key = is_typed ? from.type.dump() + to.type.dump() : type;
+      std::shared_ptr<Targets>& known = by_type[key];
       if (!known) {
         known = std::make_shared<Targets>(Targets{{0, 0}});
         for (const auto& [source, target] : *moves_) {
           if (!is_typed && source.second == type) known->emplace(source.first, target);
         }
-        for (const auto& [source, target] : places) {
+        for (const auto& [source, target] : kept) {
           if (is_typed && may_lead_to(from.type, source.type) &&
               may_lead_to(to.type, target.type)) {
             known->emplace(source.offset, target.offset);
           }
         }
+        bool may_lose = !is_typed;
+        for (const auto& [source, same] : there) {
+          may_lose =
+              may_lose || (!known->contains(source.offset) && may_lead_to(from.type, source.type));
+        }
+        if (may_lose) at_risk.insert(key);
       }
       const auto follow = [&stored, targets = known](ByteView before, ByteSpan after) {
         const auto move = targets->find(load(stored, before).integer);
         store(stored, {move == targets->end() ? 0 : move->second}, after);
         return move != targets->end();
       };
-      plan.convert(read(from), write(to), follow,
-                   name + " is now NULL: what it pointed to could not be followed");
+      plan.convert(
+          read(from), write(to), follow,
+          name.empty() ? "" : name + " is now NULL: what it pointed to could not be followed");
+      if (name.empty() || !at_risk.contains(key)) continue;
       plan.warn(name + " is made NULL if what it points to cannot be followed");
     }
   }
@@ -117,7 +133,8 @@ class Carrier {
       const Item target{new_types_.at(other.at("type").get<std::size_t>()),
                         to_offset + other.at("offset").get<std::size_t>()};
       if (!member.contains("bit") && !other.contains("bit")) {
-        value(source, target, owner + name, kept);
+        // Each call sets a VAR_IN_OUT again, so its loss is not worth a word.
+        value(source, target, member.contains("in_out") ? "" : owner + name, kept);
       } else if (source.type.value("stored_as", "") != target.type.value("stored_as", "")) {
         note_changed(source, target, owner + name, kept);
       } else if (kept || carry_ == Carry::everything) {
@@ -132,8 +149,6 @@ class Carrier {
   }
 
   CarryPlan plan;
-  /// Each value before and after, for references that may lead to several types.
-  std::vector<std::pair<Item, Item>> places;
 
  private:
   template <typename... Arguments>
@@ -164,7 +179,7 @@ class Carrier {
       return from.type.contains(key) && to.type.contains(key);
     };
     if (moves_) moves_->try_emplace({from.offset, from.type.at("name")}, to.offset);
-    if (notes_places_) places.emplace_back(from, to);
+    if (places_) places_->emplace_back(from, to);
     if (both("points_to")) {
       references_.emplace_back(from, to, name);
     } else if (both("members")) {
@@ -283,7 +298,7 @@ class Carrier {
   std::size_t new_bytes_;
   Carry carry_;
   bool same_layout_;
-  bool notes_places_ = false;
+  std::optional<Places> places_;
   /// Where each value went, by its old offset and type. Kept only if there are references.
   std::optional<std::map<std::pair<std::size_t, std::string>, std::size_t>> moves_;
   std::vector<std::tuple<Item, Item, std::string>> references_;
@@ -303,12 +318,12 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     Carrier carrier(from, old_bytes, to, new_bytes, carry);
 
     carrier.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
-    if (carrier.lacks_places()) {
-      Carrier all(from, old_bytes, to, new_bytes, Carry::everything);
-      all.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
-      carrier.places = std::move(all.places);
+    if (carrier.needs_places()) {
+      carrier.move_references(Carrier::places_between(from, old_bytes, to, new_bytes),
+                              Carrier::places_between(from, old_bytes, from, old_bytes));
+    } else {
+      carrier.move_references({}, {});
     }
-    carrier.move_references();
     return std::move(carrier.plan);
   } catch (const json::exception& error) {
     throw InputError(fmt::format("a saved layout is damaged: {}", error.what()));

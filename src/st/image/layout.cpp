@@ -44,6 +44,7 @@ class LayoutWriter {
         if (field.storage != Storage::member) continue;
         entry["members"].push_back(
             variable(field.name, *field.type, field.offset, field.retained, field.constant));
+        if (field.section == Section::in_out) entry["members"].back()["in_out"] = true;
         if (field.non_retain && marks_non_retain_) entry["members"].back()["non_retain"] = true;
       }
     } else if (type.is(Kind::array)) {
