@@ -19,7 +19,7 @@ The first version gave 16 threads a stretch of the controllers each. A descripti
 | 600 controllers on 30 hosts, periods stretched 100 times, one run each on a busy machine | Backup | Restore |
 |---|---|---|
 | 16 threads, in the description's order | 194 s | 199 s |
-| Four calls at once for each host | BK s | RS s |
+| Four calls at once for each host | 22 s | 33 s |
 
 ## Whose backup it is
 

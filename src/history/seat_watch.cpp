@@ -164,10 +164,10 @@ void SeatWatch::update(History& history, const Look& look) {
 void SeatWatch::record_counts(History& history, const Look& look) const {
   const replica::SeatStatus& seat = look.seat;
   if (seat.started != started_ && seat.started != wire::Epoch::none) {
-    Event event = event_of(
-        look, "started",
-        seat.restored != 0 ? "started from its saved state" : "started from its initial values",
-        look.time);
+    Event event =
+        event_of(look, "started",
+                 seat.restored != 0 ? "started from saved values" : "started from initial values",
+                 look.time);
     if (seat.restored != 0) event.cycle = seat.restored;
     history.record({std::move(event), run_topic(look.controller),
                     fmt::format("started {}", look.time.count())});

@@ -41,7 +41,7 @@ class AdviceTest(PageCase):
             self.start("host", self.plant, name)
         self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
 
-    def test_a_tab_that_opens_afterwards_has_each_trouble_and_the_command_that_ends_it(self):
+    def test_a_tab_that_opens_afterwards_has_each_trouble_and_the_command_that_ends_it(self) -> None:
         text = self.plant.read_text().replace('name = "head"', 'name = "head", stay_safe = true', 1)
         self.plant = self.plant.rename(self.folder / "our plant.toml")
         self.plant.write_text(text)
@@ -86,7 +86,7 @@ class AdviceTest(PageCase):
         self.wait_for(lambda: not self.texts(".advice"), "nothing left to do")
         self.assert_no_script_errors()
 
-    def test_dead_hosts_and_lost_controllers_are_brought_back_by_its_commands(self):
+    def test_dead_hosts_and_lost_controllers_are_brought_back_by_its_commands(self) -> None:
         self.up()
         self.visit("host01", f"token={self.token('read')}")
         self.signal_host("host04", signal.SIGKILL)
@@ -101,7 +101,7 @@ class AdviceTest(PageCase):
         self.wait_for_text("#headline", ALL_IS_WELL)
         self.assert_no_script_errors()
 
-    def test_a_personal_token_that_only_reads_serves_until_it_is_revoked(self):
+    def test_a_personal_token_that_only_reads_serves_until_it_is_revoked(self) -> None:
         self.up()
         file = self.folder / "jo.token"
         self.run_vplc("token", self.plant, "issue", "jo", "--file", file)
@@ -127,7 +127,7 @@ class LinkAdviceTest(PageCase):
             + link.format("goes") + 'valid = "Sound"\n',
         )
 
-    def test_a_sender_that_stops_is_named_beside_its_receivers(self):
+    def test_a_sender_that_stops_is_named_beside_its_receivers(self) -> None:
         self.up()
         self.run_vplc("stop", self.plant, "line")
         self.visit("host1", f"token={self.token('read')}")

@@ -7,7 +7,7 @@ from selenium.webdriver import ActionChains, Keys
 class LayoutTest(PageCase):
     size = ["--hosts", "4", "--controllers", "500ms=98", "--couplers", "1"]
 
-    def setUp(self):
+    def setUp(self) -> None:
         super().setUp()
         self.up()
         self.visit("host01", f"token={self.token('read')}")
@@ -19,6 +19,10 @@ class LayoutTest(PageCase):
     def focus(self, selector: str) -> None:
         self.browser.execute_script("document.querySelector(arguments[0]).focus()", selector)
 
+    def top_of(self, selector: str) -> float:
+        script = "return document.querySelector(arguments[0]).getBoundingClientRect().top"
+        return float(self.browser.execute_script(script, selector))
+
     def assert_focus(self, selector: str) -> None:
         script = "return document.activeElement.matches(arguments[0])"
         self.assertTrue(self.browser.execute_script(script, selector), selector)
@@ -26,13 +30,14 @@ class LayoutTest(PageCase):
     def assert_one_column(self) -> None:
         lefts, surplus = self.browser.execute_script(
             "const page = document.documentElement;"
-            "return [[...document.querySelectorAll('.panel')].filter(each => each.checkVisibility())"
+            "return [[...document.querySelectorAll('.panel')]"
+            ".filter(each => each.checkVisibility())"
             ".map(each => each.getBoundingClientRect().left), page.scrollWidth - page.clientWidth]"
         )
         self.assertGreater(len(lefts), 4)
         self.assertEqual((len(set(lefts)), surplus), (1, 0))
 
-    def test_a_controller_is_found_and_the_focus_outlasts_updates(self):
+    def test_a_controller_is_found_and_the_focus_outlasts_updates(self) -> None:
         name, other = (each for each in self.controllers[:28] if each.startswith("line02"))
         self.assertEqual(self.texts(".named"), [])
         self.focus('[data-line="line02"]')
@@ -54,6 +59,7 @@ class LayoutTest(PageCase):
 
         self.press("/", "STOPPED line02")
         self.assertEqual(self.texts(".cell"), [f"{other}: stopped"])
+        self.assertLess(self.top_of(".cell"), self.top_of("#attention"))
         self.press("x")
         self.assertEqual(self.texts(".cell"), [])
         self.wait_for_text("#lines-note", "^0 of 98")
@@ -64,7 +70,7 @@ class LayoutTest(PageCase):
         self.assertEqual(self.texts(".cell"), [f"{name}: 1 silent coupler"])
         self.assert_no_script_errors()
 
-    def test_a_phone_has_one_column_with_whole_values_and_scaled_trends(self):
+    def test_a_phone_has_one_column_with_whole_values_and_scaled_trends(self) -> None:
         phone = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": False}
         self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
         name = self.controllers[0]

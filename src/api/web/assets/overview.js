@@ -96,6 +96,7 @@ function lineRow(name, controllers, found, allNamed) {
 
 function drawLines(lines, controllers) {
   const found = matching(controllers);
+  byId('overview').classList.toggle('searching', query() !== '');
   const allNamed = query() !== '' || controllers.length <= MOST_NAMED ||
     [...lines.values()].every((members) => members.length <= MOST_NAMED_ON_A_LINE);
   show(byId('lines'), [...Map.groupBy(found, lineOf)].map(([name, some]) => lineRow(name, lines.get(name), some, allNamed)));

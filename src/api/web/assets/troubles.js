@@ -138,7 +138,7 @@ export const CONTROLLER_TROUBLES = [
     label: () => 'no primary answers',
     title: (all) => `${are(all.length, 'controller')} waiting for a primary`,
     effect: 'A standby is taking over, which normally takes under two scans. If this lasts, the outputs are safe and the machine stands still.',
-    steps: [['Check the network between the hosts and the couplers.'], HEAR_COUPLERS[1]],
+    steps: [['If it lasts, check the network between the hosts and the couplers.'], HEAR_COUPLERS[1]],
   },
   {
     tone: 'warning',
