@@ -1,6 +1,6 @@
 # Methods, interfaces and references
 
-Of 49 published projects, 7 of those from CODESYS and TwinCAT stopped at methods or interfaces, and 5 more at `AT %I*` alone. The state had to
+Of 49 published projects, 8 of those from CODESYS and TwinCAT stopped at methods or interfaces, and 5 more at `AT %I*` alone. The state had to
 stay one flat image with no addresses, every call checked, the stack bounded, and the C of released programs unchanged.
 
 ## Inherited code
@@ -79,9 +79,9 @@ run. The mistakes above came from reading and from the plant.
 | Tool | Run, before and after | Refused for one named reason | Several reasons, or other errors |
 |---|---|---|---|
 | TwinCAT, 27 | 8, 18 | 11, 7 | 8, 2 |
-| OpenPLC, 18 | 1, 1 | 14, 16 | 3, 1 |
+| OpenPLC, 18 | 1, 1 | 14, 15 | 3, 2 |
 | CODESYS, 4 | 0, 0 | 2, 3 | 2, 1 |
 
-Of the last four, three have two named reasons each, and one has its author's syntax errors. Ladder stops most of OpenPLC's, and vendors'
-libraries most of the rest. Of 17 more object-oriented projects, three run, with a PackML one among them. Seven others lack only
+One of OpenPLC's 15 puts a `DWORD` at a 64-bit address. Of the last five, four have two named reasons each, and one has its author's syntax errors. Ladder stops most of OpenPLC's, and vendors'
+libraries most of the rest. Of 17 more object-oriented projects and exports, three run, with a PackML one among them. Eight others lack only
 `ADSLOGSTR` or `DRAND`, or those and an XML library.

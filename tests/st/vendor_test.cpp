@@ -310,6 +310,7 @@ TEST(Unsupported, IsNamedInOneMessageThatSaysWhatToDo) {
       {"<RSLogix5000Content/>", "Rockwell"},
       {"IF Line.Go THEN n := 1; END_IF", "text outside a unit"},
       {"FUNCTION_BLOCK B VAR_GENERIC CONSTANT n : INT; END_VAR", "VAR_GENERIC"},
+      {program_of("", "{{ LogMessage(); }}"), "C code"},
       {"IE_VER := 2.26;", "Rockwell"},
       {program_of("n : INT;", "<<<<<<< HEAD\nn := 1;\n=======\n>>>>>>> new"), "merge conflict"},
       {"<html/>", "this kind of XML"},

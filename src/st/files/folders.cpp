@@ -31,7 +31,8 @@ bool is_program_file(const fs::path& file) {
 /// Hidden, or the text that OpenPLC's editor makes of plc.xml.
 bool is_passed_over(const fs::path& path) {
   if (path.extension() == ".st" && exists(path.parent_path() / "plc.xml") &&
-      exists(path.parent_path() / "beremiz.xml")) {
+      (path.stem() == "generated_plc" || path.stem() == "plc" ||
+       exists(path.parent_path() / "beremiz.xml"))) {
     return true;
   }
   return path.filename().string().starts_with('.') ||

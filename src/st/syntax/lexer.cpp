@@ -165,6 +165,7 @@ class Lexer {
     after_init_ |= pragma.find("'call_after_init'") != std::string_view::npos;
     advance(pragma.size());
     if (!accept("}")) fail(start, "this pragma has no closing '}}'");
+    if (opening.starts_with("{{") && accept("}")) fail_unsupported(start, "{{");
     // Skipping these would silently compile both branches.
     if (opening == "{IF ") fail_unsupported(start, "{IF");
   }

@@ -44,6 +44,7 @@ const Feature* find_feature(std::string_view word) {
       {{"(CONFIG)"},
        "initial values in VAR_CONFIG are not supported; give each where its instance is declared"},
       {{"VAR_GENERIC"}, "VAR_GENERIC is not supported; size the block with a global constant"},
+      {{"{{"}, "C code within {{ }} is not supported; rewrite it in Structured Text"},
       {{"{IF"}, "conditional compilation is not supported; keep only the branch that applies"},
       {{"(:=)"},
        "an assignment within an expression is not supported; make it a statement of its own, or "
