@@ -29,7 +29,7 @@ In µs a scan, with one standby.
 
 | Change | At 2 ms | At 10 ms | At 100 ms |
 |---|---|---|---|
-| Each seat lists the lines that a turn touches, and its lane asks for them all before the turn | 0.7 to 1.2 | 5.2 to 7.5 | 11 to 16 |
+| Each seat lists the lines that a turn touches, and its lane asks for them all before the turn | 0.3 to 1.2 | 2.1 to 7.5 | 11 to 16 |
 | A delta's bytes are packed and spread by `pext` and `pdep` | 0.95 | 0.5 | 4 |
 | The lane's clock counts on by `rdtsc` for 200 µs after each real reading: 12 ns for 31 | 0.6 | 0.4 | 5 |
 | A line's hash is kept, so a change hashes it once and not twice. Measured as the cost of two more hashes | 0.5 | 0.7 | |
@@ -55,7 +55,11 @@ All together, against the build before. Three pairs of runs of 4 s, each pair wi
 | 100 ms, one standby, before | 527, 532, 549 | 299, 301, 310 | 138, 143, 147 | 91, 87, 92 |
 | After | 376, 402, 432 | 185, 198, 213 | 80, 86, 92 | 112, 118, 126 |
 
-The run with 41.7 met a stall, with 460 takeovers and 4,498 trips. The lowest figure in any run was 24.1, with 8.0 in own code, on a quiet machine and before the history was added.
+The run with 41.7 met a stall, with 460 takeovers and 4,498 trips. Three more pairs with one standby showed less: 28.1, 30.3 and 30.1 before, and 26.6, 33.4 and 30.5 after.
+Own code was 10.2, 10.8 and 10.8 against 8.3, 10.5 and 9.8, and the background 1.7 to 1.9 against 2.3, 3.7 and 2.9. The run with 33.4 had 704 takeovers,
+and the background rises with those, most likely because the hosts copy each to the others' history. So over all six pairs own code fell by 17% and the whole by 4%.
+
+The lowest figures in any run, on a quiet machine, were 24.1 with one standby and 25.7 with two.
 
 ## Choices
 
@@ -72,6 +76,7 @@ The run with 41.7 met a stall, with 460 takeovers and 4,498 trips. The lowest fi
 | Tried | Result at 2 ms |
 |---|---|
 | Fetching a seat's lines for an answer too | None. It needs few of them |
+| Fetching before a seat's status is published; fetching the outbox's channels | None |
 | Fetching the next seat's lines before this seat's scan | 0.2 worse |
 | `sendmmsg` for a round's frames | 0.1 worse |
 | System calls without the C library's cancellation points; no source address in `recvmmsg`; no look for a calendar step | None |
@@ -81,7 +86,7 @@ The run with 41.7 met a stall, with 460 takeovers and 4,498 trips. The lowest fi
 
 ### Wrong guesses
 
-- **That own code at 2 ms is mostly waiting for data.** It is at 10 ms, where fetching took a quarter off. At 2 ms it took under a tenth off.
+- **That own code at 2 ms is mostly waiting for data.** It is at 10 ms, where fetching took up to a quarter off. At 2 ms it took under a tenth off.
 - **That a masked load of no bytes is free.** From a null address it is so slow that hashing two datagrams took 14 µs, and a scan got 4 µs dearer.
 - **That the field takes 15 µs a frame.** That was when it answered two copies. It takes 7 with one coupler and 9.5 with eight, and three quarters of that are the kernel's. So the field's own code was left alone,
   and [the model](cpu-plan.md#the-model-fitted-again) was corrected.
