@@ -67,6 +67,8 @@ Screenshots changed the layout twice. In a side column, seven troubles took 1,35
 sight. As rows across the page they take 620. And naming each troubled controller among the squares broke the grid of a 600-controller plant into ragged
 rows, so names are in the advice, and appear when a line is chosen or searched.
 
+At the reference load on a busy machine, harmless takeovers and handovers pushed a host's death out of the history's first screen within 4 s. Hence the switch for alarms only.
+
 ## Keeping the focus
 
 The page replaced any row that differed, and a line's row holds 43 controllers, so any change among them took the keyboard's focus. It now changes

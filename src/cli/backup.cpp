@@ -83,6 +83,7 @@ std::size_t for_each_controller(const Session& session, const std::vector<std::u
     dealt[{host, seen[host]++ % kCallsForAHost}].push_back(index);
   }
   std::vector<std::vector<std::uint32_t>> queues;
+  queues.reserve(dealt.size());
   for (auto& [caller, queue] : dealt) queues.push_back(std::move(queue));
   std::atomic<std::size_t> done = 0;
   const auto work_off = [&](std::size_t at) {

@@ -13,7 +13,7 @@ FAULT = "IF BatchTarget = -1 THEN Produced := Produced / (BatchTarget + 1); END_
 class AdviceTest(PageCase):
     def command_for(self, title: str, verb: str) -> list[str]:
         """The first with that verb which the page gives under that title."""
-        found = []
+        found: list[str] = []
 
         def given() -> bool:
             found[:] = self.browser.execute_script(
@@ -41,7 +41,7 @@ class AdviceTest(PageCase):
             self.start("host", self.plant, name)
         self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
 
-    def test_a_tab_that_opens_afterwards_has_each_trouble_and_the_command_that_ends_it(self) -> None:
+    def test_a_late_tab_has_each_trouble_and_the_command_that_ends_it(self) -> None:
         text = self.plant.read_text().replace('name = "head"', 'name = "head", stay_safe = true', 1)
         self.plant = self.plant.rename(self.folder / "our plant.toml")
         self.plant.write_text(text)
@@ -61,6 +61,10 @@ class AdviceTest(PageCase):
         self.wait_for_event(faulty, "division by zero")
         self.wait_for_event(locking, "silent")
         self.wait_for_event(stopped, "By ")
+        self.click("#only-alarms")
+        self.wait_for(lambda: not self.texts("#history .event:not(.alarm)"), "only alarms")
+        self.wait_for_event(faulty, "division by zero")
+        self.click("#only-alarms")
         self.assertIn("1 controller has faulted", self.browser.title)
         self.assertEqual(self.command_for("silent", "field"), ["field", self.plant.name, "field1"])
 

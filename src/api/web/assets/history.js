@@ -27,7 +27,8 @@ function sentence({ controller, controllers, host, hosts, total, message, user, 
     ...names.flatMap((name) => [', ', name]).slice(1));
 }
 
-function draw({ events, more }) {
+function draw({ events: all, more }) {
+  const events = all.filter(({ level }) => level === 'alarm' || !byId('only-alarms').checked);
   const newest = events.toReversed().slice(0, view.rows);
   const rows = [...Map.groupBy(newest, ({ time }) => day(time))].flatMap(([date, ofDay]) => [
     html('li', { class: 'day', 'data-key': date }, date),
@@ -36,7 +37,7 @@ function draw({ events, more }) {
   ]);
   const canGoBack = events.length > view.rows || (more && view.limit !== LIMITS[1]);
   if (more && !canGoBack) rows.push(html('li', {}, 'For older events, run vplc events'));
-  show(byId('history'), rows.length > 0 ? rows : [html('li', {}, 'The hosts have recorded nothing')]);
+  show(byId('history'), rows.length > 0 ? rows : [html('li', {}, all.length > 0 ? 'No alarms' : 'The hosts have recorded nothing')]);
   reveal(byId('older'), canGoBack);
 }
 
@@ -71,5 +72,10 @@ export function showHistory(page, controller) {
 
 byId('older').addEventListener('click', () => {
   view = { ...view, rows: 4 * view.rows, limit: LIMITS[1] };
+  read();
+});
+
+byId('only-alarms').addEventListener('change', () => {
+  drawn = undefined;
   read();
 });
