@@ -153,6 +153,11 @@ class SeatCall {
     if (!tag.writable) {
       throw InputError(tag.name + " cannot be written: it is an input, a constant or a reference");
     }
+    if (const st::Feed* feed = st::feed_of(program_, tag)) {
+      throw InputError(
+          fmt::format("{} cannot be written: a link from {} writes it. It can be forced", tag.name,
+                      feed->name));
+    }
     client::check_tag_bytes(tag.region.size);
     // First, since a large value takes so long to read that the caller would ask further seats too.
     if (seat_.role != Role::owner) return elsewhere();

@@ -85,7 +85,9 @@ void assess_controllers(const Plant& plant, Assessment& result) {
           .push_back(fmt::format("a scan of {} takes {:.2f}ms of its {} period", each.name,
                                  to_ms(each.scan_cost), format_duration(each.period)));
     }
-    if (each.seats.size() == 1 || (each.seats.size() == 2 && each.stop_on_standby_loss)) {
+    // With no couplers, only a third host can tell a standby that it may take over.
+    const bool needs_three = each.stop_on_standby_loss || each.io.segments.empty();
+    if (each.seats.size() == 1 || (each.seats.size() == 2 && needs_three)) {
       alone.push_back(each.name);
     } else if (each.seats.size() == 2) {
       no_spare.push_back(each.name);

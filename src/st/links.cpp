@@ -88,6 +88,20 @@ std::vector<std::string> senders_of(const Program& program, std::uint64_t feeds)
   return names;
 }
 
+const Feed* feed_of(const Program& program, const Tag& tag) {
+  if (program.links() == nullptr) return nullptr;
+  const auto covers = [wanted = link_end_of(tag)](const LinkEnd& end) {
+    return end.region.offset <= wanted.region.offset && wanted.region.end() <= end.region.end() &&
+           (wanted.mask & ~end.mask) == 0;
+  };
+  for (const Feed& feed : program.links()->feeds) {
+    for (const Inlet& inlet : feed.inlets) {
+      if (covers(inlet.end) || (inlet.valid && covers(*inlet.valid))) return &feed;
+    }
+  }
+  return nullptr;
+}
+
 LinkEnd link_end_of(const Tag& tag) {
   return {tag.region, static_cast<std::uint8_t>(tag.bit ? 1 << *tag.bit : 0xff)};
 }

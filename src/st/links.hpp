@@ -75,6 +75,9 @@ struct Links {
 /// The senders of the feeds whose bits are set.
 std::vector<std::string> senders_of(const Program& program, std::uint64_t feeds);
 
+/// The feed that writes all of that variable, or null.
+const Feed* feed_of(const Program& program, const Tag& tag);
+
 LinkEnd link_end_of(const Tag& tag);
 /// Equal for two types only if a link may join them: same layout, ranges and names of members.
 std::string link_type_of(const Tag& tag);

@@ -100,6 +100,8 @@ class DeployTest(LineCase):
         added += '[[link]]\nfrom = "line.Volume"\nto = "tank.Setpoint"\n'
         self.assertIn("+ link from tank.Setpoint to Speed", self.deploy(added))
         self.wait_until("packer", "Speed", "20000")
+        refusal = self.run_vplc("write", self.plant, "packer", "Speed", "7", statuses=(2,)).stderr
+        self.assertIn("a link from tank writes it", refusal)
         self.assertIn("No changes", self.deploy(added))
 
         self.rewrite_plant(added.replace("tank.Setpoint", "tank.Produced", 1))

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "plant/capacity.hpp"
 #include "plant/scratch.hpp"
 #include "plant/unwired.hpp"
 
@@ -88,6 +89,21 @@ TEST_F(Linked, WhatCannotWorkIsRefused) {
   std::string many;
   for (int i = 0; i <= 100; ++i) many += link("a.Wide", fmt::format("b.Huge[{}]", i));
   expect_refusal(many, "at most 100 links lead from a to b");
+}
+
+TEST_F(Linked, AControllerWithNoCouplersNeedsThreeHostsAndLeavesARackToItsWitness) {
+  const auto on = [&](int hosts) {
+    std::string text;
+    for (int i = 0; i < hosts; ++i) {
+      text += fmt::format("[[host]]\nname = 'h{0}'\naddress = '127.0.0.1{0}:4100'\n", i);
+    }
+    return described(text + "[[controller]]\nname = 'a'\nperiod = '10ms'\nprogram = 'p.st'\n");
+  };
+  for (const int hosts : {2, 3, 4}) {
+    const Plant plant = on(hosts);
+    EXPECT_EQ(assess(plant, forecast(plant)).fits, hosts > 2);
+    EXPECT_EQ(plant.controllers[0].standbys, hosts > 3 ? 2U : 1U);
+  }
 }
 
 TEST_F(Linked, OnlyVitalLinksMakeARing) {

@@ -50,7 +50,11 @@ double link_bytes(Trial& plant, double periods) {
 
 TEST(Links, AreNoOlderThanTwoPeriodsOfTheSenderAndOneOfTheReceiver) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    const Shape shape = linked([&](Shape& each) { each.large = seed % 2 == 0; });
+    const Shape shape = linked([&](Shape& each) {
+      each.large = seed % 2 == 0;
+      each.coordinator = seed > 4;
+      each.coordinators_periods = seed > 7 ? 5 : 2;
+    });
     Trial plant(shape, small_plant(shape, seed));
     ASSERT_TRUE(plant.start());
     plant.demand_deadlines();
@@ -271,6 +275,15 @@ TEST_F(PlantedInLinks, ATornValue) {
     values.blocks = values.blocks.first(std::min(values.blocks.size(), 1 + wire::kBlockBytes));
   });
   expect_only(Violation::wrong_link);
+}
+
+TEST_F(PlantedInLinks, ChangesToAVersionThatNeverCameAreNotApplied) {
+  alter([](wire::Values& values) {
+    values.from = values.version;
+    values.blocks = {};
+  });
+  plant_.run_periods(20);
+  EXPECT_EQ(finish(plant_).counts.link_lapses, 1U);
 }
 
 TEST_F(PlantedInLinks, AScanThatWasNeverReleased) {

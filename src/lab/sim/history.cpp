@@ -93,6 +93,7 @@ void with_links(Shape& shape) {
   shape.couplers = std::min(shape.couplers, kMostReshapedCouplers);
   shape.stay_safe = false;
   shape.coordinator = shape.couplers % 2 == 0;
+  if (shape.period == 2ms && shape.couplers > 2) shape.coordinators_periods = 5;
   // A new recipe goes to two standbys at each end, and between the ends: 2.6 ms of a gigabit link.
   if (shape.large && shape.period < 10ms) shape.link_bits_per_second = 10'000'000'000;
 }

@@ -77,7 +77,8 @@ constexpr std::array kVersions{
 constexpr Version kLinked{
     0, "DINT", "Heard : UDINT; HeardValid : BOOL; Flags : BYTE; Copy : ARRAY[0..{1} - 1] OF UDINT;",
     "Digest := Digest + Heard + Copy[Heard MOD 512] + BYTE_TO_UDINT(Flags) + "
-    "BOOL_TO_UDINT(HeardValid);"};
+    "BOOL_TO_UDINT(HeardValid);"
+    "Copy[7] := 0; Copy[Digest MOD 512] := Digest;"};
 
 /// How many couplers the program has room for.
 std::uint32_t slots_of(const Shape& shape) {
@@ -185,17 +186,18 @@ void link_in_a_ring(const Shape& shape, Setup& setup) {
   const bool vital = shape.linking == Linking::vital;
   for (std::uint32_t i = 0; i < shape.controllers; ++i) {
     plant::Controller& controller = setup.plant.controllers[i];
-    const std::uint32_t sender = (i + shape.controllers - 1) % shape.controllers;
+    const plant::Controller& sender =
+        setup.plant.controllers[(i + shape.controllers - 1) % shape.controllers];
     for (const auto& [from, to] :
          {std::pair{"Closed", "Flags.3"}, {"Digest", "Heard"}, {"Recipe", "Copy"}}) {
       controller.links.outgoing.emplace_back(from);
       controller.links.incoming.push_back(
-          {.sender = setup.plant.controllers[sender].name,
+          {.sender = sender.name,
            .from = from,
            .to = to,
            .valid = vital ? "" : "HeardValid",
-           .watchdog = plant::shortest_link_watchdog(shape.period, shape.period),
-           .senders_period = shape.period,
+           .watchdog = plant::shortest_link_watchdog(sender.period, controller.period),
+           .senders_period = sender.period,
            .ring = vital ? shape.controllers : 0});
     }
     const auto program = plant::with_links(controller, setup.programs[i].program);
@@ -225,7 +227,7 @@ Setup small_plant(const Shape& shape, std::uint64_t seed) {
     plant::Controller controller{
         .name = name,
         .id = shape.linking == Linking::none ? i + 1 : plant::controller_id(name),
-        .period = shape.period,
+        .period = shape.period * (i < shape.machines() ? 1 : shape.coordinators_periods),
         .phase = Duration(random.below(shape.period.count())),
         .standbys = std::min(i < shape.machines() ? shape.standbys : shape.coordinators_standbys,
                              shape.hosts - 1),

@@ -9,7 +9,7 @@
 //   Divisor      makes the program fault if it is 0.
 //
 // With links, its sender's Digest, Closed and Recipe arrive as Heard, Flags.3 and Copy, and are
-// hashed too. HeardValid covers all three.
+// hashed too. HeardValid covers all three. It overwrites parts of Copy, which the link must undo.
 //
 // Where there are deploys, two more versions of it differ in layout, types and formula.
 #pragma once
@@ -63,6 +63,8 @@ struct Shape {
   /// The last controller has no couplers.
   bool coordinator = false;
   std::uint32_t coordinators_standbys = 1;
+  /// Its period is so many times the others'.
+  int coordinators_periods = 1;
 
   [[nodiscard]] std::uint32_t machines() const { return controllers - (coordinator ? 1 : 0); }
 };

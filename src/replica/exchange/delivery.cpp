@@ -69,7 +69,7 @@ void Delivery::on_want(const wire::Want& want, Instant arrived) {
   if (want.urgency != wire::Urgency::routine) unsent_.set(fragments_ - 1);
 }
 
-void Delivery::offer(const Image& image, const wire::Origin& origin, Instant now) {
+void Delivery::offer(const Image& image, bool captured, const wire::Origin& origin, Instant now) {
   if (origin.scan == origin_.scan) return;
   // A transfer from before another copy's term would be turned away.
   const bool same_term = origin.scan.epoch == origin_.scan.epoch;
@@ -78,7 +78,8 @@ void Delivery::offer(const Image& image, const wire::Origin& origin, Instant now
     retries_ = 0;
     return poll(now);
   }
-  const bool changed = refresh(image, same_term);
+  const bool changed =
+      refresh(image, captured && same_term && origin.scan.cycle == origin_.scan.cycle + 1);
   const bool is_news = changed || !same_term || origin.halt != origin_.halt;
   origin_ = origin;
   if (changed || !same_term) begin_transfer();
@@ -100,11 +101,19 @@ bool Delivery::refresh(const Image& image, bool follows_last) {
     const std::uint8_t present = outlet != nullptr && outlet->end.region.size == item.region.size;
     put(item.region.offset - 1, {&present, 1});
     if (present == 0) continue;
-    const auto [region, mask] = outlet->end;
-    if (follows_last && same_places && !image.changed_after(region, origin_.scan.cycle)) continue;
-    const std::uint8_t bit = (variables[region.offset] & mask) != 0;
-    put(item.region.offset,
-        mask != 0xff ? ByteView(&bit, 1) : variables.subspan(region.offset, region.size));
+    const Region region = outlet->end.region;
+    const auto compare = [&](Region part) {
+      put(item.region.offset + part.offset - region.offset,
+          variables.subspan(part.offset, part.size));
+    };
+    if (outlet->end.mask != 0xff) {
+      const std::uint8_t bit = (variables[region.offset] & outlet->end.mask) != 0;
+      put(item.region.offset, {&bit, 1});
+    } else if (follows_last && same_places) {
+      image.for_each_captured(region, compare);
+    } else {
+      compare(region);
+    }
   }
   if (stirred_) ++version_;
   return stirred_;

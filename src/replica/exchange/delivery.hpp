@@ -25,8 +25,9 @@ class Delivery {
   [[nodiscard]] bool serves(const wire::Want& want) const;
 
   void on_want(const wire::Want& want, Instant arrived);
-  /// The image holds that released scan. Its time is by this host's clock.
-  void offer(const Image& image, const wire::Origin& origin, Instant now);
+  /// The image holds that released scan. Its time is by this host's clock. If `captured`, the image
+  /// still knows what the scan changed.
+  void offer(const Image& image, bool captured, const wire::Origin& origin, Instant now);
   /// Sends what is due.
   void poll(Instant now);
   [[nodiscard]] Instant deadline() const;
@@ -40,7 +41,8 @@ class Delivery {
 
   explicit Delivery(Context& context) : context_(&context) {}
 
-  /// False if the bundle stays as it was.
+  /// False if the bundle stays as it was. If the scan `follows_last`, only its changes are
+  /// compared.
   bool refresh(const Image& image, bool follows_last);
   void put(std::uint32_t offset, ByteView bytes);
   void begin_transfer();

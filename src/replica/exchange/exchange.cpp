@@ -23,7 +23,7 @@ bool Exchange::on(const wire::Want& want, const Copy* copy, bool is_owner, Insta
   }
   delivery->on_want(want, arrived);
   if (is_owner && released_ && copy->held == newest_.scan) {
-    delivery->offer(copy->image, newest_, context_.now());
+    delivery->offer(copy->image, unbroken(*copy), newest_, context_.now());
   }
   return true;
 }
@@ -72,7 +72,7 @@ void Exchange::release(const Copy& copy) {
   if (deliveries_.empty()) return;
   const Instant now = context_.now();
   for (Delivery& delivery : deliveries_) {
-    if (delivery.is_wanted(now)) delivery.offer(copy.image, newest_, now);
+    if (delivery.is_wanted(now)) delivery.offer(copy.image, unbroken(copy), newest_, now);
   }
 }
 

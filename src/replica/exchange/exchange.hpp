@@ -24,6 +24,8 @@ class Exchange {
 
   // The rest is for an owner.
 
+  /// Call while the image still knows what the held scan changed.
+  void before_scan(const Copy& copy) { inflow_.note_overwritten(copy.image, unbroken(copy)); }
   /// See Inflow::take.
   void take(Image& image, ScanInput& input);
   /// The held scan can no longer be lost.
@@ -33,6 +35,10 @@ class Exchange {
   [[nodiscard]] std::uint64_t silent_feeds() const { return inflow_.silent_feeds(); }
 
  private:
+  /// This copy computed the scan that it holds, and has done nothing else to its image since.
+  [[nodiscard]] bool unbroken(const Copy& copy) const {
+    return copy.held == newest_.scan && copy.epoch == newest_.scan.epoch;
+  }
   void relay(wire::Want want, const Copy* copy);
 
   Context& context_;

@@ -9,8 +9,11 @@ using st::InletState;
 
 /// A sender that is only late must not halt others. A coupler gets as long.
 constexpr Duration kPatienceWithSilence = 20ms;
-constexpr std::size_t kMostBytesToCompare = 256;
 constexpr std::size_t kMostPatchHeaderBytes = 16;
+
+bool is_large(const st::Inlet& inlet) {
+  return inlet.end.region.size > 4 * wire::kBlockBytes;
+}
 
 std::size_t room_for_patches(std::size_t bytes) {
   return bytes + (bytes / wire::kBlockBytes + 1) * kMostPatchHeaderBytes;
@@ -35,7 +38,7 @@ void Inflow::follow(const Edition& edition) {
     }
   }
   if (context_.services.observer != nullptr) patch_room_.resize(room);
-  taken_ = {};
+  doubts_are_whole_ = false;
 }
 
 void Inflow::find_senders() {
@@ -57,13 +60,29 @@ Instant Inflow::deadline(Epoch epoch) const {
   return first;
 }
 
+void Inflow::note_overwritten(const Image& image, bool captured) {
+  doubts_are_whole_ = captured;
+  for (std::size_t index = 0; captured && index < feeds_.size(); ++index) {
+    std::uint32_t offset = 0;
+    for (const st::Inlet& inlet : feeds_[index].inlets) {
+      const Region place = inlet.end.region;
+      if (is_large(inlet)) {
+        image.for_each_captured(place, [&](Region part) {
+          intakes_[index].doubt({offset + 1 + part.offset - place.offset, part.size}, 1);
+        });
+      }
+      offset += 1 + place.size;
+    }
+  }
+}
+
 void Inflow::take(Image& image, ScanInput& input) {
   const Ledger& ledger = image.ledger();
   if (ledger.edition != edition_) follow(context_.edition_of(ledger));
   patches_ = wire::Writer(patch_room_);
   silent_feeds_ = halt_ = 0;
   for (std::size_t index = 0; index < feeds_.size(); ++index) take_feed(image, input, index);
-  taken_ = input.scan;
+  doubts_are_whole_ = false;
   input.linked = patches_.written();
   image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedForLinks, halt_ != 0));
 }
@@ -90,20 +109,15 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) 
       {reinterpret_cast<const std::uint8_t*>(&note), sizeof note});
   // A halt that has been all round a ring has no cause but itself.
   const bool runs = note.halt == 0 || (feed.ring != 0 && note.halt >= feed.ring);
-  // A large variable is compared only if either end may have changed. If the last scan had to write
-  // it, the program may have put the old value back.
-  const bool undisturbed =
-      input.previous == taken_ && input.writes.empty() && !has_bit(rewritten_, index);
-  rewritten_ &= ~bit(index);
 
   std::uint32_t offset = 0;
   std::uint8_t valid = 1;
   for (const st::Inlet& inlet : feed.inlets) {
     const Region part{offset + 1, inlet.end.region.size};
     offset = part.end();
-    const auto before = static_cast<InletState>(image.program()[inlet.state_at]);
+    if (!doubts_are_whole_ || !input.writes.empty()) intake.doubt(part, 1);
     const bool fresh = note.age <= inlet.watchdog;
-    InletState state = before;
+    auto state = static_cast<InletState>(image.program()[inlet.state_at]);
     if (has_bundle) {
       state = intake.bundle()[part.offset - 1] != 0 ? InletState::current : InletState::unheard;
     }
@@ -114,14 +128,9 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) 
     if (!is_valid && !inlet.substitute.empty()) {
       put(image, inlet.end, inlet.substitute);
     } else if (state == InletState::current && has_bundle) {
-      const bool is_large = part.size > kMostBytesToCompare && inlet.substitute.empty();
-      const bool may_differ = !is_large || !undisturbed || before != state ||
-                              intake.changed(part) ||
-                              image.changed_after(inlet.end.region, taken_.cycle - 1);
-      const bool wrote =
-          may_differ && put(image, inlet.end, intake.bundle().subspan(part.offset, part.size));
-      if (wrote && is_large) rewritten_ |= bit(index);
+      copy_value(image, inlet, intake, part);
     }
+    if (!is_valid) intake.doubt(part, 2);
     if (!is_valid) silent_feeds_ |= bit(index);
     if (inlet.valid) {
       valid &= is_valid ? 1 : 0;
@@ -140,7 +149,18 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) 
     const std::uint64_t halt = passes_on ? note.halt + 1 : 1;
     if (halts) halt_ = halt_ == 0 ? halt : std::min(halt_, halt);
   }
-  if (has_bundle) intake.forget_changes();
+  if (has_bundle) intake.count_scan();
+}
+
+void Inflow::copy_value(Image& image, const st::Inlet& inlet, Intake& intake, Region part) {
+  if (!is_large(inlet))
+    return void(put(image, inlet.end, intake.bundle().subspan(part.offset, part.size)));
+  intake.for_each_doubt(part, [&](Region piece) {
+    const Region place{inlet.end.region.offset + piece.offset - part.offset, piece.size};
+    // If the program puts the old value back, the scan shows no change.
+    if (put(image, {place}, intake.bundle().subspan(piece.offset, piece.size)))
+      intake.doubt(piece, 2);
+  });
 }
 
 bool Inflow::put(Image& image, st::LinkEnd end, ByteView value) {

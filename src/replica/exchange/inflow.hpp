@@ -17,6 +17,8 @@ class Inflow {
   void poll(Epoch epoch, Instant now);
   [[nodiscard]] Instant deadline(Epoch epoch) const;
 
+  /// If `captured`, the image knows what the last scan that was taken changed.
+  void note_overwritten(const Image& image, bool captured);
   /// Writes the newest values and their validity into the image, and tells `input` what it wrote.
   /// Halts the program while a link that it cannot do without is silent.
   void take(Image& image, ScanInput& input);
@@ -31,6 +33,7 @@ class Inflow {
   static bool advance(FeedNote& note, const Intake& intake, const ScanInput& input,
                       Duration period);
   void take_feed(Image& image, const ScanInput& input, std::size_t index);
+  void copy_value(Image& image, const st::Inlet& inlet, Intake& intake, Region part);
   /// False if the variable had that value already.
   bool put(Image& image, st::LinkEnd end, ByteView value);
 
@@ -41,10 +44,8 @@ class Inflow {
   std::span<const st::Feed> feeds_;
   /// One for each feed.
   std::vector<Intake> intakes_;
-  /// The scan that it last wrote to.
-  ScanId taken_;
-  /// A bit for each feed of which it then had to write a large variable.
-  std::uint64_t rewritten_ = 0;
+  /// The intakes know of everything that has changed the variables since they were last written.
+  bool doubts_are_whole_ = false;
   Bytes patch_room_;
   wire::Writer patches_{{}};
   std::uint64_t silent_feeds_ = 0;

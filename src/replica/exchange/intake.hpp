@@ -28,9 +28,23 @@ class Intake {
   /// Its scan is nothing until a bundle has come.
   [[nodiscard]] const wire::Origin& origin() const { return origin_; }
   [[nodiscard]] ByteView bundle() const { return bundle_; }
-  /// Whether that part of the bundle may have changed since `forget_changes`.
-  [[nodiscard]] bool changed(Region region) const;
-  void forget_changes();
+
+  // A large variable is compared with the bundle only in the blocks where they may differ.
+
+  /// They may, in so many scans from the next on.
+  void doubt(Region part, int scans);
+  /// Calls `use` with each piece of that part that is in doubt.
+  void for_each_doubt(Region part, auto&& use) const {
+    const std::uint8_t* const end = doubts_.data() + wire::blocks_in(part.end());
+    const std::uint8_t* next = doubts_.data() + part.offset / wire::kBlockBytes;
+    for (; any_doubts_ && (next = find_doubt(next, end)) != end; ++next) {
+      const std::uint32_t block = (next - doubts_.data()) * wire::kBlockBytes;
+      const std::uint32_t from = std::max(block, part.offset);
+      use(Region{from, std::min<std::uint32_t>(block + wire::kBlockBytes, part.end()) - from});
+    }
+  }
+  /// A scan has seen to the doubts.
+  void count_scan();
 
  private:
   /// The fragments that have come of a transfer that has several.
@@ -44,6 +58,7 @@ class Intake {
     std::array<std::uint16_t, wire::kMostLinkFragments> sizes{};
   };
 
+  static const std::uint8_t* find_doubt(const std::uint8_t* from, const std::uint8_t* end);
   /// Calls `use` with each block's number and bytes. False at one that does not fit the bundle.
   bool for_each_block(ByteView blocks, auto&& use);
   void apply(ByteView blocks);
@@ -63,9 +78,9 @@ class Intake {
   std::array<std::optional<Outbox::ChannelIndex>, kMaxSeats> channels_;
 
   Bytes bundle_;
-  /// A byte for each block.
-  Bytes changed_;
-  bool any_changed_ = false;
+  /// For each block, a bit for each coming scan.
+  Bytes doubts_;
+  bool any_doubts_ = false;
   wire::Origin origin_;
   std::uint32_t stream_ = 0;
   std::uint64_t version_ = 0;

@@ -73,6 +73,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   Context& context = copy.context;
   Image& image = copy.image;
   const Ledger& ledger = image.ledger();
+  if (context.exchange != nullptr) context.exchange->before_scan(copy);
   image.settle();
   if (!copy.audit(false)) return std::nullopt;
 

@@ -156,13 +156,6 @@ ByteView Image::capture(Cycle cycle, ByteSpan buffer) {
   return delta.written();
 }
 
-bool Image::changed_after(Region in_program, Cycle cycle) const {
-  const std::size_t first = (program_at() + in_program.offset) / sizeof(Line);
-  const std::size_t last = (program_at() + in_program.end() - 1) / sizeof(Line);
-  return std::any_of(&notes_[first], &notes_[last] + 1,
-                     [&](const Note& note) { return note.changed_at > cycle; });
-}
-
 ByteView Image::encode_since(std::optional<Cycle> cycle, ByteSpan buffer) const {
   DeltaWriter delta(buffer);
   const std::size_t lines = cycle ? working_.size() : lines_in_use();

@@ -36,8 +36,18 @@ class Image {
     return ledger().edition == edition ||
            reinterpret_cast<const Ledger*>(bytes_of(shadow_) + ledger_at_)->edition == edition;
   }
-  /// False only if no captured scan after that cycle has changed these bytes.
-  [[nodiscard]] bool changed_after(Region in_program, Cycle cycle) const;
+  /// Calls `use` with each part of those bytes that is in a line which the last capture found
+  /// changed. Only until the image is settled.
+  void for_each_captured(Region in_program, auto&& use) const {
+    const std::size_t first = program_at() + in_program.offset;
+    const std::size_t end = first + in_program.size;
+    auto line = std::ranges::lower_bound(unsettled_, first / sizeof(Line));
+    for (; line != unsettled_.end() && *line * sizeof(Line) < end; ++line) {
+      const std::size_t from = std::max(first, *line * sizeof(Line));
+      use(Region{static_cast<std::uint32_t>(from - program_at()),
+                 static_cast<std::uint32_t>(std::min(end, (*line + 1) * sizeof(Line)) - from)});
+    }
+  }
   [[nodiscard]] wire::Digest checksum() const { return {checksum_ - blank_checksum_}; }
   [[nodiscard]] std::size_t most_delta_bytes() const { return working_.size() * kMostBytesPerLine; }
 
