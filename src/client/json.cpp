@@ -75,6 +75,7 @@ void to_json(Json& json, const SeatReport& seat) {
   put_unless_empty(json, "fault", seat.fault);
   put_unless_empty(json, "silent_couplers", seat.silent_couplers);
   put_unless_empty(json, "silent_links", seat.silent_links);
+  put_unless_empty(json, "silent_links", seat.silent_links);
   if (seat.status.lacks_inputs) json["lacks_inputs"] = true;
   if (seat.status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", seat.locked_couplers);
@@ -96,6 +97,7 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "writes_unsaved", seat.status.writes_unsaved);
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);
+  take_if_present(json, "silent_links", seat.silent_links);
   take_if_present(json, "silent_links", seat.silent_links);
   take_if_present(json, "lacks_inputs", seat.status.lacks_inputs);
   take_if_present(json, "outputs_unknown", seat.status.outputs_unknown);
@@ -237,6 +239,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   if (status.forces > 0) json["forces"] = status.forces;
   put_unless_empty(json, "fault", status.fault);
   put_unless_empty(json, "silent_couplers", status.silent_couplers);
+  put_unless_empty(json, "silent_links", status.silent_links);
   put_unless_empty(json, "silent_links", status.silent_links);
   if (status.lacks_inputs) json["lacks_inputs"] = true;
   if (status.outputs_unknown) json["outputs_unknown"] = true;

@@ -253,6 +253,7 @@ void Seat::on(const wire::Report& report, Instant arrived) {
   if (is_other_seat(report.seat)) context_.services.paths.host_heard = arrived;
   starter_.on_report(report);
   if (copy_) copy_->tenure.on_report(report);
+  if (copy_) copy_->samples.on_report(report);
   auto* owner = std::get_if<Owner>(&role_);
   if (owner != nullptr && is_other_seat(report.seat)) take(owner->on_report(report, arrived));
 }

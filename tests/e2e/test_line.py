@@ -73,6 +73,7 @@ class InterlockTest(LineCase):
         self.assertEqual(self.read("capper", "Produced") - self.read("packer", "Produced"), 3)
         self.run_vplc("stop", self.plant, "tank")
         self.wait_until("filler", "Own.Doing", "NoSignal")
+        self.wait_for(lambda: self.status_of("filler").get("silent_links") == ["tank"], "a note")
         self.wait_for(lambda: "links_silent" in self.events(), "the history to have it")
         self.run_vplc("start", self.plant, "tank")
         self.wait_until("filler", "BeforeValid", "TRUE")

@@ -188,6 +188,21 @@ TEST(Links, ACoordinatorWithNoCouplersOutlivesEachOfThreeHosts) {
   }
 }
 
+TEST(Links, ACoordinatorsWitnessLeavesAHostThatDrains) {
+  Scenario plant(linked([](Shape& each) { each.coordinator = true; }));
+  World& world = plant.world;
+  world.run_for(100ms);
+  const std::uint8_t witnesses = world.status(1).witnesses;
+  const auto host = world.layout()->controllers[1].host_at(*Bits(witnesses)).value();
+  plant.host(host).set_presence(replica::Presence::draining);
+  world.run_for(400ms);
+  EXPECT_NE(world.status(1).witnesses, witnesses);
+  plant.host(host).stop();
+  plant.host(world.owner(1).value()).crash();
+  world.run_for(200ms);
+  EXPECT_TRUE(world.healthy(1));
+}
+
 /// Each test plants one fault in a healthy plant, and expects the checker to find it.
 class PlantedInLinks : public testing::Test {
  protected:

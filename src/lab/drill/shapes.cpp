@@ -20,15 +20,20 @@ constexpr const char* kOtherCoupler = "coupler-by-drill";
 /// With fewer, a drained host leaves a controller no standby.
 constexpr std::size_t kFewestSeats = 3;
 
+bool can_be_copied(const plant::Controller& controller) {
+  return controller.io.devices.empty() && !controller.io.couplers.empty();
+}
+
 /// The slowest, since a running field does not spin for couplers that it takes up.
 std::uint32_t choose_model(const plant::Plant& plant) {
   const auto found = std::ranges::max_element(plant.controllers, {}, [](const auto& each) {
-    return std::pair(each.io.devices.empty(), each.period);
+    return std::pair(can_be_copied(each), each.period);
   });
-  if (found != plant.controllers.end() && found->io.devices.empty()) {
+  if (found != plant.controllers.end() && can_be_copied(*found)) {
     return found - plant.controllers.begin();
   }
-  throw InputError("--reshapes needs a controller with no Modbus device, to add a copy of");
+  throw InputError(
+      "--reshapes needs a controller with couplers and no Modbus device, to add a copy of");
 }
 
 /// Those that hold a copy, and can be drained.
@@ -169,6 +174,7 @@ deploy::Revision Shapes::revision(std::uint32_t round, Shape shape,
   const std::string name = fmt::format("added-by-drill-{}", round + 1);
   add_copy(description, plant_, model_, name, ports);
   revision.controllers[name] = described_.controllers.at(model);
+  revision.controllers[name].links = {};
   revision.placements[name] = described_.placements.at(model);
   if (maps_.contains(shape)) revision.controllers[name].io = maps_.at(shape);
   if (shape == Shape::with_other_coupler) {

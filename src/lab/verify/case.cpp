@@ -64,6 +64,11 @@ Instant Case::added_at(std::size_t coupler) const {
 }
 
 bool Case::is_named_by(const Fault& fault) const {
+  // With no couplers, a witness and one copy are enough to lose.
+  const auto has_seat = [&](std::uint32_t host) { return contains(controller.seats, host); };
+  if (fault.struck_by && controller.io.couplers.empty() &&
+      std::ranges::count_if(fault.hosts, has_seat) > 1)
+    return true;
   // A frame or a record that was on its way may arrive after the blow.
   if (fault.struck_by)
     return copies.were_all_on(fault.hosts, fault.from, *fault.struck_by + period);

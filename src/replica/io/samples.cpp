@@ -143,7 +143,8 @@ void Samples::probe_witnesses(Cycle cycle, Instant now) {
   if (context_.other_seats() == 0 || now < next_witness_probe_) return;
   next_witness_probe_ = now + kWitnessProbeInterval;
   for (Witness& witness : witnesses_) {
-    if (++witness.unanswered > kSilentWitnessProbes) witness.life = 0;
+    if (witness.unanswered <= kSilentWitnessProbes) ++witness.unanswered;
+    if (witness.unanswered > kSilentWitnessProbes) witness.life = 0;
   }
   context_.probe(context_.witness_posts(), cycle);
 }
@@ -243,8 +244,8 @@ SeatIndex Samples::best_witness(const Members& members) const {
     const bool for_good = spec.io.couplers.empty();
     return std::tuple(seat == members[0], seat == spec.seat,
                       for_good && witnesses_[seat].unanswered > 0,
-                      for_good && spec.seats[seat].usual, seat == members[1],
-                      for_good ? 0 : ~witnesses_[seat].asked,
+                      for_good && witnesses_[seat].leaving, for_good && spec.seats[seat].usual,
+                      seat == members[1], for_good ? 0 : ~witnesses_[seat].asked,
                       shares_rack(seat, spec.seat) || shares_rack(seat, members[0]));
   };
   SeatIndex best = wire::kNoSeat;

@@ -21,6 +21,9 @@ class Samples {
   /// it brings a life that the roster lacks.
   bool on_answer(const wire::Answer& answer, const Image& image, Cycle cycle, Instant arrived);
 
+  /// A seat that is not willing is on a host that may soon be switched off.
+  void on_report(const wire::Report& report) { witnesses_[report.seat].leaving = !report.willing; }
+
   /// Forgets who has been silent, as a copy that was not asking must.
   void forgive();
 
@@ -77,7 +80,8 @@ class Samples {
   };
   struct Witness {
     Life life = 0;
-    std::uint32_t unanswered = 0;
+    std::uint16_t unanswered = 0;
+    bool leaving = false;
     Cycle asked = 0;
   };
 

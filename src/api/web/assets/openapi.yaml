@@ -374,7 +374,8 @@ components:
         cycle: *count
         fault: {type: string}
         silent_couplers: *texts
-        lacks_inputs: {type: boolean, description: The program waits for a silent coupler}
+        silent_links: {type: array, items: {type: string}, description: The controllers whose links to it are not valid}
+        lacks_inputs: {type: boolean, description: The program waits for a silent coupler or link}
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
         unasked: {type: array, items: {type: string}, description: "If unknown, the hosts that may run it"}
@@ -443,7 +444,8 @@ components:
         state: {enum: [starting, protected, degraded, faulted, stopped]}
         fault: {type: string}
         silent_couplers: *texts
-        lacks_inputs: {type: boolean, description: The program waits for a silent coupler}
+        silent_links: {type: array, items: {type: string}, description: The controllers whose links to it are not valid}
+        lacks_inputs: {type: boolean, description: The program waits for a silent coupler or link}
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
         edition: {type: integer, description: "From the owner: the id of the program that runs"}
