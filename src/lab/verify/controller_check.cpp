@@ -53,7 +53,10 @@ void ControllerCheck::feed_host(const record::Batch& batch) {
   } else if (const auto* milestone = std::get_if<record::Reached>(&event)) {
     notes_.add(*milestone, case_.host_of(batch.source));
     protection_.reached(*milestone, batch.source);
-    if (milestone->is(replica::Milestone::stopped_cleanly)) deadlines_.stopped_cleanly();
+    if (milestone->is(replica::Milestone::stopped_cleanly)) {
+      deadlines_.stopped_cleanly();
+      ++clean_stops_;
+    }
     if (milestone->is(replica::Milestone::secured)) {
       secured_.emplace(ScanId{milestone->epoch, milestone->cycle}, milestone->time);
       follow_secured(kLongestTurn / case_.period + 2);
@@ -68,6 +71,7 @@ void ControllerCheck::follow_secured(std::size_t left) {
     if (clients().in_history(secured.key())) continue;
     case_.now = secured.mapped();
     if (const PastScan* scan = reference_.reach(secured.key())) {
+      case_.was_lost = case_.was_lost || scan->run > 1 + clean_stops_;
       case_.copies.released(case_.now, scan->host, case_.controller.seats.size() == 1);
     }
     notes_.forget_before(reference_.horizon());

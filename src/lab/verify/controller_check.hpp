@@ -54,6 +54,7 @@ class ControllerCheck {
   /// While the field does not have the couplers, its life in which it last had them, or 0.
   std::optional<std::uint64_t> retired_in_;
   std::uint32_t run_ = 0;
+  std::uint32_t clean_stops_ = 0;
   /// The highest cycle that a coupler has applied.
   ScanId newest_;
   /// The couplers' record has a hole. Anything said of what follows could be false.
