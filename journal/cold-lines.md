@@ -88,6 +88,7 @@ The lowest figures in any run, on a quiet machine, were 24.1 with one standby an
 
 - **That own code at 2 ms is mostly waiting for data.** It is at 10 ms, where fetching took up to a quarter off. At 2 ms it took under a tenth off.
 - **That a masked load of no bytes is free.** From a null address it is so slow that hashing two datagrams took 14 µs, and a scan got 4 µs dearer.
+- **That a kept hash loses nothing.** A delta that overwrote a damaged byte then healed it with nobody told, and three simulated histories failed. A standby now compares the line with its shadow first.
 - **That the field takes 15 µs a frame.** That was when it answered two copies. It takes 7 with one coupler and 9.5 with eight, and three quarters of that are the kernel's. So the field's own code was left alone,
   and [the model](cpu-plan.md#the-model-fitted-again) was corrected.
 

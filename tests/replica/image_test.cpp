@@ -226,6 +226,13 @@ TEST_F(ImageTest, OnlyZerosAreEverLeftOffTheEndOfAnArea) {
   EXPECT_LE(primary_.without_final_zeros(area).size(), sizeof(Line));
 }
 
+TEST_F(ImageTest, DamageIsFoundEvenWhereADeltaOverwritesIt) {
+  standby_.program()[100] = 7;
+  primary_.program()[100] = 1;
+  primary_.mark({100, 1});
+  EXPECT_FALSE(ship(primary_.capture(++cycle_, buffer_)));
+}
+
 TEST_F(ImageTest, ADeltaThatPointsPastTheImageIsRefused) {
   const Bytes delta{0xff, 0x7f, 0x01, 0x01, 0x2a};
   EXPECT_FALSE(standby_.apply(delta, 1, standby_.checksum(), false));

@@ -172,6 +172,10 @@ bool Image::apply(ByteView delta, Cycle cycle, wire::Digest expected, bool whole
   DeltaReader reader(delta, working_.size());
   while (const std::optional<std::size_t> index = reader.next()) {
     Line& line = working_[*index];
+    // Damage must spoil the checksum even if the delta happens to overwrite it.
+    if (differing_bytes(line, shadow_[*index]) != 0) [[unlikely]] {
+      notes_[*index].hash = hash_of(line, *index);
+    }
     reader.apply(line);
     if (!whole) rehash(*index);
     shadow_[*index] = line;
