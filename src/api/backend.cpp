@@ -59,6 +59,11 @@ class HostBackend final : public Backend {
                               .alarms = describe(snapshot.alarms),
                               .editions = host_.editions()};
     add_keys(host_, report);
+    report.disk_damaged = snapshot.alarms.damaged;
+    if (snapshot.new_disk_at) {
+      report.disk_new_ms =
+          ceil<std::chrono::milliseconds>(os::now() - *snapshot.new_disk_at).count();
+    }
     report.work = snapshot.work;
     report.send_errors = snapshot.sockets.send_errors;
     report.overflows = snapshot.sockets.overflows;

@@ -326,6 +326,7 @@ class SeatCall {
       if (!reply.done()) return reply;
       // Or the caller's next call could still be told that it is lost.
       await_seat([&] { return seat_.role == Role::owner; });
+      reply.age = request->age;
       return saying(std::move(reply), describe_restart(*request));
     });
   }

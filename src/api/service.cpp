@@ -4,6 +4,7 @@
 #include <sodium.h>
 #include <strings.h>
 
+#include "api/failed_disks.hpp"
 #include "api/online_change.hpp"
 #include "api/response.hpp"
 #include "api/routes.hpp"
@@ -210,7 +211,12 @@ client::Reply Service::answer_here(const client::Call& call) {
     return {.result = client::Result::busy,
             .message = "it is being stopped or started by another call"};
   }
-  return call_seat(backend_, audit_, plant_, call);
+  client::Reply reply = call_seat(backend_, audit_, plant_, call);
+  if (reply.age) {
+    reply.message += describe_failed_disks(plant_, read_only_.credentials(),
+                                           plant_.controllers[call.subject], *reply.age);
+  }
+  return reply;
 }
 
 client::Reply Service::sign(const client::Call& call) {

@@ -201,9 +201,8 @@ PlantStatus Caller::status(Duration timeout) const {
       if (!refusal.empty()) refusals.push_back(plant_.hosts[answer.host].name + ": " + refusal);
     }
   }
-  PlantStatus status = merge(plant_, std::move(reports));
+  PlantStatus status = merge(plant_, std::move(reports), std::move(not_running));
   status.refusals = std::move(refusals);
-  status.not_running = std::move(not_running);
   status.busy = std::move(busy);
   return status;
 }

@@ -123,6 +123,8 @@ void to_json(Json& json, const HostReport& report) {
   if (report.key_step != 0) json["key_step"] = report.key_step;
   put_unless_empty(json, "spare_key_id", report.spare_key_id);
   put_unless_empty(json, "old_key_ms", report.old_key_ms);
+  if (report.disk_damaged) json["disk_damaged"] = true;
+  if (report.disk_new_ms > 0) json["disk_new_ms"] = report.disk_new_ms;
   if (report.vacant) json["vacant"] = *report.vacant;
   if (!report.work.lanes.empty()) json["work"] = report.work;
   json["send_errors"] = report.send_errors;
@@ -144,6 +146,8 @@ void from_json(const Json& json, HostReport& report) {
   take_if_present(json, "key_step", report.key_step);
   take_if_present(json, "spare_key_id", report.spare_key_id);
   take_if_present(json, "old_key_ms", report.old_key_ms);
+  take_if_present(json, "disk_damaged", report.disk_damaged);
+  take_if_present(json, "disk_new_ms", report.disk_new_ms);
   report.vacant.reset();
   if (json.contains("vacant")) json["vacant"].get_to(report.vacant.emplace());
   take_if_present(json, "work", report.work);

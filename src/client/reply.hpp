@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.hpp"
 #include "net/wire/ids.hpp"
 
 namespace vplc::client {
@@ -47,6 +48,9 @@ struct Reply {
   std::vector<TagInfo> tags;
   /// Of a change: what to repeat it with.
   std::string id;
+
+  /// Of a restart, and only on the host that made it: how long ago that scan was saved.
+  std::optional<Duration> age;
 
   /// From a host that does not own the controller: the seat to ask next.
   std::optional<wire::SeatIndex> ask;

@@ -125,6 +125,21 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
   return status;
 }
 
+/// An owner learns only at its next scans that a standby has gone, which may be seconds away.
+void drop_departed_standbys(const std::vector<Witness>& witnesses, const PlantStatus& plant,
+                            ControllerStatus& status) {
+  const auto has_departed = [&](std::uint32_t host) {
+    const std::optional<HostReport>& report = plant.hosts[host];
+    if (!report) return plant.not_running.contains(host);
+    const auto said = std::ranges::find(witnesses, host, &Witness::host);
+    return report->vacated || said == witnesses.end() || said->seat->status.role < Role::learner;
+  };
+  if (std::erase_if(status.standbys, has_departed) > 0 && status.standbys.empty() &&
+      status.state == State::protected_) {
+    status.state = State::degraded;
+  }
+}
+
 /// A host cannot see this for itself, since an owner that is content asks nothing of its spares.
 void note_missing_programs(const plant::Plant& plant, PlantStatus& status) {
   std::map<std::uint32_t, std::vector<std::string_view>> missing;
@@ -210,8 +225,9 @@ std::uint32_t standbys_wanted(const plant::Controller& controller,
   return std::min(plant::usual_standbys(controller), witness_takes_third_seat ? 1U : 2U);
 }
 
-PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts) {
-  PlantStatus status{.hosts = std::move(hosts)};
+PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts,
+                  std::set<std::uint32_t> not_running) {
+  PlantStatus status{.hosts = std::move(hosts), .not_running = std::move(not_running)};
   std::unordered_map<std::uint32_t, std::vector<Witness>> by_controller(plant.controllers.size());
   for (std::uint32_t host = 0; host < status.hosts.size(); ++host) {
     if (!status.hosts[host]) continue;
@@ -222,6 +238,7 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
   status.controllers.reserve(plant.controllers.size());
   for (const plant::Controller& controller : plant.controllers) {
     status.controllers.push_back(judge(controller, by_controller[controller.id], status));
+    drop_departed_standbys(by_controller[controller.id], status, status.controllers.back());
   }
   note_missing_programs(plant, status);
   note_closed_seats(plant, status);

@@ -68,6 +68,10 @@ struct HostReport {
   /// The controllers that it runs with an older program than the newest revision's. Other hosts
   /// are told only of the one alarm that names them.
   std::set<std::uint32_t> outdated;
+  /// Its stored state was damaged when it started.
+  bool disk_damaged = false;
+  /// If it started with no stored state at all, how long ago that was. Otherwise 0.
+  std::int64_t disk_new_ms = 0;
   replica::HostWork work;
   /// As in net::SocketCounters.
   std::uint64_t send_errors = 0;
@@ -144,7 +148,8 @@ struct PlantStatus {
   std::set<std::uint32_t> busy;
 };
 
-PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts);
+PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts,
+                  std::set<std::uint32_t> not_running = {});
 
 /// For people: a controller is lost only if each of its hosts has answered or is not running.
 /// `merge` says `lost` of any that has no copy in sight, and so leaves that question to its caller.

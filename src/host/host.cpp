@@ -171,6 +171,7 @@ struct Host::Parts {
   plant::HostKeys keys;
   std::unique_ptr<replica::KeyRing> key_ring;
   const bool realtime;
+  const Instant began = os::now();
   const Link link;
   store::FolderDisk disk;
   store::Log log;
@@ -375,6 +376,7 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
 Snapshot Host::snapshot(Instant since) const {
   const std::shared_lock lock(parts_->mutex);
   Snapshot snapshot{.alarms = parts_->flusher->alarms(), .disk_error = parts_->flusher->error()};
+  if (parts_->log.is_new()) snapshot.new_disk_at = parts_->began;
   for (const auto& [number, lane] : parts_->lanes) {
     lane.append_seats(snapshot.seats, since);
     const LaneReport report = lane.report();

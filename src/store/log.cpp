@@ -82,6 +82,7 @@ void absorb_changes(ByteView state, ByteSpan stored, Bytes& patches) {
 Log::Log(Disk& disk, std::size_t slack_bytes)
     : disk_(disk), slack_bytes_(slack_bytes), batch_(kFrameHeaderBytes) {
   const std::optional<Bytes> file = disk_.read();
+  is_new_ = !file || file->empty();
   if (!file) return;
   bool sensible = true;
   const FramesRead found = read_frames(

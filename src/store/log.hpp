@@ -36,6 +36,8 @@ class Log {
   /// Null if nothing is known of the controller.
   [[nodiscard]] const Entry* find(std::uint32_t controller) const;
   /// How the file was found.
+  /// It was opened on a disk that had none.
+  [[nodiscard]] bool is_new() const { return is_new_; }
   [[nodiscard]] Condition condition() const { return condition_; }
 
   void put_state(std::uint32_t controller, const replica::Checkpoint& checkpoint, Duration saved_at,
@@ -56,6 +58,7 @@ class Log {
   Disk& disk_;
   std::size_t slack_bytes_;
   std::map<std::uint32_t, Entry> entries_;
+  bool is_new_ = false;
   Condition condition_ = Condition::intact;
   std::uint32_t generation_ = 0;
   /// Nothing while the file is absent or its end is in doubt. Then only a rewrite will do.

@@ -74,6 +74,28 @@ TEST_F(StatusTest, ALateMemberIsNoStandby) {
   EXPECT_FALSE(seen_as({owner, member}).controllers[kMixer].lacks_second_standby());
 }
 
+TEST_F(StatusTest, AHostThatHasNoCopyIsNoStandbyWhateverThePrimaryBelieves) {
+  const SeatStatus member{.role = Role::standby, .epoch = wire::Epoch{8}};
+  const SeatStatus owner{.role = Role::owner,
+                         .epoch = wire::Epoch{8},
+                         .state = RunState::protected_,
+                         .standby = 1,
+                         .second_standby = 2,
+                         .members = 0b110};
+  const auto standbys_in = [](const client::PlantStatus& status) {
+    return status.controllers[kMixer].standbys;
+  };
+  for (const Role role : {Role::vacant, Role::starting, Role::lost}) {
+    EXPECT_THAT(standbys_in(seen_as({owner, {.role = role}, member})), testing::ElementsAre(2));
+  }
+  auto reports = seen_as({owner, member}).hosts;
+  EXPECT_THAT(standbys_in(merge(plant_, reports)), testing::ElementsAre(1, 2));
+  EXPECT_THAT(standbys_in(merge(plant_, reports, {2})), testing::ElementsAre(1));
+  reports[1] = client::HostReport{.draining = true, .vacated = true};
+  EXPECT_THAT(standbys_in(merge(plant_, reports)), testing::ElementsAre(2));
+  EXPECT_EQ(merge(plant_, reports, {2}).controllers[kMixer].state, client::State::degraded);
+}
+
 TEST_F(StatusTest, AControllerWithNoSeatIsUndeployedOnlyIfEveryHostAnswers) {
   const auto state_with = [&](const std::vector<std::optional<client::HostReport>>& reports) {
     client::PlantStatus status = merge(plant_, reports);

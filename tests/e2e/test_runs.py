@@ -16,7 +16,7 @@ class RunsTest(PlantCase):
     def test_a_resume_names_the_host_it_needs_and_the_log_tells_what_was_restored(self) -> None:
         (name,) = self.controllers
         names = ["host01", "host02", "host03"]
-        self.start("field", self.plant, "field")
+        self.start("field", self.plant, "field1")
         hosts = [self.start("host", self.plant, host) for host in names]
         self.wait_until_whole()
         self.wait_for(lambda: self.origins() == ["initial_values"], "the first run in the log")
@@ -44,3 +44,34 @@ class RunsTest(PlantCase):
         self.wait_for(lambda: self.origins() == ["initial_values", "disk"], "the second run")
         self.wait_for_state("stopped")
         self.assertIn("only its retained", self.run_vplc("start", self.plant, name).stdout)
+
+    def test_a_resume_names_each_disk_that_may_have_had_a_later_write(self) -> None:
+        (name,) = self.controllers
+        names = ["host01", "host02", "host03"]
+        self.start("field", self.plant, "field1")
+        hosts = [self.start("host", self.plant, host) for host in names]
+        self.wait_until_whole()
+        sound = self.hosts_of_copies(name)[1]
+        failed = [each for each in names if each != sound]
+        self.run_vplc("write", self.plant, name, "BatchTarget", "77")
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for host in hosts:
+                host.send_signal(number)
+        for host in hosts:
+            host.wait()
+        damaged, emptied = (next(self.folder.glob(f"**/{each}/retained.log")) for each in failed)
+        damaged.write_bytes(b"?" * 64 + damaged.read_bytes()[64:])
+        emptied.unlink()
+        for each in names:
+            self.start("host", self.plant, each)
+        said = []
+
+        def resumes() -> bool:
+            said.append(self.run_vplc("resume", self.plant, name, statuses=(0, 1)).stdout)
+            return bool(said[-1])
+
+        self.wait_for(resumes, "a resume")
+        self.assertIn(f"{failed[0]} started with a damaged disk", said[-1])
+        self.assertIn(f"{failed[1]} has started with an empty disk", said[-1])
+        self.assertNotIn(sound, said[-1])
+        self.assertEqual(self.read(name, "BatchTarget"), 77)

@@ -75,6 +75,23 @@ class SilentHostTest(SilentHostCase):
         self.assertEqual(self.primary_of(self.name, seat=0), name)
         self.assert_runs(2)
 
+    def test_a_deploy_does_not_name_a_host_that_has_come_back_meanwhile(self) -> None:
+        self.up()
+        self.deploy()
+        slow = self.kill_primary()
+        self.start_with_slow_compiler(slow)
+        self.wait_until_whole()
+        away = next(name for name in self.status()["hosts"] if name != slow)
+        self.signal_host(away, signal.SIGKILL)
+        self.wait_for(lambda: not self.status()["hosts"][away]["up"], "its end")
+        self.wait_for_state("protected")
+        deploy = self.begin_held_deploy()
+        self.start("host", self.plant, away)
+        self.wait_until_whole()
+        (self.folder / "hold").unlink()
+        self.assertNotIn("did not answer", self.outcome(deploy, 0))
+        self.assert_runs(2)
+
     def test_a_deploy_waits_for_a_host_that_only_compiles_for_long(self):
         deploy, _, _ = self.deploy_while_the_primary_compiles()
         time.sleep(6)
