@@ -13,7 +13,7 @@ namespace vplc::api {
 namespace {
 
 constexpr std::size_t kUsualEvents = 1000;
-constexpr std::size_t kMostEvents = 10'000;
+constexpr std::size_t kMostEvents = 5000;
 constexpr Duration kPatienceWithCatchingUp = std::chrono::seconds(2);
 
 std::size_t limit_of(const std::string& text) {
@@ -45,16 +45,11 @@ HttpResponse EventRoutes::list(const HttpRequest& request, history::History& his
   if (!history.await_caught_up(kPatienceWithCatchingUp)) {
     return respond(client::Result::unavailable, "this host is still copying the history");
   }
-  const std::string mention = fmt::format(R"("controller":"{}")", controller);
   // Twice as many, since some may only repeat what another host has recorded.
-  const std::string lines =
-      history.log().newest(2 * limit, since - history::kOverlap, [&](const history::Entry& entry) {
-        return controller.empty() || entry.json.empty() ||
-               entry.json.find(mention) != std::string_view::npos;
-      });
-  std::vector<history::Event> events = history::events_in(lines, since, controller);
+  const std::string lines = history.log().newest(2 * limit, since - history::kOverlap, controller);
+  std::vector<history::Event> events = history::events_in(lines, since, controller, limit + 1);
   const bool more = events.size() > limit;
-  if (more) events.erase(events.begin(), events.end() - static_cast<std::ptrdiff_t>(limit));
+  if (more) events.erase(events.begin());
   if (request.query("grouped") == "1") events = grouped(std::move(events));
   std::vector<std::string> texts;
   texts.reserve(events.size());

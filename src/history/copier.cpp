@@ -120,6 +120,8 @@ class Copier {
     if (answer.status == kUnauthorized) credentials_.reset();
     if (page) {
       history_.log().add(page->lines);
+      // A host keeps the memory that it has once needed, and a whole history comes in a second.
+      if (page->more) history_.log().flush();
       if (source.cursor.life != 0 && source.cursor.life != page->next.life && source.failures > 0) {
         history_.record_host(name, source.cursor.life, false, source.missed);
       }

@@ -35,8 +35,6 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"couplers_back", "info", "answered again"},
     {"couplers_locked", "alarm", "locked safe"},
     {"couplers_unlocked", "info", "took outputs again"},
-    {"link_silent", "alarm", "a link is not valid"},
-    {"link_back", "info", "a link is valid again"},
     {"links_silent", "alarm"},
     {"links_back", "info"},
     {"stop", "warning"},

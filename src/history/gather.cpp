@@ -95,8 +95,8 @@ std::string read_folders(const plant::Plant& plant, Time since) {
   std::string lines;
   std::set<Id> seen;
   for (const plant::Host& host : plant.hosts) {
-    lines += Log(folder_of(host)).newest(SIZE_MAX, since, [&](const Entry& entry) {
-      return seen.insert(entry.id).second;
+    parse_lines(Log(folder_of(host)).newest(SIZE_MAX, since), [&](const Entry& entry) {
+      if (seen.insert(entry.id).second) lines += entry.line;
     });
   }
   return lines;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstring>
 #include <numeric>
 #include <set>
 
@@ -40,6 +41,19 @@ void write_at(const std::filesystem::path& path, std::size_t offset, std::string
         path.native());
   }
   os::sync_data(file);
+}
+
+/// Far quicker than parsing them all.
+std::string lines_with(std::string_view text, std::string_view mention) {
+  std::string lines;
+  while (const void* found = memmem(text.data(), text.size(), mention.data(), mention.size())) {
+    const std::size_t at = static_cast<const char*>(found) - text.data();
+    const std::size_t start = text.rfind('\n', at) + 1;
+    const std::size_t end = std::min(text.find('\n', at), text.size() - 1) + 1;
+    lines += text.substr(start, end - start);
+    text.remove_prefix(end);
+  }
+  return lines;
 }
 
 }  // namespace
@@ -188,8 +202,7 @@ Page Log::read(Position from, Time since, std::string_view author) const {
   return page;
 }
 
-std::string Log::newest(std::size_t count, Time since,
-                        const std::function<bool(const Entry&)>& wanted) const {
+std::string Log::newest(std::size_t count, Time since, std::string_view mention) const {
   std::string lines;
   std::multiset<Time> newest_times;
   for (std::uint64_t below = UINT64_MAX;;) {
@@ -199,10 +212,11 @@ std::string Log::newest(std::size_t count, Time since,
     below = (--file)->number;
     if (newest_times.size() == count) since = std::max(since, *newest_times.begin());
     if (file->newest < since) continue;
-    const std::string text = text_of(*file, 0, lock);
+    std::string text = text_of(*file, 0, lock);
     lock.unlock();
+    if (!mention.empty()) text = lines_with(text, mention);
     parse_lines(text, [&](const Entry& entry) {
-      if (entry.time < since || !wanted(entry)) return;
+      if (entry.time < since) return;
       lines += entry.line;
       if (!entry.json.empty()) newest_times.insert(entry.time);
       if (newest_times.size() > count) newest_times.erase(newest_times.begin());

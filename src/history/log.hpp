@@ -52,9 +52,9 @@ class Log {
   [[nodiscard]] Position end() const;
   /// About a file's worth. An empty `author` stands for all.
   [[nodiscard]] Page read(Position from, Time since, std::string_view author) const;
-  /// Lines that include the newest `count` of those that are `wanted`.
+  /// Lines that include the newest `count` of those that have `mention` in them.
   [[nodiscard]] std::string newest(std::size_t count, Time since,
-                                   const std::function<bool(const Entry&)>& wanted) const;
+                                   std::string_view mention = {}) const;
   /// Returns early once there are entries past `from`, or `end_waits` has been called.
   void await(Position from, Duration timeout) const;
   void end_waits();

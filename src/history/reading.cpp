@@ -24,6 +24,34 @@ struct Group {
   std::set<std::string> subjects;
 };
 
+struct Told {
+  Entry entry;
+  bool repeats_state = false;
+};
+
+/// The entries that have an event, each once.
+std::vector<Told> in_order(std::string_view lines) {
+  std::vector<Told> told;
+  parse_lines(lines, [&](const Entry& entry) { told.push_back({entry}); });
+  std::ranges::sort(told, {},
+                    [](const Told& each) { return std::pair(each.entry.time, each.entry.id); });
+  std::set<Id> seen;
+  std::map<std::string_view, std::string_view> states;
+  for (auto& [entry, repeats_state] : told) {
+    if (!seen.insert(entry.id).second) {
+      entry.json = {};
+    } else if (!entry.topic.empty()) {
+      const auto [state, first] = states.try_emplace(entry.topic, entry.state);
+      // A host that has said goodbye is not down, though its word may have come too late.
+      const bool has_left = state->second == "stopped" && entry.state == "down";
+      repeats_state =
+          has_left || (!first && std::exchange(state->second, entry.state) == entry.state);
+    }
+  }
+  std::erase_if(told, [](const Told& each) { return each.entry.json.empty(); });
+  return told;
+}
+
 bool can_join(const Group& group, const std::vector<Event>& events, const Event& event) {
   return event.time - events[group.members.back()].time <= kLongestPause &&
          event.time - events[group.members.front()].time <= kLongestGroup &&
@@ -66,30 +94,22 @@ Time parse_since(std::string_view text) {
       "since takes a duration of up to a year, such as 10m or 12h, and not '{}'", text));
 }
 
-std::vector<Event> events_in(std::string_view lines, Time since, std::string_view controller) {
-  std::vector<Entry> entries;
-  parse_lines(lines, [&](const Entry& entry) { entries.push_back(entry); });
-  std::ranges::sort(entries, {}, [](const Entry& each) { return std::pair(each.time, each.id); });
-  std::set<Id> seen;
-  std::map<std::string_view, std::string_view> states;
+std::vector<Event> events_in(std::string_view lines, Time since, std::string_view controller,
+                             std::size_t most) {
+  const std::vector<Told> told = in_order(lines);
   std::vector<Event> events;
-  for (const Entry& entry : entries) {
-    if (!seen.insert(entry.id).second) continue;
-    bool repeated = false;
-    if (!entry.topic.empty()) {
-      const auto [state, first] = states.try_emplace(entry.topic, entry.state);
-      // A host that has said goodbye is not down, though its word may have come too late.
-      if (state->second == "stopped" && entry.state == "down") continue;
-      repeated = !first && std::exchange(state->second, entry.state) == entry.state;
-    }
-    if (entry.json.empty() || entry.time < since) continue;
+  for (auto each = told.rbegin(); each != told.rend() && events.size() < most; ++each) {
+    const Entry& entry = each->entry;
+    if (entry.time < since) break;
+    if (entry.json.find(controller) == std::string_view::npos) continue;
     std::optional<Event> event = decode(entry.json);
-    if (!event || (repeated && event->repeats == 0)) continue;
+    if (!event || (each->repeats_state && event->repeats == 0)) continue;
     if (!controller.empty() && event->controller != controller) continue;
     event->time = entry.time;
     event->id = fmt::format("{:016x}-{}", entry.id.stream, entry.id.number);
     events.push_back(std::move(*event));
   }
+  std::ranges::reverse(events);
   return events;
 }
 

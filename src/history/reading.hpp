@@ -11,8 +11,9 @@ inline constexpr Time kOverlap = std::chrono::minutes(1);
 /// From how long ago, such as "10m". Empty stands for always. Throws InputError.
 Time parse_since(std::string_view text);
 
-/// Each event once, oldest first. An empty `controller` stands for the whole plant.
-std::vector<Event> events_in(std::string_view lines, Time since, std::string_view controller = {});
+/// The newest `most` events, each once, oldest first. An empty `controller` stands for all.
+std::vector<Event> events_in(std::string_view lines, Time since, std::string_view controller = {},
+                             std::size_t most = SIZE_MAX);
 
 /// Makes one event of many that are alike and close together, as at a host's death.
 std::vector<Event> grouped(std::vector<Event> events);

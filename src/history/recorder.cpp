@@ -33,6 +33,7 @@ void Recorder::follow_revision() {
     plant_ = std::move(plant);
     controllers_.clear();
     for (const plant::Controller& each : plant_->controllers) controllers_[each.id] = &each;
+    std::erase_if(watches_, [&](const auto& each) { return !controllers_.contains(each.first); });
   }
   if (revision_ == installer_.number()) return;
   const deploy::Installer::Stamp stamp = installer_.stamp();
@@ -59,15 +60,19 @@ void Recorder::look(const host::Snapshot& snapshot) {
     }
     const plant::Controller& controller = *found->second;
     const bool owns = seat.role == replica::Role::owner;
-    const auto loaded = owns ? installer_.host().loaded(seat.controller) : nullptr;
+    Watched& watched = watches_[seat.controller];
+    std::shared_ptr<const plant::Loaded>& loaded = watched.loaded;
+    if (!owns) {
+      loaded.reset();
+    } else if (std::exchange(watched.edition, seat.edition) != seat.edition || loaded == nullptr) {
+      loaded = installer_.host().loaded(seat.controller);
+    }
     if (owns && loaded == nullptr) continue;
-    watches_[seat.controller].update(
-        history_,
-        {*plant_, controller, seat, time, now,
-         owns ? controller.io.driven_by(loaded->rewired) : CouplerSet(0),
-         owns ? loaded->program->links() : nullptr,
-         [&] { return describe_fault(controller, *loaded, seat.fault); },
-         owns ? st::senders_of(*loaded->program, seat.silent_feeds) : std::vector<std::string>()});
+    watched.watch.update(history_, {*plant_, controller, seat, time, now,
+                                    owns ? controller.io.driven_by(loaded->rewired) : CouplerSet(0),
+                                    [&] { return describe_fault(controller, *loaded, seat.fault); },
+                                    owns ? st::senders_of(*loaded->program, seat.silent_feeds)
+                                         : std::vector<std::string>()});
   }
 }
 

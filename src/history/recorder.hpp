@@ -16,6 +16,13 @@ class Recorder {
   void alarm(std::string_view name, bool raised, std::string_view cause);
 
  private:
+  struct Watched {
+    SeatWatch watch;
+    /// While the seat is the primary, the program that it runs.
+    std::uint64_t edition = 0;
+    std::shared_ptr<const plant::Loaded> loaded;
+  };
+
   void follow_revision();
   [[nodiscard]] Event describe_fault(const plant::Controller& controller,
                                      const plant::Loaded& loaded, st::Fault fault) const;
@@ -27,7 +34,7 @@ class Recorder {
   std::shared_ptr<const plant::Plant> plant_;
   std::uint64_t revision_;
   std::map<std::uint32_t, const plant::Controller*> controllers_;
-  std::map<std::uint32_t, SeatWatch> watches_;
+  std::map<std::uint32_t, Watched> watches_;
   std::set<std::uint32_t> lost_seats_;
 
   std::atomic<int> surveys_left_ = 0;

@@ -60,29 +60,6 @@ void record_couplers(History& history, const Look& look, const char* begins, con
                   to_state(couplers)});
 }
 
-std::set<std::string> silent_senders(const Look& look) {
-  std::set<std::string> names;
-  for (const std::size_t feed : Bits(look.seat.silent_feeds)) {
-    if (look.links != nullptr && feed < look.links->feeds.size())
-      names.insert(look.links->feeds[feed].name);
-  }
-  return names;
-}
-
-void record_links(History& history, const Look& look, const std::set<std::string>& silent,
-                  Time time) {
-  if (look.links == nullptr) return;
-  for (const st::Feed& feed : look.links->feeds) {
-    const bool valid = !silent.contains(feed.name);
-    Event event = event_of(
-        look, valid ? "link_back" : "link_silent",
-        fmt::format("its link from {} is {}", feed.name, valid ? "valid again" : "not valid"),
-        time);
-    history.record({std::move(event), fmt::format("link/{}/{}", look.controller.name, feed.name),
-                    valid ? "" : "silent"});
-  }
-}
-
 void record_links(History& history, const Look& look, Time time) {
   const std::vector<std::string>& senders = look.silent_links;
   const std::string message =
@@ -130,10 +107,6 @@ void SeatWatch::update(History& history, const Look& look) {
   const CouplerSet silent = look.driven & ~seat.valid_couplers;
   if (const std::optional<Time> time = states_.silent.update(silent, look, settling)) {
     record_couplers(history, look, "couplers_silent", "couplers_back", silent, *time);
-  }
-  const std::set<std::string> senders = silent_senders(look);
-  if (const std::optional<Time> time = states_.silent_senders.update(senders, look, settling)) {
-    record_links(history, look, senders, *time);
   }
   Duration slowest{};
   for (const plant::IncomingLink& link : look.controller.links.incoming) {

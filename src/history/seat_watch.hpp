@@ -2,11 +2,8 @@
 // a storm costs it nothing. Only a controller's primary records, so nothing is recorded twice.
 #pragma once
 
-#include <set>
-
 #include "history/history.hpp"
 #include "replica/status.hpp"
-#include "st/links.hpp"
 
 namespace vplc::history {
 
@@ -27,8 +24,6 @@ class SeatWatch {
     Instant now;
     /// The couplers that its program drives.
     CouplerSet driven;
-    /// Its program's. May be null.
-    const st::Links* links;
     /// Gives the `message` and `revision` of its fault.
     std::function<Event()> describe_fault;
     /// The senders whose links to it are not valid.
@@ -65,7 +60,6 @@ class SeatWatch {
     Settled<CouplerSet> silent;
     Settled<CouplerSet> locked;
     Settled<std::vector<std::string>> links;
-    Settled<std::set<std::string>> silent_senders;
   };
 
   void record_counts(History& history, const Look& look) const;

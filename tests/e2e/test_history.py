@@ -196,7 +196,12 @@ class ControllerTest(HistoryCase):
         self.run_vplc("events", self.plant, "--controller", "nobody", statuses=(2,))
         newest = self.ask("host01", "/v1/events?limit=2&since=10m")[1]
         self.assertEqual((len(newest["events"]), newest["more"]), (2, True))
-        self.assertEqual(self.ask("host01", "/v1/events?limit=10001")[0], 400)
+        its_own = f"/v1/events?controller={name}"
+        self.wait_for(
+            lambda: self.ask("host01", its_own)[1]["events"] == self.events("--controller", name),
+            "the route and the command to agree",
+        )
+        self.assertEqual(self.ask("host01", "/v1/events?limit=5001")[0], 400)
 
 
 class ProgramTest(HistoryCase):

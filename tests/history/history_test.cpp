@@ -16,7 +16,7 @@ using replica::RunState;
 using testing::ElementsAre;
 
 std::string lines_of(History& history) {
-  return history.log().newest(SIZE_MAX, {}, [](const Entry&) { return true; });
+  return history.log().newest(SIZE_MAX, {});
 }
 
 std::vector<std::string> told(const std::vector<Event>& events) {
@@ -54,7 +54,7 @@ class HistoryTest : public testing::Test {
     for (const Instant end = now_ + length; now_ < end; now_ += 50ms) {
       watch.update(history,
                    {plant_, controller, seat_, start_ + duration_cast<Time>(now_ - Instant()), now_,
-                    controller.io.all(), &links_, [] { return Event{.message = "oops"}; }});
+                    controller.io.all(), [] { return Event{.message = "oops"}; }, silent_links_});
     }
   }
 
@@ -62,7 +62,6 @@ class HistoryTest : public testing::Test {
 
   st::TemporaryFolder folder_;
   plant::Plant plant_;
-  st::Links links_{.feeds = {{.name = "rinser"}, {.name = "capper"}}};
   History a_{host("a")};
   History b_{host("b")};
   SeatWatch on_a_;
@@ -70,6 +69,7 @@ class HistoryTest : public testing::Test {
   replica::SeatStatus seat_{.role = Role::owner, .state = RunState::protected_};
   Time start_ = time_now();
   Instant now_;
+  std::vector<std::string> silent_links_;
 };
 
 TEST_F(HistoryTest, ATroubleThatOutlastsATakeoverIsToldOnce) {
@@ -114,12 +114,13 @@ TEST_F(HistoryTest, TellsOfCouplersAndStandbysOnlyWhatLasts) {
 }
 
 TEST_F(HistoryTest, ASilentLinkIsToldByItsSender) {
-  for (const std::uint64_t feeds : {0b00, 0b10, 0b00}) {
-    seat_.silent_feeds = feeds;
-    look(a_, on_a_);
-  }
-  EXPECT_THAT(told(events()), ElementsAre("link_silent: its link from capper is not valid",
-                                          "link_back: its link from capper is valid again"));
+  look(a_, on_a_);
+  silent_links_ = {"capper"};
+  look(a_, on_a_);
+  silent_links_.clear();
+  look(a_, on_a_);
+  EXPECT_THAT(told(events()), ElementsAre("links_silent: has no valid values from capper",
+                                          "links_back: has valid links again"));
 }
 
 TEST_F(HistoryTest, AStormIsTwoRowsAndLosesNoName) {

@@ -128,9 +128,10 @@ TEST_F(LogTest, FindsTheNewestEvenIfTheyCameFirst) {
   Log log(folder_, kSmall);
   log.add(lines(100, 104) + lines(1, 99));
   log.flush();
-  const Numbers found = numbers_in(log.newest(7, {}, [](const Entry&) { return true; }));
+  const Numbers found = numbers_in(log.newest(7, {}));
   EXPECT_THAT(found, testing::IsSupersetOf(numbers_in(lines(98, 104))));
   EXPECT_LT(found.size(), 60);
+  EXPECT_EQ(numbers_in(log.newest(7, {}, "\t42\t")), Numbers{42});
 }
 
 }  // namespace
