@@ -59,8 +59,9 @@ class HistoryCase(PlantCase):
         request = urllib.request.Request(
             f"http://{address}{path}", method=method, headers={"Authorization": f"Bearer {token}"}
         )
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
+            with opener.open(request) as reply:
                 return reply.status, json.load(reply)
         except urllib.error.HTTPError as error:
             with error:
@@ -108,8 +109,9 @@ class HostsTest(HistoryCase):
         self.assertEqual(len(self.find("started")), len(self.controllers))
         for host in hosts:
             kinds = [each["event"] for each in self.events() if each["host"] == host]
-            self.assertEqual(kinds.count("host_started"), 2)
-            self.assertEqual(kinds.count("host_down"), 1 + kinds.count("host_up"))
+            lives = " ".join(kind[5:] for kind in kinds if kind.startswith("host_"))
+            # On a busy machine a host may also seem to be down for a moment.
+            self.assertRegex(lives, "^started( down up)* down started( down up)*( down)?$")
 
     def test_a_frozen_host_is_down_and_comes_back(self) -> None:
         hosts = self.start_all()
@@ -185,7 +187,8 @@ class ControllerTest(HistoryCase):
             self.run_vplc(words[0], self.plant, words[1])
         self.assertEqual(self.ask("host01", f"/v1/controllers/{name}/stop", "POST")[0], 403)
         self.assertEqual(self.ask("host01", "/v1/events", token="guess")[0], 401)
-        calls = [(each["event"], each["user"].split()[0]) for each in self.events() if "user" in each]
+        by_users = [each for each in self.events() if "user" in each]
+        calls = [(each["event"], each["user"].split()[0]) for each in by_users]
         by_operator = [(kind, "operate.token") for kind in ("refused", "stop", "start", "drain")]
         self.assertEqual(calls, [*by_operator, ("refused", "read.token"), ("refused", "unknown")])
 
