@@ -27,6 +27,27 @@ paths:
       operationId: overview
       summary: The status, with the addresses and totals that the web page draws
       responses: *status
+  /v1/events:
+    get:
+      operationId: events
+      summary: The newest events of the whole plant, oldest first
+      parameters:
+        - {name: since, in: query, description: "How long ago, such as 10m", schema: {type: string}}
+        - {name: controller, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 1000, minimum: 1, maximum: 5000}}
+        - {name: grouped, in: query, description: 1 makes one event of many alike, schema: {type: integer}}
+      responses:
+        "200":
+          description: The events
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [more, events]
+                properties:
+                  more: {type: boolean, description: Older events were left out}
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        default: *failure
   /v1/host:
     get:
       operationId: report
@@ -311,6 +332,28 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Reply"}
   schemas:
+    Event:
+      type: object
+      required: [time, id, level, event, message]
+      properties:
+        time: {type: string, format: date-time}
+        id: {type: string, description: The same on every host}
+        level: {enum: [info, warning, alarm]}
+        event: {type: string}
+        message: {type: string, description: "It reads on from the controller's name, or else the host's"}
+        controller: {type: string}
+        host: {type: string}
+        from: {type: string, description: The host that had the controller before}
+        couplers: {type: array, items: {type: string}}
+        revision: {type: integer}
+        cycle: {type: integer}
+        user: {type: string}
+        tag: {type: string}
+        value: {type: string}
+        repeats: {type: integer, description: So many more like it were folded into this one}
+        controllers: {type: array, items: {type: string}, description: "Of a group, the first 30"}
+        hosts: {type: array, items: {type: string}, description: "Of a group, the first 30"}
+        total: {type: integer, description: How many controllers or hosts a group has}
     Reply:
       type: object
       required: [result]
@@ -411,6 +454,8 @@ components:
         work: {type: object, description: "For drills: where the CPU time of a host that records has gone"}
         seats: {type: array, items: {$ref: "#/components/schemas/Copy"}}
         editions: {type: array, items: {type: integer}, description: The ids of the programs that it has}
+        disk_damaged: {type: boolean, description: Its stored state was damaged when it started}
+        disk_new_ms: {type: integer, description: "If it started with no stored state, how long ago"}
         key_id: {type: string, description: Equal on hosts that have the same host.key}
         key_step: {type: integer, description: 'From 1 to 3 while `vplc rekey` replaces the key'}
         spare_key_id: {type: string, description: The other key that it takes meanwhile}
