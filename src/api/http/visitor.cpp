@@ -191,8 +191,11 @@ void Visitor::resume() {
 }
 
 void Visitor::note_hang_up() {
-  hung_up_ = true;
+  // Each shutdown below is reported as a hang-up too.
+  if (std::exchange(hung_up_, true)) return;
   if (phase_ == Phase::streaming) drop();
+  // The library misses an end that came together with the last bytes. This has it read again.
+  if (phase_ == Phase::asking) shutdown(socket_, SHUT_RD);
 }
 
 void Visitor::drop() {
