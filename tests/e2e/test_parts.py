@@ -26,21 +26,13 @@ HAS_RIGHTS = subprocess.run([*OWN_NAMESPACES, "true"], capture_output=True).retu
 
 @unittest.skipUnless(HAS_RIGHTS, "namespaces need root")
 class PartsTest(PlantCase):
-    def write_plant(self) -> None:
-        # The base class wants a plant on loopback.
-        super().write_plant()
-        self.spread = self.folder / "spread" / "plant.toml"
-        self.run_vplc(
-            "generate", self.spread.parent, "--hosts", "4", "--controllers", "100ms=4,200ms=2",
-            "--couplers", "4", "--segment", "3", "--field-addresses", MACHINES["field1"],
-            "--host-addresses", ",".join(MACHINES[host] for host in HOSTS),
-        )
-        self.run_vplc("check", self.spread)
-
     def setUp(self) -> None:
         super().setUp()
         self.switch = self.make_namespaces(0)
         self.shell(self.switch, "ip link add lan type bridge; ip link set lan up")
+        # Only the machines know each other's names.
+        names = self.folder / "hosts"
+        names.write_text("".join(f"{ip} {name}.test\n" for name, ip in MACHINES.items()))
         self.machines = {}
         for number, (name, address) in enumerate(MACHINES.items(), 1):
             machine = self.machines[name] = self.make_namespaces(1000 * number)
@@ -50,7 +42,16 @@ class PartsTest(PlantCase):
             boot.write_text(f"{uuid.uuid4()}\n")
             self.shell(machine, f"ip addr add {address}/24 dev eth0; ip link set eth0 up;"
                                 "ip link set lo up;"
-                                f"mount --bind {boot} /proc/sys/kernel/random/boot_id")
+                                f"mount --bind {boot} /proc/sys/kernel/random/boot_id;"
+                                f"mount --bind {names} /etc/hosts")
+        self.spread = self.folder / "spread" / "plant.toml"
+        self.shell(
+            self.machines["desk"],
+            f"{VPLC} generate {self.spread.parent} --hosts 4 --controllers 100ms=4,200ms=2"
+            " --couplers 4 --segment 3 --field-addresses field1.test"
+            f" --host-addresses {','.join(f'{host}.test' for host in HOSTS)};"
+            f"{VPLC} check {self.spread} > /dev/null",
+        )
 
     def make_namespaces(self, seconds_ahead: int) -> int:
         """The id of a process that is in them."""
@@ -65,7 +66,7 @@ class PartsTest(PlantCase):
 
     def start_part(self, name: str, *options: str) -> subprocess.Popen[bytes]:
         words = ["nsenter", f"-t{self.machines[name]}", "-n", "-m", "-T", VPLC, "drill"]
-        words += [str(self.spread), "--at", str(self.at), "--desk", MACHINES["desk"]]
+        words += [str(self.spread), "--at", str(self.at), "--desk", "desk.test"]
         with open(self.folder / f"{name}.log", "a") as log:
             part = subprocess.Popen([*words, "--record", self.folder / name, *options],
                                     stdout=log, stderr=log, start_new_session=True)
@@ -158,8 +159,9 @@ class PartsTest(PlantCase):
         self.assertIn("needs 2s of --duration", refusal("--kills", "31"))
         self.assertIn("would end after the drill", refusal("--fault", "59s:kill:host01:2s"))
         self.assertIn("does not go with", refusal("--deploys", "1"))
-        words = ["drill", self.spread, "--at", "1", "--record", self.folder / "here"]
-        self.assertIn("no host", self.run_vplc(*words, statuses=(BAD_INPUT,)).stderr)
+        self.shell(self.machines["field1"],
+                   "ip addr flush dev eth0; ip addr add 10.9.0.99 dev eth0")
+        self.assertIn("has the address of no host", refusal())
 
 
 def line_of(file: pathlib.Path) -> bytes:
