@@ -66,7 +66,8 @@ def measure(variant: str, period: str, duration: str, folder: pathlib.Path) -> s
     report = json.loads(file.read_text())
     cost = report["periods"][0]
     return (
-        f"{variant:18} {report['verdict']:7} {cost['overhead_us']:8.1f} {cost['overhead_own_us']:8.1f}"
+        f"{variant:18} {report['verdict']:7} {cost['overhead_us']:8.1f}"
+        f" {cost['overhead_own_us']:8.1f}"
         f" {cost['datagrams_sent_per_scan']:9.2f} {cost['bytes_sent_per_scan']:7.0f}"
         f" {3 * report['link_age_max']:13.2f} {report['link_lapses']:6}"
     )

@@ -127,7 +127,7 @@ std::shared_ptr<const st::Program> with_links(const Controller& controller,
     }
     about(link, controller, [&] { add_inlet(link, *program, links.feeds.back(), targets); });
   }
-  return st::with_links(std::move(program), std::move(links));
+  return st::with_links(program, std::move(links));
 }
 
 void check_links(const Controller& controller,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <unordered_map>
 
 #include "base/error.hpp"
@@ -80,20 +81,17 @@ void connect(IncomingLink link, Controller& sender, Controller& receiver) {
   if (link.valid.starts_with(receiver.name + '.')) link.valid.erase(0, receiver.name.size() + 1);
 
   std::vector<IncomingLink>& incoming = receiver.links.incoming;
-  const auto fellows = std::ranges::equal_range(incoming, link.sender, {}, &IncomingLink::sender);
-  if (fellows.size() == kMaxLinksPerSender) {
+  const auto fellows = std::ranges::count(incoming, link.sender, &IncomingLink::sender);
+  if (fellows == kMaxLinksPerSender) {
     throw InputError(fmt::format("at most {} links lead from {} to {}: put some in a structure",
                                  kMaxLinksPerSender, sender.name, receiver.name));
   }
   sender.links.outgoing.push_back(link.from);
-  const bool is_new_sender = fellows.empty();
-  incoming.insert(fellows.end(), std::move(link));
-  const auto differ = [](const auto& one, const auto& next) { return one.sender != next.sender; };
-  std::size_t senders = 1;
-  for (std::size_t at = 1; is_new_sender && at < incoming.size(); ++at) {
-    senders += differ(incoming[at - 1], incoming[at]) ? 1 : 0;
-  }
-  if (senders > kMaxSenders) {
+  incoming.push_back(std::move(link));
+  if (fellows > 0) return;
+  std::set<std::string_view> senders;
+  for (const IncomingLink& each : incoming) senders.insert(each.sender);
+  if (senders.size() > kMaxSenders) {
     throw InputError(
         fmt::format("{} can have links from at most {} controllers", receiver.name, kMaxSenders));
   }
@@ -153,7 +151,7 @@ void LinkReader::finish(Plant& plant) && {
       return std::tie(link.sender, link.valid, link.to);
     });
     std::ranges::sort(outgoing);
-    outgoing.erase(std::ranges::unique(outgoing).begin(), outgoing.end());
+    outgoing.erase(std::unique(outgoing.begin(), outgoing.end()), outgoing.end());
   }
 }
 

@@ -115,9 +115,10 @@ std::uint64_t link_key_of(std::string_view path, const Tag& tag) {
   return XXH3_64bits(text.data(), text.size());
 }
 
-std::shared_ptr<const Program> with_links(std::shared_ptr<const Program> program, Links links) {
+std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& program,
+                                          Links links) {
   std::ranges::sort(links.outlets, {}, &Outlet::key);
-  return std::make_shared<LinkedProgram>(std::move(program), std::move(links));
+  return std::make_shared<LinkedProgram>(program, std::move(links));
 }
 
 void carry_links(const Links& from, const Links& to, CarryPlan& plan) {

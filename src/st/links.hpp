@@ -85,7 +85,8 @@ std::string link_type_of(const Tag& tag);
 std::uint64_t link_key_of(std::string_view path, const Tag& tag);
 
 /// The same program with a longer image and another fingerprint.
-std::shared_ptr<const Program> with_links(std::shared_ptr<const Program> program, Links links);
+std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& program,
+                                          Links links);
 /// Adds what an online change keeps of the links that stay.
 void carry_links(const Links& from, const Links& to, CarryPlan& plan);
 

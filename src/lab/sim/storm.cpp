@@ -361,6 +361,8 @@ void Storm::calm() {
 
 /// A controller is halted while its sender is lost, so none can be healthy before all are back.
 void Storm::resume_the_lost(Duration patience) {
+  // An owner that is stuck goes on scanning for a while.
+  world_.run_for(600ms + trial_.periods(3));
   for (std::uint32_t i = 0; i < world_.controller_count(); ++i) {
     const auto scans = [&] {
       const wire::Cycle before = world_.status(i).cycle;

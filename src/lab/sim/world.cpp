@@ -113,6 +113,9 @@ bool World::healthy(std::uint32_t controller) const {
     couplers = io.driven_by(edition_at(*host, controller).loaded.rewired) &
                ~auditor_.couplers_not_yet_due(controller);
   }
+  // With no couplers, only its secure scans show that it still has a witness.
+  if (io.couplers.empty() && status(controller).cycle > auditor_.last_applied(controller) + 2)
+    return false;
   return machines_[controller]->driven(couplers) &&
          (alone ? owner(controller) : standby(controller));
 }
