@@ -84,12 +84,18 @@ Worker* Host::worker_for(std::uint32_t controller) const {
   return up_ && found != workers_.end() ? found->second.get() : nullptr;
 }
 
-void Host::damage(std::uint32_t controller, std::size_t offset) {
+std::uint8_t* Host::byte_at(std::uint32_t controller, std::size_t offset) {
   Worker* const worker = worker_for(controller);
-  if (worker == nullptr) return;
-  note("has a bit flipped");
+  if (worker == nullptr) return nullptr;
   const ByteSpan memory = worker->lane().memory_of(around_.setup.plant.controllers[controller].id);
-  if (offset < memory.size()) memory[offset] ^= 1;
+  return offset < memory.size() ? &memory[offset] : nullptr;
+}
+
+void Host::damage(std::uint32_t controller, std::size_t offset) {
+  std::uint8_t* const byte = byte_at(controller, offset);
+  if (byte == nullptr) return;
+  note("has a bit flipped");
+  *byte ^= 1;
 }
 
 void Host::set_presence(replica::Presence presence) {

@@ -50,7 +50,9 @@ class Host {
   void set_drift(double drift) { clock_.set_drift(around_.timeline.now(), drift); }
   /// Ends whatever makes it slow, and calls off a strike.
   void mend();
-  /// Flips one bit of the copy's program image, if there is a copy.
+  /// In the copy's program image. Null if there is no copy.
+  std::uint8_t* byte_at(std::uint32_t controller, std::size_t offset);
+  /// Flips one bit of that byte.
   void damage(std::uint32_t controller, std::size_t offset);
 
   void set_presence(replica::Presence presence);

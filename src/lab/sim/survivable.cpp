@@ -116,6 +116,8 @@ void freeze(Trial& trial, std::uint32_t victim) {
                                    : host.freeze_after(trial.draw_datagrams(), length);
   trial.world.run_for(length + trial.periods(3));
   host.mend();
+  // One that sends little may have been struck late.
+  if (!host.responsive()) trial.world.run_until([&] { return host.responsive(); }, length);
   // A change of the roster waits for both members.
   const Shape& shape = trial.shape;
   const bool is_only_member = has_three_copies(trial) && victim >= shape.controllers;
@@ -184,10 +186,19 @@ void kill_during_drain(Trial& trial, std::uint32_t victim) {
 
 void damage_standby(Trial& trial, std::uint32_t victim) {
   World& world = trial.world;
-  world.host(victim == 2 && has_three_copies(trial) ? 2 : 1)
-      .damage(0, world.setup().programs[0].program->find_tag("Trips").region.offset);
-  trial.await([&] { return world.auditor().count(Milestone::mismatch) > 0; },
-              1s + trial.periods(1100), "damaged memory went unnoticed");
+  Host& host = world.host(victim == 2 && has_three_copies(trial) ? 2 : 1);
+  const std::size_t offset = world.setup().programs[0].program->find_tag("Trips").region.offset;
+  std::optional<std::uint8_t> damaged;
+  const auto noticed = [&] {
+    if (world.auditor().count(Milestone::mismatch) > 0) return true;
+    // A record that overwrites the byte leaves nothing to notice.
+    if (const std::uint8_t* byte = host.byte_at(0, offset); byte != nullptr && *byte != damaged) {
+      host.damage(0, offset);
+      damaged = *byte;
+    }
+    return false;
+  };
+  trial.await(noticed, 1s + trial.periods(1100), "damaged memory went unnoticed");
 }
 
 void spoil_disk(Trial& trial, std::uint32_t victim) {
