@@ -326,10 +326,7 @@ void Seat::poll(Instant drained) {
   }
   if (drained < idle_until(follower)) return take(follower.poll(drained));
   // With no base it would give up whenever its owner asked, which it cannot do once it is gone.
-  // A life that others were told of may have been succeeded by one that they do not know.
-  if (follower.caught_up() && !resignation_.became(copy_->life)) {
-    resignation_ = Resignation(*copy_, copy_->rivals.first());
-  }
+  if (follower.caught_up()) resignation_ = Resignation(*copy_, copy_->rivals.first());
   drop_copy();
 }
 
@@ -346,6 +343,9 @@ void Seat::dispatch(Instant now) {
 Instant Seat::idle_until(const Follower& follower) const {
   // With a base it may be a rival, and only its own life can give that up.
   if (copy_->has_base()) return kNever;
+  // So may one that has caught up. If others were told of its life, it may not give up unasked:
+  // they would take that to mean that no later life has been paired.
+  if (follower.caught_up() && resignation_.became(copy_->life)) return kNever;
   return follower.heard_at() + kIdleCopyTime + context_.timing.abandonment;
 }
 

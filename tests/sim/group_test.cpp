@@ -514,5 +514,117 @@ TEST(Group, AChangeoverOnASlowLinkCausesNoClaim) {
   }
 }
 
+TEST(Group, ADeadMemberIsVotedOutThoughASegmentRefusesEveryFrame) {
+  for (const std::uint32_t dead : {1, 2}) {
+    Trio plant({.hosts = 4, .couplers = 3, .segment = 1, .clients = 0});
+    plant.world.excuse_deadlines();
+    plant.host(dead).crash();
+    plant.run_periods(1);
+    // Its new life cannot be admitted while a member is behind.
+    plant.machine().set_power(0, false);
+    plant.machine().set_power(0, true);
+    plant.world.run_for(10ms);
+    EXPECT_EQ(plant.count(Milestone::regrouped), 1U);
+    EXPECT_TRUE(plant.becomes_complete());
+  }
+}
+
+TEST(Group, ALearnerThatWasPairedUnawaresCanGiveUpHoweverLongItsOwnerIsFrozen) {
+  Trio plant({.couplers = 1, .period = 100ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(2).set_presence(Presence::draining);
+  plant.await_sent(carrying(Kind::dismissed));
+  plant.run_periods(2);
+  plant.host(2).set_presence(Presence::serving);
+  plant.cut(with_sibling());
+  plant.await_sent(with_sibling());
+  plant.host(0).freeze(12s);
+  // No voter is left, so only the word of every copy can settle the claim.
+  plant.await_sent(carrying<wire::Claim>(
+      [](const wire::Claim& claim) { return claim.step == wire::Step::commit; }));
+  plant.machine().reboot();
+  plant.world.run_for(12s);
+  plant.world.network().mend();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+// Records of many datagrams.
+
+/// Every scan changes so many words of its memory.
+class Churning : public Trio {
+ public:
+  explicit Churning(std::uint32_t words, Shape plant_shape = {.clients = 0})
+      : Trio(enlarged(plant_shape)) {
+    EXPECT_EQ(write_tag(world, 0, "Churn", words), Outcome::done);
+    run_periods(4);
+  }
+
+  Path fragment_to(std::uint32_t member, std::uint16_t index) {
+    return both(link(0, member), carrying<Sync>([=](const Sync& sync) {
+                  return sync.fragments > 1 && sync.fragment == index;
+                }));
+  }
+
+ private:
+  static Shape enlarged(Shape plant_shape) {
+    plant_shape.large = true;
+    return plant_shape;
+  }
+};
+
+TEST(Group, AnOwnerThatDiesAmongTheFragmentsOfItsRecordsDegradesNoScan) {
+  for (const std::uint32_t words : {400, 3000, 16384}) {
+    for (std::uint32_t datagrams = 1; datagrams < words / 130; datagrams += 1 + words / 2000) {
+      SCOPED_TRACE(fmt::format("{} words, {}", words, datagrams));
+      Churning plant(words, {.clients = 0, .tuning = {.lead = 0}});
+      plant.await_sent(plant.fragment_to(1, 0));
+      plant.host(0).crash_after(datagrams);
+      EXPECT_TRUE(plant.goes_on());
+      EXPECT_EQ(plant.flagged(), 0U);
+    }
+  }
+}
+
+TEST(Group, AMemberWithHalfOfARecordSurvivesAStallOfTheOwnerAndADeathOfItsSibling) {
+  for (std::uint32_t datagrams = 1; datagrams < 16; ++datagrams) {
+    SCOPED_TRACE(datagrams);
+    Churning plant(400, {.couplers = 1, .clients = 0});
+    plant.world.excuse_deadlines();
+    plant.cut(plant.fragment_to(2, 1));
+    plant.await_sent(plant.fragment_to(1, 1));
+    plant.host(0).freeze(20ms);
+    plant.await_sent(carrying(Kind::claim));
+    plant.await_sent(any_datagram(), datagrams);
+    plant.host(1).crash();
+    EXPECT_TRUE(plant.goes_on());
+  }
+}
+
+TEST(Group, AMemberThatIsFilledInTheMiddleOfARecordKeepsItsCopy) {
+  Churning plant(3000);
+  plant.world.excuse_deadlines();
+  plant.cut(both(plant.fragment_to(2, 0),
+                 carrying<Sync>([](const Sync& sync) { return sync.duty != wire::Duty::none; })));
+  // The owner says that its next scan waits, and the member answers that it is behind.
+  plant.world.cut(carrying(Kind::answer), plant.periods(2));
+  plant.await_sent(both(plant.link(2, 0), carrying<wire::Ack>([](const wire::Ack& ack) {
+                          return ack.progress == wire::Progress::behind;
+                        })));
+  plant.run_periods(1);
+  EXPECT_EQ(plant.count(Milestone::mismatch), 0U);
+}
+
+TEST(Group, AMemberThatMissedAChangeoverCatchesUpAtThePaceOfRecords) {
+  Trio plant({.link_bits_per_second = 1'000'000'000, .clients = 0, .large = true});
+  const Duration back_at = plant.world.now() + 8ms;
+  plant.host(2).freeze(8ms);
+  plant.world.cut(both(plant.link(0, 2), record()), 8ms);
+  write_tag(plant.world, 0, "Changeover", 1);
+  ASSERT_LT(plant.world.now(), back_at + 2ms);
+  plant.world.run_for(back_at + 5ms - plant.world.now());
+  EXPECT_GE(plant.cycle_at(2) + 1, plant.cycle_at(0));
+  EXPECT_EQ(plant.count(Milestone::claimed), 0U);
+}
+
 }  // namespace
 }  // namespace vplc::sim

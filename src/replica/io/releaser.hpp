@@ -45,6 +45,8 @@ class Releaser {
   [[nodiscard]] std::uint64_t applied() const { return applied_; }
   /// Every post that answers, and has outputs in this scan, has applied it.
   [[nodiscard]] bool settled() const { return watching_ && (pending() & owed_) == 0; }
+  /// Each of those has at least answered. One whose couplers are not the roster's never applies it.
+  [[nodiscard]] bool answered() const { return watching_ && (pending() & owed_ & ~heard_) == 0; }
   /// Every post that answers has applied it, whoever sent the frames.
   [[nodiscard]] bool delivered() const { return applied_ != 0 && pending() == 0; }
   /// Posts that answered lately, but not for this scan.

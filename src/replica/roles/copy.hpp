@@ -139,7 +139,7 @@ struct Copy {
   Samples samples;
   Releaser releaser;
   Planner planner;
-  /// The owner's latest record.
+  /// The latest record: an owner's, or one that a member may pass on.
   RawBytes record_buffer;
   /// A follower's incoming fragments, or what an owner sends to bring a copy up to date.
   RawBytes bulk_buffer;

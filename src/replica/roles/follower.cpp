@@ -92,6 +92,7 @@ void Follower::follow(const wire::Sync& sync) {
   copy_.last_rival = {};
   copy_.fellow = wire::kNoSeat;
   copy_.releaser.begin(copy_.held);
+  relay_.forget();
   announced_ = 0;
   adopted_ = probing_ = second_ = in_reserve_ = false;
   outrun_until_ = Instant::min();
@@ -175,12 +176,8 @@ Progress Follower::receive(const wire::Sync& sync) {
     adopted_ = false;
     return Progress::behind;
   }
-  last_record_ = {};
-  if (sync.fragments == 1 && copy_.has_sibling() && !second_) {
-    copy_bytes(*delta, copy_.record_buffer.data());
-    last_record_ = {copy_.record_buffer.data(), delta->size()};
-    last_from_ = sync.from;
-  }
+  relay_.forget();
+  if (copy_.has_sibling() && !second_) relay_.keep(sync, *delta);
   if (whole) copy_.lineage = {};
   copy_.fallback = {};
   copy_.advance(sync.scan);
@@ -304,27 +301,12 @@ void Follower::on_word(const wire::Word& word, Instant arrived) {
     outrun_until_ = arrived + timing.period * 2;
     wait_until(outrun_until_);
   } else if (word.cycle < copy_.held.cycle && !word.pledge) {
-    // The owner may have stopped between its two records.
-    const bool can_relay = !last_record_.empty() && last_from_ == ScanId{word.group, word.cycle};
-    can_relay ? relay_record(copy_.context.now()) : copy_.tell_sibling();
+    // If the owner has cleared the scan, the sibling is in reserve, as it would have been.
+    const Duty duty = cleared_ ? Duty::reserve : Duty::none;
+    if (!relay_.offer({word.group, word.cycle}, duty, copy_.context.now())) copy_.tell_sibling();
     // The sibling cannot send frames that it lacks, and the owner may have died meanwhile.
     if (in_reserve_) perform(Duty::release, arrived);
   }
-}
-
-/// To the sibling this is the owner's own record, with no standing. If the owner has cleared the
-/// scan, the sibling is in reserve, as it would have been.
-void Follower::relay_record(Instant now) {
-  const Rival sibling{copy_.place.sibling, copy_.place.siblings_life};
-  wire::Sync sync = copy_.announcement(sibling, Standing::learner, now);
-  sync.owner_life = copy_.rivals.first().life;
-  sync.duty = cleared_ ? Duty::reserve : Duty::none;
-  sync.from = last_from_;
-  sync.checksum = copy_.image.checksum();
-  sync.fragments = 1;
-  sync.bytes = last_record_;
-  copy_.context.to_seat(sibling.seat, sync);
-  copy_.siblings_cycle = 0;
 }
 
 Instant Follower::doubt_at() const {
@@ -355,6 +337,7 @@ void Follower::on_saved(const Checkpoint& checkpoint) {
 Turn Follower::poll(Instant drained) {
   // First, since a claimant sends nothing until it has won.
   if (drained >= copy_.releaser.deadline() && audit_outputs()) copy_.releaser.poll(drained);
+  if (drained >= relay_.deadline()) relay_.poll(copy_.context.now());
   if (drained >= doubt_at()) doubt(copy_.context.now());
   if (!copy_.has_base() && drained >= detector_.deadline()) detector_.rest();
   if (copy_.suspects(detector_, wire::seat_of(copy_.epoch), drained)) return Turn::claim;
@@ -363,7 +346,8 @@ Turn Follower::poll(Instant drained) {
 }
 
 Instant Follower::deadline() const {
-  return std::min({detector_.deadline(), offer_again_at_, doubt_at(), copy_.releaser.deadline()});
+  return std::min({detector_.deadline(), offer_again_at_, doubt_at(), copy_.releaser.deadline(),
+                   relay_.deadline()});
 }
 
 }  // namespace vplc::replica

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "replica/io/reassembly.hpp"
-#include "replica/roles/copy.hpp"
+#include "replica/roles/relay.hpp"
 
 namespace vplc::replica {
 
@@ -50,11 +50,11 @@ class Follower {
   void wait_until(Instant time);
   [[nodiscard]] Instant doubt_at() const;
   void doubt(Instant now);
-  void relay_record(Instant now);
   void send_offer(Instant now);
 
   Copy& copy_;
   Reassembly reassembly_;
+  Relay relay_{copy_};
   /// The newest cycle that the present owner has named, and when it first did.
   Cycle announced_ = 0;
   Instant announced_at_;
@@ -72,9 +72,6 @@ class Follower {
   bool in_reserve_ = false;
   /// It has told its sibling that the next record is overdue.
   bool doubted_ = false;
-  /// The record of the held scan, if it took one datagram, and the scan before.
-  ByteView last_record_;
-  ScanId last_from_;
   /// Its sibling is ahead, so the owner is not to blame until then.
   Instant outrun_until_ = Instant::min();
   /// The epoch in which it last made way for a claim of its sibling.

@@ -53,6 +53,8 @@ void Link::announce(wire::Duty duty, Instant now) {
 }
 
 void Link::send_record(ByteView record, ScanId from, wire::Duty duty, Instant now) {
+  record_ = record;
+  record_from_ = from;
   const bool kept_pace = holds_ == copy_->fallback;
   late_ = !kept_pace || tardy_;
   // A second member gets what bandwidth is left, and is not to blame if that is too little.
@@ -75,7 +77,13 @@ void Link::fill(ScanId from, Instant now, bool sequel) {
   // No answer is owed until the last fragment has left, which may take many periods.
   silent_since_ = kNever;
   const std::optional<Cycle> since = from ? std::optional(from.cycle) : std::nullopt;
-  const ByteView bytes = copy_->image.encode_since(since, copy_->bulk_buffer);
+  ByteView bytes{copy_->bulk_buffer.data(), record_.size()};
+  // The copy could not tell the fragments of two encodings of one step apart.
+  if (from && from == record_from_ && from == copy_->fallback) {
+    copy_bytes(record_, copy_->bulk_buffer.data());
+  } else {
+    bytes = copy_->image.encode_since(since, copy_->bulk_buffer);
+  }
   start({.bytes = bytes, .from = from, .fill = true, .sequel = sequel}, now);
 }
 
@@ -93,12 +101,13 @@ void Link::start(Transfer transfer, Instant now) {
 
 void Link::pump(Instant now) {
   Services& services = copy_->context.services;
-  // A member that has missed one record gets no more than that record.
-  const bool is_small = paired() && transfer_.from.cycle + 1 == transfer_.scan.cycle;
-  // At the pace of fills, a copy would never catch up with a program that changes much.
-  const bool is_bulk = transfer_.fill && !is_small && !transfer_.sequel;
+  // At the pace of fills, a copy would never catch up with a program that changes much. A member
+  // gets no more than the records that it has missed.
+  const bool is_bulk = transfer_.fill && !paired() && !transfer_.sequel;
   schedule::Pacer& pacer = is_bulk ? services.fill_pacer : services.record_pacer;
-  const bool can_wait = transfer_.duty == wire::Duty::reserve || (transfer_.sequel && !is_small);
+  const bool is_next = paired() && transfer_.from.cycle + 1 == transfer_.scan.cycle;
+  const bool can_wait =
+      transfer_.duty == wire::Duty::reserve || (transfer_.fill && !is_bulk && !is_next);
   // A member that hears nothing while other records go first would take the owner for dead.
   const Duration silence = copy_->context.timing.record_retry;
   while (sending()) {

@@ -105,6 +105,9 @@ class Link {
   Rival peer_;
   wire::Standing standing_;
   Transfer transfer_;
+  /// The owner's newest record, and the scan before it.
+  ByteView record_;
+  ScanId record_from_;
   ScanId holds_;
   bool confirmed_ = false;
   /// What the copy has yet to acknowledge, if anything.

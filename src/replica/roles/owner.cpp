@@ -453,7 +453,7 @@ bool Owner::may_offer(Instant now) const {
 Instant Owner::regroup_at() const {
   const Timing& timing = copy_.context.timing;
   const Instant since = group_.laggard_silent_since();
-  if (since == kNever || frames_ != Frames::sent || !copy_.releaser.settled()) return kNever;
+  if (since == kNever || frames_ != Frames::sent || !copy_.releaser.answered()) return kNever;
   const Instant at = since + copy_.context.services.lag.overload() +
                      (roster_waits_ ? timing.suspicion + timing.grace : timing.absence);
   const RosterView roster = copy_.roster();
