@@ -49,9 +49,6 @@ TEST(Lag, HostsThatAllSlowDownSendHardlyMoreAndMoveNoCopy) {
       slow_all(plant, 1);
       // A round that takes longer is split, and each part has datagrams of its own.
       EXPECT_LT(datagrams(plant) - start - usual, usual * 4 / 3);
-      if (spell == 4)
-        printf("%lu %lu claims %lu gap %.2f\n", usual, datagrams(plant) - start - usual,
-               plant.count(Milestone::claimed), plant.longest_gap());  // DBG
       plant.run_periods(30.3);
     }
     EXPECT_EQ(plant.count(Milestone::claimed), 0U);

@@ -319,9 +319,14 @@ Instant Follower::doubt_at() const {
 void Follower::doubt(Instant now) {
   doubted_ = true;
   copy_.tell_sibling();
-  // The owner and the first member may both have stopped before the frames were due.
-  const auto segments = copy_.context.spec.io.segments.size();
-  if (in_reserve_ && audit_outputs() && copy_.context.services.spare_effort.spend(segments)) {
+  // The owner and the first member may both have stopped before the frames were due. An owner whose
+  // lane was heard well after that has repeated them, if need be, and is only slow.
+  Context& context = copy_.context;
+  const Timing& timing = context.timing;
+  const Instant repeated_by =
+      copy_.due - timing.period + timing.lead + timing.frame_retry * 3 / 2 + context.lag();
+  if (!in_reserve_ || context.heard_from(wire::seat_of(copy_.epoch)) > repeated_by) return;
+  if (audit_outputs() && context.services.spare_effort.spend(context.spec.io.segments.size())) {
     perform(Duty::release, now);
   }
 }
