@@ -107,8 +107,13 @@ void Owner::probe_undriven(CouplerSet couplers) {
 
 Roster Owner::next_roster(CouplerSet couplers, Instant now) {
   const RosterView present = copy_.roster();
-  Roster proposed = copy_.samples.propose(copy_.image, couplers, copy_.held.cycle,
-                                          {group_.seat_at(0), group_.seat_at(1)});
+  Samples::Members members{group_.seat_at(0), group_.seat_at(1)};
+  // With no couplers, the witness makes way before a learner on its seat is paired.
+  if (couplers == 0 && group_.size() == 1) {
+    for (const Link& link : group_.links())
+      members[1] = link.paired() ? members[1] : link.peer().seat;
+  }
+  Roster proposed = copy_.samples.propose(copy_.image, couplers, copy_.held.cycle, members);
   const Instant since = std::exchange(held_up_since_, kNever);
   const bool witness_is_member =
       group_.size() > 1 && has_bit(witnesses_among(proposed.members()), group_.seat_at(1));
