@@ -11,6 +11,7 @@
 #include "client/credentials.hpp"
 #include "client/limits.hpp"
 #include "client/status.hpp"
+#include "os/clock.hpp"
 #include "os/synced_file.hpp"
 
 namespace vplc::api {
@@ -18,16 +19,13 @@ namespace {
 
 using namespace std::chrono_literals;
 using client::TokenNews;
+using os::now;
 
 /// The least time from the end of one comparison to the next, whoever asks.
 constexpr Duration kPause = 250ms;
 constexpr Duration kLongestPause = 5s;
 /// Hosts that start together are not yet an alarm.
 constexpr Duration kTimeToCatchUp = 10s;
-
-Instant now() {
-  return Instant::clock::now();
-}
 
 }  // namespace
 

@@ -11,4 +11,10 @@ inline std::string format_utc(std::chrono::nanoseconds time) {
                      floor<std::chrono::milliseconds>(time - seconds).count());
 }
 
+/// "2027-01-05T12:09:45Z".
+inline std::string format_utc_seconds(std::chrono::nanoseconds time) {
+  return fmt::format("{:%FT%T}Z",
+                     fmt::gmtime(std::time_t{floor<std::chrono::seconds>(time).count()}));
+}
+
 }  // namespace vplc

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/utc.hpp"
 #include "cli/session.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/difference.hpp"
@@ -228,7 +229,7 @@ std::runtime_error overtaken_by(std::uint64_t number) {
 void record(deploy::Archive& archive, Revision revision, std::uint64_t number) {
   revision.number = number;
   revision.user = client::login_name();
-  revision.time = fmt::format("{:%FT%T}Z", fmt::gmtime(std::time(nullptr)));
+  revision.time = format_utc_seconds(os::calendar_now());
   if (!archive.put(revision)) throw overtaken_by(number);
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
-#include "cli/command.hpp"
+#include "cli/session.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/watch.hpp"
@@ -113,8 +113,7 @@ int run_field() {
 
 int run_coupler() {
   if (words.size() > 2) throw InputError("name one coupler at most, and then one action");
-  const plant::Plant plant = deploy::in_effect(
-      deploy::read_own(plant_file, plant::every_controller).plant, plant::every_controller);
+  const plant::Plant plant = running_plant(plant_file, plant::every_controller);
   const plant::Controller& controller = plant.controllers[plant.controller_index(name)];
   if (controller.io.couplers.empty()) throw InputError(controller.name + " has no couplers");
   using enum field::Switch;

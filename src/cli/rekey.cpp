@@ -24,11 +24,6 @@ bool hosts_only = false;
 bool force = false;
 Duration timeout = 10min;
 
-plant::Plant running_plant() {
-  return deploy::in_effect(deploy::read_own(plant_file, plant::every_controller).plant,
-                           plant::every_controller);
-}
-
 bool has_step(const client::HostReport& report, const plant::HostKeys& keys) {
   return report.key_id == plant::key_id(keys.own.hosts) &&
          report.key_step == static_cast<std::uint8_t>(keys.step) &&
@@ -107,7 +102,7 @@ int run() {
   constexpr std::array kDoing{"4 of 4: hosts and fields drop the old key",
                               "1 of 4: hosts learn the new key", "2 of 4: fields go over to it",
                               "3 of 4: hosts go over to it"};
-  const plant::Plant first = running_plant();
+  const plant::Plant first = running_plant(plant_file, plant::every_controller);
   const std::filesystem::path& folder = first.keys_folder;
   plant::HostKeys keys = plant::read_host_keys(folder);
   if (keys.step == KeyStep::settled) {
@@ -118,7 +113,7 @@ int run() {
     fmt::print("Step {}\n", kDoing[static_cast<std::size_t>(keys.step)]);
     std::fflush(stdout);
     // A step may take long enough for a deploy to add controllers.
-    const plant::Plant plant = running_plant();
+    const plant::Plant plant = running_plant(plant_file, plant::every_controller);
     plant::write_host_keys(folder, keys);
     plant::create_keys(plant);
     await(plant, keys);

@@ -8,11 +8,14 @@
 
 namespace vplc::cli {
 
+/// The plant as the hosts run it.
+inline plant::Plant running_plant(const std::string& plant_file, const plant::Wanted& wanted) {
+  return deploy::in_effect(deploy::read_own(plant_file, wanted).plant, wanted);
+}
+
 struct Session {
   Session(const std::string& plant_file, plant::Access access)
-      : plant(deploy::in_effect(deploy::read_own(plant_file, plant::seated_on({})).plant,
-                                plant::seated_on({}))),
-        client(plant, access) {}
+      : plant(running_plant(plant_file, plant::seated_on({}))), client(plant, access) {}
 
   const plant::Plant plant;
   const client::Client client;

@@ -1,4 +1,3 @@
-#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -6,10 +5,12 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/utc.hpp"
 #include "cli/session.hpp"
 #include "cli/table.hpp"
 #include "client/credentials.hpp"
 #include "client/token_round.hpp"
+#include "os/clock.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -33,7 +34,7 @@ bool operates = false;
 bool deploys = false;
 
 client::Signed signed_now() {
-  return {fmt::format("{:%FT%T}Z", fmt::gmtime(std::time(nullptr))), client::login_name()};
+  return {format_utc_seconds(os::calendar_now()), client::login_name()};
 }
 
 /// The list as all hosts that answer have it between them.
