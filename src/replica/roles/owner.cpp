@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kFirstStandbyWait = 1s;
 /// For so long a run that has had no inputs yet is shown as starting, not as stopped.
 constexpr Duration kFirstInputsWait = 2s;
-constexpr Duration kReviewInterval = 50ms;
 /// When a whole plant stops, its hosts have all been told by then.
 constexpr Duration kShutdownWait = 300ms;
 /// Long enough for surveys to show whether any other host would take the controller.
@@ -41,7 +40,7 @@ Owner::Owner(Copy& copy, Turn turn)
       inherited_(copy.held.cycle),
       group_(copy, std::exchange(copy.ready_heir, 0) != 0 || turn == Turn::inherit, began_),
       recruiter_(copy, group_, turn == Turn::inherit, began_),
-      next_review_(began_) {
+      succession_(copy, group_, recruiter_, began_) {
   if (turn == Turn::stay && copy.context.other_seats() != 0) {
     first_scan_by_ = began_ + kFirstStandbyWait;
   }
@@ -165,8 +164,7 @@ Turn Owner::dispatch(Instant now) {
   first_scan_by_ = Instant::min();
   frames_ = Frames::withheld;
   secure_ = false;
-  probing_ = wire::kNoSeat;
-  review_at_ = kNever;
+  succession_.on_scan();
   if (group_.size() > 0) {
     await_record(record->changes.size(), now);
   } else {
@@ -251,7 +249,7 @@ void Owner::release(Instant now) {
   if (const auto gap = copy_.gap_clock.mark(copy_.held.cycle, sent_at)) {
     copy_.context.activity.count_gap(*gap, timing.period);
   }
-  if (paired && now >= next_review_) review_at_ = sent_at + timing.frame_retry;
+  if (paired) succession_.on_release(sent_at, now);
 }
 
 /// A scan waits for the answers to the last one, which have its inputs, for as long as its own
@@ -264,7 +262,8 @@ Instant Owner::scan_at() const {
       frames_ == Frames::early || (frames_ == Frames::sent && !copy_.releaser.settled());
   const Duration spare = timing.lead - copy_.scan_allowance - timing.frame_retry / 4;
   const Instant latest = copy_.due + std::max(spare, Duration());
-  return waits ? std::max(latest, answers_by_) : std::clamp(probe_ends_, copy_.due, latest);
+  return waits ? std::max(latest, answers_by_)
+               : std::clamp(succession_.probe_ends(), copy_.due, latest);
 }
 
 /// Tells the rivals that the scan is waiting, or they would take this copy for dead.
@@ -272,7 +271,7 @@ void Owner::postpone(Instant now) {
   postpone_at_ = kNever;
   copy_.postponed = std::max(scan_at() - copy_.due, Duration());
   // The request for a probe may be what was lost.
-  group_.announce(probing_, now);
+  group_.announce(succession_.probing(), now);
 }
 
 Turn Owner::check_secure() {
@@ -321,10 +320,8 @@ Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
     copy_.context.services.lag.note(arrived - std::exchange(timed_from_, kNever));
   }
   const Turn turn = proceed(arrived);
-  link = ack.seat == probing_ ? group_.find(ack.seat) : nullptr;
-  const bool probed = link != nullptr && link->peer().life == ack.life &&
-                      ack.progress == wire::Progress::probed && ack.held == copy_.held;
-  return turn == Turn::stay && probed ? on_probed(ack.couplers_heard, arrived) : turn;
+  const bool offers = turn == Turn::stay && succession_.on_ack(ack, arrived) && may_offer(arrived);
+  return offers ? Turn::offer : turn;
 }
 
 /// If the field has a scan that no member has acknowledged, a member is alive and will miss the
@@ -404,54 +401,12 @@ void Owner::repeat_frames(Instant now) {
   }
 }
 
-/// Has a member try the couplers, if it might be the better owner.
 void Owner::review(Instant now, bool urgent) {
-  const Timing& timing = copy_.context.timing;
-  review_at_ = kNever;
-  next_review_ = now + copy_.context.services.about(kReviewInterval);
-  // A probe lets a member send the frames.
-  if (group_.size() == 0 || group_.awaited() || probing_ != wire::kNoSeat) return;
-  const std::uint64_t segments = copy_.context.edition_of(copy_.ledger()).posts;
-  const std::uint64_t newly_silent = copy_.releaser.newly_silent();
-  // One lost datagram is no reason to probe every segment. If its repeat fails too, that is urgent.
-  const std::uint64_t heard = copy_.releaser.heard() | (urgent ? 0 : newly_silent);
-  const bool hears_all = (heard & segments) == segments;
-  const Link* successor = group_.find(recruiter_.successor());
-  const bool due_to_move = successor != nullptr && successor->vouches() &&
-                           now - timing.probation >= successor->paired_since();
-  if (hears_all && !due_to_move) return;
-  schedule::SpareEffort& effort = copy_.context.services.spare_effort;
-  // A review that comes round again and again must leave the repeats their share.
-  if (!urgent && !effort.ample(std::popcount(segments))) return;
-  if (!effort.spend(std::popcount(segments))) return;
-  const std::size_t holder = group_.size() > 1 && !group_.member(0).vouches() ? 1 : 0;
-  probing_ = due_to_move ? successor->peer().seat : group_.seat_at(holder);
-  group_.find(probing_)->announce(wire::Duty::probe, now);
-  probe_ends_ = now + timing.suspicion + copy_.context.lag();
-  if (newly_silent != 0) deaf_at_ = probe_ends_;
-}
-
-Turn Owner::on_probed(std::uint32_t couplers_heard, Instant now) {
-  if (group_.dismissing() || group_.awaited() || copy_.ledger().final != 0) return Turn::stay;
-  const std::uint32_t own = copy_.releaser.couplers_heard();
-  // While the roster has couplers, hearing none is no tie: the standby may have lost the frames.
-  if (couplers_heard == 0 && (copy_.roster().members() & kCouplerVoters) != 0) {
-    return Turn::stay;
-  }
-  if (couplers_heard < own || (couplers_heard == own && recruiter_.successor() != probing_)) {
-    return Turn::stay;
-  }
-  // A third copy could win the couplers without knowing of the swap, so it gives up first.
-  successor_ = probing_;
-  recruiter_.narrow_to(successor_, now);
-  if (couplers_heard > own) resign_at_ = std::min(resign_at_, now + copy_.context.timing.suspicion);
-  return may_offer(now) ? Turn::offer : Turn::stay;
+  if (succession_.review(now, urgent)) deaf_at_ = succession_.probe_ends();
 }
 
 bool Owner::may_offer(Instant now) const {
-  return successor_ != wire::kNoSeat && recruiter_.narrowing(now) && group_.size() == 1 &&
-         group_.seat_at(0) == successor_ && !group_.awaited() && frames_ == Frames::sent &&
-         copy_.ledger().final == 0;
+  return succession_.may_offer(now) && frames_ == Frames::sent;
 }
 
 /// A silent member is voted out between the answers to one scan and the start of the next.
@@ -478,11 +433,7 @@ Turn Owner::poll(Instant drained) {
       drained >= std::min(outbid_at_, deaf_at_)) {
     return claim();
   }
-  // If the third copy is silent too, no swap can be made. The better member then has to claim.
-  if (drained >= resign_at_) {
-    resign_at_ = kNever;
-    if (group_.dismissing()) return Turn::yield;
-  }
+  if (succession_.must_resign(drained)) return Turn::yield;
   // It can admit no coupler, and perhaps not pair. As a claimant it is seen to be stuck.
   const Instant stuck_since = std::min(group_.sealing_since(), held_up_since_);
   if (drained - copy_.context.timing.abandonment >= stuck_since) return claim();
@@ -499,7 +450,7 @@ Turn Owner::poll(Instant drained) {
   }
   if (drained >= postpone_at_) postpone(copy_.context.now());
   repeat_frames(drained);
-  if (drained >= review_at_) review(drained, false);
+  if (drained >= succession_.review_at()) review(drained, false);
   recruiter_.poll(drained);
   group_.poll(drained);
   return proceed(drained);
@@ -511,7 +462,7 @@ Instant Owner::deadline() const {
                        : frames_ == Frames::early      ? own_frames_at_
                                                        : std::min(scan_at(), regroup_at());
   return std::min({step, group_.deadline(), recruiter_.deadline(), copy_.releaser.deadline(),
-                   review_at_, postpone_at_, outbid_at_, deaf_at_, resign_at_,
+                   succession_.deadline(), postpone_at_, outbid_at_, deaf_at_,
                    clients_.deadline()});
 }
 

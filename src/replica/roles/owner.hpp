@@ -5,7 +5,7 @@
 //  - Clients see only secure scans.
 #pragma once
 
-#include "replica/roles/recruiter.hpp"
+#include "replica/roles/succession.hpp"
 #include "replica/status.hpp"
 
 namespace vplc::replica {
@@ -54,7 +54,6 @@ class Owner {
   void confirm_writes();
   void repeat_frames(Instant now);
   void review(Instant now, bool urgent);
-  Turn on_probed(std::uint32_t couplers_heard, Instant now);
   [[nodiscard]] bool may_offer(Instant now) const;
   [[nodiscard]] Instant regroup_at() const;
   Turn claim();
@@ -65,6 +64,7 @@ class Owner {
   Cycle inherited_;
   Group group_;
   Recruiter recruiter_;
+  Succession succession_;
   Clients clients_;
   /// The newest scan's, until its lane's round ends.
   std::optional<Record> unsent_;
@@ -95,15 +95,6 @@ class Owner {
   /// A scan that is overdue still waits until then for inputs.
   Instant answers_by_ = Instant::min();
   Instant postpone_at_ = kNever;
-  Instant review_at_ = kNever;
-  Instant next_review_;
-  /// The member that is trying the couplers, and the one that is to be offered the controller.
-  SeatIndex probing_ = wire::kNoSeat;
-  SeatIndex successor_ = wire::kNoSeat;
-  /// When a successor that hears more couplers should have been offered the controller.
-  Instant resign_at_ = kNever;
-  /// When the standby should have reported on the last probe.
-  Instant probe_ends_ = Instant::min();
 };
 
 }  // namespace vplc::replica

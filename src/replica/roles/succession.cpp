@@ -1,0 +1,69 @@
+#include "replica/roles/succession.hpp"
+
+namespace vplc::replica {
+namespace {
+
+constexpr Duration kReviewInterval = 50ms;
+
+}  // namespace
+
+bool Succession::review(Instant now, bool urgent) {
+  const Timing& timing = copy_.context.timing;
+  review_at_ = kNever;
+  next_review_ = now + copy_.context.services.about(kReviewInterval);
+  // A probe lets a member send the frames.
+  if (group_.size() == 0 || group_.awaited() || probing_ != wire::kNoSeat) return false;
+  const std::uint64_t segments = copy_.context.edition_of(copy_.ledger()).posts;
+  const std::uint64_t newly_silent = copy_.releaser.newly_silent();
+  // One lost datagram is no reason to probe every segment. If its repeat fails too, that is urgent.
+  const std::uint64_t heard = copy_.releaser.heard() | (urgent ? 0 : newly_silent);
+  const bool hears_all = (heard & segments) == segments;
+  const Link* successor = group_.find(recruiter_.successor());
+  const bool due_to_move = successor != nullptr && successor->vouches() &&
+                           now - timing.probation >= successor->paired_since();
+  if (hears_all && !due_to_move) return false;
+  schedule::SpareEffort& effort = copy_.context.services.spare_effort;
+  // A review that comes round again and again must leave the repeats their share.
+  if (!urgent && !effort.ample(std::popcount(segments))) return false;
+  if (!effort.spend(std::popcount(segments))) return false;
+  const std::size_t holder = group_.size() > 1 && !group_.member(0).vouches() ? 1 : 0;
+  probing_ = due_to_move ? successor->peer().seat : group_.seat_at(holder);
+  group_.find(probing_)->announce(wire::Duty::probe, now);
+  probe_ends_ = now + timing.suspicion + copy_.context.lag();
+  return newly_silent != 0;
+}
+
+bool Succession::on_ack(const wire::Ack& ack, Instant arrived) {
+  const Link* link = ack.seat == probing_ ? group_.find(ack.seat) : nullptr;
+  if (link == nullptr || link->peer().life != ack.life || ack.progress != wire::Progress::probed ||
+      ack.held != copy_.held) {
+    return false;
+  }
+  if (group_.dismissing() || group_.awaited() || copy_.ledger().final != 0) return false;
+  const std::uint32_t own = copy_.releaser.couplers_heard();
+  // While the roster has couplers, hearing none is no tie: the standby may have lost the frames.
+  if (ack.couplers_heard == 0 && (copy_.roster().members() & kCouplerVoters) != 0) return false;
+  if (ack.couplers_heard < own ||
+      (ack.couplers_heard == own && recruiter_.successor() != probing_)) {
+    return false;
+  }
+  // A third copy could win the couplers without knowing of the swap, so it gives up first.
+  successor_ = probing_;
+  recruiter_.narrow_to(successor_, arrived);
+  if (ack.couplers_heard > own)
+    resign_at_ = std::min(resign_at_, arrived + copy_.context.timing.suspicion);
+  return true;
+}
+
+bool Succession::must_resign(Instant now) {
+  if (now < resign_at_) return false;
+  resign_at_ = kNever;
+  return group_.dismissing();
+}
+
+bool Succession::may_offer(Instant now) const {
+  return successor_ != wire::kNoSeat && recruiter_.narrowing(now) && group_.size() == 1 &&
+         group_.seat_at(0) == successor_ && !group_.awaited() && copy_.ledger().final == 0;
+}
+
+}  // namespace vplc::replica

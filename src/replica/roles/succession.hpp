@@ -1,0 +1,54 @@
+#pragma once
+
+#include "replica/roles/recruiter.hpp"
+
+namespace vplc::replica {
+
+/// An owner's choice of a member to swap roles with. It has a member probe the couplers, and picks
+/// it if it hears more of them, or as many from a better seat.
+class Succession {
+ public:
+  Succession(Copy& copy, Group& group, Recruiter& recruiter, Instant now)
+      : copy_(copy), group_(group), recruiter_(recruiter), next_review_(now) {}
+
+  /// A probe is of one scan.
+  void on_scan() {
+    probing_ = wire::kNoSeat;
+    review_at_ = kNever;
+  }
+  /// The scan's frames leave at `sent_at`. Now and then a review follows their answers.
+  void on_release(Instant sent_at, Instant now) {
+    if (now >= next_review_) review_at_ = sent_at + copy_.context.timing.frame_retry;
+  }
+  /// Has a member try the couplers, if it might be the better owner. True if it does so while a
+  /// segment has newly fallen silent.
+  bool review(Instant now, bool urgent);
+  /// True if this reports a probe that makes its sender the successor.
+  bool on_ack(const wire::Ack& ack, Instant arrived);
+  /// True, once, if no swap can be made because the third copy is silent too. The member that hears
+  /// more couplers then has to claim.
+  bool must_resign(Instant now);
+
+  /// The successor is the only member, and holds the newest scan.
+  [[nodiscard]] bool may_offer(Instant now) const;
+  [[nodiscard]] SeatIndex probing() const { return probing_; }
+  /// When the member should have reported on the last probe.
+  [[nodiscard]] Instant probe_ends() const { return probe_ends_; }
+  [[nodiscard]] Instant review_at() const { return review_at_; }
+  [[nodiscard]] Instant deadline() const { return std::min(review_at_, resign_at_); }
+
+ private:
+  Copy& copy_;
+  Group& group_;
+  Recruiter& recruiter_;
+  Instant review_at_ = kNever;
+  Instant next_review_;
+  /// The member that is trying the couplers, and the one that is to be offered the controller.
+  SeatIndex probing_ = wire::kNoSeat;
+  SeatIndex successor_ = wire::kNoSeat;
+  /// When a successor that hears more couplers should have been offered the controller.
+  Instant resign_at_ = kNever;
+  Instant probe_ends_ = Instant::min();
+};
+
+}  // namespace vplc::replica
