@@ -126,6 +126,23 @@ TEST(Group, AnOwnerThatIsDeafForAboutAPeriodStillScansFreshInputs) {
   }
 }
 
+TEST(Group, AnOwnerThatHearsAgainAmongTheAnswersToItsLastRepeatScansFreshInputs) {
+  for (std::uint32_t lost = 1; lost < 8; ++lost) {
+    SCOPED_TRACE(lost);
+    Trio plant({.couplers = 40, .segment = 5, .clients = 0, .tuning = {.lead = 0.7}});
+    plant.await_sent(both(plant.link(2, 0), carrying(Kind::ack)));
+    plant.world.run_for(100us);
+    plant.cut(plant.world.to(0));
+    plant.await_sent(both(plant.link_to_coupler(0, 0),
+                          carrying<wire::Frame>([](const auto& frame) { return frame.repeat; })),
+                     3);
+    plant.await_sent(both(plant.world.to(0), carrying(Kind::answer)), lost);
+    plant.world.network().mend();
+    plant.run_periods(8);
+    EXPECT_LE(plant.longest_gap(), 2);
+  }
+}
+
 TEST(Group, AnOwnerWaitsForNoMemberThatDiesAmongItsFramesWhileTheOtherIsDead) {
   for (const int dead_for : {0, 2}) {
     SCOPED_TRACE(dead_for);
@@ -546,6 +563,24 @@ TEST(Group, ALearnerThatWasPairedUnawaresCanGiveUpHoweverLongItsOwnerIsFrozen) {
   plant.world.run_for(12s);
   plant.world.network().mend();
   EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Group, AStaleClaimantDoesNotUnseatTheOwnerThroughACouplerThatIsNotInTheRoster) {
+  Trio plant({.couplers = 5, .segment = 1, .period = 10ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  for (const std::uint32_t host : {0, 1}) plant.world.cut(plant.link_to_coupler(host, 4), 500ms);
+  for (const std::uint32_t host : {0, 1}) plant.cut(plant.world.between_hosts(host, 2));
+  plant.world.cut(plant.world.around(bit(2)), 400ms);
+  plant.world.run_for(200ms);
+  // Too few of the voters that it knows are left to show it that it cannot win.
+  for (const std::uint32_t coupler : {1, 2, 3}) plant.machine().set_power(coupler, false);
+  for (const std::uint32_t coupler : {1, 2, 3}) plant.machine().set_power(coupler, true);
+  plant.world.run_for(250ms);
+  const wire::Epoch epoch = plant.host(0).status(0).epoch;
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.host(0).status(0).epoch != epoch; }, 1s));
+  // Its one claim comes after the coupler has been admitted, and so turns the other away.
+  EXPECT_EQ(count_bits(plant.world.status(0).valid_couplers), 5);
+  EXPECT_TRUE(plant.goes_on());
 }
 
 // Records of many datagrams.

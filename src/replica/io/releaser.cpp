@@ -88,6 +88,10 @@ void Releaser::on_answer(const wire::Answer& answer) {
   if (!has_bit(heard_, answer.post) && answer.post < wire::kFirstWitness) {
     // A removed coupler that is still on must not hide the silence of the others.
     if ((answer.present & places_[answer.post]) == 0 && !has_voter(answer)) return;
+    // A copy that has been deaf may have missed the first answers to its last repeat too.
+    if (retries_ == kMostRetries && couplers_heard_ == 0) {
+      retry_at_ = context_.now() + context_.timing.frame_retry / 2 + context_.lag();
+    }
     // The copies compare their counts, and only the owner asks segments that are not driven.
     if (has_bit(segments_, answer.post)) couplers_heard_ += std::popcount(answer.present);
   }

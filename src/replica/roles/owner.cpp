@@ -339,6 +339,9 @@ Turn Owner::on_answer(const wire::Answer& answer) {
   if (answer.committed > copy_.epoch) return Turn::yield;
   copy_.note_echo(detector_, answer);
   if (answer.promised > copy_.epoch) {
+    // A claim would not reach a segment with no voter, so that promise would stand for ever.
+    const CouplerSet voters = copy_.roster().members() | copy_.agreed.members();
+    if (!has_bit(copy_.context.posts_of(voters), answer.post)) return Turn::stay;
     // Claiming at once would fence the other copy before its first frame, and it us, for ever.
     const Timing& timing = copy_.context.timing;
     outbid_at_ = std::min(outbid_at_, copy_.context.now() + timing.claim_retry + timing.two_rounds);
