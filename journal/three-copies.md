@@ -79,6 +79,8 @@ A life is a random number, and 0.3.0 always draws it odd. Ours are even. No form
 
 ## What is left
 
+[The rarest failures](rare-failures.md) has more.
+
 - Between sealing an epoch and pairing a learner, an owner with no member is the only copy that may go on. That is one round trip, and a death in it loses the controller.
   Naming the learner as heir in the seal would close it, but a learner has no base to rescue from.
 - The owner stops between its two records, and the first member dies before it sends the frames. The second then waits two periods. Claiming sooner would fence a
