@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_number.hpp"
 #include "base/utc.hpp"
 #include "os/clock.hpp"
 
@@ -109,9 +110,9 @@ std::optional<Event> decode(std::string_view json) try {
     const auto found = parsed.find(name);
     if (found == parsed.end()) return;
     if constexpr (kIsOptional<Field>) {
-      field = found->template get<std::uint64_t>();
+      field = whole_number(*found).template get<std::uint64_t>();
     } else {
-      found->get_to(field);
+      whole_number(*found).get_to(field);
     }
   });
   return event;

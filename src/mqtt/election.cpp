@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_number.hpp"
+
 namespace vplc::mqtt {
 namespace {
 
@@ -28,9 +30,12 @@ std::string encode(const Word& word) {
 std::optional<Word> decode_word(std::string_view text) {
   try {
     const Json json = Json::parse(text);
-    return Word{json.at("claim"), json.at("host"),
-                json.at("bdSeq"), Instant(Duration(json.at("sent").get<Duration::rep>())),
-                json.at("reach"), json.at("challenge")};
+    return Word{json.at("claim"),
+                json.at("host"),
+                whole_number(json.at("bdSeq")),
+                Instant(Duration(whole_number(json.at("sent")).get<Duration::rep>())),
+                whole_number(json.at("reach")),
+                json.at("challenge")};
   } catch (const Json::exception&) {
     return std::nullopt;
   }

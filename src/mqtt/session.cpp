@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
+#include "base/json_number.hpp"
 #include "mqtt/topics.hpp"
 #include "os/clock.hpp"
 #include "stream/write.hpp"
@@ -110,7 +111,7 @@ void Session::hear_state(std::string_view payload) {
   try {
     const auto state = nlohmann::json::parse(payload);
     const bool online = state.at("online");
-    const std::uint64_t time = state.at("timestamp");
+    const std::uint64_t time = whole_number(state.at("timestamp"));
     if (time < state_time_) return;
     state_time_ = time;
     dismissed_ |= wanted_ && !online;

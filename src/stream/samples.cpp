@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
+#include "base/json_number.hpp"
 #include "base/number.hpp"
 #include "stream/subscription.hpp"
 #include "stream/values.hpp"
@@ -62,18 +63,19 @@ void append_sample(std::string& out, const Sample& sample) {
 
 /// The entries are one flat list, which takes far fewer allocations to parse than a list of lists.
 Sample read_sample(const Json& json) {
-  Sample sample{.item = json.at("item"),
-                .scan = {wire::Epoch{json.at("epoch").get<std::uint64_t>()}, json.at("cycle")},
-                .time = Duration(json.at("time").get<std::int64_t>()),
-                .asked = Duration(json.at("asked").get<std::int64_t>()),
+  Sample sample{.item = whole_number(json.at("item")),
+                .scan = {wire::Epoch{whole_number(json.at("epoch")).get<std::uint64_t>()},
+                         whole_number(json.at("cycle"))},
+                .time = Duration(whole_number(json.at("time")).get<std::int64_t>()),
+                .asked = Duration(whole_number(json.at("asked")).get<std::int64_t>()),
                 .whole = json.at("whole")};
   const Json& flat = json.at("entries");
   const std::size_t step = sample.whole ? 6 : 3;
   sample.entries.reserve(flat.size() / step);
   for (std::size_t at = 0; at < flat.size(); at += step) {
     Sample::Entry& entry = sample.entries.emplace_back();
-    entry.tag = flat.at(at);
-    const auto quality = flat.at(at + 1).get<unsigned>();
+    entry.tag = whole_number(flat.at(at));
+    const auto quality = whole_number(flat.at(at + 1)).get<unsigned>();
     const bool known = quality <= static_cast<unsigned>(Quality::bad_tag);
     entry.quality = known ? static_cast<Quality>(quality) : Quality::stale;
     entry.value = read_value(flat.at(at + 2));
@@ -108,7 +110,7 @@ std::string encode(const Line& line) {
 Order decode_order(std::string_view text) {
   try {
     const Json json = Json::parse(text);
-    Order order{Duration(json.at("interval").get<std::int64_t>())};
+    Order order{Duration(whole_number(json.at("interval")).get<std::int64_t>())};
     std::size_t tags = 0;
     for (const Json& item : json.at("items")) {
       order.items.push_back({item.at("controller"), item.at("tags")});
@@ -124,7 +126,7 @@ Order decode_order(std::string_view text) {
 Line decode_line(std::string_view text) {
   try {
     const Json json = Json::parse(text);
-    Line line{Duration(json.at("clock").get<std::int64_t>())};
+    Line line{Duration(whole_number(json.at("clock")).get<std::int64_t>())};
     for (const Json& sample : json.at("samples")) line.samples.push_back(read_sample(sample));
     return line;
   } catch (const Json::exception& error) {

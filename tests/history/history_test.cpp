@@ -230,5 +230,11 @@ TEST(Sources, NewsReachesEveryLiveHostWhicheverAreDown) {
   EXPECT_EQ(sources_of(0, 300, [](std::uint32_t) { return true; }).size(), 2);
 }
 
+TEST(Events, AFractionIsNoWholeNumber) {
+  EXPECT_TRUE(decode(R"({"event":"fault","cycle":1,"total":2})"));
+  EXPECT_FALSE(decode(R"({"event":"fault","cycle":1e80})"));
+  EXPECT_FALSE(decode(R"({"event":"fault","total":-1.5})"));
+}
+
 }  // namespace
 }  // namespace vplc::history

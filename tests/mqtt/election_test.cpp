@@ -107,5 +107,12 @@ TEST_F(ElectionTest, AHostWhoseWordsDoNotComeBackIsNeverTheNode) {
   EXPECT_TRUE(election.unheard(now_));
 }
 
+TEST(Words, AFractionIsNoWholeNumber) {
+  const std::string head =
+      R"({"claim":true,"host":"a","bdSeq":1,"reach":0,"challenge":false,"sent":)";
+  EXPECT_TRUE(decode_word(head + "1}"));
+  EXPECT_FALSE(decode_word(head + "1e80}"));
+}
+
 }  // namespace
 }  // namespace vplc::mqtt

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/error.hpp"
+
 namespace vplc::stream {
 namespace {
 
@@ -87,6 +89,13 @@ TEST_F(BoardTest, TimeDoesNotGoBackWithAHostsCalendar) {
   calendar_ = 900s;
   take(2, 17, 110, true, 7, 110ms, 120ms);
   EXPECT_EQ(board_.reading(0).time, 1000s);
+}
+
+TEST(Samples, AFractionIsNoWholeNumber) {
+  EXPECT_EQ(decode_line(R"({"clock":5,"samples":[]})").clock, 5ns);
+  EXPECT_THROW(decode_line(R"({"clock":1e80,"samples":[]})"), InputError);
+  EXPECT_THROW(decode_order(R"({"interval":1e9,"items":[{"controller":"a","tags":["X"]}]})"),
+               InputError);
 }
 
 }  // namespace
