@@ -5,7 +5,7 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
-#include "st/runtime/native_code.hpp"
+#include "st/image/set_up.hpp"
 #include "st/translate.hpp"
 
 namespace vplc::st {
@@ -14,11 +14,7 @@ namespace {
 void run(const Translation& translation) {
   const NativeCode code(translation.emitted.code, {});
   Bytes image = initial_image(*translation.module, translation.emitted.image_size);
-  if (!translation.module->start.body.empty()) {
-    image[kStartFlag] = 1;
-    code.scan(image.data(), 0, Bytes(image.size() / kLineBytes).data());
-    image[kStartFlag] = 0;
-  }
+  if (!translation.module->start.body.empty()) set_up(code, image, translation.plan.scratch);
   for (int scan = 0; scan < 4; ++scan) {
     std::fill_n(image.begin() + translation.plan.inputs.offset, translation.plan.inputs.size,
                 85 * scan);

@@ -52,13 +52,22 @@ The depth is a C parameter. A counter in the image could be reset by a wrong poi
 A reference to a method's variable outlives the call. To fault when it is *stored* would stop correct code, such as a block's input that
 is used only within that call. Instead such variables have lines of their own, each with a flag that is set while the call lasts. A
 reference to a lasting variable pays one more comparison. Sharing frames would let another method make a stale reference seem sound.
-Methods in one cycle do share, for each level, so there the check can miss. It never lets a write leave the image.
+Methods in one cycle shared theirs at first, and a test showed `__ISVALIDREF` giving TRUE there. Now each has its own for each level, which
+costs at least 2 KiB of the space that a scan clears, for each such method that lends a variable.
 
 ## FB_init
 
 Run in the first scan, it would overwrite retained values after each restart. So it runs when the program is loaded, and its result is the
 initial image. Old values then go over it, as the vendors' manuals order it, and no flag is needed. The price is that a new instance cannot
-enter itself in a list that an online change carries over. The vendors run it against the live program.
+enter itself in a list that an online change carries over. The vendors run it against the live program. That write was first lost without a
+word, so a new valve would never have been called. Now the change is refused:
+
+| Option | Why not |
+|---|---|
+| Run it on the live variables | Needs a second initial image, and a fault would come in the middle of a change that every host must make alike |
+| Compare the two initial images | Misses one instance swapped for another, and a flag that every instance sets |
+| Refuse any `FB_init` that could write outside its instance | Refuses a new station that brings its own list |
+| **Watch the writes as the program is loaded** | Chosen. The layout lists them by instance. Code that both a set-up and a scan run pays one branch for each write |
 
 ## Online change
 

@@ -19,6 +19,10 @@ void protect_references(Tag& tag) {
   tag.writable = tag.writable && !tag.type->holds_pointers;
 }
 
+Fault fault_of(std::uint64_t outcome) {
+  return {static_cast<FaultKind>(outcome & 0xFFU), static_cast<std::uint32_t>(outcome >> 8U)};
+}
+
 class CompiledProgram final : public Program {
  public:
   CompiledProgram(std::vector<std::filesystem::path> files, Translation translation,
@@ -32,19 +36,17 @@ class CompiledProgram final : public Program {
         code_(translation.emitted.code, options),
         image_(st::initial_image(*module_, translation.emitted.image_size)),
         tags_(list_tags(*module_)),
-        layout_(describe_layout(tags_)),
         step_budget_(options.step_budget),
         marks_writes_(options.mark_writes) {
     if (translation.emitted.reads_calendar) image_[kReadsCalendarAt] = 1;
-    if (!module_->start.body.empty()) start();
+    layout_ = describe_layout(tags_, module_->start.body.empty() ? OutsideWrites() : start());
     const std::string text = code_.machine_code().id + layout_;
     fingerprint_ =
         XXH3_64bits_withSeed(image_.data(), image_.size(), XXH3_64bits(text.data(), text.size()));
   }
 
   Fault scan(std::uint8_t* image, Duration time, std::uint8_t* marks) const noexcept override {
-    const std::uint64_t outcome = code_.scan(image, time.count(), marks);
-    return {static_cast<FaultKind>(outcome & 0xFFU), static_cast<std::uint32_t>(outcome >> 8U)};
+    return fault_of(code_.scan(image, time.count(), marks));
   }
 
   [[nodiscard]] ByteView initial_image() const override { return image_; }
@@ -88,14 +90,12 @@ class CompiledProgram final : public Program {
 
  private:
   /// Completes the initial image: see check/start.cpp.
-  void start() {
-    Bytes marks(image_.size() / kLineBytes);
-    image_[kStartFlag] = 1;
-    if (const Fault fault = scan(image_.data(), {}, marks.data())) {
+  OutsideWrites start() {
+    SetUp done = set_up(code_, image_, plan_.scratch);
+    if (const Fault fault = fault_of(done.outcome)) {
       throw InputError(describe(fault) + ", while the instances were being set up");
     }
-    image_[kStartFlag] = 0;
-    std::fill_n(image_.begin(), sizeof(std::uint64_t), 0);  // That was no scan to count.
+    return std::move(done.writes);
   }
 
   [[nodiscard]] std::string cause(FaultKind kind) const {

@@ -81,6 +81,21 @@ TEST(Properties, AreReadAndSetThroughTheirAccessors) {
   EXPECT_EQ(machine.get_all("n b.v s b.p.b"), "21 50 'x!' 4");
 }
 
+TEST(Properties, AreReadOnceWhereTheyAreNamedAndFromLeftToRight) {
+  Machine machine(
+      R"(
+    FUNCTION_BLOCK B VAR_OUTPUT n : INT; END_VAR
+      PROPERTY Next : INT GET n := n + 1; Next := n; END_GET END_PROPERTY
+      METHOD Digit : REFERENCE TO B VAR_INPUT k : INT; END_VAR n := n * 10 + k; Digit REF= THIS^; END_METHOD
+    END_FUNCTION_BLOCK)" +
+      program_of("b : B; all : ARRAY[1..9] OF B; i, sum, rounds : INT;",
+                 "sum := b.n * 100 + b.Next * 10 + b.Next; all[b.Next].Digit(4).Digit(5);"
+                 "FOR i := 1 TO b.Next DO rounds := rounds + 1; END_FOR "
+                 "WHILE b.Next < 7 DO rounds := rounds + 10; END_WHILE"));
+  ASSERT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get_all("sum all[3].n rounds b.n"), "12 45 24 7");
+}
+
 TEST(Inheritance, TheInstanceDecidesWhatRunsHoweverItIsReached) {
   Machine machine(
       kDrives +
@@ -306,6 +321,20 @@ TEST(References, ToTheVariableOfAFinishedCallAreStale) {
   EXPECT_THAT(machine.scan(), testing::StartsWith("2:8: this reference is NULL, or what"));
 }
 
+TEST(References, AreStaleAmongMethodsThatCallEachOther) {
+  Machine machine(R"(
+    INTERFACE I METHOD Keep END_METHOD METHOD Other END_METHOD END_INTERFACE
+    FUNCTION_BLOCK B IMPLEMENTS I VAR next : I; r : REFERENCE TO INT; valid : BOOL := TRUE; END_VAR
+      METHOD Keep VAR n : INT; END_VAR r REF= n; IF next <> 0 THEN next.Other(); END_IF END_METHOD
+      METHOD Other VAR n : INT; k : REFERENCE TO INT REF= n; END_VAR
+        valid := __ISVALIDREF(r); IF next <> 0 THEN next.Keep(); END_IF
+      END_METHOD
+    END_FUNCTION_BLOCK)" +
+                  program_of("b : B;", "b.Keep(); b.Other();"));
+  ASSERT_EQ(machine.scan(), "");
+  EXPECT_EQ(machine.get("b.valid"), "FALSE");
+}
+
 const std::string kStarted = R"(
   VAR_GLOBAL order : STRING; END_VAR
   FUNCTION_BLOCK Inner
@@ -386,6 +415,35 @@ TEST(Changes, AreARiskOnlyIfSomethingThatAReferenceMayLeadToGoes) {
               ElementsAre(HasSubstr("d is made NULL")));
 }
 
+TEST(Changes, AreARiskIfANewInstanceSetsUpWhatWasThereBefore) {
+  const auto with = [](const std::string& variables) {
+    return compile_text(R"(
+      VAR_GLOBAL Dirty : BOOL; END_VAR
+      FUNCTION_BLOCK List VAR count : INT; parts : ARRAY[1..9] OF DWORD; END_VAR
+        METHOD Add : INT count := count + 1; parts[count] := 1; Add := count; END_METHOD
+      END_FUNCTION_BLOCK
+      FUNCTION_BLOCK Part VAR id : INT; END_VAR
+        METHOD FB_init VAR_INPUT a, b : BOOL; all : REFERENCE TO List; END_VAR id := all.Add(); END_METHOD
+      END_FUNCTION_BLOCK
+      FUNCTION_BLOCK Station VAR own : List; part : Part(own); END_VAR END_FUNCTION_BLOCK
+      FUNCTION_BLOCK Note {attribute 'call_after_init'} METHOD Ready Dirty := TRUE; END_METHOD END_FUNCTION_BLOCK)" +
+                        program_of("all : List; " + variables, ""));
+  };
+  const auto before = with("a : ARRAY[1..2] OF Part(all); n : Note;");
+  const auto risks = [&](const std::string& variables) {
+    return plan_online_change(*before, *with(variables)).risks();
+  };
+  const auto count = ElementsAre(HasSubstr("all.count keeps its value"));
+  EXPECT_THAT(risks("a : ARRAY[1..3] OF Part(all); n : Note;"), count);
+  // In these two, the initial values of the old variables are as they were.
+  EXPECT_THAT(risks("b : Part(all); a : ARRAY[1..1] OF Part(all); n : Note;"), count);
+  EXPECT_THAT(risks("a : ARRAY[1..2] OF Part(all); n, m : Note;"),
+              ElementsAre(HasSubstr("Dirty keeps")));
+  EXPECT_THAT(
+      risks("n : Note; s : Station; other : List; b : Part(other); a : ARRAY[1..2] OF Part(all);"),
+      IsEmpty());
+}
+
 TEST(Classes, MistakesAreNamed) {
   const std::string block = "FUNCTION_BLOCK ";
   const auto heir = [&](std::string_view rest) {
@@ -406,6 +464,8 @@ TEST(Classes, MistakesAreNamed) {
       {user("d := 64;"), "a number does not implement"},
       {user("k := d;"), "expected DINT"},
       {user("r REF= k;"), "expected a variable of type INT"},
+      {kDrives + program_of("m : Motor; a : ARRAY[1..2] OF INT; k : INT;", "k := a[m.Id] := 1;"),
+       "within an expression"},
       {user("k REF= k;"), "REF= needs"},
       {user("SUPER^();"), "Main extends no block"},
       {heir("IMPLEMENTS Drive"), "B lacks the method Run of Drive"},

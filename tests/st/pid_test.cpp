@@ -36,6 +36,13 @@ TEST_F(Loop, SettlesAndRejectsALoad) {
   EXPECT_NEAR(get("c.Y"), 40, 0.05);
 }
 
+TEST(FixedCycle, IntegratesOverTheTimeThatItIsGiven) {
+  Machine machine(
+      program_of("c : PID_FIXCYCLE;", "c(SET_POINT := 1, KP := 2, TN := 4, CYCLE := 0.5);"));
+  ASSERT_EQ(machine.scan(5), "");
+  EXPECT_EQ(machine.get("c.Y"), "3.0");
+}
+
 TEST_F(Loop, LeavesItsLimitAtOnceAfterALongTimeThere) {
   machine_.set("c.SET_POINT", "300");
   run(6000);

@@ -71,6 +71,28 @@ TEST(VendorText, AssignmentsChainSetAndReset) {
   EXPECT_EQ(machine.get_all("a b r s"), "6 6 FALSE TRUE");
 }
 
+TEST(VendorText, InitialValuesMayNameVariables) {
+  Machine machine(
+      "TYPE Point : STRUCT x, y : INT; END_STRUCT; Move : STRUCT goal : Point; speed : INT := 9; "
+      "END_STRUCT END_TYPE VAR_GLOBAL g : INT := 3; h : INT := g + 1; END_VAR "
+      "FUNCTION_BLOCK B VAR_OUTPUT k : INT := h; END_VAR END_FUNCTION_BLOCK "
+      "FUNCTION Twice : INT VAR_INPUT n : INT; END_VAR VAR m : INT := 2 * n; END_VAR Twice := m; "
+      "END_FUNCTION" +
+      program_of("home : Point := (x := g, y := 7); b : B; n : INT := home.y; "
+                 "path : ARRAY[1..3] OF Move := [(speed := 1), 2((goal := home))];",
+                 "home.x := 0; n := Twice(n);"));
+  ASSERT_EQ(machine.scan(2), "");
+  EXPECT_EQ(machine.get_all("b.k n path[1].speed path[3]"),
+            "4 28 1 (goal := (x := 3, y := 7), speed := 9)");
+}
+
+TEST(VendorText, AnAddressMayFollowItsType) {
+  Machine machine(program_of("n : UINT AT %QW2 := 20; fan : BOOL AT %QX0.1;", "fan := n > 5;"));
+  ASSERT_EQ(machine.scan(), "");
+  const auto outputs = machine.image().begin() + machine.program().outputs().offset;
+  EXPECT_EQ(Bytes(outputs, outputs + 4), (Bytes{2, 0, 20, 0}));
+}
+
 TEST(VendorText, StringFunctionsTakeTheVendorsNames) {
   expect_values("s : STRING := 'abcd';", {{"STRING", "CONCAT(STR2 := s, STR1 := 'x')", "'xabcd'"},
                                           {"STRING", "MID(POS := 2, LEN := 1, STR := s)", "'b'"},
@@ -301,6 +323,7 @@ TEST(Unsupported, IsNamedInOneMessageThatSaysWhatToDo) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {pou("<Method><Implementation><NWL/></Implementation></Method>"), "5:26: error: graphical"},
       {exported("<actions><action name='A'><body><LD/></body></action></actions>"), "ladder is"},
+      {"Mover VAR_INPUT n : INT; END_VAR n := 1;", "text outside a unit"},
       {"VAR_CONFIG Main.n : INT := 1; END_VAR", "initial values in VAR_CONFIG"},
       {pou(body("ADSLOGSTR(); DRAND(); ADSLOGSTR();")), "the source of ADSLOGSTR, DRAND\n"},
       {pou("<Implementation><NWL/></Implementation>"), "graphical bodies"},

@@ -16,6 +16,7 @@ class Checker {
 
   /// Writes a constant over `bytes`. What it leaves out stays. Throws CompileError.
   void write_value(const Type& type, const syntax::Expression& value, ByteSpan bytes);
+  Expression folded(const syntax::Expression& source, const Type& type);
   Constant constant_of(const syntax::Expression& source, const Type& type);
 
  private:
@@ -122,6 +123,9 @@ class Checker {
   void start_instances(const Expression& place, const syntax::TypeSpec* spec, Block& into);
   void call_initialisers(const Expression& instance, std::span<const syntax::Expression> given,
                          Block& into);
+  /// Whether code can give this to `starts_late_` as its initial value.
+  [[nodiscard]] bool can_start_from(const Expression& value) const;
+  [[nodiscard]] bool has_late_part(const syntax::Expression& value) const;
   void assign_late(const Expression& place, const syntax::Expression& value, bool all, Block& into);
   void call_after_init(const Expression& place, Block& into);
 
@@ -249,8 +253,9 @@ class Checker {
   std::size_t inherited_ = 0;
   /// Of the variables that code sets up, or that a VAR_CONFIG may name.
   std::map<const Variable*, const syntax::Declaration*> declarations_;
-  /// Set while an initial value is worked out that may leave parts to code. Notes if it does.
-  bool* starts_late_ = nullptr;
+  /// The variable whose initial value is being worked out, if that may leave parts to code.
+  Variable* starts_late_ = nullptr;
+  std::set<const syntax::Expression*> late_values_;
   /// The lines of VAR_CONFIG that have not yet been used, by their paths.
   std::map<std::string, const syntax::Wire*> wires_;
   std::deque<syntax::Declaration> wired_declarations_;
@@ -267,8 +272,6 @@ inline std::string hidden_name(std::string_view name, std::string_view role) {
   return fmt::format("__{}_{}", name, role);
 }
 
-inline constexpr std::string_view kStarterName = "(start)";
-
 /// What tells the members of a block apart. Its body has the empty key.
 std::string key_of(std::string_view name, syntax::Role role);
 /// What tells POUs apart, and each copy of a method from the others.
@@ -284,8 +287,6 @@ inline std::string instance_name(std::string_view origin, std::string_view metho
 }
 
 bool is_parameter(const Variable& variable);
-/// Whether this initial value of a pointer, reference or interface is left to code.
-bool is_late(const Type& type, const syntax::Expression& value);
 
 Statement assign(const Variable& target, Expression value);
 Statement assign(Expression target, Expression value);

@@ -254,7 +254,7 @@ const Variable& Checker::complete(const Variable& variable) {
     const NestingGuard guard(resolve_depth_, 2 * kMaxNesting, variable.position);
     pending.progress = Progress::started;
     Pou* const outer = std::exchange(scope_, pending.scope);
-    bool* const outer_late = std::exchange(starts_late_, nullptr);
+    Variable* const outer_late = std::exchange(starts_late_, nullptr);
     diagnostics_.attempt([&] { resolve_variable(*pending.variable, *pending.declaration); });
     starts_late_ = outer_late;
     scope_ = outer;
@@ -302,8 +302,9 @@ void Checker::resolve_variable(Variable& variable, const syntax::Declaration& de
                            starts_as_reference(declaration, scope_);
   if (declaration.initial && !set_by_body) {
     const bool is_passed = variable.storage == Storage::local && variable.section == Section::input;
-    if (!pending_.at(&variable).is_field && !is_passed && !variable.constant)
-      starts_late_ = &variable.starts_late;
+    if (!pending_.at(&variable).is_field && !is_passed && !variable.constant &&
+        variable.storage != Storage::located)
+      starts_late_ = &variable;
     variable.initial = make_initial(type, *declaration.initial);
   }
   if (variable.starts_late || type.needs_start || declaration.open_area) {

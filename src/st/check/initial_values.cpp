@@ -29,19 +29,54 @@ std::optional<Bytes> constant_bytes(const Expression& value) {
   return Bytes(bytes->begin() + offset, bytes->begin() + offset + value.type->size);
 }
 
+Constant require_constant(Expression value, Position position) {
+  if (value.op == Op::address)
+    fail(position,
+         "REF as an initial value is not supported here; give it where a variable is declared");
+  if (!value.is_constant()) fail(position, "this must be a constant");
+  return std::move(value.value);
+}
+
+/// Whether this initial value of a pointer, reference or interface is left to code.
+bool is_late(const Type& type, const syntax::Expression& value) {
+  if (!type.is(Kind::pointer) || value.form == Form::number) return false;
+  const std::string word = upper(value.text);
+  if (type.binding != Binding::raw) return word != "NULL";
+  return value.form == Form::call ? word == "REF" || word == "ADR" : word == "THIS";
+}
+
 }  // namespace
 
-Constant Checker::constant_of(const syntax::Expression& source, const Type& type) {
+Expression Checker::folded(const syntax::Expression& source, const Type& type) {
   Expression value = expression(source, &type);
   if (const std::optional<Bytes> bytes = constant_bytes(value)) {
     value = make_constant(*value.type, load(*value.type, *bytes), source.position);
   }
-  value = convert(std::move(value), type);
-  if (value.op == Op::address)
-    fail(source.position,
-         "REF as an initial value is not supported here; give it where a variable is declared");
-  if (!value.is_constant()) fail(source.position, "this must be a constant");
-  return std::move(value.value);
+  return convert(std::move(value), type);
+}
+
+Constant Checker::constant_of(const syntax::Expression& source, const Type& type) {
+  return require_constant(folded(source, type), source.position);
+}
+
+/// A lasting variable starts when the program is loaded. That is before retained values return and
+/// inputs come, and after the declaration of an instance has set its inputs, unlike in CODESYS.
+bool Checker::can_start_from(const Expression& value) const {
+  const bool is_lasting = starts_late_->storage != Storage::local;
+  if (value.has_call || value.op == Op::address) return false;
+  if (starts_late_->storage == Storage::global && scope_ != nullptr) return false;  // A VAR_STAT.
+  if (is_lasting && (value.op == Op::dereference || value.op == Op::self)) return false;
+  if (const Variable* source = value.variable; source != nullptr && is_lasting) {
+    const bool is_own =
+        source->storage == Storage::member && scope_ != nullptr && scope_->kind == PouKind::program;
+    const bool is_global =
+        source->storage == Storage::global && module_.globals.find(source->name) == source;
+    if (source->retained ||
+        (value.op == Op::variable && !is_own && !is_global && !source->constant))
+      return false;
+  }
+  return std::ranges::all_of(value.operands,
+                             [&](const Expression& each) { return can_start_from(each); });
 }
 
 Bytes Checker::make_initial(const Type& type, const syntax::Expression& value) {
@@ -60,12 +95,19 @@ void Checker::write_value(const Type& type, const syntax::Expression& value, Byt
     ByteSpan rest = bytes.first(type.size);
     return write_elements(type, value.operands, 0, rest);
   }
-  if (starts_late_ != nullptr && is_late(type, value)) {
-    *starts_late_ = true;
-    return;
-  }
+  const auto leave_to_code = [&] {
+    starts_late_->starts_late = true;
+    late_values_.insert(&value);
+  };
+  if (starts_late_ != nullptr && is_late(type, value)) return leave_to_code();
   if (type.is_reference() && value.form == Form::number && value.text == "0") return;
-  if (value.form != Form::structure_value) return store(type, constant_of(value, type), bytes);
+  if (value.form != Form::structure_value) {
+    Expression given = folded(value, type);
+    if (!given.is_constant() && starts_late_ != nullptr && !type.holds_instances &&
+        can_start_from(given))
+      return leave_to_code();
+    return store(type, require_constant(std::move(given), value.position), bytes);
+  }
   if (type.fields == nullptr)
     fail(value.position, "expected {}, but this is a structure", type.name);
   for (const syntax::Expression& item : value.operands) {

@@ -142,6 +142,9 @@ struct Pou {
   }
 };
 
+/// The name of `Module::start`, and of the POU that sets up the members of a block.
+inline constexpr std::string_view kStarterName = "(start)";
+
 struct Module {
   std::deque<Type> types;
   std::deque<Variables> field_lists;

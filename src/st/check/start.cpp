@@ -2,6 +2,7 @@
 //
 // It runs once, when the program is loaded. A warm restart or an online change then puts the old
 // values over its results, which is the order that CODESYS and TwinCAT keep.
+#include <algorithm>
 #include <utility>
 
 #include "st/check/checker.hpp"
@@ -54,13 +55,6 @@ void for_each_element(Pou& scope, const Expression& place, Block& into, const Vi
 }
 
 }  // namespace
-
-bool is_late(const Type& type, const syntax::Expression& value) {
-  if (!type.is(Kind::pointer) || value.form == Form::number) return false;
-  const std::string word = upper(value.text);
-  if (type.binding != Binding::raw) return word != "NULL";
-  return value.form == Form::call ? word == "REF" || word == "ADR" : word == "THIS";
-}
 
 void Checker::plan_start() {
   Pou& start = module_.start;
@@ -201,12 +195,16 @@ void Checker::call_initialisers(const Expression& instance,
   }
 }
 
+bool Checker::has_late_part(const syntax::Expression& value) const {
+  return late_values_.contains(&value) ||
+         std::ranges::any_of(value.operands, [&](const auto& each) { return has_late_part(each); });
+}
+
 /// With `all`, the constants are set again too, since they count for more than what FB_init did.
 void Checker::assign_late(const Expression& place, const syntax::Expression& value, bool all,
                           Block& into) {
   const Type& type = *place.type;
-  const bool is_list = value.form == Form::array_value || value.form == Form::structure_value;
-  if (is_list && !all && !type.holds_pointers) return;
+  if (!all && !has_late_part(value)) return;
   if (value.form == Form::structure_value) {
     for (const syntax::Expression& item : value.operands) {
       assign_late(make_member(place, *type.fields->find(item.text)), item.operands[0], all, into);
@@ -230,7 +228,7 @@ void Checker::assign_late(const Expression& place, const syntax::Expression& val
       }
     };
     add(add, value.operands);
-  } else if (all || is_late(type, value)) {
+  } else {
     into.push_back(assign(place, expression_as(value, type)));
   }
 }

@@ -2,6 +2,7 @@
 
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
+#include "st/syntax/unsupported.hpp"
 
 namespace vplc::st {
 namespace {
@@ -62,6 +63,8 @@ Statement Checker::statement(const syntax::Statement& source) {
 void Checker::check_assignment(const syntax::Statement& source, Statement& result) {
   const Position position = source.operands[0].position;
   Expression target = designator(source.operands[0]);
+  // The property that chooses it would be read twice, and might choose another.
+  if (source.is_read_again && target.has_call) fail_unsupported(position, "(:=)");
   if (target.op == Op::routine) {
     // A property that is a reference can also be written through.
     const Member* setter = find_member(target, syntax::Role::setter);

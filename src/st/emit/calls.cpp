@@ -39,6 +39,9 @@ std::string Emitter::call(const Expression& source) {
       list[upper(variable.name)] = by_value ? read(room) : "&" + room.lvalue;
     }
   }
+  const bool sets_up = instance && pou_->name == kStarterName && starting_.contains(pou_) &&
+                       callee.name != kStarterName;
+  if (sets_up) line("TELL(sets_up, {}, {});", instance->lvalue, instance->type->size);
   if (source.dispatch != nullptr && instance) {
     dispatch(source, *instance, list);
   } else {
@@ -46,6 +49,7 @@ std::string Emitter::call(const Expression& source) {
     invoke(callee, (instance ? ", &" + instance->lvalue : "") + listed(callee, list),
            source.position);
   }
+  if (sets_up) line("TELL(sets_up, {}, 0);", instance->lvalue);
   for (const Expression& output : arguments) {
     if (output.op != Op::output) continue;
     const Variable& variable = *output.variable;

@@ -13,6 +13,7 @@ bool is_returned(const Pou& pou, const Variable& variable) {
 
 EmittedProgram Emitter::emit() {
   plan_loans();
+  find_starting();
   for (std::span<const Pou* const> rest = module_.call_order; !rest.empty();) {
     const auto group = take_group(rest);
     group[0]->cycle != 0 ? emit_cycle(group) : emit_pou(*group[0]);
@@ -37,6 +38,15 @@ EmittedProgram Emitter::emit() {
   CProgram code{header + declarations_, divide_into_units(functions_)};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
   return {std::move(code), size, std::move(sites_), std::move(causes_), reads_calendar_};
+}
+
+void Emitter::find_starting() {
+  for (std::vector rest{&module_.start}; !rest.empty();) {
+    const Pou* const pou = rest.back();
+    rest.pop_back();
+    if (!starting_.insert(pou).second) continue;
+    for (const auto& [callee, position] : pou->callees()) rest.push_back(callee);
+  }
 }
 
 void Emitter::emit_entry() {
@@ -122,9 +132,10 @@ std::string Emitter::declare_variable(const Variable& variable, std::string& clo
     return declaration;
   }
   const bool in_register = type.is_scalar() && !outlining_ && !variable.address_taken;
-  const Place& local = locals_[&variable] = in_register ? Place{temporary(c_type, "0"), &type}
-                                            : is_lent(variable) ? loan(type)
-                                                                : scratch(type);
+  const Place& local = locals_[&variable] =
+      in_register ? Place{.lvalue = temporary(c_type, "0"), .type = &type, .in_register = true}
+      : is_lent(variable) ? loan(type)
+                          : scratch(type);
   if (variable.section == Section::input) {
     if (type.is_scalar() || type.is(Kind::string)) {
       if (type.is(Kind::string) && variable.address_taken) initialise(local, Bytes(type.size));

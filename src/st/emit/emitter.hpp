@@ -73,6 +73,7 @@ class Emitter {
     /// If not null, the place is some bits of `lvalue`, which has this type.
     const Type* whole = nullptr;
     std::uint32_t first_bit = 0;
+    bool in_register = false;
   };
 
   /// What callers need to know of a POU that has been written.
@@ -94,6 +95,7 @@ class Emitter {
   };
 
   // emitter.cpp
+  void find_starting();
   void emit_pou(const Pou& pou);
   /// Returns the C parameters and the C body.
   std::pair<std::string, std::string> emit_body(const Pou& pou);
@@ -210,6 +212,8 @@ class Emitter {
   std::uint32_t loans_end_ = 0;
   std::uint32_t first_frame_ = 0;
   bool reads_calendar_ = false;
+  /// Those that can run while the program is set up.
+  std::set<const Pou*> starting_;
 
   // Of the POU being written.
   const Pou* pou_ = nullptr;

@@ -19,24 +19,19 @@ bool Emitter::is_lent(const Variable& variable) const {
          (variable.address_taken || variable.type->holds_instances);
 }
 
-/// Each POU has lines of its own, so that no other call makes a stale reference seem sound. Those
-/// of a cycle share some for each level of depth.
+/// Each POU has lines of its own, so that no other call makes a stale reference seem sound. One of
+/// a cycle has some for each level of depth.
 void Emitter::plan_loans() {
   loans_end_ = plan_.scratch;
-  for (std::span<const Pou* const> rest = module_.call_order; !rest.empty();) {
-    const auto group = take_group(rest);
-    std::uint32_t size = 0;
-    for (const Pou* pou : group) {
-      std::uint32_t end = 0;
-      for (const Variable& variable : pou->variables) {
-        if (!is_lent(variable)) continue;
-        end = checked_end(align_up(end, variable.type->alignment) + variable.type->size, *pou);
-      }
-      size = std::max<std::uint32_t>(size, align_up(end, kLineBytes));
+  for (const Pou* pou : module_.call_order) {
+    std::uint32_t end = 0;
+    for (const Variable& variable : pou->variables) {
+      if (!is_lent(variable)) continue;
+      end = checked_end(align_up(end, variable.type->alignment) + variable.type->size, *pou);
     }
-    for (const Pou* pou : group) loans_[pou] = {loans_end_, size};
-    loans_end_ =
-        checked_end(loans_end_ + size * (group[0]->cycle != 0 ? kMaxReentry : 1), *group[0]);
+    const std::uint32_t size = align_up(end, kLineBytes);
+    loans_[pou] = {loans_end_, size};
+    loans_end_ = checked_end(loans_end_ + size * (pou->cycle != 0 ? kMaxReentry : 1), *pou);
   }
   first_frame_ = align_up(loans_end_ + (loans_end_ - plan_.scratch) / kLineBytes, kLineBytes);
 }

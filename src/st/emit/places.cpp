@@ -148,6 +148,8 @@ std::string Emitter::read(const Place& place) {
 void Emitter::write(const Place& place, std::string_view value) {
   const Type& type = *place.type;
   mark(place);
+  if (!place.in_register && starting_.contains(pou_) && pou_->name != kStarterName)
+    line("TELL(wrote, {0}, sizeof {0});", place.lvalue);
   routine_.cost += type.size / kBytesPerOperation;
   if (place.whole != nullptr) {
     line("WRITE_BITS({}, {}, {}ULL, {});", place.lvalue, place.first_bit, mask_of(type), value);

@@ -43,6 +43,10 @@ class Carrier {
         same_layout_(old_layout == new_layout) {
     const auto is_reference = [](const json& type) { return type.contains("points_to"); };
     if (std::any_of(old_types_.begin(), old_types_.end(), is_reference)) moves_.emplace();
+    if (carry == Carry::everything && !same_layout_) {
+      old_writes_ = old_layout.value("outside_writes", OutsideWrites());
+      added_writes_ = new_layout.value("outside_writes", OutsideWrites());
+    }
   }
 
   [[nodiscard]] bool needs_places() const {
@@ -109,6 +113,23 @@ class Carrier {
     }
   }
 
+  /// Call after `members`. The vendors run the FB_init of a new instance on the live variables.
+  /// Here it has run on the initial ones, and the old values would undo what it did.
+  void check_added_instances() {
+    for (const auto& [instance, writes] : added_writes_) {
+      for (const auto& [offset, size] : writes) {
+        const auto kept = kept_by_end_.upper_bound(offset);
+        if (kept == kept_by_end_.end() || kept->second.first >= offset + size) continue;
+        plan.lose(fmt::format(
+            "{} keeps its value, so what the set-up of a new instance (FB_init) writes to it is "
+            "lost: write it in the instance's first call instead, or stop the plant for this "
+            "change",
+            kept->second.second));
+        break;
+      }
+    }
+  }
+
   /// `owner` ends in a dot unless it is empty. A value is carried if the old program retained it.
   void members(const json& from, std::size_t from_offset, const json& to, std::size_t to_offset,
                const std::string& owner, bool retained) {
@@ -138,6 +159,7 @@ class Carrier {
       } else if (source.type.value("stored_as", "") != target.type.value("stored_as", "")) {
         note_changed(source, target, owner + name, kept);
       } else if (kept || carry_ == Carry::everything) {
+        note_kept(target, owner + name);
         const unsigned place = member.value("bit", 0U) % 8;
         const unsigned shift = other.value("bit", 0U) % 8;
         plan.convert(read(source), write(target), [=](ByteView before, ByteSpan after) {
@@ -161,6 +183,17 @@ class Carrier {
          name, from.type.at("name").get<std::string>(), to.type.at("name").get<std::string>());
   }
 
+  void note_kept(const Item& to, const std::string& name) {
+    if (added_writes_.empty() || name.empty()) return;
+    kept_by_end_.try_emplace(write(to).end(), to.offset, name);
+  }
+
+  /// An instance whose set-up wrote outside it before is not new.
+  void note_instance(const Item& from, const Item& to) {
+    if (added_writes_.empty() || !old_writes_.contains({from.offset, from.type.at("size")})) return;
+    added_writes_.erase({to.offset, to.type.at("size")});
+  }
+
   static bool holds_retained(const json& type) { return type.value("holds_retained", false); }
 
   static Region part(std::size_t image_bytes, const Item& item) {
@@ -182,12 +215,16 @@ class Carrier {
     if (places_) places_->emplace_back(from, to);
     if (both("points_to")) {
       references_.emplace_back(from, to, name);
+      note_kept(to, name);
     } else if (both("members")) {
+      note_instance(from, to);
       members(from.type["members"], from.offset, to.type["members"], to.offset, name + ".",
               retained);
     } else if (both("element")) {
       elements(from, to, name, retained);
-    } else if (!both("stored_as") || !scalar(from, to, name, retained)) {
+    } else if (both("stored_as") && scalar(from, to, name, retained)) {
+      note_kept(to, name);
+    } else {
       note_changed(from, to, name, retained);
     }
   }
@@ -298,6 +335,11 @@ class Carrier {
   std::size_t new_bytes_;
   Carry carry_;
   bool same_layout_;
+  OutsideWrites old_writes_;
+  /// Those of the new program, less those of the instances that have been found in the old one.
+  OutsideWrites added_writes_;
+  /// The offset and name of each value that is carried, as long as `added_writes_` has any.
+  std::map<std::size_t, std::pair<std::size_t, std::string>> kept_by_end_;
   std::optional<Places> places_;
   /// Where each value went, by its old offset and type. Kept only if there are references.
   std::optional<std::map<std::pair<std::size_t, std::string>, std::size_t>> moves_;
@@ -318,6 +360,7 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     Carrier carrier(from, old_bytes, to, new_bytes, carry);
 
     carrier.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
+    carrier.check_added_instances();
     if (carrier.needs_places()) {
       carrier.move_references(Carrier::places_between(from, old_bytes, to, new_bytes),
                               Carrier::places_between(from, old_bytes, from, old_bytes));

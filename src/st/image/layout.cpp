@@ -78,7 +78,7 @@ class LayoutWriter {
 
 }  // namespace
 
-std::string describe_layout(const std::vector<Tag>& tags) {
+std::string describe_layout(const std::vector<Tag>& tags, const OutsideWrites& writes) {
   // Only where it matters, since the layout is part of a program's id.
   LayoutWriter writer(std::ranges::any_of(tags, [](const Tag& tag) {
     return tag.retained ? tag.type->holds_non_retain : tag.type->holds_partly_retained;
@@ -89,8 +89,9 @@ std::string describe_layout(const std::vector<Tag>& tags) {
         writer.variable(tag.name, *tag.type, tag.region.offset, tag.retained, tag.constant));
     if (tag.bit) variables.back()["bit"] = *tag.bit;
   }
-  return json{{"version", kLayoutVersion}, {"types", writer.types}, {"variables", variables}}
-      .dump();
+  json layout{{"version", kLayoutVersion}, {"types", writer.types}, {"variables", variables}};
+  if (!writes.empty()) layout["outside_writes"] = writes;
+  return layout.dump();
 }
 
 }  // namespace vplc::st

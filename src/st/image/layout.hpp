@@ -1,5 +1,6 @@
 #pragma once
 
+#include "st/image/set_up.hpp"
 #include "st/program.hpp"
 
 namespace vplc::st {
@@ -7,6 +8,6 @@ namespace vplc::st {
 inline constexpr int kLayoutVersion = 1;
 
 /// The text behind `Program::layout`, which `carry_over` reads.
-std::string describe_layout(const std::vector<Tag>& tags);
+std::string describe_layout(const std::vector<Tag>& tags, const OutsideWrites& writes);
 
 }  // namespace vplc::st

@@ -59,7 +59,13 @@ std::string standard_blocks(const std::vector<Source>& sources) {
   add(embedded::timers_st, {"TON", "TOF", "TP"}, {"TIME", "TIME", "LTIME"});
   add(embedded::counters_st, {"CTU", "CTD", "CTUD"},
       {"INT", "INT", "DINT", "LINT", "UINT", "UDINT", "ULINT"});
-  if (has_word(mentioned, "PID")) text += embedded::pid_st;
+  const auto add_pid = [&](std::string_view name, std::string_view inputs, std::string_view step) {
+    if (!has_word(mentioned, name)) return;
+    text += fmt::format(fmt::runtime(embedded::pid_st), fmt::arg("name", name),
+                        fmt::arg("inputs", inputs), fmt::arg("step", step));
+  };
+  add_pid("PID", "", "LTIME_TO_LREAL(TIME() - LastTime) / 1.0E9");
+  add_pid("PID_FIXCYCLE", ", CYCLE", "CYCLE");
   return text + paragraphs_in_use(embedded::clocks_st, mentioned);
 }
 

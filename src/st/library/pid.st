@@ -1,8 +1,8 @@
 // Y = Y_OFFSET + KP * (e + 1 / TN * integral of e - TV * rate of ACTUAL), with times in seconds.
 // See journal/pid.md.
-FUNCTION_BLOCK PID
+FUNCTION_BLOCK {name}
   VAR_INPUT
-    ACTUAL, SET_POINT, KP, TN, TV, Y_MANUAL, Y_OFFSET, Y_MIN, Y_MAX : REAL;
+    ACTUAL, SET_POINT, KP, TN, TV, Y_MANUAL, Y_OFFSET, Y_MIN, Y_MAX{inputs} : REAL;
     MANUAL, RESET : BOOL;
     FILTER : REAL := 10.0;
   END_VAR
@@ -10,7 +10,7 @@ FUNCTION_BLOCK PID
   VAR Integral, Rate, LastActual, LastStep : LREAL; LastTime : TIME; Started : BOOL; END_VAR
   VAR_TEMP Step, Error, Direct, Change, Wanted : LREAL; END_VAR
 
-  Step := LTIME_TO_LREAL(TIME() - LastTime) / 1.0E9;
+  Step := {step};
   LastTime := TIME();
   // After a pause in its calls it goes on from where it was.
   IF NOT Started OR RESET OR Step < 0.0 OR (LastStep > 0.0 AND Step > 10.0 * LastStep) THEN

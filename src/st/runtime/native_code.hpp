@@ -18,8 +18,9 @@ class NativeCode {
   NativeCode(const CProgram& program, const CompileOptions& options);
 
   /// Returns a fault's site above its kind, which is the low byte.
-  std::uint64_t scan(std::uint8_t* image, std::int64_t now_ns, std::uint8_t* marks) const {
-    return entry_(image, now_ns, marks, &kServices);
+  std::uint64_t scan(std::uint8_t* image, std::int64_t now_ns, std::uint8_t* marks,
+                     const vplc_services* services = &kServices) const {
+    return entry_(image, now_ns, marks, services);
   }
 
   /// Its id covers the C, its dialect and the maths library. The version of gcc is left out, so

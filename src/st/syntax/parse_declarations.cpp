@@ -34,8 +34,9 @@ void Parser::parse_top_level(Tree& tree) {
     parse_section(tree.globals);
   } else if (!accept(";")) {
     refuse_unsupported();
-    const bool is_code =
-        at_any({"VAR", "IF", "CASE", "FOR", "WHILE"}) || at(":=", 1) || at("(", 1) || at(".", 1);
+    const bool is_code = at_any({"VAR", "VAR_INPUT", "IF", "CASE", "FOR", "WHILE"}) ||
+                         at("VAR", 1) || at("VAR_INPUT", 1) || at(":=", 1) || at("(", 1) ||
+                         at(".", 1);
     if (next_ == 0 && is_code && !at("IE_VER")) fail_unsupported(peek().position, "(BODY)");
     fail_expecting("PROGRAM, FUNCTION, FUNCTION_BLOCK, TYPE, VAR_GLOBAL or CONFIGURATION");
   }
@@ -133,6 +134,15 @@ void Parser::parse_declarations(const Declaration& qualifiers, std::string_view 
   }
 }
 
+void Parser::parse_location(Declaration& declaration) {
+  if (declaration.location || declaration.open_area || !accept("AT")) return;
+  if (peek().kind != TokenKind::address) fail_expecting("an address such as %IX0.0");
+  declaration.location = {peek().text, peek().position};
+  const bool is_area = at_any({"%I", "%Q", "%M"});
+  take();
+  if (is_area && accept("*")) declaration.open_area.swap(declaration.location);
+}
+
 Declaration Parser::parse_declaration(Declaration declaration) {
   if (at("AT") && peek(1).kind == TokenKind::address) {
     declaration.names.push_back({peek(1).text, peek(1).position});
@@ -141,13 +151,7 @@ Declaration Parser::parse_declaration(Declaration declaration) {
       declaration.names.push_back(expect_name());
     } while (accept(","));
   }
-  if (accept("AT")) {
-    if (peek().kind != TokenKind::address) fail_expecting("an address such as %IX0.0");
-    declaration.location = {peek().text, peek().position};
-    const bool is_area = at_any({"%I", "%Q", "%M"});
-    take();
-    if (is_area && accept("*")) declaration.open_area.swap(declaration.location);
-  }
+  parse_location(declaration);
   const Name base = accept("EXTENDS") ? parse_type_name() : Name{};
   refuse_unsupported();
   expect(":");
@@ -156,6 +160,8 @@ Declaration Parser::parse_declaration(Declaration declaration) {
     if (declaration.type.form != TypeForm::structure) fail(base.position, "expected a STRUCT");
     declaration.type.name = base;
   }
+  // Version 4 of OpenPLC's editor puts it here.
+  if (!at(":", 2) && declaration.type.form != TypeForm::structure) parse_location(declaration);
   if (accept("R_EDGE")) declaration.edge = Edge::rising;
   if (accept("F_EDGE")) declaration.edge = Edge::falling;
   if (at("REF") && at("=", 1)) {

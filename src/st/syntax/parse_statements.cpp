@@ -117,6 +117,7 @@ void Parser::parse_assignment(Statement& statement) {
   Block steps;
   for (std::size_t at = chain.size() - 1; at > 0; --at) {
     steps.push_back(assignment(chain[at - 1], std::move(chain[at])));
+    steps.back().is_read_again = at > 1;
   }
   statement =
       when(statement.position, {Form::boolean, statement.position, "TRUE"}, std::move(steps));

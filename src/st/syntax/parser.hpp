@@ -52,6 +52,7 @@ class Parser {
   bool parse_section(std::vector<Declaration>& into);
   void parse_declarations(const Declaration& qualifiers, std::string_view closing,
                           std::vector<Declaration>& into);
+  void parse_location(Declaration& declaration);
   Declaration parse_declaration(Declaration declaration);
   TypeSpec parse_type();
   Name parse_type_name();

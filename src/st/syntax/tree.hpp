@@ -80,7 +80,8 @@ struct Statement {
   std::vector<Expression> operands;
   std::vector<Branch> branches;
   Block body;
-  bool binds = false;  ///< An assignment with REF=.
+  bool binds = false;          ///< An assignment with REF=.
+  bool is_read_again = false;  ///< Its target is the value of the next assignment in a chain.
 };
 
 struct Declaration;
