@@ -39,7 +39,8 @@ class CompiledProgram final : public Program {
         step_budget_(options.step_budget),
         marks_writes_(options.mark_writes) {
     if (translation.emitted.reads_calendar) image_[kReadsCalendarAt] = 1;
-    layout_ = describe_layout(tags_, module_->start.body.empty() ? OutsideWrites() : start());
+    layout_ =
+        describe_layout(*module_, tags_, module_->start.body.empty() ? OutsideWrites() : start());
     const std::string text = code_.machine_code().id + layout_;
     fingerprint_ =
         XXH3_64bits_withSeed(image_.data(), image_.size(), XXH3_64bits(text.data(), text.size()));

@@ -402,6 +402,23 @@ TEST(Changes, ReferencesAndInterfacesFollowTheirVariables) {
   }
 }
 
+TEST(Changes, ReferencesFollowLocatedVariablesThatHaveNoTag) {
+  const auto with = [](const std::string& own, const std::string& variables) {
+    return "FUNCTION_BLOCK B VAR " + own + " AT %QW0 : INT; r : REFERENCE TO INT REF= " + own +
+           "; END_VAR r := r + 1; END_FUNCTION_BLOCK" +
+           program_of(variables + "b : B; w : REFERENCE TO WORD REF= %QW2; n : INT; m : WORD;",
+                      "b(); w := w + 2; n := b.r; m := w;");
+  };
+  Machine before(with("out", ""));
+  Machine after(with("out", "moves AT %IW200 : INT;"));
+  EXPECT_THAT(carry(before, after, Carry::everything), IsEmpty());
+  ASSERT_EQ(after.scan(), "");
+  EXPECT_EQ(after.get_all("n m"), "1 2");
+  EXPECT_THAT(
+      plan_online_change(before.program(), *compile_text(with("other", "k : INT;"))).risks(),
+      testing::Contains(HasSubstr("b.r is made NULL")));
+}
+
 TEST(Changes, AreARiskOnlyIfSomethingThatAReferenceMayLeadToGoes) {
   const auto with = [](const std::string& variables) {
     return compile_text(

@@ -37,8 +37,8 @@ TEST_F(Loop, SettlesAndRejectsALoad) {
 }
 
 TEST(FixedCycle, IntegratesOverTheTimeThatItIsGiven) {
-  Machine machine(
-      program_of("c : PID_FIXCYCLE;", "c(SET_POINT := 1, KP := 2, TN := 4, CYCLE := 0.5);"));
+  Machine machine(program_of("c : PID_FIXCYCLE;",
+                             "c(SET_POINT := 1, KP := 2, TN := 4, CYCLE := 0.5, RESET := FALSE);"));
   ASSERT_EQ(machine.scan(5), "");
   EXPECT_EQ(machine.get("c.Y"), "3.0");
 }

@@ -31,7 +31,8 @@ const syntax::Expression* first_operand_name(const syntax::Expression& argument)
 std::string_view standard_name(const Pou& callee, std::string_view name) {
   static const std::map<std::string, std::string_view> names{
       {"RESET", "R"}, {"RESET1", "R1"}, {"SET", "S"}, {"SET1", "S1"}, {"LOAD", "LD"}};
-  const auto entry = callee.standard ? names.find(upper(name)) : names.end();
+  const bool is_other = callee.standard && callee.variables.find(name) == nullptr;
+  const auto entry = is_other ? names.find(upper(name)) : names.end();
   return entry == names.end() ? name : entry->second;
 }
 

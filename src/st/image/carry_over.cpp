@@ -61,6 +61,8 @@ class Carrier {
     Carrier all(from, old_bytes, to, new_bytes, Carry::everything);
     all.places_.emplace();
     all.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
+    if (from.contains("untagged") && to.contains("untagged"))
+      all.members(from["untagged"], 0, to["untagged"], 0, "", false);
     return std::move(*all.places_);
   }
 

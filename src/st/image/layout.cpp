@@ -76,9 +76,33 @@ class LayoutWriter {
   std::map<const Type*, std::size_t> indexes_;
 };
 
+/// What a reference may lead to although it has no tag: the located variables of blocks and
+/// functions, and the addresses that statements use.
+json untagged_targets(const Module& module, LayoutWriter& writer) {
+  std::map<std::string, const Variable*> by_name;
+  const auto add = [&](const std::string& owner, const auto& variables) {
+    for (const Variable& variable : variables) {
+      // One in code that never runs has no offset.
+      if (variable.storage == Storage::located && variable.address_taken && variable.offset != 0)
+        by_name.emplace(owner + variable.name, &variable);
+    }
+  };
+  for (const Pou& pou : module.pous) {
+    if (pou.kind != PouKind::program)
+      add((pou.owner != nullptr ? pou.owner->name + "." : "") + pou.name + ".", pou.variables);
+    add("", pou.direct_variables);
+  }
+  add("", module.start.direct_variables);
+  json targets = json::array();
+  for (const auto& [name, variable] : by_name)
+    targets.push_back(writer.variable(name, *variable->type, variable->offset, false, false));
+  return targets;
+}
+
 }  // namespace
 
-std::string describe_layout(const std::vector<Tag>& tags, const OutsideWrites& writes) {
+std::string describe_layout(const Module& module, const std::vector<Tag>& tags,
+                            const OutsideWrites& writes) {
   // Only where it matters, since the layout is part of a program's id.
   LayoutWriter writer(std::ranges::any_of(tags, [](const Tag& tag) {
     return tag.retained ? tag.type->holds_non_retain : tag.type->holds_partly_retained;
@@ -89,7 +113,9 @@ std::string describe_layout(const std::vector<Tag>& tags, const OutsideWrites& w
         writer.variable(tag.name, *tag.type, tag.region.offset, tag.retained, tag.constant));
     if (tag.bit) variables.back()["bit"] = *tag.bit;
   }
+  const json targets = module.has_references ? untagged_targets(module, writer) : json::array();
   json layout{{"version", kLayoutVersion}, {"types", writer.types}, {"variables", variables}};
+  if (!targets.empty()) layout["untagged"] = targets;
   if (!writes.empty()) layout["outside_writes"] = writes;
   return layout.dump();
 }
