@@ -101,7 +101,12 @@ void World::let_claimants_retry() {
   const Duration from = now();
   for (std::uint32_t i = 0; i < controller_count(); ++i) {
     const Duration retry = 10ms + setup_.plant.controllers[i].period;
-    run_until([&] { return !lost(i); }, from + retry - now());
+    // A host that has only just started has yet to say so.
+    const auto says_lost = [&](std::uint32_t host) {
+      return hosts_[host]->status(i).role == Role::lost;
+    };
+    run_until([&] { return std::ranges::none_of(layout_->controllers[i].seats, says_lost); },
+              from + retry - now());
   }
 }
 
