@@ -34,7 +34,8 @@ class PageCase(WebCase):
 
     def wait_for_event(self, name: str, text: str) -> None:
         """Like events at one time share a row, which has their names last."""
-        self.wait_for_text("#history .event", f"{name}: .*{text}|{text}.*{name}")
+        shared = rf"\d (controllers|hosts): .*{text}.*{name}"
+        self.wait_for_text("#history .event", f"{name}: .*{text}|{shared}")
 
     def wait_for_value(self, tag: str, value: str, row: str = "tr") -> None:
         self.wait_for_text(f'#tags {row}[data-key="{tag}"] .value', f"^{value}$")

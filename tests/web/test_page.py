@@ -2,6 +2,7 @@
 
 import re
 import signal
+from urllib.parse import urlsplit
 
 from page_case import ALL_IS_WELL, PageCase
 from plant_case import own_network
@@ -77,8 +78,9 @@ class PageTest(PageCase):
             lambda: sum("/overview" in url for url in self.browser.execute_script(requests)) >= 3,
             "three refreshes that change nothing",
         )
-        for url in self.browser.execute_script(requests):
-            self.assertRegex(url, "/v1/(overview|events)")
+        paths = [urlsplit(url).path for url in self.browser.execute_script(requests)]
+        self.assertLessEqual(set(paths), {"/v1/overview", "/v1/events"})
+        self.assertLessEqual(paths.count("/v1/events"), paths.count("/v1/overview"))
         self.assertEqual(self.texts(".machine"), [])
         self.click("[data-line]")
         self.wait_for_text(".machine", "Made [1-9]")
@@ -167,3 +169,30 @@ class PageTest(PageCase):
         for host in list(self.addresses)[1:]:
             self.signal_host(host, signal.SIGKILL)
         self.wait_for_state("lost")
+
+    def test_a_move_brings_no_old_change_into_the_history_again(self):
+        self.up()
+        name = self.controllers[0]
+        first = self.primary_of(name, seat=0)
+        self.run_vplc("force", self.plant, name, "BatchTarget", "4711")
+        self.run_vplc("drain", self.plant, first)
+        self.visit(first, f"token={self.token('read')}")
+        self.wait_for_text("#source", "Live from")
+        self.run_vplc("drain", self.plant, first, "--undo")
+        self.primary_of(name, seat=0)
+        self.wait_for_event(name, f"handed over from .* by {first}")
+        self.assertEqual(" ".join(self.texts("#history .event")).count("forced to 4711"), 1)
+
+    def test_older_events_are_shown_on_request(self):
+        self.up()
+        for value in range(110):
+            path = f"/v1/controllers/{self.controllers[0]}/forces/BatchTarget"
+            self.wait_for(
+                lambda: self.call("host01", "PUT", path, "operate", str(value))[0] == 200, "a force"
+            )
+        self.visit("host01", f"token={self.token('read')}")
+        self.click(f'.cell[data-key="{self.controllers[0]}"]')
+        self.wait_for_text("#tags tr", "^BatchTarget")
+        self.wait_for_event(self.controllers[0], "forced to 109")
+        self.click("#older")
+        self.wait_for_event(self.controllers[0], "forced to 0")

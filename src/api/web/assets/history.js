@@ -4,8 +4,8 @@ import { fetchEvents, repeat } from './api.js';
 import { byId, clock, controllerLink, count, html, number, reveal, show, write } from './dom.js';
 
 const READ_EVERY_MS = 2000;
-/** In events, before the host folds like ones into a row. */
-const LIMITS = [2000, 10_000];
+/** In events, before the host folds like ones into a row. A host gives no more than the last. */
+const LIMITS = [2000, 5000];
 const ROWS_AT_FIRST = 100;
 const TONES = { alarm: 'alarm', warning: 'warning' };
 
