@@ -9,9 +9,11 @@ namespace {
 
 using replica::Milestone;
 using replica::ScanInput;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
 class Running : public Script {
  protected:
@@ -452,6 +454,62 @@ TEST_F(Running, TheFieldsBatchesMayComeInAnyOrder) {
     checker_->check();
   }
   EXPECT_EQ(expect(Verdict::held).counts.scans_checked, 10);
+}
+
+/// The second segment's field is behind, so its one frame is reported after far newer ones.
+class FieldBehind : public Script {
+ protected:
+  static inline const Beat kFirstOnly{.reaches = {true, false}};
+
+  FieldBehind() {
+    start();
+    beat(kFirstOnly);
+    first_ = {scan_, image_};
+  }
+
+  void report_old_frame() {
+    const auto newest = std::pair(scan_, image_);
+    std::tie(scan_, image_) = first_;
+    release(1, start_ + kPeriod + 300us);
+    std::tie(scan_, image_) = newest;
+  }
+
+  /// No scan runs, and the scan time stands still.
+  void pause() {
+    now_ += 1s;
+    sample(0, now_ + 2ms);
+    beat(kFirstOnly);
+  }
+
+  void run_slow(int count) {
+    for (int i = 0; i < count; ++i) {
+      scan_time_ -= kPeriod / 4;
+      beat(kFirstOnly);
+    }
+  }
+
+  std::pair<wire::ScanId, Bytes> first_;
+};
+
+TEST_F(FieldBehind, AndAnOutageThatWasReportedFirstStillExcusesThePause) {
+  pause();
+  report_old_frame();
+  beats(100, kFirstOnly);
+  EXPECT_THAT(violations_in(finish()), Not(Contains("wrong_time")));
+}
+
+TEST_F(FieldBehind, ButThatOutageExcusesNoSlowTimeAfterIt) {
+  pause();
+  report_old_frame();
+  run_slow(100);
+  EXPECT_THAT(violations_in(finish()), Contains("wrong_time"));
+}
+
+TEST_F(FieldBehind, AndAnOldFrameAloneExcusesNothing) {
+  run_slow(40);
+  report_old_frame();
+  run_slow(40);
+  EXPECT_THAT(violations_in(finish()), Contains("wrong_time"));
 }
 
 TEST_F(Running, AMissingBatchFailsTheRunAndBlamesNoPromise) {
