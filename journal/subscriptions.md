@@ -55,6 +55,14 @@ reads ten blocks in turn would take half a second. A panel that fails over has b
 Writes have the mirror fault. A panel writes 5 to a frozen host, gives up, and writes 7 to another. The first host thaws and writes 5. Modbus has no id to tell by.
 So a connection notes when it last found its socket empty, and drops a write that may be over a second old. `test_scada` holds both.
 
+Neither cure was whole at first. Periods above 500 ms were not waited for, since a panel would give up. `test_whole_plant` then got cycle 9 from a host that was cut off,
+0.7 s after a stream had shown cycle 11. Waiting always would take up to two periods a read, and asking the other seats fails just when one is dead. But a takeover keeps the beat,
+so no later scan can exist before the next is due. Each sample now says when that is, and counts as the newest until 100 ms before. A read waits about 150 ms at the most while all is well.
+
+A write was checked for age once, and then offered for 5 s, so a host that was frozen or cut off in between could still make it late. So could an MQTT node. No check by the sender
+closes that gap, so the primary makes it. A time by the calendar would need the hosts' clocks in step, and a last cycle would cost a scan to learn. So the first offer is
+always expired, and its refusal has the primary's time. That costs one more request, and no scan.
+
 libmodbus makes the answers but does not read the requests. Its reader works out a request's length from the function code, so an unknown function would put
 the connection out of step, and it waits with `select`, which a host with 1,024 descriptors cannot use.
 

@@ -369,7 +369,17 @@ class SeatCall {
     request->bytes = std::move(patches);
     request->command = command;
     request->id = fingerprint(call_);
-    return audit_.record(call_, [&] { return perform(request); });
+    if (is_expired()) return expired();
+    // The audit log's disk may have taken long.
+    return audit_.record(call_, [&] { return is_expired() ? expired() : perform(request); });
+  }
+
+  [[nodiscard]] bool is_expired() const {
+    return call_.expires && os::calendar_now() > *call_.expires;
+  }
+
+  static client::Reply expired() {
+    return {.message = "it did not reach the primary in time", .clock = os::calendar_now()};
   }
 
   [[nodiscard]] std::shared_ptr<host::Call> new_request(Kind kind) const {

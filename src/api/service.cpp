@@ -13,6 +13,7 @@
 #include "api/turn.hpp"
 #include "api/web/page.hpp"
 #include "base/error.hpp"
+#include "base/number.hpp"
 #include "client/client.hpp"
 #include "client/json.hpp"
 #include "deploy/base64.hpp"
@@ -57,6 +58,9 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
   const std::string user =
       request.header(client::kUserHeader).substr(0, (relayed ? 1 : 2) * kMaxUserBytes);
   call.user = fmt::format("{} from {}", user.empty() ? "unnamed" : user, request.connection.peer());
+  if (const std::string expires = request.header(client::kExpiresHeader); !expires.empty()) {
+    call.expires = Duration(parse_number<Duration::rep>(expires).value_or(0));
+  }
   if (takes_value(call.verb)) call.value = request.read_body();
 }
 

@@ -1,6 +1,7 @@
 // What a client asks for, and its form as an HTTP method and path.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,8 @@ inline constexpr const char* kIdHeader = "Idempotency-Key";
 inline constexpr const char* kUserHeader = "Vplc-User";
 /// The host must answer for itself, and not pass the call on.
 inline constexpr const char* kDirectHeader = "Vplc-Direct";
+/// Call::expires, in ns.
+inline constexpr const char* kExpiresHeader = "Vplc-Expires";
 
 enum class Verb : std::uint8_t {
   status,
@@ -64,6 +67,8 @@ struct Call {
   std::string holder;
   /// The token to send in place of the caller's own, if it is not empty.
   std::string token;
+  /// Of a write: the host is not to begin it after this time, by that host's own calendar.
+  std::optional<Duration> expires;
 };
 
 std::string_view name_of(Verb verb);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <utility>
 
 #include "base/error.hpp"
 #include "client/credentials.hpp"
@@ -32,10 +33,11 @@ constexpr std::size_t kMostThreads = 8;
 /// because a change carries an id.
 class Search {
  public:
-  Search(const plant::Plant& plant, const Credentials& credentials, const Call& call,
-         const std::vector<std::uint32_t>& hosts, std::size_t first)
+  Search(const plant::Plant& plant, const Credentials& credentials, Call call,
+         const std::vector<std::uint32_t>& hosts, std::size_t first, Caller::Lease lease = {})
       : plant_(plant),
-        call_(call),
+        call_(std::move(call)),
+        lease_(std::move(lease)),
         hosts_(hosts),
         transport_(plant, credentials),
         places_(hosts.size()),
@@ -45,16 +47,18 @@ class Search {
     Instant ask_at = Instant::clock::now();
     while (!std::ranges::all_of(places_, &Place::settled) && wanted()) {
       const Instant now = Instant::clock::now();
-      if (now >= deadline) break;
-      if (now >= ask_at) ask_at = ask_next(now);
+      lapsed_ = lapsed_ || (lease_ && now > lease_());
+      if (now >= deadline || (lapsed_ && transport_.idle())) break;
+      if (now >= ask_at) ask_at = lapsed_ ? kNever : ask_next(now);
       const std::optional<Answer> answer = transport_.wait(std::min(ask_at, deadline));
       if (!answer) continue;
       answered_ = std::ranges::find(hosts_, answer->host) - hosts_.begin();
       places_[answered_].accounted_for = answer->body || answer->port_closed;
       Reply reply = interpret(*answer);
       if (is_final(reply.result)) return reply;
+      const bool again = learn_clock(reply);
       remember(std::move(reply), answer->body || answer->untrusted);
-      if (transport_.idle()) ask_at = now;
+      if (again || transport_.idle()) ask_at = now;
     }
     return give_up();
   }
@@ -73,7 +77,26 @@ class Search {
     bool accounted_for = false;
     Weight weight = Weight::none;
     Reply failure;
+    /// The host's calendar is at least so far ahead of this machine's steady clock.
+    std::optional<Duration> ahead;
   };
+
+  /// Hosts' calendars differ. So a call with a lease is first offered as expired, which makes the
+  /// primary tell its time. True if that host is now to be asked again.
+  bool learn_clock(const Reply& reply) {
+    if (!reply.clock) return false;
+    Place& place = places_[answered_];
+    const Duration ahead = *reply.clock - Instant::clock::now().time_since_epoch();
+    if (std::exchange(place.ahead, ahead)) return false;
+    place.not_before = Instant();
+    next_ = answered_;
+    return true;
+  }
+
+  [[nodiscard]] Duration expiry_at(const Place& place) const {
+    const Instant end = std::max(lease_(), Instant());
+    return place.ahead ? end.time_since_epoch() + *place.ahead : Duration();
+  }
 
   /// A refusal says that nothing was changed, which it cannot know of an earlier attempt.
   [[nodiscard]] bool is_final(Result result) const {
@@ -86,6 +109,7 @@ class Search {
     for (std::size_t step = 0; step < hosts_.size(); ++step) {
       const std::size_t place = (next_ + step) % hosts_.size();
       if (transport_.awaits(hosts_[place]) || now < places_[place].not_before) continue;
+      if (lease_) call_.expires = expiry_at(places_[place]);
       transport_.send(hosts_[place], call_);
       places_[place].not_before = now + kRetryDelay;
       places_[place].settled = false;
@@ -158,7 +182,9 @@ class Search {
   }
 
   const plant::Plant& plant_;
-  const Call& call_;
+  Call call_;
+  Caller::Lease lease_;
+  bool lapsed_ = false;
   const std::vector<std::uint32_t>& hosts_;
   Transport transport_;
   std::vector<Place> places_;
@@ -260,7 +286,7 @@ Reply Caller::call_host(const Call& call, Instant deadline, const Wanted& wanted
   return reply;
 }
 
-Reply Caller::call(Call call, Duration timeout, const Wanted& wanted) {
+Reply Caller::call(Call call, Duration timeout, const Wanted& wanted, const Lease& lease) {
   const Instant deadline = Instant::clock::now() + timeout;
   // Seats that are cut off from a running copy would take it for lost, so they are not asked to
   // restart what this machine can see running.
@@ -273,7 +299,7 @@ Reply Caller::call(Call call, Duration timeout, const Wanted& wanted) {
       reply = call_host(call, deadline, wanted);
     } else {
       const plant::Controller& controller = plant_.controllers[call.subject];
-      Search search(plant_, credentials_, call, controller.seats, owners_[call.subject]);
+      Search search(plant_, credentials_, call, controller.seats, owners_[call.subject], lease);
       reply = search.run(deadline + 2 * controller.period, wanted);
       if (reply.scan) owners_[call.subject] = static_cast<wire::SeatIndex>(search.answered());
     }

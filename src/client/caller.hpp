@@ -17,6 +17,8 @@ class Caller {
  public:
   /// Whether anybody still waits for the answer.
   using Wanted = std::function<bool()>;
+  /// The time until which a write may be begun. It may move on, unless it has passed.
+  using Lease = std::function<Instant()>;
 
   Caller(const plant::Plant& plant, plant::Access access);
 
@@ -27,8 +29,10 @@ class Caller {
   [[nodiscard]] std::optional<HostReport> report(std::uint32_t host, Duration timeout) const;
   /// A call on a controller gets two of its periods more than `timeout`. A call on a host ends
   /// early, and is `settled`, if the host is gone or has been silent for kSilenceTimeout.
+  /// No host begins a write after its `lease`, wherever this one is frozen or the call held up.
   Reply call(
-      Call call, Duration timeout, const Wanted& wanted = [] { return true; });
+      Call call, Duration timeout, const Wanted& wanted = [] { return true; },
+      const Lease& lease = {});
 
  private:
   [[nodiscard]] bool answers(std::uint32_t host) const;

@@ -177,6 +177,7 @@ Json describe(const Reply& reply) {
   if (reply.copies > 0) json["copies"] = reply.copies;
   if (reply.ask) json["ask"] = *reply.ask;
   if (reply.settled) json["settled"] = true;
+  if (reply.clock) json["clock"] = reply.clock->count();
   return json;
 }
 
@@ -192,6 +193,7 @@ Reply read_reply(const Json& json) {
   take_if_present(json, "copies", reply.copies);
   take_if_present(json, "settled", reply.settled);
   if (json.contains("ask")) json["ask"].get_to(reply.ask.emplace());
+  if (json.contains("clock")) reply.clock = Duration(json["clock"].get<Duration::rep>());
   return reply;
 }
 

@@ -56,6 +56,8 @@ struct Reply {
   std::optional<wire::SeatIndex> ask;
   /// From such a host: asking it again will not help.
   bool settled = false;
+  /// From a host that finds the call expired: the time by its calendar.
+  std::optional<Duration> clock;
 
   [[nodiscard]] bool done() const { return result == Result::done; }
 };

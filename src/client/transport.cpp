@@ -27,6 +27,9 @@ void Transport::send(std::uint32_t host, const Call& call) {
     // The server decodes the values of headers.
     fetch.headers.emplace_back(kIdHeader, percent_encode(call.id));
     fetch.headers.emplace_back(kUserHeader, percent_encode(call.user));
+    if (call.expires) {
+      fetch.headers.emplace_back(kExpiresHeader, std::to_string(call.expires->count()));
+    }
   }
   fetcher_.start(host, std::move(fetch));
 }

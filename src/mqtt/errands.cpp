@@ -16,11 +16,11 @@ namespace {
 constexpr std::size_t kMostWorkers = 8;
 
 /// Why it failed, if it did.
-std::string perform(const Errands::Errand& errand) {
+std::string perform(const Errands::Errand& errand, const client::Caller::Lease& lease) {
   if (os::now() > errand.taken_at + Errands::kMaxAge) return "it has waited too long";
   try {
     const client::Reply reply =
-        stream::write_exposed(*errand.plant, errand.name, errand.literal, "mqtt");
+        stream::write_exposed(*errand.plant, errand.name, errand.literal, "mqtt", lease);
     if (reply.result == client::Result::unknown) return "the outcome is unknown: " + reply.message;
     return reply.done() ? "" : reply.message;
   } catch (const std::exception& error) {
@@ -50,6 +50,7 @@ void Errands::allow_until(Instant time) {
 void Errands::cancel() {
   const std::scoped_lock lock(mutex_);
   allowed_until_ = Instant::min();
+  ++cancellations_;
   for (const Errand& errand : std::exchange(waiting_, {})) {
     failures_.push_back({errand.name, "this host is no longer the edge node"});
   }
@@ -74,8 +75,12 @@ void Errands::work(const std::stop_token& stop) {
     const Errand errand = std::move(*found);
     waiting_.erase(found);
     busy_.insert(errand.name.controller);
+    const auto lease = [this, before = cancellations_] {
+      const std::scoped_lock again(mutex_);
+      return cancellations_ == before ? allowed_until_ : Instant::min();
+    };
     lock.unlock();
-    std::string cause = perform(errand);
+    std::string cause = perform(errand, lease);
     lock.lock();
     if (!cause.empty()) failures_.push_back({errand.name, std::move(cause)});
     busy_.erase(errand.name.controller);

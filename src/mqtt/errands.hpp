@@ -35,7 +35,7 @@ class Errands {
   void add(Errand errand);
   /// None is begun after this time.
   void allow_until(Instant time);
-  /// Those that wait fail.
+  /// Those that wait fail, and so do those that have yet to reach a primary.
   void cancel();
   std::vector<Failure> take_failures();
 
@@ -49,6 +49,7 @@ class Errands {
   /// The controllers that are being written to.
   std::set<std::string> busy_;
   Instant allowed_until_ = Instant::min();
+  std::uint64_t cancellations_ = 0;
   std::vector<Failure> failures_;
   std::list<std::jthread> workers_;
 };

@@ -45,6 +45,8 @@ struct Sampling {
   /// Results: the program did not run in that scan, and it is because of a fault.
   bool halted = false;
   bool faulted = false;
+  /// Result: no later scan is due before this.
+  Instant next_due;
 };
 
 class Request {

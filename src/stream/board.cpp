@@ -7,6 +7,9 @@
 namespace vplc::stream {
 namespace {
 
+/// A standby that takes over keeps the old primary's beat to well within this.
+constexpr Duration kBeatError = std::chrono::milliseconds(100);
+
 bool update(auto& field, auto& value) {
   if (field == value) return false;
   field = std::move(value);
@@ -40,6 +43,7 @@ bool Board::take(std::uint32_t index, Source source, Sample sample, Instant aske
   group.scan = sample.scan;
   group.asked = std::max(group.asked, asked);
   group.came = now;
+  group.newest_until = std::max(group.asked, asked + (sample.next - sample.asked) - kBeatError);
   const bool stale = now >= group.asked + group.life;
   for (Sample::Entry& entry : sample.entries) {
     const std::uint32_t tag = group.tags[entry.tag];

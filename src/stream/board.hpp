@@ -25,6 +25,8 @@ class Board {
     /// Of the newest sample: a time before its scan, and when it came.
     Instant asked;
     Instant came;
+    /// No client can have been told of a later scan before this.
+    Instant newest_until = Instant::min();
     bool stale = false;
     bool announced = false;
   };

@@ -59,6 +59,7 @@ void Sampler::collect(std::uint32_t item, Line& line, Instant now) {
   sample.item = item;
   sample.time = call->finished_at();
   sample.asked = watch.asked - began_;
+  sample.next = call->sampling.value().next_due - began_;
 }
 
 void Sampler::ask_for_those_due(Instant now) {

@@ -46,9 +46,10 @@ Value read_value(const Json& json) {
 
 void append_sample(std::string& out, const Sample& sample) {
   fmt::format_to(std::back_inserter(out),
-                 R"({{"item":{},"epoch":{},"cycle":{},"time":{},"asked":{},"whole":{},"entries":[)",
+                 R"({{"item":{},"epoch":{},"cycle":{},"time":{},"asked":{},"next":{},)"
+                 R"("whole":{},"entries":[)",
                  sample.item, number(sample.scan.epoch), sample.scan.cycle, sample.time.count(),
-                 sample.asked.count(), sample.whole);
+                 sample.asked.count(), sample.next.count(), sample.whole);
   for (const Sample::Entry& entry : sample.entries) {
     if (out.back() != '[') out += ',';
     fmt::format_to(std::back_inserter(out), "{},{},", entry.tag, static_cast<int>(entry.quality));
@@ -68,6 +69,7 @@ Sample read_sample(const Json& json) {
                          whole_number(json.at("cycle"))},
                 .time = Duration(whole_number(json.at("time")).get<std::int64_t>()),
                 .asked = Duration(whole_number(json.at("asked")).get<std::int64_t>()),
+                .next = Duration(whole_number(json.at("next")).get<std::int64_t>()),
                 .whole = json.at("whole")};
   const Json& flat = json.at("entries");
   const std::size_t step = sample.whole ? 6 : 3;

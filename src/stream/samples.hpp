@@ -43,6 +43,8 @@ struct Sample {
   Duration time{};
   /// The scan began after this, on the Line's clock.
   Duration asked{};
+  /// No later scan is due before this, on that clock too.
+  Duration next{};
   /// It has every tag, and not only those that differ from this host's last sample.
   bool whole = false;
   std::vector<Entry> entries;

@@ -250,8 +250,7 @@ bool Subscription::complete() const {
 }
 
 Instant Subscription::current_at(std::uint32_t tag) const {
-  const Board::Group& group = merger_->board.group_of(tag);
-  return group.scan ? group.asked : Instant::min();
+  return merger_->board.group_of(tag).newest_until;
 }
 
 Instant Subscription::expires_at(std::uint32_t tag) const {

@@ -44,7 +44,8 @@ class Subscription {
   [[nodiscard]] const Reading& reading(std::uint32_t tag) const;
   /// Every tag has come at least once.
   [[nodiscard]] bool complete() const;
-  /// The reading is as new as anything that any client was told before this time.
+  /// The reading is as new as anything that any client was told before this time. With a long
+  /// period it is mostly in the future.
   [[nodiscard]] Instant current_at(std::uint32_t tag) const;
   /// When its reading turns stale, unless another sample comes.
   [[nodiscard]] Instant expires_at(std::uint32_t tag) const;

@@ -6,7 +6,6 @@
 #include <locale>
 
 #include "base/error.hpp"
-#include "client/caller.hpp"
 #include "client/client.hpp"
 #include "client/limits.hpp"
 #include "st/syntax/source.hpp"
@@ -55,7 +54,8 @@ std::string literal_of(const Value& value, std::string_view elementary) {
 }
 
 client::Reply write_exposed(const plant::Plant& plant, const plant::TagName& name,
-                            const std::string& literal, const std::string& user) {
+                            const std::string& literal, const std::string& user,
+                            const client::Caller::Lease& lease) {
   const std::string wanted = st::upper(name.tag);
   const auto allows = [&](const plant::Exposed& each) {
     return each.writable && each.name.controller == name.controller &&
@@ -66,13 +66,14 @@ client::Reply write_exposed(const plant::Plant& plant, const plant::TagName& nam
             .message = name.full() + " is not exposed as writable"};
   }
   return client::Caller(plant, plant::Access::operate)
-      .call({.verb = client::Verb::write,
-             .subject = plant.controller_index(name.controller),
-             .tags = {name.tag},
-             .value = literal,
-             .id = client::new_id(),
-             .user = user},
-            client::kRelayTimeout);
+      .call(
+          {.verb = client::Verb::write,
+           .subject = plant.controller_index(name.controller),
+           .tags = {name.tag},
+           .value = literal,
+           .id = client::new_id(),
+           .user = user},
+          client::kRelayTimeout, [] { return true; }, lease);
 }
 
 }  // namespace vplc::stream

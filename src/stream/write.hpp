@@ -1,7 +1,7 @@
 // Writes that come from SCADA systems and panels.
 #pragma once
 
-#include "client/reply.hpp"
+#include "client/caller.hpp"
 #include "plant/plant.hpp"
 #include "stream/reading.hpp"
 
@@ -12,8 +12,10 @@ namespace vplc::stream {
 std::string literal_of(const Value& value, std::string_view elementary);
 
 /// Returns once it is saved, which may take seconds, so keep it off a Subscription's thread. It is
-/// `denied` unless the description lets that tag be written. `user` is for the audit log.
+/// `denied` unless the description lets that tag be written. `user` is for the audit log. Such a
+/// client cannot recall a write, so none is begun after its `lease`.
 client::Reply write_exposed(const plant::Plant& plant, const plant::TagName& name,
-                            const std::string& literal, const std::string& user);
+                            const std::string& literal, const std::string& user,
+                            const client::Caller::Lease& lease);
 
 }  // namespace vplc::stream

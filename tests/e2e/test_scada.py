@@ -6,6 +6,7 @@ import socket
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from plant_case import PATIENCE_SECONDS, VPLC, PlantCase, own_network
 from scada_case import Panel, Subscriber, addresses_of, open_stream, panel_at
@@ -314,6 +315,21 @@ class ModbusServerTest(ScadaCase):
             link.sendall(b"GET / HTTP/1.1\r\n\r\n")
             with self.assertRaises((ConnectionError, struct.error)):
                 reply()
+
+    def test_a_write_that_is_held_up_on_its_way_is_dropped(self):
+        self.run_vplc("drain", self.plant, "host1")
+        panel = self.panel("host1")
+        self.answer(lambda: panel.write_register(6, 7))
+        for host in ("host2", "host3"):
+            self.signal_host(host, signal.SIGSTOP)
+        with ThreadPoolExecutor() as background:
+            answer = background.submit(panel.write_register, 6, 5)
+            time.sleep(2)
+            for host in ("host2", "host3"):
+                self.signal_host(host, signal.SIGCONT)
+        self.assertIn(code_of(answer.result()), (BUSY, NOT_GOOD))
+        self.wait_for_state("protected")
+        self.assertEqual(self.read("line", "Level"), 7)
 
     def test_idle_connections_make_room_and_a_taken_port_is_an_alarm(self):
         address = (self.hosts["host1"].split(":")[0], PORT)

@@ -39,6 +39,17 @@ TEST_F(BoardTest, ALateSampleOfTheFormerPrimaryTakesNothingBack) {
   EXPECT_EQ(value(), Value(std::int64_t{7}));
 }
 
+TEST_F(BoardTest, ASampleIsTheNewestUntilShortlyBeforeTheNextScanIsDue) {
+  EXPECT_EQ(board_.group_of(0).newest_until, Instant::min());
+  // That host's clock is 10 s behind.
+  const Sample slow{.scan = {wire::Epoch{8}, 1}, .asked = 1s, .next = 5s, .whole = true};
+  board_.take(0, 1, slow, Instant(11s), Instant(13s));
+  EXPECT_EQ(board_.group_of(0).newest_until, Instant(14900ms));
+  const Sample quick{.scan = {wire::Epoch{8}, 2}, .asked = 5s, .next = 5004ms};
+  board_.take(0, 1, quick, Instant(15s), Instant(15003ms));
+  EXPECT_EQ(board_.group_of(0).newest_until, Instant(15s));
+}
+
 TEST_F(BoardTest, ATakeoverAloneIsNoChange) {
   take(1, 8, 100, true, 5, 10ms, 20ms);
   settle(20ms);

@@ -62,8 +62,8 @@ TEST_F(Exposing, NamesSurviveTheCacheAndNothingIsWritableUnasked) {
   EXPECT_EQ(plant.scada.tags[1].name, (plant::TagName{"p.2", "On"}));
   EXPECT_EQ(plant.scada.tags[1].modbus.coil, 7);
   EXPECT_TRUE(plant.scada.tags[1].writable);
-  EXPECT_EQ(write_exposed(plant, {"p", "N"}, "1", "test").result, client::Result::denied);
-  EXPECT_EQ(write_exposed(plant, {"p", "On"}, "1", "test").result, client::Result::denied);
+  EXPECT_EQ(write_exposed(plant, {"p", "N"}, "1", "test", {}).result, client::Result::denied);
+  EXPECT_EQ(write_exposed(plant, {"p", "On"}, "1", "test", {}).result, client::Result::denied);
   EXPECT_THAT(plant::TagNames(plant).expand("*.N"),
               ElementsAre(plant::TagName{"p", "N"}, plant::TagName{"p.2", "N"}));
 }

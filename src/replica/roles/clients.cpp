@@ -114,11 +114,12 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
   return {applied_.data(), applied};
 }
 
-void Clients::joined(ScanId scan) {
+void Clients::joined(ScanId scan, Instant next_due) {
   for (Entry& entry : entries()) {
     if (entry.stage != Stage::waiting) continue;
     entry.stage = Stage::in_scan;
     entry.request->scan = scan;
+    if (entry.request->sampling) entry.request->sampling->next_due = next_due;
   }
 }
 

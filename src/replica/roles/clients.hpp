@@ -26,7 +26,7 @@ class Clients {
   /// Applies the writes that the image has not had, and returns their patches.
   std::span<const ByteView> apply_writes(Image& image);
   /// Every waiting request has joined `scan`.
-  void joined(ScanId scan);
+  void joined(ScanId scan, Instant next_due);
   /// The image holds a secure scan.
   void secured(Image& image, ScanId scan, std::uint8_t copies);
   /// Every copy's disk has reached `cycle`.

@@ -130,7 +130,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   copy.fallback = copy.held;
   copy.advance(input.scan);
   copy.planner.set_time(ledger.clock());
-  clients.joined(input.scan);
+  clients.joined(input.scan, copy.due);
   return record;
 }
 

@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 
 /// The first request of a panel's round waits for the next sample, so this is short.
 constexpr Duration kInterval = 50ms;
-/// A panel would give up before a longer period's next scan.
-constexpr Duration kLongestAwaitedPeriod = 500ms;
 constexpr Duration kLongestWait = 3s;
 
 }  // namespace
@@ -26,9 +24,7 @@ ModbusFeed::ModbusFeed(std::shared_ptr<const plant::Plant> plant)
     const std::string& name = map_.tags()[tag].controller;
     const auto [place, fresh] = places.try_emplace(name, sources_.size());
     source_of_.push_back(place->second);
-    if (!fresh) continue;
-    const Duration period = plant_->controllers[plant_->controller_index(name)].period;
-    sources_.push_back({tag, period > kLongestAwaitedPeriod});
+    if (fresh) sources_.push_back({tag});
   }
   publish({});
   thread_ = std::jthread([this](const std::stop_token& stop) {
@@ -54,9 +50,7 @@ std::vector<Reading> ModbusFeed::read(const std::vector<Slot>& slots, Instant si
   const auto source_of = [&](const Slot& slot) -> Source& {
     return sources_[source_of_[slot.tag]];
   };
-  const auto is_current = [&](const Source& source) {
-    return source.is_slow ? source.current_at != Instant::min() : source.current_at >= since;
-  };
+  const auto is_current = [&](const Source& source) { return source.current_at >= since; };
   const auto is_settled = [&](const Slot& slot) {
     const Source& source = source_of(slot);
     return is_current(source) || os::now() >= source.expires_at;

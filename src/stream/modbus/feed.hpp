@@ -20,14 +20,13 @@ class ModbusFeed {
   [[nodiscard]] const ModbusMap& map() const { return map_; }
 
   /// A reading for each slot. It waits until each is as new as whatever any host has told anybody
-  /// before `since`, or is stale. For a period of over half a second it takes the newest at hand.
+  /// before `since`, or is stale.
   std::vector<Reading> read(const std::vector<Slot>& slots, Instant since);
 
  private:
   struct Source {
     /// Any of its tags.
     std::uint32_t tag = 0;
-    bool is_slow = false;
     Instant current_at = Instant::min();
     Instant expires_at;
   };

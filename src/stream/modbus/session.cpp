@@ -198,12 +198,18 @@ int ModbusSession::write(const ModbusFeed& feed, const std::vector<Slot>& slots,
     if (real != nullptr && !std::isfinite(*real)) return MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE;
     literals.push_back(literal_of(value, {}));
   }
-  if (os::now() - empty_at_ > kOldestWrite) return MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY;
+  const plant::Plant& plant = feed.plant();
+  Instant until = empty_at_ + kOldestWrite;
   int code = 0;
   for (std::size_t at = 0; at < slots.size() && code == 0 && !closed_; ++at) {
+    if (os::now() > until) return MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY;
     const plant::TagName& name = feed.map().tags()[slots[at].tag];
-    code = exception_for(write_exposed(feed.plant(), name, literals[at], "modbus " + peer_).result);
+    code = exception_for(
+        write_exposed(plant, name, literals[at], "modbus " + peer_, [&] { return until; }).result);
     since_ = os::now();
+    // The next value is allowed what this one took, unless that was a stall.
+    const Duration period = plant.controllers[plant.controller_index(name.controller)].period;
+    until = std::min(since_, until + 2 * period) + kOldestWrite;
   }
   return code;
 }

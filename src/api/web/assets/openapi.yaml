@@ -368,6 +368,7 @@ components:
         copies: {type: integer, description: How many copies hold that scan}
         ask: {type: integer, description: Used between hosts}
         settled: {type: boolean, description: Used between hosts}
+        clock: {type: integer, description: Used between hosts}
     Tag:
       type: object
       required: [name, type, retained, writable, constant]
