@@ -94,3 +94,12 @@ run. The mistakes above came from reading and from the plant.
 One of OpenPLC's 15 puts a `DWORD` at a 64-bit address. Of the last five, four have two named reasons each, and one has its author's syntax errors. Ladder stops most of OpenPLC's, and vendors'
 libraries most of the rest. Of 17 more object-oriented projects and exports, three run, with a PackML one among them. Eight others lack only
 `ADSLOGSTR` or `DRAND`, or those and an XML library.
+
+A second search looked only for machines written in Structured Text, and each project that failed for a fault of ours showed a different one:
+
+| Tool | Run | Refused for one named reason | Their authors' mistakes |
+|---|---|---|---|
+| OpenPLC, 3 | 3, one of them after `n : INT AT %MW0` was accepted | 0 | 0 |
+| CODESYS, 5 | 2, one of them after `PID_FIXCYCLE` was added | 1 | 2, one of which first stopped at a variable as an initial value |
+
+The one with `PID_FIXCYCLE` showed that no call of `PID` could name `RESET`, which was taken for a counter's `R`. Our tests had only written it as a tag.

@@ -5,10 +5,13 @@ import signal
 from plant_case import PlantCase
 
 PROGRAM = """
+VAR_GLOBAL Meters : INT; END_VAR
 INTERFACE Meter METHOD Count END_METHOD END_INTERFACE
 FUNCTION_BLOCK Single IMPLEMENTS Meter
 VAR {padding} Total : DINT; END_VAR
-METHOD FB_init VAR_INPUT bInitRetains, bInCopyCode : BOOL; END_VAR Total := 0; END_METHOD
+METHOD FB_init VAR_INPUT bInitRetains, bInCopyCode : BOOL; END_VAR
+    Total := 0; Meters := Meters + 1;
+END_METHOD
 METHOD Count Total := Total + 1; END_METHOD
 END_FUNCTION_BLOCK
 PROGRAM Line
@@ -40,6 +43,10 @@ class ClassTest(PlantCase):
         self.run_vplc("write", self.plant, "line", "Chosen", "64", statuses=(2,))
         backup = self.folder / "backup.txt"
         self.run_vplc("backup", self.plant, "line", backup)
+        third = PROGRAM.format(padding="").replace("Left, Right :", "Left, Right, Third :")
+        (self.folder / "line.st").write_text(third)
+        refusal = self.run_vplc("deploy", self.plant, statuses=(1,))
+        self.assertIn("Meters keeps its value", refusal.stdout)
         (self.folder / "line.st").write_text(PROGRAM.format(padding="Added : STRING;"))
         self.run_vplc("deploy", self.plant)
         assert_only_right_counts()

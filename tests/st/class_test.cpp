@@ -502,6 +502,7 @@ TEST(Classes, MistakesAreNamed) {
       {block + "ABSTRACT A" + program_of("a : A;", ""), "A is ABSTRACT"},
       {kStarted + program_of("b : Base;", ""), "takes 1 arguments"},
       {heir("VAR n : INT := M(); END_VAR METHOD M : INT END_METHOD"), "contains itself"},
+      {kStarted + " TYPE Fast : Base := (limit := 2); END_TYPE", "code sets up Base"},
       {"METHOD M END_METHOD", "in the file of its block"}};
   for (const auto& [source, message] : cases)
     EXPECT_THAT(errors_of(source), HasSubstr(message)) << message;

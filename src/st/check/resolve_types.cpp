@@ -59,6 +59,10 @@ void Checker::resolve_declared_type(Definition& definition) {
   Type alias = defined;
   alias.name = type.name;
   alias.base = &defined.root();
+  if (declaration.initial && defined.needs_start) {
+    fail(declaration.initial->position,
+         "code sets up {}, so give these values where each variable is declared", defined.name);
+  }
   if (declaration.initial) alias.initial = make_initial(defined, *declaration.initial);
   type = std::move(alias);
 }
