@@ -31,7 +31,7 @@ A log of every message on the 2 ms lanes of a plant of 12 hosts said otherwise. 
 | **One figure for a lane, from what cannot be one peer's fault** | Chosen |
 
 That figure is the *lag*. Its evidence is how long the lane itself took to get to a datagram or a timer, and how long the quicker of two members took to acknowledge. Both are known without reading a clock.
-Of the last eight periods the worst is left out, so one stall or one loss changes nothing. The lag is added to every wait that ends in a repeat or a claim, as far as a death just then leaves time for.
+Of the last eight periods the worst two are left out, so one stall or one loss changes nothing. The lag is added to every wait that ends in a repeat or a claim, as far as a death just then leaves time for.
 A lane that is late in most periods misses its deadlines anyway, and so has no such limit.
 
 A member is now judged beside its sibling: it is unfit if it alone was late in 16 of the last 64 scans in which it was heard. A shunned seat may fill a vacant place once it has passed the trial. An owner that is shunned itself holds nobody's past against them.
@@ -57,6 +57,20 @@ In the simulator, 42 controllers on six hosts:
 
 [The manual](../docs/performance.md) has the reference plant.
 
+### Under stalls of single CPUs
+
+A second program took 2% of each CPU's time, in bursts of 0.3 to 10 ms. The log then showed that most misses followed *two* stalls within about 10 ms. The host that had stalled first was well again, but still on trial,
+so the second stall found one standby. And the lag, left over from the first, had been added to waits that already ran to the last moment. Trips in 6.5 s, for three seeds:
+
+| | Trips |
+|---|---|
+| As above | 1,632, 2,336, 885 |
+| The lag delays only the earliest moment of a claim | 1,322, 2,093, 431 |
+| And a trial's greetings follow each other five times as fast | 863, 2,046, 647 |
+| And two periods are left out of the lag, not one | 1,048, 1,623, 272 |
+
+Other work on the machine moved these by as much as the changes did. In the simulator, over 160,000 periods of such stalls on six hosts, the faster trial cut degraded outputs from 19,840 to 15,212, and the last change cut trips from 102 to 62.
+
 ## What failed
 
 | Tried | Result |
@@ -64,4 +78,5 @@ In the simulator, 42 controllers on six hosts:
 | A lag that fades by a tenth of a period in each period | It was gone between two observations, and repeats fell by only a fifth |
 | No trial for a seat that is not yet shunned | Under random stalls, six hosts had two standbys 99% of the time where they had 80%. But a quarter of all grey hosts came back as a member, so the trial stays |
 | Holding planned moves until there is no lag | A host that has too many primaries would never be rid of them. Not kept |
+| Timing the field's echo by its arrival, and waiting two echoes, not three | Most late claims had waited for an echo. But real runs could not tell these apart, the simulator had 80 and 68 trips against 62, and overloaded hosts claimed again |
 | A test at half speed in the simulator | It passed without the lag too. A simulated lane has a CPU to itself, and needs 0.4 of its speed to show what half does to a real one |

@@ -22,8 +22,8 @@ class Lag {
     if (now < next_at_) return;
     std::array sorted = worst_;
     std::ranges::sort(sorted, std::greater());
-    // One stall or one lost datagram says nothing about the next scan, so the worst is left out.
-    value_ = kSteps * std::clamp(sorted[1] - period / 8, Duration(), period);
+    // A stall and the takeovers after it say nothing about the next scan, so two are left out.
+    value_ = kSteps * std::clamp(sorted[2] - period / 8, Duration(), period);
     overload_ = kSteps * std::clamp(sorted[sorted.size() / 2] - period / 4, Duration(), period * 2);
     std::shift_right(worst_.begin(), worst_.end(), 1);
     worst_.front() = {};

@@ -73,7 +73,7 @@ struct Timing {
   /// How long a member that has the votes waits to hear that its sibling will go on with it.
   Duration siblings_word = period / 6;
   /// How often a learner that has been late is asked to answer, before it fills a vacant place.
-  Duration trial_interval = std::min<Duration>(period / 8, 1ms);
+  Duration trial_interval = std::min<Duration>(period / 40, 200us);
   /// How long a partner must have kept pace before it is made the owner.
   Duration probation = std::max<Duration>(period * 3, 300ms);
   /// A copy that has had no owner for this long is no longer part of a running controller.

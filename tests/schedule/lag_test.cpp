@@ -23,18 +23,20 @@ TEST_F(LagTest, WaitingForARoundOfScansIsNoLag) {
   EXPECT_EQ(lag.value(), 0us);
 }
 
-TEST_F(LagTest, OneStallIsNoLag) {
+TEST_F(LagTest, OneStallAndItsBacklogAreNoLag) {
   lag.note(19ms);
   period_with(20ms);
+  period_with(1ms);
   period_with(100us);
   EXPECT_EQ(lag.value(), 0us);
 }
 
-TEST_F(LagTest, FollowsTheSecondLongestWaitAndForgetsIt) {
+TEST_F(LagTest, FollowsTheThirdLongestWaitAndForgetsIt) {
   period_with(900us);
+  period_with(700us);
   period_with(450us);
   EXPECT_EQ(lag.value(), 600us);
-  for (int i = 0; i < 6; ++i) period_with(100us);
+  for (int i = 0; i < 5; ++i) period_with(100us);
   EXPECT_EQ(lag.value(), 600us);
   period_with(100us);
   EXPECT_EQ(lag.value(), 0us);

@@ -142,9 +142,9 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
                                     timing.claim_retry +
                                     std::min(both_records, timing.longest_record - timing.lead);
   }
-  const Duration turn = copy_.claim_lag() + (second ? timing.stagger : Duration());
-  detector_.expect(timing,
-                   {std::max(late_at + turn, outrun_until_), grace_ends + turn, utmost + turn});
+  const Duration turn = second ? timing.stagger : Duration();
+  late_at = std::max(late_at + copy_.claim_lag() + turn, outrun_until_);
+  detector_.expect(timing, {late_at, grace_ends + turn, utmost + turn});
   doubted_ = doubted_ && detector_.late_at() - timing.doubt <= arrived;
 }
 

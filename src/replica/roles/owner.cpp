@@ -178,14 +178,15 @@ void Owner::await_record(std::size_t bytes, Instant now) {
   const Duration sending = copy_.context.services.record_pacer.time_for(bytes);
   // With both members silent the fault is more likely here, so they get to claim first.
   const bool either_will_do = group_.size() > 1 && copy_.agreed == copy_.roster();
-  const Instant expected = now + copy_.claim_lag() + (either_will_do ? timing.stagger : Duration());
+  const Instant expected = now + (either_will_do ? timing.stagger : Duration());
   // A lone member that is slow must not become its own excuse.
   timed_from_ = either_will_do && bytes <= wire::kFragmentBytes ? now : kNever;
   // If both are needed, a claim costs no protection, and must come before the prompt member's.
   const Duration grace = group_.size() > 1 && !either_will_do ? Duration() : timing.grace;
-  detector_.expect(timing,
-                   {expected + timing.suspicion + std::min(sending, timing.bulk_allowance),
-                    expected + timing.suspicion + grace, copy_.outputs_due() + timing.utmost});
+  detector_.expect(
+      timing,
+      {expected + copy_.claim_lag() + timing.suspicion + std::min(sending, timing.bulk_allowance),
+       expected + timing.suspicion + grace, copy_.outputs_due() + timing.utmost});
 }
 
 /// Takes the newest scan as far as the other copies allow.
