@@ -16,6 +16,7 @@ So the model is unchanged: each mend only changes when a copy acts, or how a rec
 | A member discarded its copy. No family showed this | A record is a difference and a fill has whole lines. With the same scans and as many fragments, the receiver mixed the two | A fill of one scan is that scan's record | A mark in the Sync, which has no spare field |
 | Degraded for good (`upheaval` 93000838) | A stale claimant kept outbidding the owner at a coupler outside its roster. The owner's claims did not go there, and came too often to let it admit that coupler | An owner passes over a segment where it has no voter | |
 | Old inputs after a short deafness (`crowd` 90007059) | The owner heard again halfway through the answers to its last repeat | One more repeat then | |
+| A program ran on for 17 scans without a coupler that it must wait for (`vital` 97001281) | An answer that the owner read after a stall was too old to use, but still ended the segment's silence | For that wait, only an answer that a scan could use ends it | |
 | Claims at the onset of a slow spell, in 2 of 24 seeds of `tests/sim/lag_test.cpp` | Second members sent frames for owners that were only slow, and that held up their own lanes' records | Not if the owner's lane has been heard since it would have repeated them. Then 0 of 48 | |
 
 ## Wrong guesses

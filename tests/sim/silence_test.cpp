@@ -46,6 +46,17 @@ TEST(VitalCoupler, ThatIsLateForAFewPeriodsHaltsNoOther) {
   EXPECT_FALSE(plant.world.run_until([&] { return !plant.machine().driven(0b101); }, 200ms));
 }
 
+TEST(VitalCoupler, HaltsTheProgramIfEveryAnswerIsTooOldByTheNextScan) {
+  Scenario plant({.hosts = 1, .couplers = 2, .segment = 2, .clients = 0, .unmarked = true});
+  plant.world.excuse_deadlines();
+  for (int scan = 0; scan < 30; ++scan) {
+    ASSERT_TRUE(plant.world.run_until_sent(carrying(wire::Kind::answer), 1s));
+    plant.host(0).freeze(plant.periods(3));
+    plant.run_periods(2.9);
+  }
+  EXPECT_TRUE(plant.host(0).status(0).lacks_inputs);
+}
+
 TEST(VitalCoupler, LengthensNoGapWhenAHostDiesOrStalls) {
   for (std::uint32_t moment = 0; moment < 12; ++moment) {
     Scenario plant(kVital, moment);

@@ -125,7 +125,7 @@ std::uint64_t Samples::posts_at(Cycle cycle) const {
 }
 
 void Samples::forgive() {
-  for (Sample& sample : segments_) sample.silent_scans = 0;
+  for (Sample& sample : segments_) sample.silent_scans = sample.unfed_scans = 0;
   for (Witness& witness : witnesses_) witness.unanswered = 0;
 }
 
@@ -134,6 +134,8 @@ void Samples::count_scan(CouplerSet couplers, Cycle cycle, Instant now) {
   for (Sample& sample : segments_) {
     const bool counts = sample.present == 0 || (sample.present & couplers) != 0;
     answered = answered || (counts && sample.silent_scans < context_.timing.silent_scans / 2);
+    if (sample.silent_scans == 0 && is_recent(sample, cycle - 1, now)) sample.unfed_scans = 0;
+    if (sample.unfed_scans <= context_.timing.silent_scans) ++sample.unfed_scans;
     if (sample.silent_scans <= context_.timing.silent_scans) ++sample.silent_scans;
   }
   if (!answered) probe_witnesses(cycle, now);
@@ -289,7 +291,7 @@ Samples::Taken Samples::take(Image& image, Cycle cycle, Instant now) const {
 /// It does not rely on the roster alone, which cannot change at all times.
 bool Samples::has_left(RosterView roster, std::size_t coupler) const {
   const Sample& sample = segments_[context_.spec.io.segment_of(coupler)];
-  if (!has_bit(roster.members(), coupler) || sample.silent_scans > context_.timing.silent_scans) {
+  if (!has_bit(roster.members(), coupler) || sample.unfed_scans > context_.timing.silent_scans) {
     return true;
   }
   if (!has_bit(sample.present, coupler)) return sample.present != 0;

@@ -73,6 +73,8 @@ class Samples {
     Cycle asked = 0;
     Cycle applied = 0;
     std::uint32_t silent_scans = 0;
+    /// The same, but an answer that was too old by the next scan does not count.
+    std::uint32_t unfed_scans = 0;
     /// By their numbers in the controller. `lives` has theirs, in that order.
     CouplerSet present = 0;
     std::array<Life, kMaxCouplersPerSegment> lives{};
