@@ -12,6 +12,13 @@ protected() { says "3 of 3 hosts up. Controllers: 1 protected" ask status; }
 pids() { systemctl show --property MainPID --value vplc-host@{a,b,c} vplc-field@field; }
 keeps_setting() { says 1234 ask read tank Setpoint; }
 
+# Reads register 0 on the usual port, which takes a right that only the unit gives.
+serves_setting() (
+  exec 3<>/dev/tcp/127.0.1.11/502 || exit
+  printf '\0\1\0\0\0\6\1\3\0\0\0\1' >&3
+  (($(timeout 2 od --address-radix=n --format=u2 --endian=big --skip-bytes=9 --read-bytes=2 <&3) == 1234))
+)
+
 await() {
   for _ in {1..150}; do
     "$@" && return
@@ -55,9 +62,11 @@ await protected
 dpkg --remove vplc
 [[ $(pids | tr -d '0\n') == "" ]]
 dpkg --install /new.deb
+printf '%s\n' '[modbus_server]' '[[expose]]' 'tag = "tank.Setpoint"' 'register = 0' 'as = "INT"' >>$plant
 systemctl start vplc-field@field vplc-host@{a,b,c}
 await protected
 keeps_setting
+await serves_setting
 
 dpkg --purge vplc
 [[ $(pids | tr -d '0\n') == "" ]]
