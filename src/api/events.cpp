@@ -26,13 +26,15 @@ std::size_t limit_of(const std::string& text) {
 }  // namespace
 
 std::optional<HttpResponse> EventRoutes::answer(const HttpRequest& request,
-                                                history::History& history) {
-  if (request.path == "/v1/events") return list(request, history);
+                                                history::History& history,
+                                                const plant::Plant& plant) {
+  if (request.path == "/v1/events") return list(request, history, plant);
   if (request.path == history::kFeedPath) return feed(request, history);
   return std::nullopt;
 }
 
-HttpResponse EventRoutes::list(const HttpRequest& request, history::History& history) {
+HttpResponse EventRoutes::list(const HttpRequest& request, history::History& history,
+                               const plant::Plant& plant) {
   const std::size_t limit = limit_of(request.query("limit"));
   const history::Time since = history::parse_since(request.query("since"));
   const std::string controller = request.query("controller");
@@ -48,6 +50,8 @@ HttpResponse EventRoutes::list(const HttpRequest& request, history::History& his
   // Twice as many, since some may only repeat what another host has recorded.
   const std::string lines = history.log().newest(2 * limit, since - history::kOverlap, controller);
   std::vector<history::Event> events = history::events_in(lines, since, controller, limit + 1);
+  // A misspelt name must not look like a quiet night, but one that was removed keeps its events.
+  if (events.empty() && !controller.empty()) std::ignore = plant.controller_index(controller);
   const bool more = events.size() > limit;
   if (more) events.erase(events.begin());
   if (request.query("grouped") == "1") events = grouped(std::move(events));

@@ -5,6 +5,7 @@
 
 #include "api/http.hpp"
 #include "history/history.hpp"
+#include "plant/plant.hpp"
 
 namespace vplc::api {
 
@@ -12,10 +13,12 @@ namespace vplc::api {
 class EventRoutes {
  public:
   /// Nothing if it is none of these routes. Throws InputError.
-  std::optional<HttpResponse> answer(const HttpRequest& request, history::History& history);
+  std::optional<HttpResponse> answer(const HttpRequest& request, history::History& history,
+                                     const plant::Plant& plant);
 
  private:
-  HttpResponse list(const HttpRequest& request, history::History& history);
+  HttpResponse list(const HttpRequest& request, history::History& history,
+                    const plant::Plant& plant);
   HttpResponse feed(const HttpRequest& request, history::History& history);
 
   std::atomic<std::ptrdiff_t> readers_ = 0;

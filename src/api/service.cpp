@@ -188,7 +188,8 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
 HttpResponse Service::answer_own_route(const HttpRequest& request) {
   if (auto response = monitor_.answer(request)) return std::move(*response);
   if (lasting_.history != nullptr) {
-    if (auto response = events_.answer(request, *lasting_.history)) return std::move(*response);
+    if (auto response = events_.answer(request, *lasting_.history, plant_))
+      return std::move(*response);
   }
   if (Subscriptions* const subscriptions = lasting_.subscriptions) {
     if (auto response = subscriptions->answer(request, token_in(request))) return *response;

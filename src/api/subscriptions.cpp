@@ -6,6 +6,7 @@
 
 #include "api/response.hpp"
 #include "base/error.hpp"
+#include "base/file.hpp"
 #include "stream/background.hpp"
 #include "stream/changes.hpp"
 #include "stream/sampler.hpp"
@@ -24,11 +25,12 @@ constexpr Duration kLongestDoubt = 10s;
 constexpr Duration kHeartbeat = 1s;
 constexpr Duration kWaitForRoom = 5ms;
 
-/// Names are parted by semicolons or line breaks.
+/// Names are parted by semicolons or line breaks, and may be indented.
 std::vector<std::string> names_in(std::string_view text) {
   constexpr std::string_view kBetween = ";\r\n";
+  constexpr std::string_view kBefore = ";\r\n \t";
   std::vector<std::string> names;
-  for (std::size_t at = 0; (at = text.find_first_not_of(kBetween, at)) != std::string::npos;) {
+  for (std::size_t at = 0; (at = text.find_first_not_of(kBefore, at)) != std::string::npos;) {
     at += names.emplace_back(text.substr(at, text.find_first_of(kBetween, at) - at)).size();
     stream::check_terms(names.size(), stream::kDefaultInterval);
   }
@@ -83,7 +85,8 @@ std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
   if (request.path != kChangesPath) return std::nullopt;
   const std::string names = request.method == "GET" ? request.query("tags") : request.read_body();
   const auto subscription = std::make_shared<stream::Subscription>(
-      plant_, stream::tags_named(*plant_(), names_in(names)), interval_in(request));
+      plant_, stream::tags_named(*plant_(), names_in(plain_text(names, "the list of tags"))),
+      interval_in(request));
   return start(Kind::changes, token, [subscription](Stream& out, const std::stop_token& stop) {
     send_changes(*subscription, out, stop);
   });

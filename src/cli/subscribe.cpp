@@ -4,6 +4,7 @@
 #include "base/error.hpp"
 #include "base/utc.hpp"
 #include "cli/session.hpp"
+#include "client/credentials.hpp"
 #include "os/clock.hpp"
 #include "stream/changes.hpp"
 #include "stream/values.hpp"
@@ -63,6 +64,10 @@ int run() {
     const bool begins = !subscription.complete();
     std::vector<std::uint32_t> changed = subscription.next(kNever);
     if (begins) check_beginning(subscription, changed);
+    // The plant's own token is refused for a moment while it is replaced. A revocation is final.
+    if (client::uses_named_token() && !subscription.denial().empty()) {
+      throw std::runtime_error(subscription.denial());
+    }
     if (count != 0 && changed.size() > count - printed) changed.resize(count - printed);
     printed += changed.size();
     std::string text;

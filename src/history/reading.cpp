@@ -87,11 +87,16 @@ Event sum_of(const Group& group, const std::vector<Event>& events) {
 
 Time parse_since(std::string_view text) {
   if (text.empty()) return {};
-  if (const std::optional<Duration> ago = parse_duration(text)) {
-    return time_now() - duration_cast<Time>(*ago);
+  constexpr int kHoursOfDay = 24;
+  const bool in_days = text.ends_with('d');
+  const std::string known =
+      in_days ? fmt::format("{}h", text.substr(0, text.size() - 1)) : std::string(text);
+  const std::optional<Duration> ago = parse_duration(known);
+  if (ago && !(in_days && *ago > std::chrono::hours(366))) {
+    return time_now() - duration_cast<Time>(*ago * (in_days ? kHoursOfDay : 1));
   }
   throw InputError(fmt::format(
-      "since takes a duration of up to a year, such as 10m or 12h, and not '{}'", text));
+      "since takes a duration of up to a year, such as 10m, 12h or 7d, and not '{}'", text));
 }
 
 std::vector<Event> events_in(std::string_view lines, Time since, std::string_view controller,

@@ -87,7 +87,7 @@ std::string read_secret(const fs::path& file) {
       fs::perms::none) {
     throw InputError(fmt::format("{}: open to other users. Use chmod 600", file.string()));
   }
-  return read_file(file, kMaxKeyFileBytes);
+  return std::string(plain_text(read_file(file, kMaxKeyFileBytes), file.string()));
 }
 
 void write_secret(const fs::path& file, std::string_view content) {

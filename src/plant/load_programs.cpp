@@ -50,13 +50,16 @@ ProgramPointer linked(const Plant& plant, const Controller& controller, ProgramP
   }
 }
 
-void check_all_links(const Plant& plant, const std::vector<ProgramPointer>& programs) {
+/// Gives the programs with their links.
+std::vector<ProgramPointer> check_all_links(const Plant& plant,
+                                            const std::vector<ProgramPointer>& programs) {
   std::map<std::string_view, const st::Program*> by_name;
   for (const std::uint32_t index : plant.all_controllers()) {
     if (!plant.controllers[index].links.empty()) {
       by_name[plant.controllers[index].name] = programs[index].get();
     }
   }
+  std::vector<ProgramPointer> results(programs.size());
   in_parallel(programs.size(), [&](std::size_t at) {
     const Controller& controller = plant.controllers[at];
     try {
@@ -65,8 +68,9 @@ void check_all_links(const Plant& plant, const std::vector<ProgramPointer>& prog
     } catch (const InputError& error) {
       refuse(plant, controller, error.what());
     }
-    linked(plant, controller, programs[at]);
+    results[at] = linked(plant, controller, programs[at]);
   });
+  return results;
 }
 
 }  // namespace
@@ -118,8 +122,7 @@ std::vector<ProgramPointer> check_programs(const Plant& plant) {
     const std::string cause = find_unstated_word_order(plant.controllers[index], *programs[index]);
     if (!cause.empty()) refuse(plant, plant.controllers[index], cause);
   }
-  check_all_links(plant, programs);
-  check_exposed(plant, programs);
+  check_exposed(plant, check_all_links(plant, programs));
   return programs;
 }
 

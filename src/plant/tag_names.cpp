@@ -4,15 +4,20 @@
 #include <fnmatch.h>
 
 #include "base/error.hpp"
+#include "st/links.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::plant {
 namespace {
 
-void check_use(const Exposed& exposed, const st::Tag& tag) {
+void check_use(const Exposed& exposed, const st::Program& program) {
+  const st::Tag tag = program.find_tag(exposed.name.tag);
   const st::Type& type = *tag.type;
   if (exposed.writable && !tag.writable) {
     throw InputError("it cannot be written: it is an input, a constant or a reference");
+  }
+  if (const st::Feed* feed = exposed.writable ? st::feed_of(program, tag) : nullptr) {
+    throw InputError(fmt::format("it cannot be written: a link from {} writes it", feed->name));
   }
   if (exposed.modbus.coil && !type.is(st::Kind::boolean)) {
     throw InputError(fmt::format("a coil holds a BOOL, and this is {}", tag.type_name));
@@ -58,8 +63,7 @@ void check_exposed(const Plant& plant,
                    const std::vector<std::shared_ptr<const st::Program>>& programs) {
   for (const Exposed& exposed : plant.scada.tags) {
     try {
-      const st::Program& program = *programs[plant.controller_index(exposed.name.controller)];
-      check_use(exposed, program.find_tag(exposed.name.tag));
+      check_use(exposed, *programs[plant.controller_index(exposed.name.controller)]);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: cannot expose {}: {}", plant.file.string(),
                                    exposed.source_line, exposed.name.full(), error.what()));

@@ -57,7 +57,10 @@ class Subscription::Merger {
     std::optional<client::Fetched> ended = fetcher.wait(std::min(until, os::now() + kLookEvery));
     for (std::size_t host = 0; host < legs_.size(); ++host) read(host);
     if (ended) close(ended->key, refusal_in(*ended));
-    if (ended && ended->status == kUnauthorized) renew_credentials();
+    if (ended && ended->status == kUnauthorized) {
+      denial = refusal_in(*ended);
+      renew_credentials();
+    }
     return board.settle(os::now(), os::calendar_now());
   }
 
@@ -70,6 +73,7 @@ class Subscription::Merger {
   const std::vector<plant::TagName> tags;
   Board board;
   client::Fetcher fetcher;
+  std::string denial;
 
  private:
   /// The stream from one host.
@@ -260,6 +264,10 @@ Instant Subscription::expires_at(std::uint32_t tag) const {
 
 std::string Subscription::refusal() const {
   return merger_->refusal();
+}
+
+const std::string& Subscription::denial() const {
+  return merger_->denial;
 }
 
 }  // namespace vplc::stream

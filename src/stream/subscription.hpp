@@ -51,6 +51,8 @@ class Subscription {
   [[nodiscard]] Instant expires_at(std::uint32_t tag) const;
   /// Why a host turns the subscription away. Empty if none does.
   [[nodiscard]] std::string refusal() const;
+  /// Why a host has last found the token not valid. Empty if none ever has.
+  [[nodiscard]] const std::string& denial() const;
 
  private:
   class Merger;

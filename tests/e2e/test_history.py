@@ -194,6 +194,9 @@ class ControllerTest(HistoryCase):
 
         self.assertEqual({each["controller"] for each in self.events("--controller", name)}, {name})
         self.assertEqual(self.events("--since", "1h")[0], self.events()[0])
+        self.assertEqual(self.events("--since", "0.1d")[0], self.events()[0])
+        self.run_vplc("events", self.plant, "--since", "400d", statuses=(2,))
+        self.assertEqual(self.ask("host01", "/v1/events?controller=nobody")[0], 400)
         self.assertNotIn(silent, self.events("--since", "1ms"))
         self.run_vplc("events", self.plant, "--since", "yesterday", statuses=(2,))
         self.run_vplc("events", self.plant, "--controller", "nobody", statuses=(2,))

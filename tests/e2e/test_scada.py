@@ -153,6 +153,20 @@ class SubscriptionTest(ScadaCase):
         self.wait_for(lambda: not answers[0].readline(), "the stream to end")
         self.assertTrue(all(answers[1].readline() for _ in range(3)))
 
+    def test_files_from_windows_serve_and_the_command_ends_with_its_token(self):
+        with open_stream(self.hosts["host1"], self.token,
+                         "\ufeffline.Spare\r\n  line.State \r\n".encode()) as answer:
+            changes = json.loads(answer.readline())["changes"]
+            self.assertEqual([each["quality"] == "bad_tag" for each in changes], [False] * 2)
+        file = self.folder / "ann"
+        self.run_vplc("token", self.plant, "issue", "ann", "--file", file)
+        file.write_text("\ufeff" + file.read_text(), "utf-8", newline="\r\n")
+        command, lines = self.start_device_program(
+            "env", f"VPLC_TOKEN_FILE={file}", VPLC, "subscribe", self.plant, "line.Count", "--json")
+        self.wait_for(lines, "a value")
+        self.run_vplc("token", self.plant, "revoke", "ann")
+        self.assertEqual(command.wait(PATIENCE_SECONDS), 1)
+
     def test_a_client_that_does_not_read_is_kept_and_then_gets_the_newest(self):
         tags = "line.Count;" * 20_000
         with open_stream(self.hosts["host1"], self.token, tags, "?interval=10ms") as answer:

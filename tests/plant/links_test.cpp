@@ -75,6 +75,8 @@ TEST_F(Linked, WhatCannotWorkIsRefused) {
   expect_refusal(link("a.Sped", "b.Speed"), "there is no variable 'Sped'");
   expect_refusal(link("a.Speed", "a.Other"), "a link joins two controllers");
   expect_refusal(link("a.Delay", "b.Delay"), "a function block");
+  expect_refusal(link("a.Now", "b.Now") + "[[expose]]\ntag = 'b.Now.Volume'\nwritable = true",
+                 "a link from a writes it");
   expect_refusal(link("a.Speed", "b.Fixed"), "Fixed is a constant");
   expect_refusal(link("a.Speed", "b.Wired"), "Wired is an input of coupler 'c0'");
   expect_refusal(link("a.Huge", "b.Huge"), "at most 256 KB");
