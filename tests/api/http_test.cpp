@@ -91,11 +91,10 @@ TEST_F(HttpTest, EveryCallNeedsTheWholeToken) {
 TEST_F(HttpTest, RefusalsNameTheirCause) {
   EXPECT_THAT(ask(request("GET /v1/controllers/mixr/tags")), answers(400, "'mixer'"));
   EXPECT_THAT(ask(request("GET /v1/controllers/mixer/stop")), answers(400, "no call GET"));
-  EXPECT_THAT(ask(request("GET /v1/host", "X: " + std::string(17000, '1') + "\r\n")),
-              answers(400, "at most 16384"));
   EXPECT_THAT(ask(request("GET /v1/controllers/mixer/tags/Target%00x")), answers(400, "bad_input"));
   EXPECT_THAT(ask("hello there\r\n\r\n"), answers(400, ""));
-  EXPECT_THAT(ask(put_target("Content-Length: -1\r\n", "1")), answers(400, ""));
+  EXPECT_EQ(ask("hello\r\n\r\n"), "");
+  EXPECT_THAT(ask(put_target("Content-Length: -1\r\n", "1")), answers(400, "Connection: close"));
   EXPECT_THAT(ask(put_target("Content-Length: 2097153\r\n", "")), answers(400, "at most 2097152"));
   EXPECT_THAT(ask(put_target("Content-Length: 3\r\n", "12")), "");
   for (const char* headers :
@@ -105,7 +104,23 @@ TEST_F(HttpTest, RefusalsNameTheirCause) {
   EXPECT_EQ(writes_applied(), 0);
 }
 
-TEST_F(HttpTest, AnEndlessHeadIsNotRead) {
+TEST_F(HttpTest, AHeadIsTakenUpToItsLimitExactly) {
+  const auto with_head_of = [&](std::size_t bytes) {
+    const std::size_t padding = bytes - request("GET /v1/host", "X: \r\n").size();
+    return request("GET /v1/host", "X: " + std::string(padding, '1') + "\r\n");
+  };
+  EXPECT_THAT(ask(with_head_of(client::kMaxHeadBytes)), answers(200, "pid"));
+  EXPECT_THAT(ask(with_head_of(client::kMaxHeadBytes + 1)), answers(400, "at most 16384"));
+}
+
+TEST_F(HttpTest, ARangeOfAnyLengthIsIgnored) {
+  for (const std::size_t digits : {1, 8000}) {
+    const std::string range = "range: bytes=0-" + std::string(digits, '1') + "\r\n";
+    EXPECT_THAT(ask(request("GET /v1/host", range)), answers(200, R"("pid":103)"));
+  }
+}
+
+TEST_F(HttpTest, AnEndlessHeadIsRefused) {
   const std::string text = "GET /v1/host HTTP/1.1\r\nX: " + std::string(1U << 20, 'x');
   EXPECT_THAT(ask(text), answers(431, ""));
 }

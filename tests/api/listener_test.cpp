@@ -87,6 +87,17 @@ TEST_F(ListenerTest, AHeadThatNeverEndsIsCutOff) {
   EXPECT_LT(Instant::clock::now() - start, client::kIdleTimeout);
 }
 
+// The client neither ends its head nor closes, and a head that only runs out of time gets no
+// answer.
+TEST_F(ListenerTest, AHugeHeadIsRefusedWithoutReadingOn) {
+  for (const auto& [start, status] :
+       {std::pair{"GET /a HTTP/1.1\r\nX: ", "HTTP/1.1 431"}, std::pair{"GET /", "HTTP/1.1 414"}}) {
+    RawClient client(address_);
+    client.send(start + std::string(2 * client::kMaxHeadBytes, 'x'));
+    EXPECT_THAT(client.read_answer(), StartsWith(status));
+  }
+}
+
 TEST_F(ListenerTest, StreamsHoldNoThreadAndAreLimited) {
   static_assert(client::kMaxStreams > client::kMaxThreads + client::kMaxWaitingConnections);
   std::list<RawClient> clients;

@@ -68,8 +68,17 @@ class Release010(ReleaseCase):
     def test_a_recording_is_traced(self) -> None:
         trace = self.run_vplc("trace", self.stored / "recording").stdout
         # Later columns follow the eight that were released.
-        released = [",".join(row.split(",")[:8]) for row in trace.splitlines()]
-        self.assertEqual(released, (self.stored / "trace.csv").read_text().splitlines())
+        rows = [line.split(",") for line in trace.splitlines()]
+        released = "".join(",".join(row[:8]) + "\n" for row in rows)
+        self.assertEqual(released, (self.stored / "trace.csv").read_text())
+        self.assertEqual(rows[0][8:], ["degraded", "sampled_ns", "inputs"])
+        for time_ns, _, _, event, _, _, _, _, degraded, sampled_ns, inputs in rows[1:]:
+            if event == "applied":
+                self.assertIn(degraded, ("0", "1"))
+                self.assertTrue(0 < int(sampled_ns) < int(time_ns))
+            else:
+                self.assertEqual((degraded, sampled_ns), ("", ""))
+            self.assertEqual(inputs, "")
 
     def test_a_recording_is_replayed_and_verified(self) -> None:
         if not is_released_platform():
