@@ -96,12 +96,27 @@ std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
 }
 
 /// Until the host is asked to stop, or is removed from the plant.
-void keep_log(host::EventLog& log, history::Recorder& recorder, host::Host& host,
-              const deploy::Installer& installer, std::shared_ptr<const plant::Plant>& logged_plant,
-              const os::Descriptor& stop) {
+/// An alarm of a server for SCADA, which the history is to have too.
+struct ServerAlarm {
+  std::string_view name;
+  std::function<std::string()> cause;
+  bool raised = false;
+
+  void follow(history::Recorder& recorder) {
+    const std::string text = cause();
+    if (raised == !text.empty()) return;
+    raised = !raised;
+    recorder.alarm(name, raised, text);
+  }
+};
+
+void keep_log(host::EventLog& log, history::Recorder& recorder, std::span<ServerAlarm> alarms,
+              host::Host& host, const deploy::Installer& installer,
+              std::shared_ptr<const plant::Plant>& logged_plant, const os::Descriptor& stop) {
   Instant read_keys_at;
   for (std::uint64_t logged = 0; !os::asked_to_stop(stop, kLogEvery); recorder.look(log.update())) {
     os::refresh_time_zone();
+    for (ServerAlarm& alarm : alarms) alarm.follow(recorder);
     if (installer.dismissed()) return log.write("removed");
     if (os::now() >= read_keys_at) {
       read_keys_at = os::now() + kReadKeysEvery;
@@ -153,14 +168,15 @@ int run() {
   const stream::ModbusServer modbus([&] { return installer.plant(); }, host_name);
   const mqtt::Publisher publisher([&] { return installer.plant(); }, host_name,
                                   [&](const std::string& pairs) { log.write("mqtt", pairs); });
+  std::array alarms{ServerAlarm{"modbus", [&] { return modbus.alarm(); }},
+                    ServerAlarm{"mqtt", [&] { return publisher.alarm(); }}};
   const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo,
-                           {[&] { return modbus.alarm(); }, [&] { return publisher.alarm(); }},
-                           &history);
+                           {alarms[0].cause, alarms[1].cause}, &history);
   installer.release_starts();
   const std::jthread converger = deploy::converge(installer);
 
   std::shared_ptr<const plant::Plant> logged_plant;
-  keep_log(log, recorder, host, installer, logged_plant, stop);
+  keep_log(log, recorder, alarms, host, installer, logged_plant, stop);
   const bool vacated = shut_down(host);
   recorder.look(log.update());
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");

@@ -206,6 +206,9 @@ class SparkplugTest(SparkplugCase):
         self.assertGreater(self.scada.births[-1], session)
         self.assertEqual(self.scada.births, sorted(self.scada.births))
         self.wait_for(lambda: "MQTT" not in self.alarms(), "the alarm's end")
+        for told in ("mqtt: it cannot use the MQTT broker", "mqtt: cleared"):
+            words = ("events", self.plant, "--each")
+            self.wait_for(lambda: told in self.run_vplc(*words).stdout, told)
 
     def test_a_lost_controller_dies_and_is_born_again(self):
         others = {"host1", "host2", "host3"} - {self.node()}
