@@ -111,12 +111,12 @@ int back_up_all() {
   if (exists(target) && !(is_directory(target) && is_empty(target))) {
     throw InputError(folder + " exists, and is not an empty folder: choose another name");
   }
-  const Session session(plant_file, plant::Access::read_only);
   fs::create_directories(target.parent_path());
   const st::TemporaryFolder beside(target.parent_path());
   const fs::path draft = beside.path() / "draft";
   fs::create_directories(draft / kValuesFolder);
-  const std::string contents = deploy::copy_plant(plant_file, draft);
+  deploy::PlantCopy copy = deploy::copy_plant(plant_file, draft);
+  const Session session(std::move(copy.plant), plant::Access::read_only);
   const std::vector<std::uint32_t> all = session.plant.all_controllers();
   const std::size_t saved = for_each_controller(session, all, [&](std::uint32_t controller) {
     const std::string& name = session.plant.controllers[controller].name;
@@ -131,7 +131,7 @@ int back_up_all() {
   fs::rename(draft, target);
   os::sync_folder(target.parent_path());
   fmt::print("Saved {} of {} controllers in {}\n{}\nIt has no keys, so keep a copy of those too.\n",
-             saved, all.size(), folder, contents);
+             saved, all.size(), folder, copy.contents);
   return saved == all.size() ? kDone : kFailed;
 }
 

@@ -15,7 +15,9 @@ inline plant::Plant running_plant(const std::string& plant_file, const plant::Wa
 
 struct Session {
   Session(const std::string& plant_file, plant::Access access)
-      : plant(running_plant(plant_file, plant::seated_on({}))), client(plant, access) {}
+      : Session(running_plant(plant_file, plant::seated_on({})), access) {}
+  Session(plant::Plant described, plant::Access access)
+      : plant(std::move(described)), client(plant, access) {}
 
   const plant::Plant plant;
   const client::Client client;

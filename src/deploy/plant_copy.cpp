@@ -6,6 +6,7 @@
 #include "deploy/archive.hpp"
 #include "deploy/layout.hpp"
 #include "deploy/own_description.hpp"
+#include "deploy/rollout.hpp"
 #include "st/files/folders.hpp"
 
 namespace vplc::deploy {
@@ -46,9 +47,26 @@ std::map<fs::path, std::string> lay_out(const plant::Plant& plant, const Revisio
   return digests;
 }
 
+/// Before the first deploy, only the hosts know what runs: the files may have been edited since.
+/// Those serve for a controller whose hosts do not answer.
+plant::Plant ask_hosts(const plant::Plant& local, Revision& revision) {
+  constexpr plant::Access kAccess = plant::Access::read_only;
+  revision.description = running_description(local, kAccess).value_or("");
+  plant::Plant plant = revision.description.empty()
+                           ? local
+                           : read_beside(local, revision.description, plant::every_controller);
+  revision = Rollout(plant, kAccess).running(revision);
+  std::vector<std::uint32_t> unheard = plant.all_controllers();
+  std::erase_if(unheard, [&](std::uint32_t index) {
+    return revision.controllers.contains(plant.controllers[index].name);
+  });
+  revision.take_files(plant, unheard);
+  return plant;
+}
+
 }  // namespace
 
-std::string copy_plant(const fs::path& plant_file, const fs::path& folder) {
+PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder) {
   const OwnDescription own = read_own(plant_file, plant::every_controller);
   const plant::Plant& local = own.plant;
   const std::unique_ptr<Archive> archive = archive_of(local);
@@ -61,8 +79,8 @@ std::string copy_plant(const fs::path& plant_file, const fs::path& folder) {
     if (archive->oldest() < newest) archive->copy_to(*copy, newest - 1);
     revision = archive->copy_to(*copy, newest);
   }
-  const plant::Plant plant = plant_of(revision, local, plant::every_controller);
-  if (newest == 0) revision.take_files(plant, plant.all_controllers());
+  plant::Plant plant =
+      newest > 0 ? plant_of(revision, local, plant::every_controller) : ask_hosts(local, revision);
   write_file(folder / local.file.filename(),
              revision.description.empty() ? own.text : revision.description);
   for (const auto& [place, digest] : lay_out(plant, revision)) {
@@ -71,11 +89,12 @@ std::string copy_plant(const fs::path& plant_file, const fs::path& folder) {
   }
   std::string text =
       newest > 0 ? fmt::format("The description and programs are those of revision {}.", newest)
-                 : "The description and programs are this machine's files: it was never deployed.";
+                 : "The description and programs are those that the hosts started with: it was "
+                   "never deployed.";
   if (exists(folder / kOtherPrograms)) {
     text += fmt::format(" Those that are not beside the description are in {}.", kOtherPrograms);
   }
-  return text;
+  return {std::move(plant), std::move(text)};
 }
 
 }  // namespace vplc::deploy

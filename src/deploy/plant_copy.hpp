@@ -4,12 +4,19 @@
 #include <filesystem>
 #include <string>
 
+#include "plant/plant.hpp"
+
 namespace vplc::deploy {
 
+struct PlantCopy {
+  /// As the copy describes it.
+  plant::Plant plant;
+  /// Sentences for people on what the copy holds.
+  std::string contents;
+};
+
 /// Fills an empty folder with the description and programs that are in effect, laid out as the
-/// description names them, and with the two newest revisions. Nothing is synced. Returns sentences
-/// for people on what it holds.
-std::string copy_plant(const std::filesystem::path& plant_file,
-                       const std::filesystem::path& folder);
+/// description names them, and with the two newest revisions. Nothing is synced.
+PlantCopy copy_plant(const std::filesystem::path& plant_file, const std::filesystem::path& folder);
 
 }  // namespace vplc::deploy

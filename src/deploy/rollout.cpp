@@ -43,8 +43,8 @@ std::vector<client::Reply> call_each(const std::vector<std::uint32_t>& hosts,
 
 }  // namespace
 
-std::optional<std::string> running_description(const plant::Plant& local) {
-  const client::Client client(local, plant::Access::operate);
+std::optional<std::string> running_description(const plant::Plant& local, plant::Access access) {
+  const client::Client client(local, access);
   // Any one will do, so a frozen host is waited for only if no other answers.
   for (const Duration timeout : {client::kStatusTimeout, client::kSilenceTimeout}) {
     const client::PlantStatus status = client.status(timeout);
@@ -57,10 +57,8 @@ std::optional<std::string> running_description(const plant::Plant& local) {
   return std::nullopt;
 }
 
-Rollout::Rollout(const plant::Plant& plant)
-    : plant_(plant),
-      client_(plant, plant::Access::operate),
-      status_(client_.status(client::kSilenceTimeout)) {
+Rollout::Rollout(const plant::Plant& plant, plant::Access access)
+    : plant_(plant), client_(plant, access), status_(client_.status(client::kSilenceTimeout)) {
   for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
     if (status_.controllers[index].primary) had_primary_.insert(plant.controllers[index].name);
   }

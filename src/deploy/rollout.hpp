@@ -11,12 +11,13 @@ namespace vplc::deploy {
 
 /// What a host of `local` that answers was started from: empty if it goes by a revision's
 /// description, and nothing if none answers.
-std::optional<std::string> running_description(const plant::Plant& local);
+std::optional<std::string> running_description(const plant::Plant& local,
+                                               plant::Access access = plant::Access::operate);
 
 class Rollout {
  public:
   /// Asks the hosts what they run. `plant` must outlive it.
-  explicit Rollout(const plant::Plant& plant);
+  explicit Rollout(const plant::Plant& plant, plant::Access access = plant::Access::operate);
   /// For a changed description. Its hosts that answered `earlier` still count as up.
   Rollout(const plant::Plant& plant, const Rollout& earlier);
 

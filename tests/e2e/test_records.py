@@ -78,8 +78,12 @@ class RecordsTest(DeployCase):
         self.set_all(70)
         self.signal_host(self.primary_of(first), signal.SIGKILL)
         backup = self.folder / "backup"
+        running = {name: (self.folder / name).read_text() for name in ("counter.st", "plant.toml")}
+        self.edit(2)
+        self.rewrite_plant(running["plant.toml"].replace(f'"{second}"', '"renamed"'))
         self.assertIn("never deployed", self.say("backup", "--all", backup))
-        self.assertIn("PROGRAM Counter", (backup / "counter.st").read_text())
+        self.assertEqual({name: (backup / name).read_text() for name in running}, running)
+        self.rewrite_plant(running["plant.toml"])
         file, other = (backup / "retained-values" / f"{name}.st" for name in self.controllers)
         self.set_all(10)
         self.assertIn(f"--from {first}", self.say("restore", second, file, status=2))
