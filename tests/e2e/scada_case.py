@@ -51,8 +51,12 @@ class Roamer(threading.Thread):
 def open_stream(address: str, token: str, tags: str, query: str = "") -> http.client.HTTPResponse:
     connection = http.client.HTTPConnection(address, timeout=5)
     headers = {"Authorization": f"Bearer {token}", "Connection": "close"}
-    connection.request("POST", f"/v1/changes{query}", tags, headers)
-    return connection.getresponse()
+    try:
+        connection.request("POST", f"/v1/changes{query}", tags, headers)
+        return connection.getresponse()
+    except OSError:
+        connection.close()
+        raise
 
 
 class Subscriber(Roamer):
