@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 
 from plant_case import PlantCase, own_network
 from scada import TYPES, Broker, Scada
@@ -209,6 +210,24 @@ class SparkplugTest(SparkplugCase):
         for told in ("mqtt: it cannot use the MQTT broker", "mqtt: cleared"):
             words = ("events", self.plant, "--each")
             self.wait_for(lambda: told in self.run_vplc(*words).stdout, told)
+
+    def test_a_node_that_freezes_within_a_write_does_not_make_it_late(self):
+        node = self.node()
+        others = {"host1", "host2", "host3"} - {node}
+        self.run_vplc("drain", self.plant, node)
+        for host in others:
+            self.signal_host(host, signal.SIGSTOP)
+        self.scada.send(COMMANDS, {"name": "Speed", "int_value": 5})
+        time.sleep(0.3)
+        self.signal_host(node, signal.SIGSTOP)
+        time.sleep(1.2)
+        for host in others:
+            self.signal_host(host, signal.SIGCONT)
+        self.wait_for_data()
+        self.signal_host(node, signal.SIGCONT)
+        self.wait_for(lambda: f'host="{node}" event=mqtt node=false' in self.logs(), "its end")
+        self.wait_for_data()
+        self.assertEqual(self.read("line", "Speed"), -300)
 
     def test_a_lost_controller_dies_and_is_born_again(self):
         others = {"host1", "host2", "host3"} - {self.node()}
