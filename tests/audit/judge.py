@@ -6,11 +6,13 @@ import gc
 import itertools
 import pickle
 import signal
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 
 import changes
 import checks
 import faults
+import links
 import operations
 import record
 from plant import Stuck, trace
@@ -81,13 +83,23 @@ def judge_deadlines(history, windows, verdict):
         verdict.trips.update((kind_of_time(windows, *at), period) for at in checks.trips(history))
 
 
-def judge_history(name, history, windows):
+def judge_link(
+    listener: record.History, sender: record.History, windows: list[record.Window]
+) -> Iterator[Finding]:
+    yield from links.check(listener, sender)
+    for start, end in links.lapses(listener):
+        if (kind := kind_of_time(windows, start, end)) in UNEXCUSED:
+            yield Finding("link_lapse", f"at {end}, in: {kind}", late=True)
+
+
+def judge_history(name, history, windows, sender=None):
     verdict = Verdict()
     frames = collections.Counter(event.coupler for event in checks.applied(history))
     silent = (Finding("no_evidence", f"{each} got no output")
               for each in history.controller.couplers if each not in frames)
     findings = itertools.chain(
-        silent, checks.check(history), judge_deadlines(history, windows, verdict)
+        silent, checks.check(history), judge_deadlines(history, windows, verdict),
+        judge_link(history, sender, windows) if sender else (),
     )
     verdict.note(finding._replace(text=f"{name}: {finding.text}") for finding in findings)
     verdict.counts.update({
@@ -99,12 +111,14 @@ def judge_history(name, history, windows):
     return verdict
 
 
-def judge_controller(folder, name, history, windows):
+def judge_controller(folder, name, history, windows, sender):
     try:
         history.events = trace(folder, name)
+        if sender:
+            sender.events = trace(folder, links.sender_of(name))
     except Stuck as error:
         return Verdict([Finding("no_evidence", str(error))], collections.Counter(no_evidence=1))
-    return judge_history(name, history, windows)
+    return judge_history(name, history, windows, sender)
 
 
 def start_worker():
@@ -121,7 +135,8 @@ def judge(folder, jobs=None):
             history.events_complete = False
     pool = ProcessPoolExecutor(jobs, initializer=start_worker)
     try:
-        parts = [pool.submit(judge_controller, folder, name, history, seen.windows)
+        parts = [pool.submit(judge_controller, folder, name, history, seen.windows,
+                             seen.histories.get(links.sender_of(name)))
                  for name, history in seen.histories.items()]
         for part in parts:
             verdict.add(part.result())

@@ -15,6 +15,7 @@ import tomllib
 import zlib
 
 import ledger
+import links
 import record
 import station
 
@@ -23,6 +24,7 @@ VPLC = os.environ.get("VPLC", str(HERE.parents[1] / "build" / "vplc"))
 PATIENCE_SECONDS = 90
 NANOSECONDS = {"us": 10**3, "ms": 10**6, "s": 10**9}
 LEDGERS = {"ledger-a": "continue", "ledger-b": "continue", "ledger-strict": "stop"}
+HEARD = "ledger-a"
 
 HOST = """
 [[host]]
@@ -52,7 +54,7 @@ class Stuck(Exception):
 
 
 def write_description(folder, generate, ledger_period, tuning):
-    """The ledgers, beside what `vplc generate` makes of those options, or alone on three hosts.
+    """The ledgers and a listener, beside what `vplc generate` makes, or alone on three hosts.
 
     Returns the loopback network, such as "127.5.6.", which has every address of the plant.
     """
@@ -65,6 +67,7 @@ def write_description(folder, generate, ledger_period, tuning):
         subprocess.run([VPLC, "generate", folder, *generate], check=True, capture_output=True)
         text = (folder / "plant.toml").read_text()
         network = re.search(r'address = "((\d+\.){3})', text)[1]
+    text += links.describe(HEARD, ledger_period, f"{network}250:19999")
     for port, (name, policy) in enumerate(LEDGERS.items(), 20000):
         text += LEDGER.format(
             name=name, period=ledger_period, on_standby_loss=policy, network=network, port=port
@@ -73,6 +76,7 @@ def write_description(folder, generate, ledger_period, tuning):
         text = text.replace("[[host]]", "\n".join(["[tuning]", *tuning, "", "[[host]]"]), 1)
     (folder / "plant.toml").write_text(text)
     (folder / "ledger.st").write_text(ledger.source(0))
+    (folder / links.PROGRAM).write_text(links.source())
     return network
 
 

@@ -19,6 +19,7 @@ import traceback
 import changes
 import faults
 import judge
+import links
 import operations
 import record
 import station
@@ -57,6 +58,7 @@ def observe(folder, kinds, seed, watched=12, record_limit_mb=8192, seconds=None)
     with Plant(folder) as plant:
         histories = {name: record.History(each) for name, each in plant.controllers.items()}
         others = [name for name in plant.controllers if name not in LEDGERS]
+        others = [name for name in others if not links.sender_of(name)]
         names = [*LEDGERS, *random.Random(seed).sample(others, min(watched, len(others)))]
         served = {name: histories[name] for name in names}
         began = time.monotonic_ns()

@@ -6,11 +6,12 @@ import unittest
 import checks
 import judge
 import ledger
+import links
 import record
 import run
 import station
 from loopback import own_folder
-from plant import trace
+from plant import HEARD, trace
 
 
 class Audited:
@@ -220,6 +221,31 @@ class Ledgers(Audited, unittest.TestCase):
         self.history.windows.clear()
         self.history.reads = [read for read in self.history.reads if read.cycle == sight.cycle]
         self.events[:-1] = [each for each in self.events[:-1] if each.cycle == sight.cycle]
+
+    def test_what_a_link_must_not_give_is_found(self) -> None:
+        listener = self.seen.histories[links.PREFIX + HEARD]
+        sender = copy.copy(self.seen.histories[HEARD])
+        sender.windows = []
+        applied = {ledger.from_outputs(each.outputs).scans for each in checks.applied(sender)}
+        *_, first, second = {
+            sight.count: event
+            for event, sight in zip(filter(links.is_valid, checks.applied(listener)),
+                                    links.heard(listener)) if sight.count in applied
+        }.values()
+        shown, flag = second.outputs[:-8], second.outputs[-8:]
+        torn = ledger.OUTPUTS.pack(*ledger.from_outputs(shown)._replace(echo=-1)).hex()
+        for kinds, event in (
+            ([], second),
+            (["wrong_link"], second._replace(outputs=torn + flag)),
+            (["stale_link"], second._replace(time=second.time + 10**12)),
+            (["link_lapse"], second._replace(outputs=shown + "00" * 4)),
+        ):
+            with self.subTest(kinds):
+                doctored = record.History(listener.controller, [first, event])
+                found = judge.judge_link(doctored, sender, [])
+                self.assertEqual([each.kind for each in found], kinds)
+        back = record.History(listener.controller, [second, first])
+        self.assertIn("link_went_back", [each.kind for each in links.check(back, sender)])
 
     def test_a_repeated_frame_is_found(self):
         self.events.insert(self.last, self.events[self.last])
