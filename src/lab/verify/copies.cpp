@@ -122,6 +122,13 @@ Instant Copies::fell_short(Instant won) const {
   return won - last < memory() ? std::min(last + period_, won) : won;
 }
 
+bool Copies::was_standby(std::uint32_t host, Interval time) const {
+  const auto found = holding_.find(host);
+  return found != holding_.end() && std::ranges::any_of(found->second, [&](const Spell& spell) {
+           return time.from < spell.last && spell.first < time.until;
+         });
+}
+
 std::vector<Interval> Copies::shortfalls(bool shared_clock) const {
   struct View {
     std::optional<Instant> complete;
@@ -134,7 +141,10 @@ std::vector<Interval> Copies::shortfalls(bool shared_clock) const {
     if (milestone == Milestone::stopped_cleanly) {
       view = {};
     } else if (milestone == Milestone::complete) {
-      if (view.short_since) found.push_back({*view.short_since, time});
+      // An owner that was deposed meanwhile did not see the end of that shortfall.
+      if (view.short_since && (shared_clock || !was_standby(host, {*view.short_since, time}))) {
+        found.push_back({*view.short_since, time});
+      }
       view = {.complete = time};
     } else if (!wins_a_claim(milestone)) {
       continue;

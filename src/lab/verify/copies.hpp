@@ -54,6 +54,7 @@ class Copies {
 
   /// Latest first. A host that began to hold scans between the two times counts as of `from`.
   [[nodiscard]] std::vector<Holder> holders_at(Instant from, Instant until) const;
+  [[nodiscard]] bool was_standby(std::uint32_t host, Interval time) const;
   [[nodiscard]] bool had_two_standbys(Instant time) const;
   [[nodiscard]] bool had_the_standbys(std::span<const std::uint32_t> hosts, Instant from,
                                       Instant until) const;
