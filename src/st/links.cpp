@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bits.hpp"
 #include "st/carry_plan.hpp"
@@ -58,7 +59,10 @@ class LinkedProgram final : public WrappedProgram {
     for (Feed& feed : links_.feeds) {
       feed.note_at = size;
       size += kFeedNoteBytes;
-      for (Inlet& inlet : feed.inlets) inlet.state_at = size++;
+      for (Inlet& inlet : feed.inlets) {
+        inlet.state_at = size++;
+        if (!inlet.is_large()) inlet.kept_at = std::exchange(size, size + inlet.end.region.size);
+      }
     }
     image_.resize(align_up(size, kLineBytes));
   }
@@ -130,6 +134,7 @@ void carry_links(const Links& from, const Links& to, CarryPlan& plan) {
       for (const Inlet& before : old->inlets) {
         if (before.key != inlet.key || upper(before.name) != upper(inlet.name)) continue;
         plan.copy({before.state_at, 1}, inlet.state_at);
+        if (!inlet.is_large()) plan.copy({before.kept_at, inlet.end.region.size}, inlet.kept_at);
       }
     }
   }

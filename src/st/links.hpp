@@ -38,6 +38,12 @@ struct Inlet {
   bool vital = false;
   /// The place of its InletState. `with_links` fills it in.
   std::uint32_t state_at = 0;
+  /// Where the value is kept beyond the program's reach, for scans that have no news of it.
+  /// `with_links` fills it in, unless the value is large.
+  std::uint32_t kept_at = 0;
+
+  /// Keeping it twice would double what each change sends to the standbys.
+  [[nodiscard]] bool is_large() const { return end.region.size > 256; }
 };
 
 enum class InletState : std::uint8_t {

@@ -226,8 +226,9 @@ class Ledgers(Audited, unittest.TestCase):
         listener = self.seen.histories[links.PREFIX + HEARD]
         sender = copy.copy(self.seen.histories[HEARD])
         sender.windows = []
+        sender.events = [each for each in sender.events if each.epoch < checks.EPOCHS_OF_A_RUN]
         applied = {ledger.from_outputs(each.outputs).scans for each in checks.applied(sender)}
-        *_, first, second = {
+        first, second, *_ = {
             sight.count: event
             for event, sight in zip(filter(links.is_valid, checks.applied(listener)),
                                     links.heard(listener)) if sight.count in applied

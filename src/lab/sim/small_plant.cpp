@@ -78,7 +78,7 @@ constexpr Version kLinked{
     0, "DINT", "Heard : UDINT; HeardValid : BOOL; Flags : BYTE; Copy : ARRAY[0..{1} - 1] OF UDINT;",
     "Digest := Digest + Heard + Copy[Heard MOD 512] + BYTE_TO_UDINT(Flags) + "
     "BOOL_TO_UDINT(HeardValid);"
-    "Copy[7] := 0; Copy[Digest MOD 512] := Digest;"};
+    "Copy[7] := 0; Copy[Digest MOD 512] := Digest; Heard := Heard + 1; Flags := NOT Flags;"};
 
 /// How many couplers the program has room for.
 std::uint32_t slots_of(const Shape& shape) {

@@ -9,7 +9,7 @@
 //   Divisor      makes the program fault if it is 0.
 //
 // With links, its sender's Digest, Closed and Recipe arrive as Heard, Flags.3 and Copy, and are
-// hashed too. HeardValid covers all three. It overwrites parts of Copy, which the link must undo.
+// hashed too. HeardValid covers all three. It overwrites each, which the link must undo.
 //
 // Where there are deploys, two more versions of it differ in layout, types and formula.
 #pragma once

@@ -76,11 +76,11 @@ void LinkCheck::took(const record::Scanned& scan, ByteView image, const st::Feed
     timed_out = timed_out || (state == st::InletState::behind && note.halt == 0);
     if (state != st::InletState::current || note.halt != 0) continue;
     used.watchdog = std::min(used.watchdog.value_or(inlet.watchdog), inlet.watchdog);
-    // With no news the variable may be as the program left it.
+    // With no news a large variable may be as the program left it.
     const auto touches_it = [&](Region part) {
       return part.offset < inlet.end.region.end() && inlet.end.region.offset < part.end();
     };
-    if (is_news || std::ranges::any_of(patched_, touches_it)) {
+    if (is_news || !inlet.is_large() || std::ranges::any_of(patched_, touches_it)) {
       used.values.push_back({&inlet.name, inlet.key, digest_of(image, inlet.end)});
     }
   }

@@ -11,10 +11,6 @@ using st::InletState;
 constexpr Duration kPatienceWithSilence = 20ms;
 constexpr std::size_t kMostPatchHeaderBytes = 16;
 
-bool is_large(const st::Inlet& inlet) {
-  return inlet.end.region.size > 4 * wire::kBlockBytes;
-}
-
 std::size_t room_for_patches(std::size_t bytes) {
   return bytes + (bytes / wire::kBlockBytes + 1) * kMostPatchHeaderBytes;
 }
@@ -35,6 +31,7 @@ void Inflow::follow(const Edition& edition) {
     room += room_for_patches(sizeof(FeedNote));
     for (const st::Inlet& inlet : feed.inlets) {
       room += room_for_patches(inlet.end.region.size) + 2 * room_for_patches(1);
+      if (!inlet.is_large()) room += room_for_patches(inlet.end.region.size);
     }
   }
   if (context_.services.observer != nullptr) patch_room_.resize(room);
@@ -66,7 +63,7 @@ void Inflow::note_overwritten(const Image& image, bool captured) {
     std::uint32_t offset = 0;
     for (const st::Inlet& inlet : feeds_[index].inlets) {
       const Region place = inlet.end.region;
-      if (is_large(inlet)) {
+      if (inlet.is_large()) {
         image.for_each_captured(place, [&](Region part) {
           intakes_[index].doubt({offset + 1 + part.offset - place.offset, part.size}, 1);
         });
@@ -117,7 +114,8 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) 
     offset = part.end();
     if (!doubts_are_whole_ || !input.writes.empty()) intake.doubt(part, 1);
     const bool fresh = note.age <= inlet.watchdog;
-    auto state = static_cast<InletState>(image.program()[inlet.state_at]);
+    const auto last_state = static_cast<InletState>(image.program()[inlet.state_at]);
+    InletState state = last_state;
     if (has_bundle) {
       state = intake.bundle()[part.offset - 1] != 0 ? InletState::current : InletState::unheard;
     }
@@ -125,11 +123,15 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) 
     put(image, {{inlet.state_at, 1}}, {reinterpret_cast<const std::uint8_t*>(&state), 1});
 
     const bool is_valid = state == InletState::current && note.halt == 0;
+    const bool is_kept = !inlet.is_large() && state != InletState::unheard;
     if (!is_valid && !inlet.substitute.empty()) {
       put(image, inlet.end, inlet.substitute);
     } else if (state == InletState::current && has_bundle) {
       copy_value(image, inlet, intake, part);
+    } else if (is_kept && last_state != InletState::unheard) {
+      put(image, inlet.end, image.program().subspan(inlet.kept_at, part.size));
     }
+    if (is_kept) keep(image, inlet);
     if (!is_valid) intake.doubt(part, 2);
     if (!is_valid) silent_feeds_ |= bit(index);
     if (inlet.valid) {
@@ -153,7 +155,7 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) 
 }
 
 void Inflow::copy_value(Image& image, const st::Inlet& inlet, Intake& intake, Region part) {
-  if (!is_large(inlet))
+  if (!inlet.is_large())
     return void(put(image, inlet.end, intake.bundle().subspan(part.offset, part.size)));
   intake.for_each_doubt(part, [&](Region piece) {
     const Region place{inlet.end.region.offset + piece.offset - part.offset, piece.size};
@@ -161,6 +163,13 @@ void Inflow::copy_value(Image& image, const st::Inlet& inlet, Intake& intake, Re
     if (put(image, {place}, intake.bundle().subspan(piece.offset, piece.size)))
       intake.doubt(piece, 2);
   });
+}
+
+void Inflow::keep(Image& image, const st::Inlet& inlet) {
+  const Region place = inlet.end.region;
+  const ByteView value = image.program().subspan(place.offset, place.size);
+  const std::uint8_t own_bit = value[0] & inlet.end.mask;
+  put(image, {{inlet.kept_at, place.size}}, inlet.end.mask == 0xff ? value : ByteView(&own_bit, 1));
 }
 
 bool Inflow::put(Image& image, st::LinkEnd end, ByteView value) {

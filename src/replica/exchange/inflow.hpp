@@ -34,6 +34,7 @@ class Inflow {
                       Duration period);
   void take_feed(Image& image, const ScanInput& input, std::size_t index);
   void copy_value(Image& image, const st::Inlet& inlet, Intake& intake, Region part);
+  void keep(Image& image, const st::Inlet& inlet);
   /// False if the variable had that value already.
   bool put(Image& image, st::LinkEnd end, ByteView value);
 
