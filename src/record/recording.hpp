@@ -36,6 +36,7 @@ class Recording {
   [[nodiscard]] const std::string& cuts() const { return cuts_; }
   /// All files were written during one boot of one machine.
   [[nodiscard]] bool shared_clock() const { return shared_clock_; }
+  [[nodiscard]] bool is_one_file() const { return calendar_offsets_.size() == 1; }
   /// Added to a time in that file, it gives the time since 1970 as its machine then had it.
   [[nodiscard]] Duration calendar_offset(std::uint32_t file) const {
     return calendar_offsets_[file];

@@ -10,7 +10,7 @@ BROKEN, BAD_INPUT = 1, 2
 HOSTS = ["host01", "host02", "host03", "host04"]
 
 
-class MachinesTest(PlantCase):
+class MachinesCase(PlantCase):
     def record(self, machine, *options):
         rings, kept = self.folder / f"rings-{machine}", self.folder / machine
         recorder = self.start("record", self.plant, rings, kept, *options)
@@ -34,6 +34,8 @@ class MachinesTest(PlantCase):
         text = file.read_text()
         return json.loads(text) if text else None
 
+
+class MachinesTest(MachinesCase):
     def test_recordings_are_checked_together_with_their_faults_and_clients(self):
         recorders = [self.record(machine) for machine in ["field1", *HOSTS]]
         self.start_process("field", "field1")
@@ -63,3 +65,22 @@ class MachinesTest(PlantCase):
         self.assertEqual(partial["violations"].get("early_release", 0), 0)
         refused = self.verify(everything, "--from", str(began - 3600), statuses=(BAD_INPUT,))
         self.assertIsNone(refused, "the earlier verdict is still there")
+
+
+class CoordinatorTest(MachinesCase):
+    size = ["--hosts", "4", "--controllers", "100ms=2", "--couplers", "2", "--interlocks"]
+
+    def test_a_controller_with_no_couplers_is_followed_in_any_order_of_the_folders(self) -> None:
+        machines = ["field1", *HOSTS]
+        recorders = [self.record(machine) for machine in machines]
+        self.start_process("field", "field1")
+        hosts = {name: self.start_process("host", name) for name in HOSTS}
+        self.wait_until_whole()
+        coordinator = next(name for name in self.controllers if "coordinator" in name)
+        hosts[self.status_of(coordinator)["primary"]].send_signal(signal.SIGSTOP)
+        self.run_for(50)
+        for recorder in recorders:
+            self.assertEqual(self.interrupt(recorder), 0)
+        for order in (machines, machines[::-1]):
+            report = self.verify(order)
+            self.assertEqual((report["holes"], report["scans_checked"]), ([], report["scans"]))

@@ -23,6 +23,8 @@ struct CheckOptions {
   Duration watchdog_grace = std::chrono::milliseconds(250);
   /// A gap that lasts this long after a fault has ended is no longer excused by it.
   Duration recovery = std::chrono::seconds(5);
+  /// The hosts' events come in short turns. If not, any host's may all come last.
+  bool hosts_in_turns = true;
 };
 
 struct Progress {

@@ -59,7 +59,7 @@ void ControllerCheck::feed_host(const record::Batch& batch) {
     }
     if (milestone->is(replica::Milestone::secured)) {
       secured_.emplace(ScanId{milestone->epoch, milestone->cycle}, milestone->time);
-      follow_secured(kLongestTurn / case_.period + 2);
+      if (case_.run.options.hosts_in_turns) follow_secured(kLongestTurn / case_.period + 2);
     }
   }
 }

@@ -164,7 +164,9 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
           : kNever;
   const Instant end = std::max(span.first, std::min(span.last, cut) - kRaggedEnd);
   const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());
-  Checker checker({&subject, 1}, {start, recording.shared_clock()});
+  Checker checker({&subject, 1}, {.start = start,
+                                  .shared_clock = recording.shared_clock(),
+                                  .hosts_in_turns = recording.is_one_file()});
   const std::optional<Duration> from = circumstances.measured_from;
   if (from && !coverage.calendar().contains(Instant(*from))) {
     throw InputError("the couplers' record does not cover the time at which measuring began");
