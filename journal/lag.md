@@ -71,6 +71,17 @@ so the second stall found one standby. And the lag, left over from the first, ha
 
 Other work on the machine moved these by as much as the changes did. In the simulator, over 160,000 periods of such stalls on six hosts, the faster trial cut degraded outputs from 19,840 to 15,212, and the last change cut trips from 102 to 62.
 
+### A partner that is heard
+
+What was left in slow spells were claims against an owner that was working off its backlog, and sending other controllers' records meanwhile. Such a claim took 1.5 to 2 ms, and fenced a record that came a moment later.
+In the simulator, over 240 spells at under a third of the speed, with short stalls in them:
+
+| The grace for a lane that is heard | Trips | Claims |
+|---|---|---|
+| A fifth of a period | 268 | 694 |
+| And four times the lag | 253 | 517 |
+| And half the lead, since the lag takes three periods to show | 144 | 322 |
+
 ## What failed
 
 | Tried | Result |

@@ -2,7 +2,7 @@
 // these times have come:
 //
 //  1. The partner is late: `Timing::suspicion` has passed since it was expected.
-//  2. Its lane has been silent for as long, or `Timing::grace` has passed too. A lane that is heard
+//  2. Its lane has been silent for as long, or a grace has passed too. A lane that is heard
 //     is only behind, and a takeover would add to its load.
 //  3. This lane has had an echo from the field, and twice that round trip has passed again. If its
 //     own link, its own CPU or the whole network is slow, the partner is not to blame, and a claim

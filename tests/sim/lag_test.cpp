@@ -68,6 +68,19 @@ TEST(Lag, HostsThatCannotKeepUpLeaveTheirControllersWhereTheyAre) {
   EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_healthy(); }, 100ms));
 }
 
+TEST(Lag, AnOwnerThatIsHeardWorkingOffItsScansKeepsThem) {
+  Busy plant(1);
+  plant.run_periods(200);
+  const wire::Cycle cycle = plant.host(0).status(0).cycle;
+  while (plant.host(0).status(0).cycle == cycle) plant.world.run_for(10us);
+  plant.run_periods(0.9);
+  plant.host(0).set_slowdown(4);
+  plant.run_periods(0.8);
+  plant.host(0).set_slowdown(1);
+  plant.run_periods(10);
+  EXPECT_EQ(plant.count(Milestone::claimed), 0U);
+}
+
 TEST(Lag, LongScansMakeNoTakeoverLate) {
   for (const Duration cost : {300us, 400us, 500us}) {
     for (int phase = 0; phase < 10; ++phase) {

@@ -106,7 +106,8 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
   for (const SeatIndex seat : Bits(context.other_seats())) {
     if (seat != partner && context.address_of(seat).port != 0) neighbours |= bit(seat);
   }
-  const Instant heard = partner != wire::kNoSeat ? context.heard_from(partner) : Instant::min();
+  const Instant heard =
+      partner != wire::kNoSeat ? context.heard_from(partner) + claim_lag() : Instant::min();
   const auto orders =
       detector.look(context.timing, {drained, heard, neighbours != 0}, context.services.paths);
   if (orders.test_field) test_field(orders.is_retest);

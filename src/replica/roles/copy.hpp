@@ -95,6 +95,11 @@ struct Copy {
     return context.lag_within(context.timing.most_lag - 2 * scan_allowance -
                               context.timing.two_rounds);
   }
+  /// How long beyond the suspicion a partner is waited for while its lane is heard. With a lag, a
+  /// takeover would be no quicker than that lane is with its backlog.
+  [[nodiscard]] Duration grace() const {
+    return context.timing.grace + context.timing.lead / 2 + 4 * context.lag();
+  }
   void note(Milestone milestone) { context.note(milestone, epoch, held.cycle); }
   [[nodiscard]] RosterView roster() const { return image.roster(); }
   void learn_of(Epoch other) { highest = std::max(highest, other); }

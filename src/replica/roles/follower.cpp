@@ -119,7 +119,7 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   const Instant expected = copy_.due + allowance;
   Instant late_at =
       (overdue_at_ != kNever ? std::max(overdue_at_, expected) : expected) + timing.suspicion;
-  Instant grace_ends = late_at + timing.grace;
+  Instant grace_ends = late_at + copy_.grace();
   // If the owner dies in the middle of a record, its scan has to be computed here.
   const bool second = second_ && copy_.has_sibling();
   if (paired() && !second && sync.scan.cycle == copy_.held.cycle + 1 && sync.fragments > 1) {

@@ -182,7 +182,7 @@ void Owner::await_record(std::size_t bytes, Instant now) {
   // A lone member that is slow must not become its own excuse.
   timed_from_ = either_will_do && bytes <= wire::kFragmentBytes ? now : kNever;
   // If both are needed, a claim costs no protection, and must come before the prompt member's.
-  const Duration grace = group_.size() > 1 && !either_will_do ? Duration() : timing.grace;
+  const Duration grace = group_.size() > 1 && !either_will_do ? Duration() : copy_.grace();
   detector_.expect(
       timing,
       {expected + copy_.claim_lag() + timing.suspicion + std::min(sending, timing.bulk_allowance),
