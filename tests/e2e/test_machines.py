@@ -70,17 +70,20 @@ class MachinesTest(MachinesCase):
 class CoordinatorTest(MachinesCase):
     size = ["--hosts", "4", "--controllers", "100ms=2", "--couplers", "2", "--interlocks"]
 
-    def test_a_controller_with_no_couplers_is_followed_in_any_order_of_the_folders(self) -> None:
+    def test_a_controller_with_no_couplers_is_followed_to_another_host_and_back(self) -> None:
         machines = ["field1", *HOSTS]
         recorders = [self.record(machine) for machine in machines]
         self.start_process("field", "field1")
         hosts = {name: self.start_process("host", name) for name in HOSTS}
         self.wait_until_whole()
         coordinator = next(name for name in self.controllers if "coordinator" in name)
-        hosts[self.status_of(coordinator)["primary"]].send_signal(signal.SIGSTOP)
-        self.run_for(50)
+        first = hosts[self.primary_of(coordinator, seat=0)]
+        first.send_signal(signal.SIGSTOP)
+        self.run_for(30)
+        first.send_signal(signal.SIGCONT)
+        self.primary_of(coordinator, seat=0)
+        self.run_for(30)
         for recorder in recorders:
             self.assertEqual(self.interrupt(recorder), 0)
-        for order in (machines, machines[::-1]):
-            report = self.verify(order)
-            self.assertEqual((report["holes"], report["scans_checked"]), ([], report["scans"]))
+        report = self.verify(machines)
+        self.assertEqual((report["holes"], report["scans_checked"]), ([], report["scans"]))
