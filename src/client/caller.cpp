@@ -288,6 +288,7 @@ Reply Caller::call_host(const Call& call, Instant deadline, const Wanted& wanted
 
 Reply Caller::call(Call call, Duration timeout, const Wanted& wanted, const Lease& lease) {
   const Instant deadline = Instant::clock::now() + timeout;
+  const Verb asked = call.verb;
   // Seats that are cut off from a running copy would take it for lost, so they are not asked to
   // restart what this machine can see running.
   if (call.verb == Verb::resume && has_no_copy(call.subject)) call.verb = Verb::restart;
@@ -305,6 +306,12 @@ Reply Caller::call(Call call, Duration timeout, const Wanted& wanted, const Leas
     }
   } catch (const InputError& error) {
     reply = {.result = Result::bad_input, .message = error.what()};
+  }
+  // The copy that it saw may have given up since, as one does that has woken from a long stall.
+  if (call.verb == Verb::resume && reply.result == Result::unavailable &&
+      Instant::clock::now() < deadline && wanted() && has_no_copy(call.subject)) {
+    call.verb = asked;
+    return this->call(std::move(call), deadline - Instant::clock::now(), wanted, lease);
   }
   reply.id = call.id;
   return reply;

@@ -29,6 +29,25 @@ TEST_F(ClientTest, ReadsWhatItWrote) {
   EXPECT_GT(read.scan, written.scan);
 }
 
+TEST_F(ClientTest, AResumeRestartsAControllerWhoseLastCopyGivesUpDuringTheCall) {
+  for (const bool force : {false, true}) {
+    std::optional<bool> forced;
+    {
+      const std::lock_guard lock(mixer_.mutex);
+      mixer_.outcomes = {Outcome::not_owner};
+      mixer_.on_request = [&](const replica::Request& request) {
+        if (request.kind == replica::Request::Kind::restart) forced = request.force;
+        mixer_.owner = forced ? 0 : wire::kNoSeat;
+      };
+    }
+    const client::Reply reply = force ? client_.force_resume(kMixer) : client_.resume(kMixer);
+    const std::lock_guard lock(mixer_.mutex);
+    mixer_.on_request = nullptr;
+    EXPECT_TRUE(reply.done()) << reply.message;
+    EXPECT_EQ(forced, force);
+  }
+}
+
 TEST_F(ClientTest, CallsLeaveNoKernelTimersBehind) {
   constexpr int kCalls = 60;
   for (int call = 0; call < kCalls; ++call) ASSERT_TRUE(client_.read(kMixer, {"Target"}).done());

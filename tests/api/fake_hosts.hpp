@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <set>
 
@@ -17,6 +18,7 @@ struct FakeController {
 
   Outcome perform(replica::Request& request) {
     const std::lock_guard lock(mutex);
+    if (on_request) on_request(request);
     Outcome outcome = Outcome::done;
     if (!outcomes.empty()) {
       outcome = outcomes.front();
@@ -42,6 +44,8 @@ struct FakeController {
   /// How the next requests end. A write takes effect unless that is `busy`.
   std::deque<Outcome> outcomes;
   std::set<std::uint64_t> writes;
+  /// Called with `mutex` taken.
+  std::function<void(const replica::Request&)> on_request;
 };
 
 /// The host that has seat `seat` of the plant's first controller.
