@@ -44,6 +44,8 @@ void Desk::look() {
   lock.unlock();
   if (!std::exchange(running_, running) && running) on_running_();
   if (lost.empty()) return;
+  say(fmt::format("Resuming {} lost controllers. The state is not read again until that ends",
+                  lost.size()));
   std::atomic<std::size_t> resumed = 0;
   in_parallel(
       lost.size(), [&](std::size_t at) { resumed += client_.resume(lost[at]).done() ? 1 : 0; },
