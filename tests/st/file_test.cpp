@@ -2,7 +2,9 @@
 #include "base/file.hpp"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <future>
 #include <sstream>
@@ -63,6 +65,21 @@ TEST_F(Files, SourcesGiveOneProgramHoweverTheyAreSaved) {
   EXPECT_EQ(cached_libraries().size(), 1);
   EXPECT_THAT([] { compile_text(std::string("\xFF\xFEP\0R\0", 6)); },
               ThrowsMessage<InputError>(HasSubstr("UTF-16")));
+}
+
+TEST_F(Files, ShippedCodeThatAFullDiskHasNoRoomForGivesWayToAnEarlierBuild) {
+  const std::string shipped =
+      read_file(compile_text(kCounter, cached_)->machine_code().library, 1 << 20);
+  cached_.code_source = [&](const std::string&) { return shipped; };
+  const fs::path source = saved("main.st", kCounter);
+  const auto on_a_full_disk = [&] {
+    std::signal(SIGXFSZ, SIG_IGN);
+    const rlimit nothing{};
+    setrlimit(RLIMIT_FSIZE, &nothing);
+    compile({source}, cached_);
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(on_a_full_disk(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(Files, AProgramMaySpanFilesInAnyOrder) {

@@ -137,8 +137,12 @@ NativeCode::NativeCode(const CProgram& program, const CompileOptions& options)
   if (shipped) {
     // A host that started from files has built the first revision's code, and needs it only once.
     const fs::path in_memory = loaded_files.find(code_.id);
-    // One that was built for another system's libraries may not load.
-    if (load(in_memory.empty() ? put_in_cache(*shipped, folder) : in_memory).empty()) return;
+    try {
+      // One that was built for another system's libraries may not load.
+      if (load(in_memory.empty() ? put_in_cache(*shipped, folder) : in_memory).empty()) return;
+    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
+      // A full disk has no room for it, but may still have that earlier build.
+    }
   }
   const std::string failure =
       load(find_or_build(program, hex_digest(code_.id + c_compiler_identity()), folder));
