@@ -2,6 +2,21 @@
 
 [Scale](../docs/scale.md#30-hosts-on-30-machines) and [Promises](../docs/promises.md#results) have the current figures, and [another entry](scale-runs.md) has each run on 30 machines. This is how they came about, and what release 0.3.0 measured.
 
+## Links, and the last builds of 0.4.0
+
+The audit gained a listener that spoils its own copy of a linked value. That and the runs on 30 machines found these:
+
+| Found | Afterwards |
+|---|---|
+| The first scan after a takeover has no news, so it ran on what the program had left in a linked variable, with the link valid. The built-in checker exempted such scans | Mended up to 256 bytes, by keeping the value behind the variables. Above that, keeping it would double what a change sends to the standbys. A full mend needs the compiler to say which variables a program can write |
+| `vplc verify` said `not shown` once a controller with no couplers had moved between machines | Mended |
+| It gave 12.3 s for the return of all standbys, where the hosts' logs gave 0.56 s. An owner had been deposed, and got the controller back later | Mended |
+| `vplc resume --force` advised a resume for 8 of 132 controllers, whose woken copy gave up during the call | Mended. The client had chosen its verb only once |
+| A host that had built a program itself could not restart on a full disk, once a deploy had shipped the same code. Seed 982 found it | Mended |
+| After a rack died, two members outbid each other from epoch 17 to 161 in 0.4 s, though they could reach each other. One had won with no pledge, and their field was slow | Not mended. Once either has committed, nothing seems to make the other give way |
+
+On f6c08ba, seeds 9800 to 9836 had 943 faults and no finding. On 628dae3 and a busy machine, seeds 981 to 985 with `--network` had that full disk, and 13 `slow_status`.
+
 ## Three copies on separate machines
 
 On one machine a round trip is microseconds, so rules about lateness rarely fire. On 30 VMs whose tunnel pauses for 10 to 60 ms they fire all the time, and the first runs found what the drills had not.
@@ -26,7 +41,7 @@ Three runs went wrong:
 
 ## Builds of release 0.4.0 on one machine
 
-Small plants, by the method in [Promises](../docs/promises.md#results).
+Small plants on 4 cores each, with `--network --faults 90 --seconds 150`.
 
 | Commit | Seeds | Faults | Outputs | Reads | Writes and restores | Backups | Longest unexcused gap | Unexcused trips | Findings |
 |---|---|---|---|---|---|---|---|---|---|

@@ -1,10 +1,51 @@
 # Every run at scale
 
 [docs/scale.md](../docs/scale.md) has the figures of the present release. These are the runs behind them, and those of earlier builds.
-The 30 machines ran builds of release 0.4.0, by scripts that [`vplc drill --at`](several-machines.md) has since replaced. The other sections
+The 30 machines ran builds of release 0.4.0. The other sections
 are from release 0.3.0 or before. All are on AMD EPYC virtual machines whose speed varies by up to a factor of two.
 
-## 30 hosts on 30 machines
+## The last builds of release 0.4.0 on 30 machines
+
+The faults are named as in [the manual](../docs/scale.md#30-hosts-on-30-machines). Drills were run by [`vplc drill --at`](several-machines.md), in this order. Gaps are at each period.
+*Pauses* are the probes' count and the longest in ms. Excused trips are those of the start, and in the chaos run those of the power cut and of a reboot of all couplers too.
+
+| Commit, seed | Stretch, standbys | Verdict | Longest gaps | Misses, and those in pauses | Trips | Old outputs | Excused trips | Degraded scans | Unprovoked takeovers | All standbys, ms | Pauses |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 2c4457f, 1 | 20, 2 | held | 1.59, 1.20, 1.20 | 0, 0 | 0 | 0 | 0 | 18 of 647,712 | 40 | 192 | 140, 57 |
+| 2c4457f, 2 | 20, 1 | held | 1.33, 1.20, 1.20 | 0, 0 | 0 | 0 | 0 | 600 of 630,592 | 88 | 550 | 221, 53 |
+| 2c4457f, 3 | 15, 2 | held | 1.98, 1.20, 1.20 | 0, 0 | 0 | 0 | 73 | 98 of 651,418 | 206 | 283 | 942, 74 |
+| 2c4457f, 4 | 15, 1 | held | 1.98, 1.20, 1.21 | 0, 0 | 0 | 0 | 37 | 1,093 of 653,082 | 287 | 415 | 559, 47 |
+| 12eb391, 5: chaos | 20, 2 | late | 3.50, 1.35, 1.21 | 158, 147 | 43 | 678 | 9,388 | 329 of 1,271,675 | 36 | 551 | 669, 90 |
+| 628dae3, 11 | 12, 2 | late | 3.18, 1.22, 1.20 | 234, 234 | 121 | 874 | 89 | 80 of 811,873 | 59 | 142 | 498, 44 |
+| 628dae3, 12 | 12, 1 | late | 3.11, 1.21, 1.20 | 74, 74 | 69 | 81 | 16 | 998 of 815,328 | 285 | 345 | 852, 49 |
+| 628dae3, 13 | 10, 2 | late | 5.88, 1.26, 1.21 | 1,018, 972 | 735 | 2,861 | 167 | 224 of 980,161 | 411 | 164 | 1,610, 76 |
+| 628dae3, 14 | 10, 1 | late | 4.35, 1.27, 1.20 | 260, 244 | 161 | 882 | 237 | 1,124 of 977,684 | 308 | 276 | 1,749, 48 |
+| 628dae3, 15 | 15, 2 | held | 1.84, 1.20, 1.20 | 0, 0 | 0 | 0 | 0 | 41 of 653,069 | 117 | 348 | 417, 63 |
+| 628dae3, 16 | 15, 1 | late | 1.81, 1.21, 1.20 | 0, 0 | 0 | 19 | 0 | 664 of 653,038 | 149 | 413 | 272, 114 |
+| 628dae3, 17 | 20, 2 | held | 1.77, 1.20, 1.20 | 0, 0 | 0 | 0 | 0 | 30 of 489,865 | 61 | 319 | 47, 72 |
+| 628dae3, 18 | 20, 1 | held | 1.69, 1.20, 1.21 | 0, 0 | 0 | 0 | 0 | 663 of 489,264 | 165 | 551 | 328, 622 |
+
+The second field's VM was replaced after the chaos run. A second standby had stayed out for 23 s at stretch 10, and [now](lag.md) is back within 0.17 s.
+
+The audit's runs had stretch 20, two standbys and links. Scripts that are not in this repository ran them, since a drill's own clients would spoil the witness's recipe.
+
+| Commit | Faults | `vplc verify` | Longest gaps | Trips | Degraded scans | All standbys, ms | Links timed out | The audit's outputs, writes and linked values | Its findings |
+|---|---|---|---|---|---|---|---|---|---|
+| 2c4457f | Five kills in 40 s | late | 2.04, 1.23, 1.21 | 0 | 44 of 489,357 | 666 | 0 | 6,437,253, 7,415, 26,666 | None |
+| 64ef5ef | Mixed | not shown, and late once mended | 11.85, 1.68, 1.45 | 1,066 | 190 of 1,478,141 | 618 | 25 | 19,445,946, 30,814, 80,565 | 1,068 gaps |
+| 64ef5ef | Outages | not shown, for the same fault | 6.71, 1.68, 1.20 | 355 | 73 of 1,334,176 | 201 | 7 | 17,627,224, 27,822, 66,838 | 356 gaps, 1 lapse |
+| f6c08ba | Mixed, and a VM lost at 37 s | not shown: 1,377,377 scans checked | 3.06, 1.68, 1.28 | 405 | 945 of 1,480,058 | 4,168 | 23 | 19,475,102, 29,385, 80,596 | 407 gaps, 1 lapse |
+| f6c08ba | Outages, with 29 hosts | late | 2.45, 1.27, 1.20 | 11 | 228 of 1,411,713 | 46,813, with outages | 1 | 18,652,934, 29,596, 65,556 | 1,856 gaps, most in the outages |
+| f6c08ba | Mixed | late | 4.02, 1.69, 1.47 | 145 | 1,385 of 1,478,758 | 4,109 | 39 | 19,456,036, 33,839, 80,564 | 151 gaps |
+
+Three first verdicts were the scripts' fault:
+
+- In the first outage run, the power cut was declared a second late, so `vplc verify` counted 7,145 trips. The table has the audit's count for the deploy. A listener's name also passed for its ledger's,
+  which gave 24 `hidden_loss`, and none once that was mended. The run ended before its deploy did.
+- In the second, the missing host made the resumes last 20 s longer than the fault that was declared. `vplc verify` said `broken`, with 39 `lost_count`, and `late` once it was told the true length.
+- There the scripts' clock probe on one field also fell two answers behind, which shifted that field's times by 100 ms. That gave 989 `not_once` and 212 `stale_read`, all on that field. Judged again by the times at which the probes were sent, it had none.
+
+## 30 hosts on 30 machines, on earlier builds
 
 **No run had a wrong output, an order violation or a lost confirmed write, and no controller was lost to a kill, a stall, a cut or a stall with a kill.
 In short runs, deadlines held down to stretch 20 with one standby. With two they held at 30, and in only one of seven runs at 20.**
