@@ -8,7 +8,7 @@ The audit gained a listener that spoils its own copy of a linked value. That and
 
 | Found | Afterwards |
 |---|---|
-| The first scan after a takeover has no news, so it ran on what the program had left in a linked variable, with the link valid. The built-in checker exempted such scans | Mended up to 256 bytes, by keeping the value behind the variables. Above that, keeping it would double what a change sends to the standbys. A full mend needs the compiler to say which variables a program can write |
+| The first scan after a takeover has no news, so it ran on what the program had left in a linked variable, with the link valid. The built-in checker exempted such scans | Mended up to 256 bytes at first, and then [for any size](links.md#a-variable-that-is-overwritten) |
 | `vplc verify` said `not shown` once a controller with no couplers had moved between machines | Mended |
 | It gave 12.3 s for the return of all standbys, where the hosts' logs gave 0.56 s. An owner had been deposed, and got the controller back later | Mended |
 | `vplc resume --force` advised a resume for 8 of 132 controllers, whose woken copy gave up during the call | Mended. The client had chosen its verb only once |

@@ -21,13 +21,32 @@ A new owner does not send the scan that it inherits, since it cannot know when t
 | Send to every copy | Three times the datagrams, and still no agreement on what was used |
 | Keep each sender's last scan in the ledger | The ledger has about 150 spare bytes. A sender needs 40 |
 | Declare hidden variables in the program | Changes the C that is emitted, and the list of tags |
-| **A program with a longer image** | Chosen. `st::with_links` wraps the compiled program, and puts 40 bytes for each sender and one for each link behind its variables |
+| **A program with a longer image** | Chosen. `st::with_links` wraps the compiled program, and puts 40 bytes for each sender, and a byte and [a difference](#a-variable-that-is-overwritten) for each link, behind its variables |
 
 The last made the rest small. Editions, fills, checksums, the undoing of a faulted scan and recordings all take an image as it comes, and a change of links is
 an online change because the fingerprint differs. Stored formats did not change: a revision has links in its line of JSON, as it has dialects, and a recorded scan may end with their patches.
 
 Only the owner asks for values. After a takeover its first scan has the replicated value, one period older. With one host that had both ends killed at
 20 random phases in the simulator, the oldest value was 1.6 to 2.5 periods old, against the 4 allowed. With no fault it was 0.6 to 1.0, against 3.
+
+## A variable that is overwritten
+
+A scan with no news, after a takeover or while the link is not valid, ran on whatever had been put in the variable. The first mend kept a second copy in the image, but only up to 256 bytes.
+The figures are for each scan of `bench/links.py 64kb-rewritten`, whose receiver only reads, in one run each.
+
+| Option | Bytes | Datagrams | Own µs | |
+|---|---|---|---|---|
+| Keep no large value | 7,580 | 8.1 | 19.4 | Wrong |
+| Always keep the value | 10,480 | 10.2 | 26.3 | Each change goes to the standbys twice |
+| Keep it if the compiler says that the program can write it | | | | Not built. One write through a pointer would count for every variable, and it knows nothing of forces and restores |
+| Put the value back at the end of the scan | | | | Not built. An output or a further link would lose what the program assigned, and a force would take the value with it |
+| **Keep the variable XOR the value** | 7,588 | 8.1 | 20.7 | Chosen |
+
+The difference is zero until something overwrites the variable, and a record has only what changed. It is worked out after the scan from the marked lines, so it does not matter who wrote them.
+The owner has the value itself in its own memory, and a copy that takes over works it out. One path now serves all sizes. What it costs is memory: the image is longer by the variable, and so is a full copy.
+
+The checker no longer exempts any scan, and compares a value that is not valid with the scan before, or with the substitute. With the old fault planted, 119 of 400 `links` histories fail, and 229 of 400 `tangle`.
+The audit's listener overwrites a table of 1 KB, and found the fault in the build before.
 
 ## One bundle for each pair
 

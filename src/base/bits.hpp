@@ -13,6 +13,10 @@ constexpr bool has_bit(std::uint64_t mask, std::size_t index) {
   return (mask >> index & 1) != 0;
 }
 
+constexpr std::uint8_t with_flag(std::uint8_t flags, std::uint8_t flag, bool set) {
+  return set ? flags | flag : flags & ~flag;
+}
+
 /// Unlike std::popcount, it is no call into a library where the target lacks the instruction.
 constexpr std::size_t count_bits(std::uint64_t mask) {
   mask -= mask >> 1 & 0x5555555555555555;

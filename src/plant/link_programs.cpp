@@ -62,6 +62,7 @@ void add_inlet(const IncomingLink& link, const st::Program& program, st::Feed& f
   targets.add(tag);
   st::Inlet inlet{.key = st::link_key_of(link.from, tag),
                   .name = tag.name,
+                  .own_key = st::link_key_of(tag.name, tag),
                   .end = st::link_end_of(tag),
                   .watchdog = link.watchdog,
                   .vital = link.is_vital()};

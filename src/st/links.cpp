@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/bits.hpp"
+#include "base/error.hpp"
 #include "st/carry_plan.hpp"
 #include "st/types/type.hpp"
 #include "st/wrapped_program.hpp"
@@ -48,6 +49,20 @@ std::uint64_t digest_of(const Links& links, std::uint64_t seed) {
   return XXH3_64bits_withSeed(text.data(), text.size(), seed);
 }
 
+/// The variable goes with its difference, even where the rest of the plan goes by address.
+void carry_value(const Inlet& from, const Inlet& to, CarryPlan& plan) {
+  plan.copy({from.difference_at, from.end.region.size}, to.difference_at);
+  if (from.end.mask == 0xff && to.end.mask == 0xff) {
+    return plan.copy(from.end.region, to.end.region.offset);
+  }
+  const auto move_bit = [old_mask = from.end.mask, mask = to.end.mask](ByteView old, ByteSpan now) {
+    const bool is_set = (old[0] & old_mask) != 0;
+    now[0] = mask == 0xff ? static_cast<std::uint8_t>(is_set) : with_flag(now[0], mask, is_set);
+    return true;
+  };
+  plan.convert(from.end.region, to.end.region, move_bit);
+}
+
 class LinkedProgram final : public WrappedProgram {
  public:
   LinkedProgram(const std::shared_ptr<const Program>& program, Links links)
@@ -59,10 +74,17 @@ class LinkedProgram final : public WrappedProgram {
     for (Feed& feed : links_.feeds) {
       feed.note_at = size;
       size += kFeedNoteBytes;
+      for (Inlet& inlet : feed.inlets) inlet.state_at = size++;
+    }
+    for (Feed& feed : links_.feeds) {
       for (Inlet& inlet : feed.inlets) {
-        inlet.state_at = size++;
-        if (!inlet.is_large()) inlet.kept_at = std::exchange(size, size + inlet.end.region.size);
+        inlet.difference_at = std::exchange(size, size + inlet.end.region.size);
       }
+    }
+    if (size > kMaxImageBytes) {
+      throw InputError(fmt::format(
+          "the variables exceed the limit of {} bytes, since those that links write count twice",
+          kMaxImageBytes));
     }
     image_.resize(align_up(size, kLineBytes));
   }
@@ -127,14 +149,15 @@ std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& 
 
 void carry_links(const Links& from, const Links& to, CarryPlan& plan) {
   for (const Feed& feed : to.feeds) {
-    const auto old = std::ranges::find(from.feeds, feed.sender, &Feed::sender);
-    if (old == from.feeds.end()) continue;
-    plan.copy({old->note_at, kFeedNoteBytes}, feed.note_at);
-    for (const Inlet& inlet : feed.inlets) {
-      for (const Inlet& before : old->inlets) {
-        if (before.key != inlet.key || upper(before.name) != upper(inlet.name)) continue;
-        plan.copy({before.state_at, 1}, inlet.state_at);
-        if (!inlet.is_large()) plan.copy({before.kept_at, inlet.end.region.size}, inlet.kept_at);
+    for (const Feed& old : from.feeds) {
+      const bool same_sender = old.sender == feed.sender;
+      if (same_sender) plan.copy({old.note_at, kFeedNoteBytes}, feed.note_at);
+      for (const Inlet& inlet : feed.inlets) {
+        const auto before = std::ranges::find(old.inlets, inlet.own_key, &Inlet::own_key);
+        if (before == old.inlets.end()) continue;
+        if (same_sender && before->key == inlet.key)
+          plan.copy({before->state_at, 1}, inlet.state_at);
+        carry_value(*before, inlet, plan);
       }
     }
   }

@@ -26,8 +26,10 @@ struct Outlet {
 struct Inlet {
   /// That of the sender's Outlet.
   std::uint64_t key = 0;
-  /// The variable's name. It and the key tell which inlet of another program this one succeeds.
+  /// The variable's name.
   std::string name;
+  /// Of that name and the type. It tells which inlet of another program this one succeeds.
+  std::uint64_t own_key = 0;
   LinkEnd end;
   std::optional<LinkEnd> valid;
   /// What it gets while it is not valid. Empty: it keeps its value.
@@ -38,12 +40,9 @@ struct Inlet {
   bool vital = false;
   /// The place of its InletState. `with_links` fills it in.
   std::uint32_t state_at = 0;
-  /// Where the value is kept beyond the program's reach, for scans that have no news of it.
-  /// `with_links` fills it in, unless the value is large.
-  std::uint32_t kept_at = 0;
-
-  /// Keeping it twice would double what each change sends to the standbys.
-  [[nodiscard]] bool is_large() const { return end.region.size > 256; }
+  /// The place of the variable XOR what the link gave it, as the last scan left them. It is zero
+  /// unless something overwrites the variable. `with_links` fills it in.
+  std::uint32_t difference_at = 0;
 };
 
 enum class InletState : std::uint8_t {
@@ -90,7 +89,8 @@ std::string link_type_of(const Tag& tag);
 /// `path` is as the description has it, in any letter case.
 std::uint64_t link_key_of(std::string_view path, const Tag& tag);
 
-/// The same program with a longer image and another fingerprint.
+/// The same program with a longer image and another fingerprint. Throws InputError if that image is
+/// too long.
 std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& program,
                                           Links links);
 /// Adds what an online change keeps of the links that stay.

@@ -31,6 +31,11 @@ couplers = [{{ name = "ear", inputs = 4, outputs = 64 }}]
 from = "{sender}.Shown"
 to = "{name}.Heard"
 valid = "Valid"
+
+[[link]]
+from = "{sender}.Table"
+to = "{name}.Table"
+valid = "Valid"
 """
 
 
@@ -50,11 +55,14 @@ def is_valid(event: record.Event) -> bool:
     return bool(int(event.outputs[2 * ledger.SHOWN_BYTES:], 16))
 
 
+def shown_by(event: record.Event) -> ledger.Shown:
+    return ledger.from_outputs(event.outputs[:2 * ledger.SHOWN_BYTES])
+
+
 def heard(listener: History) -> list[checks.Sight]:
     """The ledger's scans, as the listener's coupler saw them while the link was valid."""
     return [
-        checks.sight_of(event.cycle, event.time, event.time,
-                        ledger.from_outputs(event.outputs[:2 * ledger.SHOWN_BYTES]))
+        checks.sight_of(event.cycle, event.time, event.time, shown_by(event))
         for event in checks.applied(listener) if is_valid(event)
     ]
 
@@ -64,6 +72,9 @@ def check(listener: History, sender: History) -> Iterator[Finding]:
     if not sights:
         yield Finding("no_evidence", "its link was never valid")
     yield from (each._replace(kind="wrong_link") for each in checks.check_ledger(sights))
+    for event in checks.applied(listener):
+        if not is_valid(event) and shown_by(event).walk < 0:
+            yield Finding("wrong_link", f"at {event.time} it was not valid, and not held either")
     oldest = OLDEST_PERIODS * listener.controller.period + checks.STAMP_TOLERANCE
     # The last scans before a resume are heard for a while after it has begun.
     resumes = [(each.start - oldest, each.end + oldest) for each in sender.during(record.RESUME)]

@@ -240,6 +240,8 @@ class Ledgers(Audited, unittest.TestCase):
             (["wrong_link"], second._replace(outputs=torn + flag)),
             (["stale_link"], second._replace(time=second.time + 10**12)),
             (["link_lapse"], second._replace(outputs=shown + "00" * 4)),
+            (["wrong_link", "link_lapse"],
+             second._replace(outputs=shown[:16] + "ff" * 4 + shown[24:] + "00" * 4)),
         ):
             with self.subTest(kinds):
                 doctored = record.History(listener.controller, [first, event])

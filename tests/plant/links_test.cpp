@@ -93,6 +93,13 @@ TEST_F(Linked, WhatCannotWorkIsRefused) {
   expect_refusal(many, "at most 100 links lead from a to b");
 }
 
+TEST_F(Linked, TheirVariablesCountTwiceTowardsTheLimit) {
+  write_file(folder_ / "p.st",
+             "PROGRAM P VAR Rest : ARRAY[1..3800000] OF BYTE; Huge : ARRAY[1..200000] OF BYTE; "
+             "END_VAR END_PROGRAM");
+  expect_refusal(link("a.Huge", "b.Huge"), "those that links write count twice");
+}
+
 TEST_F(Linked, AControllerWithNoCouplersNeedsThreeHostsAndLeavesARackToItsWitness) {
   const auto on = [&](int hosts) {
     std::string text;

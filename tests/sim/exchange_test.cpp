@@ -131,6 +131,29 @@ TEST(Links, OfAStoppedSenderAreNotValid) {
   EXPECT_NE(read_tag(plant.world, 1, "Heard"), heard);
 }
 
+TEST(Links, HoldTheirValuesAgainstTheProgramClientsAndForcesThroughATakeover) {
+  Scenario plant(linked([](Shape& each) {
+    each.large = true;
+    each.clients = 0;
+  }));
+  World& world = plant.world;
+  world.excuse_deadlines();
+  write_tag(world, 0, "Recipe[9000]", 77, replica::RunCommand::stop);
+  write_tag(world, 0, "Recipe[9000]", 78);
+  plant.run_periods(5);
+  ASSERT_FALSE(is_valid(world, 1));
+  const auto held = read_tag(world, 1, "Copy[9000]");
+  ASSERT_EQ(write_tag(world, 1, "Copy[9000]", 1), Outcome::done);
+  EXPECT_EQ(read_tag(world, 1, "Copy[9000]"), held);
+
+  ASSERT_TRUE(force_tag(world, 1, replica::ForceCommand::set, "Copy[9000]", 2));
+  plant.host(world.owner(1).value()).crash();
+  world.run_for(100ms);
+  EXPECT_EQ(read_tag(world, 1, "Copy[9000]"), 2U);
+  ASSERT_TRUE(force_tag(world, 1, replica::ForceCommand::release, "Copy[9000]", 0));
+  EXPECT_EQ(read_tag(world, 1, "Copy[9000]"), held);
+}
+
 TEST(Links, ThatAreVitalHaltAWholeRingWhichThenStartsByItself) {
   Scenario plant(linked([](Shape& each) {
     each.controllers = 3;
@@ -329,6 +352,15 @@ TEST_F(PlantedInLinks, AFlagThatIsClearedForNoReason) {
   misreport({feed().inlets.front().valid.value().region.offset, 0xff, {&cleared, 1}});
   expect(Violation::wrong_link);
   EXPECT_THAT(plant_.world.auditor().failures(), Contains(HasSubstr("not valid, and it was")));
+}
+
+TEST_F(PlantedInLinks, ALargeValueThatIsNotHeld) {
+  write_tag(plant_.world, 0, "BatchTarget", 0, replica::RunCommand::stop);
+  plant_.run_periods(5);
+  const std::array<std::uint8_t, 4> other{1, 2, 3, 4};
+  misreport({feed().inlets.back().end.region.offset + 1000, 0xff, other});
+  expect(Violation::wrong_link);
+  EXPECT_THAT(plant_.world.auditor().failures(), Contains(HasSubstr("have its last value")));
 }
 
 TEST_F(PlantedInLinks, ASenderThatRunsAndIsSaidToBeHalted) {

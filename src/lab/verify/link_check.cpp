@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "net/wire/patch.hpp"
-
 namespace vplc::verify {
 namespace {
 
@@ -34,18 +32,13 @@ st::InletState state_of(ByteView image, const st::Inlet& inlet) {
 
 void LinkCheck::interrupt() {
   follows_ = false;
+  given_.clear();
   for (auto& [sender, last] : last_) last = {.lapses = std::move(last.lapses)};
 }
 
 void LinkCheck::took(const record::Scanned& scan, ByteView image) {
   const st::Links* links = case_.edition->program().links();
   if (links == nullptr) return;
-  patched_.clear();
-  for (wire::Reader reader(scan.linked); reader.more();) {
-    wire::Patch patch;
-    reader(patch);
-    patched_.push_back({patch.offset, static_cast<std::uint32_t>(patch.bytes.size())});
-  }
   for (const st::Feed& feed : links->feeds) took(scan, image, feed);
 }
 
@@ -53,13 +46,13 @@ void LinkCheck::took(const record::Scanned& scan, ByteView image, const st::Feed
   const replica::FeedNote note = replica::FeedNote::in(image, feed);
   Last& last = last_[feed.sender];
   judge_flags(scan.scan, image, feed, note.halt == 0);
+  for (const st::Inlet& inlet : feed.inlets) judge_held(scan.scan, image, inlet);
   if (!note.scan) return;
   if (note.scan < last.note.scan && note.run_began <= last.note.run_began) {
     case_.found(Violation::link_went_back, "{} had {} of {}, after {}", describe(scan.scan),
                 describe(note.scan), feed.name, describe(last.note.scan));
   }
-  const bool is_news = note.scan != last.note.scan;
-  if (is_news) last.noted_in = scan.scan.epoch;
+  if (note.scan != last.note.scan) last.noted_in = scan.scan.epoch;
   // A copy that takes over can only count the periods since the last scan that it holds.
   const Duration missed = scan.missed * case_.period;
   const Instant due = last.noted_in == scan.scan.epoch
@@ -76,13 +69,7 @@ void LinkCheck::took(const record::Scanned& scan, ByteView image, const st::Feed
     timed_out = timed_out || (state == st::InletState::behind && note.halt == 0);
     if (state != st::InletState::current || note.halt != 0) continue;
     used.watchdog = std::min(used.watchdog.value_or(inlet.watchdog), inlet.watchdog);
-    // With no news a large variable may be as the program left it.
-    const auto touches_it = [&](Region part) {
-      return part.offset < inlet.end.region.end() && inlet.end.region.offset < part.end();
-    };
-    if (is_news || !inlet.is_large() || std::ranges::any_of(patched_, touches_it)) {
-      used.values.push_back({&inlet.name, inlet.key, digest_of(image, inlet.end)});
-    }
+    used.values.push_back({&inlet.name, inlet.key, given_.at(inlet.own_key).digest});
   }
   if (timed_out && last.valid) last.lapses.push_back({due - note.age, due});
   last.valid = used.watchdog && !timed_out;
@@ -95,6 +82,20 @@ void LinkCheck::took(const record::Scanned& scan, ByteView image, const st::Feed
   if (follower.waiting.size() == kMostWaiting) follower.waiting.pop_front();
   follower.waiting.push_back(std::move(used));
   match(post, follower);
+}
+
+void LinkCheck::judge_held(ScanId scan, ByteView image, const st::Inlet& inlet) {
+  const Given now{scan.cycle, digest_of(image, inlet.end)};
+  const auto [known, is_first] = given_.try_emplace(inlet.own_key);
+  const Given before = std::exchange(known->second, now);
+  if (state_of(image, inlet) == st::InletState::current) return;
+  const bool holds = inlet.substitute.empty();
+  if (holds && (is_first || before.cycle + 1 != now.cycle)) return;
+  const std::uint64_t expected =
+      holds ? before.digest : XXH3_64bits(inlet.substitute.data(), inlet.substitute.size());
+  if (now.digest == expected) return;
+  case_.found(Violation::wrong_link, "in {}, {} was not valid, and did not have its {}",
+              describe(scan), inlet.name, holds ? "last value" : "substitute");
 }
 
 void LinkCheck::judge_flags(ScanId scan, ByteView image, const st::Feed& feed, bool sender_ran) {

@@ -7,7 +7,8 @@
 namespace vplc::verify {
 
 /// Checks that what links gave a controller is what their senders' reference runs had: whole, from
-/// a scan of that history, in order, and valid only while it was young enough.
+/// a scan of that history, in order, valid only while it was young enough, and otherwise held or
+/// replaced.
 class LinkCheck {
  public:
   explicit LinkCheck(Case& which) : case_(which) {}
@@ -31,7 +32,15 @@ class LinkCheck {
     std::vector<Interval> lapses;
   };
 
+  /// What a variable had before the program of a scan ran.
+  struct Given {
+    Cycle cycle = 0;
+    std::uint64_t digest = 0;
+  };
+
   void took(const record::Scanned& scan, ByteView image, const st::Feed& feed);
+  /// A link that is not valid gives its substitute, or what it gave the scan before.
+  void judge_held(ScanId scan, ByteView image, const st::Inlet& inlet);
   void judge_flags(ScanId scan, ByteView image, const st::Feed& feed, bool sender_ran);
   /// These three need the post's mutex.
   void match(LinkPost& post, LinkPost::Follower& follower);
@@ -40,8 +49,8 @@ class LinkCheck {
 
   Case& case_;
   std::map<std::uint32_t, Last> last_;
-  /// What the present scan's patches touch.
-  std::vector<Region> patched_;
+  /// By st::Inlet::own_key.
+  std::map<std::uint64_t, Given> given_;
   /// As a sender.
   SentScan sent_;
   std::map<std::uint64_t, std::uint64_t> values_;

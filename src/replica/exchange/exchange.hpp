@@ -24,10 +24,10 @@ class Exchange {
 
   // The rest is for an owner.
 
-  /// Call while the image still knows what the held scan changed.
-  void before_scan(const Copy& copy) { inflow_.note_overwritten(copy.image, unbroken(copy)); }
-  /// See Inflow::take.
+  /// A scan calls these three in order: see Inflow.
+  void recall(Copy& copy) { inflow_.recall(copy.image, unbroken(copy)); }
   void take(Image& image, ScanInput& input);
+  void note_differences(Image& image, ScanInput& input) { inflow_.note_differences(image, input); }
   /// The held scan can no longer be lost.
   void release(const Copy& copy);
   void poll(const Copy& copy, Instant now);

@@ -1,7 +1,5 @@
 #include "replica/exchange/inflow.hpp"
 
-#include "net/wire/patch.hpp"
-
 namespace vplc::replica {
 namespace {
 
@@ -9,10 +7,13 @@ using st::InletState;
 
 /// A sender that is only late must not halt others. A coupler gets as long.
 constexpr Duration kPatienceWithSilence = 20ms;
-constexpr std::size_t kMostPatchHeaderBytes = 16;
 
-std::size_t room_for_patches(std::size_t bytes) {
-  return bytes + (bytes / wire::kBlockBytes + 1) * kMostPatchHeaderBytes;
+void give_news(InletValue& value, Image& image, const Intake& intake, Region part) {
+  const auto give = [&](Region piece) {
+    value.give(image, piece.offset - part.offset,
+               intake.bundle().subspan(piece.offset, piece.size));
+  };
+  value.tracks_bundle ? intake.for_each_change(part, give) : give(part);
 }
 
 }  // namespace
@@ -23,19 +24,20 @@ void Inflow::follow(const Edition& edition) {
   const st::Links* links = program_->links();
   feeds_ = links != nullptr ? std::span(links->feeds) : std::span<const st::Feed>();
   std::vector<Intake> earlier = std::exchange(intakes_, {});
+  values_.clear();
   std::size_t room = 0;
   for (const st::Feed& feed : feeds_) {
     const auto kept = std::ranges::find(earlier, feed.sender, &Intake::sender);
     const bool stays = kept != earlier.end() && kept->fits(feed);
     intakes_.push_back(stays ? std::move(*kept) : Intake(context_, feed));
-    room += room_for_patches(sizeof(FeedNote));
+    room += Patcher::room_for(sizeof(FeedNote));
     for (const st::Inlet& inlet : feed.inlets) {
-      room += room_for_patches(inlet.end.region.size) + 2 * room_for_patches(1);
-      if (!inlet.is_large()) room += room_for_patches(inlet.end.region.size);
+      values_.emplace_back(inlet);
+      // The variable and its difference, and its state and flag.
+      room += 2 * (Patcher::room_for(inlet.end.region.size) + Patcher::room_for(1));
     }
   }
-  if (context_.services.observer != nullptr) patch_room_.resize(room);
-  doubts_are_whole_ = false;
+  if (context_.services.observer != nullptr) patcher_.reserve(room);
 }
 
 void Inflow::find_senders() {
@@ -57,31 +59,27 @@ Instant Inflow::deadline(Epoch epoch) const {
   return first;
 }
 
-void Inflow::note_overwritten(const Image& image, bool captured) {
-  doubts_are_whole_ = captured;
-  for (std::size_t index = 0; captured && index < feeds_.size(); ++index) {
-    std::uint32_t offset = 0;
-    for (const st::Inlet& inlet : feeds_[index].inlets) {
-      const Region place = inlet.end.region;
-      if (inlet.is_large()) {
-        image.for_each_captured(place, [&](Region part) {
-          intakes_[index].doubt({offset + 1 + part.offset - place.offset, part.size}, 1);
-        });
-      }
-      offset += 1 + place.size;
-    }
-  }
+void Inflow::recall(Image& image, bool follows) {
+  const bool same_edition = image.ledger().edition == edition_;
+  if (!same_edition) follow(context_.edition_of(image.ledger()));
+  for (InletValue& value : values_) value.recall(image, follows && same_edition);
 }
 
 void Inflow::take(Image& image, ScanInput& input) {
   const Ledger& ledger = image.ledger();
-  if (ledger.edition != edition_) follow(context_.edition_of(ledger));
-  patches_ = wire::Writer(patch_room_);
+  patcher_.begin_scan();
   silent_feeds_ = halt_ = 0;
-  for (std::size_t index = 0; index < feeds_.size(); ++index) take_feed(image, input, index);
-  doubts_are_whole_ = false;
-  input.linked = patches_.written();
+  std::span values(values_);
+  for (std::size_t index = 0; index < feeds_.size(); ++index) {
+    take_feed(image, input, index, values);
+    values = values.subspan(feeds_[index].inlets.size());
+  }
   image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedForLinks, halt_ != 0));
+}
+
+void Inflow::note_differences(Image& image, ScanInput& input) {
+  for (InletValue& value : values_) value.note_difference(image, patcher_);
+  input.linked = patcher_.written();
 }
 
 bool Inflow::advance(FeedNote& note, const Intake& intake, const ScanInput& input,
@@ -96,14 +94,15 @@ bool Inflow::advance(FeedNote& note, const Intake& intake, const ScanInput& inpu
   return true;
 }
 
-void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) {
+void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
+                       std::span<InletValue> values) {
   const st::Feed& feed = feeds_[index];
   Intake& intake = intakes_[index];
   const Ledger& ledger = image.ledger();
   FeedNote note = FeedNote::in(image.program(), feed);
   const bool has_bundle = advance(note, intake, input, context_.timing.period);
-  put(image, {{feed.note_at, sizeof note}},
-      {reinterpret_cast<const std::uint8_t*>(&note), sizeof note});
+  patcher_.put(image, {{feed.note_at, sizeof note}},
+               {reinterpret_cast<const std::uint8_t*>(&note), sizeof note});
   // A halt that has been all round a ring has no cause but itself.
   const bool runs = note.halt == 0 || (feed.ring != 0 && note.halt >= feed.ring);
 
@@ -112,32 +111,27 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) 
   for (const st::Inlet& inlet : feed.inlets) {
     const Region part{offset + 1, inlet.end.region.size};
     offset = part.end();
-    if (!doubts_are_whole_ || !input.writes.empty()) intake.doubt(part, 1);
     const bool fresh = note.age <= inlet.watchdog;
-    const auto last_state = static_cast<InletState>(image.program()[inlet.state_at]);
-    InletState state = last_state;
+    auto state = static_cast<InletState>(image.program()[inlet.state_at]);
     if (has_bundle) {
       state = intake.bundle()[part.offset - 1] != 0 ? InletState::current : InletState::unheard;
     }
     if (state == InletState::current && !(fresh && runs)) state = InletState::behind;
-    put(image, {{inlet.state_at, 1}}, {reinterpret_cast<const std::uint8_t*>(&state), 1});
+    patcher_.put(image, {{inlet.state_at, 1}}, {reinterpret_cast<const std::uint8_t*>(&state), 1});
 
     const bool is_valid = state == InletState::current && note.halt == 0;
-    const bool is_kept = !inlet.is_large() && state != InletState::unheard;
-    if (!is_valid && !inlet.substitute.empty()) {
-      put(image, inlet.end, inlet.substitute);
-    } else if (state == InletState::current && has_bundle) {
-      copy_value(image, inlet, intake, part);
-    } else if (is_kept && last_state != InletState::unheard) {
-      put(image, inlet.end, image.program().subspan(inlet.kept_at, part.size));
-    }
-    if (is_kept) keep(image, inlet);
-    if (!is_valid) intake.doubt(part, 2);
+    const bool is_replaced = !is_valid && !inlet.substitute.empty();
+    const bool has_news = !is_replaced && state == InletState::current && has_bundle;
+    InletValue& value = values[&inlet - feed.inlets.data()];
+    if (is_replaced) value.give(image, 0, inlet.substitute);
+    if (has_news) give_news(value, image, intake, part);
+    value.tracks_bundle = has_news;
+    value.write(image, patcher_);
     if (!is_valid) silent_feeds_ |= bit(index);
     if (inlet.valid) {
       valid &= is_valid ? 1 : 0;
       const bool is_shared = &inlet != &feed.inlets.back() && (&inlet + 1)->valid == inlet.valid;
-      if (!is_shared) put(image, *inlet.valid, {&valid, 1});
+      if (!is_shared) patcher_.put(image, *inlet.valid, {&valid, 1});
       if (!is_shared) valid = 1;
     }
 
@@ -151,52 +145,7 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index) 
     const std::uint64_t halt = passes_on ? note.halt + 1 : 1;
     if (halts) halt_ = halt_ == 0 ? halt : std::min(halt_, halt);
   }
-  if (has_bundle) intake.count_scan();
-}
-
-void Inflow::copy_value(Image& image, const st::Inlet& inlet, Intake& intake, Region part) {
-  if (!inlet.is_large())
-    return void(put(image, inlet.end, intake.bundle().subspan(part.offset, part.size)));
-  intake.for_each_doubt(part, [&](Region piece) {
-    const Region place{inlet.end.region.offset + piece.offset - part.offset, piece.size};
-    // If the program puts the old value back, the scan shows no change.
-    if (put(image, {place}, intake.bundle().subspan(piece.offset, piece.size)))
-      intake.doubt(piece, 2);
-  });
-}
-
-void Inflow::keep(Image& image, const st::Inlet& inlet) {
-  const Region place = inlet.end.region;
-  const ByteView value = image.program().subspan(place.offset, place.size);
-  const std::uint8_t own_bit = value[0] & inlet.end.mask;
-  put(image, {{inlet.kept_at, place.size}}, inlet.end.mask == 0xff ? value : ByteView(&own_bit, 1));
-}
-
-bool Inflow::put(Image& image, st::LinkEnd end, ByteView value) {
-  const ByteSpan target = image.program().subspan(end.region.offset, end.region.size);
-  std::uint8_t with_bit = 0;
-  if (end.mask != 0xff) {
-    with_bit = with_flag(target[0], end.mask, value[0] != 0);
-    value = {&with_bit, 1};
-  }
-  const auto differs = [&](std::size_t at) {
-    return std::memcmp(&target[at], &value[at], std::min(wire::kBlockBytes, value.size() - at)) !=
-           0;
-  };
-  bool wrote = false;
-  for (std::size_t at = 0; at < value.size(); at += wire::kBlockBytes) {
-    const std::size_t first = at;
-    while (at < value.size() && differs(at)) at += wire::kBlockBytes;
-    if (at == first) continue;
-    const ByteView run = value.subspan(first, std::min(at, value.size()) - first);
-    const Region region{static_cast<std::uint32_t>(end.region.offset + first),
-                        static_cast<std::uint32_t>(run.size())};
-    copy_bytes(run, &target[first]);
-    image.mark(region);
-    if (!patch_room_.empty()) patches_(wire::Patch{region.offset, end.mask, run});
-    wrote = true;
-  }
-  return wrote;
+  intake.forget_changes();
 }
 
 }  // namespace vplc::replica

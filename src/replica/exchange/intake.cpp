@@ -34,9 +34,9 @@ Intake::Intake(Context& context, const st::Feed& feed)
   std::size_t size = 0;
   for (const st::Inlet& inlet : feed.inlets) size += 1 + inlet.end.region.size;
   bundle_.resize(size);
-  doubts_.resize(wire::blocks_in(size));
-  if (doubts_.size() > wire::kBlocksPerFragment) {
-    fragments_.resize((doubts_.size() / wire::kBlocksPerFragment + 1) * wire::kMostBlocksBytes);
+  changed_.resize(wire::blocks_in(size));
+  if (changed_.size() > wire::kBlocksPerFragment) {
+    fragments_.resize((changed_.size() / wire::kBlocksPerFragment + 1) * wire::kMostBlocksBytes);
   }
   find_sender();
 }
@@ -66,7 +66,7 @@ bool Intake::for_each_block(ByteView blocks, auto&& use) {
   for (wire::Reader reader(blocks); reader.more();) {
     std::uint16_t block = 0;
     reader(block);
-    if (block >= doubts_.size()) return false;
+    if (block >= changed_.size()) return false;
     const ByteView bytes = reader.raw(wire::block_of(bundle_, block).size());
     if (!reader.ok()) return false;
     use(block, bytes);
@@ -77,8 +77,8 @@ bool Intake::for_each_block(ByteView blocks, auto&& use) {
 void Intake::apply(ByteView blocks) {
   for_each_block(blocks, [&](std::size_t block, ByteView bytes) {
     copy_bytes(bytes, wire::block_of(bundle_, block).data());
-    doubts_[block] |= 1;
-    any_doubts_ = true;
+    changed_[block] = 1;
+    any_changes_ = true;
   });
 }
 
@@ -149,31 +149,6 @@ bool Intake::gather(const wire::Values& values) {
     apply({place_of(each), transfer.sizes[each]});
   }
   return true;
-}
-
-void Intake::doubt(Region part, int scans) {
-  for (std::size_t block = part.offset / wire::kBlockBytes; block < wire::blocks_in(part.end());
-       ++block) {
-    doubts_[block] |= bit(scans) - 1;
-  }
-  any_doubts_ = true;
-}
-
-const std::uint8_t* Intake::find_doubt(const std::uint8_t* from, const std::uint8_t* end) {
-  for (std::uint64_t eight = 0; end - from >= 8; from += 8) {
-    std::memcpy(&eight, from, sizeof eight);
-    if (eight != 0) break;
-  }
-  return std::find_if(from, end, [](std::uint8_t scans) { return scans != 0; });
-}
-
-void Intake::count_scan() {
-  if (!std::exchange(any_doubts_, false)) return;
-  std::uint8_t* const first = doubts_.data();
-  const std::uint8_t* const end = first + doubts_.size();
-  for (const std::uint8_t* next = first; (next = find_doubt(next, end)) != end; ++next) {
-    any_doubts_ = (first[next - first] >>= 1) != 0 || any_doubts_;
-  }
 }
 
 wire::Want Intake::want(Epoch epoch) const {

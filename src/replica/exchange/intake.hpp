@@ -2,6 +2,7 @@
 
 #include "net/wire/link_messages.hpp"
 #include "replica/context.hpp"
+#include "replica/state/flagged.hpp"
 #include "st/links.hpp"
 
 namespace vplc::replica {
@@ -29,22 +30,13 @@ class Intake {
   [[nodiscard]] const wire::Origin& origin() const { return origin_; }
   [[nodiscard]] ByteView bundle() const { return bundle_; }
 
-  // A large variable is compared with the bundle only in the blocks where they may differ.
-
-  /// They may, in so many scans from the next on.
-  void doubt(Region part, int scans);
-  /// Calls `use` with each piece of that part that is in doubt.
-  void for_each_doubt(Region part, auto&& use) const {
-    const std::uint8_t* const end = doubts_.data() + wire::blocks_in(part.end());
-    const std::uint8_t* next = doubts_.data() + part.offset / wire::kBlockBytes;
-    for (; any_doubts_ && (next = find_doubt(next, end)) != end; ++next) {
-      const std::uint32_t block = (next - doubts_.data()) * wire::kBlockBytes;
-      const std::uint32_t from = std::max(block, part.offset);
-      use(Region{from, std::min<std::uint32_t>(block + wire::kBlockBytes, part.end()) - from});
-    }
+  /// Calls `use` with each piece of that part that has arrived since `forget_changes`.
+  void for_each_change(Region part, auto&& use) const {
+    if (any_changes_) for_each_flagged<wire::kBlockBytes>(changed_.data(), part, use);
   }
-  /// A scan has seen to the doubts.
-  void count_scan();
+  void forget_changes() {
+    if (std::exchange(any_changes_, false)) std::ranges::fill(changed_, 0);
+  }
 
  private:
   /// The fragments that have come of a transfer that has several.
@@ -58,7 +50,6 @@ class Intake {
     std::array<std::uint16_t, wire::kMostLinkFragments> sizes{};
   };
 
-  static const std::uint8_t* find_doubt(const std::uint8_t* from, const std::uint8_t* end);
   /// Calls `use` with each block's number and bytes. False at one that does not fit the bundle.
   bool for_each_block(ByteView blocks, auto&& use);
   void apply(ByteView blocks);
@@ -78,9 +69,9 @@ class Intake {
   std::array<std::optional<Outbox::ChannelIndex>, kMaxSeats> channels_;
 
   Bytes bundle_;
-  /// For each block, a bit for each coming scan.
-  Bytes doubts_;
-  bool any_doubts_ = false;
+  /// A flag for each block.
+  Bytes changed_;
+  bool any_changes_ = false;
   wire::Origin origin_;
   std::uint32_t stream_ = 0;
   std::uint64_t version_ = 0;

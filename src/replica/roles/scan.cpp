@@ -17,6 +17,8 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
     clients.change_program(image, context.editions);
     copy.samples.unwire(image, couplers & ~context.edition_of(ledger).couplers);
   }
+  Exchange* const exchange = copy.context.exchange;
+  if (exchange != nullptr) exchange->recall(copy);
   input.edition = ledger.edition;
   image.set_roster(orders.roster);
   image.set(ledger.strikes, copy.planner.strikes());
@@ -25,7 +27,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   input.refreshed = taken.refreshed;
   input.valid = taken.valid;
   input.writes = clients.apply_writes(image);
-  if (Exchange* exchange = copy.context.exchange) exchange->take(image, input);
+  if (exchange != nullptr) exchange->take(image, input);
   input.forces = force_bytes(ledger);
   input.ran = !ledger.halted();
 }
@@ -73,7 +75,6 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   Context& context = copy.context;
   Image& image = copy.image;
   const Ledger& ledger = image.ledger();
-  if (context.exchange != nullptr) context.exchange->before_scan(copy);
   image.settle();
   if (!copy.audit(false)) return std::nullopt;
 
@@ -116,6 +117,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
   hold_forces(image);
+  if (context.exchange != nullptr) context.exchange->note_differences(image, input);
   input.ended = context.now();
   update_allowance(copy, input.ended - now);
   if (context.services.observer != nullptr) context.services.observer->scanned(input);

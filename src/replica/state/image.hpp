@@ -6,6 +6,7 @@
 
 #include "replica/outline.hpp"
 #include "replica/state/delta.hpp"
+#include "replica/state/flagged.hpp"
 #include "replica/state/ledger.hpp"
 #include "replica/state/write_dates.hpp"
 
@@ -71,6 +72,11 @@ class Image {
   }
   void mark(Region in_program) { mark_state(program_at() + in_program.offset, in_program.size); }
   [[nodiscard]] std::uint8_t* program_marks() { return marks() + program_at() / sizeof(Line); }
+  /// Calls `use` with each part of those bytes that is in a line which may have changed since the
+  /// last capture.
+  void for_each_marked(Region in_program, auto&& use) {
+    for_each_flagged<sizeof(Line)>(program_marks(), in_program, use);
+  }
   /// That part of the program, less some or all of the zeros at its end. Programs often declare a
   /// far larger %I area than is wired, so this remembers which lines it need not read again.
   [[nodiscard]] ByteView without_final_zeros(Region in_program);

@@ -19,10 +19,6 @@ inline constexpr std::uint8_t kStoppedByOperator = 1;
 inline constexpr std::uint8_t kStoppedForInputs = 2;
 inline constexpr std::uint8_t kStoppedForLinks = 4;
 
-constexpr std::uint8_t with_flag(std::uint8_t flags, std::uint8_t flag, bool set) {
-  return set ? flags | flag : flags & ~flag;
-}
-
 /// The runtime's own replicated state. It lies in front of the program's image, so that it is
 /// compared, shipped, undone and stored with it. It changes only as part of a scan.
 /// Its layout is part of the disk and wire formats.

@@ -1,0 +1,55 @@
+#include "replica/exchange/inlet_value.hpp"
+
+namespace vplc::replica {
+
+InletValue::InletValue(const st::Inlet& inlet)
+    : end_(inlet.end), difference_at_(inlet.difference_at), value_(inlet.end.region.size) {
+  overwritten_.reserve(most_lines_of(value_.size()));
+}
+
+void InletValue::recall(Image& image, bool follows) {
+  if (follows) {
+    for (const Region piece : overwritten_) image.mark(piece);
+    return;
+  }
+  mix(image.program(), end_.region, &image.program()[difference_at_], value_.data());
+  image.mark(end_.region);
+  tracks_bundle = false;
+}
+
+void InletValue::give(Image& image, std::uint32_t offset, ByteView bytes) {
+  if (std::memcmp(&value_[offset], bytes.data(), bytes.size()) == 0) return;
+  copy_bytes(bytes, &value_[offset]);
+  image.mark({end_.region.offset + offset, static_cast<std::uint32_t>(bytes.size())});
+}
+
+void InletValue::write(Image& image, Patcher& patcher) const {
+  image.for_each_marked(end_.region, [&](Region piece) {
+    patcher.put(image, {piece, end_.mask},
+                ByteView(value_).subspan(piece.offset - end_.region.offset, piece.size));
+  });
+}
+
+void InletValue::note_difference(Image& image, Patcher& patcher) {
+  overwritten_.clear();
+  image.for_each_marked(end_.region, [&](Region piece) {
+    const std::uint32_t offset = piece.offset - end_.region.offset;
+    Line difference{};
+    mix(image.program(), piece, &value_[offset], difference.bytes.data());
+    if (difference != Line{}) overwritten_.push_back(piece);
+    patcher.put(image, {{difference_at_ + offset, piece.size}},
+                ByteView(difference.bytes).first(piece.size));
+  });
+}
+
+void InletValue::mix(ByteView image, Region piece, const std::uint8_t* other,
+                     std::uint8_t* result) const {
+  const ByteView variable = image.subspan(piece.offset, piece.size);
+  if (end_.mask != 0xff) {
+    *result = ((variable[0] & end_.mask) != 0) != (*other != 0) ? 1 : 0;
+  } else {
+    std::transform(variable.begin(), variable.end(), other, result, std::bit_xor());
+  }
+}
+
+}  // namespace vplc::replica
