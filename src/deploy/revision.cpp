@@ -119,7 +119,8 @@ std::map<std::string, Compiled> compile_with(
     // `apply` gives it the rest of what a program is made from.
     part.controllers.push_back({.name = controller.name,
                                 .period = controller.period,
-                                .source_line = controller.source_line});
+                                .source_line = controller.source_line,
+                                .links = controller.links});
   }
   apply(revision, folder, part.controllers);
   const std::vector<std::uint32_t> all = part.all_controllers();
@@ -258,7 +259,8 @@ void apply(const Revision& revision, const fs::path& folder,
     controller.program_name = sources.program_name;
     controller.step_budget = sources.step_budget;
     controller.dialect = sources.dialect;
-    controller.links = sources.links;
+    // Only the description's own know their lines.
+    if (controller.links != sources.links) controller.links = sources.links;
     controller.initial_values.clear();
     for (const auto& [tag, text] : sources.initial_values) {
       controller.initial_values.push_back({tag, text});

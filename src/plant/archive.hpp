@@ -41,8 +41,8 @@ void visit_members(Part& part, auto& io) {
        standbys, stop, cost, bytes, wiring, field, model, seats, source_line, pinned, empty,
        numbers, closed, links);
   } else if constexpr (std::is_same_v<Type, IncomingLink>) {
-    auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring] = part;
-    io(sender, from, to, valid, substitute, hold, watchdog, period, ring);
+    auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring, line] = part;
+    io(sender, from, to, valid, substitute, hold, watchdog, period, ring, line);
   } else if constexpr (std::is_same_v<Type, Plant>) {
     auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
            code_source] = part;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/error.hpp"
 #include "st/links.hpp"
 #include "st/types/type.hpp"
 
@@ -20,7 +19,7 @@ void about(const IncomingLink& link, const Controller& receiver, const auto& act
   try {
     action();
   } catch (const InputError& error) {
-    throw InputError(fmt::format("link {}: {}", name_of(link, receiver.name), error.what()));
+    throw LinkError(link.line, fmt::format("link {}: {}", name_of(link, receiver.name), error.what()));
   }
 }
 
@@ -112,12 +111,12 @@ std::shared_ptr<const st::Program> with_links(const Controller& controller,
                                               std::shared_ptr<const st::Program> program) {
   if (controller.links.empty()) return program;
   st::Links links;
-  for (const std::string& path : controller.links.outgoing) {
+  for (const auto& [path, line] : controller.links.outgoing) {
     try {
       const st::Tag tag = find_value(*program, path);
       links.outlets.push_back({st::link_key_of(path, tag), st::link_end_of(tag)});
     } catch (const InputError& error) {
-      throw InputError(fmt::format("link from {}.{}: {}", controller.name, path, error.what()));
+      throw LinkError(line, fmt::format("link from {}.{}: {}", controller.name, path, error.what()));
     }
   }
   Targets targets;

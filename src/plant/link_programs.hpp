@@ -1,12 +1,21 @@
 // Finds the variables that links name.
 #pragma once
 
+#include "base/error.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::plant {
 
+/// A mistake in one link.
+class LinkError : public InputError {
+ public:
+  LinkError(LinkLine declared, const std::string& cause) : InputError(cause), line(declared) {}
+
+  LinkLine line;
+};
+
 /// The program with the ends of the controller's links, or as it is if there are none. Throws
-/// InputError, with the cause alone.
+/// LinkError, or InputError about the program as a whole, with the cause alone.
 std::shared_ptr<const st::Program> with_links(const Controller& controller,
                                               std::shared_ptr<const st::Program> program);
 

@@ -14,6 +14,13 @@ inline constexpr std::size_t kMaxSenders = 64;
 /// Of all links from one controller to another.
 inline constexpr std::size_t kMaxLinkedBytes = 256 << 10;
 
+/// Where the description declares a link, or 0. To move a link there does not change it.
+struct LinkLine {
+  std::uint32_t number = 0;
+
+  bool operator==(const LinkLine&) const { return true; }
+};
+
 /// A link, at its receiver.
 struct IncomingLink {
   std::string sender;
@@ -28,6 +35,7 @@ struct IncomingLink {
   Duration senders_period{};
   /// See st::Feed::ring.
   std::uint32_t ring = 0;
+  LinkLine line;
 
   /// As CouplerMap::is_vital.
   [[nodiscard]] bool is_vital() const {
@@ -36,11 +44,19 @@ struct IncomingLink {
   bool operator==(const IncomingLink&) const = default;
 };
 
+/// A variable that others follow.
+struct OutgoingLink {
+  std::string from;
+  /// That of the first link from it.
+  LinkLine line;
+
+  bool operator==(const OutgoingLink&) const = default;
+};
+
 /// Both are sorted, so the order in the description changes no program.
 struct Links {
   std::vector<IncomingLink> incoming;
-  /// The variables that others follow.
-  std::vector<std::string> outgoing;
+  std::vector<OutgoingLink> outgoing;
 
   [[nodiscard]] bool empty() const { return incoming.empty() && outgoing.empty(); }
   bool operator==(const Links&) const = default;

@@ -42,12 +42,20 @@ ProgramPointer compile(const Plant& plant, const Controller& controller) {
                       .code_source = plant.code_source});
 }
 
-ProgramPointer linked(const Plant& plant, const Controller& controller, ProgramPointer program) {
+/// Adds the place in the description to whatever `action` throws.
+auto about_links(const Plant& plant, const Controller& controller, const auto& action) {
   try {
-    return with_links(controller, std::move(program));
+    return action();
+  } catch (const LinkError& error) {
+    if (error.line.number == 0) refuse(plant, controller, error.what());
+    throw InputError(fmt::format("{}:{}: {}", plant.file.string(), error.line.number, error.what()));
   } catch (const InputError& error) {
     refuse(plant, controller, error.what());
   }
+}
+
+ProgramPointer linked(const Plant& plant, const Controller& controller, ProgramPointer program) {
+  return about_links(plant, controller, [&] { return with_links(controller, std::move(program)); });
 }
 
 /// Gives the programs with their links.
@@ -62,12 +70,10 @@ std::vector<ProgramPointer> check_all_links(const Plant& plant,
   std::vector<ProgramPointer> results(programs.size());
   in_parallel(programs.size(), [&](std::size_t at) {
     const Controller& controller = plant.controllers[at];
-    try {
+    about_links(plant, controller, [&] {
       check_links(controller,
                   [&](const std::string& name) -> const st::Program& { return *by_name.at(name); });
-    } catch (const InputError& error) {
-      refuse(plant, controller, error.what());
-    }
+    });
     results[at] = linked(plant, controller, programs[at]);
   });
   return results;

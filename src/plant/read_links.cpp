@@ -86,7 +86,7 @@ void connect(IncomingLink link, Controller& sender, Controller& receiver) {
     throw InputError(fmt::format("at most {} links lead from {} to {}: put some in a structure",
                                  kMaxLinksPerSender, sender.name, receiver.name));
   }
-  sender.links.outgoing.push_back(link.from);
+  sender.links.outgoing.push_back({link.from, link.line});
   incoming.push_back(std::move(link));
   if (fellows > 0) return;
   std::set<std::string_view> senders;
@@ -121,7 +121,8 @@ void LinkReader::read(const Table& table, std::uint32_t lines_before) {
     if (const auto time = keys.find("watchdog")) {
       link.watchdog = time->duration(kShortestPeriod, kLongestWatchdog);
     }
-    described_.push_back({std::move(link), lines_before + value.line()});
+    link.line = {lines_before + value.line()};
+    described_.push_back(std::move(link));
   }
 }
 
@@ -132,7 +133,8 @@ void LinkReader::finish(Plant& plant) && {
   for (const std::uint32_t index : plant.all_controllers()) {
     indexes[plant.controllers[index].name] = index;
   }
-  for (auto& [link, line] : described_) {
+  for (IncomingLink& link : described_) {
+    const std::uint32_t line = link.line.number;
     try {
       const TagName from = names.split(link.from);
       const TagName to = names.split(link.to);
@@ -150,7 +152,7 @@ void LinkReader::finish(Plant& plant) && {
     std::ranges::sort(incoming, {}, [](const IncomingLink& link) {
       return std::tie(link.sender, link.valid, link.to);
     });
-    std::ranges::sort(outgoing);
+    std::ranges::stable_sort(outgoing, {}, &OutgoingLink::from);
     outgoing.erase(std::unique(outgoing.begin(), outgoing.end()), outgoing.end());
   }
 }

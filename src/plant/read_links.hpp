@@ -14,13 +14,8 @@ class LinkReader {
   void finish(Plant& plant) &&;
 
  private:
-  struct Described {
-    /// Its `from` and `to` still begin with their controllers' names.
-    IncomingLink link;
-    std::uint32_t line = 0;
-  };
-
-  std::vector<Described> described_;
+  /// Their `from` and `to` still begin with their controllers' names.
+  std::vector<IncomingLink> described_;
 };
 
 }  // namespace vplc::plant

@@ -93,6 +93,22 @@ TEST_F(Linked, WhatCannotWorkIsRefused) {
   expect_refusal(many, "at most 100 links lead from a to b");
 }
 
+TEST_F(Linked, AMistakeIsReportedAtItsOwnLine) {
+  const std::string good = link("a.Wide", "b.Wide");
+  for (const std::string& bad :
+       {link("a.Sped", "b.Speed"), link("a.Speed", "b.Sped"), link("a.Flags", "b.Speed"),
+        link("a.Delay", "b.Delay"), link("a.Speed", "b.Wired"), link("a.Huge", "b.Huge"),
+        link("c.1.Wide", "b.Wide"), link("a.Speed", "b.Speed", "valid = 'Other'"),
+        link("a.Speed", "b.Speed", "substitute = 'TRUE'")}) {
+    expect_refusal(good + bad, "plant.toml:9: link ");
+  }
+  // A host loads only its own controllers.
+  EXPECT_THAT([&] { load_programs(with(good + link("a.Sped", "b.Speed")), {0}); },
+              refuses("plant.toml:9: link from a.Sped"));
+  EXPECT_EQ(with(good).controllers[1].links, with("\n" + good).controllers[1].links);
+  EXPECT_EQ(with(good).controllers[0].links, with("\n" + good).controllers[0].links);
+}
+
 TEST_F(Linked, TheirVariablesCountTwiceTowardsTheLimit) {
   write_file(folder_ / "p.st",
              "PROGRAM P VAR Rest : ARRAY[1..3800000] OF BYTE; Huge : ARRAY[1..200000] OF BYTE; "

@@ -190,7 +190,7 @@ void link_in_a_ring(const Shape& shape, Setup& setup) {
         setup.plant.controllers[(i + shape.controllers - 1) % shape.controllers];
     for (const auto& [from, to] :
          {std::pair{"Closed", "Flags.3"}, {"Digest", "Heard"}, {"Recipe", "Copy"}}) {
-      controller.links.outgoing.emplace_back(from);
+      controller.links.outgoing.push_back({from});
       controller.links.incoming.push_back(
           {.sender = sender.name,
            .from = from,
