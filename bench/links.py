@@ -19,6 +19,7 @@ PROGRAM = """PROGRAM Ring
 VAR
     Lamp AT %QB0 : BYTE;
     Flag, FlagHeard, Valid : BOOL;
+    Flags, FlagsHeard : ARRAY[0..99] OF BOOL;
     Recipe, RecipeHeard : ARRAY[0..16383] OF UDINT;
     Scans : UDINT;
     Index : DINT;
@@ -31,13 +32,17 @@ END_PROGRAM
 REWRITE = """IF Scans MOD 50 = 0 THEN
         FOR Index := 0 TO 16383 DO Recipe[Index] := Scans * 1664525 + DINT_TO_UDINT(Index); END_FOR;
     END_IF;"""
+PART = "FOR Index := 0 TO 1023 DO Recipe[Index] := Recipe[Index] + 16#01010101; END_FOR;"
 # The variable that is linked, if any, and what each scan does.
 VARIANTS = {
     "no-link": ("", ""),
     "bool-still": ("Flag", ""),
     "bool-changing": ("Flag", "Flag := NOT Flag;"),
+    "100-bools": ("Flags", "Flags[Scans MOD 100] := NOT Flags[Scans MOD 100];"),
     "64kb-still": ("Recipe", ""),
     "64kb-one-word": ("Recipe", "Recipe[Scans MOD 16384] := Scans;"),
+    "no-link-4kb": ("", PART),
+    "64kb-4kb": ("Recipe", PART),
     "no-link-rewritten": ("", REWRITE),
     "64kb-rewritten": ("Recipe", REWRITE),
 }
@@ -50,9 +55,10 @@ def description(period: str, variable: str) -> str:
     for i in range(CONTROLLERS):
         text += f'[[controller]]\nname = "c{i}"\nperiod = "{period}"\nprogram = "ring.st"\n'
         text += f'segment = [{{ address = "127.0.3.20:{4200 + i}", couplers = "1/1" }}]\n'
-        if variable:
-            text += f'[[link]]\nfrom = "c{i}.{variable}"\nvalid = "Valid"\n'
-            text += f'to = "c{(i + 1) % CONTROLLERS}.{variable}Heard"\n'
+        parts = [f"[{index}]" for index in range(100)] if variable == "Flags" else [""]
+        for part in parts if variable else []:
+            text += f'[[link]]\nfrom = "c{i}.{variable}{part}"\nvalid = "Valid"\n'
+            text += f'to = "c{(i + 1) % CONTROLLERS}.{variable}Heard{part}"\n'
     return text
 
 

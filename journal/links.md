@@ -80,6 +80,29 @@ Links get no say in placement, so few of their messages share a datagram. Placin
 
 The `links` family gives 64 KB at 2 ms a link of 10 Gbit/s. At 1 Gbit/s, 1 of 3,000 histories had a degraded scan: clients rewrote the recipe so often that a second standby was five scans behind when its primary froze.
 
+## In the forecast
+
+`vplc check` ignored links, so it passed a plant whose links could not fit the network. A link's cost depends on how much of it changes.
+
+| Option | Result |
+|---|---|
+| Its whole size on every scan | A still recipe of 64 KB at 2 ms would count as 300 Mbit/s, and takes 0.4 |
+| The sender's `scan_bytes`, up to the link's size | Used where that is given. A busy sender is overrated for each receiver of a still value |
+| **What the trial's scans change, block by block** | Chosen otherwise |
+
+A link's datagram is priced like a frame. What it brings is added to the receiver's records. It loads the network only while the two primaries are on different hosts, which a lost host can change.
+For each scan of `bench/links.py`, on all hosts:
+
+| | Forecast, µs | Drill, µs | Forecast, bytes | Drill, bytes without Ethernet, IP and UDP |
+|---|---|---|---|---|
+| No link | 30 | 34 | 620 | 293 |
+| A BOOL that changes | 40 | 38 | 810 | 397 |
+| 100 BOOLs | 45 | 39 | 880 | 527 |
+| No link, and 4 KB change | 55 | 67 | 9,400 | 9,382 |
+| Those 4 KB linked | 130 | 115 | 22,200 | 23,040 |
+
+The forecast is read from whole per cents of a core, so it is within 3 µs. It is high for small messages, which share datagrams in the drill.
+
 ## A link with no flag
 
 A coupler that the program cannot tell is silent halts that program, so such a link does too. Two controllers that follow each other would then wait for ever.

@@ -10,6 +10,7 @@
 #include "plant/capacity.hpp"
 #include "plant/certificate.hpp"
 #include "plant/keys.hpp"
+#include "plant/link_programs.hpp"
 #include "plant/machines.hpp"
 #include "plant/trial.hpp"
 #include "plant/unwired.hpp"
@@ -28,6 +29,7 @@ std::vector<std::string> try_programs(plant::Plant& plant) {
   const auto programs = plant::check_programs(plant);
   std::vector<std::string> faults(programs.size());
   std::vector<std::string> warnings(programs.size());
+  std::vector<std::vector<plant::Stirring>> sent(programs.size());
   in_parallel(programs.size(), [&](std::size_t index) {
     plant::Controller& controller = plant.controllers[index];
     const st::Program& program = *programs[index];
@@ -39,14 +41,22 @@ std::vector<std::string> try_programs(plant::Plant& plant) {
           controller, program, plant::initial_image(plant, controller, program), kTrialScans);
       if (needs_cost) controller.scan_cost = profile.cost;
       if (needs_bytes) controller.scan_bytes = profile.changed_bytes;
+      if (needs_bytes) sent[index] = profile.sent;
       if (profile.fault) {
         faults[index] = fmt::format("{} faulted in a trial run on simulated inputs: {}",
                                     controller.name, program.describe(profile.fault));
       }
     }
     if (plant.tuning.changes == plant::ChangeDetection::whole_image) {
-      controller.scan_bytes = program.initial_image().size();
+      controller.scan_bytes =
+          plant::with_links(controller, programs[index])->initial_image().size();
     }
+  });
+  plant::estimate_flows(plant, [&](std::uint32_t sender, std::size_t place) {
+    const std::string& path = plant.controllers[sender].links.outgoing[place].from;
+    return plant::SentVariable{
+        programs[sender]->find_tag(path).region.size,
+        sent[sender].empty() ? std::nullopt : std::optional(sent[sender][place])};
   });
   for (std::size_t index = 0; index < programs.size(); ++index) {
     warnings.push_back(plant::warn_of_word_order(plant.controllers[index], *programs[index]));

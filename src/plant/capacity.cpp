@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "plant/costs.hpp"
 
@@ -27,10 +28,21 @@ struct HostLoad {
   }
 };
 
+using ControllersById = std::map<std::uint32_t, const Controller*>;
+
+std::optional<std::uint32_t> primary_of(const Controller& controller,
+                                        std::optional<std::uint32_t> gone) {
+  for (const std::uint32_t host : controller.seats) {
+    if (host != gone) return host;
+  }
+  return std::nullopt;
+}
+
 /// The loads of some hosts, as they differ from `base`.
 class Loads {
  public:
-  explicit Loads(const Plant& plant, const Loads* base = nullptr) : plant_(plant), base_(base) {}
+  Loads(const Plant& plant, const ControllersById& linked, const Loads* base = nullptr)
+      : plant_(plant), linked_(linked), base_(base) {}
 
   /// Adds the controller's copies, times `sign`, where they run while `gone` is.
   void add(const Controller& controller, double sign, std::optional<std::uint32_t> gone = {}) {
@@ -39,6 +51,12 @@ class Loads {
     const std::size_t copies = copies_of(controller, seats.size());
     for (std::size_t rank = 0; rank < copies; ++rank) {
       add_copy(seats[rank], controller, work_of(plant_, controller, rank, copies), sign);
+    }
+    for (const Flow& flow : controller.flows) {
+      const auto peer = linked_.find(flow.peer);
+      if (seats.empty() || peer == linked_.end()) continue;
+      if (primary_of(*peer->second, gone).value_or(seats[0]) == seats[0]) continue;
+      add_copy(seats[0], controller, work_between_hosts(flow), sign);
     }
   }
 
@@ -56,6 +74,7 @@ class Loads {
   }
 
   const Plant& plant_;
+  const ControllersById& linked_;
   const Loads* base_;
 };
 
@@ -113,22 +132,32 @@ void assess_controllers(const Plant& plant, Assessment& result) {
 
 std::vector<HostForecast> forecast(const Plant& plant) {
   std::vector<HostForecast> hosts(plant.hosts.size());
-  std::vector<std::vector<const Controller*>> copies(hosts.size());
-  Loads usual(plant);
+  ControllersById linked;
+  for (const Controller& controller : plant.controllers) {
+    if (!controller.flows.empty()) linked[controller.id] = &controller;
+  }
+  // By host, those whose work changes if it is gone.
+  std::vector<std::set<const Controller*>> affected(hosts.size());
+  Loads usual(plant, linked);
   for (const Controller& controller : plant.controllers) {
     usual.add(controller, 1);
     for (std::size_t rank = 0; rank < copies_of(controller, controller.seats.size()); ++rank) {
       const std::uint32_t host = controller.seats[rank];
       ++(rank == 0 ? hosts[host].primaries : hosts[host].standbys);
-      copies[host].push_back(&controller);
+      affected[host].insert(&controller);
+    }
+    for (const Flow& flow : controller.flows) {
+      const auto peer = linked.find(flow.peer);
+      if (peer == linked.end()) continue;
+      if (const auto host = primary_of(*peer->second, {})) affected[*host].insert(&controller);
     }
   }
   for (const auto& [host, load] : usual.hosts) {
     hosts[host].usual = hosts[host].worst = load.usage(plant.hosts[host]);
   }
   for (std::uint32_t gone = 0; gone < hosts.size(); ++gone) {
-    Loads after(plant, &usual);
-    for (const Controller* controller : copies[gone]) {
+    Loads after(plant, linked, &usual);
+    for (const Controller* controller : affected[gone]) {
       after.add(*controller, -1);
       after.add(*controller, 1, gone);
     }

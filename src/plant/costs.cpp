@@ -20,6 +20,9 @@ constexpr double kLaneSecondsPerPeriod = 30e-6;
 /// Finding or applying one scan's changes, with its checksum and its acknowledgement.
 constexpr double kSecondsPerRecord = 3.5e-6;
 constexpr double kSecondsPerRecordByte = 2e-9;
+/// At each end of a link: for each scan, and for each byte that it sends.
+constexpr double kSecondsPerLink = 20e-9;
+constexpr double kSecondsPerLinkedByte = 1e-9;
 /// From this period on, a copy finds nothing of its last scan in the caches.
 constexpr Duration kColdPeriod = std::chrono::milliseconds(5);
 constexpr double kSecondsWhenCold = 8e-6;
@@ -36,11 +39,17 @@ double bits_of(double datagrams, double bytes) {
   return 8 * (datagrams * kHeaderBytes + bytes);
 }
 
-double scans_per_second(const Controller& controller) {
-  return 1000 / to_ms(controller.period);
+double cpu_of_flow(const Flow& flow, double rate) {
+  return flow.out.datagrams * kSecondsToSend + flow.in.datagrams * kSecondsToReceive +
+         (flow.out.bytes + flow.in.bytes) * kSecondsPerLinkedByte +
+         rate * flow.links * kSecondsPerLink;
 }
 
 }  // namespace
+
+double scans_per_second(const Controller& controller) {
+  return 1000 / to_ms(controller.period);
+}
 
 std::size_t copies_of(const Controller& controller, std::size_t hosts) {
   return std::min<std::size_t>(1 + controller.standbys, hosts);
@@ -55,7 +64,8 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
     inputs += rate * controller.io.couplers[number].inputs.size;
     outputs += rate * controller.io.couplers[number].outputs.size;
   }
-  const double record = inputs + rate * controller.scan_bytes;
+  double record = inputs + rate * controller.scan_bytes;
+  for (const Flow& flow : controller.flows) record += flow.recorded_bytes;
   const double record_datagrams = rate * std::ceil(record / rate / kPayloadBytes);
 
   Work work;
@@ -64,6 +74,7 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
   if (rank == 0) {
     const auto standbys = static_cast<double>(copies - 1);
     work.cpu += controller.scan_load() + rate * kSecondsPerScan;
+    for (const Flow& flow : controller.flows) work.cpu += cpu_of_flow(flow, rate);
     work.bits_out += standbys * bits_of(record_datagrams, record);
     work.bits_in += standbys * bits_of(rate, 0);
   } else {
@@ -90,6 +101,11 @@ std::vector<double> cpu_of_copies(const Plant& plant, const Controller& controll
     loads[rank] = work_of(plant, controller, rank, loads.size()).cpu;
   }
   return loads;
+}
+
+Work work_between_hosts(const Flow& flow) {
+  return {.bits_out = bits_of(flow.out.datagrams, flow.out.bytes),
+          .bits_in = bits_of(flow.in.datagrams, flow.in.bytes)};
 }
 
 double cpu_of_lane(Duration period) {

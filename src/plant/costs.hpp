@@ -14,6 +14,8 @@ struct Work {
   double bits_in = 0;
 };
 
+double scans_per_second(const Controller& controller);
+
 /// How many copies the controller keeps if it has so many hosts.
 std::size_t copies_of(const Controller& controller, std::size_t hosts);
 
@@ -24,6 +26,8 @@ Work work_of(const Plant& plant, const Controller& controller, std::size_t rank,
 std::vector<double> cpu_of_copies(const Plant& plant, const Controller& controller);
 /// What they take besides, on lanes that sleep and have little else to do.
 double cpu_of_waking(const Controller& controller);
+/// What a flow adds to a primary's work, if the other primary is on another host.
+Work work_between_hosts(const Flow& flow);
 /// What a lane takes besides its copies, by their shortest period.
 double cpu_of_lane(Duration period);
 

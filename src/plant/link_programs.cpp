@@ -19,7 +19,8 @@ void about(const IncomingLink& link, const Controller& receiver, const auto& act
   try {
     action();
   } catch (const InputError& error) {
-    throw LinkError(link.line, fmt::format("link {}: {}", name_of(link, receiver.name), error.what()));
+    throw LinkError(link.line,
+                    fmt::format("link {}: {}", name_of(link, receiver.name), error.what()));
   }
 }
 
@@ -116,7 +117,8 @@ std::shared_ptr<const st::Program> with_links(const Controller& controller,
       const st::Tag tag = find_value(*program, path);
       links.outlets.push_back({st::link_key_of(path, tag), st::link_end_of(tag)});
     } catch (const InputError& error) {
-      throw LinkError(line, fmt::format("link from {}.{}: {}", controller.name, path, error.what()));
+      throw LinkError(line,
+                      fmt::format("link from {}.{}: {}", controller.name, path, error.what()));
     }
   }
   Targets targets;

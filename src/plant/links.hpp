@@ -62,6 +62,24 @@ struct Links {
   bool operator==(const Links&) const = default;
 };
 
+/// In a second, without the headers of datagrams.
+struct Traffic {
+  double datagrams = 0;
+  double bytes = 0;
+};
+
+/// What a primary is expected to exchange for all links from one controller to another. Both ends
+/// have one. See link_flows.hpp.
+struct Flow {
+  /// The id of the other end.
+  std::uint32_t peer = 0;
+  std::uint32_t links = 0;
+  Traffic out;
+  Traffic in;
+  /// What a second of it adds to a receiver's records.
+  double recorded_bytes = 0;
+};
+
 /// Covers a value's greatest age, and a period more for a takeover at either end.
 constexpr Duration shortest_link_watchdog(Duration sender, Duration receiver) {
   return 2 * sender + receiver + std::max(sender, receiver);

@@ -48,7 +48,8 @@ auto about_links(const Plant& plant, const Controller& controller, const auto& a
     return action();
   } catch (const LinkError& error) {
     if (error.line.number == 0) refuse(plant, controller, error.what());
-    throw InputError(fmt::format("{}:{}: {}", plant.file.string(), error.line.number, error.what()));
+    throw InputError(
+        fmt::format("{}:{}: {}", plant.file.string(), error.line.number, error.what()));
   } catch (const InputError& error) {
     refuse(plant, controller, error.what());
   }

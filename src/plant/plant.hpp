@@ -104,6 +104,8 @@ struct Controller {
   /// A bit for each seat that is about to get another host, and so takes no copy.
   std::uint8_t closed_seats = 0;
   Links links;
+  /// For capacity.
+  std::vector<Flow> flows;
 
   /// The share of a core that is taken by spending `cost` in each of its periods.
   [[nodiscard]] double share_of_core(Duration cost) const { return to_ms(cost) / to_ms(period); }

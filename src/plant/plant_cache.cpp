@@ -103,7 +103,8 @@ Controller outline_of(const Controller& controller) {
           .pinned = controller.pinned,
           .empty_seats = controller.empty_seats,
           .seat_numbers = controller.seat_numbers,
-          .closed_seats = controller.closed_seats};
+          .closed_seats = controller.closed_seats,
+          .flows = controller.flows};
 }
 
 PlantCache::PlantCache(const fs::path& folder, const fs::path& file, std::string_view text)

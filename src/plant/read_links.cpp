@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/error.hpp"
+#include "plant/link_flows.hpp"
 #include "plant/read_description.hpp"
 #include "plant/tag_names.hpp"
 
@@ -155,6 +156,7 @@ void LinkReader::finish(Plant& plant) && {
     std::ranges::stable_sort(outgoing, {}, &OutgoingLink::from);
     outgoing.erase(std::unique(outgoing.begin(), outgoing.end()), outgoing.end());
   }
+  estimate_flows(plant);
 }
 
 }  // namespace vplc::plant

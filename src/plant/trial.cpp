@@ -79,7 +79,15 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
   std::vector<Duration> costs;
   std::uint64_t changes = 0;
   Bytes before;
+  std::vector<Region> sent;
+  for (const OutgoingLink& link : controller.links.outgoing) {
+    sent.push_back(program.find_tag(link.from).region);
+  }
+  result.sent.resize(sent.size());
+  // A link may take an input too, so it compares the ends of two scans.
+  Bytes last;
   for (std::uint32_t scan = 0; scan < scans && !result.fault; ++scan) {
+    if (!sent.empty()) last = trial.image;
     trial.sample();
     before = trial.image;
     const Instant start = std::chrono::steady_clock::now();
@@ -87,6 +95,11 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
     if (scan > 0) {
       costs.push_back(std::chrono::steady_clock::now() - start);
       changes += count_changes(before, trial.image, program.inputs());
+      for (std::size_t place = 0; place < sent.size(); ++place) {
+        const auto [offset, size] = sent[place];
+        add_change(result.sent[place], ByteView(last).subspan(offset, size),
+                   ByteView(trial.image).subspan(offset, size), 1.0 / (scans - 1));
+      }
     }
     trial.drive(trial.outputs(), controller.period);
   }

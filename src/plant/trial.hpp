@@ -2,7 +2,7 @@
 #pragma once
 
 #include "model/model.hpp"
-#include "plant/plant.hpp"
+#include "plant/link_flows.hpp"
 
 namespace vplc::plant {
 
@@ -36,6 +36,8 @@ struct ScanProfile {
   Duration cost{};
   /// Outside %I.
   std::uint32_t changed_bytes = 0;
+  /// For each of its outgoing links.
+  std::vector<Stirring> sent;
   st::Fault fault;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "plant/capacity.hpp"
+#include "plant/link_flows.hpp"
 #include "plant/scratch.hpp"
 #include "plant/unwired.hpp"
 
@@ -129,6 +130,34 @@ TEST_F(Linked, AControllerWithNoCouplersNeedsThreeHostsAndLeavesARackToItsWitnes
     EXPECT_EQ(assess(plant, forecast(plant)).fits, hosts > 2);
     EXPECT_EQ(plant.controllers[0].standbys, hosts > 3 ? 2U : 1U);
   }
+}
+
+TEST_F(Linked, TheyLoadTheNetworkOnlyWhileTheirPrimariesAreApart) {
+  std::string text;
+  for (int i = 0; i < 3; ++i) {
+    text +=
+        fmt::format("[[host]]\nname = 'h{0}'\naddress = '127.0.0.1{0}:4100'\nlink_gbit = 1\n", i);
+  }
+  for (const char name : {'a', 'b'}) {
+    text += fmt::format("[[controller]]\nname = '{}'\nperiod = '10ms'\nprogram = 'p.st'\n", name);
+  }
+  Plant plant = described(text + link("a.Table", "b.Table"));
+  plant.controllers[0].seats = {0, 1};
+  plant.controllers[1].seats = {0, 2};
+  for (Controller& controller : plant.controllers) controller.standbys = 0;
+  const double cpu_of_a_number = forecast(plant)[0].usual.cpu;
+  estimate_flows(plant, [](std::uint32_t, std::size_t) { return SentVariable{125'000}; });
+  const std::vector<HostForecast> hosts = forecast(plant);
+  EXPECT_LT(hosts[0].usual.link, 0.001);
+  EXPECT_GT(hosts[0].usual.cpu, cpu_of_a_number + 0.05);
+  // 100 Mbit/s, and a sixth more in headers.
+  for (const int host : {1, 2}) EXPECT_NEAR(hosts[host].worst.link, 0.117, 0.003);
+
+  plant.controllers[0].seats = {1, 0};
+  EXPECT_NEAR(forecast(plant)[0].usual.link, 0.117, 0.003);
+  plant.controllers[0].scan_bytes = 12'500;
+  estimate_flows(plant, [](std::uint32_t, std::size_t) { return SentVariable{125'000}; });
+  EXPECT_NEAR(forecast(plant)[0].usual.link, 0.0117, 0.0005);
 }
 
 TEST_F(Linked, OnlyVitalLinksMakeARing) {

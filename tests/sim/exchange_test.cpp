@@ -1,6 +1,7 @@
 // Links between controllers. The second controller follows the first, and the first the second.
 #include "net/wire/link_messages.hpp"
 #include "net/wire/patch.hpp"
+#include "plant/link_flows.hpp"
 #include "replica/exchange/feed_note.hpp"
 #include "sim/scenario.hpp"
 
@@ -115,6 +116,30 @@ TEST(Links, CostAFewBytesWhileALargeValueStaysAndNoMoreForADeadReceiver) {
   EXPECT_LT(plant.world.machine(0).take_longest_gap(), plant.periods(1.1));
   plant.world.run_for(wire::kLinkLease);
   EXPECT_LT(link_bytes(plant, 500), 10);
+}
+
+TEST(Links, CarryWhatTheModelOfCostsExpects) {
+  for (const std::uint32_t words : {0, 1000}) {
+    Scenario plant(linked([](Shape& each) {
+      each.large = true;
+      each.clients = 0;
+    }));
+    for (std::uint32_t i = 0; i < 2; ++i) write_tag(plant.world, i, "Churn", words);
+    plant.run_periods(100);
+    // The sender's Closed, Digest and Recipe. Digest is in the bundle's last block, which is short.
+    const double recipe = 4.0 * words;
+    const std::array<plant::SentVariable, 3> sent{
+        {{1, plant::Stirring{}},
+         {4, plant::Stirring{1, 4, 8}},
+         {64 << 10, plant::Stirring{std::min(recipe, 1.0), recipe, words == 0 ? 0 : recipe + 64}}}};
+    plant::Plant described = plant.world.setup().plant;
+    plant::estimate_flows(described, [&](std::uint32_t, std::size_t place) { return sent[place]; });
+    double expected = 0;
+    for (const plant::Flow& flow : described.controllers[0].flows) {
+      expected += (flow.out.bytes + flow.in.bytes) * to_ms(plant.shape.period) / 1000;
+    }
+    EXPECT_NEAR(link_bytes(plant, 500), expected, 0.1 * expected) << words;
+  }
 }
 
 TEST(Links, OfAStoppedSenderAreNotValid) {

@@ -1,0 +1,52 @@
+"""What `vplc check` makes of links."""
+
+import pathlib
+import subprocess
+import tempfile
+import unittest
+
+from plant_case import VPLC
+
+PROGRAM = """PROGRAM P
+VAR Still, Busy, Got : ARRAY[1..50000] OF DINT; I : DINT; END_VAR
+    FOR I := 1 TO {changing} DO Busy[I] := Busy[I] + 16#01010101; END_FOR;
+END_PROGRAM
+"""
+HOST = '[[host]]\nname = "h{0}"\naddress = "127.0.0.1{0}:4100"\nlink_gbit = 1\n'
+CONTROLLER = """[[controller]]
+name = "c{0}"
+period = "10ms"
+program = "{1}.st"
+hosts = ["h{0}"]
+standbys = 0
+scan_cost = "10us"
+"""
+RECEIVERS = 6
+
+
+class ForecastTest(unittest.TestCase):
+    def check(self, variable):
+        """One sender gives 200 KB to each of its receivers."""
+        text = "".join(HOST.format(index) for index in range(RECEIVERS + 1))
+        text += CONTROLLER.format(0, "sender")
+        for index in range(1, RECEIVERS + 1):
+            text += CONTROLLER.format(index, "receiver")
+            text += f'[[link]]\nfrom = "c0.{variable}"\nto = "c{index}.Got"\n'
+        with tempfile.TemporaryDirectory() as name:
+            folder = pathlib.Path(name)
+            (folder / "sender.st").write_text(PROGRAM.format(changing=50000))
+            (folder / "receiver.st").write_text(PROGRAM.format(changing=1))
+            (folder / "plant.toml").write_text(text)
+            return subprocess.run(
+                [VPLC, "check", folder / "plant.toml"], capture_output=True, text=True, check=False
+            )
+
+    def test_links_that_change_too_much_for_the_network_do_not_fit(self):
+        result = self.check("Busy")
+        self.assertEqual(result.returncode, 1, result.stderr)
+        self.assertRegex(result.stdout, r"cannot keep its periods: h0 needs 11\d% of its link")
+
+    def test_links_of_that_size_that_stay_cost_little(self):
+        result = self.check("Still")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertNotIn("of its link", result.stdout)
