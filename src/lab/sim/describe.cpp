@@ -67,6 +67,9 @@ std::string text(const wire::Ack& m) {
 }
 
 std::string text(const wire::Word& m) {
+  if (m.needs != Duration()) {
+    return fmt::format("word claim={} needs={}", number(m.claim), format_duration(m.needs));
+  }
   return fmt::format("word group={} cycle={} claim={}{}", number(m.group), m.cycle, number(m.claim),
                      flag(m.pledge, " pledge"));
 }

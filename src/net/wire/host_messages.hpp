@@ -140,9 +140,11 @@ struct Word {
   Epoch claim{};
   /// The sender will never take another scan of that epoch.
   bool pledge = false;
+  /// If not zero, it asks only for this long to finish the claim, whose votes are slow.
+  Duration needs{};
 
   static void fields(auto& m, auto& io) {
-    io(m.seat, m.sender_life, m.life, m.group, m.cycle, m.claim, m.pledge);
+    io(m.seat, m.sender_life, m.life, m.group, m.cycle, m.claim, m.pledge, m.needs);
   }
 };
 

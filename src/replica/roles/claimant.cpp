@@ -54,6 +54,7 @@ void Claimant::start_round(Step step) {
     copy_.rebase(epoch_);
     progressed_at_ = context.now();
   }
+  ask_for_time();
   context.note(step == Step::promise ? Milestone::claimed : Milestone::promised, epoch_,
                copy_.held.cycle);
   step_ = step;
@@ -63,9 +64,21 @@ void Claimant::start_round(Step step) {
   newest_applied_ = {};
   newest_committed_ = {};
   turned_away_ = false;
-  rebid_at_ = win_at_ = kNever;
+  outbid_at_ = rebid_at_ = win_at_ = kNever;
   round_began_ = context.now();
+  copy_.courtesy.begin_round(round_began_);
   ask(round_began_);
+}
+
+/// If the votes are slow, the other copies would take this one for dead, and fence it as it wins.
+void Claimant::ask_for_time() {
+  Context& context = copy_.context;
+  const Duration needs = copy_.courtesy.wait(context.now(), context.services.paths);
+  if (needs < context.timing.suspicion) return;
+  for (const Rival rival : copy_.rivals.all()) {
+    if (!wire::understands_groups(rival.life)) continue;
+    context.to_seat(rival.seat, wire::Word{.seat = context.spec.seat, .sender_life = copy_.life, .life = rival.life, .claim = epoch_, .needs = needs});
+  }
 }
 
 void Claimant::ask(Instant now) {
@@ -95,10 +108,13 @@ void Claimant::ask(Instant now) {
 
 Turn Claimant::on_vote(const wire::Vote& vote, Instant arrived) {
   if (vote.ticket != ticket_) return Turn::stay;
+  const bool is_first = !has_bit(voted_posts_, vote.post);
+  if (is_first) copy_.courtesy.on_vote(copy_.context.now());
   voted_posts_ |= bit(vote.post);
   for_each_ballot(copy_.context, vote, [&](std::size_t voter, const wire::Ballot& ballot) {
     count(voter, ballot, arrived);
   });
+  if (outbid_at_ != kNever && (is_first || rebid_at_ == kNever)) stand_back();
   if (step_ == Step::promise) return judge_promises();
   const bool committed = in_both(
       [](RosterView voters, const Tally& tally) { return voters.is_majority(tally.granted); });
@@ -110,6 +126,7 @@ Turn Claimant::on_vote(const wire::Vote& vote, Instant arrived) {
 }
 
 Turn Claimant::on_word(const wire::Word& word) {
+  if (word.needs != Duration()) return Turn::stay;
   if (word.claim != Epoch::none) {
     if (copy_.base > word.group) return Turn::stay;
     // Of two members that claim, the one that is behind or bids lower gives way, but only once.
@@ -145,14 +162,16 @@ void Claimant::count(std::size_t voter, const wire::Ballot& ballot, Instant arri
     }
     if (ballot.applied.cycle > newest_applied_.cycle) newest_applied_ = ballot.applied;
     turned_away_ = turned_away_ || ballot.verdict == Verdict::turned_away;
-    if (ballot.promised <= epoch_ || rebid_at_ != kNever) continue;
-    // Bidding again at once would undo the other claim between its two steps, and it ours.
-    const Timing& timing = copy_.context.timing;
-    // With many segments, sending a round takes far longer than its first reply.
-    const Duration round = copy_.context.now() - asked_at_;
-    const Duration wait = std::max({timing.claim_retry, round * 5 / 2, (arrived - began_) / 2});
-    rebid_at_ = arrived + std::min(wait, timing.slow_retry);
+    if (ballot.promised > epoch_) outbid_at_ = std::min(outbid_at_, arrived);
   }
+}
+
+void Claimant::stand_back() {
+  const Context& context = copy_.context;
+  const Timing& timing = context.timing;
+  rebid_at_ = outbid_at_ +
+              std::max({timing.claim_retry, std::min((outbid_at_ - began_) / 2, timing.slow_retry),
+                        copy_.courtesy.wait(context.now(), context.services.paths)});
 }
 
 Turn Claimant::judge_promises() {

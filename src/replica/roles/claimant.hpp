@@ -55,8 +55,11 @@ class Claimant {
   [[nodiscard]] bool in_both(auto&& test) const;
   void name_heir();
   void start_round(wire::Step step);
+  void ask_for_time();
   void ask(Instant now);
   void count(std::size_t voter, const wire::Ballot& ballot, Instant arrived);
+  /// It has been outbid, and works out when to bid again.
+  void stand_back();
   Turn judge_promises();
   Turn win();
 
@@ -80,6 +83,7 @@ class Claimant {
   Instant round_began_;
   Instant asked_at_;
   Instant retry_at_ = kNever;
+  Instant outbid_at_ = kNever;
   Instant rebid_at_ = kNever;
 };
 

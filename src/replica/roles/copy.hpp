@@ -11,6 +11,7 @@
 #include "base/raw_bytes.hpp"
 #include "replica/io/releaser.hpp"
 #include "replica/io/samples.hpp"
+#include "replica/roles/courtesy.hpp"
 #include "replica/roles/planner.hpp"
 #include "replica/state/lineage.hpp"
 #include "replica/state/storage.hpp"
@@ -144,6 +145,7 @@ struct Copy {
   Samples samples;
   Releaser releaser;
   Planner planner;
+  Courtesy courtesy{context.timing};
   /// The latest record: an owner's, or one that a member may pass on.
   RawBytes record_buffer;
   /// A follower's incoming fragments, or what an owner sends to bring a copy up to date.

@@ -287,6 +287,13 @@ Turn Follower::on_answer(const wire::Answer& answer) {
 
 void Follower::on_word(const wire::Word& word, Instant arrived) {
   const Timing& timing = copy_.context.timing;
+  if (word.needs != Duration()) {
+    if (word.claim > copy_.epoch && detector_.waiting()) {
+      wait_until(std::max(detector_.late_at(),
+ arrived + std::clamp(word.needs, Duration(), timing.abandonment)));
+    }
+    return;
+  }
   if (word.claim != Epoch::none) {
     copy_.answer_claim(word);
     // That claim fences the owner. If it comes to nothing, it is this copy's turn.

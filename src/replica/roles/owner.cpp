@@ -312,7 +312,11 @@ Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
   if (ack.epoch != copy_.epoch) return Turn::stay;
   deaf_at_ = kNever;
   // A copy that acknowledges has given up its claim, so there is nobody to wait for.
-  if (outbid_at_ != kNever && (group_.size() < 2 || ack.seat == outbid_by_)) outbid_at_ = arrived;
+  // Nor is there if the one that bid is no rival, as it cannot finish.
+  if (outbid_at_ != kNever &&
+      (ack.seat == outbid_by_ || (group_.size() < 2 && copy_.rivals.first().seat != outbid_by_))) {
+    outbid_at_ = arrived;
+  }
   const Link* link = group_.find(ack.seat);
   const bool was_settled = link == nullptr || (link->confirmed() && !link->owes_place());
   if (!group_.on_ack(ack, arrived)) copy_.planner.forget(ack.seat);
@@ -345,7 +349,10 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     if (!has_bit(copy_.context.posts_of(voters), answer.post)) return Turn::stay;
     // Claiming at once would fence the other copy before its first frame, and it us, for ever.
     const Timing& timing = copy_.context.timing;
-    outbid_at_ = std::min(outbid_at_, copy_.context.now() + timing.claim_retry + timing.two_rounds);
+    const Instant now = copy_.context.now();
+    const Duration wait = std::max(timing.claim_retry + timing.two_rounds,
+                                   copy_.courtesy.wait(now, copy_.context.services.paths));
+    outbid_at_ = std::min(outbid_at_, now + wait);
     outbid_by_ = wire::seat_of(answer.promised);
   } else {
     if (answer.post < wire::kFirstWitness) deaf_at_ = kNever;
@@ -362,7 +369,8 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     }
   }
   // A voter that applied this scan turns away an heir that lacks it, so that heir cannot finish.
-  if (outbid_at_ != kNever && group_.size() == 0 && copy_.releaser.applied() != 0) {
+  if (outbid_at_ != kNever && group_.size() == 0 && copy_.releaser.applied() != 0 &&
+      (copy_.held.cycle != inherited_ || copy_.rivals.first().seat != outbid_by_)) {
     outbid_at_ = std::min(outbid_at_, copy_.context.now());
   }
   return secure_ ? Turn::stay : check_secure();
