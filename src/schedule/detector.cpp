@@ -24,10 +24,11 @@ Detector::Orders Detector::look(const Timing& timing, const Sight& sight, Paths&
     claim_at = std::max(claim_at, terms_.late_at);
   }
   const bool has_echo = paths.echo_sent >= evidence_from_;
-  const bool cut_off = sight.has_neighbours && paths.host_heard < evidence_from_;
+  const bool cut_off = sight.has_neighbours && hears_no_host(paths);
   const Instant echo_allows = paths.echo_sent + paths.echo_took * kEchoesPerWait;
   claim_at = std::max(claim_at, has_echo ? std::min(echo_allows, blind_until) : blind_until);
   if (cut_off) claim_at = std::max(claim_at, terms_.utmost);
+  if (cut_off && sight.can_leave_it) claim_at += timing.blind;
   if (now >= claim_at) {
     rest();
     return {.claim = true};

@@ -8,7 +8,8 @@
 //     own link, its own CPU or the whole network is slow, the partner is not to blame, and a claim
 //     would fence outputs that are on their way. With no echo it waits for `Timing::blind`.
 //  4. This lane has heard some other host, or the outputs can wait no longer. So a host that is cut
-//     from the others loses to its partners, which can find new standbys.
+//     from the others loses to its partners, which can find new standbys. An owner that is sure
+//     of the cut leaves them `Timing::blind` more, in case they are slow.
 //  5. If this lane came late to the wait, a moment has passed since, and the outputs can hardly
 //     wait any longer. Hosts that stall together then find each other again.
 //  6. The lane's `Lag` has passed too. Callers add it to their terms.
@@ -44,6 +45,8 @@ class Detector {
     Instant partner_heard = Instant::min();
     /// There are hosts besides the partner that it could hear.
     bool has_neighbours = false;
+    /// It would hear some host even if its partners had all died, and one of them can take over.
+    bool can_leave_it = false;
   };
   struct Orders {
     bool test_field = false;
@@ -76,6 +79,9 @@ class Detector {
   void on_echo(Instant now, bool from_first_post, Paths& paths);
 
   [[nodiscard]] bool waiting() const { return terms_.late_at != kNever; }
+  [[nodiscard]] bool hears_no_host(const Paths& paths) const {
+    return waiting() && paths.host_heard < evidence_from_;
+  }
   [[nodiscard]] bool testing() const { return test_sent_ != kNever; }
   [[nodiscard]] Instant late_at() const { return terms_.late_at; }
   [[nodiscard]] Instant deadline() const { return look_at_; }

@@ -76,6 +76,10 @@ class Group {
   [[nodiscard]] std::size_t holders() const;
   /// The newest scan may not be released yet.
   [[nodiscard]] bool awaited() const;
+  /// The first member would take over if the owner fell silent.
+  [[nodiscard]] bool covers() const {
+    return members_ > 0 && member(0).confirmed() && member(0).in_step();
+  }
   /// The first member that lacks the newest scan.
   [[nodiscard]] SeatIndex awaited_seat() const {
     return seat_at(members_ > 0 && member(0).vouches() ? 1 : 0);

@@ -340,6 +340,22 @@ void Owner::defer_to_members() {
   }
 }
 
+/// A voter has promised a higher epoch to the copy at that seat.
+void Owner::stand_back(SeatIndex bidder) {
+  const Context& context = copy_.context;
+  const Timing& timing = context.timing;
+  const schedule::Paths& paths = context.services.paths;
+  const Instant now = context.now();
+  outbid_by_ = bidder;
+  // That copy is alive and has others to go on with, while this one would run alone.
+  if (group_.covers() && context.spec.seats.size() > 2 && detector_.hears_no_host(paths)) {
+    return detector_.defer_if_cut_off(now + timing.suspicion + timing.grace);
+  }
+  const Duration wait =
+      std::max(timing.claim_retry + timing.two_rounds, copy_.courtesy.wait(now, paths));
+  outbid_at_ = std::min(outbid_at_, now + wait);
+}
+
 Turn Owner::on_answer(const wire::Answer& answer) {
   if (answer.committed > copy_.epoch) return Turn::yield;
   copy_.note_echo(detector_, answer);
@@ -347,13 +363,7 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     // A claim would not reach a segment with no voter, so that promise would stand for ever.
     const CouplerSet voters = copy_.roster().members() | copy_.agreed.members();
     if (!has_bit(copy_.context.posts_of(voters), answer.post)) return Turn::stay;
-    // Claiming at once would fence the other copy before its first frame, and it us, for ever.
-    const Timing& timing = copy_.context.timing;
-    const Instant now = copy_.context.now();
-    const Duration wait = std::max(timing.claim_retry + timing.two_rounds,
-                                   copy_.courtesy.wait(now, copy_.context.services.paths));
-    outbid_at_ = std::min(outbid_at_, now + wait);
-    outbid_by_ = wire::seat_of(answer.promised);
+    stand_back(wire::seat_of(answer.promised));
   } else {
     if (answer.post < wire::kFirstWitness) deaf_at_ = kNever;
     // The member that was to send the frames may be cut from the field.
@@ -441,7 +451,7 @@ Turn Owner::claim() {
 
 Turn Owner::poll(Instant drained) {
   clients_.expire(drained);
-  if (copy_.suspects(detector_, group_.awaited_seat(), drained) ||
+  if (copy_.suspects(detector_, group_.awaited_seat(), drained, group_.covers()) ||
       drained >= std::min(outbid_at_, deaf_at_)) {
     return claim();
   }

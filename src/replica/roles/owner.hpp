@@ -49,6 +49,7 @@ class Owner {
   void release(Instant now);
   [[nodiscard]] Instant scan_at() const;
   void defer_to_members();
+  void stand_back(SeatIndex bidder);
   void postpone(Instant now);
   Turn check_secure();
   void confirm_writes();
