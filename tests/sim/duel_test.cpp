@@ -89,8 +89,8 @@ TEST(Duel, AnOwnerThatIsCutFromTheHostsLosesToMembersThatPause) {
       Duel plant(seed, shape);
       ASSERT_TRUE(plant.world.run_until_sent(carrying(wire::Kind::answer), 1s));
       plant.cut_from_hosts(0, 1s);
-      // Their claims reach the couplers just after one that the owner would make.
-      for (const std::uint32_t member : {1, 2}) plant.host(member).freeze(plant.periods(1.2));
+      // They are held up until the owner's outputs are half a period late.
+      for (const std::uint32_t member : {1, 2}) plant.host(member).freeze(plant.periods(1.45));
       plant.run_periods(15);
       EXPECT_NE(plant.world.owner(0), 0U);
       EXPECT_TRUE(plant.world.all_complete());

@@ -236,6 +236,33 @@ TEST(Links, ACoordinatorWithNoCouplersOutlivesEachOfThreeHosts) {
   }
 }
 
+TEST(Links, ACoordinatorOnThreeHostsOutlivesADeathAtAnyStepOfADrain) {
+  for (std::uint32_t number = 0; number < 2 * 3 * 16; ++number) {
+    SCOPED_TRACE(number);
+    Scenario plant(linked([](Shape& each) {
+                     each.hosts = 3;
+                     each.coordinator = true;
+                   }),
+                   number + 1);
+    World& world = plant.world;
+    world.run_for(100ms);
+    const std::uint32_t drained = number % 2 == 0 ? *world.owner(1) : *world.standby(1);
+    const std::uint32_t third = 3 - *world.owner(1) - *world.standby(1);
+    plant.host(drained).set_presence(replica::Presence::draining);
+    const auto has_joined = [&] {
+      return plant.host(third).status(1).role == replica::Role::standby;
+    };
+    for (int step = 0; step < 20'000 && !has_joined(); ++step) world.run_for(50us);
+    ASSERT_TRUE(has_joined());
+    world.run_for(300us * (number / 6));
+    plant.host(number / 2 % 3).crash();
+    plant.run_periods(10);
+    const wire::Cycle before = world.auditor().last_applied(1);
+    plant.run_periods(10);
+    EXPECT_GE(world.auditor().last_applied(1), before + 9);
+  }
+}
+
 TEST(Links, ACoordinatorsWitnessLeavesAHostThatDrains) {
   Scenario plant(linked([](Shape& each) { each.coordinator = true; }));
   World& world = plant.world;

@@ -170,9 +170,7 @@ void drain(Trial& trial, std::uint32_t victim) {
 
 /// With one standby a death in a drain is two faults, since the new copy is not there yet.
 void kill_during_drain(Trial& trial, std::uint32_t victim) {
-  // On three hosts, a witness and a standby must for a moment share one to change places.
-  const bool is_crowded = trial.shape.coordinator && trial.shape.hosts < 4;
-  if (!has_three_copies(trial) || is_crowded) return drain(trial, victim);
+  if (!has_three_copies(trial)) return drain(trial, victim);
   World& world = trial.world;
   world.host(victim).set_presence(replica::Presence::draining);
   await_step_of_move(trial, between(world.random(), 100ms, 500ms) + trial.periods(3));

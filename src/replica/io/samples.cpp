@@ -189,6 +189,9 @@ Roster Samples::propose(const Image& image, CouplerSet couplers, Cycle cycle,
   for (const std::size_t voter : Bits(roster.members() & ~kCouplerVoters)) roster.set(voter, 0);
   if (has_couplers) {
     keep_a_majority(roster, heard, cycle, members);
+  } else if (all_three_can_witness()) {
+    for (const SeatIndex seat : Bits(context_.all_seats()))
+      roster.set(kFirstWitnessVoter + seat, witnesses_[seat].life);
   } else {
     roster.set(kFirstWitnessVoter + witness, witnesses_[witness].life);
   }
@@ -233,6 +236,14 @@ void Samples::keep_a_majority(Roster& roster, CouplerSet heard, Cycle cycle,
     heard = only(kFirstWitnessVoter + witness);
   }
   roster.set_abstaining(roster.members() & ~heard);
+}
+
+/// With no couplers and three seats, a move needs every seat for a copy. A lone witness would then
+/// die with one, while any two of three are a majority.
+bool Samples::all_three_can_witness() const {
+  const auto answers = [](const Witness& witness) { return witness.life != 0; };
+  return context_.spec.io.couplers.empty() && context_.spec.seats.size() == 3 &&
+         std::ranges::count_if(witnesses_, answers) == 3;
 }
 
 SeatIndex Samples::best_witness(const Members& members) const {

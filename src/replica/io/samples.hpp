@@ -95,6 +95,7 @@ class Samples {
   [[nodiscard]] bool has_left(RosterView roster, std::size_t coupler) const;
   void age(Image& image, std::size_t coupler) const;
   void keep_a_majority(Roster& roster, CouplerSet heard, Cycle cycle, const Members& members) const;
+  [[nodiscard]] bool all_three_can_witness() const;
   [[nodiscard]] SeatIndex best_witness(const Members& members) const;
 
   Context& context_;

@@ -77,7 +77,11 @@ void Claimant::ask_for_time() {
   if (needs < context.timing.suspicion) return;
   for (const Rival rival : copy_.rivals.all()) {
     if (!wire::understands_groups(rival.life)) continue;
-    context.to_seat(rival.seat, wire::Word{.seat = context.spec.seat, .sender_life = copy_.life, .life = rival.life, .claim = epoch_, .needs = needs});
+    context.to_seat(rival.seat, wire::Word{.seat = context.spec.seat,
+                                           .sender_life = copy_.life,
+                                           .life = rival.life,
+                                           .claim = epoch_,
+                                           .needs = needs});
   }
 }
 

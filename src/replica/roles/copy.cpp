@@ -100,7 +100,8 @@ void Copy::ask_to_give_up(Rival rival, Epoch asking_epoch) {
                   wire::Dismiss{base, asking_epoch, life, rival.life, tell ? epoch : Epoch::none});
 }
 
-bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant drained, bool is_covered) {
+bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant drained,
+                    bool is_covered) {
   if (drained < detector.deadline()) return false;
   std::uint64_t neighbours = 0;
   for (const SeatIndex seat : Bits(context.other_seats())) {
@@ -109,7 +110,8 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
   const Instant heard =
       partner != wire::kNoSeat ? context.heard_from(partner) + claim_lag() : Instant::min();
   const bool can_leave_it = is_covered && std::popcount(neighbours) > 1;
-  const auto orders = detector.look(context.timing, {drained, heard, neighbours != 0, can_leave_it}, context.services.paths);
+  const auto orders = detector.look(context.timing, {drained, heard, neighbours != 0, can_leave_it},
+                                    context.services.paths);
   if (orders.test_field) test_field(orders.is_retest);
   for (const SeatIndex seat : Bits(orders.test_hosts ? neighbours : 0)) {
     context.to_seat(seat, wire::Survey{.seat = context.spec.seat, .edition = {ledger().edition}});

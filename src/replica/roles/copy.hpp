@@ -129,7 +129,8 @@ struct Copy {
   void ask_to_give_up(Rival rival, Epoch asking_epoch);
   /// Whether to claim now, for want of word from `partner`. Tests its own paths first.
   /// `is_covered`: this is the owner, and a member can take over.
-  bool suspects(schedule::Detector& detector, SeatIndex partner, Instant drained, bool is_covered = false);
+  bool suspects(schedule::Detector& detector, SeatIndex partner, Instant drained,
+                bool is_covered = false);
   void note_echo(schedule::Detector& detector, const wire::Answer& answer) const;
   void test_field(bool again);
   /// If one of two rivals asks with a newer base, asks the other to give up in its name.

@@ -290,7 +290,7 @@ void Follower::on_word(const wire::Word& word, Instant arrived) {
   if (word.needs != Duration()) {
     if (word.claim > copy_.epoch && detector_.waiting()) {
       wait_until(std::max(detector_.late_at(),
- arrived + std::clamp(word.needs, Duration(), timing.abandonment)));
+                          arrived + std::clamp(word.needs, Duration(), timing.abandonment)));
     }
     return;
   }

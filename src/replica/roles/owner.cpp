@@ -115,7 +115,7 @@ Roster Owner::next_roster(CouplerSet couplers, Instant now) {
   Roster proposed = copy_.samples.propose(copy_.image, couplers, copy_.held.cycle, members);
   const Instant since = std::exchange(held_up_since_, kNever);
   const bool witness_is_member =
-      group_.size() > 1 && has_bit(witnesses_among(proposed.members()), group_.seat_at(1));
+      group_.size() > 1 && has_bit(lone_witness_among(proposed.members()), group_.seat_at(1));
   if (witness_is_member) recruiter_.narrow_to(group_.seat_at(0), now);
   roster_waits_ = !group_.may_change_roster() && proposed != present;
   if (!roster_waits_) return proposed;
@@ -374,7 +374,8 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     // A witness is about to be needed. On a member's seat, one death would take a voter and a
     // rival.
     if (answer.post == wire::kFirstWitness + group_.seat_at(1) && group_.holders() == 2 &&
-        copy_.context.spec.seats.size() == 3 && copy_.releaser.couplers_heard() == 0) {
+        copy_.context.spec.seats.size() == 3 && copy_.releaser.couplers_heard() == 0 &&
+        !copy_.roster().has_several_witnesses()) {
       recruiter_.narrow_to(group_.seat_at(0), copy_.context.now());
     }
   }

@@ -18,7 +18,7 @@ class Planner {
     std::uint64_t leaving = 0;
     /// Members that are late most of the time, just now.
     std::uint64_t unfit = 0;
-    /// Seats whose witness is a voter.
+    /// The seat whose witness is the only one that votes.
     std::uint64_t witnesses = 0;
   };
 

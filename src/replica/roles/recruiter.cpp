@@ -37,7 +37,7 @@ Planner::Others Recruiter::others() const {
     if (link.leaving()) others.leaving |= seat;
     if (link.unfit()) others.unfit |= seat;
   }
-  others.witnesses = witnesses_among(copy_.roster().members());
+  others.witnesses = lone_witness_among(copy_.roster().members());
   return others;
 }
 
@@ -45,6 +45,8 @@ std::size_t Recruiter::wanted() const {
   // A copy that cannot have a sibling is always waited for, so a second member would only delay.
   const bool all_understand = std::ranges::all_of(
       group_.links(), [](const Link& link) { return !link.paired() || link.understands_groups(); });
+  // With no couplers and three seats, a second member would have to go whenever a witness is late.
+  if (copy_.roster().has_several_witnesses()) return 1;
   return all_understand ? copy_.context.standbys() : 1;
 }
 

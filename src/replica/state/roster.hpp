@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 
 #include "net/wire/field_messages.hpp"
 
@@ -18,6 +19,11 @@ inline constexpr std::size_t kFarCouplers = kMaxCouplersPerController - kMaxSmal
 /// The seats of the witnesses among these voters.
 constexpr std::uint64_t witnesses_among(const CouplerSet& voters) {
   return voters.word(2);
+}
+
+/// The seat of a witness that these voters cannot do without, as a mask. Of several, none is.
+constexpr std::uint64_t lone_witness_among(const CouplerSet& voters) {
+  return std::has_single_bit(witnesses_among(voters)) ? witnesses_among(voters) : 0;
 }
 
 /// The part of a roster that lies in the Ledger: the near couplers, then the witnesses.
@@ -85,6 +91,10 @@ struct BasicRoster {
   [[nodiscard]] bool is_majority(const CouplerSet& voters) const {
     const CouplerSet counted = members() & ~abstaining();
     return 2 * count_bits(voters & counted) > count_bits(counted);
+  }
+
+  [[nodiscard]] bool has_several_witnesses() const {
+    return witnesses_among(members()) != lone_witness_among(members());
   }
 
   [[nodiscard]] bool is_everyone(const CouplerSet& voters) const {
