@@ -88,6 +88,17 @@ TEST(Group, AKillOrAStallOfAnyCopyDegradesNoScan) {
   }
 }
 
+TEST(Group, AnOwnerThatWakesJustAfterAPledgeDegradesNoScan) {
+  for (Duration stall = 1900us; stall < 2500us; stall += 5us) {
+    SCOPED_TRACE(format_duration(stall));
+    Trio plant(
+        {.couplers = 40, .segment = 2, .latency = 40us, .clients = 0, .tuning = {.lead = 0}});
+    plant.host(0).freeze(stall);
+    plant.run_periods(10);
+    EXPECT_EQ(plant.flagged(), 0U);
+  }
+}
+
 TEST(Group, AMemberIsVotedOutOnlyAfterTenMilliseconds) {
   for (const std::uint32_t member : {1, 2}) {
     Trio plant;

@@ -32,7 +32,10 @@ void Claimant::name_heir() {
   const bool was_overtaken = newest_committed_ > copy_.base;
   const SeatIndex committer = was_overtaken ? wire::seat_of(newest_committed_) : wire::kNoSeat;
   // A sibling with another scan would have to be filled before it could rescue the controller.
-  const bool differs = copy_.siblings_cycle != 0 && copy_.siblings_cycle != copy_.held.cycle;
+  // That does not hold for a scan that neither has acknowledged, which nobody can have released.
+  const Cycle acknowledged = copy_.held.cycle - (copy_.unacknowledged == copy_.held.cycle ? 1 : 0);
+  const bool differs = copy_.siblings_cycle != 0 && copy_.siblings_cycle != copy_.held.cycle &&
+                       !(pledged_ && copy_.siblings_cycle == acknowledged);
   if (copy_.has_sibling() && sibling_.life != 0 &&
       (was_overtaken ? committer == sibling_.seat : !differs)) {
     const bool owner_is_out = in_both([](RosterView voters, const Tally& tally) {

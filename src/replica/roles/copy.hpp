@@ -196,6 +196,8 @@ struct Copy {
   wire::PostIndex tested_post = 0;
   wire::PostIndex first_tested_post = 0;
   Cycle tested_cycle = 0;
+  /// The scan that it last took into a claim, without a word to its owner.
+  Cycle unacknowledged = 0;
 };
 
 }  // namespace vplc::replica

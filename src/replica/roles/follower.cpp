@@ -70,6 +70,7 @@ void Follower::adopt(const wire::Sync& sync) {
   adopted_ = true;
   if (receive(sync) != Progress::holds) return;
   copy_.due += copy_.context.timing.period;
+  copy_.unacknowledged = copy_.held.cycle;
   copy_.context.note(Milestone::held, copy_.held.epoch, copy_.held.cycle);
 }
 
