@@ -18,6 +18,54 @@ So the model is unchanged: each mend only changes when a copy acts, or how a rec
 | Old inputs after a short deafness (`crowd` 90007059) | The owner heard again halfway through the answers to its last repeat | One more repeat then | |
 | A program ran on for 17 scans without a coupler that it must wait for (`vital` 97001281) | An answer that the owner read after a stall was too old to use, but still ended the segment's silence | For that wait, only an answer that a scan could use ends it | |
 | Claims at the onset of a slow spell, in 2 of 24 seeds of `tests/sim/lag_test.cpp` | Second members sent frames for owners that were only slow, and that held up their own lanes' records | Not if the owner's lane has been heard since it would have repeated them. Then 0 of 48 | |
+| With `lead = 0`, an owner that woke within a claim degraded a scan (`crowd` 90008273, 90004406) | The claimant took the late record in, and its sibling had pledged and did not. So it named the old owner as heir, with no time left to pair it | A sibling that lacks only a scan which neither has acknowledged is still the heir | |
+
+## Duels on a slow field
+
+On 30 machines two members outbid each other for 0.4 s, at a period of 40 ms. The simulator did the same once datagrams to the field were held up by 6 ms or more. There were three causes:
+
+- An outbid claimant timed the round trip from its last repeat, so it never saw more than a twelfth of a period. It also capped its wait at half a period.
+- A new owner that was fenced waited a fixed twelfth of a period, and claimed at once when any learner acknowledged.
+- A member took a claimant for dead while the votes were on their way, and fenced it as it won.
+
+Now both roles wait 2.5 round trips, timed from the first request (`roles/courtesy.hpp`). A long one is believed only if the round before or the lane's echo was long too, since the voters may just have been out of reach.
+A claimant whose votes are slow asks its rivals for that time. It can do so only after it has heard votes, so a deaf copy holds nobody up.
+
+The longest gap in periods, and the most claims, of 100 histories each. Half had the whole delay on every datagram, and half a random part of it.
+
+| Delay to the field | The owner dies, and the members are parted for 40 to 200 ms | Now | All three copies are parted | Now |
+|---|---|---|---|---|
+| 2 ms | 1.3, 4 | 1.3, 3 | 1.3, 4 | 1.3, 4 |
+| 6 ms | 9.4, 26 | 2.0, 4 | 8.9, 27 | 2.4, 8 |
+| 12 ms | 3.0, 6 | 3.0, 3 | 3.5, 10 | 2.9, 6 |
+| 20 ms | 4.1, 6 | 4.1, 4 | 13.6, 19 | 4.1, 6 |
+| 30 ms | 5.0, 7 | 5.0, 4 | 20.8, 20 | 4.9, 6 |
+| 50 ms | 30.6, 15 | 6.5, 4 | 34.4, 20 | 6.9, 6 |
+
+Timing the round trip alone left gaps of 9 periods at 6 ms. The learner's acknowledgement was the larger cause.
+We passed over having the lower bid give way by a message between the two: copies that duel often cannot reach each other.
+
+## An owner that is cut from the hosts
+
+It waited until its outputs were 0.35 of a period late. Members that paused, or waited for a slow echo, came later than that, and it then ran alone for the whole cut.
+Once it has released a scan alone, no other copy can get that state. So it has to lose the race.
+
+An owner that hears none of three other seats is almost surely the one at fault, and now waits 1.5 periods more. So does one that sees a member's claim at the couplers, for 0.55 of a period.
+With up to 12 ms of jitter at a period of 40 ms, it kept the controller in 54 of 300 histories, and now in none. With up to 6 ms it was 15, and is 3.
+
+The price is a gap of about three periods if the owner is cut off and its members cannot take over either. On three hosts it does not wait longer, because two deaths look the same there.
+
+## Three hosts and no couplers
+
+The only witness was on the third host, which a move needs for a copy. A death there took a voter and a rival, and the controller stood still.
+Moving the witness first only moves that moment to another host. With three witnesses any one death leaves a majority, by the rules that couplers have. That costs two more frames and answers in each scan, in such plants only.
+`tests/sim/exchange_test.cpp` has the script, and `links` no longer leaves the case out.
+
+## Trips at the start
+
+On 30 machines the start tripped up to 237 couplers at a period of 30 ms. We suspected that outputs begin before the copies are ready.
+The simulator does not show that, with 600 controllers, round trips of 1.6 to 5.6 ms and all work ten times as slow. With no pauses there was no trip and no claim, whether the hosts started together or over 4.5 s.
+With pauses of 10 to 40 ms, none of the trips fell in the first second, in which nearly all controllers got both standbys. It does not simulate compiling, or the first touch of memory.
 
 ## Wrong guesses
 
@@ -30,7 +78,9 @@ So the model is unchanged: each mend only changes when a copy acts, or how a rec
 |---|---|
 | A death between sealing an epoch and pairing a learner loses the controller | The owner has no member by then, so it is a second fault, within one round trip. Pairing first would make the heir and the learner rivals that know nothing of each other, which every rule for giving up assumes away |
 | A member dies just as most voters go off, before they abstain | The owner can neither vote it out nor change the roster, until they return. One member's word and a voter of both rosters might do, but that is a new rule of safety, for two faults at once |
-| The first member or the owner dies while the second still lacks 64 KB, at 1 Gbit/s and 2 ms (`single` 90001212) | Two such records do not fit in a period at the share that records get. The scan is flagged, since waiting would miss its deadline |
+| The first member or the owner dies while the second still lacks 64 KB, at 1 Gbit/s and 2 ms (`single` 90001212 and 90005823, `crowd` 90064001, `deploy` 90078949) | Two such records do not fit in a period at the share that records get. The scan is flagged, since waiting would miss its deadline |
 | The same with a change of roster, which both members must hold (`crowd` 90068260) | A stall of half a period then trips. The link has no time to spare |
-| With `lead = 0` and a dozen segments, an owner that wakes within a claim degrades a scan (`crowd` 90008273), and one that was deaf can use old inputs (90032180) | Both are the last 100 µs of a period that has no reserve |
+| With `lead = 0` and a dozen segments, an owner that was deaf can use old inputs (`crowd` 90032180) | It is the last 100 µs of a period that has no reserve |
+| A cut from the hosts falls between the two members' acknowledgements | The owner votes the silent one out before it misses the other, and then runs alone. Waiting for the other's rescue would risk the deadline |
+| A member that is cut from the hosts wins, if the owner pauses for most of a period just then | It cannot tell that from an owner that is cut off, and one of the two must not wait |
 | A lossy host becomes second member again, in 4 `grey` histories of 20,000 | Its takeovers had the healthy owner shunned, and a shunned owner tries nobody out. [That rule](lag.md) keeps two standbys under noise, which is far commoner |
