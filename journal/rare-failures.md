@@ -3,7 +3,7 @@
 ## The problem
 
 Of 1,176,000 simulated histories, some 30 missed their family's demands. None had a wrong value. We traced them, and mended a kind where the mend was small and needed no new rule for voting.
-So the model is unchanged: each mend only changes when a copy acts, or how a record is cut into datagrams. Each has a script in `tests/sim/group_test.cpp` that fails without it, unless the table says otherwise.
+So in the first table each mend only changes when a copy acts, or how a record is cut into datagrams. Each has a script in `tests/sim/group_test.cpp` that fails without it, unless the table says otherwise.
 
 ## Mended
 
@@ -58,7 +58,9 @@ The price is a gap of about three periods if the owner is cut off and its member
 ## Three hosts and no couplers
 
 The only witness was on the third host, which a move needs for a copy. A death there took a voter and a rival, and the controller stood still.
-Moving the witness first only moves that moment to another host. With three witnesses any one death leaves a majority, by the rules that couplers have. That costs two more frames and answers in each scan, in such plants only.
+Moving the witness first only moves that moment to another host. With three witnesses any one death leaves a majority, as with couplers. That costs two more frames and answers in each scan, in such plants only.
+That uncovered a second gap. If the owner dies after a member has given up, but before it has told the other, that one needs every voter, and one had now died with the owner.
+So a member that has given up still pledges. This is the one new rule of safety, and `spec/group.pml` has it. It also helps a controller with a coupler off.
 `tests/sim/exchange_test.cpp` has the script, and `links` no longer leaves the case out.
 
 ## Trips at the start

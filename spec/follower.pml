@@ -212,6 +212,7 @@ inline answer_dismissal(c) {
      tell_fellows(c);
      count_as_backing(SEAT_OF_LIFE(FROM(message)));
      has_told = HEARSAY && KNOWS_GROUPS(c) && (FELLOWS(c) & ~BIT(FROM(message))) != 0;
+     leave_pledge(c);
      start_afresh(c);
      copy[c].reborn = DROPS && has_told;
      used.dismissals++;

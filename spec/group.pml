@@ -72,6 +72,28 @@ inline get_pledge(c) {
   copy[peer].pledged = (KEEPS(pledge_fence) -> MAX(copy[peer].pledged, copy[c].base) : 0)
 }
 
+/* Resignation::pledge_for. A member that gives up takes no more scans, so it leaves a pledge. */
+inline leave_pledge(c) {
+  if
+  :: HEARSAY && KNOWS_GROUPS(c) && copy[c].base != 0 && copy[c].base == copy[c].followed &&
+     seat_of[copy[c].base] != c ->
+     copy[c].parted_life = copy[c].life;
+     copy[c].parted_base = copy[c].base;
+     copy[c].parted_cycle = 1 + (KEEPS(parting_cycle) -> CYCLE(c) : 0)
+  :: else
+  fi
+}
+
+#define WANTS_PARTING_PLEDGE(c) \
+  (copy[c].role == PROMISING && copy[c].vouched == 0 && HAS_SIBLING(c) && \
+   copy[SIBLING_SEAT(c) % SEATS].parted_life == copy[c].sibling && \
+   copy[SIBLING_SEAT(c) % SEATS].parted_base == copy[c].base)
+
+inline get_parting_pledge(c) {
+  printf("seat %d gets the pledge that life %d left\n", c, copy[c].sibling);
+  copy[c].vouched = copy[SIBLING_SEAT(c)].parted_cycle
+}
+
 #define HAS_PROOF(c) \
   (!HAS_SIBLING(c) || !KEEPS(proof) || \
    (copy[c].vouched != 0 && (copy[c].vouched <= 1 + CYCLE(c) || !KEEPS(pledge_not_ahead))))

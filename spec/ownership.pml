@@ -57,6 +57,7 @@ proctype host(byte c) {
        :: d_step { WANTS_BACKING(c, SEAT_AFTER(c, 2)) -> get_backing(c, SEAT_AFTER(c, 2)) }
 #elif GROUPS
        :: d_step { WANTS_PLEDGE(c) -> get_pledge(c) }
+       :: d_step { WANTS_PARTING_PLEDGE(c) -> get_parting_pledge(c) }
 #endif
        :: d_step { HAS_WON(c) -> own(c) }
 

@@ -123,7 +123,7 @@ mtype = {
   sibling_with_scan, secure_for_all, wait_for_stayer, grow_after_roster,
   roster_if_informed, roster_for_both, member_joint_quorum, joint_through_repeats,
   proof, rescue_as_proof, pledge_not_ahead, pledge_fence, pledge_by_life, pledge_in_epoch,
-  pledge_of_sibling, member_never_asks, member_ignores_confirmation,
+  pledge_of_sibling, parting_cycle, member_never_asks, member_ignores_confirmation,
   heir_not_written_off, owner_stays_rival, hearsay_for_two, claim_anew, asker_stays_out,
   follow_up_new_life, follow_up_anew, reborn_drops_silently, adopt_as_member,
   later_owner, only_owners_mediate, heir_holds_scan, one_pair_commits, wait_for_heir,

@@ -85,6 +85,10 @@ typedef Copy {
   bool reborn; /* with DROPS: its life began when it gave up to one of several fellows */
   byte vouched; /* 1 + the cycle in its sibling's pledge */
   byte pledged; /* it ignores the records of epochs up to this */
+  /* The last life here that gave up as a member: that life, its base and 1 + its cycle. */
+  byte parted_life;
+  byte parted_base;
+  byte parted_cycle;
   byte side; /* with PAIR_DECIDES: whom it has sided with in the epoch of its base */
   bool offered /* with PAIR_DECIDES: its sibling has offered it the epoch that it claims */
 }

@@ -168,6 +168,10 @@ void Seat::on(const wire::Ack& ack, Instant arrived) {
 
 void Seat::on(const wire::Word& word, Instant arrived) {
   context_.note_heard(word.seat, arrived);
+  if (const auto pledge = resignation_.pledge_for(word, context_.spec.seat)) {
+    if (!turns_away(word.group)) context_.to_seat(word.seat, *pledge);
+    return;
+  }
   if (!copy_ || word.life != copy_->life || turns_away(word.group)) return;
   copy_->learn_of(word.claim);
   if (word.group == copy_->base && word.sender_life == copy_->place.siblings_life) {

@@ -264,6 +264,18 @@ TEST(Group, AMajorityIsNotEnoughForAMemberWhoseSiblingMayBeAhead) {
   EXPECT_NE(plant.host(2).status(0).role, Role::owner);
 }
 
+TEST(Group, AMemberThatHasGivenUpStillPledgesToASiblingThatWasNotTold) {
+  Trio plant({.hosts = 4, .clients = 0});
+  plant.host(2).set_presence(Presence::draining);
+  plant.await_sent(carrying(Kind::dismiss));
+  plant.run_periods(0.01);
+  plant.host(0).crash();
+  plant.world.excuse_deadlines();
+  plant.cut(plant.link_to_coupler(1, 0));
+  plant.run_periods(2);
+  EXPECT_EQ(plant.world.owner(0), 1U);
+}
+
 TEST(Group, AMajorityAndAPledgeAreEnough) {
   Trio plant;
   plant.world.excuse_deadlines();

@@ -70,8 +70,8 @@ std::string text(const wire::Word& m) {
   if (m.needs != Duration()) {
     return fmt::format("word claim={} needs={}", number(m.claim), format_duration(m.needs));
   }
-  return fmt::format("word group={} cycle={} claim={}{}", number(m.group), m.cycle, number(m.claim),
-                     flag(m.pledge, " pledge"));
+  return fmt::format("word group={} cycle={} claim={}{}{}", number(m.group), m.cycle,
+                     number(m.claim), flag(m.pledge, " pledge"), flag(m.parted, " parted"));
 }
 
 std::string text(const wire::Dismiss& m) {

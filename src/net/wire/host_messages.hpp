@@ -140,11 +140,13 @@ struct Word {
   Epoch claim{};
   /// The sender will never take another scan of that epoch.
   bool pledge = false;
+  /// That is because its life has given up. So it cannot be the heir.
+  bool parted = false;
   /// If not zero, it asks only for this long to finish the claim, whose votes are slow.
   Duration needs{};
 
   static void fields(auto& m, auto& io) {
-    io(m.seat, m.sender_life, m.life, m.group, m.cycle, m.claim, m.pledge, m.needs);
+    io(m.seat, m.sender_life, m.life, m.group, m.cycle, m.claim, m.pledge, m.parted, m.needs);
   }
 };
 

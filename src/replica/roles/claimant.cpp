@@ -148,8 +148,9 @@ Turn Claimant::on_word(const wire::Word& word) {
   }
   if (word.group != group_ || word.sender_life != sibling_.life) return Turn::stay;
   if (word.cycle > copy_.held.cycle) return copy_.has_sibling() ? Turn::give_way : Turn::stay;
-  if (!word.pledge) return Turn::stay;
+  if (!word.pledge || (word.parted && !copy_.has_sibling())) return Turn::stay;
   pledged_ = true;
+  if (word.parted) sibling_.life = 0;
   if (word.cycle + 1 >= copy_.held.cycle) copy_.ready_heir = sibling_.life;
   return step_ == Step::promise ? judge_promises() : win_at_ != kNever ? win() : Turn::stay;
 }

@@ -15,6 +15,9 @@ class Resignation {
       : life_(copy.life), askers_seat_(asker.seat), told_{asker.life} {
     std::ranges::transform(copy.rivals.all(), told_.begin() + 1, &Rival::life);
     if (copy.has_sibling()) told_.back() = copy.place.siblings_life;
+    if (copy.base == copy.epoch && wire::seat_of(copy.epoch) != copy.context.spec.seat) {
+      last_held_ = {copy.base, copy.held.cycle};
+    }
   }
 
   /// Whether `copy`, which claims or follows the epoch `bid`, must give up. The asker has to
@@ -44,6 +47,17 @@ class Resignation {
     return wire::Dismissed{life, {askers_seat_, told_[0], became_}};
   }
 
+  /// For a former sibling that claims, because the owner died before it could tell of this. A life
+  /// that has given up takes no more scans.
+  [[nodiscard]] std::optional<wire::Word> pledge_for(const wire::Word& word, SeatIndex seat) const {
+    if (word.claim == Epoch::none || word.group == Epoch::none || word.life != life_ ||
+        word.group != last_held_.epoch || word.cycle < last_held_.cycle) {
+      return std::nullopt;
+    }
+    return wire::Word{seat, life_, word.sender_life, word.group, last_held_.cycle, Epoch::none,
+                      true, true};
+  }
+
  private:
   [[nodiscard]] bool tells(Life life) const {
     return life != 0 && std::ranges::find(told_, life) != told_.end();
@@ -52,6 +66,8 @@ class Resignation {
   Life life_ = 0;
   Life became_ = 0;
   SeatIndex askers_seat_ = 0;
+  /// If it was a member: of which epoch, and its newest cycle.
+  ScanId last_held_;
   /// The asker, then its rivals and sibling.
   std::array<Life, 3> told_{};
 };
