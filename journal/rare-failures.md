@@ -42,7 +42,7 @@ The longest gap in periods, and the most claims, of 100 histories each. Half had
 | 30 ms | 5.0, 7 | 5.0, 4 | 20.8, 20 | 4.9, 6 |
 | 50 ms | 30.6, 15 | 6.5, 4 | 34.4, 20 | 6.9, 6 |
 
-Timing the round trip alone left gaps of 9 periods at 6 ms. The learner's acknowledgement was the larger cause.
+Timing the round trip alone left gaps of 9 periods at 6 ms, which the learner's acknowledgement caused.
 We passed over having the lower bid give way by a message between the two: copies that duel often cannot reach each other.
 
 ## An owner that is cut from the hosts
@@ -54,6 +54,14 @@ An owner that hears none of three other seats is almost surely the one at fault,
 With up to 12 ms of jitter at a period of 40 ms, it kept the controller in 54 of 300 histories, and now in none. With up to 6 ms it was 15, and is 3.
 
 The price is a gap of about three periods if the owner is cut off and its members cannot take over either. On three hosts it does not wait longer, because two deaths look the same there.
+
+Single faults did not suffer from these two changes. Of 3,200 each, with 4 ms of jitter at a period of 40 ms, so many missed a deadline. With 1 ms of jitter none did, before or after.
+
+| Fault | Before | Now |
+|---|---|---|
+| A stall of 10 to 60 ms | 24 | 18 |
+| As long a pause of one host's link | 46 | 34 |
+| A death | 66 | 47 |
 
 ## Three hosts and no couplers
 
@@ -85,4 +93,6 @@ With pauses of 10 to 40 ms, none of the trips fell in the first second, in which
 | With `lead = 0` and a dozen segments, an owner that was deaf can use old inputs (`crowd` 90032180) | It is the last 100 µs of a period that has no reserve |
 | A cut from the hosts falls between the two members' acknowledgements | The owner votes the silent one out before it misses the other, and then runs alone. Waiting for the other's rescue would risk the deadline |
 | A member that is cut from the hosts wins, if the owner pauses for most of a period just then | It cannot tell that from an owner that is cut off, and one of the two must not wait |
+| `resume` needed with no copy destroyed (`reshape` 71002309) | The owner ran alone when its only coupler rebooted, and its heir was frozen and then lost its seat. Nobody was left to rule that heir out |
+| Two copies that wake into a field whose round trip is longer than a period can still take 14 periods to settle | The first long round is not believed, so one rival fences the winner once more |
 | A lossy host becomes second member again, in 4 `grey` histories of 20,000 | Its takeovers had the healthy owner shunned, and a shunned owner tries nobody out. [That rule](lag.md) keeps two standbys under noise, which is far commoner |
