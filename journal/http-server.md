@@ -15,12 +15,14 @@ A connection carried one request, and an answer had to be whole before it was se
 
 A connection is suspended while a handler works on another thread, and while a stream has nothing to say.
 
-Four things in the library had to be allowed for:
+Five things in the library had to be allowed for:
 
 - An answer to the first call for a request ends the connection. So a request with no body, or a small one, is read whole first. A large
   body is still read only when the handler asks, after the token.
 - It maps a connection's memory if that is over 32 KB, and unmapping interrupts every CPU of the process. The size stays at 32 KB.
 - It does not watch a suspended connection, so a second epoll set notices a stream's client that has gone.
+- With epoll it never waits during a TLS handshake, but tries to read again at once. A client that connected and said nothing took a whole CPU: 500 ms in 0.5 s.
+  So until its first request, a connection with nothing to read is suspended.
 - Its orderly close would leave a TIME_WAIT timer for every call. `ClosingSocket` takes over a copy of the descriptor.
 
 What was lost: a request that is not HTTP, or whose head is over about 32 KB, gets the library's own page and not our JSON.
@@ -34,5 +36,5 @@ CPU time of a host's API threads for one `GET /v1/host` over TLS, from 1,000 cal
 | Release 0.3.0, which closes each | 1,003 to 1,068 µs | 885 to 1,032 µs |
 | libmicrohttpd | 1,322 to 1,588 µs | 190 to 209 µs |
 
-So a client that keeps its connection costs a fifth, and one that does not costs 30 to 50% more. The likely cause is the handshake of GnuTLS, which the
-library uses in place of OpenSSL, but that was not profiled. The commands and the relay still open a connection for each call.
+So a client that keeps its connection costs a fifth, and one that does not costs 30 to 50% more. Those figures include the spinning in a handshake,
+which a profile found later. The commands and the relay still open a connection for each call.

@@ -73,7 +73,7 @@ Visitor* visitor_of(MHD_Connection* connection) {
 class Listener::Porter {
  public:
   Porter(Address address, const std::optional<Tls>& tls, HttpHandler handler)
-      : address_(address), workers_(std::move(handler)) {
+      : address_(address), uses_tls_(tls), workers_(std::move(handler)) {
     allow_all_files();
     start(net::listen_on(address_), tls);
     thread_ = std::thread([this] { keep_the_door(); });
@@ -193,6 +193,10 @@ class Listener::Porter {
         {hang_ups_.get(), POLLIN},
         {MHD_get_daemon_info(daemon_.get(), MHD_DAEMON_INFO_EPOLL_FD)->epoll_fd, POLLIN}};
     for (const ClosingSocket& closing : closing_) watches.push_back({closing.socket(), POLLIN});
+    for (auto& [socket, visitor] : visitors_) {
+      if (uses_tls_) visitor.doze_if_silent();
+      if (visitor.dozes()) watches.push_back({socket, POLLIN});
+    }
     poll(watches.data(), watches.size(), milliseconds_to_wait());
 
     auto watch = watches.begin() + 3;
@@ -200,6 +204,9 @@ class Listener::Porter {
     closing_.remove_if([&](ClosingSocket& closing) {
       return ((watch++)->revents != 0 || now >= closing.deadline()) && closing.advance(now);
     });
+    for (; watch != watches.end(); ++watch) {
+      if (watch->revents != 0) visitors_.at(watch->fd).resume();
+    }
     if (watches[0].revents != 0) resume_the_woken();
     MHD_run(daemon_.get());
     if (watches[1].revents != 0) note_hang_ups();
@@ -260,6 +267,7 @@ class Listener::Porter {
   }
 
   Address address_;
+  const bool uses_tls_;
   std::string certificate_;
   std::string key_;
   os::Descriptor bell_{os::checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <numeric>
 
+#include "api/raw_client.hpp"
 #include "api/served_plant.hpp"
 #include "plant/certificate.hpp"
 
@@ -234,6 +235,15 @@ TEST_F(TlsTest, CarriesCallsAndAnswersNoPlainRequest) {
   EXPECT_TRUE(secure.write(kMixer, "Recipe", "[16384(5)]", client::new_id()).done());
   EXPECT_THAT(secure.read(kMixer, {"Recipe[16384]"}).values, ElementsAre("5"));
   EXPECT_FALSE(client_.report(0));
+}
+
+TEST_F(TlsTest, WaitingForAHandshakeTakesNoCpu) {
+  RawClient silent(plant_.hosts[0].address);
+  RawClient slow(plant_.hosts[1].address);
+  slow.send("\x16\x03\x01");
+  const std::clock_t before = std::clock();
+  EXPECT_EQ(silent.read_answer() + slow.read_answer(), "");
+  EXPECT_LT(std::clock() - before, CLOCKS_PER_SEC / 5);
 }
 
 TEST_F(TlsTest, AHostWithAnotherCertificateIsSentNothing) {

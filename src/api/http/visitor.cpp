@@ -4,6 +4,7 @@
 #include <microhttpd.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <utility>
 
@@ -75,6 +76,7 @@ void Visitor::enter(Phase phase, Duration time) {
 }
 
 void Visitor::begin_request(std::string_view target) {
+  has_asked_ = true;
   deadline_ = std::min(deadline_, os::now() + client::kHeadTimeout);
   // The library's own decoded path would end at a %00.
   path_ = percent_decode(std::string(target.substr(0, target.find('?'))));
@@ -183,6 +185,12 @@ void Visitor::end_request() {
 void Visitor::suspend() {
   suspended_ = true;
   MHD_suspend_connection(connection_);
+}
+
+void Visitor::doze_if_silent() {
+  if (has_asked_ || suspended_ || phase_ != Phase::asking) return;
+  pollfd state{socket_, POLLIN | POLLOUT};
+  if (poll(&state, 1, 0) == 1 && state.revents == POLLOUT) suspend();
 }
 
 void Visitor::resume() {

@@ -32,6 +32,12 @@ class Visitor {
   bool proceed(const char* method, std::string_view piece);
   void end_request();
 
+  /// During a TLS handshake the library tries to read again and again, and never waits. So until
+  /// its first request, a connection with nothing to read is suspended.
+  void doze_if_silent();
+  /// It is to be resumed when its socket is readable.
+  [[nodiscard]] bool dozes() const { return suspended_ && !has_asked_; }
+
   void resume();
   /// The client has closed its side. That ends a stream, and leaves any other answer to go out.
   void note_hang_up();
@@ -61,6 +67,7 @@ class Visitor {
   Instant since_;
   Instant deadline_;
   bool suspended_ = false;
+  bool has_asked_ = false;
   bool hung_up_ = false;
 
   std::string path_;
