@@ -25,7 +25,10 @@ Three things were wrong in the first draft:
 - **A majority for the lease too.** With two hosts, one death would have locked every operator out. R is 1 there, and it is revoking that needs both.
 - **Counting a restarted host.** It may be one of the W and have lost its disk, and an old disk looks like a good one. So it counts only once it has heard R + 1
   registrars, itself included, or R that have caught up. `test_an_old_or_empty_disk_does_not_bring_it_back` builds the case: two of three hosts lack the revocation.
-  The price is that in a plant of three, a restart beside a dead host stops named tokens. No rule can tell that from the bad case, so a person decides, with `trust`.
+  The price is that in a plant of three, a reboot beside a dead host stops named tokens. Nothing on a disk can tell that from a restored image, so a person decides, with `trust`.
+  A restart of the process alone did so too at first. Now a host that has caught up leaves the digest of its list in the machine's memory, and removes it before each change.
+  A process whose disk matches that mark is as a host that was frozen. Like a frozen one, it cannot know if the same host ran on another machine meanwhile.
+  Voting the dead host out would cover reboots, but needs steady polling, and then blocks a revocation when another host dies and the first returns.
 - **All hosts as registrars.** One `vplc status` with a named token makes every host compare: 89,700 calls at 300 hosts. With seven it is 2,093.
 
 Comparing is lazy. It happens when a named token is shown and half the lease is gone, and sends only a digest if the lists agree. A plant with no named tokens makes no call.

@@ -9,6 +9,7 @@
 #include "cli/session.hpp"
 #include "cli/table.hpp"
 #include "client/credentials.hpp"
+#include "client/limits.hpp"
 #include "client/token_round.hpp"
 #include "os/clock.hpp"
 
@@ -108,21 +109,32 @@ client::TokenList held_in(client::TokenList list) {
   return list;
 }
 
-void require_controllers(const plant::Plant& plant) {
-  for (const std::string& pattern : writes) {
-    const auto covered = [&](const plant::Controller& controller) {
-      return client::covers_controller(pattern, controller.name);
-    };
-    if (std::ranges::none_of(plant.controllers, covered)) {
-      throw InputError(fmt::format("'{}' names none of the plant's controllers", pattern));
+/// Throws InputError unless some running controller has what the pattern names.
+void require_tag(const plant::Plant& plant, const client::Client& hosts,
+                 const std::string& pattern) {
+  const std::string too_large = fmt::format("takes at most {}", client::kMaxTagBytes);
+  std::string fault = "the plant has no such controller";
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    const std::string& name = plant.controllers[index].name;
+    for (const std::string_view tag : client::tags_of(pattern, name)) {
+      if (tag == "*") return;
+      const client::Reply reply = hosts.read(index, {std::string(tag)}, kRoundTimeout);
+      if (reply.done() || reply.message.ends_with(too_large)) return;
+      if (reply.result != client::Result::bad_input) {
+        return fmt::print(stderr, "warning: '{}' could not be checked: {}\n", pattern,
+                          reply.message);
+      }
+      fault = fmt::format("in {}, {}", name, reply.message);
     }
   }
+  throw InputError(fmt::format("'{}' names no tag: {}", pattern, fault));
 }
 
 void issue(const plant::Plant& plant) {
   const client::Grant grant{holder, writes, operates, deploys};
   check(grant);
-  require_controllers(plant);
+  const client::Client client(plant, plant::Access::operate);
+  for (const std::string& pattern : writes) require_tag(plant, client, pattern);
   if (file.empty()) file = holder + ".token";
   if (std::filesystem::exists(file)) throw InputError(file + " exists. Give another with --file");
   Register hosts(plant);

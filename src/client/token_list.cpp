@@ -29,17 +29,6 @@ bool is_made_of(std::string_view text, std::string_view signs) {
   });
 }
 
-/// The tag's part, for each way to split the pattern that covers this controller. There may be
-/// several, since controllers and tags both may have dots in their names.
-std::vector<std::string_view> tags_of(const std::string& pattern, const std::string& controller) {
-  std::vector<std::string_view> tags;
-  for (auto dot = pattern.find('.'); dot != pattern.npos; dot = pattern.find('.', dot + 1)) {
-    if (fnmatch(pattern.substr(0, dot).c_str(), controller.c_str(), 0) != 0) continue;
-    tags.push_back(std::string_view(pattern).substr(dot + 1));
-  }
-  return tags;
-}
-
 bool covers_tag(std::string_view listed, std::string_view tag) {
   if (listed == "*") return true;
   if (tag.size() < listed.size() || strncasecmp(tag.data(), listed.data(), listed.size()) != 0) {
@@ -108,8 +97,13 @@ void check(const Grant& grant) {
   }
 }
 
-bool covers_controller(const std::string& pattern, const std::string& controller) {
-  return !tags_of(pattern, controller).empty();
+std::vector<std::string_view> tags_of(const std::string& pattern, const std::string& controller) {
+  std::vector<std::string_view> tags;
+  for (auto dot = pattern.find('.'); dot != pattern.npos; dot = pattern.find('.', dot + 1)) {
+    if (fnmatch(pattern.substr(0, dot).c_str(), controller.c_str(), 0) != 0) continue;
+    tags.push_back(std::string_view(pattern).substr(dot + 1));
+  }
+  return tags;
 }
 
 std::string new_token() {

@@ -33,8 +33,9 @@ struct Grant {
 
 /// Throws InputError if the holder's name or a pattern is malformed.
 void check(const Grant& grant);
-/// Whether the controller's part of a pattern in Grant::writes covers that name.
-bool covers_controller(const std::string& pattern, const std::string& controller);
+/// The tag's part of a pattern in Grant::writes, for each way to split it that covers this
+/// controller. There may be several, since controllers and tags both may have dots in their names.
+std::vector<std::string_view> tags_of(const std::string& pattern, const std::string& controller);
 
 struct Signed {
   std::string time;
