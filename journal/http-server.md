@@ -15,7 +15,7 @@ A connection carried one request, and an answer had to be whole before it was se
 
 A connection is suspended while a handler works on another thread, and while a stream has nothing to say.
 
-Five things in the library had to be allowed for:
+Six things in the library had to be allowed for:
 
 - An answer to the first call for a request ends the connection. So a request with no body, or a small one, is read whole first. A large
   body is still read only when the handler asks, after the token.
@@ -23,6 +23,7 @@ Five things in the library had to be allowed for:
 - It does not watch a suspended connection, so a second epoll set notices a stream's client that has gone.
 - With epoll it never waits during a TLS handshake, but tries to read again at once. A client that connected and said nothing took a whole CPU: 500 ms in 0.5 s.
   So until its first request, a connection with nothing to read is suspended.
+- It sends the head of its refusal twice for a bad `Content-Length` or too many cookies. Its log is the only hook before that, so we answer from there and end the sending side.
 - Its orderly close would leave a TIME_WAIT timer for every call. `ClosingSocket` takes over a copy of the descriptor.
 
 What was lost: a request that is not HTTP, or whose head is over about 32 KB, gets the library's own page and not our JSON.
@@ -37,4 +38,4 @@ CPU time of a host's API threads for one `GET /v1/host` over TLS, from 1,000 cal
 | libmicrohttpd | 1,322 to 1,588 µs | 190 to 209 µs |
 
 So a client that keeps its connection costs a fifth, and one that does not costs 30 to 50% more. Those figures include the spinning in a handshake,
-which a profile found later. The commands and the relay still open a connection for each call.
+which a profile found later. Without it, a call with its own X25519 handshake fell from 1,240 and 1,253 µs to 646 and 680 µs, in two runs of 500 calls each. The commands and the relay still open a connection for each call.

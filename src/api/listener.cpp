@@ -100,18 +100,26 @@ class Listener::Porter {
     }
     options.push_back({MHD_OPTION_END});
     // With TURBO it leaves the end of a connection to ClosingSocket.
-    const unsigned flags =
-        MHD_USE_EPOLL | MHD_ALLOW_SUSPEND_RESUME | MHD_USE_TURBO | (tls ? MHD_USE_TLS : 0);
+    const unsigned flags = MHD_USE_EPOLL | MHD_ALLOW_SUSPEND_RESUME | MHD_USE_TURBO |
+                           MHD_USE_ERROR_LOG | (tls ? MHD_USE_TLS : 0);
     daemon_.reset(MHD_start_daemon(
-        flags, 0, nullptr, nullptr, on_request, nullptr, MHD_OPTION_LISTEN_SOCKET,
-        os::checked(duplicate(port.get()), "the API's port"), MHD_OPTION_NOTIFY_CONNECTION,
-        on_connection, this, MHD_OPTION_URI_LOG_CALLBACK, on_first_line, nullptr,
-        MHD_OPTION_NOTIFY_COMPLETED, on_completed, nullptr, MHD_OPTION_ARRAY, options.data(),
-        MHD_OPTION_END));
+        flags, 0, nullptr, nullptr, on_request, nullptr, MHD_OPTION_EXTERNAL_LOGGER, on_fault, this,
+        MHD_OPTION_LISTEN_SOCKET, os::checked(duplicate(port.get()), "the API's port"),
+        MHD_OPTION_NOTIFY_CONNECTION, on_connection, this, MHD_OPTION_URI_LOG_CALLBACK,
+        on_first_line, nullptr, MHD_OPTION_NOTIFY_COMPLETED, on_completed, nullptr,
+        MHD_OPTION_ARRAY, options.data(), MHD_OPTION_END));
     if (daemon_) return;
     if (!tls) throw std::runtime_error("libmicrohttpd did not start");
     throw InputError(fmt::format("{} and {} are not a certificate and its key in PEM form",
                                  tls->certificate.string(), tls->key.string()));
+  }
+
+  /// The library does not say which connection it means.
+  static void on_fault(void* self, const char* /*format*/, va_list /*values*/) {
+    contain([&] {
+      for (auto& [socket, visitor] : static_cast<Porter*>(self)->visitors_)
+        visitor.refuse_if_head_is_faulty();
+    });
   }
 
   static void on_connection(void* self, MHD_Connection* connection, void** visitor,

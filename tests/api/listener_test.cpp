@@ -78,6 +78,22 @@ TEST_F(ListenerTest, ALargeBodyIsNotAwaitedUnlessItIsWanted) {
   EXPECT_THAT(client.read_answer(), StartsWith("HTTP/1.1 403"));
 }
 
+TEST_F(ListenerTest, AFaultyHeadGetsOneAnswer) {
+  std::string cookies = "Cookie: ";
+  for (int count = 0; count < 4000; ++count) cookies += "a=b;";
+  RawClient bystander(address_);
+  bystander.send("GET /other HTTP/1.1\r\n");
+  for (const char* header : {"Content-Length: -1", "Content-Length: 1x", "Content-Length: ",
+                             "Content-Length: 99999999999999999999999", cookies.c_str()}) {
+    RawClient client(address_);
+    client.send(fmt::format("PUT /echo HTTP/1.1\r\n{}\r\n\r\n1", header));
+    EXPECT_THAT(client.read_answer(), AllOf(StartsWith("HTTP/1.1 400"), HasSubstr("bad_input")));
+    EXPECT_EQ(client.read_answer(), "");
+  }
+  bystander.send("\r\n");
+  EXPECT_THAT(bystander.read_answer(), EndsWith("/other "));
+}
+
 TEST_F(ListenerTest, AHeadThatNeverEndsIsCutOff) {
   RawClient client(address_);
   client.send("GET /first HTTP/1.1\r\n\r\nGET /second HTTP/1.1\r\nX: ");

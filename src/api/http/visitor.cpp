@@ -1,6 +1,7 @@
 #include "api/http/visitor.hpp"
 
 #include <fmt/core.h>
+#include <gnutls/gnutls.h>
 #include <microhttpd.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -76,13 +77,14 @@ void Visitor::enter(Phase phase, Duration time) {
 }
 
 void Visitor::begin_request(std::string_view target) {
-  has_asked_ = true;
+  has_asked_ = awaits_head_ = true;
   deadline_ = std::min(deadline_, os::now() + client::kHeadTimeout);
   // The library's own decoded path would end at a %00.
   path_ = percent_decode(std::string(target.substr(0, target.find('?'))));
 }
 
 bool Visitor::proceed(const char* method, std::string_view piece) {
+  awaits_head_ = false;
   if (phase_ == Phase::dropped) return false;
   if (!exchange_) {
     if (house_.closing) return false;
@@ -113,6 +115,28 @@ bool Visitor::proceed(const char* method, std::string_view piece) {
   enter(Phase::being_answered, kNoLimit);
   suspend();
   return true;
+}
+
+void Visitor::refuse_if_head_is_faulty() {
+  const auto info = [&](MHD_ConnectionInfoType what) {
+    return MHD_get_connection_info(connection_, what);
+  };
+  if (!awaits_head_ || info(MHD_CONNECTION_INFO_REQUEST_HEADER_SIZE) == nullptr ||
+      info(MHD_CONNECTION_INFO_HTTP_STATUS) != nullptr)
+    return;
+  awaits_head_ = false;
+  const HttpResponse refusal = respond(client::Result::bad_input,
+                                       "the Content-Length is not valid, or the head is too large");
+  const std::string text = fmt::format(
+      "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Type: {}\r\n"
+      "Content-Length: {}\r\n\r\n{}",
+      refusal.content_type, refusal.body.size(), refusal.body);
+  if (const MHD_ConnectionInfo* const tls = info(MHD_CONNECTION_INFO_GNUTLS_SESSION)) {
+    gnutls_record_send(static_cast<gnutls_session_t>(tls->tls_session), text.data(), text.size());
+  } else {
+    ::send(socket_, text.data(), text.size(), MSG_NOSIGNAL);
+  }
+  shutdown(socket_, SHUT_WR);
 }
 
 bool Visitor::take_head(const char* method) {

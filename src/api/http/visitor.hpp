@@ -31,6 +31,9 @@ class Visitor {
   /// False: close the connection.
   bool proceed(const char* method, std::string_view piece);
   void end_request();
+  /// Call it when the library has found a fault. Version 0.9.75 sends the head of its refusal twice
+  /// for a fault in a complete head, so such a request is answered here, ahead of the library.
+  void refuse_if_head_is_faulty();
 
   /// During a TLS handshake the library tries to read again and again, and never waits. So until
   /// its first request, a connection with nothing to read is suspended.
@@ -68,6 +71,7 @@ class Visitor {
   Instant deadline_;
   bool suspended_ = false;
   bool has_asked_ = false;
+  bool awaits_head_ = false;
   bool hung_up_ = false;
 
   std::string path_;
