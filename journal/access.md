@@ -25,11 +25,15 @@ Three things were wrong in the first draft:
 - **A majority for the lease too.** With two hosts, one death would have locked every operator out. R is 1 there, and it is revoking that needs both.
 - **Counting a restarted host.** It may be one of the W and have lost its disk, and an old disk looks like a good one. So it counts only once it has heard R + 1
   registrars, itself included, or R that have caught up. `test_an_old_or_empty_disk_does_not_bring_it_back` builds the case: two of three hosts lack the revocation.
-  The price is that in a plant of three, a reboot beside a dead host stops named tokens. Nothing on a disk can tell that from a restored image, so a person decides, with `trust`.
-  A restart of the process alone did so too at first. Now a host that has caught up leaves the digest of its list in the machine's memory, and removes it before each change.
-  A process whose disk matches that mark is as a host that was frozen. Like a frozen one, it cannot know if the same host ran on another machine meanwhile.
-  Voting the dead host out would cover reboots, but needs steady polling, and then blocks a revocation when another host dies and the first returns.
+  The price is that in a plant of three, a restart beside a dead host stops named tokens. No rule can tell that from the bad case, so a person decides, with `trust`.
 - **All hosts as registrars.** One `vplc status` with a named token makes every host compare: 89,700 calls at 300 hosts. With seven it is 2,093.
+
+A way round that price was built and taken out again. A host that had caught up left the digest of its list in `/dev/shm`, and a new process whose disk matched
+that mark counted at once. Named tokens then outlasted a restart of the process beside a dead host, though not a reboot. But the mark only shows that this
+machine's disk is as this machine left it. Let host1 run on another machine for a while and confirm a revocation with host2, which host3 misses. Back on its first
+machine, with host2 down, it matches its old mark, and it and host3 take the revoked token. That was found by reasoning, not in a run. A failure may cost time but never a right answer, so
+a host catches up after every start. `test_too_few_hosts_confirm_nothing_until_they_are_trusted` fails with such a mark.
+Voting the dead host out was not built: it needs steady polling, and blocks a revocation when another host dies and the first returns.
 
 Comparing is lazy. It happens when a named token is shown and half the lease is gone, and sends only a digest if the lists agree. A plant with no named tokens makes no call.
 

@@ -1,11 +1,10 @@
 #include "api/token_keeper.hpp"
 
-#include <fmt/ranges.h>
+#include <fmt/core.h>
 
 #include <set>
 #include <utility>
 
-#include "api/token_mark.hpp"
 #include "api/turn.hpp"
 #include "base/error.hpp"
 #include "base/file.hpp"
@@ -32,7 +31,7 @@ constexpr Duration kTimeToCatchUp = 10s;
 
 struct TokenKeeper::Memory {
   /// A file that is missing or damaged is as an empty disk.
-  explicit Memory(const plant::Host& host) : file(host.data_folder / "tokens.json"), mark(host) {
+  explicit Memory(std::filesystem::path list_file) : file(std::move(list_file)) {
     try {
       const auto news = client::decode_token_news(read_file(file, client::kMaxValueBytes));
       if (news) list = news->entries;
@@ -42,25 +41,7 @@ struct TokenKeeper::Memory {
     summary = client::summary_of(list);
   }
 
-  /// With `saving` held, as for the next.
-  [[nodiscard]] std::string state() const {
-    return fmt::format("{} {}", summary, fmt::join(registrars, " "));
-  }
-
-  void leave_mark() const {
-    if (!list.empty()) mark.set(state());
-  }
-
-  void become_complete() {
-    if (complete) return;
-    const std::scoped_lock lock(saving);
-    if (saved) leave_mark();
-    complete = true;
-  }
-
   const std::filesystem::path file;
-  /// Is there only while the host is `complete` and its disk has all that it has confirmed.
-  const TokenMark mark;
   const Instant started = now();
   /// Held for a whole comparison, and guards `next_comparison`.
   std::mutex comparing;
@@ -70,7 +51,7 @@ struct TokenKeeper::Memory {
   std::atomic<bool> saved = true;
   std::atomic<bool> complete = false;
   std::atomic<Instant> lease_end = Instant::min();
-  /// Guards the rest, which changes only with `saving` held too.
+  /// Guards the rest.
   mutable std::mutex mutex;
   client::TokenList list;
   std::string summary;
@@ -84,19 +65,13 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
       audit_(audit),
       registrars_(plant),
       credentials_(client::credentials_of(plant, plant::Access::operate)),
-      memory_(memory ? std::move(memory) : std::make_shared<Memory>(plant.hosts[host])) {
+      memory_(memory ? std::move(memory)
+                     : std::make_shared<Memory>(plant.hosts[host].data_folder / "tokens.json")) {
   std::set<std::string> names;
   for (const std::uint32_t each : registrars_.hosts) names.insert(plant.hosts[each].name);
-  std::unique_lock lock(memory_->mutex);
-  if (memory_->registrars != names) {
-    lock.unlock();
-    const std::scoped_lock saving(memory_->saving);
-    lock.lock();
-    // Most of the old registrars need not be most of the new.
-    const bool has_just_started = std::exchange(memory_->registrars, names).empty();
-    memory_->complete = has_just_started && memory_->mark.says(memory_->state());
-    if (!memory_->complete) memory_->mark.clear();
-  }
+  const std::scoped_lock lock(memory_->mutex);
+  // Most of the old registrars need not be most of the new.
+  if (std::exchange(memory_->registrars, names) != names) memory_->complete = false;
   if (!memory_->list.empty()) catch_up();
 }
 
@@ -159,7 +134,7 @@ void TokenKeeper::compare(const std::stop_token& stop) {
       });
   for (const auto& [host, answer] : round.answers) take(answer.entries);
   if (suffices(round)) {
-    memory.become_complete();
+    memory.complete = true;
     memory.lease_end = began + client::kTokenLease;
   }
   memory.next_comparison = now() + kPause;
@@ -179,11 +154,9 @@ void TokenKeeper::take(const client::TokenList& entries) {
     memory.summary = client::summary_of(memory.list);
     text = encode(TokenNews{.entries = memory.list});
   }
-  memory.mark.clear();
   try {
     replace_file(memory.file, text, os::sync_file);
     os::sync_folder(memory.file.parent_path());
-    if (memory.complete) memory.leave_mark();
     memory.saved = true;
   } catch (const std::system_error&) {
     memory.saved = false;
@@ -211,7 +184,7 @@ client::Reply TokenKeeper::exchange(std::string_view body) {
   const std::optional<TokenNews> news = client::decode_token_news(body);
   if (!news) throw InputError("the body is not a list of tokens");
   take(news->entries);
-  if (news->complete) memory_->become_complete();
+  if (news->complete) memory_->complete = true;
   const std::scoped_lock lock(memory_->mutex);
   TokenNews own{
       .summary = memory_->summary, .complete = memory_->complete, .saved = memory_->saved};

@@ -2,7 +2,6 @@
 
 import json
 import os
-import pathlib
 import shutil
 import signal
 import tomllib
@@ -34,13 +33,6 @@ SPEED = "/v1/controllers/line/tags/Speed"
 class TokenCase(PlantCase):
     def write_plant(self):
         self.write_small_plant(PROGRAM, CONTROLLER.format(network=own_network(self.folder)))
-        self.addCleanup(self.clear_machines_memory)
-
-    def clear_machines_memory(self, host="*"):
-        """As a reboot does."""
-        marks = f"vplc-tokens-{host}-{own_network(self.folder)}*"
-        for mark in pathlib.Path("/dev/shm").glob(marks):
-            mark.unlink()
 
     def issue(self, holder, *roles):
         self.run_vplc("token", self.plant, "issue", holder, "--file", self.folder / holder, *roles)
@@ -220,21 +212,11 @@ class RevocationTest(TokenCase):
         self.refuses("host2", self.leaver)
         self.wait_for_answer("host2", self.stayer, 200)
 
-    def test_a_host_that_restarts_beside_a_dead_one_goes_on(self):
-        self.signal_host("host3", signal.SIGKILL)
-        self.revoke()
-        self.signal_host("host1", signal.SIGKILL)
-        self.start("host", self.plant, "host1")
-        for host in ("host1", "host2"):
-            self.refuses(host, self.leaver)
-            self.wait_for_answer(host, self.stayer, 200)
-
     def test_too_few_hosts_confirm_nothing_until_they_are_trusted(self):
         for host in ("host2", "host3"):
             self.signal_host(host, signal.SIGKILL)
         self.revoke(statuses=(1,))
         self.refuses("host1", self.leaver)
-        self.clear_machines_memory("host2")
         self.start("host", self.plant, "host2")
         self.refuses("host2", self.leaver)
         self.wait_for_answer("host2", self.stayer, 503)
