@@ -152,6 +152,19 @@ TEST(Takeover, AStandbyWithDamagedMemoryIsCopiedAfreshAndNeverTakesOver) {
   EXPECT_EQ(read_tag(plant.world, 0, "Trips"), 0U);
 }
 
+TEST(Takeover, EachCopyFindsDamageInMemoryThatNoScanTouches) {
+  for (const std::uint32_t host : {0, 1}) {
+    Scenario plant({.clients = 0});
+    ASSERT_EQ(write_tag(plant.world, 0, "Churn", 0), Outcome::done);
+    const auto entry = read_tag(plant.world, 0, "Recipe[300]");
+    const st::Program& program = *plant.world.setup().programs[0].program;
+    plant.host(host).damage(0, program.find_tag("Recipe[300]").region.offset);
+    plant.run_periods(100);
+    EXPECT_EQ(plant.count(Milestone::mismatch), 1) << host;
+    EXPECT_EQ(read_tag(plant.world, 0, "Recipe[300]"), entry) << host;
+  }
+}
+
 TEST(Takeover, AStandbyWithDamagedMemoryRepairsItBeforeAHandover) {
   Scenario plant({.clients = 0, .large = true});
   const st::Program& program = *plant.world.setup().programs[0].program;
