@@ -82,6 +82,27 @@ In the simulator, over 240 spells at under a third of the speed, with short stal
 | And four times the lag | 253 | 517 |
 | And half the lead, since the lag takes three periods to show | 144 | 322 |
 
+### A field that is late for all
+
+A log of the lanes in a noisy run showed a gap of 7 periods in which no lane had stood still. The field had, for a moment, and then got four to five times its usual datagrams for 5 ms:
+three repeats of each frame, a member's probe that draws two answers, and tests. That is just over what six CPUs can take, so the field stayed late, and drew more.
+The lag does not see this, since hosts are prompt. The allowance does not stop it, since 30 lanes have saved up some 17,000 datagrams.
+
+Real-time threads then stopped all of the field's CPUs 12 times in 4 s, for 1 to 2.5 ms. The reference load, one seed, one run for each figure:
+
+| | Trips | Misses | Longest gap, in periods | After the stops of 1.5 ms |
+|---|---|---|---|---|
+| Before | 4,864, 4,182 | 19,377, 17,260 | 7.11, 6.06 | 2.3 to 6.1 |
+| No repeats or probes at all, as the floor | 700 | 12,121 | 4.06 | 2.0 to 2.1 |
+| A reserve of 16 datagrams | 1,234 | 10,310 | 4.07 | 2.1 |
+| **`FieldPace`** | 2,229, 2,162 | 14,582, 13,959 | 5.07, 5.06 | 2.1 to 4.0 |
+
+A reserve of 16 would not cover one dead standby's frames and a probe. With stops of 1.5 to 3.5 ms, a reserve of 128 gained nothing and one of 48 a tenth of the trips.
+`FieldPace` has two rules, which were not measured apart. While a lane hears no segment, one controller repeats for all. And once answers show that repeats were needless, frames get one repeat and no probe.
+Neither changes a lane with one controller. In the simulator, a field that is 0.75 of a period late draws 3.7 times the usual datagrams, where it drew 5.9. The same 24,000 fresh histories were run before and after, and the twelve families that we compared had no failure in either.
+
+This halves the trips and turns no miss into a hold: after a stop of 1.5 ms the inputs are too old even at the floor. The rest would need an answer to say how long its frame had waited, which is a change to every coupler.
+
 ## What failed
 
 | Tried | Result |

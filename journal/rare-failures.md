@@ -96,3 +96,11 @@ With pauses of 10 to 40 ms, none of the trips fell in the first second, in which
 | `resume` needed with no copy destroyed (`reshape` 71002309) | The owner ran alone when its only coupler rebooted, and its heir was frozen and then lost its seat. Nobody was left to rule that heir out |
 | Two copies that wake into a field whose round trip is longer than a period can still take 14 periods to settle | The first long round is not believed, so one rival fences the winner once more |
 | A lossy host becomes second member again, in 4 `grey` histories of 20,000 | Its takeovers had the healthy owner shunned, and a shunned owner tries nobody out. [That rule](lag.md) keeps two standbys under noise, which is far commoner |
+
+## Controllers that did not start
+
+One drill at 1.5 times the reference load ended after 30 s with 17 of 900 controllers `lost`, though no fault was injected. Compilers had just filled the disk's queue. Its logs were not kept.
+
+We guessed that a seat had given up two starts in a row, for want of its disk, and that another seat still knew only the first. A report names just the last start that was given up.
+A script with slow disks, staggered starts and stalls did not show that in 400 seeds, with or without a mend, so the mend was dropped and the script kept.
+Nor did the real plant lose any with 18 GB written beside it: it started in 19 s. The cause is not known.

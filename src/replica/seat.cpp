@@ -108,6 +108,7 @@ void Seat::on(const wire::Claim& claim, Instant /*arrived*/) {
 }
 
 void Seat::on(const wire::Answer& answer, Instant arrived) {
+  if (answer.post < wire::kFirstWitness) context_.services.field_pace.note_answer(arrived);
   starter_.on_answer(answer);
   if (copy_ && answer.promised > copy_->epoch) hear_of(answer.promised);
   if (!copy_) return;

@@ -3,6 +3,7 @@
 #include "replica/io/outbox.hpp"
 #include "replica/lane.hpp"
 #include "schedule/detector.hpp"
+#include "schedule/field_pace.hpp"
 #include "schedule/lag.hpp"
 #include "schedule/pacer.hpp"
 #include "schedule/spare_effort.hpp"
@@ -51,6 +52,7 @@ struct Services {
   Instant presence_since;
   schedule::Paths paths;
   schedule::Lag lag;
+  schedule::FieldPace field_pace;
 };
 
 }  // namespace vplc::replica

@@ -20,6 +20,26 @@ TEST(Restart, ACleanStopLosesNothing) {
   plant.count_pulses();
 }
 
+TEST(Restart, StartsThatSlowDisksCutShortNeedNoResume) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    Scenario plant({.hosts = 6, .standbys = 2, .clients = 0}, seed);
+    plant.world.excuse_deadlines();
+    ASSERT_TRUE(plant.world.stop_cleanly());
+    Random& random = plant.world.random();
+    for (std::uint32_t i = plant.shape.hosts; i-- > 0;) {
+      plant.host(i).disk().set_delay(8s);
+      plant.host(i).start();
+      plant.world.run_for(between(random, {}, 1s));
+    }
+    for (int step = 0; step < 20; ++step) {
+      plant.host(random.below(plant.shape.hosts)).freeze(between(random, {}, 3s));
+      plant.world.run_for(500ms);
+    }
+    for (std::uint32_t i = 0; i < plant.shape.hosts; ++i) plant.host(i).disk().mend();
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_healthy(); }, 20s)) << seed;
+  }
+}
+
 TEST(Restart, AfterAPowerLossTheCouplersStaySafeUntilAResume) {
   Scenario plant;
   plant.drain_clients();

@@ -92,6 +92,9 @@ void Releaser::on_answer(const wire::Answer& answer) {
     if (retries_ == kMostRetries && couplers_heard_ == 0) {
       retry_at_ = context_.now() + context_.timing.frame_retry / 2 + context_.lag();
     }
+    if (retries_ > 0 && couplers_heard_ == 0 && !answer.needed_repeat) {
+      context_.services.field_pace.note_needless_repeat(context_.timing, context_.now());
+    }
     // The copies compare their counts, and only the owner asks segments that are not driven.
     if (has_bit(segments_, answer.post)) couplers_heard_ += std::popcount(answer.present);
   }
@@ -108,6 +111,18 @@ void Releaser::on_answer(const wire::Answer& answer) {
 void Releaser::poll(Instant now) {
   if (now >= pass_on_at_) hurry(now);
   if (now < retry_at_) return;
+  schedule::FieldPace& pace = context_.services.field_pace;
+  if (retries_ == 0) {
+    field_is_late_ = pace.is_late(now);
+  } else if (field_is_late_) {
+    retry_at_ = kNever;
+    return;
+  } else if (!pace.may_repeat_again(context_.timing, repeated_at_, now)) {
+    retries_ = std::max(retries_, kMostRetries - 1);
+    retry_at_ = now + context_.timing.frame_retry / 4;
+    return;
+  }
+  repeated_at_ = now;
   std::uint64_t posts = pending();
   for (const std::size_t post : Bits(posts & indebted_)) {
     if (debts_[post] >= kMostDebt) posts &= ~bit(post);

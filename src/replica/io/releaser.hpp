@@ -39,6 +39,7 @@ class Releaser {
   [[nodiscard]] Instant deadline() const { return std::min(retry_at_, pass_on_at_); }
   [[nodiscard]] bool holding() const { return pass_on_at_ != kNever; }
   [[nodiscard]] std::uint32_t retries() const { return retries_; }
+  [[nodiscard]] bool field_is_late() const { return retries_ > 0 && field_is_late_; }
   /// Posts that have answered a frame of this scan, and the couplers in those answers.
   [[nodiscard]] std::uint64_t heard() const { return heard_; }
   [[nodiscard]] std::uint32_t couplers_heard() const { return couplers_heard_; }
@@ -83,6 +84,9 @@ class Releaser {
   std::uint64_t heard_earlier_ = 0;
   std::uint32_t couplers_heard_ = 0;
   std::uint32_t retries_ = 0;
+  /// When it last repeated them, and whether the whole field was known to be late at the first.
+  Instant repeated_at_;
+  bool field_is_late_ = false;
   Instant retry_at_ = kNever;
   Instant pass_on_at_ = kNever;
   /// By post: for how many scans its needless repeats still count against it. The lane's allowance

@@ -413,7 +413,8 @@ void Owner::repeat_frames(Instant now) {
   Context& context = copy_.context;
   const std::uint32_t before = releaser.retries();
   releaser.poll(now);
-  if (releaser.retries() == before || releaser.newly_silent() == 0) return;
+  if (releaser.retries() == before || releaser.newly_silent() == 0 || releaser.field_is_late())
+    return;
   // After a long record there is no time to wait for a second repeat.
   const bool last_chance = before == 0 && scan_at() - now < context.timing.frame_retry * 2;
   if (before != 1 && !last_chance) return;
