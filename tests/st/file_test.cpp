@@ -68,7 +68,7 @@ TEST_F(Files, SourcesGiveOneProgramHoweverTheyAreSaved) {
 }
 
 TEST_F(Files, ShippedCodeThatAFullDiskHasNoRoomForGivesWayToAnEarlierBuild) {
-  const std::string shipped =
+  std::string shipped =
       read_file(compile_text(kCounter, cached_)->machine_code().library, 1 << 20);
   cached_.code_source = [&](const std::string&) { return shipped; };
   const fs::path source = saved("main.st", kCounter);
