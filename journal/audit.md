@@ -13,9 +13,26 @@ The audit gained a listener that spoils its own copy of a linked value. That and
 | It gave 12.3 s for the return of all standbys, where the hosts' logs gave 0.56 s. An owner had been deposed, and got the controller back later | Mended |
 | `vplc resume --force` advised a resume for 8 of 132 controllers, whose woken copy gave up during the call | Mended. The client had chosen its verb only once |
 | A host that had built a program itself could not restart on a full disk, once a deploy had shipped the same code. Seed 982 found it | Mended |
-| After a rack died, two members outbid each other from epoch 17 to 161 in 0.4 s, though they could reach each other. One had won with no pledge, and their field was slow | Not mended. Once either has committed, nothing seems to make the other give way |
+| After a rack died, two members outbid each other from epoch 17 to 161 in 0.4 s, though they could reach each other. One had won with no pledge, and their field was slow | [Mended](rare-failures.md#duels-on-a-slow-field) |
 
-On f6c08ba, seeds 9800 to 9836 had 943 faults and no finding. On 628dae3 and a busy machine, seeds 981 to 985 with `--network` had that full disk, and 13 `slow_status`.
+On f6c08ba, seeds 9800 to 9836 had 943 faults, 8.0 million outputs, a longest unexcused gap of 1.68 periods, one unexcused trip and no finding. On 628dae3 and a busy machine, seeds 981 to 985 with `--network` had that full disk, and 13 `slow_status`.
+
+## The final build of 0.4.0
+
+On 00f92f5, seeds 9900 to 9925 and 9930 to 9959 each ran once, with `--faults 90 --seconds 130`. Seeds 9956 to 9959 drew only from the cuts, `overlap`, `alone`, `rack` and `troubled_drain`.
+[Promises](../docs/promises.md#results) has the totals. The gap of 1.81 periods came between faults, in a medium plant. The longest in a fault was 1.68, at a rack's death.
+
+**Seed 9922 with `--network` failed, with 908 `lost_write` and 890 `not_once`.** All are of one ledger, and follow from two writes:
+
+1. A `blackout` sent SIGTERM to all hosts. The last one ran that ledger alone for a few scans, and confirmed writes in cycles 2078 and 2080 with `copies` 1.
+2. The audit put back that host's disk from before the fault. It does not print which of its three ways it spoils a disk, so that was found by replaying its random draws,
+   which also gave the hosts' order of starting and the next fault's target.
+3. `vplc resume` restored cycle 2076, and said that any later scans were lost. It named no disk, since an old one looks sound.
+
+The ledger counts its writes, so it was one behind from then on, and every later sight of it was a finding. The manual states this limit, and seed 9615 below was its like with a damaged disk.
+The audit does not excuse it, and was left so: it can fail in this way whenever a `blackout` spoils the disk of the host that stopped last.
+
+`test_whole_plant.py` passed with `VPLC_ROUNDS=3` and seeds 9926 to 9929, the last three with cuts. Links lapsed only when two hosts failed at the same moment.
 
 ## Three copies on separate machines
 

@@ -24,8 +24,16 @@ The faults are named as in [the manual](../docs/scale.md#30-hosts-on-30-machines
 | 628dae3, 16 | 15, 1 | late | 1.81, 1.21, 1.20 | 0, 0 | 0 | 19 | 0 | 664 of 653,038 | 149 | 413 | 272, 114 |
 | 628dae3, 17 | 20, 2 | held | 1.77, 1.20, 1.20 | 0, 0 | 0 | 0 | 0 | 30 of 489,865 | 61 | 319 | 47, 72 |
 | 628dae3, 18 | 20, 1 | held | 1.69, 1.20, 1.21 | 0, 0 | 0 | 0 | 0 | 663 of 489,264 | 165 | 551 | 328, 622 |
+| 00f92f5: racks and cuts | 20, 2 | late | 2.03, 1.30, 1.69 | 40, 40 | 40 | 175 | 19 | 239 of 1,578,535 | 212 | 712 | 833, 95 |
 
 The second field's VM was replaced after the chaos run. A second standby had stayed out for 23 s at stretch 10, and [now](lag.md) is back within 0.17 s.
+
+The last row had `--interlocks` and 11 faults by `--fault`: three `kill` and five `block-replication` of 4 s, and `rack` for 5 s on each of the three racks.
+It compared 23,650,925 outputs and 4,636,048 linked values, and none was wrong. No link timed out.
+
+- All 40 trips came at the first rack's death, with a pause of 20 ms between two surviving hosts. The other racks had gaps of up to 1.94 periods.
+- By the hosts' logs, no controller's epoch rose by more than 24 in a rack's death, which is three claims. The earlier duel went from 17 to 161.
+- No cut host kept a controller. Each logged some eight as `degraded`, which their standbys had by then taken over.
 
 The audit's runs had stretch 20, two standbys and links. Scripts that are not in this repository ran them, since a drill's own clients would spoil the witness's recipe.
 
