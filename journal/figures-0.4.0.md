@@ -3,6 +3,71 @@
 [The manual](../docs/performance.md) has the method. Each set had a 32-core virtual machine of its own, on which the two builds alternated. Release 0.3.0 is e5b6b79.
 Gaps are in periods at 2, 10 and 100 ms. *Stolen* is the CPU time that other tenants took, in seconds. No run that reported had a wrong value or an unchecked scan.
 
+The last builds come first. Later sections are of earlier builds.
+
+## The last build, 00f92f5, against 0.3.0
+
+One quiet machine, with seeds 6101, 6102 and 6103. The manual has the trips and the headline's gaps. This is the rest: the gap at 2 ms, or *lost* controllers.
+
+| | 0.3.0 | New |
+|---|---|---|
+| Stolen in the headline | 10, 0, 0 | 1, 2, 1 |
+| Brownout | 8.90, 5.81, 5.25 | 5.71, 3.22, 4.10 |
+| Its takeovers | 6,910, 4,178, 1,705 | 640, 406, 523 |
+| Brownout with no standbys | 3.26 with 183 trips, 1.84, 1.81 | 1.81, 1.93, 1.79. The last was late, with no trip |
+| Stalls | 1.86, 2.22, 2.13 | 2.01, 2.10, 1.71 |
+| Overlap | 4, 8 and 7 lost | 1.77 with 2.03 at 10 ms, 1.83, 1.52 |
+| One standby and no fault, 5 s | 1.75, 1.45, 1.45 | 1.33, 1.32, 1.28 |
+| 1.5 times the load | 3 lost; 973; 1,764 | 1.85, 2.00, 2.07. At 10 ms 6.12, 3.42, 2.10 |
+| One coupler to a datagram, half the load | 2 lost and cut off; twice 2.8 million trips | 44.4, 24.6, 19.2, at 191 to 229 µs a scan |
+
+At 1.5 times the load it is now the 10 ms lanes that miss most. They have about five CPUs for 30 lanes, and a changeover's 64 KB records wait for each other there. That is a guess from one run's stages.
+
+## The same build on machine A
+
+| Run, seed | Stolen | Gaps | Trips | Machine stops | Degraded per million |
+|---|---|---|---|---|---|
+| Headline, 8101 | 22 | 6.07, 1.94, 1.37 | 1,113 | 408 | 20.1 |
+| Headline, 8102 | 17 | 22.11, 2.99, 1.25, with stalls of up to 36 ms | 6,190 | 390 | 15.3 |
+| Headline, 8103 | 20 | 4.06, 1.97, 1.71 | 432 | 343 | 4.7 |
+| One standby, 30 s and 10 kills, 8302 | 5 | 2.05, 3.51, 1.22 | 375 | 75 | 1,119 |
+| No fault, 120 s, 8501 | 8 | 5.03, 1.75, 1.10 | 458 | 101 | 1.7 |
+| The same with no standbys | 13 | 7.51, 1.54, 1.11 | 5,864 | 205 | |
+| No fault, 120 s, 8502 | 11 | 5.95, 2.01, 1.23 | 1,786 | 107 | 3.5 |
+| The same with no standbys | 4 | 7.09, 1.21, 1.15 | 1,192 | 25 | |
+| Deploys with 0.3.0 | 11, 1, 0 | At 2 ms 39.00, 6.05, 17.04 | 15,194, 933, 3,210 | | |
+| Deploys, in turn with those | 6, 1, 0 | At 2 ms 2.33, 1.88, 1.48 | 53, 0, 0 | | |
+
+One standby took 32 µs a scan, 74 MB and 0.78% of the bytes there, and two took 36 to 37 µs, 95 to 98 MB and 1.49%.
+The plant of 300 hosts had 368 of 6,000 controllers protected when its drill gave up, and 2,464 shown as lost. A second try gave no result within 80 s. Between the two, 0.3.0 started in 20 s and held. The cause is not known.
+
+For a few minutes this machine had nothing stolen, and 344f84e then held in single short runs: a brownout of 8 s at 1.81, and half the load with one coupler to a datagram for 4 s at 1.92, at 116 µs a scan.
+So those two misses turn on a factor of 1.3 to 1.8 in the speed of what is nominally the same machine.
+
+## Ten headline runs in a row, on 628dae3
+
+No wrong value and no lost controller in 200 kills. Most near misses were takeovers that met a second short stall.
+
+| Seed | Stolen | Gaps | Trips | Misses outside stops | Machine stops | Degraded per million | All standbys back, ms | Overhead, µs |
+|---|---|---|---|---|---|---|---|---|
+| 22576 | 48 | 6.28, 2.02, 1.23 | 3,154 | 7,064 | 605 | 38.5 | 144 | 43.4 |
+| 25646 | 6 | 2.53, 1.36, 1.56 | 1 | 1 | 12 | 2.9 | 111 | 40.3 |
+| 30117 | 1 | 2.73, 1.46, 1.23 | 322 | 322 | 5 | 6.8 | 116 | 39.5 |
+| 7916 | 0 | 1.92, 1.25, 1.22: held | 0 | 0 | 0 | 0.7 | 118 | 34.2 |
+| 26956 | 1 | 2.06, 1.61, 1.22 | 37 | 37 | 0 | 3.4 | 117 | 39.2 |
+| 24388 | 2 | 3.13, 1.42, 1.22 | 202 | 220 | 1 | 2.0 | 110 | 40.0 |
+| 26295 | 0 | 2.36, 1.31, 1.22 | 134 | 134 | 0 | 2.2 | 118 | 37.3 |
+| 18060 | 0 | 2.01, 1.44, 1.23 | 2 | 2 | 0 | 1.5 | 109 | 36.3 |
+| 26413 | 0 | 2.29, 1.53, 1.22 | 104 | 104 | 0 | 2.5 | 116 | 35.5 |
+| 12944 | 0 | 1.78, 1.41, 1.23: held | 0 | 0 | 0 | 0.7 | 110 | 33.4 |
+
+Before those, 2c4457f alternated with 0.3.0, with 61, 2 and 0 s stolen against 504, 0 and 0. It had gaps of 8.75, 2.08 and 1.50, and 5,397, 29 and 0 trips. Release 0.3.0 lost a controller in its first run, and held the
+others at 1.67 and 1.94. So on a quiet machine the headline is no better than 0.3.0's: a third copy costs the CPU that the rounds saved. With 214 to 463 s stolen, 5adab37 had gaps of 18 to 304 periods and
+up to 2.9 million trips, and two of its three runs ended early for a cause that was not seen.
+
+We guessed that a takeover has a round trip too many. A log of the lanes says no: from the claim to the new owner's frames took 370 µs for four controllers, of which the pairing was 50.
+Nor do our own sleeping CPUs cause the stalls. Bare threads spinning on 27 CPUs met no more of them with five others waking, with fresh memory being touched, or with 31 spinning.
+
 ## The headline: 120 s and 20 kills, on 0b60d93
 
 This machine was very busy. All three runs of 0.3.0 lost a controller and ended early. None of the new build started.
