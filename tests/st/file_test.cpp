@@ -68,8 +68,7 @@ TEST_F(Files, SourcesGiveOneProgramHoweverTheyAreSaved) {
 }
 
 TEST_F(Files, ShippedCodeThatAFullDiskHasNoRoomForGivesWayToAnEarlierBuild) {
-  std::string shipped =
-      read_file(compile_text(kCounter, cached_)->machine_code().library, 1 << 20);
+  std::string shipped = read_file(compile_text(kCounter, cached_)->machine_code().library, 1 << 20);
   cached_.code_source = [&](const std::string&) { return shipped; };
   const fs::path source = saved("main.st", kCounter);
   const auto on_a_full_disk = [&] {
