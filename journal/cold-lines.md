@@ -98,7 +98,7 @@ Own code has 1.1 µs of fetching, 1.0 of tags, 1.5 for finding and applying chan
 
 Half of the background is the API, which answers the drill's five requests a second for each host's status, and its clients.
 
-A later profile, on a quiet machine with one standby, gave 22.6 to 25.8 µs in five runs: 14 to 16 in the kernel, 7 to 8 of our own and 1.7 in the background. Sending alone was 10.5,
+Later, a quiet machine with one standby gave 22.6 µs, and 24.0 to 25.8 in three runs under `perf`: 14 to 16 in the kernel, 7 to 8 of our own and 1.7 in the background. Sending alone was 10.5,
 and its largest item 0.6, for freeing what another CPU had read. So whether a run meets 22 now depends more on the machine's other tenants than on anything left in the lane.
 
 A quarter of the kernel's time is for the datagrams between hosts. With one standby, a single partner to a host would halve that, which is about 1.8 µs a scan. But one
