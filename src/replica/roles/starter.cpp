@@ -246,7 +246,9 @@ std::optional<Launch> Starter::launch() {
     ledger = {.time = saved.time,
               .write_count = saved.write_count,
               .stopped = with_flag(saved.stopped, kStoppedForLinks, false),
-              .writes = saved.writes};
+              .writes = saved.writes,
+              .birth = saved.birth,
+              .revision = saved.revision};
   } else {
     restored.state.resize(kLedgerBytes);
     restored.state.insert(restored.state.end(), edition.initial_image->begin(),

@@ -56,6 +56,10 @@ struct Ledger {
   Duration paused{};
   /// 1 from the start of a run until its program has run. Only retained values came along.
   std::uint64_t unrun = 0;
+  /// Names the first run, from initial values, that this state descends from. 0 if not known.
+  std::uint64_t birth = 0;
+  /// The newest revision of the plant whose program this state has run. 0 if not known.
+  std::uint64_t revision = 0;
 
   [[nodiscard]] Duration clock() const { return time + paused; }
   [[nodiscard]] std::span<const Force> active_forces() const {
