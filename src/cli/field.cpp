@@ -12,6 +12,7 @@
 #include "deploy/watch.hpp"
 #include "field/panel.hpp"
 #include "os/clock.hpp"
+#include "os/log.hpp"
 #include "os/stop_signals.hpp"
 
 namespace vplc::cli {
@@ -78,14 +79,16 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
       line =
           fmt::format("{} cannot take up revision {} yet: {}", name, newest.number, error.what());
     }
-    if (std::exchange(said, line) != line) std::fputs((line + '\n').c_str(), stderr);
+    if (std::exchange(said, line) != line) os::log(line);
   }
 }
 
 int run_field() {
   const os::Descriptor stop = os::catch_stop_signals();
-  // A closed log must not end the process.
+  // A closed connection or a file size limit must not end the process.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  const os::BackgroundLog writer;
   deploy::Watch watch(deploy::with_archive(
       deploy::read_own(plant_file, plant::every_controller).plant, revisions_folder));
   const plant::Plant plant =
@@ -99,14 +102,15 @@ int run_field() {
        xdp});
   std::optional<field::Panel> panel(std::in_place, plant, index, field);
   for (const std::string& shortfall : field.shortfalls()) {
-    fmt::print(stderr, "{} runs without {}\n", name, shortfall);
+    os::log(fmt::format("{} runs without {}", name, shortfall));
   }
   serve(field, panel, watch, stop);
   const field::Counters counters = field.counters();
   if (counters.dropped() > 0) {
-    fmt::print(stderr, "{} dropped {} malformed, {} forged and {} replayed datagrams\n", name,
-               counters.count(wire::Receipt::malformed), counters.count(wire::Receipt::forged),
-               counters.count(wire::Receipt::replayed));
+    os::log(fmt::format("{} dropped {} malformed, {} forged and {} replayed datagrams", name,
+                        counters.count(wire::Receipt::malformed),
+                        counters.count(wire::Receipt::forged),
+                        counters.count(wire::Receipt::replayed)));
   }
   return kDone;
 }

@@ -19,6 +19,7 @@
 #include "lab/drill/cpu_note.hpp"
 #include "lab/faults/faulty_transport.hpp"
 #include "mqtt/publisher.hpp"
+#include "os/log.hpp"
 #include "os/stop_signals.hpp"
 #include "os/time_zone.hpp"
 #include "plant/keys.hpp"
@@ -77,6 +78,7 @@ void require_catching_up(const deploy::Installer& installer) {
 
 /// Keeps trying while the host needs a revision that it cannot get. Null if it is stopped first.
 std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
+  const os::BackgroundLog writer;
   std::string said;
   do {
     try {
@@ -87,9 +89,7 @@ std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
       return installer;
     } catch (const deploy::ArchiveDown& error) {
       if (std::exchange(said, error.what()) == error.what()) continue;
-      std::fputs(
-          fmt::format("vplc: {} cannot start yet, and keeps trying: {}\n", host_name, said).c_str(),
-          stderr);
+      os::log(fmt::format("vplc: {} cannot start yet, and keeps trying: {}", host_name, said));
     }
   } while (!os::asked_to_stop(stop, kTryEvery));
   return nullptr;
@@ -154,6 +154,7 @@ int run() {
   drill::follow_note(plant, index, options);
 
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
+  const os::BackgroundLog writer;
   os::refresh_time_zone();
   // Before the host writes to its data folder, whose dates tell when an earlier one died.
   history::History history(plant.hosts[index]);
@@ -161,7 +162,7 @@ int run() {
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
   history::Recorder recorder(history, installer);
-  host::EventLog log(plant, index, host, stderr,
+  host::EventLog log(plant, index, host, os::log,
                      std::bind_front(&history::Recorder::alarm, &recorder));
   if (accept_loss) accept_every_loss(host);
   const std::jthread follower = installer.follow(host);

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "deploy/watch.hpp"
+#include "os/log.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -43,8 +44,8 @@ OwnDescription read_own(const fs::path& file, const plant::Wanted& wanted) {
   } catch (const InputError& mistake) {
     std::optional<OwnDescription> own = last_deployed(file, wanted);
     if (!own) throw;
-    fmt::print(stderr, "vplc: going by the description as it was last deployed: {}\n",
-               mistake.what());
+    os::log(
+        fmt::format("vplc: going by the description as it was last deployed: {}", mistake.what()));
     return std::move(*own);
   }
 }

@@ -8,6 +8,7 @@
 
 #include "base/file.hpp"
 #include "deploy/archive.hpp"
+#include "os/log.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -56,8 +57,8 @@ Revision newest_or_kept(const plant::Plant& local) {
     std::optional<Revision> copy = kept(local);
     if (!copy) throw;
     if (!is_outage(error)) {
-      fmt::print(stderr, "vplc: going by revision {} as it was last read: {}\n", copy->number,
-                 error.what());
+      os::log(fmt::format("vplc: going by revision {} as it was last read: {}", copy->number,
+                          error.what()));
     }
     return std::move(*copy);
   }
@@ -67,8 +68,8 @@ Revision newest_known(const plant::Plant& local) {
   try {
     return newest_or_kept(local);
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "vplc: going by {}, which may not be what runs: {}\n",
-               local.file.filename().string(), error.what());
+    os::log(fmt::format("vplc: going by {}, which may not be what runs: {}",
+                        local.file.filename().string(), error.what()));
     return {};
   }
 }
@@ -78,21 +79,21 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
   if (!local_.etcd.empty()) fs::create_directories(local_.cache_folder, read_only);
   first_ = newest_known(local_);
   const std::shared_ptr<const Archive> archive = archive_of(local_);
-  thread_ = repeat(kLookEvery, [this, archive, number = first_.number,
-                                said = std::string()]() mutable {
-    try {
-      const std::uint64_t newest = archive->newest();
-      if (newest <= number) return;
-      Revision revision = archive->get(newest);
-      keep(local_, revision);
-      number = newest;
-      const std::scoped_lock lock(mutex_);
-      news_ = std::move(revision);
-    } catch (const std::exception& error) {
-      if (is_outage(error) || std::exchange(said, error.what()) == error.what()) return;
-      std::fputs(fmt::format("vplc: staying at revision {}: {}\n", number, said).c_str(), stderr);
-    }
-  });
+  thread_ =
+      repeat(kLookEvery, [this, archive, number = first_.number, said = std::string()]() mutable {
+        try {
+          const std::uint64_t newest = archive->newest();
+          if (newest <= number) return;
+          Revision revision = archive->get(newest);
+          keep(local_, revision);
+          number = newest;
+          const std::scoped_lock lock(mutex_);
+          news_ = std::move(revision);
+        } catch (const std::exception& error) {
+          if (is_outage(error) || std::exchange(said, error.what()) == error.what()) return;
+          os::log(fmt::format("vplc: staying at revision {}: {}", number, said));
+        }
+      });
 }
 
 std::optional<Revision> Watch::take() {

@@ -6,6 +6,7 @@
 
 #include "gateway/modbus/make_safe.hpp"
 #include "os/clock.hpp"
+#include "os/log.hpp"
 
 namespace vplc::field {
 namespace {
@@ -145,8 +146,8 @@ Duty DeviceThread::tend(const std::optional<Reading>& reading) {
 
 void DeviceThread::report(const std::string& state) {
   if (std::exchange(reported_, state) == state) return;
-  fmt::print(stderr, "{}/{} at {} is {}\n", controller_.name, coupler_.name,
-             format_address(device_.address), state);
+  os::log(fmt::format("{}/{} at {} is {}", controller_.name, coupler_.name,
+                      format_address(device_.address), state));
 }
 
 }  // namespace vplc::field

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "os/log.hpp"
 #include "os/synced_file.hpp"
 
 namespace vplc::field {
@@ -24,7 +25,7 @@ bool LockMarks::put(const std::string& controller, const std::string& coupler) c
   } catch (const std::system_error& error) {
     cause = fmt::format("its lock cannot be stored: {}", error.what());
   }
-  fmt::print(stderr, "{}/{} stays safe until it is reset, since {}\n", controller, coupler, cause);
+  os::log(fmt::format("{}/{} stays safe until it is reset, since {}", controller, coupler, cause));
   return true;
 }
 

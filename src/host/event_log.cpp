@@ -26,11 +26,11 @@ auto standing(const SeatStatus& seat) {
 
 }  // namespace
 
-EventLog::EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host,
-                   std::FILE* out, AlarmListener on_alarm)
+EventLog::EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host, Sink out,
+                   AlarmListener on_alarm)
     : host_name_(plant.hosts[host_index].name),
       host_(host),
-      out_(out),
+      out_(std::move(out)),
       on_alarm_(std::move(on_alarm)) {
   write("started", fmt::format("pid={} seats={}", getpid(), host.snapshot().seats.size()));
   for (const std::string& right : host.shortfalls()) {
@@ -53,12 +53,8 @@ void EventLog::follow(const plant::Plant& plant) {
 }
 
 void EventLog::write(std::string_view event, std::string_view pairs) const {
-  const std::string line =
-      fmt::format("time={} host={:?} event={}{}{}\n", format_utc(os::calendar_now()), host_name_,
-                  event, pairs.empty() ? "" : " ", pairs);
-  // A log that cannot be written is no reason to stop the plant.
-  std::fputs(line.c_str(), out_);
-  std::fflush(out_);
+  out_(fmt::format("time={} host={:?} event={}{}{}", format_utc(os::calendar_now()), host_name_,
+                   event, pairs.empty() ? "" : " ", pairs));
 }
 
 const Snapshot& EventLog::update() {

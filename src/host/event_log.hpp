@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdio>
 #include <functional>
 #include <map>
 
@@ -8,15 +7,15 @@
 
 namespace vplc::host {
 
-/// Writes a line of key=value pairs for each change between a host's snapshots. Lanes never log,
-/// so a stuck terminal holds up only the thread that calls this.
+/// Writes a line of key=value pairs for each change between a host's snapshots. Lanes never log.
 class EventLog {
  public:
+  using Sink = std::function<void(std::string line)>;
   using AlarmListener =
       std::function<void(std::string_view name, bool raised, std::string_view cause)>;
 
   /// Logs the start, and whatever the host could not get or keep.
-  EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host, std::FILE* out,
+  EventLog(const plant::Plant& plant, std::uint32_t host_index, const Host& host, Sink out,
            AlarmListener on_alarm = {});
 
   /// The host has been reshaped to this plant, which must last until the next such call.
@@ -34,7 +33,7 @@ class EventLog {
   const plant::Plant* plant_ = nullptr;
   std::string host_name_;
   const Host& host_;
-  std::FILE* out_;
+  Sink out_;
   AlarmListener on_alarm_;
   std::map<std::uint32_t, const plant::Controller*> controllers_;
   std::size_t losses_logged_ = 0;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <stop_token>
 
+#include "os/log.hpp"
 #include "os/stop_signals.hpp"
 #include "os/thread.hpp"
 
@@ -22,7 +23,7 @@ void contain(const char* what, auto&& work) {
   try {
     work();
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "vplc: dropped %s: %s\n", what, error.what());
+    os::log(std::string("vplc: dropped ") + what + ": " + error.what());
     os::sleep_until(os::now() + std::chrono::milliseconds(100));
   }
 }

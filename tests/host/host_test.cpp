@@ -205,14 +205,13 @@ TEST_F(HostTest, RefusesADataFolderThatIsInUse) {
 
 TEST_F(HostTest, LogsAChangeOfRole) {
   const std::uint32_t owner = owner_at_home();
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
-      std::fopen((folder_ / "log").c_str(), "w"), std::fclose);
-  EventLog log(plant_, owner, *hosts_[owner], file.get());
+  std::string logged;
+  EventLog log(plant_, owner, *hosts_[owner], [&](const std::string& each) { logged += each; });
   const std::string line =
       "event=role controller=\"" + plant_.controllers[0].name + "\" role=owner";
   EXPECT_TRUE(eventually([&] {
     log.update();
-    return read_file(folder_ / "log", 1 << 20).find(line) != std::string::npos;
+    return logged.find(line) != std::string::npos;
   }));
 }
 

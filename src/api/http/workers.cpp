@@ -1,6 +1,7 @@
 #include "api/http/workers.hpp"
 
 #include "client/limits.hpp"
+#include "os/log.hpp"
 #include "os/stop_signals.hpp"
 #include "os/thread.hpp"
 
@@ -18,7 +19,7 @@ bool contain(const std::function<void()>& step) {
     step();
     return true;
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "vplc: dropped an API connection: %s\n", error.what());
+    os::log(std::string("vplc: dropped an API connection: ") + error.what());
     return false;
   }
 }
