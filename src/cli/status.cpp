@@ -73,6 +73,10 @@ void print_controllers(const plant::Plant& plant, const client::PlantStatus& sta
     }
     if (now.lacks_second_standby()) notes.emplace_back("one standby of two");
     if (now.lacks_inputs) notes.emplace_back("the program waits for inputs");
+    if (now.halts.standby) notes.emplace_back("the program waits for a standby");
+    if (now.halts.by_operator && now.halts != replica::Halts{.by_operator = true}) {
+      notes.emplace_back("an operator has stopped it too");
+    }
     if (now.outputs_unknown) notes.emplace_back("ALARM: a silent device's outputs may be on");
     if (now.forces > 0) notes.push_back(fmt::format("{} forced", now.forces));
     if (now.state == client::State::undeployed) notes.emplace_back("`vplc deploy` adds it");

@@ -51,6 +51,26 @@ void take_if_present(const Json& json, const char* key, auto& target) {
   if (json.contains(key)) json[key].get_to(target);
 }
 
+constexpr std::array<std::pair<std::string_view, bool replica::Halts::*>, 5> kHalts{{
+    {"operator", &replica::Halts::by_operator},
+    {"fault", &replica::Halts::fault},
+    {"inputs", &replica::Halts::inputs},
+    {"link", &replica::Halts::link},
+    {"standby", &replica::Halts::standby},
+}};
+
+void put_halts(Json& json, const replica::Halts& halts) {
+  for (const auto& [name, holds] : kHalts) {
+    if (halts.*holds) json["halts"].push_back(name);
+  }
+}
+
+void take_halts(const Json& json, replica::Halts& halts) {
+  std::vector<std::string> names;
+  take_if_present(json, "halts", names);
+  for (const auto& [name, holds] : kHalts) halts.*holds = std::ranges::count(names, name) > 0;
+}
+
 void take_totals(const Json& json, Totals& totals) {
   take_if_present(json, "scan_ns", totals.scan_ns);
   take_if_present(json, "late_gaps", totals.late_gaps);
@@ -75,7 +95,7 @@ void to_json(Json& json, const SeatReport& seat) {
   put_unless_empty(json, "fault", seat.fault);
   put_unless_empty(json, "silent_couplers", seat.silent_couplers);
   put_unless_empty(json, "silent_links", seat.silent_links);
-  put_unless_empty(json, "silent_links", seat.silent_links);
+  put_halts(json, seat.status.halts);
   if (seat.status.lacks_inputs) json["lacks_inputs"] = true;
   if (seat.status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", seat.locked_couplers);
@@ -98,7 +118,7 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);
   take_if_present(json, "silent_links", seat.silent_links);
-  take_if_present(json, "silent_links", seat.silent_links);
+  take_halts(json, seat.status.halts);
   take_if_present(json, "lacks_inputs", seat.status.lacks_inputs);
   take_if_present(json, "outputs_unknown", seat.status.outputs_unknown);
   take_if_present(json, "locked_couplers", seat.locked_couplers);
@@ -246,7 +266,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   put_unless_empty(json, "fault", status.fault);
   put_unless_empty(json, "silent_couplers", status.silent_couplers);
   put_unless_empty(json, "silent_links", status.silent_links);
-  put_unless_empty(json, "silent_links", status.silent_links);
+  put_halts(json, status.halts);
   if (status.lacks_inputs) json["lacks_inputs"] = true;
   if (status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", status.locked_couplers);

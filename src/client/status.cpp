@@ -71,6 +71,7 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
                           .writes_unsaved = seat.writes_unsaved,
                           .locked_couplers = owner.seat->locked_couplers};
   status.silent_links = owner.seat->silent_links;
+  status.halts = seat.halts;
   status.lacks_inputs = seat.lacks_inputs;
   status.outputs_unknown = seat.outputs_unknown;
   status.standbys_wanted = standbys_wanted(controller, seat);

@@ -125,6 +125,7 @@ struct ControllerStatus {
   std::vector<std::string> locked_couplers;
   /// For `unknown`, the hosts that could not be asked.
   std::vector<std::uint32_t> unasked;
+  replica::Halts halts;
 
   [[nodiscard]] std::optional<std::uint32_t> standby() const {
     return standbys.empty() ? std::nullopt : std::optional(standbys.front());

@@ -24,6 +24,21 @@ enum class Role : std::uint8_t {
 
 enum class RunState : std::uint8_t { starting, protected_, degraded, faulted, stopped };
 
+/// Why a program does not run. Several may hold at once, and each ends only by its own remedy.
+struct Halts {
+  bool by_operator = false;
+  bool fault = false;
+  /// These end by themselves: when a vital coupler answers, a vital link is valid, or a controller
+  /// that may not run alone has a standby.
+  bool inputs = false;
+  bool link = false;
+  bool standby = false;
+
+  /// It will not run until an operator says so.
+  [[nodiscard]] bool need_operator() const { return by_operator || fault; }
+  bool operator==(const Halts&) const = default;
+};
+
 /// One host's view of one controller.
 struct SeatStatus {
   std::uint32_t controller = 0;
@@ -45,6 +60,7 @@ struct SeatStatus {
 
   // The rest is for the owner only.
   RunState state = RunState::starting;
+  Halts halts;
   /// The standbys that are in sync, best first.
   SeatIndex standby = wire::kNoSeat;
   SeatIndex second_standby = wire::kNoSeat;

@@ -518,7 +518,12 @@ void Owner::describe(SeatStatus& status) const {
       std::ranges::any_of(copy_.context.spec.io.devices, [&](const ModbusDevice& device) {
         return has_bit(silent, device.coupler) && !device.writes.empty();
       });
-  status.lacks_inputs = (ledger.stopped & (kStoppedForInputs | kStoppedForLinks)) != 0;
+  status.halts = {.by_operator = (ledger.stopped & kStoppedByOperator) != 0,
+                  .fault = static_cast<bool>(ledger.fault()),
+                  .inputs = (ledger.stopped & kStoppedForInputs) != 0,
+                  .link = (ledger.stopped & kStoppedForLinks) != 0,
+                  .standby = !in_sync && copy_.context.spec.stop_on_standby_loss};
+  status.lacks_inputs = status.halts.inputs || status.halts.link;
   if (const Exchange* exchange = copy_.context.exchange)
     status.silent_feeds = exchange->silent_feeds();
   const bool awaits_first_inputs =
@@ -528,7 +533,7 @@ void Owner::describe(SeatStatus& status) const {
     status.state = RunState::faulted;
   } else if (first_scan_by_ != Instant::min() || (in_sync && !has_voters_) || awaits_first_inputs) {
     status.state = RunState::starting;
-  } else if (ledger.halted() || (!in_sync && copy_.context.spec.stop_on_standby_loss)) {
+  } else if (ledger.halted() || status.halts.standby) {
     status.state = RunState::stopped;
   } else {
     status.state = in_sync ? RunState::protected_ : RunState::degraded;

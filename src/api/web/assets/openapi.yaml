@@ -419,6 +419,10 @@ components:
         fault: {type: string}
         silent_couplers: *texts
         silent_links: {type: array, items: {type: string}, description: The controllers whose links to it are not valid}
+        halts:
+          type: array
+          description: Every reason why the program does not run. The last three end by themselves
+          items: {type: string, enum: [operator, fault, inputs, link, standby]}
         lacks_inputs: {type: boolean, description: The program waits for a silent coupler or link}
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
@@ -491,6 +495,10 @@ components:
         fault: {type: string}
         silent_couplers: *texts
         silent_links: {type: array, items: {type: string}, description: The controllers whose links to it are not valid}
+        halts:
+          type: array
+          description: Every reason why the program does not run. The last three end by themselves
+          items: {type: string, enum: [operator, fault, inputs, link, standby]}
         lacks_inputs: {type: boolean, description: The program waits for a silent coupler or link}
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
