@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <fstream>
 #include <list>
@@ -19,6 +20,11 @@ using namespace std::chrono_literals;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::StartsWith;
+
+std::size_t heap_in_use() {
+  const struct mallinfo2 heap = mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
 
 class ListenerTest : public testing::Test {
  protected:
@@ -76,6 +82,19 @@ TEST_F(ListenerTest, ALargeBodyIsNotAwaitedUnlessItIsWanted) {
   RawClient client(address_);
   client.send("PUT /refuse HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n123");
   EXPECT_THAT(client.read_answer(), StartsWith("HTTP/1.1 403"));
+}
+
+TEST_F(ListenerTest, NoHeaderMakesItKeepMoreOfABodyThanWasStated) {
+  const std::string megabyte(1U << 20, '1');
+  for (const char* encoding : {"", "0", "identity", "chunked"}) {
+    RawClient client(address_);
+    const std::size_t before = heap_in_use();
+    client.send(fmt::format(
+        "PUT /echo HTTP/1.1\r\nContent-Length: 5\r\nTransfer-Encoding: {}\r\n\r\n", encoding));
+    for (int count = 0; count < 64; ++count) client.send(megabyte);
+    EXPECT_LT(heap_in_use(), before + 8 * megabyte.size()) << encoding;
+    EXPECT_THAT(client.read_answer(), Not(StartsWith("HTTP/1.1 200"))) << encoding;
+  }
 }
 
 TEST_F(ListenerTest, AFaultyHeadGetsOneAnswer) {

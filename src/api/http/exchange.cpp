@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <strings.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "api/response.hpp"
@@ -24,7 +25,11 @@ std::string value_of(const RequestHead::Pairs& pairs, const char* name) {
 }
 
 std::optional<std::size_t> stated_length(const RequestHead& head) {
-  if (!value_of(head.headers, "Transfer-Encoding").empty()) return std::nullopt;
+  // Even with an empty one, the library disregards the Content-Length.
+  const auto is_encoding = [](const auto& header) {
+    return strcasecmp(header.first.c_str(), "Transfer-Encoding") == 0;
+  };
+  if (std::ranges::any_of(head.headers, is_encoding)) return std::nullopt;
   return parse_number<std::size_t>(value_of(head.headers, "Content-Length"));
 }
 
@@ -89,11 +94,13 @@ bool Exchange::awaits_body() const {
   return body_wanted_ && received_ < length_;
 }
 
-void Exchange::add_to_body(std::string_view bytes) {
+bool Exchange::add_to_body(std::string_view bytes) {
   const std::lock_guard lock(mutex_);
+  if (!body_wanted_ || received_ + bytes.size() > length_) return false;
   body_ += bytes;
   received_ += bytes.size();
   if (received_ == length_) changed_.notify_one();
+  return true;
 }
 
 std::optional<HttpResponse> Exchange::take_response() {

@@ -31,7 +31,8 @@ class Exchange final : public Connection {
 
   /// The body is small enough to be taken before its token has been checked, or is wanted.
   [[nodiscard]] bool awaits_body() const;
-  void add_to_body(std::string_view bytes);
+  /// Keeps none of them, and returns false, if they are more than is awaited.
+  [[nodiscard]] bool add_to_body(std::string_view bytes);
   std::optional<HttpResponse> take_response();
   void close();
 

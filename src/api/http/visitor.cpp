@@ -101,10 +101,7 @@ bool Visitor::proceed(const char* method, std::string_view piece) {
     };
     if (!has("Content-Length") && !has("Transfer-Encoding")) return true;
   }
-  if (!piece.empty()) {
-    exchange_->add_to_body(piece);
-    return true;
-  }
+  if (!piece.empty()) return exchange_->add_to_body(piece);
   if (exchange_->awaits_body()) {
     deadline_ = os::now() + client::kBodyTimeout;
     return true;
