@@ -30,6 +30,7 @@ std::string and_more(std::size_t count) {
 }  // namespace
 
 void add_program_alarms(const deploy::Installer& installer, client::HostReport& report) {
+  report.revision = installer.number();
   for (const auto& [name, losses] : installer.unaccepted_losses()) {
     report.alarms.push_back(fmt::format(
         "{} does not start, since its program would lose stored values ({}{}). Undo the edit, or "

@@ -430,6 +430,10 @@ class SeatCall {
                             hosts_at(request->silent_seats));
         reply.settled = true;
         break;
+      case Outcome::behind:
+        return failure(client::Result::unavailable,
+                       "has its newest state on a host that lacks the newest revision. See "
+                       "`vplc status`");
       case Outcome::needs_consent:
         return failure(client::Result::refused,
                        "has stored values that its program would lose. `vplc status` says which. "

@@ -149,6 +149,7 @@ void to_json(Json& json, const HostReport& report) {
   if (!report.work.lanes.empty()) json["work"] = report.work;
   json["send_errors"] = report.send_errors;
   json["overflows"] = report.overflows;
+  if (report.revision != 0) json["revision"] = report.revision;
 }
 
 void from_json(const Json& json, HostReport& report) {
@@ -173,6 +174,7 @@ void from_json(const Json& json, HostReport& report) {
   take_if_present(json, "work", report.work);
   take_if_present(json, "send_errors", report.send_errors);
   take_if_present(json, "overflows", report.overflows);
+  take_if_present(json, "revision", report.revision);
 }
 
 namespace {

@@ -76,6 +76,8 @@ struct HostReport {
   /// As in net::SocketCounters.
   std::uint64_t send_errors = 0;
   std::uint64_t overflows = 0;
+  /// The newest that it has taken up. 0: none, or not known.
+  std::uint64_t revision = 0;
 };
 
 enum class State : std::uint8_t {

@@ -8,6 +8,14 @@
 
 namespace vplc::replica {
 
+/// Where a program stands among the plant's revisions. Both are 0 for one that comes from files.
+struct Provenance {
+  /// The newest that the host knows to have it.
+  std::uint64_t revision = 0;
+  /// A run from a state that is older than this revision begins stopped.
+  std::uint64_t stopped_by = 0;
+};
+
 /// A program with the initial values of one controller, and the couplers that it drives.
 struct Edition {
   std::shared_ptr<const st::Program> program;
@@ -20,6 +28,8 @@ struct Edition {
   /// What `rewired` comes to, as voters and as their posts. The seat that takes it fills these in.
   CouplerSet couplers = 0;
   std::uint64_t posts = 0;
+  /// Counts only for the newest.
+  Provenance provenance;
 };
 
 Edition make_edition(std::shared_ptr<const st::Program> program,
@@ -34,7 +44,9 @@ class Editions {
   void add(const Edition& edition, bool as_newest) {
     auto known = std::ranges::find(editions_, edition.id, &Edition::id);
     if (known == editions_.end()) known = editions_.insert(editions_.begin(), edition);
-    if (as_newest) std::rotate(known, known + 1, editions_.end());
+    if (!as_newest) return;
+    known->provenance = edition.provenance;
+    std::rotate(known, known + 1, editions_.end());
   }
 
   /// Gives it up, unless it is the newest. The result has id 0 if nothing was removed.

@@ -32,6 +32,8 @@ enum class Outcome : std::uint8_t {
   state_on_silent_host,
   /// For `restart`: see StartLeave.
   needs_consent,
+  /// For `restart`: see Platform::is_behind.
+  behind,
 };
 
 enum class RunCommand : std::uint8_t { none, run, stop };

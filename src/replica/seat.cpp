@@ -238,11 +238,13 @@ bool Seat::is_busy_for(SeatIndex asker) const {
 void Seat::report_to(const wire::Survey& survey) {
   const bool willing = context_.serving();
   const bool able = context_.editions.find(survey.edition.value) != nullptr;
+  const bool would_start =
+      willing && starter_.active() && !context_.services.platform.is_behind(context_.spec.id);
   const Checkpoint& stored = storage_.offered();
   context_.to_seat(survey.seat, wire::Report{.seat = context_.spec.seat,
                                              .ticket = survey.ticket,
                                              .live = is_busy_for(survey.seat),
-                                             .starting = willing && starter_.active(),
+                                             .starting = would_start,
                                              .willing = willing && able,
                                              .program = context_.fingerprint,
                                              .started = storage_.started(),
@@ -421,6 +423,10 @@ SeatStatus Seat::status() const {
   }
   const std::uint64_t newest = context_.editions.newest().id;
   status.edition = live() && copy_->held ? copy_->ledger().edition : newest;
+  if (live() && copy_->has_base()) {
+    const Ledger& ledger = copy_->ledger();
+    status.in_service = !ledger.halted() || ledger.awaits_inputs();
+  }
   status.started = started_;
   status.restored = restored_;
   status.several_editions = context_.editions.all().size() > 1;

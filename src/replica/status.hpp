@@ -52,6 +52,8 @@ struct SeatStatus {
   /// The Edition of its copy, or else the newest.
   std::uint64_t edition = 0;
   bool several_editions = false;
+  /// It has a live copy, whose program runs or would go on by itself.
+  bool in_service = false;
 
   /// The last run that this seat started, and the stored cycle that it began from. That is 0 if no
   /// seat had a state, so that it began from the initial values.

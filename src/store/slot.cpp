@@ -72,6 +72,13 @@ replica::StartLeave Slot::leave_to_start() {
   return awaits_consent_ ? replica::StartLeave::needs_consent : replica::StartLeave::given;
 }
 
+std::uint64_t Slot::stored_revision() const {
+  std::uint64_t revision = 0;
+  if (saved_at_)
+    std::memcpy(&revision, &state_[offsetof(replica::Ledger, revision)], sizeof revision);
+  return revision;
+}
+
 std::vector<std::string> Slot::unaccepted_losses(const st::Program& next) const {
   return awaits_consent_ ? plan_for(next).risks() : std::vector<std::string>();
 }

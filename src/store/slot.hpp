@@ -44,6 +44,8 @@ class Slot {
   void save_start(wire::Epoch epoch) { start_waiting_ = epoch; }
   [[nodiscard]] std::optional<replica::Restored> restore(Duration time) const;
   replica::StartLeave leave_to_start();
+  /// Ledger::revision of the state that is held now, or 0.
+  [[nodiscard]] std::uint64_t stored_revision() const;
   /// Call with each request to the seat, so that this has all of the seat's editions.
   void take_offer(replica::Request& request);
   /// Each gives what has reached the disk since it last gave anything.

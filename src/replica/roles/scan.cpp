@@ -20,6 +20,10 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   Exchange* const exchange = copy.context.exchange;
   if (exchange != nullptr) exchange->recall(copy);
   input.edition = ledger.edition;
+  if (const Edition& newest = copy.context.editions.newest();
+      newest.provenance.revision > ledger.revision && newest.id == ledger.edition) {
+    image.set(ledger.revision, newest.provenance.revision);
+  }
   image.set_roster(orders.roster);
   image.set(ledger.strikes, copy.planner.strikes());
   if (orders.final) image.set(ledger.final, 1);

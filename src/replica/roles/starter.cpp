@@ -192,6 +192,9 @@ void Starter::conclude(Instant now) {
     return pause(now + kLostPause, Outcome::state_on_silent_host);
   }
   if (newest == context_.spec.seat) {
+    if (context_.services.platform.is_behind(context_.spec.id)) {
+      return pause(now + kRoundTime, Outcome::behind);
+    }
     const StartLeave leave = context_.services.platform.leave_to_start(context_.spec.id);
     if (leave == StartLeave::not_yet) return pause(now + kRecordRetry, Outcome::busy);
     if (leave == StartLeave::needs_consent) return pause(now + kLostPause, Outcome::needs_consent);
@@ -255,6 +258,9 @@ std::optional<Launch> Starter::launch() {
                           edition.initial_image->end());
   }
   ledger.edition = edition.id;
+  if (ledger.revision < edition.provenance.stopped_by) ledger.stopped |= kStoppedByOperator;
+  // It may go down, since revisions are numbered afresh once they have been deleted.
+  ledger.revision = edition.provenance.revision;
   Cycle cycle = stored ? stored.cycle : spec.first_cycle - 1;
   if (lost_) {
     const std::int64_t periods =

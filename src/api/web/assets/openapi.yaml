@@ -446,6 +446,7 @@ components:
         alarms: *texts
         send_errors: *refused
         overflows: *dropped
+        revision: {type: integer, description: The newest revision that the host has taken up}
         counters:
           type: object
           properties:
