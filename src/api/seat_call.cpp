@@ -1,17 +1,17 @@
 #include "api/seat_call.hpp"
 
 #include <fmt/ranges.h>
-#include <sodium.h>
 
 #include <algorithm>
-#include <cstring>
 #include <thread>
 
 #include "api/backup.hpp"
+#include "api/expiry.hpp"
 #include "api/forces.hpp"
 #include "api/online_change.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
+#include "client/change_id.hpp"
 #include "host/spec.hpp"
 #include "net/wire/patch.hpp"
 #include "os/clock.hpp"
@@ -32,17 +32,15 @@ using Kind = replica::Request::Kind;
 /// hosts that are gone.
 constexpr Duration kPatience = 3s;
 
-/// What the copies remember a change by. It covers the content, so that an id used again for
-/// another value is not mistaken for a retry and confirmed unwritten.
-std::uint64_t fingerprint(const client::Call& call) {
-  const std::string text = fmt::format("{} {} {}\n{}", call.id, name_of(call.verb),
-                                       call.tags.empty() ? "" : call.tags.front(), call.value);
-  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
-                     text.size(), nullptr, 0);
-  std::uint64_t id = 0;
-  std::memcpy(&id, hash.data(), sizeof id);
-  return std::max<std::uint64_t>(id, 1);
+constexpr const char* kRepeat = "This call was carried out earlier, and changes nothing now.";
+
+bool still_holds(ForceCommand command, const replica::Force& force,
+                 const std::vector<replica::Force>& forces) {
+  if (command == ForceCommand::release_all) return forces.empty();
+  const auto found = std::ranges::find_if(
+      forces, [&](const replica::Force& each) { return each.has_place_of(force); });
+  if (found == forces.end()) return command == ForceCommand::release;
+  return command == ForceCommand::set && found->value == force.value;
 }
 
 /// Sets all that is not retained to its initial value. It touches no retained byte, so it cannot
@@ -96,14 +94,20 @@ class SeatCall {
         seat_(backend.seat(controller_.id)) {}
 
   client::Reply run() {
-    // Only the primary knows for sure which of its programs the names are to be found in.
-    if (seat_.several_editions && seat_.role != Role::owner && !is_restart()) {
-      if (call_.verb != client::Verb::tags || seat_.role != Role::lost) return elsewhere();
+    if (call_.verb == client::Verb::primary) return say_if_primary();
+    if (is_restart()) return seat_.role == Role::owner ? not_lost() : restart();
+    // Only the primary knows for sure which program the names are to be found in.
+    if (seat_.role != Role::owner) {
+      const bool has_none =
+          seat_.role == Role::lost || (seat_.role == Role::starting && !seat_.several_editions);
+      if (call_.verb != client::Verb::tags || !has_none) return elsewhere();
     }
     if (call_.verb == client::Verb::deploy) return change_program();
     if (call_.verb == client::Verb::tags) return list_tags();
     if (call_.verb == client::Verb::read) return read();
-    if (call_.verb == client::Verb::write) return write();
+    if (call_.verb == client::Verb::write) return write({{call_.tags.front(), call_.value}});
+    if (call_.verb == client::Verb::write_several)
+      return write(client::assignments_in(call_.value));
     if (call_.verb == client::Verb::backup) return back_up();
     if (call_.verb == client::Verb::restore || call_.verb == client::Verb::restore_partial)
       return restore();
@@ -111,13 +115,20 @@ class SeatCall {
     if (call_.verb == client::Verb::force || call_.verb == client::Verb::release)
       return force_or_release();
     if (call_.verb == client::Verb::release_all) {
-      return saying(change_forces(ForceCommand::release_all, {}, ""), "Nothing is forced any more");
+      return change_forces(ForceCommand::release_all, {}, "Nothing is forced any more", "");
     }
-    if (is_restart() && seat_.role != Role::owner) return restart();
-    return change_run_state();
+    return call_.verb == client::Verb::stop ? stop() : start_or_resume();
   }
 
  private:
+  [[nodiscard]] client::Reply say_if_primary() const {
+    client::Reply reply = seat_.role == Role::owner ? client::Reply{.result = client::Result::done,
+                                                                    .anchor = seat_.anchor}
+                                                    : elsewhere();
+    reply.clock = os::calendar_now();
+    return reply;
+  }
+
   [[nodiscard]] client::Reply list_tags() const {
     client::Reply reply{.result = client::Result::done};
     for (const st::Tag& tag : program_.tags()) {
@@ -148,8 +159,19 @@ class SeatCall {
     return reply;
   }
 
-  client::Reply write() {
-    const st::Tag tag = program_.find_tag(call_.tags.front());
+  client::Reply write(const std::vector<client::Assignment>& assignments) {
+    Bytes patches;
+    std::size_t bytes = 0;
+    for (const auto& [name, value] : assignments) {
+      const st::Tag tag = writable_tag(name);
+      client::check_tag_bytes(bytes += tag.region.size);
+      append_value(patches, program_, tag, value);
+    }
+    return change(std::move(patches), RunCommand::none);
+  }
+
+  [[nodiscard]] st::Tag writable_tag(const std::string& name) const {
+    st::Tag tag = program_.find_tag(name);
     if (!tag.writable) {
       throw InputError(tag.name + " cannot be written: it is an input, a constant or a reference");
     }
@@ -158,12 +180,7 @@ class SeatCall {
           fmt::format("{} cannot be written: a link from {} writes it. It can be forced", tag.name,
                       feed->name));
     }
-    client::check_tag_bytes(tag.region.size);
-    // First, since a large value takes so long to read that the caller would ask further seats too.
-    if (seat_.role != Role::owner) return elsewhere();
-    Bytes patches;
-    append_value(patches, program_, tag, call_.value);
-    return change(std::move(patches), RunCommand::none);
+    return tag;
   }
 
   client::Reply back_up() {
@@ -185,90 +202,100 @@ class SeatCall {
     if (found.values == 0 || (!found.misfits.empty() && call_.verb == client::Verb::restore)) {
       throw InputError(found.refusal());
     }
-    if (seat_.role != Role::owner) return elsewhere();
     return saying(change(found.patches, RunCommand::none), found.summary());
   }
 
-  client::Reply list_forces() {
-    if (seat_.role != Role::owner) return elsewhere();
+  client::Reply fetch_forces(std::vector<replica::Force>& forces) {
     const auto request = new_request(Kind::read);
     request->forces.resize(replica::kMaxForces);
     client::Reply reply = perform(request);
-    if (!reply.done()) return reply;
-    for (const replica::Force& force : request->forces) add_force(program_, force, reply);
+    if (reply.done()) forces = std::move(request->forces);
+    return reply;
+  }
+
+  client::Reply list_forces() {
+    std::vector<replica::Force> forces;
+    client::Reply reply = fetch_forces(forces);
+    for (const replica::Force& force : forces) add_force(program_, force, reply);
     return reply;
   }
 
   client::Reply force_or_release() {
     const st::Tag tag = program_.find_tag(call_.tags.front());
     if (call_.verb == client::Verb::release) {
-      return saying(
-          change_forces(ForceCommand::release, force_on(tag), tag.name + " is not forced"),
-          tag.name + " is released");
+      return change_forces(ForceCommand::release, force_on(tag), tag.name + " is released",
+                           tag.name + " is not forced");
     }
     const replica::Force force = force_on(program_, tag, call_.value);
-    const std::string full = fmt::format("{} has {} forces, which is the limit. Release one first",
-                                         controller_.name, replica::kMaxForces);
-    return saying(change_forces(ForceCommand::set, force, full),
-                  fmt::format("{} is forced to {}", tag.name, program_.format(tag, force.value)));
+    return change_forces(
+        ForceCommand::set, force,
+        fmt::format("{} is forced to {}", tag.name, program_.format(tag, force.value)),
+        fmt::format("{} has {} forces, which is the limit. Release one first", controller_.name,
+                    replica::kMaxForces));
   }
 
   client::Reply change_forces(ForceCommand command, const replica::Force& force,
-                              std::string refusal) {
-    if (seat_.role != Role::owner) return elsewhere();
+                              std::string success, std::string refusal) {
     const auto request = new_request(Kind::write);
     request->force_command = command;
     request->force_entry = force;
-    request->id = fingerprint(call_);
-    return audit_.record(call_, [&] {
-      client::Reply reply = perform(request);
-      if (!reply.done() || !request->force_refused) return reply;
+    const client::Reply reply = submit(request, [&] {
+      client::Reply made = perform(request);
+      if (!made.done() || !request->force_refused) return made;
       return client::Reply{.result = client::Result::refused, .message = std::move(refusal)};
     });
+    if (!repeated_) return saying(reply, std::move(success));
+    std::vector<replica::Force> forces;
+    if (!fetch_forces(forces).done()) return saying(reply, kRepeat);
+    return saying(reply, still_holds(command, force, forces)
+                             ? std::move(success)
+                             : fmt::format("{} It has been undone since.", kRepeat));
   }
 
-  client::Reply change_run_state() {
+  client::Reply start_or_resume() {
     if (client::Reply reply = refresh_seat(); !reply.done()) return reply;
-    // While a controller is starting, its state does not show whether it is stopped.
-    const bool may_be_stopped = call_.verb == client::Verb::start &&
-                                !await_seat([&] { return seat_.state != RunState::starting; });
-    if (seat_.state == RunState::faulted) {
-      if (call_.verb == client::Verb::resume || is_restart()) return clear_fault();
-      return {.result = client::Result::refused,
-              .message = fmt::format("{} is faulted, and only resume restarts it: {}",
-                                     controller_.name, program_.describe(seat_.fault))};
-    }
-    if (call_.verb == client::Verb::stop) return stop();
-    if (seat_.lacks_inputs && seat_.silent_feeds != 0) {
+    const replica::SeatStatus before = seat_;
+    if (before.halts.fault && call_.verb == client::Verb::resume) return clear_fault();
+    // Even with nothing to do: an earlier attempt is not done until it is saved, and a later one
+    // must be known for a repeat. But this one must not undo a stop that comes meanwhile.
+    const client::Reply reply =
+        change({}, before.halts.need_operator() ? RunCommand::start : RunCommand::none);
+    if (repeated_) return saying(reply, describe_repeat());
+    if (before.lacks_inputs && before.silent_feeds != 0) {
       return saying(
-          change({}, RunCommand::run),
-          fmt::format("Not running yet. It waits for inputs, and has no valid links from {}",
-                      fmt::join(st::senders_of(program_, seat_.silent_feeds), ", ")));
+          reply, fmt::format("Not running yet. It waits for inputs, and has no valid links from {}",
+                             fmt::join(st::senders_of(program_, before.silent_feeds), ", ")));
     }
-    if (seat_.lacks_inputs) {
+    if (before.lacks_inputs) {
       return saying(
-          change({}, RunCommand::run),
+          reply,
           fmt::format("Not running yet. It will run by itself once these couplers answer: {}",
-                      names_where(~seat_.valid_couplers, &CouplerMap::is_vital)));
+                      names_where(~before.valid_couplers, &CouplerMap::is_vital)));
     }
-    if (seat_.state == RunState::stopped || may_be_stopped) {
-      return saying(change({}, RunCommand::run),
-                    seat_.unrun ? "Started. It was restarted while it was stopped, so only its "
-                                  "retained variables are as before. All others, and timers that "
-                                  "are not retained, have their initial values."
-                                : "Started where it had stopped. Nothing is lost.");
-    }
-    // An earlier attempt of this call may have started it, and that is not done until it is saved.
-    return saying(change({}, RunCommand::none), controller_.name + " is running already.");
+    if (!before.halts.by_operator) return saying(reply, controller_.name + " is running already.");
+    return saying(reply, before.unrun
+                             ? "Started. It was restarted while it was stopped, so only its "
+                               "retained variables are as before. All others, and timers that "
+                               "are not retained, have their initial values."
+                             : "Started where it had stopped. Nothing is lost.");
   }
 
+  /// It reads nothing first, so that it enters the very next scan.
   client::Reply stop() {
     client::Reply reply = change({}, RunCommand::stop);
     if (!reply.done()) return reply;
+    const auto is_undone = [&] {
+      return seat_.role == Role::owner && seat_.cycle >= entered_ && !seat_.halts.by_operator;
+    };
     await_seat([&] {
-      return seat_.role != Role::owner || (seat_.cycle >= reply.scan.cycle &&
-                                           (seat_.valid_couplers & ~seat_.safe_couplers) == 0);
+      return seat_.role != Role::owner || is_undone() ||
+             (seat_.cycle >= entered_ && (seat_.valid_couplers & ~seat_.safe_couplers) == 0);
     });
+    if (is_undone()) {
+      return saying(std::move(reply),
+                    fmt::format("{} {} HAS BEEN STARTED SINCE.",
+                                repeated_ ? kRepeat : "The stop was made.", controller_.name));
+    }
     const std::string unknown = names_where(
         ~seat_.safe_couplers, [](const CouplerMap& each) { return each.outputs.size > 0; });
     return saying(std::move(reply), unknown.empty()
@@ -276,6 +303,19 @@ class SeatCall {
                                         : "Stopped, but OUTPUTS MAY STILL BE ON. These couplers "
                                           "have not confirmed their safe values: " +
                                               unknown);
+  }
+
+  std::string describe_repeat() { return fmt::format("{} {}", kRepeat, describe_state()); }
+
+  /// As of the scan that the change entered, or later.
+  std::string describe_state() {
+    await_seat([&] { return seat_.role != Role::owner || seat_.cycle >= entered_; });
+    if (seat_.role != Role::owner) return "See `vplc status`.";
+    const char* const state = seat_.halts.fault                 ? "faulted"
+                              : seat_.halts.by_operator         ? "stopped"
+                              : seat_.halts != replica::Halts() ? "waiting to run"
+                                                                : "running already";
+    return fmt::format("{} is {}.", controller_.name, state);
   }
 
   /// Of those `couplers` that the program drives.
@@ -293,8 +333,9 @@ class SeatCall {
     const std::uint64_t revision = revision_of(call_);
     if (client::Reply reply = refresh_seat(); !reply.done()) return reply;
     const auto request = new_request(Kind::write);
-    request->id = fingerprint(call_);
-    return audit_.record(call_, [&] {
+    return submit(request, [&] {
+      // A controller's program shows whether it has been changed, however long ago.
+      request->anchor.reset();
       client::Reply reply = plan_change(backend_, controller_, revision, seat_, loaded_, *request);
       if (!reply.done()) return reply;
       request->deadline = deadline();
@@ -308,27 +349,42 @@ class SeatCall {
   client::Reply clear_fault() {
     Bytes image;
     if (client::Reply reply = fetch_image(image); !reply.done()) return reply;
-    return saying(change(warm_restart_patches(loaded_, image), RunCommand::run),
+    const std::string fault = program_.describe(seat_.fault);
+    const client::Reply reply = change(warm_restart_patches(loaded_, image), RunCommand::run);
+    if (repeated_) return saying(reply, describe_repeat());
+    return saying(reply,
                   fmt::format("Restarted after the fault at {}. Retained variables are as before "
                               "the scan that faulted. All others have their initial values.",
-                              program_.describe(seat_.fault)));
+                              fault));
   }
 
-  [[nodiscard]] bool is_restart() const {
-    return call_.verb == client::Verb::restart || call_.verb == client::Verb::force_restart;
-  }
+  [[nodiscard]] bool is_restart() const { return client::is_restart(call_.verb); }
 
   client::Reply restart() {
     const auto request = new_request(Kind::restart);
     request->force = call_.verb == client::Verb::force_restart;
-    return audit_.record(call_, [&] {
+    return submit(request, [&] {
       client::Reply reply = perform(request);
       if (!reply.done()) return reply;
+      if (repeated_) {
+        return saying(std::move(reply),
+                      fmt::format("{} {} has been lost again since.", kRepeat, controller_.name));
+      }
       // Or the caller's next call could still be told that it is lost.
       await_seat([&] { return seat_.role == Role::owner; });
       reply.age = request->age;
       return saying(std::move(reply), describe_restart(*request));
     });
+  }
+
+  /// A restart starts no stopped program, and clears no fault. Its id is entered all the same, or
+  /// its repeat could be taken for a new `resume`.
+  client::Reply not_lost() {
+    client::Reply reply = change({}, RunCommand::none);
+    if (!reply.done()) return reply;
+    if (repeated_) return saying(std::move(reply), describe_repeat());
+    reply.not_lost = true;
+    return saying(std::move(reply), "It is not lost, so nothing was changed. " + describe_state());
   }
 
   /// The published status can be older than a change that was just confirmed. So this passes an
@@ -368,18 +424,23 @@ class SeatCall {
     const auto request = new_request(Kind::write);
     request->bytes = std::move(patches);
     request->command = command;
-    request->id = fingerprint(call_);
-    if (is_expired()) return expired();
+    return submit(request, [&] { return perform(request); });
+  }
+
+  /// Every change goes through here. `make` is to perform the request.
+  client::Reply submit(const std::shared_ptr<host::Call>& request,
+                       const std::function<client::Reply()>& make) {
+    request->id = client::fingerprint(call_);
+    request->anchor = call_.anchor;
+    if (is_expired(call_)) return expired();
+    if (call_.expires) {
+      // In this order, a pause between the two readings can only bring the time nearer.
+      const Instant now = os::now();
+      request->enter_by =
+          now + controller_.period + std::min<Duration>(*call_.expires - os::calendar_now(), 24h);
+    }
     // The audit log's disk may have taken long.
-    return audit_.record(call_, [&] { return is_expired() ? expired() : perform(request); });
-  }
-
-  [[nodiscard]] bool is_expired() const {
-    return call_.expires && os::calendar_now() > *call_.expires;
-  }
-
-  static client::Reply expired() {
-    return {.message = "it did not reach the primary in time", .clock = os::calendar_now()};
+    return audit_.record(call_, [&] { return is_expired(call_) ? expired() : make(); });
   }
 
   [[nodiscard]] std::shared_ptr<host::Call> new_request(Kind kind) const {
@@ -402,6 +463,10 @@ class SeatCall {
     client::Reply reply;
     switch (backend_.perform(controller_.id, request)) {
       case Outcome::done:
+        if (request->kind != Kind::read) {
+          repeated_ = request->repeated;
+          entered_ = request->scan.cycle;
+        }
         if (request->repeated && !request->change) {
           return {.result = client::Result::done,
                   .scan = request->first_entered,
@@ -417,6 +482,18 @@ class SeatCall {
       case Outcome::not_saved:
         return failure(client::Result::unknown,
                        "has taken the change, but a disk has not confirmed it");
+      case Outcome::expired:
+        return expired();
+      case Outcome::forgotten:
+        reply = failure(client::Result::unknown,
+                        "has had too many changes since the first attempt to know whether that was "
+                        "made. It is not made again. Look at the controller");
+        reply.forgotten = true;
+        break;
+      case Outcome::faulted:
+        await_seat([&] { return seat_.cycle >= request->scan.cycle; });
+        return failure(client::Result::refused, "is faulted, and only resume restarts it: " +
+                                                    program_.describe(seat_.fault));
       case Outcome::running:
         return failure(client::Result::unavailable, "has a running copy, which did not answer");
       case Outcome::newer_elsewhere:
@@ -464,8 +541,7 @@ class SeatCall {
   }
 
   [[nodiscard]] client::Reply elsewhere() const {
-    // A restart is asked again, since it may have met an owner that was about to give up.
-    if (!is_restart() && (seat_.role == Role::lost || seat_.role == Role::vacant)) {
+    if (seat_.role == Role::lost || seat_.role == Role::vacant) {
       return {.message = controller_.name +
                          " is lost: no host that answers has a running copy. See `vplc resume`",
               .settled = true};
@@ -483,6 +559,9 @@ class SeatCall {
   const st::Program& program_;
   const client::Call& call_;
   replica::SeatStatus seat_;
+  /// Once the change is done: an earlier attempt had made it, and the scan that this one entered.
+  bool repeated_ = false;
+  wire::Cycle entered_ = 0;
 };
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace vplc::api {
 
 /// Waits for scans and disks. Throws InputError for a tag or value that the program does not take.
-/// Calls that start or stop one controller must come one at a time.
+/// Calls that start or resume one controller must come one at a time.
 client::Reply call_seat(Backend& backend, AuditLog& audit, const plant::Plant& plant,
                         const client::Call& call);
 

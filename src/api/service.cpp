@@ -61,6 +61,11 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
   if (const std::string expires = request.header(client::kExpiresHeader); !expires.empty()) {
     call.expires = Duration(parse_number<Duration::rep>(expires).value_or(0));
   }
+  if (const std::string anchor = request.header(client::kAnchorHeader); !anchor.empty()) {
+    call.anchor = parse_number<std::uint64_t>(anchor);
+    if (!call.anchor) throw InputError("an anchor is the number that an earlier answer gave");
+  }
+  client::take_anchor_from_id(call);
   if (takes_value(call.verb)) call.value = request.read_body();
 }
 
@@ -127,6 +132,7 @@ TokenKeeper::Verdict Service::identify(const std::string& token) {
 
 Service::Share& Service::share_for(client::Verb verb, bool may_operate) {
   if (!is_change(verb)) return may_operate ? shares_.reading_operators : shares_.readers;
+  if (verb == client::Verb::stop) return shares_.stops;
   return method_of(verb) == "POST" ? shares_.commands : shares_.changes;
 }
 
@@ -151,6 +157,11 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   // Never refused, since every status is made of reports.
   if (call.verb == client::Verb::report) return {.body = encode(report())};
   if (call.verb == client::Verb::status) return monitor_.status();
+  const bool relayed = request.header(client::kDirectHeader).empty();
+  // Never refused, since it waits for nothing and every stop begins with it.
+  if (call.verb == client::Verb::primary && !relayed) {
+    return respond(call_seat(backend_, audit_, plant_, call));
+  }
 
   const std::string& name = plant_.hosts[host_].name;
   Share& share = share_for(call.verb, grant.operates || grant.deploys);
@@ -158,7 +169,6 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
     return respond(client::Result::busy, fmt::format("{} takes {} such requests a second", name,
                                                      client::kRequestsPerSecond));
   }
-  const bool relayed = request.header(client::kDirectHeader).empty();
   const std::ptrdiff_t limit = relayed ? client::kMaxRelayedCalls : client::kMaxLocalCalls;
   const Turn turn(relayed ? share.relayed_calls : share.local_calls, limit);
   if (!turn.granted()) {
@@ -212,9 +222,9 @@ client::Reply Service::answer_here(const client::Call& call) {
     return reply.done() ? report_programs(backend_) : reply;
   }
   std::unique_lock lock(run_state_locks_[call.subject], std::defer_lock);
-  if (method_of(call.verb) == "POST" && !lock.try_lock()) {
-    return {.result = client::Result::busy,
-            .message = "it is being stopped or started by another call"};
+  // A stop waits for no other call.
+  if (method_of(call.verb) == "POST" && call.verb != client::Verb::stop && !lock.try_lock()) {
+    return {.result = client::Result::busy, .message = "it is being started by another call"};
   }
   client::Reply reply = call_seat(backend_, audit_, plant_, call);
   if (reply.age) {

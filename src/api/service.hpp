@@ -50,8 +50,9 @@ class Service {
     Share readers;
     Share reading_operators;
     Share changes;
-    /// Stop, start, resume and drain.
+    /// Start, resume and drain.
     Share commands;
+    Share stops;
   };
   static_assert(sizeof(Shares) == client::kShares * sizeof(Share));
 

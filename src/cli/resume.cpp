@@ -20,13 +20,13 @@ std::string controller_name;
 bool all_lost = false;
 bool force = false;
 
-std::string ask(const Session& session, Action action, std::uint32_t controller) {
-  return require_done((session.client.*action)(controller, client::kCallTimeout)).message;
+client::Reply ask(const Session& session, Action action, std::uint32_t controller) {
+  return require_done((session.client.*action)(controller, client::kCallTimeout));
 }
 
 int ask_one(Action action) {
   const Session session(plant_file, plant::Access::operate);
-  fmt::print("{}\n", ask(session, action, session.plant.controller_index(controller_name)));
+  fmt::print("{}\n", ask(session, action, session.plant.controller_index(controller_name)).message);
   return kDone;
 }
 
@@ -46,30 +46,34 @@ int resume_lost(Action action) {
     if (state == client::State::lost) lost.push_back(controller);
     if (state == client::State::starting) ++starting;
   }
+  // Hosts that were only slow to answer make a controller seem lost. A restart leaves it as it is.
+  std::atomic<std::size_t> not_lost = 0;
   std::atomic<std::size_t> resumed = 0;
   const auto resume_one = [&](std::size_t at) {
     const std::string& name = session.plant.controllers[lost[at]].name;
     try {
-      fmt::print("{}: {}\n", name, ask(session, action, lost[at]));
-      ++resumed;
+      const client::Reply reply = ask(session, action, lost[at]);
+      fmt::print("{}: {}\n", name, reply.message);
+      ++(reply.not_lost ? not_lost : resumed);
     } catch (const std::runtime_error& error) {
       fmt::print(stderr, "vplc: {}: {}\n", name, error.what());
     }
   };
   in_parallel(lost.size(), resume_one, kResumesAtOnce);
-  fmt::print("Lost controllers resumed: {} of {}\n", resumed.load(), lost.size());
+  fmt::print("Lost controllers resumed: {} of {}\n", resumed.load(), lost.size() - not_lost);
   if (starting > 0) {
     throw std::runtime_error(fmt::format(
         "controllers that are still starting, and may turn out lost: {}. Run this again",
         starting));
   }
-  return resumed == lost.size() ? kDone : kFailed;
+  return resumed + not_lost == lost.size() ? kDone : kFailed;
 }
 
 int resume() {
   if (all_lost != controller_name.empty()) throw InputError("give either a controller or --lost");
-  const Action action = force ? &client::Client::force_resume : &client::Client::resume;
-  return all_lost ? resume_lost(action) : ask_one(action);
+  using client::Client;
+  if (all_lost) return resume_lost(force ? &Client::force_restart : &Client::restart);
+  return ask_one(force ? &Client::force_resume : &Client::resume);
 }
 
 Command command(std::string name, std::string help, Action action) {

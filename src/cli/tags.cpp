@@ -78,7 +78,7 @@ int write() {
   const Session session(plant_file, plant::Access::operate);
   client::Reply reply = session.client.write(session.plant.controller_index(controller_name), tag,
                                              value, id.empty() ? client::new_id() : id);
-  if (reply.result == client::Result::unknown) {
+  if (reply.result == client::Result::unknown && !reply.forgotten) {
     reply.message += fmt::format(". Repeat the write with --id {}, and it counts once", reply.id);
   }
   if (require_done(reply).copies < 2) {

@@ -30,9 +30,11 @@ struct Route {
 constexpr std::array kRoutes{
     Route{"status", "GET", "/v1/status", Subject::none, "", Role::read},
     Route{"report", "GET", "/v1/host", Subject::none, "", Role::read},
+    Route{"primary", "GET", "/v1/controllers/", Subject::controller, "/primary", Role::read},
     Route{"tags", "GET", "/v1/controllers/", Subject::controller, "/tags", Role::read},
     Route{"read", "GET", "/v1/controllers/", Subject::controller, "/tags/", Role::read},
     Route{"write", "PUT", "/v1/controllers/", Subject::controller, "/tags/", Role::write},
+    Route{"write-several", "PUT", "/v1/controllers/", Subject::controller, "/tags", Role::operate},
     Route{"stop", "POST", "/v1/controllers/", Subject::controller, "/stop", Role::operate},
     Route{"start", "POST", "/v1/controllers/", Subject::controller, "/start", Role::operate},
     Route{"resume", "POST", "/v1/controllers/", Subject::controller, "/resume", Role::operate},
@@ -98,6 +100,36 @@ Role role_of(Verb verb) {
 
 bool is_change(Verb verb) {
   return method_of(verb) != "GET";
+}
+
+bool is_restart(Verb verb) {
+  return verb == Verb::restart || verb == Verb::force_restart;
+}
+
+std::string text_of(const std::vector<Assignment>& assignments) {
+  std::string text;
+  for (const auto& [tag, value] : assignments) {
+    if (tag.find_first_of("\t\n") != std::string::npos || value.find('\n') != std::string::npos) {
+      throw InputError("a tag and its value must fit on one line");
+    }
+    text += fmt::format("{}\t{}\n", tag, value);
+  }
+  return text;
+}
+
+std::vector<Assignment> assignments_in(std::string_view text) {
+  std::vector<Assignment> assignments;
+  do {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    const std::size_t tab = line.find('\t');
+    if (tab == std::string_view::npos || assignments.size() == kMaxTagsPerWrite) {
+      throw InputError(fmt::format(
+          "such a write has 1 to {} lines, each with a tag, a tab and a value", kMaxTagsPerWrite));
+    }
+    assignments.push_back({std::string(line.substr(0, tab)), std::string(line.substr(tab + 1))});
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+  } while (!text.empty());
+  return assignments;
 }
 
 bool takes_value(Verb verb) {

@@ -17,18 +17,25 @@ inline constexpr const char* kUserHeader = "Vplc-User";
 inline constexpr const char* kDirectHeader = "Vplc-Direct";
 /// Call::expires, in ns.
 inline constexpr const char* kExpiresHeader = "Vplc-Expires";
+/// Call::anchor.
+inline constexpr const char* kAnchorHeader = "Vplc-Anchor";
 
 enum class Verb : std::uint8_t {
   status,
   report,
   // On a controller.
+  /// Comes before each change, and changes nothing: is this host the primary?
+  primary,
   tags,
   read,
   write,
+  /// Several tags as one change. See `text_of`.
+  write_several,
   stop,
   start,
   resume,
-  /// What `resume` becomes when no host reports a running copy.
+  /// What `resume` becomes when no host reports a running copy. It restarts a lost controller, and
+  /// does nothing to any other.
   restart,
   /// A restart that does not wait for a silent host which may have a newer state.
   force_restart,
@@ -67,15 +74,32 @@ struct Call {
   std::string holder;
   /// The token to send in place of the caller's own, if it is not empty.
   std::string token;
-  /// Of a write: the host is not to begin it after this time, by that host's own calendar.
+  /// Of a change: unless it reaches the host's lane by this time, by that host's own calendar, and
+  /// enters a scan within a period after it, it is not made.
   std::optional<Duration> expires;
+  /// Of a change. See change_id.hpp.
+  std::optional<std::uint64_t> anchor;
+  /// Of a `force_restart`: it is not to become a `resume` if the controller turns out not to be
+  /// lost.
+  bool only_if_lost = false;
 };
+
+struct Assignment {
+  std::string tag;
+  std::string value;
+};
+
+/// The value of a `write_several`: a line for each, with a tab between the tag and its value.
+/// Both throw InputError.
+std::string text_of(const std::vector<Assignment>& assignments);
+std::vector<Assignment> assignments_in(std::string_view text);
 
 std::string_view name_of(Verb verb);
 std::string_view method_of(Verb verb);
 Subject subject_of(Verb verb);
 Role role_of(Verb verb);
 bool is_change(Verb verb);
+bool is_restart(Verb verb);
 bool takes_value(Verb verb);
 
 /// Throws InputError if a part of the call is malformed or too large.

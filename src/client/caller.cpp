@@ -1,26 +1,20 @@
 #include "client/caller.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <future>
 #include <utility>
 
 #include "base/error.hpp"
+#include "client/change_id.hpp"
 #include "client/credentials.hpp"
 #include "client/json.hpp"
 #include "client/limits.hpp"
+#include "client/search.hpp"
 
 namespace vplc::client {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// A frozen host accepts a connection and never answers, which looks just like an owner that is
-/// waiting for its disk. So after this long the next host is asked as well.
-constexpr Duration kHedgeDelay = 50ms;
-/// The least time between two calls to one host.
-constexpr Duration kRetryDelay = 20ms;
 
 /// How often a host that is working on a call is asked whether it is still there.
 constexpr Duration kProbeEvery = 500ms;
@@ -28,171 +22,6 @@ constexpr Duration kProbeEvery = 500ms;
 /// The handshakes of a large plant's status are shared between threads.
 constexpr std::size_t kHostsPerThread = 48;
 constexpr std::size_t kMostThreads = 8;
-
-/// Offers one call to the hosts that might answer it, until one does. Offering it twice is safe,
-/// because a change carries an id.
-class Search {
- public:
-  Search(const plant::Plant& plant, const Credentials& credentials, Call call,
-         const std::vector<std::uint32_t>& hosts, std::size_t first, Caller::Lease lease = {})
-      : plant_(plant),
-        call_(std::move(call)),
-        lease_(std::move(lease)),
-        hosts_(hosts),
-        transport_(plant, credentials),
-        places_(hosts.size()),
-        next_(first) {}
-
-  Reply run(Instant deadline, const Caller::Wanted& wanted) {
-    Instant ask_at = Instant::clock::now();
-    while (!std::ranges::all_of(places_, &Place::settled) && wanted()) {
-      const Instant now = Instant::clock::now();
-      lapsed_ = lapsed_ || (lease_ && now > lease_());
-      if (now >= deadline || (lapsed_ && transport_.idle())) break;
-      if (now >= ask_at) ask_at = lapsed_ ? kNever : ask_next(now);
-      const std::optional<Answer> answer = transport_.wait(std::min(ask_at, deadline));
-      if (!answer) continue;
-      answered_ = std::ranges::find(hosts_, answer->host) - hosts_.begin();
-      places_[answered_].accounted_for = answer->body || answer->port_closed;
-      Reply reply = interpret(*answer);
-      if (is_final(reply.result)) return reply;
-      const bool again = learn_clock(reply);
-      remember(std::move(reply), answer->body || answer->untrusted);
-      if (again || transport_.idle()) ask_at = now;
-    }
-    return give_up();
-  }
-
-  /// The place in `hosts` of the last to answer.
-  [[nodiscard]] std::size_t answered() const { return answered_; }
-
- private:
-  /// How much a failure tells the user.
-  enum class Weight : std::uint8_t { none, unreachable, no_copy, not_now, busy };
-
-  struct Place {
-    Instant not_before;
-    bool settled = false;
-    /// The host has answered, or is known not to be running.
-    bool accounted_for = false;
-    Weight weight = Weight::none;
-    Reply failure;
-    /// The host's calendar is at least so far ahead of this machine's steady clock.
-    std::optional<Duration> ahead;
-  };
-
-  /// Hosts' calendars differ. So a call with a lease is first offered as expired, which makes the
-  /// primary tell its time. True if that host is now to be asked again.
-  bool learn_clock(const Reply& reply) {
-    if (!reply.clock) return false;
-    Place& place = places_[answered_];
-    const Duration ahead = *reply.clock - Instant::clock::now().time_since_epoch();
-    if (std::exchange(place.ahead, ahead)) return false;
-    place.not_before = Instant();
-    next_ = answered_;
-    return true;
-  }
-
-  [[nodiscard]] Duration expiry_at(const Place& place) const {
-    const Instant end = std::max(lease_(), Instant());
-    return place.ahead ? end.time_since_epoch() + *place.ahead : Duration();
-  }
-
-  /// A refusal says that nothing was changed, which it cannot know of an earlier attempt.
-  [[nodiscard]] bool is_final(Result result) const {
-    return result == Result::done || result == Result::bad_input || result == Result::denied ||
-           (result == Result::refused && !doubt_);
-  }
-
-  /// Returns when to ask another.
-  Instant ask_next(Instant now) {
-    for (std::size_t step = 0; step < hosts_.size(); ++step) {
-      const std::size_t place = (next_ + step) % hosts_.size();
-      if (transport_.awaits(hosts_[place]) || now < places_[place].not_before) continue;
-      if (lease_) call_.expires = expiry_at(places_[place]);
-      transport_.send(hosts_[place], call_);
-      places_[place].not_before = now + kRetryDelay;
-      places_[place].settled = false;
-      next_ = place + 1;
-      return now + kHedgeDelay;
-    }
-    return now + kRetryDelay;
-  }
-
-  [[nodiscard]] Reply interpret(const Answer& answer) const {
-    if (answer.body) {
-      const std::optional<Reply> reply = decode_reply(*answer.body);
-      const bool complete = reply && (call_.verb != Verb::read || !reply->done() ||
-                                      reply->values.size() == call_.tags.size());
-      if (complete) return *reply;
-    }
-    const plant::Host& host = plant_.hosts[answer.host];
-    return {.result = answer.sent && is_change(call_.verb) ? Result::unknown : Result::unavailable,
-            .message = fmt::format("{} at {}: {}", host.name, format_address(host.address),
-                                   answer.body ? "not an answer of vplc's" : answer.failure),
-            .settled = !answer.sent};
-  }
-
-  void remember(Reply reply, bool from_host) {
-    if (reply.ask && subject_of(call_.verb) == Subject::controller) {
-      const std::optional<std::uint32_t> host =
-          plant_.controllers[call_.subject].host_at(*reply.ask);
-      const std::size_t named = std::ranges::find(hosts_, host) - hosts_.begin();
-      if (host && !asked_lately(named)) next_ = named;
-    }
-    if (reply.result == Result::unknown) doubt_ = reply.message;
-    Place& place = places_[answered_];
-    place.settled = reply.settled || reply.result == Result::refused;
-    place.weight = !from_host                     ? Weight::unreachable
-                   : reply.result == Result::busy ? Weight::busy
-                   : reply.settled                ? Weight::no_copy
-                                                  : Weight::not_now;
-    place.failure = std::move(reply);
-  }
-
-  /// Two hosts that point at each other must not keep the rest from being asked.
-  [[nodiscard]] bool asked_lately(std::size_t place) const {
-    return Instant::clock::now() < places_[place].not_before + 2 * kHedgeDelay;
-  }
-
-  Reply give_up() {
-    if (!doubt_ && is_change(call_.verb) && transport_.any_sent()) doubt_ = silent_host();
-    if (doubt_) return {.result = Result::unknown, .message = *doubt_};
-    const Place& best = *std::ranges::max_element(places_, {}, &Place::weight);
-    if (best.weight == Weight::none) return {.message = silent_host()};
-    if (best.weight == Weight::unreachable && subject_of(call_.verb) != Subject::host) {
-      return {.message = fmt::format("cannot reach any host of {}, so the plant may be stopped. {}",
-                                     plant_.controllers[call_.subject].name, best.failure.message)};
-    }
-    const auto unasked = std::ranges::find(places_, false, &Place::accounted_for);
-    if (best.weight == Weight::no_copy && best.accounted_for &&
-        best.failure.result == Result::unavailable && unasked != places_.end()) {
-      return {.message = fmt::format("{} runs on no host that answers, but {} could not be asked",
-                                     plant_.controllers[call_.subject].name,
-                                     plant_.hosts[hosts_[unasked - places_.begin()]].name)};
-    }
-    return {.result = best.failure.result, .message = best.failure.message};
-  }
-
-  [[nodiscard]] std::string silent_host() const {
-    for (const std::uint32_t host : hosts_) {
-      if (transport_.awaits(host)) return plant_.hosts[host].name + " did not answer in time";
-    }
-    return "no host answered in time";
-  }
-
-  const plant::Plant& plant_;
-  Call call_;
-  Caller::Lease lease_;
-  bool lapsed_ = false;
-  const std::vector<std::uint32_t>& hosts_;
-  Transport transport_;
-  std::vector<Place> places_;
-  std::size_t next_;
-  std::size_t answered_ = 0;
-  /// Why the change may have been made although no host has confirmed it.
-  std::optional<std::string> doubt_;
-};
 
 }  // namespace
 
@@ -274,7 +103,7 @@ Reply Caller::call_host(const Call& call, Instant deadline, const Wanted& wanted
   const std::vector<std::uint32_t> host{call.subject};
   Instant probe_at = Instant::clock::now() + kProbeEvery;
   bool silent = false;
-  Reply reply = Search(plant_, credentials_, call, host, 0).run(deadline, [&] {
+  Reply reply = Search(plant_, credentials_, call, host, 0, {deadline, deadline}).run([&] {
     if (Instant::clock::now() >= probe_at) {
       silent = !answers(call.subject);
       probe_at = Instant::clock::now() + kProbeEvery;
@@ -286,34 +115,55 @@ Reply Caller::call_host(const Call& call, Instant deadline, const Wanted& wanted
   return reply;
 }
 
-Reply Caller::call(Call call, Duration timeout, const Wanted& wanted, const Lease& lease) {
-  const Instant deadline = Instant::clock::now() + timeout;
+Reply Caller::call_controller(Call& call, Instant deadline, const Wanted& wanted,
+                              const Lease& lease) {
+  const plant::Controller& controller = plant_.controllers[call.subject];
   const Verb asked = call.verb;
+  const bool resumes =
+      asked == Verb::resume || (asked == Verb::force_restart && !call.only_if_lost);
+  // A change that comes at the last moment still has a period in which to enter a scan.
+  const Search::Terms terms{.deadline = deadline + 2 * controller.period,
+                            .expires = deadline + (is_change(asked) ? 1 : 2) * controller.period,
+                            .lease = lease,
+                            .may_resume = resumes};
+  const auto search = [&] {
+    Search each(plant_, credentials_, call, controller.seats, owners_[call.subject], terms);
+    Reply reply = each.run(wanted);
+    if (reply.scan) owners_[call.subject] = static_cast<wire::SeatIndex>(each.answered());
+    // If nothing was changed, a repeat is as good as a first attempt.
+    if (reply.done() || reply.result == Result::unknown) call.anchor = each.call().anchor;
+    return reply;
+  };
+  if (!resumes) return search();
   // Seats that are cut off from a running copy would take it for lost, so they are not asked to
   // restart what this machine can see running.
-  if (call.verb == Verb::resume && has_no_copy(call.subject)) call.verb = Verb::restart;
-  if (call.verb == Verb::force_restart && !has_no_copy(call.subject)) call.verb = Verb::resume;
+  if (!has_no_copy(call.subject)) {
+    call.verb = Verb::resume;
+    Reply reply = search();
+    // The copy that it saw may have given up since, as one does that has woken from a long stall.
+    const bool gave_up = reply.result == Result::unavailable && Instant::clock::now() < deadline &&
+                         wanted() && has_no_copy(call.subject);
+    if (!gave_up) return reply;
+  }
+  call.verb = asked == Verb::resume ? Verb::restart : asked;
+  return search();
+}
+
+Reply Caller::call(Call call, Duration timeout, const Wanted& wanted, const Lease& lease) {
+  const Instant deadline = Instant::clock::now() + timeout;
+  take_anchor_from_id(call);
   Reply reply;
   try {
     check(call);
-    if (subject_of(call.verb) == Subject::host) {
-      reply = call_host(call, deadline, wanted);
-    } else {
-      const plant::Controller& controller = plant_.controllers[call.subject];
-      Search search(plant_, credentials_, call, controller.seats, owners_[call.subject], lease);
-      reply = search.run(deadline + 2 * controller.period, wanted);
-      if (reply.scan) owners_[call.subject] = static_cast<wire::SeatIndex>(search.answered());
-    }
+    reply = subject_of(call.verb) == Subject::host ? call_host(call, deadline, wanted)
+                                                   : call_controller(call, deadline, wanted, lease);
   } catch (const InputError& error) {
     reply = {.result = Result::bad_input, .message = error.what()};
   }
-  // The copy that it saw may have given up since, as one does that has woken from a long stall.
-  if (call.verb == Verb::resume && reply.result == Result::unavailable &&
-      Instant::clock::now() < deadline && wanted() && has_no_copy(call.subject)) {
-    call.verb = asked;
-    return this->call(std::move(call), deadline - Instant::clock::now(), wanted, lease);
-  }
-  reply.id = call.id;
+  reply.id = id_to_repeat(call);
+  // A client with an id of its own needs the anchor apart.
+  reply.anchor = reply.id == call.id ? call.anchor : std::nullopt;
+  reply.clock.reset();
   return reply;
 }
 

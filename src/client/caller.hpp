@@ -29,7 +29,8 @@ class Caller {
   [[nodiscard]] std::optional<HostReport> report(std::uint32_t host, Duration timeout) const;
   /// A call on a controller gets two of its periods more than `timeout`. A call on a host ends
   /// early, and is `settled`, if the host is gone or has been silent for kSilenceTimeout.
-  /// No host begins a write after its `lease`, wherever this one is frozen or the call held up.
+  /// No change enters a scan after the call's time is up, or more than a period after its `lease`,
+  /// wherever a host is frozen or the call held up.
   Reply call(
       Call call, Duration timeout, const Wanted& wanted = [] { return true; },
       const Lease& lease = {});
@@ -37,6 +38,8 @@ class Caller {
  private:
   [[nodiscard]] bool answers(std::uint32_t host) const;
   [[nodiscard]] Reply call_host(const Call& call, Instant deadline, const Wanted& wanted) const;
+  /// Leaves in `call` the anchor to repeat it with.
+  Reply call_controller(Call& call, Instant deadline, const Wanted& wanted, const Lease& lease);
   [[nodiscard]] bool has_no_copy(std::uint32_t controller) const;
   /// Asks a range of hosts for their reports.
   [[nodiscard]] std::vector<Answer> survey(std::uint32_t first, std::uint32_t end,

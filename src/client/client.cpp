@@ -4,8 +4,6 @@
 #include <pwd.h>
 #include <unistd.h>
 
-#include <random>
-
 #include "client/caller.hpp"
 
 namespace vplc::client {
@@ -30,11 +28,6 @@ std::string login_name() {
   passwd* found = nullptr;
   getpwuid_r(getuid(), &entry, buffer.data(), buffer.size(), &found);
   return found != nullptr ? found->pw_name : std::to_string(getuid());
-}
-
-std::string new_id() {
-  std::random_device source;
-  return fmt::format("{:08x}{:08x}{:08x}", source(), source(), source());
 }
 
 Client::Client(const plant::Plant& plant, plant::Access access)
@@ -106,6 +99,16 @@ Reply Client::resume(std::uint32_t controller, Duration timeout) const {
 
 Reply Client::force_resume(std::uint32_t controller, Duration timeout) const {
   return caller_->call(change(Verb::force_restart, controller), timeout);
+}
+
+Reply Client::restart(std::uint32_t controller, Duration timeout) const {
+  return caller_->call(change(Verb::restart, controller), timeout);
+}
+
+Reply Client::force_restart(std::uint32_t controller, Duration timeout) const {
+  Call call = change(Verb::force_restart, controller);
+  call.only_if_lost = true;
+  return caller_->call(std::move(call), timeout);
 }
 
 Reply Client::programs(std::uint32_t host) const {

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "client/change_id.hpp"
 #include "client/reply.hpp"
 #include "client/status.hpp"
 #include "plant/keys.hpp"
@@ -12,8 +13,6 @@ namespace vplc::client {
 
 inline constexpr Duration kCallTimeout = std::chrono::seconds(10);
 
-/// A fresh random id for a change.
-std::string new_id();
 /// The name that this process gives for the audit log.
 std::string login_name();
 
@@ -59,6 +58,10 @@ class Client {
   [[nodiscard]] Reply resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
   /// The same, even from an old state or none while a host that may have a newer one is down.
   [[nodiscard]] Reply force_resume(std::uint32_t controller, Duration timeout = kCallTimeout) const;
+  /// These two leave a controller as it is unless it is lost, and one that was stopped stays so.
+  [[nodiscard]] Reply restart(std::uint32_t controller, Duration timeout = kCallTimeout) const;
+  [[nodiscard]] Reply force_restart(std::uint32_t controller,
+                                    Duration timeout = kCallTimeout) const;
 
   /// A call on a host fails as `settled` if that host is gone or silent, and not merely slow.
   ///

@@ -48,6 +48,12 @@ struct Reply {
   std::vector<TagInfo> tags;
   /// Of a change: what to repeat it with.
   std::string id;
+  std::optional<std::uint64_t> anchor;
+  /// With `unknown`: this attempt was not made, since the controller has forgotten whether an
+  /// earlier one was. No repeat will tell more.
+  bool forgotten = false;
+  /// Of a restart that is `done`: the controller was not lost, so nothing was changed.
+  bool not_lost = false;
 
   /// Of a restart, and only on the host that made it: how long ago that scan was saved.
   std::optional<Duration> age;
@@ -56,7 +62,8 @@ struct Reply {
   std::optional<wire::SeatIndex> ask;
   /// From such a host: asking it again will not help.
   bool settled = false;
-  /// From a host that finds the call expired: the time by its calendar.
+  /// From a host that is asked for the primary, or finds the call expired: the time by its
+  /// calendar.
   std::optional<Duration> clock;
 
   [[nodiscard]] bool done() const { return result == Result::done; }

@@ -20,6 +20,7 @@ std::string cut(std::string_view text) {
 
 std::string_view kind_for(Verb verb) {
   if (verb == Verb::restart || verb == Verb::force_restart) return "resume";
+  if (verb == Verb::write_several) return "write";
   if (verb == Verb::restore_partial) return "restore";
   return verb == Verb::release_all ? "release" : name_of(verb);
 }
@@ -41,8 +42,8 @@ void record_call(History& history, const plant::Plant& plant, const client::Call
     return;
   }
   const bool refused = !reply.done() && reply.result != Result::unknown;
-  const bool routine =
-      call.verb == Verb::write || call.verb == Verb::prepare || call.verb == Verb::sign;
+  const bool routine = call.verb == Verb::write || call.verb == Verb::write_several ||
+                       call.verb == Verb::prepare || call.verb == Verb::sign;
   if (routine && !refused) return;
 
   Event event{

@@ -22,6 +22,12 @@ enum class Outcome : std::uint8_t {
   timed_out,
   /// The write took effect, but a disk did not confirm it in time.
   not_saved,
+  /// The write did not enter a scan by `enter_by`. Nothing was done.
+  expired,
+  /// The write's anchor is gone, so an earlier attempt may have taken effect. Nothing was done.
+  forgotten,
+  /// For RunCommand::start: the program is faulted. Nothing was done.
+  faulted,
   /// For `restart`: the controller is running.
   running,
   /// For `restart`: the host in `seat` has a newer state, so ask there.
@@ -36,7 +42,8 @@ enum class Outcome : std::uint8_t {
   behind,
 };
 
-enum class RunCommand : std::uint8_t { none, run, stop };
+/// `start` ends an operator's stop. `run` clears a fault too.
+enum class RunCommand : std::uint8_t { none, run, stop, start };
 
 /// Makes a read one of a subscription's, which gives way to all other calls.
 struct Sampling {
@@ -80,9 +87,12 @@ class Request {
   std::optional<Sampling> sampling;
   /// Write: a run of wire::Patch.
   Bytes bytes;
-  /// Write: chosen at random by the client, and not 0.
+  /// Write and restart: chosen at random by the client, and not 0.
   std::uint64_t id = 0;
-  /// Write: `run` also clears a fault.
+  /// Write: a SeatStatus::anchor from before the first attempt with this id.
+  std::optional<std::uint64_t> anchor;
+  /// Write: it is not made unless it has entered a scan by then.
+  Instant enter_by = kNever;
   RunCommand command = RunCommand::none;
   /// Write: what to do with `force_entry`.
   ForceCommand force_command = ForceCommand::none;

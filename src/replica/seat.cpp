@@ -1,5 +1,6 @@
 #include "replica/seat.hpp"
 
+#include "replica/state/anchor.hpp"
 #include "replica/state/runs.hpp"
 
 namespace vplc::replica {
@@ -432,6 +433,7 @@ SeatStatus Seat::status() const {
   status.several_editions = context_.editions.all().size() > 1;
   if (const auto* owner = std::get_if<Owner>(&role_)) {
     owner->describe(status);
+    status.anchor = anchor_of(copy_->ledger());
     status.unrun = copy_->ledger().unrun != 0;
   } else if (!live()) {
     const bool stuck = starter_.lost() || std::holds_alternative<Claimant>(role_);

@@ -82,6 +82,8 @@ struct SeatStatus {
   /// A Modbus device with outputs is silent, and nothing but its own watchdog may drop them.
   bool outputs_unknown = false;
   std::uint8_t forces = 0;
+  /// See state/anchor.hpp.
+  std::uint64_t anchor = 0;
   /// Its own disk may lack a write that was confirmed before it became the owner.
   bool writes_unsaved = false;
   /// Its program has not run since the run began, when only retained values came along.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <latch>
 #include <numeric>
 
 #include "api/raw_client.hpp"
@@ -155,11 +156,27 @@ TEST_F(ClientTest, AnIdUsedAgainForAnotherValueIsAnotherWrite) {
 }
 
 TEST_F(ClientTest, AWriteThatAFrozenHostMayHaveTakenIsUnknown) {
-  freeze(0);
-  const client::Reply reply = client_.write(kMixer, "Target", "9", "mine", 500ms);
+  std::latch thawed(1);
+  with_mixer([&](FakeController& mixer) {
+    mixer.on_request = [&](const replica::Request&) { thawed.wait(); };
+  });
+  const client::Reply reply = client_.write(kMixer, "Target", "9", "mine", 2s);
   EXPECT_EQ(reply.result, client::Result::unknown);
   EXPECT_EQ(reply.id, "mine");
   EXPECT_EQ(client_.read(kMixer, {"Target"}, 100ms).result, client::Result::unavailable);
+  thawed.count_down();
+  with_mixer([](FakeController& mixer) { mixer.on_request = nullptr; });
+}
+
+TEST_F(ClientTest, AHostThatIsFrozenBeforehandIsSentNoChange) {
+  freeze(0);
+  EXPECT_EQ(client_.write(kMixer, "Target", "9", "mine", 500ms).result,
+            client::Result::unavailable);
+  const os::Descriptor waiting(accept(frozen_.front().get(), nullptr, nullptr));
+  std::string received(4096, 0);
+  received.resize(os::checked(recv(waiting.get(), received.data(), received.size(), 0), "recv"));
+  EXPECT_THAT(received,
+              testing::AllOf(testing::StartsWith("GET "), testing::Not(HasSubstr("PUT"))));
 }
 
 TEST_F(ClientTest, AWriteThatNoDiskConfirmsIsUnknown) {

@@ -37,6 +37,7 @@ class OpenApiTest(WebCase):
         (backup,) = json.loads(self.text)["values"]
         self.run_vplc("deploy", self.plant)
         self.bodies = {"restore": backup, "restore-partial": backup, "prepare": "1", "deploy": "1"}
+        self.bodies["write-several"] = "BatchTarget\t17\n"
         self.bodies["tokens"] = '{"tokens": {}}'
         self.bodies["subscribe-to-list"] = "*.Produced"
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "net/wire/patch.hpp"
+#include "replica/state/anchor.hpp"
 #include "replica/state/force_table.hpp"
 
 namespace vplc::replica {
@@ -21,6 +22,13 @@ bool can_change(const Request& request, const Ledger& ledger, const Edition& new
   if (!request.change || request.edition != ledger.edition || ledger.force_count != 0) return false;
   // A change that a later revision has overtaken is not made.
   return request.change->to == newest.id && newest.id != ledger.edition;
+}
+
+/// For a write whose id the ledger lacks.
+MaybeOutcome refusal_of(const Request& request, const Ledger& ledger) {
+  if (request.anchor && !has_anchor(ledger, *request.anchor)) return Outcome::forgotten;
+  if (request.command == RunCommand::start && ledger.fault()) return Outcome::faulted;
+  return std::nullopt;
 }
 
 void take_sample(Image& image, Sampling& sampling, std::uint8_t* into) {
@@ -54,7 +62,10 @@ Clients::~Clients() {
 }
 
 void Clients::submit(Request& request) {
-  if (count_ >= kMostWaiting / (request.sampling ? 2 : 1)) return request.finish(Outcome::busy);
+  const std::size_t room = request.command == RunCommand::stop ? entries_.size()
+                           : request.sampling                  ? kMostWaiting / 2
+                                                               : kMostWaiting;
+  if (count_ >= room) return request.finish(Outcome::busy);
   entries_[count_++] = {&request};
 }
 
@@ -91,10 +102,12 @@ void Clients::change_program(Image& image, const Editions& editions) {
 std::span<const ByteView> Clients::apply_writes(Image& image) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
-  for (const Entry& entry : entries()) {
+  for (Entry& entry : entries()) {
     Request& request = *entry.request;
     if (entry.stage != Stage::waiting || request.kind != Request::Kind::write) continue;
     request.repeated = std::ranges::find(ledger.writes, request.id) != ledger.writes.end();
+    entry.refusal = request.repeated ? std::nullopt : refusal_of(request, ledger);
+    if (entry.refusal) continue;
     if (!request.repeated && request.force_command != ForceCommand::none) {
       request.force_refused = !change_forces(image, request.force_command, request.force_entry);
     }
@@ -126,6 +139,7 @@ void Clients::joined(ScanId scan, Instant next_due) {
 void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     if (entry.stage != Stage::in_scan) return std::nullopt;
+    if (entry.refusal) return entry.refusal;
     entry.stage = Stage::secure;
     Request& request = *entry.request;
     if (request.repeated) request.first_entered = image.write_dates().of(request.id);
@@ -152,6 +166,7 @@ void Clients::saved(Cycle cycle, std::uint8_t copies) {
 
 void Clients::expire(Instant now) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
+    if (entry.stage <= Stage::waiting && now > entry.request->enter_by) return Outcome::expired;
     if (now < entry.request->deadline) return std::nullopt;
     return entry.stage == Stage::secure ? Outcome::not_saved : Outcome::timed_out;
   });

@@ -39,11 +39,15 @@ class Clients {
 
  private:
   static constexpr std::size_t kMostWaiting = 64;
+  /// Besides those, so that no number of other calls keeps a stop out.
+  static constexpr std::size_t kRoomForStops = 4;
 
   enum class Stage : std::uint8_t { held, waiting, in_scan, secure };
   struct Entry {
     Request* request = nullptr;
     Stage stage = Stage::waiting;
+    /// How a write that was turned away in its scan ends, once that scan is secure.
+    std::optional<Outcome> refusal;
     Instant held_until = kNever;
   };
 
@@ -53,8 +57,8 @@ class Clients {
   void finish_where(auto&& outcome_of);
 
   std::size_t count_ = 0;
-  std::array<Entry, kMostWaiting> entries_{};
-  std::array<ByteView, kMostWaiting> applied_{};
+  std::array<Entry, kMostWaiting + kRoomForStops> entries_{};
+  std::array<ByteView, kMostWaiting + kRoomForStops> applied_{};
 };
 
 }  // namespace vplc::replica

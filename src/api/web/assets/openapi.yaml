@@ -142,11 +142,26 @@ paths:
               schema: {type: string}
         default: *failure
 
+  /v1/controllers/{controller}/primary:
+    parameters: *on_controller
+    get:
+      operationId: primary
+      summary: What a host asks before it sends a change to the primary. Not for clients
+      responses: *reply
   /v1/controllers/{controller}/tags:
     parameters: *on_controller
     get:
       operationId: tags
       summary: Lists the variables, in `tags`
+      responses: *reply
+    put:
+      operationId: write-several
+      summary: A panel's write of several tags, one to a line with a tab before its value. Not for clients
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            schema: {type: string}
       responses: *reply
   /v1/controllers/{controller}/tags/{tag}:
     parameters: &on_tag
@@ -168,6 +183,10 @@ paths:
           in: header
           description: A change that is repeated with the same id takes effect once
           schema: {type: string, maxLength: 128, pattern: "^[!-~]+$"}
+        - name: Vplc-Anchor
+          in: header
+          description: The `anchor` of an earlier answer. With it, not even a late repeat counts twice
+          schema: {type: string, pattern: "^[0-9]+$"}
         - name: Vplc-User
           in: header
           description: A name for the audit log
@@ -366,6 +385,9 @@ components:
         epoch: &count {type: integer, minimum: 0}
         cycle: *count
         copies: {type: integer, description: How many copies hold that scan}
+        anchor: {type: string, description: "What to repeat it with besides, if the id is the client's own"}
+        forgotten: {type: boolean, description: "The repeat came too late to be told from a new change, and was not made"}
+        not_lost: {type: boolean, description: A restart found nothing to do}
         ask: {type: integer, description: Used between hosts}
         settled: {type: boolean, description: Used between hosts}
         clock: {type: integer, description: Used between hosts}

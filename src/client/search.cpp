@@ -1,0 +1,207 @@
+#include "client/search.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "client/json.hpp"
+
+namespace vplc::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A frozen host accepts a connection and never answers, which looks just like an owner that is
+/// waiting for its disk. So after this long the next host is asked as well.
+constexpr Duration kHedgeDelay = 50ms;
+/// The least time between two calls to one host.
+constexpr Duration kRetryDelay = 20ms;
+
+bool is_refusal(Result result) {
+  return result == Result::bad_input || result == Result::denied || result == Result::refused;
+}
+
+}  // namespace
+
+Search::Search(const plant::Plant& plant, const Credentials& credentials, Call call,
+               const std::vector<std::uint32_t>& hosts, std::size_t first, Terms terms)
+    : plant_(plant),
+      call_(std::move(call)),
+      question_{.verb = Verb::primary, .subject = call_.subject, .token = call_.token},
+      anchor_is_given_(call_.anchor.has_value()),
+      terms_(std::move(terms)),
+      hosts_(hosts),
+      transport_(plant, credentials),
+      places_(hosts.size()),
+      next_(first) {}
+
+Reply Search::run(const Caller::Wanted& wanted) {
+  Instant ask_at = Instant::clock::now();
+  std::optional<Answer> answer;
+  while (true) {
+    // Before an answer is taken, since that may send the change.
+    const bool goes_on = wanted();
+    const Instant now = Instant::clock::now();
+    lapsed_ =
+        lapsed_ || !goes_on || now >= terms_.expires || (terms_.lease && now > terms_.lease());
+    if (answer) {
+      if (std::optional<Reply> reply = take(*answer)) return std::move(*reply);
+      if (transport_.idle()) ask_at = now;
+    }
+    const bool awaits = is_change(call_.verb) ? is_attempting() : !transport_.idle();
+    if (!goes_on || now >= terms_.deadline || (lapsed_ && !awaits) ||
+        std::ranges::all_of(places_, &Place::settled)) {
+      return give_up();
+    }
+    if (now >= ask_at) ask_at = lapsed_ ? now + kHedgeDelay : ask_next(now);
+    answer = transport_.wait(std::min(ask_at, terms_.deadline));
+  }
+}
+
+bool Search::asks_first() const {
+  return is_change(call_.verb) && subject_of(call_.verb) == Subject::controller;
+}
+
+bool Search::is_attempting() const {
+  return std::ranges::any_of(places_, &Place::attempting);
+}
+
+Instant Search::ask_next(Instant now) {
+  if (is_restart(call_.verb) && is_attempting()) return now + kHedgeDelay;
+  for (std::size_t step = 0; step < hosts_.size(); ++step) {
+    const std::size_t index = (next_ + step) % hosts_.size();
+    Place& place = places_[index];
+    if (transport_.awaits(hosts_[index]) || now < place.not_before) continue;
+    if (asks_first()) {
+      transport_.send(hosts_[index], question_);
+    } else {
+      send_call(place);
+    }
+    place.not_before = now + kRetryDelay;
+    place.settled = false;
+    next_ = index + 1;
+    return now + kHedgeDelay;
+  }
+  return now + kRetryDelay;
+}
+
+void Search::send_call(Place& place) {
+  if (is_change(call_.verb)) {
+    const Instant end = terms_.lease ? std::min(terms_.lease(), terms_.expires) : terms_.expires;
+    // Hosts' calendars differ. One that has not told its time gets the call as expired, and does.
+    call_.expires =
+        place.ahead ? std::max(end, Instant()).time_since_epoch() + *place.ahead : Duration();
+    place.attempting = attempted_ = true;
+  }
+  transport_.send(hosts_[&place - places_.data()], call_);
+}
+
+std::optional<Reply> Search::take(const Answer& answer) {
+  answered_ = std::ranges::find(hosts_, answer.host) - hosts_.begin();
+  Place& place = places_[answered_];
+  place.accounted_for = answer.body || answer.port_closed;
+  const bool of_attempt = std::exchange(place.attempting, false);
+  Reply reply = interpret(answer, of_attempt);
+  const bool tells_time = reply.clock && !place.ahead;
+  if (reply.clock) place.ahead = *reply.clock - Instant::clock::now().time_since_epoch();
+
+  if (of_attempt ? tells_time : asks_first() && invites_change(reply)) {
+    attempt(place, reply);
+    return std::nullopt;
+  }
+  if (reply.forgotten && is_clean() && !anchor_is_given_) {
+    // It was never made, so it can begin anew.
+    reply = {.message = "it did not reach the primary in time"};
+  }
+  // A refusal says that nothing was changed, which it cannot know of another attempt.
+  if (reply.done() || (reply.forgotten && !is_attempting()) ||
+      (is_refusal(reply.result) && is_clean())) {
+    return reply;
+  }
+  remember(std::move(reply), answer.body || answer.untrusted);
+  return std::nullopt;
+}
+
+Reply Search::interpret(const Answer& answer, bool of_attempt) const {
+  Reply reply;
+  const std::optional<Reply> decoded = answer.body ? decode_reply(*answer.body) : std::nullopt;
+  if (decoded && (call_.verb != Verb::read || !decoded->done() ||
+                  decoded->values.size() == call_.tags.size())) {
+    reply = *decoded;
+  } else {
+    const plant::Host& host = plant_.hosts[answer.host];
+    reply = {.result = answer.sent ? Result::unknown : Result::unavailable,
+             .message = fmt::format("{} at {}: {}", host.name, format_address(host.address),
+                                    answer.body ? "not an answer of vplc's" : answer.failure),
+             .settled = !answer.sent};
+  }
+  if (reply.result == Result::unknown && !of_attempt) reply.result = Result::unavailable;
+  return reply;
+}
+
+bool Search::invites_change(const Reply& to_question) const {
+  // A host that does not understand the question is left to judge the call itself.
+  if (to_question.done() || to_question.result == Result::bad_input) return true;
+  // A restart has no primary to go to. Only a host with a seat tells its time.
+  return is_restart(call_.verb) && to_question.clock;
+}
+
+void Search::attempt(Place& place, const Reply& invitation) {
+  // Only the host that makes a restart can say what was lost, so no other may answer before it.
+  if (lapsed_ || (is_restart(call_.verb) && is_attempting())) return;
+  if (invitation.done() && terms_.may_resume && !attempted_) call_.verb = Verb::resume;
+  if (is_clean() && !anchor_is_given_) call_.anchor = invitation.anchor;
+  send_call(place);
+}
+
+void Search::remember(Reply reply, bool from_host) {
+  if (reply.ask && subject_of(call_.verb) == Subject::controller) {
+    const std::optional<std::uint32_t> host = plant_.controllers[call_.subject].host_at(*reply.ask);
+    const std::size_t named = std::ranges::find(hosts_, host) - hosts_.begin();
+    if (host && !asked_lately(named)) next_ = named;
+  }
+  if (reply.result == Result::unknown) doubt_ = reply.message;
+  Place& place = places_[answered_];
+  place.settled = reply.settled || is_refusal(reply.result);
+  place.weight = !from_host                     ? Weight::unreachable
+                 : reply.result == Result::busy ? Weight::busy
+                 : reply.settled                ? Weight::no_copy
+                                                : Weight::not_now;
+  place.failure = std::move(reply);
+}
+
+/// Two hosts that point at each other must not keep the rest from being asked.
+bool Search::asked_lately(std::size_t place) const {
+  return Instant::clock::now() < places_[place].not_before + 2 * kHedgeDelay;
+}
+
+Reply Search::give_up() {
+  if (!doubt_ && is_attempting() && transport_.any_sent()) doubt_ = silent_host();
+  if (doubt_) return {.result = Result::unknown, .message = *doubt_};
+  const Place& best = *std::ranges::max_element(places_, {}, &Place::weight);
+  if (best.weight == Weight::none) return {.message = silent_host()};
+  if (best.weight == Weight::unreachable && subject_of(call_.verb) != Subject::host) {
+    return {.message = fmt::format("cannot reach any host of {}, so the plant may be stopped. {}",
+                                   plant_.controllers[call_.subject].name, best.failure.message)};
+  }
+  const auto unasked = std::ranges::find(places_, false, &Place::accounted_for);
+  if (best.weight == Weight::no_copy && best.accounted_for &&
+      best.failure.result == Result::unavailable && unasked != places_.end()) {
+    return {.message = fmt::format("{} runs on no host that answers, but {} could not be asked",
+                                   plant_.controllers[call_.subject].name,
+                                   plant_.hosts[hosts_[unasked - places_.begin()]].name)};
+  }
+  return {.result = best.failure.result, .message = best.failure.message};
+}
+
+std::string Search::silent_host() const {
+  for (std::size_t place = 0; place < hosts_.size(); ++place) {
+    if (is_attempting() ? places_[place].attempting : transport_.awaits(hosts_[place])) {
+      return plant_.hosts[hosts_[place]].name + " did not answer in time";
+    }
+  }
+  return "no host answered in time";
+}
+
+}  // namespace vplc::client

@@ -1,0 +1,85 @@
+// Finds the host that can answer one call, and gets its answer.
+#pragma once
+
+#include "client/caller.hpp"
+
+namespace vplc::client {
+
+/// A read is offered to one host after another until one answers it. A change is not: hosts are
+/// first asked who the primary is, and it goes only to one that says so of itself. Every attempt
+/// has the same id, anchor and deadline.
+class Search {
+ public:
+  struct Terms {
+    Instant deadline;
+    /// No host is to take a change after this time, nor after the `lease`.
+    Instant expires;
+    Caller::Lease lease;
+    /// A restart becomes a `resume` if a primary answers before any attempt has been made.
+    bool may_resume = false;
+  };
+
+  /// Keeps references to all but `call` and `terms`. `first` is the place in `hosts` to begin at.
+  Search(const plant::Plant& plant, const Credentials& credentials, Call call,
+         const std::vector<std::uint32_t>& hosts, std::size_t first, Terms terms);
+
+  Reply run(const Caller::Wanted& wanted);
+
+  /// The place in `hosts` of the last to answer.
+  [[nodiscard]] std::size_t answered() const { return answered_; }
+  /// With the anchor that its attempts had.
+  [[nodiscard]] const Call& call() const { return call_; }
+
+ private:
+  /// How much a failure tells the user.
+  enum class Weight : std::uint8_t { none, unreachable, no_copy, not_now, busy };
+
+  struct Place {
+    Instant not_before;
+    /// What it has yet to answer is the change itself.
+    bool attempting = false;
+    bool settled = false;
+    /// The host has answered, or is known not to be running.
+    bool accounted_for = false;
+    Weight weight = Weight::none;
+    Reply failure;
+    /// The host's calendar is at least so far ahead of this machine's steady clock.
+    std::optional<Duration> ahead;
+  };
+
+  /// Returns when to ask another.
+  Instant ask_next(Instant now);
+  void send_call(Place& place);
+  /// Gives the reply if it ends the search.
+  std::optional<Reply> take(const Answer& answer);
+  [[nodiscard]] Reply interpret(const Answer& answer, bool of_attempt) const;
+  [[nodiscard]] bool invites_change(const Reply& to_question) const;
+  void attempt(Place& place, const Reply& invitation);
+  void remember(Reply reply, bool from_host);
+  Reply give_up();
+
+  [[nodiscard]] bool asks_first() const;
+  [[nodiscard]] bool is_attempting() const;
+  /// No attempt so far has taken effect, or still can.
+  [[nodiscard]] bool is_clean() const { return !doubt_ && !is_attempting(); }
+  [[nodiscard]] bool asked_lately(std::size_t place) const;
+  [[nodiscard]] std::string silent_host() const;
+
+  const plant::Plant& plant_;
+  Call call_;
+  const Call question_;
+  /// The caller has made attempts of its own since that anchor.
+  const bool anchor_is_given_;
+  const Terms terms_;
+  bool lapsed_ = false;
+  const std::vector<std::uint32_t>& hosts_;
+  Transport transport_;
+  std::vector<Place> places_;
+  std::size_t next_;
+  std::size_t answered_ = 0;
+  bool attempted_ = false;
+  /// Why the change may have been made although no host has confirmed it.
+  std::optional<std::string> doubt_;
+};
+
+}  // namespace vplc::client

@@ -1,0 +1,29 @@
+// An anchor names one entry of the ledger's ring of ids. While the ring still has that entry, it
+// has every id that entered later.
+#pragma once
+
+#include "replica/state/ledger.hpp"
+
+namespace vplc::replica {
+
+/// The anchor lies so far behind the newest id, because a takeover may undo the newest scan.
+inline constexpr std::size_t kAnchorDepth = 64;
+
+/// With its slot, since a forgotten id may enter again, and an unused slot has none.
+inline std::uint64_t anchor_at(const Ledger& ledger, std::size_t slot) {
+  return ledger.writes[slot] + slot;
+}
+
+inline std::uint64_t anchor_of(const Ledger& ledger) {
+  return anchor_at(ledger,
+                   (ledger.write_count + kRememberedWrites - kAnchorDepth) % kRememberedWrites);
+}
+
+inline bool has_anchor(const Ledger& ledger, std::uint64_t anchor) {
+  for (std::size_t slot = 0; slot < kRememberedWrites; ++slot) {
+    if (anchor_at(ledger, slot) == anchor) return true;
+  }
+  return false;
+}
+
+}  // namespace vplc::replica
