@@ -31,6 +31,15 @@ std::string and_more(std::size_t count) {
 
 void add_program_alarms(const deploy::Installer& installer, client::HostReport& report) {
   report.revision = installer.number();
+  if (const std::uint64_t missed = installer.missed_revision(); missed > report.revision) {
+    report.alarms.push_back(fmt::format(
+        "it lacks revision {}, which the plant runs, so it starts and changes no program", missed));
+  }
+  if (installer.ignores_its_file()) {
+    report.alarms.emplace_back(
+        "its description differs from that of the running hosts, so it goes by theirs. Deploy the "
+        "edit, or undo it");
+  }
   for (const auto& [name, losses] : installer.unaccepted_losses()) {
     report.alarms.push_back(fmt::format(
         "{} does not start, since its program would lose stored values ({}{}). Undo the edit, or "
@@ -66,6 +75,7 @@ client::Reply prepare(const Backend& backend, std::uint64_t revision) {
   return with_installer(backend, [&](deploy::Installer& installer) {
     installer.note_attendance();
     installer.reach(revision);
+    installer.keep_code();
     return client::Reply{.result = client::Result::done};
   });
 }

@@ -136,7 +136,7 @@ int run() {
   plant::Plant plant = plant::load(plant_file);
   const std::vector<std::string> warnings = try_programs(plant);
   plant::create_keys(plant);
-  plant::check_host_keys(plant);
+  if (!plant::is_clients_machine(plant)) plant::check_host_keys(plant);
   const std::vector<plant::HostForecast> hosts = plant::forecast(plant);
   const plant::Assessment assessment = plant::assess(plant, hosts);
 

@@ -10,6 +10,7 @@
 #include "deploy/archive.hpp"
 #include "deploy/difference.hpp"
 #include "deploy/fresh_faults.hpp"
+#include "deploy/last_start.hpp"
 #include "deploy/objections.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/preview.hpp"
@@ -141,7 +142,13 @@ Revision narrowed(const Revision& revision, const plant::Plant& plant) {
 /// Until a revision has a description, it is the one that the hosts were started from.
 Revision with_description(Revision revision, const plant::Plant& local, const std::string& text) {
   if (!revision.description.empty()) return revision;
-  revision.description = deploy::running_description(local).value_or(text);
+  if (std::optional<std::string> running = deploy::running_description(local)) {
+    revision.description = std::move(*running);
+  } else if (std::optional<deploy::OwnDescription> last = deploy::last_start(local)) {
+    revision.description = std::move(last->text);
+  } else {
+    revision.seats_unchecked = true;  // So the hosts compare for themselves.
+  }
   if (revision.description.empty()) revision.description = text;
   const plant::Plant plant = deploy::read_beside(local, revision.description, plant::seated_on({}));
   for (const plant::Controller& controller : plant.controllers) {
@@ -189,10 +196,16 @@ void say_what_is_left(const deploy::Reshaping& change, const plant::Plant& after
   for (const std::string& host : change.added_hosts) {
     fmt::print("Start {} with `vplc host`, unless `vplc up` runs the plant\n", host);
   }
-  for (const auto* names : {&change.rebuilt, &change.returned}) {
-    for (const std::string& name : *names) {
-      fmt::print("{} stays safe until `vplc resume` and `vplc start`\n", name);
-    }
+  for (const std::string& name : change.rebuilt) {
+    fmt::print("{} stays safe until `vplc resume` and `vplc start`\n", name);
+  }
+  if (change.returned.empty()) return;
+  const client::PlantStatus status = client::Client(after, plant::Access::read_only).status();
+  for (const std::string& name : change.returned) {
+    const client::ControllerStatus& seen = status.controllers[after.controller_index(name)];
+    // Its hosts keep a controller that a revision has removed while it was running.
+    if (seen.primary && !seen.halts.need_operator()) continue;
+    fmt::print("{} stays safe until `vplc start`. If it is lost, `vplc resume` it first\n", name);
   }
 }
 
@@ -298,6 +311,28 @@ std::string describe_unaccepted(const deploy::Rollout& rollout) {
   return text;
 }
 
+void require_no_forces(const plant::Plant& before, const Revision& running, const Revision& wanted,
+                       const deploy::Rollout& rollout) {
+  std::vector<std::uint32_t> changed = before.all_controllers();
+  std::erase_if(changed, [&](std::uint32_t index) {
+    const auto old = running.controllers.find(before.controllers[index].name);
+    const auto next = wanted.controllers.find(before.controllers[index].name);
+    return next == wanted.controllers.end() ||
+           (old != running.controllers.end() && old->second == next->second);
+  });
+  rollout.require_no_forces(changed);
+}
+
+/// So that what `say_what_is_left` says is true, whatever state the hosts have stored.
+void keep_safe(const deploy::Reshaping& change, const Revision& running, std::uint64_t number,
+               Revision& wanted) {
+  wanted.stopped_by = running.stopped_by;
+  if (stopped) return;
+  for (const auto* names : {&change.rebuilt, &change.returned}) {
+    for (const std::string& name : *names) wanted.stopped_by[name] = number;
+  }
+}
+
 /// Prints what would change, and throws if it must not go ahead. False if there is nothing.
 bool review(const deploy::Reshaping& change, const plant::Plant& before, const plant::Plant& after,
             Revision running, const Revision& wanted, deploy::Rollout& rollout) {
@@ -325,12 +360,7 @@ bool review(const deploy::Reshaping& change, const plant::Plant& before, const p
         "the lines marked ! lose retained values. Nothing was changed. To go ahead, add "
         "--accept-loss");
   }
-  std::vector<std::uint32_t> changed;
-  changed.reserve(preview.changed.size());
-  for (const std::uint32_t index : preview.changed) {
-    changed.push_back(before.controller_index(after.controllers[index].name));
-  }
-  rollout.require_no_forces(changed);
+  require_no_forces(before, running, wanted, rollout);
   return !text.empty();
 }
 
@@ -386,6 +416,7 @@ int run() {
   wanted = narrowed(wanted, after);
   change.settle(wanted);
   wanted.accepts_loss = accept_loss;
+  wanted.seats_unchecked = running.seats_unchecked && !accept_loss;
   plant::Plant balanced = after;
   deploy::carry_out(plan.moves, change.placements, balanced);
   const bool changes = review(change, before, balanced, running, wanted, rollout);
@@ -410,7 +441,6 @@ int run() {
   const bool unrecorded =
       newest.description.empty() || running.controllers.size() > newest.controllers.size();
   if (unrecorded && !running.controllers.empty()) record(*archive, running, ++number);
-  const std::vector<std::string> absent_at_review = rollout.absent();
   // Hosts load only the two newest revisions, so none may be left behind on the one before.
   // But a change that lacks consent cannot be finished without the next revision.
   const bool consents = accept_loss && !rollout.unaccepted_losses().empty();
@@ -419,19 +449,23 @@ int run() {
                             : 0;
   std::vector<std::string> absent = rollout.absent();
   std::map<std::string, std::string> out_of_reach = rollout.out_of_reach();
+  if (plant::has_host_key(after)) plant::create_keys(after);
   if (changes) {
-    if (absent != absent_at_review)
-      require_safety(change, before, balanced, rollout.settled_status(), true);
-    if (plant::has_host_key(after)) plant::create_keys(after);
+    // Compiling has taken a while, in which somebody may have started or forced a controller.
+    rollout.survey();
+    require_safety(change, before, balanced, rollout.settled_status(), true);
+    require_no_forces(before, running, wanted, rollout);
     vacate_seats(change, plan, before, after, running, *archive, number, rollout);
     deploy::carry_out(plan.moves, wanted.placements, after);
     if (rollback) deploy::mark_rollback(local, wanted.rollback_goal = number + 1);
+    keep_safe(change, running, number + 1, wanted);
     record(*archive, wanted, ++number);
     shipment.discard_the_rest();
     deploy::Rollout next(after, rollout);
     changed = next.finish(number);
     absent = next.absent();
     out_of_reach = next.out_of_reach();
+    plant::remove_other_keys(after, [&] { return archive->newest() == number; });
   }
   deploy::keep_deployed(own);
   std::ignore = deploy::newest_known(local);  // For the commands that follow, if etcd goes down.

@@ -11,7 +11,6 @@
 #include "client/credentials.hpp"
 #include "deploy/converger.hpp"
 #include "deploy/installer.hpp"
-#include "deploy/rollout.hpp"
 #include "history/recorder.hpp"
 #include "host/event_log.hpp"
 #include "host/spec.hpp"
@@ -67,26 +66,15 @@ void accept_every_loss(host::Host& host) {
   }
 }
 
-/// Seats that are worked out from a file can differ from those of the revisions.
-void require_catching_up(const deploy::Installer& installer) {
-  if (!installer.own_description() || installer.trouble().empty()) return;
-  const std::optional<std::string> running = deploy::running_description(*installer.plant());
-  if (!running || !running->empty()) return;
-  throw deploy::ArchiveDown("the other hosts run a revision, which this one cannot get: " +
-                            installer.trouble());
-}
-
 /// Keeps trying while the host needs a revision that it cannot get. Null if it is stopped first.
 std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
   const os::BackgroundLog writer;
   std::string said;
   do {
     try {
-      auto installer = std::make_unique<deploy::Installer>(
+      return std::make_unique<deploy::Installer>(
           deploy::read_own(plant_file, plant::seated_on(host_name)), host_name, data_folder,
-          revisions_folder);
-      require_catching_up(*installer);
-      return installer;
+          revisions_folder, accept_loss);
     } catch (const deploy::ArchiveDown& error) {
       if (std::exchange(said, error.what()) == error.what()) continue;
       os::log(fmt::format("vplc: {} cannot start yet, and keeps trying: {}", host_name, said));
@@ -193,7 +181,7 @@ const Registration kHost({
     {
         plant_argument(plant_file),
         {"NAME", &host_name, "Which host", true},
-        {"--accept-loss", &accept_loss, "Start even if a changed program drops stored values"},
+        {"--accept-loss", &accept_loss, "Start even if an edit drops stored values"},
         {"--data", &data_folder, "Keep retained state here, not where the description says"},
         {"--revisions", &revisions_folder, "Read revisions here, not where the description says"},
         {"--record", &record_folder, "Report every scan to a checker that reads this folder"},

@@ -32,6 +32,8 @@ class FolderArchive final : public Archive {
 
   [[nodiscard]] std::string place() const override { return folder_; }
 
+  void erase(std::uint64_t number) override { fs::remove(file_of(number)); }
+
   [[nodiscard]] std::string get_code(const std::string& id) const override {
     return fs::exists(code_folder() / id) ? read_file(code_folder() / id, kMaxRevisionBytes) : "";
   }

@@ -29,6 +29,8 @@ class Archive {
   /// As `get`, for a number above 0. It also stores the same bytes in `other`, unless that has the
   /// number.
   Revision copy_to(Archive& other, std::uint64_t number) const;
+  /// Takes a revision away, if this is a folder, so that a sound copy can take its place.
+  virtual void erase(std::uint64_t /*number*/) {}
   /// Stores it durably, whole or not at all. False if another revision has its number, so of two
   /// deploys that build on the same revision only one goes ahead.
   [[nodiscard]] bool put(const Revision& revision);

@@ -13,14 +13,15 @@ constexpr int kLooksBeforeFirstTry = 2;
 constexpr int kLooksBetweenTries = 6;
 
 /// A host that lacks the program could keep no copy, so the change would cost protection. One that
-/// is silent is left out, as by a deploy.
-bool hosts_are_ready(const plant::Controller& controller, std::uint64_t edition,
-                     const client::Client& client,
+/// is silent is left out, as by a deploy. One with a later revision shows that this one is behind.
+bool hosts_are_ready(const plant::Controller& controller, std::uint64_t revision,
+                     std::uint64_t edition, const client::Client& client,
                      std::map<std::uint32_t, std::optional<client::HostReport>>& reports) {
   return std::ranges::all_of(controller.seats, [&](std::uint32_t host) {
     const auto [report, fresh] = reports.try_emplace(host);
     if (fresh) report->second = client.report(host);
-    return !report->second || std::ranges::binary_search(report->second->editions, edition);
+    return !report->second || (report->second->revision <= revision &&
+                               std::ranges::binary_search(report->second->editions, edition));
   });
 }
 
@@ -36,7 +37,7 @@ void change_all(const Installer& installer) {
     }
     const std::uint32_t index = plant->controller_index(each.name);
     if (each.held_up ||
-        !hosts_are_ready(plant->controllers[index], each.edition, client, reports)) {
+        !hosts_are_ready(plant->controllers[index], revision, each.edition, client, reports)) {
       continue;
     }
     std::ignore = client.deploy(index, revision);

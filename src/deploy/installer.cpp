@@ -6,7 +6,10 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "deploy/last_start.hpp"
 #include "deploy/packing.hpp"
+#include "deploy/peers.hpp"
+#include "deploy/shapes.hpp"
 #include "deploy/watch.hpp"
 #include "host/spec.hpp"
 
@@ -22,22 +25,35 @@ std::filesystem::path data_folder_of(const plant::Plant& local, const std::strin
   return plant.hosts[plant.host_index(host_name)].data_folder;
 }
 
+std::string advice_on(const plant::Plant& now, const plant::Plant& next, std::uint32_t running,
+                      std::uint64_t revision) {
+  const auto found = std::ranges::find(now.controllers, running, &plant::Controller::id);
+  const std::string name = found != now.controllers.end() ? found->name : "a controller";
+  if (std::ranges::count(next.controllers, running, &plant::Controller::id) > 0) {
+    return fmt::format("revision {} rebuilds {}, which is running. Stop it, with `vplc stop`",
+                       revision, name);
+  }
+  return fmt::format("revision {} removes {}, which is running. Roll back, and stop it first",
+                     revision, name);
+}
+
 }  // namespace
 
 Installer::Installer(OwnDescription own, std::string host_name,
                      const std::filesystem::path& data_folder,
-                     const std::filesystem::path& revisions_folder)
+                     const std::filesystem::path& revisions_folder, bool accept_loss)
     : host_name_(std::move(host_name)),
       own_description_(std::move(own.text)),
       local_(with_archive(std::move(own.plant), revisions_folder)),
       data_folder_(data_folder.empty() ? data_folder_of(local_, host_name_) : data_folder),
       folder_(data_folder_ / "revisions"),
       archive_(archive_of(local_)),
-      kept_(folder_archive(folder_)) {
+      kept_(folder_archive(folder_)),
+      accept_loss_(accept_loss) {
   std::optional<Revision> fetched;
   attempt([&] { fetched = fetch(); });
   began_without_archive_ = !trouble_.empty();
-  const Revision revision = fetched ? std::move(*fetched) : kept_->get(kept_->newest());
+  const Revision revision = fetched ? std::move(*fetched) : kept_copy(kept_->newest());
   number_ = revision.number;
   layout_ = layout_digest(revision);
   plant_ = plant_for(revision);
@@ -51,7 +67,13 @@ Installer::Installer(OwnDescription own, std::string host_name,
       self.is_unresolved()) {
     throw ArchiveDown(fmt::format("its name '{}' has no address", self.machine));
   }
-  if (!revision.description.empty()) own_description_ = {};
+  if (revision.description.empty()) {
+    join_running_plant();
+    if (borrowed_) plant_ = plant_for(revision);
+  } else {
+    own_description_ = {};
+  }
+  require_values_kept(revision, *plant_);
   local_.controllers = std::vector<plant::Controller>();
   // What was freed is more than what is left, and a host goes on to lock its memory.
   malloc_trim(0);
@@ -68,17 +90,54 @@ Installer::Installer(OwnDescription own, std::string host_name,
   }
 }
 
+void Installer::join_running_plant() {
+  const std::optional<std::string> running = description_of_peers(local_, host_name_);
+  if (!running || *running == own_description_) return;
+  // Seats that are worked out from a file can differ from those of the revisions.
+  if (running->empty()) {
+    throw ArchiveDown("the other hosts run a revision, which this one cannot get: " +
+                      (trouble_.empty() ? "it is not in " + archive_->place() : trouble_));
+  }
+  plant::Plant theirs = read_beside(local_, *running, plant::seated_on(host_name_));
+  if (std::ranges::count(theirs.hosts, host_name_, &plant::Host::name) == 0) {
+    throw ArchiveDown(
+        "the running hosts were started from a description without it. Add it with `vplc deploy`");
+  }
+  if (!differ_in_shape(local_, theirs)) return;
+  local_ = std::move(theirs);
+  own_description_ = *running;
+  borrowed_ = true;
+}
+
+void Installer::require_values_kept(const Revision& revision, const plant::Plant& next) const {
+  const bool from_file = revision.description.empty();
+  if (accept_loss_ || borrowed_ || !(from_file || revision.seats_unchecked)) return;
+  const std::optional<OwnDescription> last = last_start(local_, data_folder_);
+  const std::optional<std::string> loss = last ? stranded_values(last->plant, next) : std::nullopt;
+  if (!loss) return;
+  throw InputError(fmt::format(
+      "the description has changed since the plant last ran: {}. To keep them, {}. To give them "
+      "up, start once with --accept-loss",
+      *loss,
+      from_file ? "undo the edit, or make it with `vplc deploy`"
+                : "delete the revisions, also in the data folders, undo the edit, and deploy while "
+                  "the plant runs"));
+}
+
 std::jthread Installer::follow(host::Host& host) {
   host_ = &host;
+  note_start(data_folder_, own_description_);
+  host.standing().take_up(number_);
   if (number_ > 0) {
     const std::scoped_lock work(work_mutex_);
     supplied_ = false;
-    attempt([&] { take_up(kept_->get(number_), true); });
+    attempt([&] { take_up(kept_copy(number_), true); });
   }
+  if (began_without_archive_) ask_peers();
   // A thread apart, since a look-up can block for long. It ends with the other.
   const auto finder = std::make_shared<std::jthread>(repeat(kLookEvery, [this] { find_names(); }));
   return repeat(kLookEvery, [this, finder] {
-    attempt([&] { catch_up(); });
+    look();
     const std::scoped_lock work(work_mutex_);
     let_go_of_older_programs();
   });
@@ -86,8 +145,22 @@ std::jthread Installer::follow(host::Host& host) {
 
 void Installer::release_starts() {
   // No line should wait twice for an archive that is down.
-  if (!began_without_archive_) attempt([&] { catch_up(); });
+  if (!began_without_archive_) look();
+  starts_released_ = true;
   host_->release_starts();
+}
+
+void Installer::look() {
+  attempt([&] { catch_up(); });
+  if (!trouble().empty()) ask_peers();
+}
+
+void Installer::ask_peers() {
+  try {
+    host_->standing().hear_of(revision_of_peers(*plant(), host_name_));
+  } catch (const std::runtime_error&) {
+    // The token cannot be read just now. The states of its copies tell too.
+  }
 }
 
 void Installer::find_names() {
@@ -144,7 +217,13 @@ void Installer::reshape(const Revision& revision) {
   if (build_in(*next) != build_in(*plant())) {
     throw std::runtime_error(fmt::format("revision {} needs it to restart", revision.number));
   }
-  host_->reshape(*next, next->host_index(host_name_));
+  require_values_kept(revision, *next);
+  try {
+    host_->reshape(*next, next->host_index(host_name_));
+  } catch (const host::InService& obstacle) {
+    throw std::runtime_error(advice_on(*plant(), *next, obstacle.controller, revision.number));
+  }
+  note_start(data_folder_, "");
   layout_ = layout;
   const std::scoped_lock lock(mutex_);
   plant_ = next;
@@ -185,13 +264,44 @@ std::optional<Revision> Installer::fetch() {
   return archive_->copy_to(*kept_, newest);
 }
 
+Revision Installer::kept_copy(std::uint64_t number) {
+  try {
+    return kept_->get(number);
+  } catch (const std::runtime_error& damage) {
+    try {
+      // First, since the archive may be this very folder.
+      std::ignore = archive_->get(number);
+    } catch (const std::runtime_error& error) {
+      throw ArchiveDown(
+          fmt::format("{}. Nor can it be had again: {}", damage.what(), error.what()));
+    }
+  }
+  kept_->erase(number);
+  return archive_->copy_to(*kept_, number);
+}
+
 void Installer::catch_up() {
   const std::scoped_lock work(work_mutex_);
   std::optional<Revision> revision = fetch();
   const std::uint64_t newest = revision ? revision->number : kept_->newest();
-  if (newest == number_ && supplied_) return;
-  if (!revision) revision = kept_->get(newest);
-  take_up(*revision, number_ + 1 < newest || !supplied_);
+  if (newest != number_ || !supplied_) {
+    take_up(revision ? *revision : kept_copy(newest), number_ + 1 < newest || !supplied_);
+  }
+  host_->standing().confirm();
+}
+
+void Installer::keep_code() {
+  const std::scoped_lock work(work_mutex_);
+  for (const std::string& id : code_in_use()) std::ignore = receiver_.find(id);
+}
+
+std::set<std::string> Installer::code_in_use() const {
+  std::set<std::string> ids;
+  for (const auto* targets : {&targets_, &earlier_targets_}) {
+    for (const auto& [name, target] : *targets)
+      ids.insert(target.loaded.program->machine_code().id);
+  }
+  return ids;
 }
 
 void Installer::take_up(const Revision& revision, bool with_predecessor) {
@@ -202,13 +312,16 @@ void Installer::take_up(const Revision& revision, bool with_predecessor) {
     const std::scoped_lock lock(mutex_);
     stamp_ = {number, revision.user, revision.time};
   }
+  host_->standing().take_up(number);
   number_ = number;
   supplied_ = true;
   // A revision that did not compile here is no obstacle to the one that replaces it.
-  if (with_predecessor) attempt([&] { install(kept_->get(number - 1), false); });
+  if (with_predecessor) attempt([&] { install(kept_copy(number - 1), false); });
   for (const auto& [name, target] : targets_) {
     if (accepts_loss(name)) host_->accept_loss(plant::controller_id(name), target.edition);
   }
+  // A new seat has waited for its program's provenance.
+  if (starts_released_) host_->release_starts();
   let_go_of_older_programs();
   // What is left over does no harm, so a failure to delete it is no reason to refuse a revision.
   attempt([&] { discard_older(number); });
@@ -233,12 +346,7 @@ void Installer::discard_older(std::uint64_t newest) {
   std::error_code missing;
   const bool is_archive = std::filesystem::equivalent(folder_, local_.revisions_folder, missing);
   if (is_archive || kept_->keep_only(2) == 0) return;
-  std::set<std::string> ids;
-  for (const auto* targets : {&targets_, &earlier_targets_}) {
-    for (const auto& [name, target] : *targets)
-      ids.insert(target.loaded.program->machine_code().id);
-  }
-  kept_->keep_only_code(ids);
+  kept_->keep_only_code(code_in_use());
   for (const auto& entry : std::filesystem::directory_iterator(folder_)) {
     if (entry.is_directory() && entry.path().filename() != kCodeFolder &&
         !last_uses_.contains(entry.path().filename())) {
@@ -280,7 +388,9 @@ void Installer::install(const Revision& revision, bool newest) {
   }
   std::map<std::string, Target> targets = targets_in(revision);
   for (const auto& [name, target] : targets) {
-    host_->offer(plant::controller_id(name), target.loaded, newest);
+    const auto stopped = revision.stopped_by.find(name);
+    host_->offer(plant::controller_id(name), target.loaded, newest,
+                 {revision.number, stopped != revision.stopped_by.end() ? stopped->second : 0});
   }
   const std::scoped_lock lock(mutex_);
   earlier_targets_ = newest ? std::exchange(targets_, std::move(targets)) : std::move(targets);
@@ -292,7 +402,7 @@ Installer::Stamp Installer::stamp() const {
 }
 
 void Installer::reach(std::uint64_t number) {
-  if (number_ < number || !supplied_) catch_up();
+  if (number_ < number || !supplied_ || missed_revision() != 0) catch_up();
   if (number_ == number) return;
   throw std::runtime_error(
       number_ > number
@@ -312,6 +422,8 @@ std::optional<Target> Installer::target(std::uint64_t number, const std::string&
 }
 
 std::vector<Laggard> Installer::laggards() const {
+  // Then it cannot tell an older program from a newer.
+  if (missed_revision() != 0) return {};
   const std::vector<replica::SeatStatus> seats = host_->snapshot().seats;
   std::vector<Laggard> found;
   const std::scoped_lock lock(mutex_);

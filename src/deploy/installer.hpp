@@ -40,15 +40,16 @@ inline constexpr Duration kAttendance = std::chrono::seconds(10);
 /// host can restart without the archive.
 class Installer {
  public:
-  /// An empty folder stands for what `own` names.
-  /// Throws InputError if the plant in effect has no such host, or ArchiveDown if that cannot be
-  /// told yet, or if its own name has no address.
+  /// An empty folder stands for what `own` names. `accept_loss` lets it take seats that leave
+  /// stored values behind. Throws InputError if the plant in effect has no such host or would do
+  /// that, or ArchiveDown if the plant in effect cannot be had yet, or if its own name has no
+  /// address.
   Installer(OwnDescription own, std::string host_name, const std::filesystem::path& data_folder,
-            const std::filesystem::path& revisions_folder);
+            const std::filesystem::path& revisions_folder, bool accept_loss);
 
   /// The newest that has this host, with programs that name the revision's sources.
   [[nodiscard]] std::shared_ptr<const plant::Plant> plant() const;
-  /// This machine's description, if no revision has replaced it.
+  /// The description that it was started from, if no revision has replaced it.
   [[nodiscard]] std::optional<std::string> own_description() const;
   /// The newest revision does not have this host.
   [[nodiscard]] bool dismissed() const { return dismissed_; }
@@ -63,12 +64,19 @@ class Installer {
 
   /// Throws if the host cannot get or compile that revision, or if there is a newer one.
   void reach(std::uint64_t number);
+  /// Copies the machine code of its programs to its own disk, where that lacks it.
+  void keep_code();
   /// Reaches the revision first. Nothing if it does not have the controller.
   std::optional<Target> target(std::uint64_t number, const std::string& controller);
   [[nodiscard]] Holdings holdings() const;
 
   // The rest never wait for the archive.
 
+  /// The later revision that the plant runs and this host lacks, or 0. While there is one, the host
+  /// follows, but changes and starts no program, and `plant` may be out of date.
+  [[nodiscard]] std::uint64_t missed_revision() const { return host_->standing().missed(); }
+  /// It goes by the description of the running hosts, since this machine's differs from that.
+  [[nodiscard]] bool ignores_its_file() const { return borrowed_ && own_description(); }
   [[nodiscard]] std::vector<Laggard> laggards() const;
   /// By name, the controllers that do not start for want of consent. See host::Host.
   [[nodiscard]] std::map<std::string, std::vector<std::string>> unaccepted_losses() const;
@@ -90,6 +98,16 @@ class Installer {
   /// Copies the archive's two newest revisions to the host's disk. Gives the newest, if that is
   /// new.
   std::optional<Revision> fetch();
+  /// From the host's own disk, where a damaged copy is replaced. Throws ArchiveDown if it cannot
+  /// be.
+  Revision kept_copy(std::uint64_t number);
+  /// Before the first deploy, takes the description that running hosts go by.
+  void join_running_plant();
+  /// Throws InputError if stored values would be left behind with nobody's consent.
+  void require_values_kept(const Revision& revision, const plant::Plant& next) const;
+  /// Catches up, or else finds out whether other hosts are ahead.
+  void look();
+  void ask_peers();
   void catch_up();
   /// Gives the lanes the addresses of hosts and segments whose names had none.
   void find_names();
@@ -109,6 +127,7 @@ class Installer {
   /// What the change of a running controller may lose, beyond what a revision accepts.
   [[nodiscard]] std::vector<std::string> unaccepted_risks(const std::string& controller) const;
   void let_go_of_older_programs();
+  [[nodiscard]] std::set<std::string> code_in_use() const;
   /// Makes a failure the `trouble`.
   void attempt(const std::function<void()>& action);
 
@@ -123,11 +142,14 @@ class Installer {
   CodeReceiver receiver_{local_, *archive_, *kept_};
   Revision unrecorded_;
   host::Host* host_ = nullptr;
+  bool accept_loss_;
   bool began_without_archive_ = false;
+  bool borrowed_ = false;
   std::atomic<Instant> attended_until_ = Instant::min();
 
   /// Held while it fetches and compiles.
   std::mutex work_mutex_;
+  std::atomic<bool> starts_released_ = false;
   std::atomic<std::uint64_t> number_ = 0;
   /// False if the host started from a revision, and its seats have yet to be offered that.
   std::atomic<bool> supplied_ = true;

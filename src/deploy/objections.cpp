@@ -18,8 +18,10 @@ class Objections {
   void require_halted(const std::string& name) {
     const std::uint32_t index = plant_.controller_index(name);
     const client::ControllerStatus& seen = status_.controllers[index];
-    if (seen.state == client::State::stopped || seen.state == client::State::faulted) return;
-    if (seen.primary || seen.state == client::State::degraded) {
+    if (seen.halts.need_operator()) return;
+    if (seen.state == client::State::stopped) {
+      lines.insert(name + " only waits, and may go on by itself. Stop it first, with `vplc stop`");
+    } else if (seen.primary || seen.state == client::State::degraded) {
       lines.insert(name + " is running. Stop it first, with `vplc stop`");
     } else {
       require_hosts_of(name);  // It may be running on one that does not answer.

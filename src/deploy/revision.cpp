@@ -74,6 +74,8 @@ Json head_of(const Revision& revision, int format) {
             {"accepts_loss", revision.accepts_loss}};
   // Only `vplc deploy` needs it, and a release that does not know it passes over it.
   if (revision.rollback_goal != 0) head["rollback_goal"] = revision.rollback_goal;
+  if (revision.seats_unchecked) head["seats_unchecked"] = true;
+  if (!revision.stopped_by.empty()) head["stopped_by"] = revision.stopped_by;
   return head;
 }
 
@@ -83,6 +85,8 @@ void read_head(const Json& json, Revision& revision) {
   json.at("time").get_to(revision.time);
   json.at("accepts_loss").get_to(revision.accepts_loss);
   revision.rollback_goal = json.value("rollback_goal", std::uint64_t{0});
+  revision.seats_unchecked = json.value("seats_unchecked", false);
+  if (json.contains("stopped_by")) json["stopped_by"].get_to(revision.stopped_by);
 }
 
 /// Digests and names become paths, and an order is used as an index.

@@ -55,6 +55,11 @@ struct Revision {
   /// 0 unless a rollback recorded it. Then it is the revision that completes that rollback: an
   /// older one to go back to, or else its own number.
   std::uint64_t rollback_goal = 0;
+  /// Its seats were worked out with no knowledge of those that the hosts had before.
+  bool seats_unchecked = false;
+  /// By the name of a controller that was rebuilt or brought back in a running plant, the revision
+  /// that did so. Its next run begins stopped.
+  std::map<std::string, std::uint64_t> stopped_by;
   /// By the controller's name.
   std::map<std::string, Sources> controllers;
   /// By digest.

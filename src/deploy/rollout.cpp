@@ -154,6 +154,11 @@ std::string Rollout::ask_hosts(const std::function<client::Reply(std::uint32_t)>
   return refusals;
 }
 
+bool Rollout::has_run_since(std::uint32_t controller, std::uint64_t revision) const {
+  const std::optional<std::uint32_t> primary = status_.controllers[controller].primary;
+  return primary && status_.hosts[*primary] && status_.hosts[*primary]->revision >= revision;
+}
+
 Revision Rollout::running(const Revision& newest) const {
   for (const auto& [host, holdings] : holdings_) {
     if (holdings.revision <= newest.number) continue;
@@ -164,8 +169,13 @@ Revision Rollout::running(const Revision& newest) const {
   }
   Revision running{
       .number = newest.number, .description = newest.description, .placements = newest.placements};
+  running.seats_unchecked = newest.seats_unchecked && holdings_.empty();
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
     const plant::Controller& controller = plant_.controllers[index];
+    const auto stopped = newest.stopped_by.find(controller.name);
+    if (stopped != newest.stopped_by.end() && !has_run_since(index, stopped->second)) {
+      running.stopped_by.insert(*stopped);
+    }
     if (newest.controllers.contains(controller.name)) {
       running.take(newest, controller.name);
       continue;

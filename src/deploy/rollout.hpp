@@ -24,6 +24,8 @@ class Rollout {
   /// Looks again, a few times, while some controller is between two primaries, or has an unaware
   /// host or unsaved writes.
   [[nodiscard]] const client::PlantStatus& settled_status();
+  /// Renews the status. It waits long only for a host that has never been silent.
+  void survey();
   /// Throws if a host runs another plant, unless it has yet to catch up with `newest`.
   void require_agreement(const Revision& newest) const;
 
@@ -58,9 +60,9 @@ class Rollout {
   /// Until the result ends, the hosts leave the changing of controllers to this command.
   [[nodiscard]] std::jthread attend() const;
   void count_in_those_that_answer();
+  /// It has a primary that has that revision.
+  [[nodiscard]] bool has_run_since(std::uint32_t controller, std::uint64_t revision) const;
   [[nodiscard]] bool has_gone(std::uint32_t host) const;
-  /// Renews `status_`. It waits long only for a host that has never been silent.
-  void survey();
   /// The controllers of which some host has said that its copy runs an older program.
   [[nodiscard]] std::set<std::uint32_t> outdated() const;
   /// Those whose primary has the newest program, although another copy may lag behind.

@@ -6,6 +6,16 @@
 
 namespace vplc::deploy {
 
+bool differ_in_shape(const plant::Plant& one, const plant::Plant& other) {
+  const auto shapes_of = [](const plant::Plant& plant) {
+    std::map<std::string, plant::Build> shapes;
+    for (const plant::Controller& each : plant.controllers)
+      shapes[each.name] = shape_of(plant, each);
+    return shapes;
+  };
+  return shapes_of(one) != shapes_of(other);
+}
+
 Shapes::Shapes(const plant::Plant& plant)
     : plant_(plant), shapes_(plant.controllers.size()), seated_(plant.hosts.size()) {
   in_parallel(shapes_.size(), [&](std::size_t index) {

@@ -4,6 +4,10 @@
 
 namespace vplc::deploy {
 
+/// Whether hosts that were started from these two would disagree on a controller's seats, or on the
+/// build of one that is no outline.
+bool differ_in_shape(const plant::Plant& one, const plant::Plant& other);
+
 /// What every host of a plant should be running.
 class Shapes {
  public:

@@ -26,6 +26,8 @@ namespace vplc::host {
 namespace {
 
 constexpr Duration kPatienceWithLane = std::chrono::seconds(5);
+/// For a copy that lags behind a stop, or whose owner has gone, to leave service.
+constexpr Duration kPatienceWithCopy = std::chrono::seconds(1);
 
 /// What a host is to be in one controller.
 struct Place {
@@ -175,6 +177,7 @@ struct Host::Parts {
   const Link link;
   store::FolderDisk disk;
   store::Log log;
+  Standing standing;
   /// Whoever changes the seats, slots, lanes or flusher holds it alone. Lanes never take it.
   std::shared_mutex mutex;
   std::map<std::uint32_t, store::Slot> slots;
@@ -196,6 +199,8 @@ std::pair<replica::Spec, store::Slot*> Host::Parts::take_seat(const plant::Plant
   const auto& [program, image, rewired] = place.loaded;
   store::Slot& slot =
       slots.try_emplace(controller.id, controller.id, program, image, log, rewired).first->second;
+  slot.hold_starts(options.hold_starts);
+  standing.hear_of(slot.stored_revision());
   seated[controller.id] = {place, edition_of(place.loaded).id};
   for (const std::string& loss : slot.losses()) {
     retained_losses.push_back(fmt::format("{}: {}", controller.name, loss));
@@ -221,6 +226,7 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
   setup.transport = net::xdp::join(std::move(socket), xdp ? &xdp->channel(lane) : nullptr);
   if (xdp) xdp->steering().steer(setup.config.address, lane);
   if (options.wrap_transport) setup.transport = options.wrap_transport(std::move(setup.transport));
+  setup.standing = &standing;
   setup.poll = spins(lane, options);
   if (!options.record_folder.empty()) {
     setup.record = std::make_unique<record::RingWriter>(
@@ -288,7 +294,6 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
   std::map<std::uint32_t, LaneSetup> setups;
   for (const auto& [id, place] : places) {
     auto [spec, slot] = parts_->take_seat(plant, place);
-    slot->hold_starts(options.hold_starts);
     setups[place.lane].specs.push_back(std::move(spec));
     setups[place.lane].slots.push_back(slot);
   }
@@ -313,12 +318,23 @@ Host::~Host() = default;
 void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
   Parts& parts = *parts_;
   std::map<std::uint32_t, Place> arriving = places_on(plant, host_index);
+  const auto stays = [&](std::uint32_t id, const Place& place) {
+    const auto found = arriving.find(id);
+    return found != arriving.end() && found->second.terms == place.terms &&
+           extends(*found->second.io, *place.io);
+  };
+  const Instant give_up = os::now() + kPatienceWithCopy;
+  for (const auto& [id, seated] : parts.seated) {
+    while (!stays(id, seated.place) && seat(id).in_service) {
+      if (os::now() > give_up) throw InService(id);
+      os::sleep_until(os::now() + kPatienceWithCopy / 50);
+    }
+  }
   std::map<std::uint32_t, Reseating> changes;
   for (auto& [id, seated] : parts.seated) {
     const auto found = arriving.find(id);
     Reseating& change = changes[seated.place.lane];
-    if (found == arriving.end() || found->second.terms != seated.place.terms ||
-        !extends(*found->second.io, *seated.place.io)) {
+    if (!stays(id, seated.place)) {
       change.removed.push_back(id);
       continue;
     }
@@ -335,16 +351,24 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
   const std::scoped_lock lock(parts.mutex);
   // The flusher's slots are fixed, so it is replaced. Its last flush has what the dropped seats
   // saved.
-  for (auto& [number, lane] : parts.lanes) lane.reseat(changes[number]);
+  std::set<std::uint32_t> removed;
+  for (auto& [number, lane] : parts.lanes) {
+    for (const std::uint32_t id : lane.reseat(changes[number])) removed.insert(id);
+  }
   parts.flusher.reset();
+  std::exception_ptr failure;
   for (auto& [number, change] : changes) {
     for (const std::uint32_t id : change.removed) {
-      parts.seated.erase(id);
-      parts.slots.erase(id);
+      if (removed.contains(id)) {
+        parts.seated.erase(id);
+        parts.slots.erase(id);
+      } else {
+        failure = std::make_exception_ptr(InService(id));
+        arriving.erase(id);
+      }
     }
     change = {};
   }
-  std::exception_ptr failure;
   std::vector<LaneThread*> new_lanes;
   for (const auto& [id, place] : arriving) {
     try {
@@ -420,15 +444,20 @@ std::vector<std::uint64_t> Host::editions() const {
   return {ids.begin(), ids.end()};
 }
 
-void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_newest) {
+void Host::offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_newest,
+                 replica::Provenance provenance) {
   const auto call = std::make_shared<Call>();
   call->kind = Call::Kind::offer;
   call->as_newest = as_newest;
   call->offered = edition_of(loaded);
+  call->offered.provenance = provenance;
   {
     const std::scoped_lock lock(parts_->offers_mutex);
     Parts::Seated& seated = parts_->seated.at(controller);
-    seated.offered.try_emplace(call->offered.id, loaded);
+    // Sources that differ only in their lines are one edition, and faults name the newest's.
+    if (as_newest || !seated.offered.contains(call->offered.id)) {
+      seated.offered[call->offered.id] = loaded;
+    }
     seated.withdrawn.erase(call->offered.id);
     call->io = seated.place.io;
   }
@@ -472,6 +501,10 @@ void Host::keep_only(const std::set<std::uint64_t>& editions) {
 void Host::release_starts() {
   const std::shared_lock lock(parts_->mutex);
   for (auto& [id, slot] : parts_->slots) slot.hold_starts(false);
+}
+
+Standing& Host::standing() const {
+  return parts_->standing;
 }
 
 void Host::accept_loss(std::uint32_t controller, std::uint64_t edition) {

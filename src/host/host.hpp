@@ -6,6 +6,7 @@
 #include <set>
 
 #include "host/call.hpp"
+#include "host/standing.hpp"
 #include "net/udp_socket.hpp"
 #include "plant/host_keys.hpp"
 #include "plant/plant.hpp"
@@ -30,7 +31,7 @@ struct Options {
   bool xdp = false;
   /// Goes around each lane's transport. May be empty.
   net::Wrapper wrap_transport;
-  /// Its first seats start no run until `release_starts`. They do join one.
+  /// Its seats start no run until the next `release_starts`. They do join one.
   bool hold_starts = false;
 };
 
@@ -52,6 +53,12 @@ struct Snapshot {
   bool overflowing = false;
 };
 
+/// A seat cannot be dropped, since the program of its copy runs or would go on by itself.
+struct InService : std::runtime_error {
+  explicit InService(std::uint32_t id) : runtime_error("a controller is running"), controller(id) {}
+  std::uint32_t controller;
+};
+
 /// Every call is safe from any thread, and none can delay a lane. Controllers are named by id.
 class Host {
  public:
@@ -63,7 +70,7 @@ class Host {
 
   /// Takes the seats that it has in another plant, with the same `build_of` this host. A seat whose
   /// number and lasting build stay is not disturbed, and learns of new couplers with the next
-  /// `offer`. Any other is dropped, or begins from the disk. If this
+  /// `offer`. Any other is dropped, or begins from the disk, or else this throws InService. If it
   /// throws, it may be called again. Not at the same time as `offer`, `keep_only` or itself.
   void reshape(const plant::Plant& plant, std::uint32_t host_index);
 
@@ -76,12 +83,15 @@ class Host {
   /// The ids of the programs that its seats have.
   [[nodiscard]] std::vector<std::uint64_t> editions() const;
   /// Lets a seat hold states of another program too. Throws if its lane does not answer.
-  void offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_newest);
+  void offer(std::uint32_t controller, const plant::Loaded& loaded, bool as_newest,
+             replica::Provenance provenance = {});
   /// Lets go of the programs that were offered, apart from these and any that a copy or a stored
   /// state still needs. A later call gets the rest. Not at the same time as `offer` or itself.
   void keep_only(const std::set<std::uint64_t>& editions);
 
   void release_starts();
+  /// Its seats start no run while it has missed a revision.
+  [[nodiscard]] Standing& standing() const;
   /// A run of that program may drop or narrow stored values. Otherwise it does not start.
   void accept_loss(std::uint32_t controller, std::uint64_t edition);
   /// For each controller that waits for that, a sentence for each value that is at stake.

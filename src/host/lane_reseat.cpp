@@ -3,13 +3,19 @@
 
 namespace vplc::host {
 
-void LaneThread::reseat(Reseating change) {
+std::vector<std::uint32_t> LaneThread::reseat(Reseating change) {
   reseating_ = &change;
   notify();
   while (reseating_ != nullptr) os::sleep_until(os::now() + std::chrono::milliseconds(1));
+  return std::move(change.removed);
 }
 
 void LaneThread::apply(Reseating& change) {
+  // Only here can no start come between the look and the removal.
+  std::erase_if(change.removed, [&](std::uint32_t controller) {
+    const auto slot = std::ranges::find(setup_.slots, controller, &store::Slot::controller);
+    return lane_->status(slot - setup_.slots.begin()).in_service;
+  });
   for (const std::uint32_t controller : change.removed) {
     lane_->remove(controller);
     std::erase(setup_.slots, &slot_of(controller));

@@ -216,7 +216,9 @@ store::Slot& LaneThread::slot_of(std::uint32_t controller) {
 
 bool LaneThread::save(std::uint32_t controller, const replica::Checkpoint& checkpoint,
                       ByteView state) {
-  if (!slot_of(controller).save(checkpoint, state, os::calendar_now())) return false;
+  store::Slot& slot = slot_of(controller);
+  if (!slot.save(checkpoint, state, os::calendar_now())) return false;
+  if (setup_.standing != nullptr) setup_.standing->hear_of(slot.stored_revision());
   if ((checkpoint.urgent || checkpoint.final) && flusher_ != nullptr) flusher_->hurry();
   return true;
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "host/call.hpp"
+#include "host/standing.hpp"
 #include "host/work_account.hpp"
 #include "net/udp_socket.hpp"
 #include "os/quick_clock.hpp"
@@ -27,8 +28,9 @@ struct LaneSetup {
   /// One of each for every seat, in the same order.
   std::vector<replica::Spec> specs;
   std::vector<store::Slot*> slots;
-  /// May be null.
+  /// These two may be null.
   std::unique_ptr<record::Sink> record;
+  Standing* standing = nullptr;
 };
 
 /// What a lane last published, apart from its seats.
@@ -44,6 +46,7 @@ struct LaneReport {
 
 /// A change to a running lane's seats, made in this order.
 struct Reseating {
+  /// A seat that is in service stays.
   std::vector<std::uint32_t> removed;
   std::vector<std::pair<std::uint32_t, std::vector<replica::SeatPlace>>> moved;
   std::vector<std::pair<std::uint32_t, replica::Senders>> senders;
@@ -63,8 +66,8 @@ class LaneThread final : private replica::Platform {
   std::future<os::Shortfalls> start(const store::Flusher& flusher);
   void stop();
   /// Waits until the lane has made the change, between two scans. No other thread may be in
-  /// `submit`, `append_seats` or `seat` meanwhile.
-  void reseat(Reseating change);
+  /// `submit`, `append_seats` or `seat` meanwhile. Gives the controllers that it has removed.
+  std::vector<std::uint32_t> reseat(Reseating change);
 
   // The rest is safe from any thread.
   void submit(std::uint32_t controller, const std::shared_ptr<Call>& call);
@@ -96,6 +99,9 @@ class LaneThread final : private replica::Platform {
   std::optional<replica::Restored> restore(std::uint32_t controller) override;
   replica::StartLeave leave_to_start(std::uint32_t controller) override {
     return slot_of(controller).leave_to_start();
+  }
+  bool is_behind(std::uint32_t /*controller*/) override {
+    return setup_.standing != nullptr && setup_.standing->missed() != 0;
   }
   store::Slot& slot_of(std::uint32_t controller);
 

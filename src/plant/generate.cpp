@@ -16,6 +16,7 @@
 #include "plant/interlocked_lines.hpp"
 #include "plant/keys.hpp"
 #include "plant/reference_load.hpp"
+#include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -186,6 +187,28 @@ class Writer {
   std::string text_;
 };
 
+void write_programs(const fs::path& folder, bool interlocks) {
+  write_embedded("programs", folder);
+  if (interlocks) InterlockedLines::write_programs(folder);
+}
+
+/// Throws if that would replace a file which it has not written itself, with or without interlocks.
+void require_no_own_programs(const fs::path& folder, bool interlocks) {
+  constexpr std::size_t kMaxBytes = 16U << 20;
+  const st::TemporaryFolder coming;
+  const st::TemporaryFolder other;
+  write_programs(coming.path(), interlocks);
+  write_programs(other.path(), !interlocks);
+  for (const fs::path& each : fs::directory_iterator(coming.path())) {
+    const fs::path file = folder / each.filename();
+    const auto equals = [&](const fs::path& ours) {
+      return fs::exists(ours) && read_file(ours, kMaxBytes) == read_file(file, kMaxBytes);
+    };
+    if (!fs::exists(file) || equals(each) || equals(other.path() / each.filename())) continue;
+    throw InputError(fmt::format("{} is someone's own work: choose another folder", file.string()));
+  }
+}
+
 }  // namespace
 
 fs::path generate(const fs::path& folder, const GenerateOptions& options) {
@@ -203,8 +226,8 @@ fs::path generate(const fs::path& folder, const GenerateOptions& options) {
     throw InputError(fmt::format("{} is someone's own work: choose another folder", file.string()));
   }
   const std::string description = Writer(folder, options).write();
-  write_embedded("programs", folder / "programs");
-  if (options.interlocks) InterlockedLines::write_programs(folder / "programs");
+  require_no_own_programs(folder / "programs", options.interlocks);
+  write_programs(folder / "programs", options.interlocks);
   write_file(file, description);
   // The machines' names may mean something only where the plant will run.
   std::uint32_t names = 0;

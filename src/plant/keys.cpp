@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -74,6 +76,41 @@ Key derive(const Key& from, std::string_view label) {
   return key;
 }
 
+/// So that two commands do not each write a field's file without the other's addition.
+os::Descriptor lock_keys(const Plant& plant) {
+  const int folder = open(plant.keys_folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (folder < 0) throw std::system_error(errno, std::generic_category(), plant.keys_folder);
+  // Some network file systems have no such lock, which is no reason to make no keys.
+  std::ignore = flock(folder, LOCK_EX);
+  return os::Descriptor(folder);
+}
+
+/// Only the names are read, so that a damaged key is mended.
+std::set<std::string> controllers_in(const fs::path& file) {
+  std::set<std::string> names;
+  std::istringstream lines(fs::exists(file) ? read_secret(file) : "");
+  for (std::string name, key; lines >> name >> key;) names.insert(name.substr(0, name.find('@')));
+  return names;
+}
+
+void write_field_keys(const Plant& plant, bool keep_others) {
+  const HostKeys host_keys = read_host_keys(plant.keys_folder);
+  for (std::uint32_t field = 0; field < plant.fields.size(); ++field) {
+    const fs::path file = field_key_file(plant.keys_folder, plant.fields[field].name);
+    std::set<std::string> others = keep_others ? controllers_in(file) : std::set<std::string>();
+    std::string content;
+    for (const Controller& controller : plant.controllers) {
+      if (controller.field != field) continue;
+      content += field_key_lines(host_keys, controller);
+      others.erase(controller.name);
+    }
+    for (const std::string& name : others) {
+      content += field_key_lines(host_keys, {.name = name, .id = controller_id(name)});
+    }
+    if (!fs::exists(file) || read_secret(file) != content) write_secret(file, content);
+  }
+}
+
 }  // namespace
 
 std::string read_secret(const fs::path& file) {
@@ -101,6 +138,11 @@ bool has_host_key(const Plant& plant) {
   return fs::exists(host_key_file(plant.keys_folder));
 }
 
+bool is_clients_machine(const Plant& plant) {
+  return !has_host_key(plant) && fs::exists(certificate_file(plant)) &&
+         !fs::exists(tls_key_file(plant));
+}
+
 void create_keys(const Plant& plant) {
   start_sodium();
   const auto has_keys = [&](const Field& each) {
@@ -108,6 +150,7 @@ void create_keys(const Plant& plant) {
   };
   // This is a field's machine. A new host key would match nothing in the plant.
   if (!has_host_key(plant) && std::ranges::any_of(plant.fields, has_keys)) return;
+  if (is_clients_machine(plant)) return;
   if (fs::create_directories(plant.keys_folder)) {
     fs::permissions(plant.keys_folder, fs::perms::owner_all);
   }
@@ -119,16 +162,17 @@ void create_keys(const Plant& plant) {
     create_if_missing(tls_key_file(plant), make_tls_key);
     create_if_missing(certificate_file(plant), [&] { return make_certificate(plant); });
   }
+  const os::Descriptor lock = lock_keys(plant);
+  write_field_keys(plant, true);
+}
 
-  const HostKeys host_keys = read_host_keys(plant.keys_folder);
-  std::vector<std::string> contents(plant.fields.size());
-  for (const Controller& controller : plant.controllers) {
-    contents[controller.field] += field_key_lines(host_keys, controller);
-  }
-  for (std::size_t field = 0; field < plant.fields.size(); ++field) {
-    const fs::path file = field_key_file(plant.keys_folder, plant.fields[field].name);
-    if (fs::exists(file) && read_secret(file) == contents[field]) continue;
-    write_secret(file, contents[field]);
+void remove_other_keys(const Plant& plant, const std::function<bool()>& is_newest) {
+  if (!has_host_key(plant)) return;
+  try {
+    const os::Descriptor lock = lock_keys(plant);
+    if (is_newest()) write_field_keys(plant, false);
+  } catch (const std::runtime_error&) {
+    // What is left over does no harm, and the next deploy tries again.
   }
 }
 

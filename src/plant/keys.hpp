@@ -9,8 +9,14 @@
 namespace vplc::plant {
 
 /// Writes whichever key files are missing, readable by their owner alone, and brings the fields'
-/// up to date. Does nothing on a machine that has a field's keys and no host key.
+/// up to date. It removes no controller's key, since one that `plant` lacks may be running. Does
+/// nothing on a field's or a client's machine, where a new host key would match nothing.
 void create_keys(const Plant& plant);
+/// Leaves the fields only the keys of this plant, unless `is_newest` says that another has replaced
+/// it. Does nothing without the host key.
+void remove_other_keys(const Plant& plant, const std::function<bool()>& is_newest);
+/// It has the plant's certificate, and none of the hosts' secrets.
+bool is_clients_machine(const Plant& plant);
 
 /// Throws InputError unless this machine has all that a host needs, in good order.
 void check_host_keys(const Plant& plant);

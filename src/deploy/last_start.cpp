@@ -1,0 +1,97 @@
+#include "deploy/last_start.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/file.hpp"
+#include "os/synced_file.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path copy_in(const fs::path& data_folder) {
+  return data_folder / "started-from.toml";
+}
+
+fs::path parent_of(const fs::path& folder) {
+  return (fs::absolute(folder) / "..").lexically_normal();
+}
+
+std::optional<OwnDescription> read_copy(const plant::Plant& local, const fs::path& copy) {
+  try {
+    std::string text = plant::read_text(copy);
+    // Only names matter here, so none is looked up.
+    plant::Plant plant = plant::load_text(local.file, text, plant::seated_on({}),
+                                          [](const std::string&) { return std::nullopt; });
+    return OwnDescription{std::move(text), std::move(plant)};
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<OwnDescription> newest_under(const plant::Plant& local,
+                                           const std::set<fs::path>& parents) {
+  std::multimap<fs::file_time_type, fs::path, std::greater<>> copies;
+  for (const fs::path& parent : parents) {
+    std::error_code missing;
+    for (const fs::path& folder : fs::directory_iterator(parent, missing)) {
+      const fs::file_time_type written = fs::last_write_time(copy_in(folder), missing);
+      if (!missing) copies.emplace(written, copy_in(folder));
+    }
+  }
+  for (const auto& [written, copy] : copies) {
+    std::optional<OwnDescription> found = read_copy(local, copy);
+    if (found && found->plant.name == local.name) return found;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void note_start(const fs::path& data_folder, const std::string& description) {
+  try {
+    if (description.empty()) {
+      fs::remove(copy_in(data_folder));
+      return;
+    }
+    replace_file(copy_in(data_folder), description, os::sync_file);
+    os::sync_folder(data_folder);
+  } catch (const std::system_error&) {
+    // A host must be able to restart on a full disk.
+  }
+}
+
+std::optional<OwnDescription> last_start(const plant::Plant& local, const fs::path& data_folder) {
+  std::optional<OwnDescription> own = read_copy(local, copy_in(data_folder));
+  return own ? own : newest_under(local, {parent_of(data_folder)});
+}
+
+std::optional<OwnDescription> last_start(const plant::Plant& local) {
+  std::set<fs::path> parents;
+  for (const plant::Host& host : local.hosts) parents.insert(parent_of(host.data_folder));
+  return newest_under(local, parents);
+}
+
+std::optional<std::string> stranded_values(const plant::Plant& before, const plant::Plant& after) {
+  std::map<std::uint32_t, const plant::Controller*> staying;
+  for (const plant::Controller& controller : after.controllers)
+    staying[controller.id] = &controller;
+  for (const plant::Controller& controller : before.controllers) {
+    const auto next = staying.find(controller.id);
+    if (next == staying.end()) continue;
+    for (const std::uint32_t host : controller.seats) {
+      const std::string& name = before.hosts[host].name;
+      const auto is_it = [&](std::uint32_t other) { return after.hosts[other].name == name; };
+      if (std::ranges::any_of(next->second->seats, is_it)) continue;
+      return fmt::format("{} loses its seat on {}, which may have its newest retained values",
+                         controller.name, name);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace vplc::deploy

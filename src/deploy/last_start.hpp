@@ -1,0 +1,23 @@
+// Until the first deploy, seats are worked out from a file that can be edited, and stored values
+// lie on the seats' disks. So a host that runs from files keeps the description that it started
+// from.
+#pragma once
+
+#include "deploy/own_description.hpp"
+
+namespace vplc::deploy {
+
+/// An empty text takes the copy away. One that cannot be written is no error.
+void note_start(const std::filesystem::path& data_folder, const std::string& description);
+
+/// The copy in that data folder. For a host that is new or has been renamed, the newest of this
+/// plant's in the folders beside it. Its controllers are outlines.
+std::optional<OwnDescription> last_start(const plant::Plant& local,
+                                         const std::filesystem::path& data_folder);
+/// The same from any data folder that this machine has.
+std::optional<OwnDescription> last_start(const plant::Plant& local);
+
+/// Says which controller of both plants has lost a host, which may have its newest values.
+std::optional<std::string> stranded_values(const plant::Plant& before, const plant::Plant& after);
+
+}  // namespace vplc::deploy

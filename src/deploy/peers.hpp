@@ -1,0 +1,16 @@
+// What a host can learn of the running plant from the few others that it shares controllers with.
+#pragma once
+
+#include "plant/plant.hpp"
+
+namespace vplc::deploy {
+
+/// The highest that any of them has taken up. 0 if none answers.
+std::uint64_t revision_of_peers(const plant::Plant& plant, const std::string& host_name);
+
+/// What one of them was started from: empty if it goes by a revision's description, and nothing if
+/// none answers.
+std::optional<std::string> description_of_peers(const plant::Plant& plant,
+                                                const std::string& host_name);
+
+}  // namespace vplc::deploy
