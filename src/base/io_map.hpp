@@ -40,6 +40,11 @@ inline constexpr std::uint8_t kStatusValid = 1;    ///< Its inputs are current.
 inline constexpr std::uint8_t kStatusSafe = 2;     ///< Its outputs were at their safe values.
 inline constexpr std::uint8_t kStatusTripped = 4;  ///< Its watchdog expired since the last scan.
 
+/// The status byte in a scan that has no new sample. A trip is told once.
+constexpr std::uint8_t late_status(std::uint8_t last, bool valid) {
+  return valid ? kStatusValid | (last & kStatusSafe) : 0;
+}
+
 using Key = std::array<std::uint8_t, 16>;
 
 struct CouplerMap {
@@ -65,6 +70,11 @@ struct CouplerMap {
   /// for inputs that no output depends on. See journal/silent-couplers.md.
   bool hold_inputs = false;
 
+  /// Whether a run must wait for its first inputs, since the program could not tell them from
+  /// zeros.
+  [[nodiscard]] bool is_needed_to_start() const {
+    return inputs.size > 0 && substitute.empty() && !status_offset;
+  }
   /// Whether the program must not run without its inputs, since it could not tell that they are
   /// old.
   [[nodiscard]] bool is_vital() const {

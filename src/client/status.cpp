@@ -126,14 +126,15 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
   return status;
 }
 
-/// An owner learns only at its next scans that a standby has gone, which may be seconds away.
+/// An owner learns only at its next scans that a standby has gone, which may be seconds away. A
+/// host that has restarted meanwhile may have a learner's copy, which could not take over.
 void drop_departed_standbys(const std::vector<Witness>& witnesses, const PlantStatus& plant,
                             ControllerStatus& status) {
   const auto has_departed = [&](std::uint32_t host) {
     const std::optional<HostReport>& report = plant.hosts[host];
     if (!report) return plant.not_running.contains(host);
     const auto said = std::ranges::find(witnesses, host, &Witness::host);
-    return report->vacated || said == witnesses.end() || said->seat->status.role < Role::learner;
+    return report->vacated || said == witnesses.end() || said->seat->status.role < Role::standby;
   };
   if (std::erase_if(status.standbys, has_departed) > 0 && status.standbys.empty() &&
       status.state == State::protected_) {

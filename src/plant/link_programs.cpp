@@ -75,6 +75,7 @@ void add_inlet(const IncomingLink& link, const st::Program& program, st::Feed& f
           fmt::format("`valid` must be a BOOL, and {} is {}", flag.name, flag.type_name));
     }
     inlet.valid = st::link_end_of(flag);
+    inlet.valid_name = flag.name;
     place = std::ranges::find(feed.inlets, inlet.valid, &st::Inlet::valid);
     if (place == feed.inlets.end()) targets.add(flag);
   }

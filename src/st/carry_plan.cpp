@@ -74,8 +74,9 @@ CarryPlan plan_online_change(const Program& from, const Program& to) {
                                       to.initial_image().size(), Carry::everything);
   plan.copy({from.inputs().offset, std::min(from.inputs().size, to.inputs().size)},
             to.inputs().offset);
-  if (from.links() != nullptr && to.links() != nullptr)
-    carry_links(*from.links(), *to.links(), plan);
+  if (from.links() == nullptr) return plan;
+  end_links(*from.links(), to, plan);
+  if (to.links() != nullptr) carry_links(*from.links(), *to.links(), plan);
   return plan;
 }
 

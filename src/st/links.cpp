@@ -63,6 +63,26 @@ void carry_value(const Inlet& from, const Inlet& to, CarryPlan& plan) {
   plan.convert(from.end.region, to.end.region, move_bit);
 }
 
+/// Nothing if the program has no such variable, or a link still writes it.
+std::optional<Tag> find_unlinked(const Program& program, const std::string& name) {
+  try {
+    Tag tag = program.find_tag(name);
+    if (!tag.constant && feed_of(program, tag) == nullptr) return tag;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+  return std::nullopt;
+}
+
+void assign(const Tag& tag, Bytes value, CarryPlan& plan) {
+  plan.convert({}, tag.region,
+               [value = std::move(value), mask = link_end_of(tag).mask](ByteView, ByteSpan now) {
+                 if (mask == 0xff) copy_bytes(value, now.data());
+                 if (mask != 0xff) now[0] = with_flag(now[0], mask, value[0] != 0);
+                 return true;
+               });
+}
+
 class LinkedProgram final : public WrappedProgram {
  public:
   LinkedProgram(const std::shared_ptr<const Program>& program, Links links)
@@ -145,6 +165,19 @@ std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& 
                                           Links links) {
   std::ranges::sort(links.outlets, {}, &Outlet::key);
   return std::make_shared<LinkedProgram>(program, std::move(links));
+}
+
+void end_links(const Links& from, const Program& to, CarryPlan& plan) {
+  for (const Feed& feed : from.feeds) {
+    for (const Inlet& inlet : feed.inlets) {
+      const auto flag = inlet.valid ? find_unlinked(to, inlet.valid_name) : std::nullopt;
+      if (flag && flag->type->is(Kind::boolean)) assign(*flag, {0}, plan);
+      const auto variable = inlet.substitute.empty() ? std::nullopt : find_unlinked(to, inlet.name);
+      if (variable && link_key_of(variable->name, *variable) == inlet.own_key) {
+        assign(*variable, inlet.substitute, plan);
+      }
+    }
+  }
 }
 
 void carry_links(const Links& from, const Links& to, CarryPlan& plan) {

@@ -32,6 +32,7 @@ struct Inlet {
   std::uint64_t own_key = 0;
   LinkEnd end;
   std::optional<LinkEnd> valid;
+  std::string valid_name;
   /// What it gets while it is not valid. Empty: it keeps its value.
   Bytes substitute;
   /// The age up to which a value is valid.
@@ -95,5 +96,8 @@ std::shared_ptr<const Program> with_links(const std::shared_ptr<const Program>& 
                                           Links links);
 /// Adds what an online change keeps of the links that stay.
 void carry_links(const Links& from, const Links& to, CarryPlan& plan);
+/// Adds what becomes of the links that go: their flags are FALSE, and their variables have their
+/// substitutes, as while they were not valid.
+void end_links(const Links& from, const Program& to, CarryPlan& plan);
 
 }  // namespace vplc::st

@@ -85,7 +85,7 @@ TEST_F(StatusTest, AHostThatHasNoCopyIsNoStandbyWhateverThePrimaryBelieves) {
   const auto standbys_in = [](const client::PlantStatus& status) {
     return status.controllers[kMixer].standbys;
   };
-  for (const Role role : {Role::vacant, Role::starting, Role::lost}) {
+  for (const Role role : {Role::vacant, Role::starting, Role::lost, Role::learner}) {
     EXPECT_THAT(standbys_in(seen_as({owner, {.role = role}, member})), testing::ElementsAre(2));
   }
   auto reports = seen_as({owner, member}).hosts;
@@ -94,6 +94,14 @@ TEST_F(StatusTest, AHostThatHasNoCopyIsNoStandbyWhateverThePrimaryBelieves) {
   reports[1] = client::HostReport{.draining = true, .vacated = true};
   EXPECT_THAT(standbys_in(merge(plant_, reports)), testing::ElementsAre(2));
   EXPECT_EQ(merge(plant_, reports, {2}).controllers[kMixer].state, client::State::degraded);
+}
+
+TEST_F(StatusTest, EachReasonToHaltIsNamed) {
+  const replica::Halts halts{.by_operator = true, .link = true, .standby = true};
+  const client::PlantStatus status =
+      seen_as({{.role = Role::owner, .state = RunState::stopped, .halts = halts}});
+  EXPECT_EQ(status.controllers[kMixer].halts, halts);
+  EXPECT_THAT(to_json(plant_, status), HasSubstr(R"("halts":["operator","link","standby"])"));
 }
 
 TEST_F(StatusTest, AControllerWithNoSeatIsUndeployedOnlyIfEveryHostAnswers) {

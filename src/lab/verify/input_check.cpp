@@ -23,8 +23,8 @@ void put(ByteSpan area, std::uint32_t offset, ByteView bytes) {
 
 void put_silent(ByteSpan area, const CouplerMap& coupler, bool valid) {
   if (!valid) put(area, coupler.inputs.offset, coupler.substitute);
-  const std::uint8_t status = valid ? kStatusValid : 0;
-  if (coupler.status_offset) put(area, *coupler.status_offset, {&status, 1});
+  if (!coupler.status_offset || *coupler.status_offset >= area.size()) return;
+  area[*coupler.status_offset] = late_status(area[*coupler.status_offset], valid);
 }
 
 }  // namespace

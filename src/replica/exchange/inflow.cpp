@@ -25,6 +25,7 @@ void Inflow::follow(const Edition& edition) {
   feeds_ = links != nullptr ? std::span(links->feeds) : std::span<const st::Feed>();
   std::vector<Intake> earlier = std::exchange(intakes_, {});
   values_.clear();
+  notes_.resize(feeds_.size());
   std::size_t room = 0;
   for (const st::Feed& feed : feeds_) {
     const auto kept = std::ranges::find(earlier, feed.sender, &Intake::sender);
@@ -63,6 +64,9 @@ void Inflow::recall(Image& image, bool follows) {
   const bool same_edition = image.ledger().edition == edition_;
   if (!same_edition) follow(context_.edition_of(image.ledger()));
   for (InletValue& value : values_) value.recall(image, follows && same_edition);
+  for (std::size_t index = 0; index < feeds_.size(); ++index) {
+    notes_[index] = FeedNote::in(image.program(), feeds_[index]);
+  }
 }
 
 void Inflow::take(Image& image, ScanInput& input) {
@@ -99,7 +103,7 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
   const st::Feed& feed = feeds_[index];
   Intake& intake = intakes_[index];
   const Ledger& ledger = image.ledger();
-  FeedNote note = FeedNote::in(image.program(), feed);
+  FeedNote note = notes_[index];
   const bool has_bundle = advance(note, intake, input, context_.timing.period);
   patcher_.put(image, {{feed.note_at, sizeof note}},
                {reinterpret_cast<const std::uint8_t*>(&note), sizeof note});
@@ -112,7 +116,8 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
     const Region part{offset + 1, inlet.end.region.size};
     offset = part.end();
     const bool fresh = note.age <= inlet.watchdog;
-    auto state = static_cast<InletState>(image.program()[inlet.state_at]);
+    InletValue& value = values[&inlet - feed.inlets.data()];
+    InletState state = value.recalled_state();
     if (has_bundle) {
       state = intake.bundle()[part.offset - 1] != 0 ? InletState::current : InletState::unheard;
     }
@@ -122,7 +127,6 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
     const bool is_valid = state == InletState::current && note.halt == 0;
     const bool is_replaced = !is_valid && !inlet.substitute.empty();
     const bool has_news = !is_replaced && state == InletState::current && has_bundle;
-    InletValue& value = values[&inlet - feed.inlets.data()];
     if (is_replaced) value.give(image, 0, inlet.substitute);
     if (has_news) give_news(value, image, intake, part);
     value.tracks_bundle = has_news;

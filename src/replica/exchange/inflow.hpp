@@ -45,6 +45,8 @@ class Inflow {
   std::span<const st::Feed> feeds_;
   /// One for each feed.
   std::vector<Intake> intakes_;
+  /// As the last scan left them. A client's write, such as a fault's resume, may clear the image's.
+  std::vector<FeedNote> notes_;
   /// One for each inlet, feed after feed.
   std::vector<InletValue> values_;
   Patcher patcher_;

@@ -3,11 +3,15 @@
 namespace vplc::replica {
 
 InletValue::InletValue(const st::Inlet& inlet)
-    : end_(inlet.end), difference_at_(inlet.difference_at), value_(inlet.end.region.size) {
+    : end_(inlet.end),
+      difference_at_(inlet.difference_at),
+      state_at_(inlet.state_at),
+      value_(inlet.end.region.size) {
   overwritten_.reserve(most_lines_of(value_.size()));
 }
 
 void InletValue::recall(Image& image, bool follows) {
+  state_ = static_cast<st::InletState>(image.program()[state_at_]);
   if (follows) {
     for (const Region piece : overwritten_) image.mark(piece);
     return;

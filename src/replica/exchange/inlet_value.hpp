@@ -21,6 +21,9 @@ class InletValue {
   /// Call once the program and the forces are done.
   void note_difference(Image& image, Patcher& patcher);
 
+  /// As the last scan left it.
+  [[nodiscard]] st::InletState recalled_state() const { return state_; }
+
   /// It has been given every change of the sender's bundle.
   bool tracks_bundle = false;
 
@@ -30,6 +33,8 @@ class InletValue {
 
   st::LinkEnd end_;
   std::uint32_t difference_at_;
+  std::uint32_t state_at_;
+  st::InletState state_ = st::InletState::unheard;
   Bytes value_;
   /// The pieces of the variable that the last scan left with another value.
   std::vector<Region> overwritten_;

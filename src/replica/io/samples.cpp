@@ -36,6 +36,7 @@ void Samples::reserve() {
   }
   for (const CouplerMap& coupler : std::span(couplers).subspan(validity_.size())) {
     if (coupler.is_vital()) vital_ |= only(validity_.size());
+    if (coupler.is_needed_to_start()) needed_to_start_ |= only(validity_.size());
     validity_.push_back(
         std::min<std::int64_t>(coupler.watchdog / context_.spec.period, UINT16_MAX));
   }
@@ -125,17 +126,18 @@ std::uint64_t Samples::posts_at(Cycle cycle) const {
 }
 
 void Samples::forgive() {
-  for (Sample& sample : segments_) sample.silent_scans = sample.unfed_scans = 0;
+  for (Sample& sample : segments_) sample.silent_scans = sample.unfed_periods = 0;
   for (Witness& witness : witnesses_) witness.unanswered = 0;
 }
 
-void Samples::count_scan(CouplerSet couplers, Cycle cycle, Instant now) {
+void Samples::count_scan(CouplerSet couplers, Cycle cycle, std::uint32_t missed, Instant now) {
   bool answered = false;
   for (Sample& sample : segments_) {
     const bool counts = sample.present == 0 || (sample.present & couplers) != 0;
     answered = answered || (counts && sample.silent_scans < context_.timing.silent_scans / 2);
-    if (sample.silent_scans == 0 && is_recent(sample, cycle - 1, now)) sample.unfed_scans = 0;
-    if (sample.unfed_scans <= context_.timing.silent_scans) ++sample.unfed_scans;
+    const bool fed = sample.silent_scans == 0 && is_recent(sample, cycle - 1, now);
+    const std::uint64_t unfed = fed ? 0 : std::uint64_t{sample.unfed_periods} + missed;
+    sample.unfed_periods = std::min<std::uint64_t>(unfed, context_.timing.silent_scans) + 1;
     if (sample.silent_scans <= context_.timing.silent_scans) ++sample.silent_scans;
   }
   if (!answered) probe_witnesses(cycle, now);
@@ -269,30 +271,44 @@ SeatIndex Samples::best_witness(const Members& members) const {
   return best;
 }
 
-Samples::Taken Samples::take(Image& image, Cycle cycle, Instant now) const {
+bool Samples::has_news(const Ledger& ledger, wire::PostIndex post, Cycle cycle, Instant now) const {
+  const Sample& sample = segments_[post];
+  const bool unused = sample.clock != ledger.clocks[post] || sample.sampled > ledger.sampled[post];
+  return unused && is_recent(sample, cycle, now);
+}
+
+bool Samples::would_lapse(const Image& image, Cycle cycle, std::uint32_t missed,
+                          Instant now) const {
+  const Edition& edition = context_.edition_of(image.ledger());
+  for (const wire::PostIndex post : Bits(edition.posts)) {
+    if (has_news(image.ledger(), post, cycle, now)) continue;
+    for (const std::size_t coupler : Bits(edition.couplers & context_.voters_at(post))) {
+      if (image.valid_for(coupler) > 0 && image.valid_for(coupler) - 1U <= missed) return true;
+    }
+  }
+  return false;
+}
+
+Samples::Taken Samples::take(Image& image, Cycle cycle, std::uint32_t missed, Instant now) const {
   const Ledger& ledger = image.ledger();
   const Edition& edition = context_.edition_of(ledger);
   Taken taken;
   for (const wire::PostIndex post : Bits(edition.posts)) {
-    const Sample& sample = segments_[post];
-    const bool unused =
-        sample.clock != ledger.clocks[post] || sample.sampled > ledger.sampled[post];
-    if (unused && is_recent(sample, cycle, now))
-      taken.refreshed |= take_sample(image, edition, post);
+    if (has_news(ledger, post, cycle, now)) taken.refreshed |= take_sample(image, edition, post);
   }
   taken.valid = taken.refreshed;
   for (const std::size_t coupler : Bits(edition.couplers & ~taken.refreshed)) {
-    age(image, coupler);
+    age(image, coupler, missed);
     if (image.valid_for(coupler) > 0) taken.valid |= only(coupler);
   }
   if ((image.unheard() & taken.valid) != 0) image.set_unheard(image.unheard() & ~taken.valid);
   const bool was_blind = (ledger.stopped & kStoppedForInputs) != 0;
-  bool blind = false;
-  for (const std::size_t coupler :
-       Bits(edition.couplers & vital_ & ~taken.valid & ~image.unheard())) {
+  const CouplerSet lacking = edition.couplers & ~taken.valid & ~image.unheard();
+  bool blind = ledger.unrun != 0 && (lacking & needed_to_start_) != 0;
+  for (const std::size_t coupler : Bits(lacking & vital_)) {
     blind = blind || was_blind ||
             ledger.sampled[context_.spec.io.segment_of(coupler)] == Instant() ||
-            has_left(image.roster(), coupler);
+            has_left(image.roster(), coupler, missed);
   }
   image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedForInputs, blind));
   return taken;
@@ -300,11 +316,10 @@ Samples::Taken Samples::take(Image& image, Cycle cycle, Instant now) const {
 
 /// A coupler that is only late must not halt the others, so this waits as long as the roster does.
 /// It does not rely on the roster alone, which cannot change at all times.
-bool Samples::has_left(RosterView roster, std::size_t coupler) const {
+bool Samples::has_left(RosterView roster, std::size_t coupler, std::uint32_t missed) const {
   const Sample& sample = segments_[context_.spec.io.segment_of(coupler)];
-  if (!has_bit(roster.members(), coupler) || sample.unfed_scans > context_.timing.silent_scans) {
-    return true;
-  }
+  const std::uint64_t unfed = std::uint64_t{sample.unfed_periods} + missed;
+  if (!has_bit(roster.members(), coupler) || unfed > context_.timing.silent_scans) return true;
   if (!has_bit(sample.present, coupler)) return sample.present != 0;
   return !roster.has(coupler, sample.lives[count_bits(sample.present & all_below(coupler))]);
 }
@@ -348,12 +363,15 @@ void Samples::unwire(Image& image, CouplerSet couplers) const {
   }
 }
 
-void Samples::age(Image& image, std::size_t coupler) const {
+void Samples::age(Image& image, std::size_t coupler, std::uint32_t missed) const {
   const std::uint16_t& valid_for = image.valid_for(coupler);
-  if (valid_for > 0) image.set(valid_for, valid_for - 1);
+  image.set(valid_for, valid_for > missed ? valid_for - missed - 1 : 0);
   const CouplerMap& map = context_.spec.io.couplers[coupler];
   const Region area = context_.program_of(image.ledger()).inputs();
-  put_status(image, area, context_.wiring_of(coupler), valid_for > 0 ? kStatusValid : 0);
+  const Wiring& wiring = context_.wiring_of(coupler);
+  const bool has_status = wiring.status_offset && *wiring.status_offset < area.size;
+  const std::uint8_t last = has_status ? image.program()[area.offset + *wiring.status_offset] : 0;
+  put_status(image, area, wiring, late_status(last, valid_for > 0));
   if (valid_for == 0) put_inputs(image, area, map.inputs.offset, map.substitute);
 }
 

@@ -29,7 +29,7 @@ class Samples {
 
   /// Counts another scan in which the posts could have answered, and looks for a witness while
   /// none of those `couplers` does.
-  void count_scan(CouplerSet couplers, Cycle cycle, Instant now);
+  void count_scan(CouplerSet couplers, Cycle cycle, std::uint32_t missed, Instant now);
 
   /// Asks the witnesses to answer for this cycle, unless they have just been asked.
   void probe_witnesses(Cycle cycle, Instant now);
@@ -58,8 +58,12 @@ class Samples {
     CouplerSet valid = 0;
   };
   /// Writes the unused samples of the edition's admitted couplers into %I, with their status bytes.
-  /// Halts the program while a coupler that it cannot do without is silent.
-  Taken take(Image& image, Cycle cycle, Instant now) const;
+  /// Halts the program while a coupler that it cannot do without is silent. Inputs age by the
+  /// periods that were `missed` too.
+  Taken take(Image& image, Cycle cycle, std::uint32_t missed, Instant now) const;
+  /// Whether `take` would end the validity of some coupler's inputs.
+  [[nodiscard]] bool would_lapse(const Image& image, Cycle cycle, std::uint32_t missed,
+                                 Instant now) const;
   /// Makes the inputs and status bytes of these couplers 0, as those of no coupler are.
   void unwire(Image& image, CouplerSet couplers) const;
 
@@ -73,8 +77,8 @@ class Samples {
     Cycle asked = 0;
     Cycle applied = 0;
     std::uint32_t silent_scans = 0;
-    /// The same, but an answer that was too old by the next scan does not count.
-    std::uint32_t unfed_scans = 0;
+    /// The same in periods, and an answer that was too old by the next scan does not count.
+    std::uint32_t unfed_periods = 0;
     /// By their numbers in the controller. `lives` has theirs, in that order.
     CouplerSet present = 0;
     std::array<Life, kMaxCouplersPerSegment> lives{};
@@ -92,8 +96,10 @@ class Samples {
   [[nodiscard]] bool is_recent(const Sample& sample, Cycle cycle, Instant now) const;
   [[nodiscard]] CouplerSet take_sample(Image& image, const Edition& edition,
                                        wire::PostIndex post) const;
-  [[nodiscard]] bool has_left(RosterView roster, std::size_t coupler) const;
-  void age(Image& image, std::size_t coupler) const;
+  [[nodiscard]] bool has_left(RosterView roster, std::size_t coupler, std::uint32_t missed) const;
+  [[nodiscard]] bool has_news(const Ledger& ledger, wire::PostIndex post, Cycle cycle,
+                              Instant now) const;
+  void age(Image& image, std::size_t coupler, std::uint32_t missed) const;
   void keep_a_majority(Roster& roster, CouplerSet heard, Cycle cycle, const Members& members) const;
   [[nodiscard]] bool all_three_can_witness() const;
   [[nodiscard]] SeatIndex best_witness(const Members& members) const;
@@ -101,10 +107,11 @@ class Samples {
   Context& context_;
   Tenure& tenure_;
   std::vector<Sample> segments_;
-  /// For each coupler, how many scans a sample stays valid.
+  /// For each coupler, how many periods a sample stays valid.
   std::vector<std::uint16_t> validity_;
   /// The couplers that are CouplerMap::is_vital.
   CouplerSet vital_ = 0;
+  CouplerSet needed_to_start_ = 0;
   std::array<Witness, kMaxSeats> witnesses_{};
   Instant next_witness_probe_ = Instant::min();
 };

@@ -185,6 +185,9 @@ struct Copy {
 
   /// When the next scan starts, on this host's clock.
   Instant due;
+  /// When the period after the held scan's began, or kNever before a run's first. `due` follows
+  /// whichever owner spoke last, and moves on while no scan may run. Time and ages go by this.
+  Instant beat = kNever;
   /// How long other scans usually delay its record, by coming first or by sharing its round.
   Duration usual_wait{};
   /// Nearly all scans take less than this.

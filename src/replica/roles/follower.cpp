@@ -56,6 +56,8 @@ Turn Follower::on_sync(const wire::Sync& sync, Instant arrived) {
     return Turn::stay;
   }
   adopted_ = true;
+  // Each word of a scan took some time to come, so the earliest is the truest.
+  copy_.beat = std::min(held_before ? copy_.beat : kNever, arrived + sync.next_scan);
   if (standing == Standing::paired && !paired()) {
     copy_.rebase(sync.epoch);
     agree_on_roster();
@@ -70,6 +72,7 @@ void Follower::adopt(const wire::Sync& sync) {
   adopted_ = true;
   if (receive(sync) != Progress::holds) return;
   copy_.due += copy_.context.timing.period;
+  copy_.beat = copy_.context.now() + sync.next_scan;
   copy_.unacknowledged = copy_.held.cycle;
   copy_.context.note(Milestone::held, copy_.held.epoch, copy_.held.cycle);
 }

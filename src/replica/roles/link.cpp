@@ -151,7 +151,8 @@ void Link::await_ack(Instant now, bool hurry) {
 }
 
 bool Link::on_ack(const wire::Ack& ack, bool may_fill, Instant arrived) {
-  if (peer_.life != 0 && peer_.life != ack.life) return false;
+  restarted_ = peer_.life != 0 && peer_.life != ack.life;
+  if (restarted_) return false;
   peer_.life = ack.life;
   heard_at_ = arrived;
   heard_since_judged_ = true;

@@ -45,6 +45,8 @@ class Link {
   [[nodiscard]] bool level() const { return holds_ == copy_->held; }
   /// It has said that it is paired.
   [[nodiscard]] bool confirmed() const { return confirmed_; }
+  /// The last answer from its seat was another life's.
+  [[nodiscard]] bool restarted() const { return restarted_; }
   [[nodiscard]] bool vouches() const { return confirmed_ && level(); }
   /// It lacks no more than the scan that is on its way.
   [[nodiscard]] bool in_step() const {
@@ -110,6 +112,7 @@ class Link {
   ScanId record_from_;
   ScanId holds_;
   bool confirmed_ = false;
+  bool restarted_ = false;
   /// What the copy has yet to acknowledge, if anything.
   wire::Place place_;
   bool informed_ = false;

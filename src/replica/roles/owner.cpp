@@ -20,6 +20,11 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
   copy.learn_of(copy.epoch);
   copy.planner.recall(copy.ledger());
   copy.releaser.begin(copy.held);
+  // The last owner that it heard may have been a scan behind. No period is counted twice.
+  const Duration period = copy.context.timing.period;
+  if (copy.beat != kNever && copy.due < copy.beat - period / 2) {
+    copy.due += period * ((copy.beat - copy.due + period / 2) / period);
+  }
   if (!was_owner) copy.samples.forgive();
   if (turn == Turn::inherit) copy.note(Milestone::handed_over);
   const Milestone stayed = copy.ready_heir != 0 ? Milestone::regrouped : Milestone::went_on_alone;
@@ -58,7 +63,21 @@ Owner::Owner(Copy& copy, Turn turn)
 
 bool Owner::may_scan(Instant now) const {
   if (copy_.ledger().final != 0) return false;
-  return group_.size() > 0 || (!copy_.context.spec.stop_on_standby_loss && now >= first_scan_by_);
+  if (group_.size() > 0) return true;
+  // Most standbys are back at once. A longer wait has scans that run no program and release
+  // nothing, so that clients are served and ages go on.
+  return now >= first_scan_by_ &&
+         (!awaits_standby() || now >= began_ + copy_.context.timing.heirs_wait);
+}
+
+bool Owner::awaits_standby() const {
+  return group_.size() == 0 && copy_.context.spec.stop_on_standby_loss;
+}
+
+/// Inputs would lapse only because no scan has asked for them.
+bool Owner::lacks_inputs_after_gap(Instant now) const {
+  const std::uint32_t missed = periods_missed(copy_, now);
+  return missed > 0 && copy_.samples.would_lapse(copy_.image, copy_.held.cycle, missed, now);
 }
 
 bool Owner::should_end_run(Instant now) const {
@@ -141,14 +160,23 @@ Turn Owner::scan() {
     context.probe(edition.posts, copy_.held.cycle);
     return Turn::stay;
   }
+  if (!final && inputs_by_ == Instant::min() && lacks_inputs_after_gap(began)) {
+    inputs_by_ = began + context.timing.frame_retry;
+    context.probe(edition.posts, copy_.held.cycle);
+    return Turn::stay;
+  }
+  inputs_by_ = Instant::min();
+  const std::uint32_t missed = periods_missed(copy_, began);
+  const bool is_idle = !final && awaits_standby();
   const CouplerSet joining = clients_.empty() ? 0 : await_couplers(edition, began);
   const Roster roster = next_roster(edition.couplers | joining, began);
-  unsent_ = run_scan(copy_, clients_, {roster, final}, began);
+  unsent_ = run_scan(copy_, clients_, {roster, final, is_idle}, began);
   if (!unsent_) return Turn::give_up;
   // A rival that has no voters yet can win none, so only the first roster counts.
   if (copy_.agreed.members() == 0) copy_.agreed = roster;
 
-  copy_.samples.count_scan(edition.couplers | roster.members(), copy_.held.cycle, began);
+  copy_.samples.count_scan(edition.couplers | roster.members(), copy_.held.cycle, missed, began);
+  if (is_idle) context.probe(edition.posts | context.posts_of(roster.members()), copy_.held.cycle);
   const CouplerSet voting = joining | (roster.members() & kCouplerVoters);
   if (!clients_.empty() || (voting & ~edition.couplers) != 0) probe_undriven(voting);
   return Turn::stay;
@@ -167,7 +195,7 @@ Turn Owner::dispatch(Instant now) {
   succession_.on_scan();
   if (group_.size() > 0) {
     await_record(record->changes.size(), now);
-  } else {
+  } else if (!awaits_standby()) {
     ++context.services.counters.degraded_scans;
   }
   return proceed(now);
@@ -208,7 +236,7 @@ Turn Owner::proceed(Instant now) {
     copy_.agreed = copy_.roster();
   }
   has_voters_ = copy_.roster().members() != 0;
-  const bool may_release = paired || !copy_.context.spec.stop_on_standby_loss;
+  const bool may_release = !awaits_standby() && (copy_.ledger().stopped & kStoppedForStandby) == 0;
   if (frames_ != Frames::sent && may_release) release(now);
   copy_.storage.keep(copy_.image, copy_.held, copy_.highest, now);
   if (clients_.want_secure_scan() || copy_.ledger().final != 0) recruiter_.need_seal(now);
@@ -259,6 +287,7 @@ void Owner::release(Instant now) {
 Instant Owner::scan_at() const {
   const Timing& timing = copy_.context.timing;
   if (deaf_at_ != kNever) return deaf_at_;
+  if (inputs_by_ != Instant::min()) return inputs_by_;
   const bool waits =
       frames_ == Frames::early || (frames_ == Frames::sent && !copy_.releaser.settled());
   const Duration spare = timing.lead - copy_.scan_allowance - timing.frame_retry / 4;
@@ -359,6 +388,10 @@ void Owner::stand_back(SeatIndex bidder) {
 Turn Owner::on_answer(const wire::Answer& answer) {
   if (answer.committed > copy_.epoch) return Turn::yield;
   copy_.note_echo(detector_, answer);
+  if (inputs_by_ != Instant::min()) {
+    const Instant now = copy_.context.now();
+    if (!lacks_inputs_after_gap(now)) inputs_by_ = std::min(inputs_by_, now);
+  }
   if (answer.promised > copy_.epoch) {
     // A claim would not reach a segment with no voter, so that promise would stand for ever.
     const CouplerSet voters = copy_.roster().members() | copy_.agreed.members();
@@ -371,6 +404,7 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     if (none_came && group_.size() > 1 && sender_ != wire::kNoSeat) group_.note_failure(sender_);
     copy_.releaser.on_answer(answer);
     if (frames_ == Frames::withheld && detector_.waiting()) defer_to_members();
+    if (group_.size() == 0 && !group_.sealed()) recruiter_.write_off_silent_heir();
     // A witness is about to be needed. On a member's seat, one death would take a voter and a
     // rival.
     if (answer.post == wire::kFirstWitness + group_.seat_at(1) && group_.holders() == 2 &&
@@ -497,7 +531,7 @@ void Owner::describe(SeatStatus& status) const {
   for (std::size_t place = 0; place < group_.size(); ++place) {
     const Link& member = group_.member(place);
     status.members |= bit(member.peer().seat);
-    if (member.heard_at() < long_ago) continue;
+    if (member.heard_at() < long_ago || member.restarted()) continue;
     if (!(group_.size() > 1 ? member.in_step() : member.confirmed())) continue;
     (status.standby == wire::kNoSeat ? status.standby : status.second_standby) = member.peer().seat;
   }
@@ -522,7 +556,8 @@ void Owner::describe(SeatStatus& status) const {
                   .fault = static_cast<bool>(ledger.fault()),
                   .inputs = (ledger.stopped & kStoppedForInputs) != 0,
                   .link = (ledger.stopped & kStoppedForLinks) != 0,
-                  .standby = !in_sync && copy_.context.spec.stop_on_standby_loss};
+                  .standby = (ledger.stopped & kStoppedForStandby) != 0 ||
+                             (!in_sync && copy_.context.spec.stop_on_standby_loss)};
   status.lacks_inputs = status.halts.inputs || status.halts.link;
   if (const Exchange* exchange = copy_.context.exchange)
     status.silent_feeds = exchange->silent_feeds();

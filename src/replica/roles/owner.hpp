@@ -38,6 +38,8 @@ class Owner {
   enum class Frames : std::uint8_t { withheld, early, sent };
 
   [[nodiscard]] bool may_scan(Instant now) const;
+  [[nodiscard]] bool awaits_standby() const;
+  [[nodiscard]] bool lacks_inputs_after_gap(Instant now) const;
   [[nodiscard]] bool should_end_run(Instant now) const;
   [[nodiscard]] Releaser::Terms terms() const;
   CouplerSet await_couplers(const Edition& running, Instant now);
@@ -95,6 +97,8 @@ class Owner {
   Instant deaf_at_ = kNever;
   /// A scan that is overdue still waits until then for inputs.
   Instant answers_by_ = Instant::min();
+  /// After a gap, the scan has asked for new inputs, and waits for them until then.
+  Instant inputs_by_ = Instant::min();
   Instant postpone_at_ = kNever;
 };
 

@@ -84,6 +84,18 @@ void Recruiter::need_seal(Instant now) {
   if (has_come(began_ + copy_.context.timing.heirs_wait, now)) group_.seal(now);
 }
 
+void Recruiter::write_off_silent_heir() {
+  const Instant now = copy_.context.now();
+  const Link* heir = group_.find(copy_.rivals.first().seat);
+  const Instant heard_at = heir != nullptr ? std::max(began_, heir->heard_at()) : began_;
+  if (now < heard_at + copy_.context.timing.abandonment) return;
+  // A seal that no voter could grant would end in a claim that none can.
+  const auto answers = [&](RosterView roster) {
+    return copy_.samples.voters_heard_at(copy_.held.cycle, roster) != 0;
+  };
+  if (answers(copy_.roster()) && answers(copy_.agreed)) group_.seal(now);
+}
+
 void Recruiter::narrow_to(SeatIndex seat, Instant now) {
   narrow_until_ = now + copy_.context.timing.period + copy_.context.timing.patience;
   if (group_.size() < Group::kMostMembers || group_.dismissing()) return;

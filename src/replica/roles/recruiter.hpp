@@ -17,6 +17,9 @@ class Recruiter {
   void poll(Instant drained);
   /// Something cannot be done while an heir remains.
   void need_seal(Instant now);
+  /// An heir that has long been silent can rescue nothing. Unless it is ruled out while the voters
+  /// answer, their next reboot would leave nobody who could do so.
+  void write_off_silent_heir();
   /// For a short while, keeps only this member. A swap of roles needs that, and the end of a run.
   void narrow_to(SeatIndex seat, Instant now);
 

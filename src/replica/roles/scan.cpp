@@ -27,7 +27,8 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   image.set_roster(orders.roster);
   image.set(ledger.strikes, copy.planner.strikes());
   if (orders.final) image.set(ledger.final, 1);
-  const Samples::Taken taken = copy.samples.take(image, copy.held.cycle, input.began);
+  image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedForStandby, orders.awaits_standby));
+  const Samples::Taken taken = copy.samples.take(image, copy.held.cycle, input.missed, input.began);
   input.refreshed = taken.refreshed;
   input.valid = taken.valid;
   input.writes = clients.apply_writes(image);
@@ -58,20 +59,32 @@ void update_allowance(Copy& copy, Duration took) {
                                          : std::max(took, allowance - period / 2000);
 }
 
+/// A period is missed only once the time for its outputs is a period past.
+std::int64_t periods_overdue(const Copy& copy, Instant now) {
+  const Timing& timing = copy.context.timing;
+  return std::max<std::int64_t>(0, (now - copy.due - timing.lead) / timing.period);
+}
+
+/// Those that `due` has passed over since the held scan.
+std::int64_t periods_skipped(const Copy& copy) {
+  const Duration period = copy.context.timing.period;
+  return copy.due > copy.beat ? (copy.due - copy.beat + period / 2) / period : 0;
+}
+
 }  // namespace
 
-std::uint32_t schedule_next_scan(Copy& copy, Instant now) {
+std::uint32_t periods_missed(const Copy& copy, Instant now) {
+  return std::min<std::int64_t>(periods_skipped(copy) + periods_overdue(copy, now), UINT32_MAX);
+}
+
+void schedule_next_scan(Copy& copy, Instant now) {
   const Spec& spec = copy.context.spec;
-  // A period is missed only once the time for its outputs is a period past.
-  const Duration late = now - copy.due - copy.context.timing.lead;
-  const auto missed = std::max<std::int64_t>(0, late / spec.period);
-  copy.due += spec.period * (missed + 1);
+  copy.due += spec.period * (periods_overdue(copy, now) + 1);
   // A takeover keeps the old owner's beat. Drift back to the planned phase on this host's clock.
   Duration off = (copy.due.time_since_epoch() - spec.phase) % spec.period;
   if (off < Duration()) off += spec.period;
   if (off > spec.period / 2) off -= spec.period;
   copy.due -= std::clamp(off, -spec.period / 100, spec.period / 100);
-  return static_cast<std::uint32_t>(std::min<std::int64_t>(missed, UINT32_MAX));
 }
 
 std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& orders,
@@ -84,11 +97,14 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
 
   ScanInput input{{.scan = {copy.epoch, copy.held.cycle + 1},
                    .previous = copy.held,
-                   .due = copy.due,
+                   .missed = periods_missed(copy, now),
+                   .due = copy.due - context.timing.period * periods_skipped(copy),
                    .began = now},
                   context.spec.id};
   input.sampled = std::span(ledger.sampled).first(context.spec.io.segments.size());
-  input.missed = schedule_next_scan(copy, now);
+  const Instant due = copy.due;
+  schedule_next_scan(copy, now);
+  copy.beat = copy.due;
   const bool was_halted = ledger.halted();
   take_input_image(copy, clients, orders, input);
   pass_time(copy, input, was_halted);
@@ -132,7 +148,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
 
   Record record{image.capture(input.scan.cycle, copy.record_buffer), copy.held};
   if (context.spec.ship_whole_image) record = {image.encode_since({}, copy.record_buffer), {}};
-  record.ready_by = input.due + (input.ended - now);
+  record.ready_by = due + (input.ended - now);
   copy.fallback = copy.held;
   copy.advance(input.scan);
   copy.planner.set_time(ledger.clock());

@@ -10,6 +10,8 @@ struct ScanOrders {
   const Roster& roster;
   /// Run no program, and end the run.
   bool final = false;
+  /// Run no program, for want of a standby.
+  bool awaits_standby = false;
 };
 
 struct Record {
@@ -24,7 +26,10 @@ struct Record {
 /// Nothing, if the copy's memory turned out to be damaged beyond repair.
 std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& orders, Instant now);
 
-/// Moves `copy.due` past `now`, and returns how many periods were missed. They are never made up.
-std::uint32_t schedule_next_scan(Copy& copy, Instant now);
+/// How many periods would lie between the held scan and one that began now.
+std::uint32_t periods_missed(const Copy& copy, Instant now);
+
+/// Moves `copy.due` past `now`. Missed periods are never made up.
+void schedule_next_scan(Copy& copy, Instant now);
 
 }  // namespace vplc::replica

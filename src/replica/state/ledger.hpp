@@ -18,6 +18,7 @@ struct Strikes {
 inline constexpr std::uint8_t kStoppedByOperator = 1;
 inline constexpr std::uint8_t kStoppedForInputs = 2;
 inline constexpr std::uint8_t kStoppedForLinks = 4;
+inline constexpr std::uint8_t kStoppedForStandby = 8;
 
 /// The runtime's own replicated state. It lies in front of the program's image, so that it is
 /// compared, shipped, undone and stored with it. It changes only as part of a scan.
@@ -66,7 +67,7 @@ struct Ledger {
     return {forces.data(), force_count};
   }
   [[nodiscard]] st::Fault fault() const { return {fault_kind, fault_site}; }
-  /// Nothing but a silent coupler or link keeps the program from running.
+  /// Nothing but a silent coupler, link or standby keeps the program from running.
   [[nodiscard]] bool awaits_inputs() const {
     return stopped != 0 && (stopped & kStoppedByOperator) == 0 && !fault() && final == 0;
   }
