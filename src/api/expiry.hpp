@@ -1,4 +1,5 @@
-// A change that was held up on its way, as in a frozen host, may have been overtaken since.
+// Answers to a change that comes again, or late. One that was held up on its way, as in a frozen
+// host, may have been overtaken since.
 #pragma once
 
 #include "client/call.hpp"
@@ -6,6 +7,9 @@
 #include "os/clock.hpp"
 
 namespace vplc::api {
+
+inline constexpr const char* kRepeat =
+    "This call was carried out earlier, and changes nothing now.";
 
 inline bool is_expired(const client::Call& call) {
   return call.expires && os::calendar_now() > *call.expires;

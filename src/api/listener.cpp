@@ -35,6 +35,8 @@ constexpr std::size_t kConnectionBytes = 32U << 10;
 /// With as many requests waiting for a thread as for their clients. More wait in the backlog.
 constexpr unsigned kMaxConnections =
     2 * client::kMaxWaitingConnections + client::kMaxThreads + client::kMaxStreams;
+/// Enough for a call that is going well to be confirmed.
+constexpr Duration kClosingTime = 200ms;
 constexpr std::size_t kMaxPemBytes = 1U << 20;
 constexpr const char* kTlsVersions = "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2";
 
@@ -188,7 +190,11 @@ class Listener::Porter {
     const auto is_served = [](const auto& each) {
       return each.second.phase() == Visitor::Phase::being_answered;
     };
-    while (std::ranges::any_of(visitors_, is_served)) contain([this] { attend(); });
+    const Instant last_moment = os::now() + kClosingTime;
+    while (std::ranges::any_of(visitors_, is_served)) {
+      for (auto& [socket, visitor] : visitors_) visitor.finish_by(last_moment);
+      contain([this] { attend(); });
+    }
     // The library cannot stop with a connection suspended.
     for (auto& [socket, visitor] : visitors_) visitor.drop();
     MHD_run(daemon_.get());

@@ -63,9 +63,10 @@ client::Reply report_programs(const Backend& backend) {
   });
 }
 
-client::Reply report_description(const Backend& backend) {
-  return with_installer(backend, [](deploy::Installer& installer) {
-    installer.note_attendance();
+client::Reply report_description(const Backend& backend, bool may_deploy) {
+  return with_installer(backend, [&](deploy::Installer& installer) {
+    // A deploy begins with this call. A mere reader must not make the host wait for one.
+    if (may_deploy) installer.note_attendance();
     return client::Reply{.result = client::Result::done,
                          .values = {installer.own_description().value_or("")}};
   });

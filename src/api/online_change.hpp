@@ -9,7 +9,7 @@ namespace vplc::api {
 client::Reply report_programs(const Backend& backend);
 /// The one value is empty if the host goes by the description of a revision. A deploy also asks
 /// this to show that it is still at work.
-client::Reply report_description(const Backend& backend);
+client::Reply report_description(const Backend& backend, bool may_deploy);
 /// Has the host get and compile a revision.
 client::Reply prepare(const Backend& backend, std::uint64_t revision);
 

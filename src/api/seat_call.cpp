@@ -32,8 +32,6 @@ using Kind = replica::Request::Kind;
 /// hosts that are gone.
 constexpr Duration kPatience = 3s;
 
-constexpr const char* kRepeat = "This call was carried out earlier, and changes nothing now.";
-
 bool still_holds(ForceCommand command, const replica::Force& force,
                  const std::vector<replica::Force>& forces) {
   if (command == ForceCommand::release_all) return forces.empty();

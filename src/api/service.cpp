@@ -4,6 +4,7 @@
 #include <sodium.h>
 #include <strings.h>
 
+#include "api/expiry.hpp"
 #include "api/failed_disks.hpp"
 #include "api/online_change.hpp"
 #include "api/response.hpp"
@@ -19,7 +20,6 @@
 #include "deploy/base64.hpp"
 #include "deploy/drain.hpp"
 #include "history/calls.hpp"
-#include "host/drain_mark.hpp"
 #include "plant/signature.hpp"
 
 namespace vplc::api {
@@ -77,7 +77,9 @@ Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend
       host_(host),
       backend_(backend),
       lasting_(std::move(lasting)),
-      audit_(plant, plant.hosts[host]),
+      audit_(plant, plant.hosts[host], earlier != nullptr ? &earlier->audit_ : nullptr),
+      drains_(earlier != nullptr ? earlier->drains_
+                                 : std::make_shared<DrainBook>(plant.hosts[host])),
       read_only_(plant, plant::Access::read_only),
       operate_(plant, plant::Access::operate),
       tokens_(plant, host, audit_, earlier != nullptr ? earlier->tokens_.memory() : nullptr),
@@ -187,7 +189,7 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   check(call);
   client::Reply reply;
   try {
-    reply = answer_here(call);
+    reply = answer_here(call, grant);
   } catch (const InputError& error) {
     reply = {.result = client::Result::bad_input, .message = error.what()};
   }
@@ -207,14 +209,14 @@ HttpResponse Service::answer_own_route(const HttpRequest& request) {
   throw InputError(fmt::format("the API has no call {} {}", request.method, request.path));
 }
 
-client::Reply Service::answer_here(const client::Call& call) {
+client::Reply Service::answer_here(const client::Call& call, const client::Grant& grant) {
   if (subject_of(call.verb) == client::Subject::host) {
     if (call.subject != host_) {
       return {.result = client::Result::refused,
               .message = "this host is " + plant_.hosts[host_].name};
     }
     if (call.verb == client::Verb::programs) return report_programs(backend_);
-    if (call.verb == client::Verb::description) return report_description(backend_);
+    if (call.verb == client::Verb::description) return report_description(backend_, grant.deploys);
     if (call.verb == client::Verb::sign) return sign(call);
     if (call.verb != client::Verb::prepare) return drain(call);
     const std::uint64_t revision = revision_of(call);
@@ -248,6 +250,13 @@ client::Reply Service::sign(const client::Call& call) {
 client::Reply Service::drain(const client::Call& call) {
   const std::string& name = plant_.hosts[host_].name;
   const bool draining = call.verb == client::Verb::drain;
+  const std::uint64_t id = client::fingerprint(call);
+  if (drains_->has(id)) {
+    return {.result = client::Result::done,
+            .message = fmt::format("{} {} is {}", kRepeat, name,
+                                   backend_.report().draining ? "out of service." : "in service.")};
+  }
+  if (is_expired(call)) return expired();
   if (draining && !backend_.report().draining) {
     const client::PlantStatus status = operate_.status(client::kStatusTimeout);
     if (const auto objection = deploy::objection_to_draining(plant_, status, host_)) {
@@ -256,13 +265,11 @@ client::Reply Service::drain(const client::Call& call) {
     }
   }
   return audit_.record(call, [&] {
-    backend_.set_draining(draining);
+    if (is_expired(call)) return expired();
     client::Reply reply{.result = client::Result::done};
-    try {
-      host::set_drain_mark(plant_.hosts[host_], draining);
-    } catch (const std::system_error& error) {
-      // A failing disk is a good reason to drain a host, so it must not stand in the way.
-      reply.message = fmt::format("{} may forget this when it restarts: {}", name, error.what());
+    // A failing disk is a good reason to drain a host, so it must not stand in the way.
+    if (const std::string trouble = drains_->enter(id, draining, backend_); !trouble.empty()) {
+      reply.message = fmt::format("{} may forget this when it restarts: {}", name, trouble);
     }
     return reply;
   });

@@ -4,6 +4,7 @@
 
 #include "api/audit_log.hpp"
 #include "api/backend.hpp"
+#include "api/drain_book.hpp"
 #include "api/events.hpp"
 #include "api/http.hpp"
 #include "api/rate_limit.hpp"
@@ -62,7 +63,7 @@ class Service {
                               HttpResponse response) const;
   /// For those of routes.hpp, once the token is known to have the role.
   HttpResponse answer_own_route(const HttpRequest& request);
-  client::Reply answer_here(const client::Call& call);
+  client::Reply answer_here(const client::Call& call, const client::Grant& grant);
   client::Reply sign(const client::Call& call);
   client::Reply drain(const client::Call& call);
   [[nodiscard]] client::HostReport report() const;
@@ -72,6 +73,7 @@ class Service {
   Backend& backend_;
   Lasting lasting_;
   AuditLog audit_;
+  std::shared_ptr<DrainBook> drains_;
   /// It relays each call with the token that it came with.
   client::Caller read_only_;
   client::Caller operate_;

@@ -1,6 +1,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "cli/session.hpp"
 #include "cli/table.hpp"
@@ -19,11 +20,30 @@ std::string controller_name;
 bool as_json = false;
 bool ungrouped = false;
 
-/// Callers choose some of the text, which must not be able to steer a terminal or fake a row.
-std::string printable(std::string text) {
-  std::ranges::replace_if(
-      text, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, ' ');
-  return text;
+/// Controls, line breaks and changes of the direction of writing.
+bool steers_terminal(char32_t letter) {
+  return letter < ' ' || (letter >= 0x7f && letter <= 0x9f) || letter == 0x61c ||
+         letter == 0x200e || letter == 0x200f || (letter >= 0x2028 && letter <= 0x202e) ||
+         (letter >= 0x2066 && letter <= 0x2069);
+}
+
+/// Callers choose some of the text, which must not be able to steer a terminal or fake a row. It
+/// has been through JSON, and so is valid UTF-8.
+std::string printable(std::string_view text) {
+  std::string shown;
+  while (!text.empty()) {
+    const int ones = std::countl_one(static_cast<std::uint8_t>(text.front()));
+    const std::string_view bytes = text.substr(0, std::max(ones, 1));
+    char32_t letter = static_cast<std::uint8_t>(bytes.front()) & (0x7f >> ones);
+    for (const char next : bytes.substr(1)) letter = letter << 6 | (next & 0x3f);
+    if (!steers_terminal(letter)) {
+      shown += bytes;
+    } else {
+      shown += as_json ? fmt::format("\\u{:04x}", std::uint32_t{letter}) : " ";
+    }
+    text.remove_prefix(bytes.size());
+  }
+  return shown;
 }
 
 Row row_of(const Event& event) {
@@ -74,7 +94,7 @@ int run() {
     std::ignore = session.plant.controller_index(controller_name);
   }
   if (as_json) {
-    for (const Event& event : events) fmt::print("{}\n", encode(event));
+    for (const Event& event : events) fmt::print("{}\n", printable(encode(event)));
   } else {
     print_rows(ungrouped ? std::move(events) : grouped(std::move(events)));
   }

@@ -44,19 +44,28 @@ int read() {
   return kDone;
 }
 
+/// A deploy may have moved the controller to a host that this session does not know.
+void read_plant_again(std::unique_ptr<Session>& session) try {
+  session = std::make_unique<Session>(plant_file, plant::Access::read_only);
+} catch (const std::runtime_error& error) {
+  // The plant as it was serves until the next try.
+  fmt::print(stderr, "vplc: {}\n", error.what());
+}
+
 int watch() {
   if (interval < kShortestInterval) {
     throw InputError("--interval must be at least " + format_duration(kShortestInterval));
   }
-  const Session session(plant_file, plant::Access::read_only);
-  const std::uint32_t controller = session.plant.controller_index(controller_name);
+  auto session = std::make_unique<Session>(plant_file, plant::Access::read_only);
   int status = kDone;
   for (std::uint64_t round = 0; count == 0 || round < count; ++round) {
     if (round > 0) std::this_thread::sleep_for(interval);
-    client::Reply reply = session.client.read(controller, tags);
+    client::Reply reply =
+        session->client.read(session->plant.controller_index(controller_name), tags);
     if (reply.result == client::Result::unavailable || reply.result == client::Result::busy) {
       fmt::print(stderr, "vplc: {}\n", reply.message);
       status = kFailed;
+      if (reply.result == client::Result::unavailable) read_plant_again(session);
       continue;
     }
     reply = require_done(std::move(reply));
@@ -65,7 +74,10 @@ int watch() {
       fmt::print("  {} = {}", tags[index], reply.values[index]);
     }
     fmt::print("\n");
-    std::fflush(stdout);
+    if (std::fflush(stdout) == 0) continue;
+    // A reader that has gone wants no more.
+    if (errno == EPIPE) break;
+    throw std::system_error(errno, std::generic_category(), "cannot write the output");
   }
   return status;
 }

@@ -67,7 +67,7 @@ void record_call(History& history, const plant::Plant& plant, const client::Call
   history.record({.event = std::move(event), .id = id}, series);
   // A deploy makes its calls one after another, and its revision is on record anyway.
   if (!reply.done() || call.verb == Verb::deploy) return;
-  history.log().flush();
+  history.save();
   history.await_copy();
 }
 

@@ -3,6 +3,7 @@
 
 #include "history/feed.hpp"
 #include "history/repeats.hpp"
+#include "os/chore.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::history {
@@ -11,7 +12,7 @@ inline std::filesystem::path folder_of(const plant::Host& host) {
   return host.data_folder / "history";
 }
 
-/// Thread-safe. No call waits for the disk, except `tidy` and `close`.
+/// Thread-safe. No call waits for the disk, except `save`, `tidy` and `close`.
 class History {
  public:
   /// Records the host's start.
@@ -40,6 +41,8 @@ class History {
   /// Waits a moment for another host to have all that is recorded so far, if any is asking.
   void await_copy() const;
 
+  /// Waits for the disk to have all that is recorded so far, unless it hangs.
+  void save() { saver_.run(); }
   /// Call every second or so.
   void tidy();
   /// Records that the host stops, and saves everything.
@@ -61,6 +64,7 @@ class History {
   bool caught_up_ = false;
   Position copied_;
   Instant copied_at_ = Instant::min();
+  os::Chore saver_{std::chrono::seconds(2), [this] { log_.flush(); }};
 };
 
 }  // namespace vplc::history

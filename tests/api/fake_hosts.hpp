@@ -17,7 +17,12 @@ struct FakeController {
   using Outcome = replica::Outcome;
 
   Outcome perform(replica::Request& request) {
-    const std::lock_guard lock(mutex);
+    std::unique_lock lock(mutex);
+    if (const auto hook = before_request) {
+      lock.unlock();
+      hook(request);
+      lock.lock();
+    }
     if (on_request) on_request(request);
     Outcome outcome = Outcome::done;
     if (!outcomes.empty()) {
@@ -46,6 +51,8 @@ struct FakeController {
   std::set<std::uint64_t> writes;
   /// Called with `mutex` taken.
   std::function<void(const replica::Request&)> on_request;
+  /// Called without it.
+  std::function<void(const replica::Request&)> before_request;
 };
 
 /// The host that has seat `seat` of the plant's first controller.
@@ -67,6 +74,7 @@ class FakeHost final : public Backend {
     if (controller_.owner == seat_) {
       status.role = replica::Role::owner;
       status.state = replica::RunState::degraded;
+      status.anchor = controller_.cycle;
     }
     return status;
   }

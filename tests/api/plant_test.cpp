@@ -3,6 +3,7 @@
 
 #include "api/server.hpp"
 #include "api/small_plant.hpp"
+#include "client/caller.hpp"
 #include "client/client.hpp"
 #include "field/field.hpp"
 #include "host/host.hpp"
@@ -115,6 +116,41 @@ TEST_F(RunningPlant, ALostControllerResumesWithItsConfirmedWrites) {
   ASSERT_TRUE(reply.done()) << reply.message;
   EXPECT_THAT(reply.message, HasSubstr(fmt::format("Restored cycle {},", reply.scan.cycle)));
   EXPECT_THAT(read({"Target"}), ElementsAre("99"));
+}
+
+TEST_F(RunningPlant, ARestartNeitherStartsAStoppedProgramNorClearsAFault) {
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  ASSERT_TRUE(write("Divisor", "0").done());
+  for (const char* state : {"mixer is stopped", "mixer is faulted"}) {
+    for (const client::Reply& reply :
+         {client_.restart(kMixer, kPatient), client_.force_restart(kMixer, kPatient)}) {
+      EXPECT_TRUE(reply.not_lost);
+      EXPECT_THAT(reply.message, HasSubstr(state));
+    }
+    static_cast<void>(client_.start(kMixer, kPatient));
+    ASSERT_TRUE(becomes(client::State::faulted));
+  }
+}
+
+TEST_F(RunningPlant, ARepeatSaysWhatHasBecomeOfItsChange) {
+  client::Caller caller(plant_, plant::Access::operate);
+  const auto call = [&](client::Verb verb, std::vector<std::string> tags = {}) {
+    const client::Reply reply = caller.call(
+        {.verb = verb, .tags = tags, .value = tags.empty() ? "" : "5", .id = "same"}, kPatient);
+    EXPECT_TRUE(reply.done()) << reply.message;
+    return reply.message;
+  };
+  EXPECT_THAT(call(client::Verb::stop), HasSubstr("Stopped"));
+  EXPECT_THAT(call(client::Verb::stop), HasSubstr("Stopped"));
+  EXPECT_THAT(call(client::Verb::start), HasSubstr("Started"));
+  EXPECT_THAT(call(client::Verb::stop), HasSubstr("HAS BEEN STARTED SINCE"));
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  EXPECT_THAT(call(client::Verb::start), HasSubstr("mixer is stopped"));
+
+  EXPECT_THAT(call(client::Verb::force, {"Target"}), HasSubstr("is forced to 5"));
+  EXPECT_THAT(call(client::Verb::force, {"Target"}), HasSubstr("is forced to 5"));
+  ASSERT_TRUE(client_.release_all(kMixer).done());
+  EXPECT_THAT(call(client::Verb::force, {"Target"}), HasSubstr("undone since"));
 }
 
 TEST_F(RunningPlant, ADrainedHostHoldsNoCopyUntilItIsBackInService) {

@@ -25,6 +25,60 @@ Answer write(Scenario& plant, std::uint64_t id) {
   return answer;
 }
 
+/// A write with that id, and whatever else `amend` gives it.
+Outcome attempt(Scenario& plant, std::uint64_t id, const std::function<void(Request&)>& amend) {
+  const auto prepare = [&](Request& request) {
+    request.kind = Request::Kind::write;
+    request.id = id;
+    amend(request);
+  };
+  return plant.world.call(plant.world.owner(0).value(), {0, prepare, 1s});
+}
+
+TEST(Retry, WithAnAnchorIsNotMadeOnceItsIdMayHaveBeenForgotten) {
+  for (const std::uint64_t earlier : {0, 700}) {
+    Scenario plant({.clients = 0});
+    std::uint64_t id = 100;
+    while (id < 100 + earlier) write(plant, ++id);
+    const std::uint64_t anchor = plant.world.status(0).anchor;
+    const auto stop = [&](Request& request) {
+      request.anchor = anchor;
+      request.command = replica::RunCommand::stop;
+    };
+    for (int count = 0; count < 400; ++count) write(plant, ++id);
+    EXPECT_EQ(attempt(plant, 1, [&](Request& request) { request.anchor = anchor; }), Outcome::done);
+    for (int count = 0; count < 80; ++count) write(plant, ++id);
+    EXPECT_EQ(attempt(plant, 1, stop), Outcome::done);
+    EXPECT_EQ(attempt(plant, 2, stop), Outcome::forgotten);
+    EXPECT_FALSE(plant.world.status(0).halts.by_operator);
+    EXPECT_FALSE(write(plant, 2).repeated);
+  }
+}
+
+TEST(Retry, AWriteThatMissesItsTimeIsNotMade) {
+  Scenario plant({.clients = 0});
+  const auto by = [](Instant time) {
+    return [time](Request& request) { request.enter_by = time; };
+  };
+  EXPECT_EQ(attempt(plant, 1, by(Instant::min())), Outcome::expired);
+  EXPECT_FALSE(write(plant, 1).repeated);
+  EXPECT_EQ(attempt(plant, 2, by(kNever - 1s)), Outcome::done);
+}
+
+TEST(Retry, AStartClearsNoFault) {
+  Scenario plant({.clients = 0});
+  plant.world.excuse_deadlines();
+  write_tag(plant.world, 0, "Divisor", 0);
+  plant.run_periods(5);
+  ASSERT_TRUE(plant.world.status(0).halts.fault);
+  EXPECT_EQ(
+      attempt(plant, 1, [](Request& request) { request.command = replica::RunCommand::start; }),
+      Outcome::faulted);
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_EQ(write_tag(plant.world, 0, "Divisor", 1, replica::RunCommand::run), Outcome::done);
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
 TEST(Retry, IsKnownAmongTheLastChangesHoweverManyRetriesCameBetween) {
   Scenario plant({.clients = 0});
   for (std::uint64_t id = 1; id <= replica::kRememberedWrites; ++id) {

@@ -86,7 +86,12 @@ std::string Exchange::read_body() {
 bool Exchange::abandoned() const {
   const std::lock_guard lock(mutex_);
   pollfd hang_up{socket_, POLLRDHUP};
-  return socket_ < 0 || poll(&hang_up, 1, 0) > 0;
+  return socket_ < 0 || Instant::clock::now() >= abandoned_at_ || poll(&hang_up, 1, 0) > 0;
+}
+
+void Exchange::abandon_at(Instant time) {
+  const std::lock_guard lock(mutex_);
+  abandoned_at_ = time;
 }
 
 bool Exchange::awaits_body() const {

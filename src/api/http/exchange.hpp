@@ -34,6 +34,8 @@ class Exchange final : public Connection {
   /// Keeps none of them, and returns false, if they are more than is awaited.
   [[nodiscard]] bool add_to_body(std::string_view bytes);
   std::optional<HttpResponse> take_response();
+  /// From then on it counts as abandoned, though its answer may still go out.
+  void abandon_at(Instant time);
   void close();
 
  private:
@@ -50,6 +52,7 @@ class Exchange final : public Connection {
   std::condition_variable changed_;
   /// -1 once closed.
   int socket_;
+  Instant abandoned_at_ = kNever;
   bool body_wanted_;
   std::size_t received_ = 0;
   std::string body_;

@@ -227,6 +227,12 @@ void Visitor::note_hang_up() {
   if (phase_ == Phase::asking) shutdown(socket_, SHUT_RD);
 }
 
+void Visitor::finish_by(Instant time) {
+  if (!exchange_) return;
+  exchange_->abandon_at(time);
+  if (exchange_->awaits_body()) drop();
+}
+
 void Visitor::drop() {
   enter(Phase::dropped, kNoLimit);
   if (stream_) stream_->cut();

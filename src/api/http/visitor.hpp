@@ -44,6 +44,8 @@ class Visitor {
   void resume();
   /// The client has closed its side. That ends a stream, and leaves any other answer to go out.
   void note_hang_up();
+  /// The listener is closing, and must not be kept waiting for another host or a slow body.
+  void finish_by(Instant time);
   /// Has the library close the connection.
   void drop();
 

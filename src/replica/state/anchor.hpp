@@ -11,7 +11,8 @@ inline constexpr std::size_t kAnchorDepth = 64;
 
 /// With its slot, since a forgotten id may enter again, and an unused slot has none.
 inline std::uint64_t anchor_at(const Ledger& ledger, std::size_t slot) {
-  return ledger.writes[slot] + slot;
+  constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
+  return ledger.writes[slot] ^ (slot * kSpread);
 }
 
 inline std::uint64_t anchor_of(const Ledger& ledger) {

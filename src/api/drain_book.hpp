@@ -1,0 +1,33 @@
+// Whether this host is drained, and the latest calls that said so or the opposite. Both outlast a
+// restart, which is what a host is mostly drained for.
+#pragma once
+
+#include <deque>
+
+#include "api/backend.hpp"
+#include "os/chore.hpp"
+#include "plant/plant.hpp"
+
+namespace vplc::api {
+
+/// Thread-safe. Calls are named by their fingerprints.
+class DrainBook {
+ public:
+  explicit DrainBook(plant::Host host);
+
+  [[nodiscard]] bool has(std::uint64_t call) const;
+  /// Tells the backend, unless the call is a repeat. Returns why it is not saved, or nothing.
+  std::string enter(std::uint64_t call, bool draining, Backend& backend);
+
+ private:
+  void save();
+
+  const plant::Host host_;
+  mutable std::mutex mutex_;
+  std::deque<std::uint64_t> calls_;
+  bool draining_ = false;
+  std::string trouble_;
+  os::Chore saver_;
+};
+
+}  // namespace vplc::api

@@ -1,0 +1,50 @@
+#include "os/chore.hpp"
+
+#include "os/clock.hpp"
+
+namespace vplc::os {
+
+Chore::~Chore() {
+  {
+    const std::lock_guard lock(mutex_);
+    ending_ = true;
+  }
+  changed_.notify_all();
+  if (thread_.joinable()) thread_.join();
+}
+
+bool Chore::run() {
+  std::unique_lock lock(mutex_);
+  if (!thread_.joinable()) thread_ = std::thread([this] { serve(); });
+  const std::uint64_t ticket = ++asked_;
+  changed_.notify_all();
+  while (done_ < ticket) {
+    const Instant time = now();
+    if (time >= stuck_at_) return false;
+    changed_.wait_for(lock, std::min(stuck_at_ - time, patience_));
+  }
+  return true;
+}
+
+bool Chore::stuck() const {
+  const std::lock_guard lock(mutex_);
+  return now() >= stuck_at_;
+}
+
+void Chore::serve() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [&] { return ending_ || done_ < asked_; });
+    if (done_ == asked_) return;
+    const std::uint64_t served = asked_;
+    stuck_at_ = now() + patience_;
+    lock.unlock();
+    work_();
+    lock.lock();
+    stuck_at_ = kNever;
+    done_ = served;
+    changed_.notify_all();
+  }
+}
+
+}  // namespace vplc::os

@@ -1,0 +1,41 @@
+// Work that may hang, as anything on a disk may, and that its callers can stop waiting for.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/time.hpp"
+
+namespace vplc::os {
+
+/// Thread-safe. Its thread begins with the first call, and has that caller's priority.
+class Chore {
+ public:
+  /// `work` must not throw. One run serves all who have asked before it begins.
+  Chore(Duration patience, std::function<void()> work)
+      : patience_(patience), work_(std::move(work)) {}
+  /// Waits for all that has been asked for.
+  ~Chore();
+
+  /// Has the work done. Returns false, and leaves it to be done later, once it is stuck.
+  bool run();
+  /// A run has lasted for longer than the patience.
+  [[nodiscard]] bool stuck() const;
+
+ private:
+  void serve();
+
+  const Duration patience_;
+  const std::function<void()> work_;
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::uint64_t asked_ = 0;
+  std::uint64_t done_ = 0;
+  Instant stuck_at_ = kNever;
+  bool ending_ = false;
+  std::thread thread_;
+};
+
+}  // namespace vplc::os

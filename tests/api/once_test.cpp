@@ -1,0 +1,215 @@
+// A change means one thing, is made once, and is answered truly.
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <future>
+
+#include "api/one_request.hpp"
+#include "api/served_plant.hpp"
+#include "client/caller.hpp"
+#include "client/json.hpp"
+#include "eventually.hpp"
+
+namespace vplc::api {
+namespace {
+
+using namespace std::chrono_literals;
+using client::Result;
+using client::Verb;
+using replica::Outcome;
+using testing::HasSubstr;
+
+class OnceTest : public ServedPlant {
+ protected:
+  client::Reply call(Verb verb, const std::string& id, std::uint32_t subject = kMixer) {
+    return caller_.call({.verb = verb, .subject = subject, .id = id}, kPatient);
+  }
+
+  /// Replaces a host with one that gives every request the same answer, and counts the changes.
+  void impersonate(std::uint32_t host, const client::Reply& reply) {
+    servers_[host].reset();
+    others_.push_back(std::make_unique<Listener>(
+        plant_, plant_.hosts[host], [this, reply](const HttpRequest& request) {
+          ++(request.method == "GET" ? questions_elsewhere_ : changes_elsewhere_);
+          return HttpResponse{.body = encode(reply)};
+        }));
+  }
+
+  [[nodiscard]] std::filesystem::path audit_log() const {
+    return plant_.hosts[0].data_folder / "audit.log";
+  }
+
+  client::Caller caller_{plant_, plant::Access::operate};
+  std::atomic<int> questions_elsewhere_ = 0;
+  std::atomic<int> changes_elsewhere_ = 0;
+  std::vector<std::unique_ptr<Listener>> others_;
+};
+
+TEST_F(OnceTest, AnotherHostsRefusalDoesNotHideAWriteThatIsUnderWay) {
+  impersonate(1, {.result = Result::denied, .message = "revoked"});
+  impersonate(2, {.message = "no primary here"});
+  // Unless the primary is so slow to answer the question that the refusal comes first.
+  ASSERT_TRUE(eventually([&] {
+    questions_elsewhere_ = 0;
+    with_mixer([&](FakeController& mixer) {
+      mixer.on_request = [&](const replica::Request&) {
+        eventually([&] { return questions_elsewhere_ + changes_elsewhere_ > 3; });
+      };
+    });
+    const client::Reply reply = client_.write(kMixer, "Target", "9", client::new_id(), kPatient);
+    EXPECT_EQ(writes_applied(), reply.done() ? 1 : 0) << reply.message;
+    return writes_applied() > 0;
+  }));
+  EXPECT_EQ(changes_elsewhere_, 0);
+}
+
+TEST_F(OnceTest, ARefusalAfterAnUnconfirmedAttemptIsUnknown) {
+  with_mixer([](FakeController& mixer) {
+    mixer.outcomes.assign(1000, Outcome::faulted);
+    mixer.outcomes.front() = Outcome::timed_out;
+  });
+  EXPECT_EQ(client_.write(kMixer, "Target", "9", client::new_id(), 2s).result, Result::unknown);
+}
+
+TEST_F(OnceTest, OnlyThePrimaryJudgesAName) {
+  FakeHost standby(plant_, mixer_, 1);
+  Service service(plant_, 1, standby);
+  const std::string text = fmt::format(
+      "PUT /v1/controllers/mixer/tags/Renamed HTTP/1.1\r\nAuthorization: Bearer {}\r\n"
+      "Vplc-Direct: 1\r\nContent-Length: 1\r\n\r\n1",
+      caller_.token());
+  EXPECT_THAT(OneRequest(text).serve(service), testing::StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(OnceTest, EveryAttemptHasTheAnchorFromBeforeTheFirstAndSoHasTheIdThatIsGivenOut) {
+  std::vector<std::optional<std::uint64_t>> anchors;
+  with_mixer([&](FakeController& mixer) {
+    mixer.cycle = 40;
+    mixer.outcomes = {Outcome::not_owner, Outcome::timed_out, Outcome::done, Outcome::forgotten};
+    mixer.on_request = [&](const replica::Request& request) { anchors.push_back(request.anchor); };
+  });
+  const client::Reply first = client_.write(kMixer, "Target", "9", client::new_id(), kPatient);
+  ASSERT_TRUE(first.done()) << first.message;
+  const client::Reply late = client_.write(kMixer, "Target", "9", first.id, kPatient);
+  EXPECT_EQ(late.result, Result::unknown);
+  EXPECT_TRUE(late.forgotten);
+  EXPECT_EQ(writes_applied(), 1);
+  EXPECT_THAT(anchors, testing::ElementsAre(40, 40, 40, 40));
+}
+
+TEST_F(OnceTest, AFirstAttemptWhoseAnchorIsGoneBeginsAnew) {
+  with_mixer([](FakeController& mixer) { mixer.outcomes = {Outcome::forgotten}; });
+  EXPECT_TRUE(client_.write(kMixer, "Target", "9", client::new_id(), kPatient).done());
+}
+
+TEST_F(OnceTest, TheLaneIsToldWhenAWritesLeaseEnds) {
+  Instant enter_by;
+  with_mixer([&](FakeController& mixer) {
+    mixer.on_request = [&](const replica::Request& request) { enter_by = request.enter_by; };
+  });
+  const Instant lease = Instant::clock::now() + kPatient;
+  const client::Call write{.verb = Verb::write, .tags = {"Target"}, .value = "1", .id = "x"};
+  ASSERT_TRUE(caller_
+                  .call(
+                      write, 1h, [] { return true; }, [&] { return lease; })
+                  .done());
+  EXPECT_LE(enter_by, lease + plant_.controllers[kMixer].period + 1ms);
+  EXPECT_GT(enter_by, Instant::clock::now());
+}
+
+TEST_F(OnceTest, SeveralTagsAreOneChangeOrNone) {
+  const auto write = [&](const std::vector<client::Assignment>& assignments) {
+    return caller_.call(
+        {.verb = Verb::write_several, .value = text_of(assignments), .id = client::new_id()},
+        kPatient);
+  };
+  EXPECT_EQ(write({{"Target", "1"}, {"Level", "2"}}).result, Result::bad_input);
+  EXPECT_EQ(write({}).result, Result::bad_input);
+  EXPECT_EQ(writes_applied(), 0);
+  EXPECT_TRUE(write({{"Target", "3"}, {"Lamp", "TRUE"}, {"Horn", "TRUE"}}).done());
+  EXPECT_EQ(writes_applied(), 1);
+  EXPECT_THAT(client_.read(kMixer, {"Target", "Lamp", "Horn"}).values,
+              testing::ElementsAre("3", "TRUE", "TRUE"));
+}
+
+TEST_F(OnceTest, ARestartIsOpenAtOneHostAtATime) {
+  give_to(wire::kNoSeat);
+  std::atomic<int> restarts = 0;
+  with_mixer([&](FakeController& mixer) {
+    mixer.outcomes.assign(10, Outcome::state_on_silent_host);
+    mixer.on_request = [&](const replica::Request&) { ++restarts; };
+  });
+  // A slow disk keeps the first host from answering for a while.
+  for (std::uint32_t host = 0; host < 3; ++host) {
+    ASSERT_EQ(mkfifo((plant_.hosts[host].data_folder / "audit.log").c_str(), 0600), 0);
+  }
+  EXPECT_EQ(client_.resume(kMixer, kPatient).result, Result::refused);
+  std::vector<os::Descriptor> readers;
+  readers.reserve(3);
+  for (std::uint32_t host = 0; host < 3; ++host) {
+    readers.emplace_back(open((plant_.hosts[host].data_folder / "audit.log").c_str(), O_RDWR));
+  }
+  for (auto& server : servers_) server.reset();
+  EXPECT_EQ(restarts, 1);
+}
+
+TEST_F(OnceTest, ARepeatedUndrainDoesNotUndoALaterDrainEvenAfterARestart) {
+  ASSERT_TRUE(call(Verb::undrain, "u1", 0).done());
+  ASSERT_TRUE(call(Verb::drain, "d1", 0).done());
+  EXPECT_THAT(call(Verb::undrain, "u1", 0).message, HasSubstr("a is out of service"));
+  EXPECT_TRUE(client_.report(0, kPatient)->draining);
+  start_all();
+  EXPECT_THAT(call(Verb::undrain, "u1", 0).message, HasSubstr("carried out earlier"));
+  EXPECT_TRUE(exists(plant_.hosts[0].data_folder / "drained"));
+}
+
+TEST_F(OnceTest, AStopAndADrainGetPastAnAuditLogThatHangs) {
+  // To open it hangs until somebody reads.
+  ASSERT_EQ(mkfifo(audit_log().c_str(), 0600), 0);
+  EXPECT_TRUE(call(Verb::start, "s1").done());
+  EXPECT_TRUE(call(Verb::stop, "s2").done());
+  EXPECT_TRUE(call(Verb::drain, "d1", 0).done());
+  EXPECT_THAT(client_.report(0, kPatient)->alarms, testing::ElementsAre(HasSubstr("audit log")));
+  const os::Descriptor reader(open(audit_log().c_str(), O_RDWR | O_NONBLOCK));
+  servers_[0].reset();
+  std::string lines(1U << 16, 0);
+  lines.resize(os::checked(read(reader.get(), lines.data(), lines.size()), "read"));
+  EXPECT_THAT(lines, testing::AllOf(HasSubstr("s1"), HasSubstr("s2"), HasSubstr("d1")));
+}
+
+TEST_F(OnceTest, AStopDoesNotWaitForAnEarlierStart) {
+  std::promise<void> stopped;
+  std::atomic<bool> starting = false;
+  with_mixer([&](FakeController& mixer) {
+    mixer.before_request = [&](const replica::Request& request) {
+      if (request.command != replica::RunCommand::stop && !starting.exchange(true)) {
+        stopped.get_future().wait();
+      }
+    };
+  });
+  const std::jthread starter([&] { call(Verb::start, "s1"); });
+  EXPECT_TRUE(eventually([&] { return starting.load(); }));
+  EXPECT_TRUE(client_.stop(kMixer).done());
+  stopped.set_value();
+}
+
+TEST_F(OnceTest, ATornAuditLineDoesNotSpoilTheNext) {
+  write_file(audit_log(), R"({"action":"wri)");
+  ASSERT_TRUE(call(Verb::stop, "s1").done());
+  EXPECT_THAT(read_file(audit_log(), 4096), testing::StartsWith("{\"action\":\"wri\n{\"action\""));
+}
+
+TEST_F(OnceTest, AServerThatClosesGivesUpTheCallsThatItRelays) {
+  for (std::uint32_t host = 0; host < 3; ++host) freeze(host);
+  RawClient waiting(plant_.hosts[3].address);
+  waiting.send(
+      fmt::format("POST /v1/controllers/mixer/stop HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n",
+                  caller_.token()));
+  const os::Descriptor relayed(accept(frozen_.front().get(), nullptr, nullptr));
+  const Instant began = Instant::clock::now();
+  servers_[3].reset();
+  EXPECT_LT(Instant::clock::now() - began, client::kRelayTimeout * 3 / 4);
+}
+
+}  // namespace
+}  // namespace vplc::api
