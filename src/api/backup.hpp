@@ -31,7 +31,8 @@ struct Restoration {
 /// What messages call the text. A host does not know which file it came from.
 inline constexpr std::string_view kBackupName = "backup";
 
-/// Throws InputError, with the line, if the text is not a list of assignments, or is too large.
-Restoration read_backup(const st::Program& program, const std::string& text);
+/// `now` is the time that the program's timers see. Throws InputError, with the line, if the text
+/// is not a list of assignments, or is too large.
+Restoration read_backup(const st::Program& program, const std::string& text, Duration now = {});
 
 }  // namespace vplc::api

@@ -16,9 +16,10 @@ Force force_on(const st::Tag& tag) {
   const auto refuse = [&](std::string_view why) {
     throw InputError(fmt::format("{} cannot be forced: {}", tag.name, why));
   };
-  Force force{.offset = tag.region.offset,
+  const st::Tag place = st::at_address(tag);
+  Force force{.offset = place.region.offset,
               .size = static_cast<std::uint8_t>(tag.region.size),
-              .mask = mask_of(tag)};
+              .mask = mask_of(place)};
   if (tag.constant || tag.type->is(st::Kind::pointer)) refuse("it is a constant or a reference");
   if (!tag.type->is_scalar()) {
     refuse(fmt::format("it is {}, and a force holds one number, bit, time or enumeration",
@@ -33,7 +34,7 @@ Force force_on(const st::Tag& tag) {
 
 Force force_on(const st::Program& program, const st::Tag& tag, std::string_view value) {
   Force force = force_on(tag);
-  std::memcpy(force.value.data(), bytes_of(program, tag, value).data(), force.size);
+  std::memcpy(force.value.data(), bytes_of(program, st::at_address(tag), value).data(), force.size);
   return force;
 }
 
@@ -41,7 +42,7 @@ void add_force(const st::Program& program, const Force& force, client::Reply& re
   const st::Tag tag =
       program.find_tag({force.name.data(), strnlen(force.name.data(), force.name.size())});
   reply.tags.push_back({tag.name, tag.type_name, tag.retained, tag.writable});
-  reply.values.push_back(program.format(tag, force.value));
+  reply.values.push_back(program.format(st::at_address(tag), force.value));
 }
 
 }  // namespace vplc::api

@@ -20,21 +20,18 @@ inline Bytes bytes_of(const st::Program& program, const st::Tag& tag, std::strin
   return bytes;
 }
 
-/// The members and elements that the text leaves out get no patch. Returns whether there are none.
-inline bool append_value(Bytes& patches, const st::Program& program, const st::Tag& tag,
+inline void append_pieces(Bytes& patches, const std::vector<st::Piece>& pieces) {
+  for (const st::Piece& piece : pieces)
+    wire::append_patch(patches, {piece.offset, piece.mask, piece.bytes});
+}
+
+/// The members and elements that the text leaves out get no patch.
+inline void append_value(Bytes& patches, const st::Program& /*program*/, const st::Tag& tag,
                          std::string_view text) {
-  if (tag.bit) {
-    wire::append_patch(patches, {tag.region.offset, mask_of(tag), bytes_of(program, tag, text)});
-    return true;
-  }
   const st::Parts parts = parse_in_turn(text, [&] { return st::parse_parts(tag, text); });
-  for (const Region& part : parts.given) {
-    wire::append_patch(patches, {.offset = tag.region.offset + part.offset,
-                                 .bytes = ByteView(parts.bytes).subspan(part.offset, part.size)});
-  }
+  append_pieces(patches, st::pieces_of(tag, parts));
   // Each patch has a header, so many small ones can outgrow the value that they are parts of.
   if (parts.given.size() > 1) client::check_tag_bytes(patches.size());
-  return parts.given.front().size == tag.region.size;
 }
 
 }  // namespace vplc::api

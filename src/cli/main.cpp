@@ -9,6 +9,8 @@
 #include "base/suggest.hpp"
 #include "cli/command.hpp"
 #include "lab/drill/cpu_note.hpp"
+#include "os/thread.hpp"
+#include "st/limits.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -109,6 +111,7 @@ int run(int argc, char** argv) {
 }  // namespace vplc::cli
 
 int main(int argc, char** argv) {
+  vplc::os::reserve_stacks(2 * vplc::st::kMaxStackBytes);
   try {
     return vplc::cli::run(argc, argv);
   } catch (const vplc::InputError& error) {

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "st/carry_plan.hpp"
+#include "st/image/namesakes.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::deploy {
@@ -55,15 +56,27 @@ std::string describe_sources(const Sources& from, const Sources& to) {
 std::string describe_variables(const st::Program& from, const st::Program& to) {
   const std::vector<st::Tag> before = from.tags();
   const std::vector<st::Tag> after = to.tags();
-  const auto namesake = [](const std::vector<st::Tag>& tags, const st::Tag& wanted) {
-    return std::ranges::find_if(tags, [&](const st::Tag& tag) {
-      return ::strcasecmp(tag.name.c_str(), wanted.name.c_str()) == 0;
-    });
+  const auto namings = [](const std::vector<st::Tag>& tags) {
+    std::vector<st::Naming> all;
+    all.reserve(tags.size());
+    for (const st::Tag& tag : tags) all.push_back({tag.name, tag.path});
+    return all;
   };
+  const auto successors = st::find_successors(namings(before), namings(after));
+  std::vector<const st::Tag*> forerunners(after.size());
+  std::string gone;
+  for (std::size_t at = 0; at < before.size(); ++at) {
+    if (const std::optional<std::size_t> next = successors[at]) {
+      forerunners[*next] = &before[at];
+    } else {
+      gone += fmt::format("  - {}\n", before[at].name);
+    }
+  }
   std::string text;
-  for (const st::Tag& tag : after) {
-    const auto old = namesake(before, tag);
-    if (old == before.end()) {
+  for (std::size_t at = 0; at < after.size(); ++at) {
+    const st::Tag& tag = after[at];
+    const st::Tag* const old = forerunners[at];
+    if (old == nullptr) {
       text += fmt::format("  + {} : {}\n", tag.name, tag.type_name);
     } else if (old->type_name != tag.type_name) {
       text += fmt::format("  ~ {} : {}, was {}\n", tag.name, tag.type_name, old->type_name);
@@ -71,10 +84,7 @@ std::string describe_variables(const st::Program& from, const st::Program& to) {
       text += fmt::format("  ~ {} is {} retained\n", tag.name, tag.retained ? "now" : "no longer");
     }
   }
-  for (const st::Tag& tag : before) {
-    if (namesake(after, tag) == after.end()) text += fmt::format("  - {}\n", tag.name);
-  }
-  return text;
+  return text + gone;
 }
 
 Preview describe_programs(const st::Program& from, const st::Program& to) {

@@ -81,6 +81,18 @@ void pass_turn(Duration idle) {
   sched_yield();
 }
 
+void reserve_stacks(std::size_t bytes) {
+  if (rlimit limit{}; getrlimit(RLIMIT_STACK, &limit) == 0 && limit.rlim_cur < bytes) {
+    limit.rlim_cur = std::min<rlim_t>(bytes, limit.rlim_max);
+    setrlimit(RLIMIT_STACK, &limit);
+  }
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, bytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
 Shortfalls set_up_thread(const ThreadSetup& setup) {
   Shortfalls shortfalls;
   pthread_setname_np(pthread_self(), setup.name.substr(0, kMaxNameBytes).c_str());

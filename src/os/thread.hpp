@@ -41,6 +41,10 @@ bool runs_in_real_time();
 /// Spins for `idle` in a way that leaves the core to its other hardware thread, and then yields.
 void pass_turn(Duration idle = {});
 
+/// Gives the main thread, and each that starts later, this much stack, whatever `ulimit -s`
+/// says. Call it first.
+void reserve_stacks(std::size_t bytes);
+
 /// Applies to the calling thread, and also makes its timers exact.
 Shortfalls set_up_thread(const ThreadSetup& setup);
 

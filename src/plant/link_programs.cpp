@@ -36,7 +36,7 @@ st::Tag find_value(const st::Program& program, const std::string& path) {
 }
 
 st::Tag find_target(const st::Program& program, const std::string& path) {
-  st::Tag tag = find_value(program, path);
+  st::Tag tag = st::at_address(find_value(program, path));
   if (tag.constant) throw InputError(tag.name + " is a constant");
   return tag;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bits.hpp"
 #include "st/links.hpp"
 
 namespace vplc::st {
@@ -21,6 +22,13 @@ void CarryPlan::copy(Region from, std::uint32_t to) {
 
 void CarryPlan::convert(Region from, Region to, Conversion conversion, std::string loss) {
   steps_.push_back({from, to, std::move(conversion), std::move(loss)});
+}
+
+void CarryPlan::mirror(const Twin& twin) {
+  const auto sets_member = [&](const Step& step) {
+    return step.to.offset < twin.member.end() && twin.member.offset < step.to.end();
+  };
+  if (std::ranges::any_of(steps_, sets_member)) mirrors_.push_back(twin);
 }
 
 void CarryPlan::lose(const std::string& loss) {
@@ -44,6 +52,15 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
     } else if (!step.conversion(from, to) && losses != nullptr && !step.loss.empty() &&
                std::ranges::find(*losses, step.loss) == losses->end()) {
       losses->push_back(step.loss);
+    }
+  }
+  for (const Twin& twin : mirrors_) {
+    const ByteView member = new_image.subspan(twin.member.offset, twin.member.size);
+    std::uint8_t& first = new_image[twin.address];
+    if (twin.bit) {
+      first = with_flag(first, static_cast<std::uint8_t>(1U << *twin.bit), member[0] != 0);
+    } else {
+      copy_bytes(member, &first);
     }
   }
 }
@@ -72,6 +89,7 @@ const CarryPlan& warm_restart(const Program& from, const Program& to) {
 CarryPlan plan_online_change(const Program& from, const Program& to) {
   CarryPlan plan = CarryPlan::between(from.layout(), from.initial_image().size(), to.layout(),
                                       to.initial_image().size(), Carry::everything);
+  plan.copy(kScanCount, kScanCount.offset);
   plan.copy({from.inputs().offset, std::min(from.inputs().size, to.inputs().size)},
             to.inputs().offset);
   if (from.links() == nullptr) return plan;

@@ -21,6 +21,8 @@ class CarryPlan {
   void copy(Region from, std::uint32_t to);
   /// `loss` says what it means when the conversion returns false. Empty: nothing worth saying.
   void convert(Region from, Region to, Conversion conversion, std::string loss = {});
+  /// Call last. If the member is carried, its address gets the same value.
+  void mirror(const Twin& twin);
   /// A loss that depends on no value.
   void lose(const std::string& loss);
   /// Says that a conversion fails for some values.
@@ -42,6 +44,7 @@ class CarryPlan {
   };
 
   std::vector<Step> steps_;
+  std::vector<Twin> mirrors_;
   std::vector<std::string> risks_;
   std::set<std::string> warned_;
 };
@@ -71,7 +74,8 @@ class WarmRestarts {
 /// Plans it, unless `to` has the plan already.
 const CarryPlan& warm_restart(const Program& from, const Program& to);
 
-/// For a change while running: every variable by name, and the inputs by address.
+/// For a change while running: every variable, the count that tasks go by, and the inputs by
+/// address.
 CarryPlan plan_online_change(const Program& from, const Program& to);
 
 }  // namespace vplc::st

@@ -28,6 +28,8 @@ inline constexpr std::size_t kMaxInitialValueBytes = 64U << 20;
 inline constexpr std::uint64_t kMaxOperations = 1U << 28;
 /// Of calls that come back to the same methods through interfaces or references.
 inline constexpr std::uint32_t kMaxReentry = 32;
+/// That the calls of a scan may take, by the compiler's estimate. A thread has twice as much.
+inline constexpr std::uint64_t kMaxStackBytes = 4U << 20;
 /// Variables, methods and operations that blocks and structures inherit, all together.
 inline constexpr std::size_t kMaxInherited = 1'000'000;
 

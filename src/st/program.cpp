@@ -8,16 +8,12 @@
 #include "st/files/folders.hpp"
 #include "st/image/layout.hpp"
 #include "st/image/tags.hpp"
+#include "st/image/variables.hpp"
 #include "st/runtime/native_code.hpp"
 #include "st/translate.hpp"
 
 namespace vplc::st {
 namespace {
-
-/// Applied last, because the other members of a structure that holds a reference stay writable.
-void protect_references(Tag& tag) {
-  tag.writable = tag.writable && !tag.type->holds_pointers;
-}
 
 Fault fault_of(std::uint64_t outcome) {
   return {static_cast<FaultKind>(outcome & 0xFFU), static_cast<std::uint32_t>(outcome >> 8U)};
@@ -35,13 +31,24 @@ class CompiledProgram final : public Program {
         warnings_(std::move(translation.warnings)),
         code_(translation.emitted.code, options),
         image_(st::initial_image(*module_, translation.emitted.image_size)),
-        tags_(list_tags(*module_)),
+        twins_(list_twins(*module_)),
         step_budget_(options.step_budget),
         marks_writes_(options.mark_writes) {
     if (translation.emitted.reads_calendar) image_[kReadsCalendarAt] = 1;
-    layout_ =
-        describe_layout(*module_, tags_, module_->start.body.empty() ? OutsideWrites() : start());
-    const std::string text = code_.machine_code().id + layout_;
+    const OutsideWrites writes = module_->start.body.empty() ? OutsideWrites() : start();
+    std::vector<Tag> tags = list_tags(*module_);
+    const std::vector<Tag> of_blocks = list_located_in_blocks(*module_);
+    std::vector<Twin> in_memory = twins_;
+    std::erase_if(in_memory, [&](const Twin& twin) { return twin.address < plan_.memory.offset; });
+    for (const Twin& twin : in_memory) {
+      for (std::uint32_t at = 0; at < twin.member.size; ++at)
+        image_[twin.address + at] |= image_[twin.member.offset + at] << twin.bit.value_or(0);
+    }
+    Layout layout = describe_layout(*module_, tags, of_blocks, in_memory, writes);
+    layout_ = std::move(layout.whole);
+    tags.insert(tags.end(), of_blocks.begin(), of_blocks.end());
+    tags_ = TagIndex(std::move(tags));
+    const std::string text = code_.machine_code().id + layout.identifying;
     fingerprint_ =
         XXH3_64bits_withSeed(image_.data(), image_.size(), XXH3_64bits(text.data(), text.size()));
   }
@@ -57,8 +64,8 @@ class CompiledProgram final : public Program {
   [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
   [[nodiscard]] const MachineCode& machine_code() const override { return code_.machine_code(); }
   [[nodiscard]] std::vector<Tag> tags() const override {
-    std::vector<Tag> tags = tags_;
-    std::ranges::for_each(tags, protect_references);
+    std::vector<Tag> tags = tags_.all();
+    for (Tag& tag : tags) complete(tag);
     return tags;
   }
   [[nodiscard]] std::vector<std::string> warnings() const override { return warnings_; }
@@ -79,7 +86,7 @@ class CompiledProgram final : public Program {
 
   [[nodiscard]] Tag find_tag(std::string_view path) const override {
     Tag tag = st::find_tag(tags_, path);
-    protect_references(tag);
+    complete(tag);
     return tag;
   }
   [[nodiscard]] std::string format(const Tag& tag, ByteView value) const override {
@@ -90,6 +97,14 @@ class CompiledProgram final : public Program {
   }
 
  private:
+  /// Applied last, because the other members of a structure that holds a reference stay writable.
+  void complete(Tag& tag) const {
+    tag.twins = twins_;
+    const std::uint32_t offset = at_address(tag).region.offset;
+    const bool is_input = offset >= plan_.inputs.offset && offset < plan_.inputs.end();
+    tag.writable = tag.writable && !tag.type->holds_pointers && !is_input;
+  }
+
   /// Completes the initial image: see check/start.cpp.
   OutsideWrites start() {
     SetUp done = set_up(code_, image_, plan_.scratch);
@@ -125,7 +140,8 @@ class CompiledProgram final : public Program {
   std::vector<std::string> warnings_;
   NativeCode code_;
   Bytes image_;
-  std::vector<Tag> tags_;
+  std::vector<Twin> twins_;
+  TagIndex tags_;
   std::string layout_;
   std::uint32_t step_budget_;
   bool marks_writes_;
@@ -134,22 +150,6 @@ class CompiledProgram final : public Program {
 };
 
 }  // namespace
-
-void put_value(const Tag& tag, ByteView value, ByteSpan image) {
-  const ByteSpan target = image.subspan(tag.region.offset, tag.region.size);
-  if (tag.bit) {
-    target[0] = (target[0] & ~(1U << *tag.bit)) | value[0] << *tag.bit;
-  } else {
-    std::ranges::copy(value, target.begin());
-  }
-}
-
-void put_parts(const Tag& tag, const Parts& parts, ByteSpan image) {
-  for (const Region& part : parts.given) {
-    put_value({.region = {tag.region.offset + part.offset, part.size}, .bit = tag.bit},
-              ByteView(parts.bytes).subspan(part.offset, part.size), image);
-  }
-}
 
 std::shared_ptr<const Program> compile(const std::vector<std::filesystem::path>& paths,
                                        const CompileOptions& options) {

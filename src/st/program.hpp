@@ -19,6 +19,9 @@ namespace vplc::st {
 inline constexpr std::uint32_t kLineBytes = 64;
 inline constexpr std::uint32_t kMaxImageBytes = 4U << 20;
 
+/// The count of scans, which tasks go by.
+inline constexpr Region kScanCount{0, 8};
+
 enum class FaultKind : std::uint8_t {
   none,
   index_out_of_range,
@@ -41,6 +44,14 @@ class CarryPlan;
 struct Links;
 struct Type;
 
+/// A member that a VAR_CONFIG gives an address. Each scan copies its value between two places.
+struct Twin {
+  Region member;
+  std::uint32_t address = 0;        ///< Within the image.
+  std::optional<std::uint8_t> bit;  ///< Of the byte at `address`.
+  bool is_input = false;
+};
+
 /// A variable, or a part of one, such as `Recipe[3].Volume`.
 struct Tag {
   std::string name;
@@ -51,7 +62,16 @@ struct Tag {
   bool writable = true;  ///< False for constants, inputs and references.
   const Type* type = nullptr;
   bool constant = false;
+  /// Of a whole variable: where it is declared, which no other declaration changes. That is
+  /// `Instance.Name` for a PROGRAM's, and `List/Name` for a global.
+  std::string path;
+  /// All of the program's, which owns them.
+  std::span<const Twin> twins;
 };
+
+/// The place of a member's address, if a VAR_CONFIG gives it one, and otherwise the tag itself.
+/// This is what couplers, forces and links act on.
+Tag at_address(Tag tag);
 
 /// Puts what `Program::parse` gave into an image.
 void put_value(const Tag& tag, ByteView value, ByteSpan image);
@@ -64,9 +84,26 @@ struct Parts {
   std::vector<Region> given;
 };
 
-/// As `Program::parse`, which gives what is left out its type's initial value. Throws InputError.
-Parts parse_parts(const Tag& tag, std::string_view text);
+/// What to do if a value gives a CONSTANT member another value than the program does.
+enum class OtherConstants : std::uint8_t { refuse, pass_over };
+
+/// As `Program::parse`, which gives what is left out its type's initial value. Constants are never
+/// among the parts. Throws InputError.
+Parts parse_parts(const Tag& tag, std::string_view text,
+                  OtherConstants constants = OtherConstants::refuse);
 void put_parts(const Tag& tag, const Parts& parts, ByteSpan image);
+
+/// Bytes for an image, of which the bits in `mask` count.
+struct Piece {
+  std::uint32_t offset = 0;
+  std::uint8_t mask = 0xff;
+  Bytes bytes;
+};
+
+/// What `put_parts` writes.
+std::vector<Piece> pieces_of(const Tag& tag, const Parts& parts);
+/// Adds what keeps both places of each twin equal.
+void add_twins(std::vector<Piece>& pieces, std::span<const Twin> twins);
 
 /// A program as the processor runs it.
 struct MachineCode {
@@ -106,7 +143,8 @@ class Program {
   /// "file:line:column: cause" for code that is valid, but probably a mistake.
   [[nodiscard]] virtual std::vector<std::string> warnings() const = 0;
 
-  /// The PROGRAM's variables and the globals, in order of declaration.
+  /// The PROGRAM's variables and the globals, in order of declaration, and then the located
+  /// variables of blocks and functions.
   [[nodiscard]] virtual std::vector<Tag> tags() const = 0;
   /// Any letter case. Throws InputError, which suggests a near name.
   [[nodiscard]] virtual Tag find_tag(std::string_view path) const = 0;

@@ -30,6 +30,10 @@ Translation translate(std::vector<Source> sources, const CompileOptions& options
   diagnostics.attempt([&] {
     result.plan = plan_image(*result.module);
     result.emitted = Emitter(*result.module, result.plan, options).emit();
+    const StackFrames& frames = result.emitted.stack_frames;
+    if (deepest_stack(*result.module, frames) > kMaxStackBytes) {
+      result.emitted = Emitter(*result.module, result.plan, options, frames).emit();
+    }
   });
   diagnostics.throw_if_any();
   result.warnings = diagnostics.warnings();

@@ -43,11 +43,12 @@ class Backup : public plant::Scratch {
 };
 
 TEST_F(Backup, EveryRetainedValueComesBackAsItWasSaved) {
-  const std::string text = R"(Motors[1][0].Hours := 1;
-Motors[2][0].Hours := -2;
+  const std::string text = R"(// Of the PROGRAM Line
+Motors[1..2][0..0].Hours := [1, -2];
 Label := 'a; // $'b$' $0A';
 State := Fill;
-Steps := [(Volume := 0.1, Hold := T#1s500ms), (Volume := -1.0e+30, Hold := T#0ms)];
+Steps[1..2].Volume := [0.1, -1.0e+30];
+Steps[1..2].Hold := [T#1s500ms, T#0ms];
 Small := -128;
 First := FALSE;
 Second := TRUE;
@@ -57,9 +58,12 @@ Second := TRUE;
 }
 
 TEST_F(Backup, ARealThatIsNoNumberComesBackInsideAnArray) {
-  const std::string text =
-      "Steps := [(Volume := nan, Hold := T#1s), (Volume := -inf, Hold := T#0ms)];\n";
+  const std::string text = "Steps[1..2].Volume := [nan, -inf];\n";
   EXPECT_THAT(after_restoring(text), HasSubstr(text));
+}
+
+TEST_F(Backup, AnEnumerationWithNoNameComesBackAlsoFromAnOlderBackup) {
+  EXPECT_THAT(after_restoring(after_restoring("State := 7;")), HasSubstr("State := INT#7;"));
 }
 
 TEST_F(Backup, AnEditedFileMeansTheSame) {
@@ -75,8 +79,9 @@ TEST_F(Backup, NamesWhatDoesNotFitAndWhatIsMissing) {
   EXPECT_THAT(restoration.misfits,
               ElementsAre(HasSubstr("line 1: Small"), HasSubstr("line 2: Gone"),
                           HasSubstr("line 3: Scratch is not a retained")));
-  EXPECT_THAT(restoration.untouched, ElementsAre("Motors[1][0].Hours", "Motors[2][0].Hours",
-                                                 "Label", "State", "Small", "Second"));
+  EXPECT_THAT(restoration.untouched,
+              ElementsAre("Motors[1..2][0..0].Hours", "Label", "State",
+                          "the rest of Steps[1..2].Volume", "Steps[1..2].Hold", "Small", "Second"));
 }
 
 TEST_F(Backup, ADamagedFileIsRefusedWithItsCause) {
@@ -94,8 +99,9 @@ TEST_F(Backup, WhatAValueLeavesOutStaysAsItIsAndIsNamed) {
   const std::string whole = "Steps := [2((Volume := 1.0, Hold := T#1s))];";
   const std::string part = "Steps := [(Hold := T#0ms)];";
   EXPECT_THAT(after_restoring(whole + part),
-              HasSubstr("[(Volume := 1.0, Hold := T#0ms), (Volume := 1.0, Hold := T#1s)]"));
-  EXPECT_THAT(read_backup(*program_, part).untouched, testing::Contains("the rest of Steps"));
+              HasSubstr("Volume := [1.0, 1.0];\nSteps[1..2].Hold := [T#0ms, T#1s];"));
+  EXPECT_THAT(read_backup(*program_, part).untouched,
+              testing::Contains("the rest of Steps[1..2].Hold"));
 }
 
 TEST_F(Backup, LeavesOutTheNonRetainMembersOfARetainedInstance) {
@@ -103,7 +109,84 @@ TEST_F(Backup, LeavesOutTheNonRetainMembersOfARetainedInstance) {
              "FUNCTION_BLOCK Pump VAR Hours : INT; END_VAR VAR NON_RETAIN Running : BOOL; END_VAR "
              "END_FUNCTION_BLOCK PROGRAM Line VAR RETAIN Feed : Pump; END_VAR END_PROGRAM");
   program_ = st::compile({folder_ / "pump.st"}, {.cache_folder = folder_});
-  EXPECT_EQ(after_restoring("Feed.Hours := 3;"), "Feed.Hours := 3;\n");
+  EXPECT_EQ(after_restoring("Feed.Hours := 3;"), "// Of the PROGRAM Line\nFeed.Hours := 3;\n");
+}
+
+class ChangedProgram : public Backup {
+ protected:
+  void change_to(const std::string& source) {
+    write_file(folder_ / "changed.st", source);
+    program_ = st::compile({folder_ / "changed.st"}, {.cache_folder = folder_});
+  }
+  void retain(const std::string& variables, const std::string& before = "") {
+    change_to(before + " PROGRAM P VAR RETAIN " + variables + " END_VAR END_PROGRAM");
+  }
+};
+
+TEST_F(ChangedProgram, GetsEachElementAtItsOwnIndex) {
+  const auto with = [&](const std::string& range) {
+    retain("a : ARRAY[" + range + "] OF S;",
+           "TYPE S : STRUCT b : ARRAY[" + range + "] OF INT; END_STRUCT; END_TYPE");
+  };
+  with("1..2");
+  const std::string saved = after_restoring("a := [(b := [11, 12]), (b := [21, 22])];");
+  with("0..2");
+  EXPECT_THAT(after_restoring(saved),
+              HasSubstr("a[0..2].b[0..2] := [0, 0, 0, 0, 11, 12, 0, 21, 22];"));
+  with("2..3");
+  EXPECT_THAT(read_backup(*program_, saved).misfits, ElementsAre(HasSubstr("lacks 3 of these")));
+  EXPECT_THAT(after_restoring(saved), HasSubstr("[22, 0, 0, 0]"));
+}
+
+TEST_F(ChangedProgram, KeepsItsConstantsWhateverAnOlderBackupSays) {
+  retain("f : F;",
+         "FUNCTION_BLOCK F VAR CONSTANT Table : ARRAY[1..1] OF SINT := [33]; END_VAR "
+         "VAR n : SINT; END_VAR END_FUNCTION_BLOCK");
+  Bytes image(program_->initial_image().begin(), program_->initial_image().end());
+  wire::apply_patches(read_backup(*program_, "f := (Table := [50], n := 4);").patches, image,
+                      [](Region) {});
+  const st::Tag tag = program_->find_tag("f");
+  EXPECT_EQ(program_->format(tag, ByteView(image).subspan(tag.region.offset)),
+            "(Table := [33], n := 4)");
+  EXPECT_THAT(format_backup(*program_, image), testing::Not(HasSubstr("Table")));
+}
+
+TEST_F(ChangedProgram, GivesANewGlobalNothingOfItsNamesake) {
+  retain("Count : INT;");
+  const std::string saved = after_restoring("Count := 4711;");
+  retain("Count : INT;", "VAR_GLOBAL RETAIN Count : INT; END_VAR");
+  EXPECT_EQ(after_restoring(saved), "Count := 0;\nP.Count := 4711;\n");
+}
+
+TEST_F(ChangedProgram, HasATimerGoOnFromItsElapsedTime) {
+  change_to(
+      "PROGRAM P VAR RETAIN t : ARRAY[1..1] OF TON; END_VAR t[1](IN := TRUE, PT := T#4s); "
+      "END_PROGRAM");
+  Bytes image(program_->initial_image().begin(), program_->initial_image().end());
+  Bytes marks(image.size());
+  for (const int second : {1000, 1001})
+    program_->scan(image.data(), std::chrono::seconds(second), marks.data());
+  const std::string saved = format_backup(*program_, image);
+  wire::apply_patches(read_backup(*program_, saved, std::chrono::seconds(5)).patches, image,
+                      [](Region) {});
+  program_->scan(image.data(), std::chrono::seconds(7), marks.data());
+  EXPECT_THAT(format_backup(*program_, image), HasSubstr("t[1..1].ET := [T#3s];"));
+}
+
+TEST_F(ChangedProgram, SavesTheLocatedVariablesOfBlocks) {
+  change_to(
+      "FUNCTION_BLOCK F VAR RETAIN n AT %MD8 : DINT; END_VAR END_FUNCTION_BLOCK "
+      "PROGRAM P VAR f : F; END_VAR f(); END_PROGRAM");
+  EXPECT_EQ(after_restoring("F.n := 3;"), "F.n := 3;\n");
+}
+
+TEST_F(ChangedProgram, IsSavedAndRestoredAtTheLimitOfSizeWhateverItsNames) {
+  retain("Records : ARRAY[1..65536] OF S;",
+         "TYPE S : STRUCT TheBottleWasRejectedAtTheInspection : BOOL; Trim : SINT := -100; "
+         "TheHeadThatFilledTheBottle : INT; END_STRUCT; END_TYPE");
+  const std::string saved = after_restoring("Records[65536].Trim := 5;");
+  EXPECT_TRUE(after_restoring(saved) == saved);
+  EXPECT_LT(read_backup(*program_, saved).patches.size(), (256U << 10) + 100);
 }
 
 }  // namespace

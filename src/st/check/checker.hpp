@@ -14,8 +14,10 @@ class Checker {
   /// Fills the module. The user's declarations hide those of `library`. Throws InputError.
   void check(const syntax::Tree& user, const syntax::Tree& library, const CompileOptions& options);
 
-  /// Writes a constant over `bytes`. What it leaves out stays. Throws CompileError.
-  void write_value(const Type& type, const syntax::Expression& value, ByteSpan bytes);
+  /// Writes a client's value over `bytes`. What it leaves out stays, and so do constants. Throws
+  /// CompileError if any part would be cut or wrapped.
+  void write_given(const Type& type, const syntax::Expression& value, ByteSpan bytes,
+                   OtherConstants constants);
   Expression folded(const syntax::Expression& source, const Type& type);
   Constant constant_of(const syntax::Expression& source, const Type& type);
 
@@ -164,6 +166,10 @@ class Checker {
   std::pair<Integer, Integer> resolve_range(const syntax::Expression& range, const Type& type);
 
   // initial_values.cpp
+  /// Writes a constant over `bytes`. What it leaves out stays.
+  void write_value(const Type& type, const syntax::Expression& value, ByteSpan bytes);
+  Constant given_value(const Type& type, const syntax::Expression& value);
+  void check_given_constant(const Variable& field, const syntax::Expression& item);
   Bytes make_initial(const Type& type, const syntax::Expression& value);
   void write_elements(const Type& array, const std::vector<syntax::Expression>& items,
                       std::size_t first, ByteSpan& rest);
@@ -232,6 +238,8 @@ class Checker {
   Module& module_;
   Diagnostics& diagnostics_;
   Dialect dialect_;
+  /// Set while the value is a client's, and not the program's own.
+  std::optional<OtherConstants> given_;
   std::map<std::string, Definition> definitions_;
   std::map<const Variable*, PendingVariable> pending_;
   /// The enumerations that have a value of this name.

@@ -89,6 +89,39 @@ Bytes Checker::make_initial(const Type& type, const syntax::Expression& value) {
   return bytes;
 }
 
+void Checker::write_given(const Type& type, const syntax::Expression& value, ByteSpan bytes,
+                          OtherConstants constants) {
+  given_ = constants;
+  write_value(type, value, bytes);
+}
+
+Constant Checker::given_value(const Type& type, const syntax::Expression& value) {
+  const Expression source = expression(value, &type);
+  if (source.is_constant() && source.type->is_integer()) {
+    const Type& number = type.is(Kind::enumeration) ? *type.element : type;
+    if (number.is_integer() && !number.holds(source.value.integer)) {
+      fail(value.position, "{} is outside the range of {}, {}..{}", source.value.integer, type.name,
+           number.low, number.high);
+    }
+    // A program can give an enumeration a number that has no name. Backups up to 0.4.0 have it
+    // plain.
+    if (type.is(Kind::enumeration) &&
+        (!source.type->is_untyped() || given_ == OtherConstants::pass_over))
+      return source.value;
+  }
+  Constant result = constant_of(value, type);
+  if (type.is(Kind::string) && result.bytes.size() > type.size - type.character_size())
+    fail(value.position, "this is too long for {}", type.name);
+  return result;
+}
+
+void Checker::check_given_constant(const Variable& field, const syntax::Expression& item) {
+  if (given_ == OtherConstants::pass_over) return;
+  Bytes bytes = initial_bytes(field);
+  write_value(*field.type, item.operands[0], bytes);
+  if (bytes != initial_bytes(field)) fail(item.position, "{} is a constant", field.name);
+}
+
 void Checker::write_value(const Type& type, const syntax::Expression& value, ByteSpan bytes) {
   if (value.form == Form::array_value) {
     if (!type.is(Kind::array)) fail(value.position, "expected {}, but this is an array", type.name);
@@ -102,6 +135,7 @@ void Checker::write_value(const Type& type, const syntax::Expression& value, Byt
   if (starts_late_ != nullptr && is_late(type, value)) return leave_to_code();
   if (type.is_reference() && value.form == Form::number && value.text == "0") return;
   if (value.form != Form::structure_value) {
+    if (given_) return store(type, given_value(type, value), bytes);
     Expression given = folded(value, type);
     if (!given.is_constant() && starts_late_ != nullptr && !type.holds_instances &&
         can_start_from(given))
@@ -116,6 +150,10 @@ void Checker::write_value(const Type& type, const syntax::Expression& value, Byt
         (type.class_mark != 0 && field->offset == 0)) {
       fail(item.position, "{} has no member '{}'{}", type.name, item.text,
            suggestion(item.text, type.fields->names()));
+    }
+    if (given_ && field->constant) {
+      check_given_constant(*field, item);
+      continue;
     }
     const Type& field_type = *complete(*field).type;
     write_value(field_type, item.operands[0], bytes.subspan(field->offset));

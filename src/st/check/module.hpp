@@ -150,6 +150,10 @@ struct Module {
   std::deque<Variables> field_lists;
   std::deque<Pou> pous;
   Variables globals;
+  /// The list that declares each global, which is most often its file.
+  std::map<const Variable*, std::string> lists;
+  /// The members that a VAR_CONFIG names, each with the variable at its address.
+  std::vector<std::pair<Expression, const Variable*>> wires;
   /// The instances of the PROGRAMs that run.
   Variables instances;
   /// One scan: calls each instance that is due.

@@ -26,6 +26,7 @@ void Checker::declare_globals(const std::vector<syntax::Declaration>& declaratio
       declare_variable({own, name.position}, shared ? listed : wired(listed, "", name.text),
                        module_.globals, nullptr);
       global_lists_[upper(declaration.list)][upper(name.text)] = module_.globals.find(own);
+      module_.lists.emplace(module_.globals.find(own), declaration.list);
       if (shared) shared_globals_.emplace(upper(name.text), own);
     }
   }

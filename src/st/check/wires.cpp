@@ -114,6 +114,7 @@ void Checker::connect_wires() {
         fail(wire.declaration.type.name.position, "this variable is {}", place.type->name);
       }
       unwired_.erase(place.variable->position);
+      module_.wires.emplace_back(place, &located);
       const Expression address = make_variable(located, wire.path.position);
       if (located.location.area != Area::output) {
         inputs.push_back(assign(place, convert(address, *place.type)));

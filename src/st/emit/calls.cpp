@@ -1,4 +1,5 @@
 #include "st/emit/emitter.hpp"
+#include "st/limits.hpp"
 
 namespace vplc::st {
 
@@ -66,7 +67,15 @@ void Emitter::invoke(const Pou& callee, const std::string& list, Position positi
   routine_.cost += routine.cost;
   routine_.can_fault |= routine.can_fault;
   routine_.most_steps = std::min(routine_.most_steps + routine.most_steps, kUnbounded);
+  const auto frame = guarded_.find(&callee);
+  if (frame != guarded_.end()) {
+    line("REQUIRE((AT(u64, {}) += {}) <= {}, FAULT_STEPS, {});", kStackCountAt, frame->second,
+         kMaxStackBytes,
+         site(position,
+              fmt::format("these calls need over the limit of {} bytes of stack", kMaxStackBytes)));
+  }
   line("{}({}{}));", routine.can_fault ? "TRY" : "", call_of(callee, position), list);
+  if (frame != guarded_.end()) line("AT(u64, {}) -= {};", kStackCountAt, frame->second);
 }
 
 std::string Emitter::listed(const Pou& callee, const CArguments& arguments) {

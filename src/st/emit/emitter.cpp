@@ -37,7 +37,8 @@ EmittedProgram Emitter::emit() {
   }
   CProgram code{header + declarations_, divide_into_units(functions_)};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
-  return {std::move(code), size, std::move(sites_), std::move(causes_), reads_calendar_};
+  return {std::move(code),         size, std::move(sites_), std::move(causes_), reads_calendar_,
+          std::move(stack_frames_)};
 }
 
 void Emitter::find_starting() {
@@ -50,13 +51,18 @@ void Emitter::find_starting() {
 }
 
 void Emitter::emit_entry() {
-  if (module_.counts_scans) image_writes_.add({0, 8});
+  if (module_.counts_scans) image_writes_.add(kScanCount);
   if (options_.mark_writes) {
     for (const Region& region : image_writes_.regions()) {
       line("MARK(m + {}, {});", region.offset, region.size);
     }
   }
-  line("TRY({}));", call_of(routine_.function));
+  if (guarded_.empty()) {
+    line("TRY({}));", call_of(routine_.function));
+  } else {
+    line("u64 outcome = {});\nAT(u64, {}) = 0;\nTRY(outcome);", call_of(routine_.function),
+         kStackCountAt);
+  }
   if (module_.counts_scans) line("++SCAN_COUNT;");
   add_function(false, "", code_ + "return 0;\n");
 }
@@ -92,6 +98,7 @@ std::pair<std::string, std::string> Emitter::emit_body(const Pou& pou) {
   }
   frame_top_ = routine_.frame_end;
   names_used_ = 0;
+  temporary_bytes_ = largest_part_ = 0;
   lent_bytes_ = 0;
   locals_.clear();
   std::string parameters;
@@ -111,6 +118,7 @@ std::pair<std::string, std::string> Emitter::emit_body(const Pou& pou) {
     if (pou.routes != nullptr) parameters = route(*pou.routes);
   });
   check_cost(routine_.cost, pou.position);
+  stack_frames_[&pou] = frame_of(pou, temporary_bytes_ + largest_part_);
   return {parameters,
           flag_loans(true) + body + "done:;\n" + closing + flag_loans(false) + "return 0;\n"};
 }
@@ -167,6 +175,7 @@ void Emitter::add_line(std::string_view text) {
 
 std::string Emitter::temporary(std::string_view c_type, std::string_view value) {
   std::string name = fresh('t');
+  temporary_bytes_ += stack_bytes_of(c_type);
   line("{} {} = {};", c_type, name, value);
   return name;
 }

@@ -11,6 +11,7 @@
 #include "st/check/module.hpp"
 #include "st/emit/c_types.hpp"
 #include "st/emit/image_plan.hpp"
+#include "st/emit/stack.hpp"
 #include "st/emit/units.hpp"
 #include "st/emit/write_set.hpp"
 
@@ -23,12 +24,15 @@ struct EmittedProgram {
   /// For the sites that can say more than the kind of their fault does.
   std::map<std::uint32_t, std::string> causes;
   bool reads_calendar = false;
+  StackFrames stack_frames;
 };
 
 class Emitter {
  public:
-  Emitter(const Module& module, const ImagePlan& plan, const CompileOptions& options)
-      : module_(module), plan_(plan), options_(options) {}
+  /// With `guarded` frames, each call counts its stack, and faults if there is too little.
+  Emitter(const Module& module, const ImagePlan& plan, const CompileOptions& options,
+          StackFrames guarded = {})
+      : module_(module), plan_(plan), options_(options), guarded_(std::move(guarded)) {}
 
   /// Throws CompileError.
   EmittedProgram emit();
@@ -196,6 +200,8 @@ class Emitter {
   const Module& module_;
   const ImagePlan& plan_;
   const CompileOptions& options_;
+  const StackFrames guarded_;
+  StackFrames stack_frames_;
   CTypes types_;
   std::vector<CFunction> functions_;
   std::string code_;
@@ -233,6 +239,9 @@ class Emitter {
   std::uint32_t frame_top_ = 0;
   std::uint32_t lent_bytes_ = 0;
   std::uint32_t names_used_ = 0;
+  /// The stack that the C variables of its own function take, and of the largest of its parts.
+  std::uint64_t temporary_bytes_ = 0;
+  std::uint64_t largest_part_ = 0;
 };
 
 /// Whether a variable of a function is handed back through a pointer after the call.

@@ -7,6 +7,9 @@ namespace vplc::st {
 /// The byte of the first line that makes a scan set the program up, and do nothing else.
 inline constexpr std::uint32_t kStartFlag = 9;
 
+/// Where a scan counts its stack, if it could run out of that. It is zero between scans.
+inline constexpr std::uint32_t kStackCountAt = 32;
+
 /// Where the parts of an image lie. Each starts on a line. The first line, which no reference
 /// can reach, holds the count of scans that tasks go by.
 struct ImagePlan {
@@ -16,6 +19,10 @@ struct ImagePlan {
   /// From here to the end lie the variables of calls that need an address. This part is zero
   /// between scans.
   std::uint32_t scratch = 0;
+
+  [[nodiscard]] Region area(Area which) const {
+    return which == Area::input ? inputs : which == Area::output ? outputs : memory;
+  }
 };
 
 /// Gives every global, located variable and program instance its offset. Throws CompileError.

@@ -1,4 +1,5 @@
 // Finding, reading, writing and marking things in memory.
+#include "base/error.hpp"
 #include "st/emit/emitter.hpp"
 
 namespace vplc::st {
@@ -69,15 +70,24 @@ Emitter::Place Emitter::variable_place(const Variable& variable) {
   if (variable.storage == Storage::local || variable.storage == Storage::reference) {
     return locals_.at(&variable);
   }
-  Place result{"", &type, Marking::in_image, {variable.offset, type.size}};
+  std::uint32_t offset = variable.offset;
+  if (variable.storage == Storage::located) {
+    // A call may name a parameter of a base block, which has no offset unless it runs itself.
+    const Region area = plan_.area(variable.location.area);
+    offset = area.offset + variable.location.offset;
+    // Then no instance has it, and the call faults.
+    if (offset + type.size > area.end()) return scratch(type);
+  }
+  Place result{"", &type, Marking::in_image, {offset, type.size}};
   if (variable.storage == Storage::member) {
     result.lvalue = types_.member("(*s)", *pou_->instance_type, variable);
     result.marking = Marking::in_instance;
     result.aligned = pou_->kind == PouKind::program;
     return result;
   }
-  result.lvalue = fmt::format("AT({}, {})", types_.stored(type), variable.offset);
-  result.aligned = variable.offset % type.alignment == 0;
+  VPLC_INVARIANT(offset >= kLineBytes);
+  result.lvalue = fmt::format("AT({}, {})", types_.stored(type), offset);
+  result.aligned = offset % type.alignment == 0;
   if (variable.location.bit) {
     result.whole = &elementary("BYTE");
     result.first_bit = *variable.location.bit;

@@ -59,7 +59,9 @@ void Emitter::outline(const std::function<void()>& write, bool returns,
   auto outer_counters = std::exchange(counters_, {});
   auto outer_callees = std::exchange(callees_, {});
   outlining_ = false;
+  const std::uint64_t outer_bytes = std::exchange(temporary_bytes_, 0);
   const std::string body = capture(write);
+  largest_part_ = std::max(largest_part_, std::exchange(temporary_bytes_, outer_bytes));
   outlining_ = true;
   const std::size_t part =
       add_function(true, part_parameters_ + (selector.empty() ? "" : ", u64 " + selector),

@@ -1,9 +1,11 @@
 // Plans the move of values from one image to another by their layouts, which layout.cpp writes.
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
 #include "st/carry_plan.hpp"
 #include "st/image/layout.hpp"
+#include "st/image/namesakes.hpp"
 #include "st/types/value.hpp"
 
 namespace vplc::st {
@@ -15,7 +17,33 @@ using nlohmann::json;
 struct Item {
   const json& type;
   std::size_t offset;
+  /// By the program of that image.
+  bool retained = false;
 };
+
+/// Makes one list of all variables, each with its path, and one of all types.
+json unfold(json layout) {
+  if (!layout.contains("declared")) return layout;
+  json& declared = layout["declared"];
+  json& variables = layout.at("variables");
+  for (std::size_t at = 0; at < variables.size(); ++at)
+    variables[at]["path"] = declared.at("paths").at(at);
+  for (json& variable : declared.at("located")) variable["path"] = variable.at("name");
+  variables.insert(variables.begin(), declared["located"].begin(), declared["located"].end());
+  for (const json& type : declared.at("types")) layout.at("types").push_back(type);
+  return layout;
+}
+
+json without(json layout, const char* key) {
+  layout.erase(key);
+  return layout;
+}
+
+std::vector<Naming> namings_of(const json& variables) {
+  std::vector<Naming> namings;
+  for (const json& each : variables) namings.push_back({each.at("name"), each.value("path", "")});
+  return namings;
+}
 
 using Places = std::vector<std::pair<Item, Item>>;
 
@@ -34,13 +62,13 @@ bool may_lead_to(const json& reference, const json& type) {
 class Carrier {
  public:
   Carrier(const json& old_layout, std::size_t old_bytes, const json& new_layout,
-          std::size_t new_bytes, Carry carry)
+          std::size_t new_bytes, Carry carry, bool same_layout = false)
       : old_types_(old_layout.at("types")),
         new_types_(new_layout.at("types")),
         old_bytes_(old_bytes),
         new_bytes_(new_bytes),
         carry_(carry),
-        same_layout_(old_layout == new_layout) {
+        same_layout_(same_layout) {
     const auto is_reference = [](const json& type) { return type.contains("points_to"); };
     if (std::any_of(old_types_.begin(), old_types_.end(), is_reference)) moves_.emplace();
     if (carry == Carry::everything && !same_layout_) {
@@ -60,9 +88,9 @@ class Carrier {
                                std::size_t new_bytes) {
     Carrier all(from, old_bytes, to, new_bytes, Carry::everything);
     all.places_.emplace();
-    all.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
+    all.variables(from.at("variables"), to.at("variables"));
     if (from.contains("untagged") && to.contains("untagged"))
-      all.members(from["untagged"], 0, to["untagged"], 0, "", false);
+      all.members(from["untagged"], {from, 0}, to["untagged"], {to, 0}, "");
     return std::move(*all.places_);
   }
 
@@ -115,7 +143,7 @@ class Carrier {
     }
   }
 
-  /// Call after `members`. The vendors run the FB_init of a new instance on the live variables.
+  /// Call after `variables`. The vendors run the FB_init of a new instance on the live variables.
   /// Here it has run on the initial ones, and the old values would undo what it did.
   void check_added_instances() {
     for (const auto& [instance, writes] : added_writes_) {
@@ -132,57 +160,84 @@ class Carrier {
     }
   }
 
-  /// `owner` ends in a dot unless it is empty. A value is carried if the old program retained it.
-  void members(const json& from, std::size_t from_offset, const json& to, std::size_t to_offset,
-               const std::string& owner, bool retained) {
-    std::map<std::string, const json*> targets;
-    for (const json& member : to) targets[upper(member.at("name").get<std::string>())] = &member;
-    for (const json& member : from) {
-      if (member.at("constant")) continue;
-      const auto name = member.at("name").get<std::string>();
-      const Item source{old_types_.at(member.at("type").get<std::size_t>()),
-                        from_offset + member.at("offset").get<std::size_t>()};
-      const auto match = targets.find(upper(name));
-      // The new layout counts too, since release 0.3.0 stored no such mark.
-      const bool excepted = member.contains("non_retain") ||
-                            (match != targets.end() && match->second->contains("non_retain"));
-      const bool kept = (retained && !excepted) || member.at("retained").get<bool>();
-      if (match == targets.end() || match->second->at("constant")) {
-        note(kept || holds_retained(source.type), "{}{} was dropped: it is no longer a variable",
-             owner, name);
+  void variables(const json& from, const json& to) {
+    const std::vector<Naming> before = namings_of(from);
+    const std::vector<Naming> after = namings_of(to);
+    const auto successors = find_successors(before, after);
+    std::map<std::string, std::size_t> by_name;
+    for (std::size_t at = 0; at < after.size(); ++at) by_name.emplace(upper(after[at].name), at);
+    for (std::size_t at = 0; at < before.size(); ++at) {
+      const std::optional<std::size_t> next = successors[at];
+      member(from[at], {from, 0}, next ? &to[*next] : nullptr, {to, 0}, "");
+      const auto heir = by_name.find(upper(before[at].name));
+      if (carry_ != Carry::everything || !next || heir == by_name.end() ||
+          upper(after[*next].name) == heir->first)
         continue;
-      }
-      const json& other = *match->second;
-      const Item target{new_types_.at(other.at("type").get<std::size_t>()),
-                        to_offset + other.at("offset").get<std::size_t>()};
-      if (!member.contains("bit") && !other.contains("bit")) {
-        // Each call sets a VAR_IN_OUT again, so its loss is not worth a word.
-        value(source, target, member.contains("in_out") ? "" : owner + name, kept);
-      } else if (source.type.value("stored_as", "") != target.type.value("stored_as", "")) {
-        note_changed(source, target, owner + name, kept);
-      } else if (kept || carry_ == Carry::everything) {
-        note_kept(target, owner + name);
-        const unsigned place = member.value("bit", 0U) % 8;
-        const unsigned shift = other.value("bit", 0U) % 8;
-        plan.convert(read(source), write(target), [=](ByteView before, ByteSpan after) {
-          after[0] = (after[0] & ~(1U << shift)) | (before[0] >> place & 1U) << shift;
-          return true;
-        });
-      }
+      plan.warn(fmt::format(
+          "{0} keeps its value as {1}, but links, exposed tags and clients that name {0} will "
+          "reach another variable: rename the new one",
+          before[at].name, after[*next].name));
+    }
+  }
+
+  /// `owner` ends in a dot unless it is empty.
+  void members(const json& from, const Item& old_whole, const json& to, const Item& new_whole,
+               const std::string& owner) {
+    std::map<std::string, const json*> targets;
+    for (const json& each : to) targets[upper(each.at("name").get<std::string>())] = &each;
+    for (const json& each : from) {
+      const auto match = targets.find(upper(each.at("name").get<std::string>()));
+      member(each, old_whole, match == targets.end() ? nullptr : match->second, new_whole, owner);
     }
   }
 
   CarryPlan plan;
 
  private:
+  /// A warm restart carries what both programs retain.
+  void member(const json& from, const Item& old_whole, const json* to, const Item& new_whole,
+              const std::string& owner) {
+    if (from.at("constant")) return;
+    const auto name = owner + from.at("name").get<std::string>();
+    // The new layout counts too, since release 0.3.0 stored no such mark.
+    const bool excepted =
+        from.contains("non_retain") || (to != nullptr && to->contains("non_retain"));
+    const auto item = [&](const json& types, const json& entry, const Item& whole) {
+      return Item{types.at(entry.at("type").get<std::size_t>()),
+                  whole.offset + entry.at("offset").get<std::size_t>(),
+                  (whole.retained && !excepted) || entry.at("retained").get<bool>()};
+    };
+    const Item source = item(old_types_, from, old_whole);
+    if (to == nullptr || to->at("constant")) {
+      return note(source.retained || holds_retained(source.type),
+                  "{} was dropped: it is no longer a variable", name);
+    }
+    const Item target = item(new_types_, *to, new_whole);
+    if (!from.contains("bit") && !to->contains("bit")) {
+      // Each call sets a VAR_IN_OUT again, so its loss is not worth a word.
+      value(source, target, from.contains("in_out") ? "" : name);
+    } else if (source.type.value("stored_as", "") != target.type.value("stored_as", "")) {
+      note_changed(source, target, name);
+    } else if ((source.retained && target.retained) || carry_ == Carry::everything) {
+      note_kept(target, name);
+      const unsigned place = from.value("bit", 0U) % 8;
+      const unsigned shift = to->value("bit", 0U) % 8;
+      plan.convert(read(source), write(target), [=](ByteView before, ByteSpan after) {
+        after[0] = (after[0] & ~(1U << shift)) | (before[0] >> place & 1U) << shift;
+        return true;
+      });
+    }
+  }
+
   template <typename... Arguments>
   void note(bool retained, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (retained) plan.lose(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
-  void note_changed(const Item& from, const Item& to, const std::string& name, bool retained) {
-    note(retained || holds_retained(from.type), "{} was dropped: its type changed from {} to {}",
-         name, from.type.at("name").get<std::string>(), to.type.at("name").get<std::string>());
+  void note_changed(const Item& from, const Item& to, const std::string& name) {
+    note(from.retained || holds_retained(from.type),
+         "{} was dropped: its type changed from {} to {}", name,
+         from.type.at("name").get<std::string>(), to.type.at("name").get<std::string>());
   }
 
   void note_kept(const Item& to, const std::string& name) {
@@ -208,8 +263,11 @@ class Carrier {
   [[nodiscard]] Region read(const Item& item) const { return part(old_bytes_, item); }
   [[nodiscard]] Region write(const Item& item) const { return part(new_bytes_, item); }
 
-  void value(const Item& from, const Item& to, const std::string& name, bool retained) {
-    if (carry_ == Carry::retained_only && !retained && !holds_retained(from.type)) return;
+  void value(const Item& from, const Item& to, const std::string& name) {
+    const auto has_kept = [](const Item& each) {
+      return each.retained || holds_retained(each.type);
+    };
+    if (carry_ == Carry::retained_only && !(has_kept(from) && has_kept(to))) return;
     const auto both = [&](const char* key) {
       return from.type.contains(key) && to.type.contains(key);
     };
@@ -220,30 +278,31 @@ class Carrier {
       note_kept(to, name);
     } else if (both("members")) {
       note_instance(from, to);
-      members(from.type["members"], from.offset, to.type["members"], to.offset, name + ".",
-              retained);
+      members(from.type["members"], from, to.type["members"], to, name + ".");
     } else if (both("element")) {
-      elements(from, to, name, retained);
-    } else if (both("stored_as") && scalar(from, to, name, retained)) {
+      elements(from, to, name);
+    } else if (both("stored_as") && scalar(from, to, name)) {
       note_kept(to, name);
     } else {
-      note_changed(from, to, name, retained);
+      note_changed(from, to, name);
     }
   }
 
-  void elements(const Item& from, const Item& to, const std::string& name, bool retained) {
+  void elements(const Item& from, const Item& to, const std::string& name) {
     using Range = std::pair<std::int64_t, std::int64_t>;
     const auto [from_low, from_high] = from.type.at("range").get<Range>();
     const auto [to_low, to_high] = to.type.at("range").get<Range>();
     const json& from_element = old_types_.at(from.type["element"].get<std::size_t>());
     const json& to_element = new_types_.at(to.type["element"].get<std::size_t>());
-    note((retained || holds_retained(from.type)) && (to_low > from_low || to_high < from_high),
+    note((from.retained || holds_retained(from.type)) && (to_low > from_low || to_high < from_high),
          "{} was narrowed: its elements outside {}..{} were dropped", name, to_low, to_high);
     for (auto index = std::max(from_low, to_low); index <= std::min(from_high, to_high); ++index) {
       value({from_element,
-             from.offset + (index - from_low) * from_element.at("size").get<std::size_t>()},
-            {to_element, to.offset + (index - to_low) * to_element.at("size").get<std::size_t>()},
-            name + "[]", retained);
+             from.offset + (index - from_low) * from_element.at("size").get<std::size_t>(),
+             from.retained},
+            {to_element, to.offset + (index - to_low) * to_element.at("size").get<std::size_t>(),
+             to.retained},
+            name + "[]");
     }
   }
 
@@ -259,20 +318,20 @@ class Carrier {
   }
 
   /// Returns false if the types have nothing in common.
-  bool scalar(const Item& from, const Item& to, const std::string& name, bool retained) {
+  bool scalar(const Item& from, const Item& to, const std::string& name) {
     const Type* source = &storage_of(from);
     const Type* target = &storage_of(to);
-    const bool integers = source->is_integer() && target->is_integer();
-    if ((source->kind != target->kind && !integers) || source->element != target->element ||
+    const bool numbers = source->is_number() && target->is_number();
+    if ((source->kind != target->kind && !numbers) || source->element != target->element ||
         from.type.contains("values") != to.type.contains("values")) {
       return false;
     }
     if (source == target && from.type == to.type) {
       plan.copy(read(from), write(to).offset);
     } else if (from.type.contains("values")) {
-      enumerator(from, to, name, retained);
+      enumerator(from, to, name);
     } else {
-      resize(from, to, name, retained);
+      resize(from, to, name);
     }
     return true;
   }
@@ -283,52 +342,68 @@ class Carrier {
     return item.type["range"].get<std::pair<std::int64_t, std::int64_t>>();
   }
 
-  void resize(const Item& from, const Item& to, const std::string& name, bool retained) {
+  void resize(const Item& from, const Item& to, const std::string& name) {
     const Type* source = &storage_of(from);
     const Type* target = &storage_of(to);
-    const bool integers = source->is_integer();
-    const auto had = integers ? range_of(from) : std::pair<Integer, Integer>();
-    const auto has = integers ? range_of(to) : had;
+    const auto has = target->is_integer() ? range_of(to) : std::pair<Integer, Integer>();
     const auto fit = [=](ByteView old_value, ByteSpan new_value) {
       const Constant before = load(*source, old_value);
       Constant after = before;
-      if (integers) after.integer = std::min(std::max(after.integer, has.first), has.second);
+      // A long double holds every integer and every real exactly.
+      const auto number = [](const Constant& value) {
+        return static_cast<long double>(value.integer) + value.real;
+      };
+      if (target->is_integer()) {
+        const long double whole = std::isnan(before.real) ? 0 : std::round(number(before));
+        after.integer = static_cast<Integer>(
+            std::min<long double>(std::max<long double>(whole, has.first), has.second));
+      } else if (source->is_integer()) {
+        after.real = static_cast<double>(before.integer);
+      }
       store(*target, after, new_value);
       after = load(*target, new_value);
-      return after.integer == before.integer && after.real == before.real &&
-             after.bytes == before.bytes;
+      return number(after) == number(before) && after.bytes == before.bytes;
     };
     const auto type = to.type.at("name").get<std::string>();
     plan.convert(read(from), write(to), fit,
-                 retained ? fmt::format("{} was narrowed to fit {}", name, type) : "");
-    const bool narrower =
-        integers ? has.first > had.first || has.second < had.second : target->size < source->size;
-    if (retained && narrower) plan.warn(fmt::format("{} is narrowed to fit {}", name, type));
+                 from.retained ? fmt::format("{} was narrowed to fit {}", name, type) : "");
+    bool narrower = target->size < source->size;
+    if (source->is_integer() != target->is_integer()) {
+      narrower = source->is_real() || target->size <= source->size;
+    } else if (source->is_integer()) {
+      narrower = has.first > range_of(from).first || has.second < range_of(from).second;
+    }
+    if (from.retained && narrower) plan.warn(fmt::format("{} is narrowed to fit {}", name, type));
   }
 
-  /// Goes by the value's name, since its number may have changed.
-  void enumerator(const Item& from, const Item& to, const std::string& name, bool retained) {
+  /// Goes by the value's name, since its number may have changed. One with no name stays.
+  void enumerator(const Item& from, const Item& to, const std::string& name) {
     const Type* source = &storage_of(from);
     const Type* target = &storage_of(to);
     const auto type = to.type.at("name").get<std::string>();
-    std::map<Integer, std::int64_t> numbers;
+    std::map<Integer, std::optional<Integer>> numbers;
     for (const auto& entry : from.type["values"].items()) {
+      std::optional<Integer>& number = numbers[entry.value().get<std::int64_t>()];
       if (to.type["values"].contains(entry.key())) {
-        numbers.emplace(entry.value().get<std::int64_t>(),
-                        to.type["values"][entry.key()].get<std::int64_t>());
-      } else if (retained) {
+        if (!number) number = to.type["values"][entry.key()].get<std::int64_t>();
+      } else if (from.retained) {
         plan.warn(
             fmt::format("{} is dropped if it is {}, which {} lacks", name, entry.key(), type));
       }
     }
+    if (from.retained && (target->low > source->low || target->high < source->high))
+      plan.warn(fmt::format("{} is narrowed to fit {}", name, type));
     const auto rename = [=](ByteView before, ByteSpan after) {
-      const auto number = numbers.find(load(*source, before).integer);
-      if (number != numbers.end()) store(*target, {number->second}, after);
-      return number != numbers.end();
+      const Integer old = load(*source, before).integer;
+      const auto known = numbers.find(old);
+      const std::optional<Integer> number = known == numbers.end() ? old : known->second;
+      if (!number || !target->holds(*number)) return false;
+      store(*target, {*number}, after);
+      return true;
     };
     plan.convert(
         read(from), write(to), rename,
-        retained ? fmt::format("{} was dropped: {} no longer has its value", name, type) : "");
+        from.retained ? fmt::format("{} was dropped: {} no longer has its value", name, type) : "");
   }
 
   const json& old_types_;
@@ -353,21 +428,30 @@ class Carrier {
 CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_bytes,
                              const std::string& new_layout, std::size_t new_bytes, Carry carry) {
   try {
-    const json from = json::parse(old_layout);
-    const json to = json::parse(new_layout);
+    json from = json::parse(old_layout);
+    json to = json::parse(new_layout);
     if (from.at("version") != kLayoutVersion) {
       throw InputError(fmt::format("a saved layout has version {}, and this vplc reads version {}",
                                    from["version"].dump(), kLayoutVersion));
     }
-    Carrier carrier(from, old_bytes, to, new_bytes, carry);
-
-    carrier.members(from.at("variables"), 0, to.at("variables"), 0, "", false);
+    const bool same_layout = without(from, "declared") == without(to, "declared");
+    if (same_layout && !from.contains("declared")) from = to;
+    from = unfold(std::move(from));
+    to = unfold(std::move(to));
+    Carrier carrier(from, old_bytes, to, new_bytes, carry, same_layout);
+    carrier.variables(from.at("variables"), to.at("variables"));
     carrier.check_added_instances();
     if (carrier.needs_places()) {
       carrier.move_references(Carrier::places_between(from, old_bytes, to, new_bytes),
                               Carrier::places_between(from, old_bytes, from, old_bytes));
     } else {
       carrier.move_references({}, {});
+    }
+    for (const json& twin : to.value("/declared/twins"_json_pointer, json::array())) {
+      const int bit = twin.at(3);
+      carrier.plan.mirror({{twin.at(0), twin.at(1)},
+                           twin.at(2),
+                           bit < 0 ? std::nullopt : std::optional<std::uint8_t>(bit)});
     }
     return std::move(carrier.plan);
   } catch (const json::exception& error) {

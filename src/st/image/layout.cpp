@@ -24,6 +24,15 @@ class LayoutWriter {
             {"constant", constant}};
   }
 
+  json variables(const std::vector<Tag>& tags) {
+    json list = json::array();
+    for (const Tag& tag : tags) {
+      list.push_back(variable(tag.name, *tag.type, tag.region.offset, tag.retained, tag.constant));
+      if (tag.bit) list.back()["bit"] = *tag.bit;
+    }
+    return list;
+  }
+
   json types = json::array();
 
  private:
@@ -101,23 +110,32 @@ json untagged_targets(const Module& module, LayoutWriter& writer) {
 
 }  // namespace
 
-std::string describe_layout(const Module& module, const std::vector<Tag>& tags,
-                            const OutsideWrites& writes) {
+Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
+                       const std::vector<Tag>& of_blocks, const std::vector<Twin>& twins,
+                       const OutsideWrites& writes) {
   // Only where it matters, since the layout is part of a program's id.
   LayoutWriter writer(std::ranges::any_of(tags, [](const Tag& tag) {
     return tag.retained ? tag.type->holds_non_retain : tag.type->holds_partly_retained;
   }));
-  json variables = json::array();
-  for (const Tag& tag : tags) {
-    variables.push_back(
-        writer.variable(tag.name, *tag.type, tag.region.offset, tag.retained, tag.constant));
-    if (tag.bit) variables.back()["bit"] = *tag.bit;
-  }
+  const json variables = writer.variables(tags);
   const json targets = module.has_references ? untagged_targets(module, writer) : json::array();
   json layout{{"version", kLayoutVersion}, {"types", writer.types}, {"variables", variables}};
   if (!targets.empty()) layout["untagged"] = targets;
   if (!writes.empty()) layout["outside_writes"] = writes;
-  return layout.dump();
+  const std::string identifying = layout.dump();
+
+  json& declared = layout["declared"];
+  declared["located"] = writer.variables(of_blocks);
+  const auto own_types = static_cast<std::ptrdiff_t>(layout["types"].size());
+  declared["types"] = json(writer.types.begin() + own_types, writer.types.end());
+  declared["paths"] = declared["twins"] = json::array();
+  for (const Tag& tag : tags) declared["paths"].push_back(tag.path);
+  for (const Twin& twin : twins) {
+    declared["twins"].push_back(
+        {twin.member.offset, twin.member.size, twin.address, twin.bit ? *twin.bit : -1});
+  }
+  // A list is named after its file, and that name need not be UTF-8.
+  return {layout.dump(-1, ' ', false, json::error_handler_t::replace), identifying};
 }
 
 }  // namespace vplc::st

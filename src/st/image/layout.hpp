@@ -9,8 +9,16 @@ struct Module;
 
 inline constexpr int kLayoutVersion = 1;
 
-/// The text behind `Program::layout`, which `carry_over` reads.
-std::string describe_layout(const Module& module, const std::vector<Tag>& tags,
-                            const OutsideWrites& writes);
+struct Layout {
+  /// The text behind `Program::layout`, which `carry_over` reads.
+  std::string whole;
+  /// The same without its key "declared", which came after programs' ids were fixed.
+  std::string identifying;
+};
+
+/// `twins` are those whose address must be given the member's value.
+Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
+                       const std::vector<Tag>& of_blocks, const std::vector<Twin>& twins,
+                       const OutsideWrites& writes);
 
 }  // namespace vplc::st

@@ -47,7 +47,7 @@ SetUp set_up(const NativeCode& code, ByteSpan image, std::uint32_t scratch) {
   image[kStartFlag] = 1;
   result.outcome = code.scan(image.data(), 0, marks.data(), &watcher.services);
   image[kStartFlag] = 0;
-  std::fill_n(image.begin(), sizeof(std::uint64_t), 0);  // That was no scan to count.
+  std::fill_n(image.begin(), kScanCount.size, 0);  // That was no scan to count.
   return result;
 }
 

@@ -7,6 +7,8 @@
 #include "base/number.hpp"
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
+#include "st/image/namesakes.hpp"
+#include "st/image/variables.hpp"
 #include "st/syntax/parser.hpp"
 
 namespace vplc::st {
@@ -18,18 +20,6 @@ void set_type(Tag& tag, const Type& type, std::uint32_t offset) {
   tag.type = &type;
   tag.type_name = type.name;
   tag.region = {offset, type.size};
-}
-
-Tag make_tag(const Variable& variable, const Tag& owner, std::string name) {
-  Tag tag{std::move(name)};
-  const bool is_located = variable.storage == Storage::located;
-  set_type(tag, *variable.type, variable.offset + (is_located ? 0 : owner.region.offset));
-  tag.bit = variable.location.bit;
-  tag.retained = (owner.retained && !variable.non_retain) || variable.retained;
-  tag.constant = owner.constant || variable.constant;
-  tag.writable = owner.writable && !variable.constant &&
-                 !(is_located && variable.location.area == Area::input);
-  return tag;
 }
 
 /// A token takes a hundred times its text, so a value may have only those that its type has use
@@ -68,7 +58,7 @@ auto with_parsed(std::string_view text, std::string_view subject, const Use& use
 
 class PathFinder {
  public:
-  PathFinder(const std::vector<Tag>& roots, Diagnostics& diagnostics)
+  PathFinder(const TagIndex& roots, Diagnostics& diagnostics)
       : roots_(roots), checker_(no_names_, diagnostics) {}
 
   Tag find(const syntax::Expression& path) {
@@ -94,26 +84,31 @@ class PathFinder {
   }
 
  private:
-  [[nodiscard]] const Tag* lookup(const std::string& name) const {
-    const auto found = std::ranges::find_if(roots_, [key = upper(name)](const Tag& tag) {
-      return tag.name.size() == key.size() && upper(tag.name) == key;
-    });
-    return found == roots_.end() ? nullptr : &*found;
+  /// Empty unless the path is only names with dots between.
+  static std::string dotted(const syntax::Expression& path) {
+    if (path.form == Form::name) return std::string(path.text);
+    const std::string owner = path.form == Form::member ? dotted(path.operands[0]) : "";
+    return owner.empty() ? "" : fmt::format("{}.{}", owner, path.text);
   }
 
   [[nodiscard]] Tag root(const std::string& name) const {
-    if (const Tag* tag = lookup(name)) return *tag;
+    const std::vector<const Tag*> found = roots_.find(name);
+    if (found.size() == 1) return *found[0];
+    if (!found.empty())
+      fail({}, "there is no variable '{}', but {} and {}", name, found[0]->name, found[1]->name);
     std::vector<std::string> names;
-    names.reserve(roots_.size());
-    for (const Tag& tag : roots_) names.push_back(tag.name);
+    names.reserve(roots_.all().size());
+    for (const Tag& tag : roots_.all()) names.push_back(tag.name);
     fail({}, "there is no variable '{}'{}", name, suggestion(name, names));
   }
 
   Tag member(const syntax::Expression& path) {
     const syntax::Expression& first = path.operands[0];
-    if (first.form == Form::name && lookup(std::string(first.text)) == nullptr) {
-      const Tag* of_instance = lookup(fmt::format("{}.{}", first.text, path.text));
-      if (of_instance != nullptr) return *of_instance;
+    if (const auto whole = roots_.find(dotted(path)); whole.size() == 1) {
+      const auto owners = roots_.find(dotted(first));
+      const Variables* own = owners.size() == 1 ? owners[0]->type->fields : nullptr;
+      const Variable* field = own == nullptr ? nullptr : own->find(path.text);
+      if (field == nullptr || field->storage != Storage::member) return *whole[0];
     }
     const Tag owner = find(first);
     const Variables* fields = owner.type->fields;
@@ -134,7 +129,7 @@ class PathFinder {
     return tag;
   }
 
-  const std::vector<Tag>& roots_;
+  const TagIndex& roots_;
   Module no_names_;
   Checker checker_;
 };
@@ -162,7 +157,8 @@ std::optional<Constant> plain_value(const Type& type, std::string_view text) {
 }
 
 /// Writes the value over each of `targets`. What it leaves out stays.
-void write_text(const Tag& tag, std::string_view text, std::initializer_list<ByteSpan> targets) {
+void write_text(const Tag& tag, std::string_view text, std::initializer_list<ByteSpan> targets,
+                OtherConstants constants) {
   const Type& type = *tag.type;
   std::optional<Constant> value = plain_value(type, text);
   if (!value) {
@@ -180,11 +176,7 @@ void write_text(const Tag& tag, std::string_view text, std::initializer_list<Byt
         store(*variable.type, {.real = special}, variable.initial);
       }
       Checker checker(names, diagnostics);
-      if (type.is(Kind::string)) {
-        value = checker.constant_of(parsed, type);
-      } else {
-        for (const ByteSpan bytes : targets) checker.write_value(type, parsed, bytes);
-      }
+      for (const ByteSpan bytes : targets) checker.write_given(type, parsed, bytes, constants);
     };
     with_parsed(text, tag.name, write, most_tokens(type));
   }
@@ -195,52 +187,31 @@ void write_text(const Tag& tag, std::string_view text, std::initializer_list<Byt
   for (const ByteSpan bytes : targets) store(type, *value, bytes);
 }
 
-/// Sets every byte but the gaps between members.
-void fill_values(const Type& type, ByteSpan bytes) {
-  if (type.is(Kind::array)) {
-    for (std::uint32_t at = 0; at < type.size; at += type.element->size) {
-      fill_values(*type.element, bytes.subspan(at));
-    }
-  } else if (type.fields != nullptr) {
-    for (const Variable& field : *type.fields) {
-      if (field.storage == Storage::member) fill_values(*field.type, bytes.subspan(field.offset));
-    }
-  } else {
-    std::fill_n(bytes.begin(), type.size, UINT8_MAX);
-  }
-}
-
 }  // namespace
 
-std::vector<Tag> list_tags(const Module& module) {
-  std::multimap<Position, Tag> by_position;
-  const bool several = std::distance(module.instances.begin(), module.instances.end()) > 1;
-  for (const Variable& instance : module.instances) {
-    const Tag owner = make_tag(instance, {}, instance.name);
-    for (const Variable& variable : *instance.type->fields) {
-      if (variable.storage != Storage::member && variable.storage != Storage::located) continue;
-      const bool qualified = several || module.globals.find(variable.name) != nullptr;
-      by_position.emplace(
-          several ? instance.position : variable.position,
-          make_tag(variable, owner, (qualified ? instance.name + "." : "") + variable.name));
+TagIndex::TagIndex(std::vector<Tag> tags) : tags_(std::move(tags)) {
+  for (std::size_t at = 0; at < tags_.size(); ++at) {
+    const std::string name = upper(tags_[at].name);
+    by_name_.emplace(name, at);
+    if (name.starts_with('%')) continue;
+    std::string full = upper(tags_[at].path);
+    std::ranges::replace(full, '/', '.');
+    for (const std::string& other : {full, last_word(name)}) {
+      if (other != name) by_other_name_.emplace(other, at);
     }
   }
-  for (const Variable& global : module.globals)
-    by_position.emplace(global.position, make_tag(global, {}, global.name));
-  std::set<std::string> addresses;
-  for (const Pou* pou : module.call_order) {
-    for (const Variable& direct : pou->direct_variables) {
-      if (addresses.insert(direct.name).second)
-        by_position.emplace(direct.position, make_tag(direct, {}, direct.name));
-    }
-  }
-  std::vector<Tag> tags;
-  tags.reserve(by_position.size());
-  for (auto& [position, tag] : by_position) tags.push_back(std::move(tag));
-  return tags;
 }
 
-Tag find_tag(const std::vector<Tag>& roots, std::string_view path) {
+std::vector<const Tag*> TagIndex::find(std::string_view name) const {
+  const std::string key = upper(name);
+  if (const auto own = by_name_.find(key); own != by_name_.end()) return {&tags_[own->second]};
+  std::vector<const Tag*> found;
+  for (auto [each, end] = by_other_name_.equal_range(key); each != end; ++each)
+    found.push_back(&tags_[each->second]);
+  return found;
+}
+
+Tag find_tag(const TagIndex& roots, std::string_view path) {
   return with_parsed(path, fmt::format("{:.100}", path),
                      [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
                        return PathFinder(roots, diagnostics).find(parsed);
@@ -255,24 +226,25 @@ std::string format_tag(const Tag& tag, ByteView value) {
 
 Bytes parse_tag(const Tag& tag, std::string_view text) {
   Bytes bytes = initial_bytes(*tag.type);
-  write_text(tag, text, {bytes});
+  write_text(tag, text, {bytes}, OtherConstants::refuse);
   return bytes;
 }
 
 // Written over two backgrounds that differ, a value agrees with itself only where it is given.
-Parts parse_parts(const Tag& tag, std::string_view text) {
+Parts parse_parts(const Tag& tag, std::string_view text, OtherConstants constants) {
   const std::uint32_t size = tag.type->size;
   Parts parts{Bytes(size)};
   // Gaps between members count as given, so that a whole value stays in one piece.
   Bytes other(size);
   fill_values(*tag.type, other);
-  write_text(tag, text, {parts.bytes, other});
+  write_text(tag, text, {parts.bytes, other}, constants);
   for (std::uint32_t at = 0; at < size; ++at) {
     if (parts.bytes[at] != other[at]) continue;
     if (parts.given.empty() || parts.given.back().end() != at) parts.given.push_back({at, 0});
     ++parts.given.back().size;
   }
-  if (parts.given.empty()) throw InputError(tag.name + ": this gives no value");
+  if (parts.given.empty() && constants == OtherConstants::refuse)
+    throw InputError(tag.name + ": this gives no value");
   return parts;
 }
 

@@ -1,17 +1,30 @@
 // The variables of a program as clients see them: by name, and as text.
 #pragma once
 
-#include "st/check/module.hpp"
+#include <map>
+
 #include "st/program.hpp"
 
 namespace vplc::st {
 
-/// Globals, and the variables of each program instance. With several instances, those have its
-/// name and a dot in front.
-std::vector<Tag> list_tags(const Module& module);
+/// Whole variables by name. Each also answers to its full name, and to its last word unless that
+/// is another's too. So a name outlasts a change that adds or drops the part in front.
+class TagIndex {
+ public:
+  explicit TagIndex(std::vector<Tag> tags = {});
+
+  [[nodiscard]] const std::vector<Tag>& all() const { return tags_; }
+  /// The one whose own name this is, or else all that it could stand for.
+  [[nodiscard]] std::vector<const Tag*> find(std::string_view name) const;
+
+ private:
+  std::vector<Tag> tags_;
+  std::map<std::string, std::size_t> by_name_;
+  std::multimap<std::string, std::size_t> by_other_name_;
+};
 
 /// Follows members, indexes and bit numbers from one of `roots`. Throws InputError.
-Tag find_tag(const std::vector<Tag>& roots, std::string_view path);
+Tag find_tag(const TagIndex& roots, std::string_view path);
 
 std::string format_tag(const Tag& tag, ByteView value);
 /// Throws InputError.

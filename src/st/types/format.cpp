@@ -121,7 +121,10 @@ std::string format_value(const Type& type, ByteView bytes) {
     return {text.data(), write_time(nanoseconds, type.kind, type.unit == 1, text)};
   }
   const auto named = std::ranges::find(type.enumerators, value.integer, &Enumerator::value);
-  return named != type.enumerators.end() ? named->name : fmt::to_string(value.integer);
+  if (named != type.enumerators.end()) return named->name;
+  // With its type in front it is taken back, while a plain number that has no name is a mistake.
+  if (type.is(Kind::enumeration)) return fmt::format("{}#{}", type.element->name, value.integer);
+  return fmt::to_string(value.integer);
 }
 
 }  // namespace vplc::st

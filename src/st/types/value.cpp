@@ -73,6 +73,20 @@ void store(const Type& type, const Constant& value, ByteSpan bytes) {
   std::memcpy(bytes.data(), &raw, type.size);
 }
 
+void fill_values(const Type& type, ByteSpan bytes) {
+  if (type.is(Kind::array)) {
+    for (std::uint32_t at = 0; at < type.size; at += type.element->size) {
+      fill_values(*type.element, bytes.subspan(at));
+    }
+  } else if (type.fields != nullptr) {
+    for (const Variable& field : *type.fields) {
+      if (field.storage == Storage::member) fill_values(*field.type, bytes.subspan(field.offset));
+    }
+  } else {
+    std::fill_n(bytes.begin(), type.size, UINT8_MAX);
+  }
+}
+
 Bytes initial_bytes(const Type& type) {
   Bytes bytes(type.size);
   write_initial(type, {}, bytes);

@@ -34,4 +34,7 @@ using ScalarText = std::span<char, kScalarTextBytes>;
 std::size_t write_real(double value, bool single, ScalarText text);
 std::size_t write_time(std::int64_t nanoseconds, Kind kind, bool long_form, ScalarText text);
 
+/// Sets every bit of a value of this type, but not the gaps between its members.
+void fill_values(const Type& type, ByteSpan bytes);
+
 }  // namespace vplc::st

@@ -1,0 +1,79 @@
+#include "api/retained_columns.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "st/check/module.hpp"
+
+namespace vplc::api {
+namespace {
+
+bool is_plain(const st::Type& type) {
+  if (type.is(st::Kind::array) || type.holds_pointers || type.holds_non_retain) return false;
+  return type.fields == nullptr || std::ranges::all_of(*type.fields, [](const st::Variable& field) {
+           return field.storage != st::Storage::member ||
+                  (!field.constant && is_plain(*field.type));
+         });
+}
+
+std::optional<std::uint32_t> after_elapsed(const st::Type& type, const st::Variable& field) {
+  const st::Pou* block = type.pou;
+  while (block != nullptr && block->base != nullptr) block = block->base;
+  const st::Variable* elapsed = type.fields->find("ET");
+  if (block == nullptr || !block->standard || elapsed == nullptr || field.name != "StartTime")
+    return std::nullopt;
+  return field.offset - elapsed->offset;
+}
+
+void collect(const Column& whole, bool retained, Structures structures, std::vector<Column>& into) {
+  const st::Type& type = *whole.type;
+  if (!retained && !type.holds_retained) return;
+  if (retained && is_plain(type) &&
+      (type.fields == nullptr || (structures == Structures::whole_if_plain && !whole.is_list))) {
+    return into.push_back(whole);
+  }
+  if (type.is(st::Kind::array)) {
+    Column part{.name = fmt::format("{}[{}..{}]", whole.name, type.low, type.high),
+                .type = type.element,
+                .is_list = true,
+                .program = whole.program};
+    for (const std::uint32_t offset : whole.offsets) {
+      for (std::uint32_t at = 0; at < type.size; at += type.element->size)
+        part.offsets.push_back(offset + at);
+    }
+    return collect(part, retained, structures, into);
+  }
+  if (type.fields == nullptr) return;
+  for (const st::Variable& field : *type.fields) {
+    if (field.storage != st::Storage::member || field.constant) continue;
+    Column part = whole;
+    part.name += "." + field.name;
+    part.type = field.type;
+    part.after_elapsed = after_elapsed(type, field);
+    for (std::uint32_t& offset : part.offsets) offset += field.offset;
+    collect(part, field.retained || (retained && !field.non_retain), structures, into);
+  }
+}
+
+}  // namespace
+
+std::vector<Column> retained_columns(const st::Program& program, Structures structures) {
+  std::vector<Column> columns;
+  for (const st::Tag& tag : program.tags()) {
+    const Region inputs = program.inputs();
+    if (tag.constant || (tag.region.offset >= inputs.offset && tag.region.offset < inputs.end()))
+      continue;
+    const bool of_program =
+        tag.path.ends_with("." + tag.name) && tag.path.find('/') == tag.path.npos;
+    collect({.name = tag.name,
+             .type = tag.type,
+             .offsets = {tag.region.offset},
+             .bit = tag.bit,
+             .program = of_program ? tag.path.substr(0, tag.path.find('.')) : ""},
+            tag.retained, structures, columns);
+  }
+  return columns;
+}
+
+}  // namespace vplc::api

@@ -1,0 +1,85 @@
+// Values on their way into an image.
+#include <algorithm>
+
+#include "base/bits.hpp"
+#include "st/program.hpp"
+
+namespace vplc::st {
+namespace {
+
+/// The part of `piece` that lies in `from`, moved to `to`.
+std::optional<Piece> moved(const Piece& piece, Region from, std::uint32_t to) {
+  const std::uint32_t first = std::max(piece.offset, from.offset);
+  const auto end = std::min<std::size_t>(piece.offset + piece.bytes.size(), from.end());
+  if (first >= end) return std::nullopt;
+  const ByteView part = ByteView(piece.bytes).subspan(first - piece.offset, end - first);
+  return Piece{to + first - from.offset, piece.mask, {part.begin(), part.end()}};
+}
+
+std::optional<Piece> twin_of(const Piece& piece, const Twin& twin) {
+  const auto mask = static_cast<std::uint8_t>(1U << twin.bit.value_or(0));
+  if (std::optional<Piece> at_address = moved(piece, twin.member, twin.address)) {
+    if (!twin.bit) return at_address;
+    return Piece{twin.address, mask, {with_flag(std::uint8_t{}, mask, at_address->bytes[0] != 0)}};
+  }
+  std::optional<Piece> in_member =
+      moved(piece, {twin.address, twin.member.size}, twin.member.offset);
+  if (!in_member || !twin.bit) return in_member;
+  if ((piece.mask & mask) == 0) return std::nullopt;
+  return Piece{
+      twin.member.offset, 0xff, {static_cast<std::uint8_t>((in_member->bytes[0] & mask) != 0)}};
+}
+
+}  // namespace
+
+Tag at_address(Tag tag) {
+  for (const Twin& twin : tag.twins) {
+    if (tag.region.offset < twin.member.offset || tag.region.end() > twin.member.end()) continue;
+    tag.region.offset = twin.address + (tag.region.offset - twin.member.offset);
+    if (twin.bit) tag.bit = twin.bit;
+    break;
+  }
+  return tag;
+}
+
+void add_twins(std::vector<Piece>& pieces, std::span<const Twin> twins) {
+  std::vector<Piece> added;
+  for (const Twin& twin : twins) {
+    if (twin.is_input) continue;
+    for (const Piece& piece : pieces) {
+      if (std::optional<Piece> other = twin_of(piece, twin)) added.push_back(std::move(*other));
+    }
+  }
+  std::ranges::move(added, std::back_inserter(pieces));
+}
+
+std::vector<Piece> pieces_of(const Tag& tag, const Parts& parts) {
+  std::vector<Piece> pieces;
+  for (const Region& part : parts.given) {
+    const ByteView bytes = ByteView(parts.bytes).subspan(part.offset, part.size);
+    Piece& piece = pieces.emplace_back(
+        Piece{.offset = tag.region.offset + part.offset, .bytes = {bytes.begin(), bytes.end()}});
+    if (!tag.bit) continue;
+    piece.mask = 1U << *tag.bit;
+    piece.bytes[0] <<= *tag.bit;
+  }
+  add_twins(pieces, tag.twins);
+  return pieces;
+}
+
+void put_parts(const Tag& tag, const Parts& parts, ByteSpan image) {
+  for (const Piece& piece : pieces_of(tag, parts)) {
+    std::uint8_t* target = &image[piece.offset];
+    for (const std::uint8_t byte : piece.bytes) {
+      *target = (*target & ~piece.mask) | (byte & piece.mask);
+      ++target;
+    }
+  }
+}
+
+void put_value(const Tag& tag, ByteView value, ByteSpan image) {
+  const auto size = static_cast<std::uint32_t>(value.size());
+  put_parts(tag, {{value.begin(), value.end()}, {{0, size}}}, image);
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,118 @@
+#include "st/image/variables.hpp"
+
+#include "st/check/module.hpp"
+
+namespace vplc::st {
+namespace {
+
+Tag declared_at(std::string path, Tag tag) {
+  tag.path = std::move(path);
+  return tag;
+}
+
+Tag global_tag(const Module& module, const Variable& global) {
+  const auto list = module.lists.find(&global);
+  if (list == module.lists.end())
+    return declared_at(global.name, make_tag(global, {}, global.name));
+  return declared_at(list->second + '/' + global.name.substr(global.name.rfind('.') + 1),
+                     make_tag(global, {}, global.name));
+}
+
+/// Adds the types of which the variable holds a retained value.
+void find_retained(const Variable& variable, bool in_retained,
+                   std::set<std::pair<const Type*, bool>>& found) {
+  const bool retained = variable.retained || (in_retained && !variable.non_retain);
+  const Type* type = variable.type;
+  while (type->is(Kind::array)) type = type->element;
+  if (type->fields == nullptr || !found.emplace(&type->root(), retained).second) return;
+  for (const Variable& field : *type->fields) {
+    if (field.storage == Storage::member) find_retained(field, retained, found);
+  }
+}
+
+/// Of a place whose indexes are constant.
+std::uint32_t offset_of(const Expression& place) {
+  if (place.op == Op::variable) return place.variable->offset;
+  const Expression& whole = place.operands[0];
+  if (place.op == Op::member) return offset_of(whole) + place.variable->offset;
+  return offset_of(whole) + (place.operands[1].value.integer - whole.type->low) * place.type->size;
+}
+
+}  // namespace
+
+Tag make_tag(const Variable& variable, const Tag& owner, std::string name) {
+  Tag tag{std::move(name)};
+  const bool is_located = variable.storage == Storage::located;
+  tag.type = variable.type;
+  tag.type_name = variable.type->name;
+  tag.region = {variable.offset + (is_located ? 0 : owner.region.offset), variable.type->size};
+  tag.bit = variable.location.bit;
+  tag.retained = (owner.retained && !variable.non_retain) || variable.retained;
+  tag.constant = owner.constant || variable.constant;
+  tag.writable = owner.writable && !variable.constant &&
+                 !(is_located && variable.location.area == Area::input);
+  return tag;
+}
+
+std::vector<Tag> list_tags(const Module& module) {
+  std::multimap<Position, Tag> by_position;
+  const bool several = std::distance(module.instances.begin(), module.instances.end()) > 1;
+  for (const Variable& instance : module.instances) {
+    const Tag owner = make_tag(instance, {}, instance.name);
+    for (const Variable& variable : *instance.type->fields) {
+      if (variable.storage != Storage::member && variable.storage != Storage::located) continue;
+      const std::string path = instance.name + "." + variable.name;
+      const bool qualified = several || module.globals.find(variable.name) != nullptr;
+      by_position.emplace(
+          several ? instance.position : variable.position,
+          declared_at(path, make_tag(variable, owner, qualified ? path : variable.name)));
+    }
+  }
+  for (const Variable& global : module.globals)
+    by_position.emplace(global.position, global_tag(module, global));
+  std::set<std::string> addresses;
+  for (const Pou* pou : module.call_order) {
+    for (const Variable& direct : pou->direct_variables) {
+      if (addresses.insert(direct.name).second)
+        by_position.emplace(direct.position, global_tag(module, direct));
+    }
+  }
+  std::vector<Tag> tags;
+  tags.reserve(by_position.size());
+  for (auto& [position, tag] : by_position) tags.push_back(std::move(tag));
+  return tags;
+}
+
+std::vector<Tag> list_located_in_blocks(const Module& module) {
+  std::set<std::pair<const Type*, bool>> retention;
+  for (const Variables* variables : {&module.globals, &module.instances}) {
+    for (const Variable& variable : *variables) find_retained(variable, false, retention);
+  }
+  std::vector<Tag> tags;
+  for (const Pou& pou : module.pous) {
+    if (pou.kind == PouKind::program) continue;
+    const Tag owner{.retained = retention.contains({pou.instance_type, true})};
+    for (const Variable& variable : pou.variables) {
+      // One in code that never runs has no offset.
+      if (variable.storage != Storage::located || variable.offset == 0) continue;
+      const std::string name = fmt::format(
+          "{}{}.{}", pou.owner != nullptr ? pou.owner->name + "." : "", pou.name, variable.name);
+      tags.push_back(declared_at(name, make_tag(variable, owner, name)));
+    }
+  }
+  return tags;
+}
+
+std::vector<Twin> list_twins(const Module& module) {
+  std::vector<Twin> twins;
+  twins.reserve(module.wires.size());
+  for (const auto& [place, located] : module.wires) {
+    twins.push_back({{offset_of(place), place.type->size},
+                     located->offset,
+                     located->location.bit,
+                     located->location.area == Area::input});
+  }
+  return twins;
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,225 @@
+// A variable is known by where it is declared, whatever else a change adds or renames.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/file.hpp"
+#include "st/carry_plan.hpp"
+#include "st/machine.hpp"
+
+namespace vplc::st {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// Returns what needs consent.
+std::vector<std::string> deploy(Machine& from, Machine& to) {
+  const CarryPlan plan = plan_online_change(from.program(), to.program());
+  plan.apply(from.image(), to.image(), nullptr);
+  return plan.risks();
+}
+
+std::vector<std::string> restart(Machine& from, Machine& to, const std::string& layout = "") {
+  return carry_over(layout.empty() ? from.program().layout() : layout, from.image(),
+                    to.program().layout(), to.image(), Carry::retained_only);
+}
+
+std::string as_released(const Machine& machine) {
+  nlohmann::json layout = nlohmann::json::parse(machine.program().layout());
+  layout.erase("declared");
+  return layout.dump();
+}
+
+const std::string kMain = "PROGRAM Main VAR RETAIN Count : INT; END_VAR END_PROGRAM ";
+const std::string kGlobal = "VAR_GLOBAL RETAIN Count : INT := 5; END_VAR ";
+const std::string kTwo =
+    "PROGRAM Main VAR RETAIN Count : INT; END_VAR Alarms(); END_PROGRAM "
+    "PROGRAM Alarms VAR Raised : INT; END_VAR END_PROGRAM";
+
+TEST(Identity, ANewGlobalDoesNotTakeTheValueOfItsNamesake) {
+  Machine before(kMain);
+  before.set("Count", "4711");
+  Machine deployed(kGlobal + kMain);
+  EXPECT_THAT(deploy(before, deployed), ElementsAre(HasSubstr("name Count will reach another")));
+  EXPECT_EQ(deployed.get_all("Main.Count Count"), "4711 5");
+  Machine restarted(kGlobal + kMain);
+  EXPECT_THAT(restart(before, restarted), IsEmpty());
+  EXPECT_EQ(restarted.get_all("Main.Count Count"), "4711 5");
+}
+
+TEST(Identity, ASecondProgramLeavesTheValuesAndNamesOfTheFirst) {
+  Machine one(kMain);
+  one.set("Main.Count", "7");
+  Machine two(kTwo);
+  EXPECT_THAT(deploy(one, two), IsEmpty());
+  EXPECT_EQ(two.get_all("Main.Count Count"), "7 7");
+  Machine again(kMain);
+  EXPECT_THAT(deploy(two, again), IsEmpty());
+  EXPECT_EQ(again.get("Count"), "7");
+}
+
+TEST(Identity, ARenamedProgramAndAVariableThatBecomesGlobalKeepTheirValues) {
+  Machine before(kMain);
+  before.set("Count", "7");
+  for (const std::string& source :
+       {std::string("PROGRAM Line VAR RETAIN Count : INT; END_VAR END_PROGRAM"),
+        kGlobal + "PROGRAM Main END_PROGRAM"}) {
+    Machine after(source);
+    EXPECT_THAT(deploy(before, after), IsEmpty());
+    EXPECT_EQ(after.get("Count"), "7");
+  }
+}
+
+TEST(Identity, AGlobalKeepsItsValueWhenAnotherListGainsItsNameOrItMoves) {
+  const TemporaryFolder folder;
+  const auto with = [&](std::string_view filler, std::string_view capper) {
+    write_file(folder.path() / "Filler.st", fmt::format("VAR_GLOBAL {} : INT; END_VAR", filler));
+    write_file(folder.path() / "Capper.st", fmt::format("VAR_GLOBAL {} : INT; END_VAR", capper));
+    write_file(folder.path() / "Main.st", "PROGRAM Main END_PROGRAM");
+    return compile({folder.path()}, {});
+  };
+  const auto before = with("Speed", "Other");
+  Bytes image(before->initial_image().begin(), before->initial_image().end());
+  image[before->find_tag("Speed").region.offset] = 9;
+  for (const auto& [after, name] : {std::pair{with("Speed", "Speed"), "Filler.Speed"},
+                                    {with("Other", "Speed"), "Capper.Speed"}}) {
+    Bytes changed(after->initial_image().begin(), after->initial_image().end());
+    plan_online_change(*before, *after).apply(image, changed, nullptr);
+    EXPECT_EQ(changed[after->find_tag(name).region.offset], 9) << name;
+    EXPECT_EQ(std::ranges::count(changed, 9), 1);
+  }
+}
+
+TEST(Identity, AStateOfAnEarlierReleaseGoesByNameAndIsNeverGuessedAt) {
+  Machine before(kMain);
+  before.set("Count", "7");
+  Machine two(kTwo);
+  EXPECT_THAT(restart(before, two, as_released(before)), IsEmpty());
+  EXPECT_EQ(two.get("Main.Count"), "7");
+  Machine both(kGlobal + kMain);
+  EXPECT_THAT(restart(before, both, as_released(before)),
+              ElementsAre(HasSubstr("Count was dropped")));
+  EXPECT_EQ(both.get_all("Main.Count Count"), "0 5");
+}
+
+TEST(Identity, ARestartKeepsOnlyWhatBothProgramsRetain) {
+  const auto source = [](std::string_view word) {
+    return fmt::format(
+        "TYPE S : STRUCT n : INT; END_STRUCT; END_TYPE PROGRAM P VAR {} Run : BOOL; "
+        "Lamp AT %QX0.1 : BOOL; a : ARRAY[1..2] OF S; END_VAR END_PROGRAM",
+        word);
+  };
+  Machine before(source("RETAIN"));
+  for (const char* tag : {"Run", "Lamp", "a[2].n"}) before.set(tag, "1");
+  Machine after(source(""));
+  restart(before, after);
+  EXPECT_EQ(after.get_all("Run Lamp a[2].n"), "FALSE FALSE 0");
+}
+
+TEST(Identity, ANumberKeepsWhatFitsBetweenIntegersAndReals) {
+  Machine before(program_of("a : INT := 1200; b : REAL := 2.5; c : LREAL := -1.0E30;", ""));
+  Machine after(program_of("a : REAL; b : INT; c : SINT;", ""));
+  deploy(before, after);
+  EXPECT_EQ(after.get_all("a b c"), "1200.0 3 -128");
+  Machine whole("PROGRAM P VAR RETAIN a : INT; b : DINT; END_VAR END_PROGRAM");
+  Machine real("PROGRAM P VAR RETAIN a, b : REAL; END_VAR END_PROGRAM");
+  EXPECT_THAT(deploy(whole, real), ElementsAre("b is narrowed to fit REAL"));
+}
+
+TEST(Identity, AnEnumerationKeepsANumberThatHasNoName) {
+  Machine before("TYPE E : (A := 1); END_TYPE " + program_of("x, y : E;", ""));
+  before.set("x", "INT#2");
+  before.set("y", "INT#3");
+  Machine after("TYPE E : (A := 1, B := 2); END_TYPE " + program_of("x, y : E;", ""));
+  deploy(before, after);
+  EXPECT_EQ(after.get_all("x y"), "B INT#3");
+}
+
+TEST(Identity, ASlowTaskKeepsItsTurnAcrossADeploy) {
+  const auto source = [](std::string_view more) {
+    return fmt::format(
+        "PROGRAM Dose VAR n{} : INT; END_VAR n := n + 1; END_PROGRAM CONFIGURATION C "
+        "TASK Slow(INTERVAL := T#100ms); PROGRAM d WITH Slow : Dose; END_CONFIGURATION",
+        more);
+  };
+  Machine before(source(""));
+  before.scan(4);
+  Machine after(source(", other"));
+  deploy(before, after);
+  after.scan(6);
+  EXPECT_EQ(after.get("n"), "1");
+  after.scan();
+  EXPECT_EQ(after.get("n"), "2");
+}
+
+std::string counter(std::string_view section, std::string_view instances) {
+  return fmt::format(
+      "FUNCTION_BLOCK Counter {} Bottles AT %MD4 : DINT; END_VAR Bottles := Bottles + 1; "
+      "END_FUNCTION_BLOCK PROGRAM P {} c : Counter; END_VAR c(); END_PROGRAM",
+      section, instances);
+}
+
+TEST(LocatedInBlock, OutlastsARestartIfItOrItsInstanceIsRetained) {
+  for (const auto& [source, expected] : {std::pair{counter("VAR RETAIN", "VAR"), "3"},
+                                         {counter("VAR", "VAR RETAIN"), "3"},
+                                         {counter("VAR", "VAR"), "0"}}) {
+    Machine before(source);
+    before.scan(3);
+    for (const std::string& layout : {before.program().layout(), as_released(before)}) {
+      Machine after(source);
+      restart(before, after, layout);
+      EXPECT_EQ(after.get("Counter.Bottles"), expected) << source;
+    }
+  }
+}
+
+TEST(LocatedInBlock, OutlastsADeploy) {
+  Machine before(counter("VAR", "VAR"));
+  before.scan(3);
+  Machine after(counter("VAR", "VAR more AT %IW0 : INT;"));
+  deploy(before, after);
+  EXPECT_EQ(after.get("Counter.Bottles"), "3");
+}
+
+constexpr std::string_view kWired = R"(
+  FUNCTION_BLOCK Filler
+  VAR RETAIN Bottles AT %M* : DINT := 500; Jam AT %M* : BOOL; END_VAR
+  VAR Eye AT %I* : BOOL; END_VAR
+  Bottles := Bottles + 1;
+  END_FUNCTION_BLOCK
+  PROGRAM Main VAR F : Filler; END_VAR F(); END_PROGRAM
+  VAR_CONFIG Main.F.Bottles AT %MD0 : DINT; Main.F.Jam AT %MX4.3 : BOOL; Main.F.Eye AT %IX1.2 : BOOL; END_VAR)";
+
+TEST(WiredMember, HasItsInitialValueAndItsRetainedOne) {
+  Machine before(kWired);
+  before.set("F.Jam", "TRUE");
+  before.scan(2);
+  EXPECT_EQ(before.get("F.Bottles"), "502");
+  Machine after(kWired);
+  restart(before, after);
+  after.scan();
+  EXPECT_EQ(after.get_all("F.Bottles F.Jam"), "503 TRUE");
+}
+
+TEST(WiredMember, TakesAWriteByAnyOfItsNames) {
+  Machine machine(kWired);
+  machine.set("F", "(Bottles := 10, Jam := TRUE)");
+  machine.scan();
+  EXPECT_EQ(machine.get_all("F.Bottles F.Jam"), "11 TRUE");
+  machine.set("%MD0", "20");
+  machine.set("%MX4.3", "FALSE");
+  EXPECT_EQ(machine.get_all("F.Bottles F.Jam"), "20 FALSE");
+}
+
+TEST(WiredMember, IsAnInputIfItsAddressIs) {
+  const Machine machine(kWired);
+  const Tag eye = machine.program().find_tag("F.Eye");
+  EXPECT_FALSE(eye.writable);
+  EXPECT_EQ(at_address(eye).region.offset, machine.program().inputs().offset + 1);
+  EXPECT_EQ(at_address(eye).bit, 2);
+}
+
+}  // namespace
+}  // namespace vplc::st
