@@ -269,11 +269,19 @@ class Listener::Porter {
       waiting.push_back(&visitor);
       unsent += visitor.unsent();
     }
-    while (unsent > client::kMaxUnsentBytes || waiting.size() > client::kMaxWaitingConnections) {
+    const auto is_full = [&] {
+      return unsent > client::kMaxUnsentBytes || waiting.size() > client::kMaxWaitingConnections;
+    };
+    if (!is_full()) return;
+    // A machine that floods the port must crowd out only itself.
+    std::map<std::uint32_t, std::ptrdiff_t> by_peer;
+    for (const Visitor* visitor : waiting) ++by_peer[visitor->peer()];
+    while (is_full()) {
       const auto oldest = std::ranges::min_element(waiting, {}, [&](const Visitor* visitor) {
-        return std::pair((visitor->unsent() > 0) != (unsent > client::kMaxUnsentBytes),
-                         visitor->since());
+        return std::tuple((visitor->unsent() > 0) != (unsent > client::kMaxUnsentBytes),
+                          -by_peer[visitor->peer()], visitor->since());
       });
+      --by_peer[(*oldest)->peer()];
       unsent -= (*oldest)->unsent();
       (*oldest)->drop();
       waiting.erase(oldest);

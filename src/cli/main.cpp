@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <strings.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -88,6 +89,10 @@ int run(int argc, char** argv) {
   }
   if (argc < 2) throw InputError(app.help());
   require_command(argv[1]);
+  // The one value that `vplc read` prints and that the parser would take for an option.
+  static std::string minus_infinity = " -inf";
+  const auto is_that = [](const char* word) { return strcasecmp(word, "-inf") == 0; };
+  std::replace_if(argv, argv + argc, is_that, minus_infinity.data());
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

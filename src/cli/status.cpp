@@ -13,6 +13,7 @@ namespace {
 /// that was, a healthy host gets time enough not to be shown as down.
 constexpr Duration kLongestWait = std::chrono::milliseconds(800);
 constexpr Duration kShortestTimeout = std::chrono::milliseconds(300);
+constexpr Duration kPatienceWithEtcd = std::chrono::milliseconds(250);
 
 std::string plant_file;
 bool as_json = false;
@@ -32,6 +33,7 @@ void print_hosts(const plant::Plant& plant, const client::PlantStatus& status) {
       row.back() = "up";
       row.insert(row.end(), {"", "", "", client::kTooBusy});
     } else if (!report && !status.not_running.contains(index)) {
+      row.back() = "unknown";
       row.insert(row.end(), {"", "", "", "it could not be asked, and may be running"});
     }
     if (!report) continue;
@@ -110,11 +112,7 @@ void print_summary(const client::PlantStatus& status) {
   }
 }
 
-int run() {
-  const Instant deadline = Instant::clock::now() + kLongestWait;
-  const Session session(plant_file, plant::Access::read_only);
-  client::PlantStatus status = session.client.status(
-      std::clamp(deadline - Instant::clock::now(), kShortestTimeout, client::kStatusTimeout));
+int show(const Session& session, client::PlantStatus status) {
   client::mark_unknown(session.plant, status);
   client::mark_undeployed(session.plant, status);
   if (as_json) {
@@ -128,6 +126,26 @@ int run() {
   }
   for (const std::string& refusal : status.refusals) fmt::print(stderr, "vplc: {}\n", refusal);
   return status.refusals.size() <= status.busy.size() ? kDone : kFailed;
+}
+
+int run() {
+  const Instant deadline = Instant::clock::now() + kLongestWait;
+  const plant::Wanted wanted = plant::seated_on({});
+  const plant::Plant local = deploy::read_own(plant_file, wanted).plant;
+  const auto survey = [&](const Session& session) {
+    return session.client.status(
+        std::clamp(deadline - Instant::clock::now(), kShortestTimeout, client::kStatusTimeout));
+  };
+  // An etcd that is frozen or cut off takes seconds to give up on. The hosts can tell sooner
+  // whether this machine's copy will do.
+  if (const auto copy = deploy::kept_if_silent(local, kPatienceWithEtcd)) {
+    const Session session(deploy::plant_of(*copy, local, wanted), plant::Access::read_only);
+    client::PlantStatus status = survey(session);
+    const auto agrees = [&](const auto& host) { return !host || host->revision <= copy->number; };
+    if (std::ranges::all_of(status.hosts, agrees)) return show(session, std::move(status));
+  }
+  const Session session(deploy::in_effect(local, wanted), plant::Access::read_only);
+  return show(session, survey(session));
 }
 
 const Registration kStatus({

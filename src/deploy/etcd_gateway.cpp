@@ -66,13 +66,22 @@ std::string EtcdGateway::post(std::string_view call, const std::string& request)
   }
 }
 
-std::string EtcdGateway::ask_members(std::string_view call, const std::string& request) const {
+bool EtcdGateway::is_silent_for(Duration time) const try {
+  return ask_members("range", R"({"key":"AA==","count_only":true})", Instant::clock::now() + time)
+      .empty();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+std::string EtcdGateway::ask_members(std::string_view call, const std::string& request,
+                                     Instant give_up_at) const {
   client::Fetcher fetcher;
   std::vector<std::string> failures(members_.size());
   const std::size_t first = first_;
   Instant ask_at = Instant::min();
   for (std::size_t asked = 0, failed = 0; failed < members_.size();) {
     const Instant now = Instant::clock::now();
+    if (now >= give_up_at) return {};
     if (asked < members_.size() && now >= ask_at) {
       const std::size_t member = (first + asked++) % members_.size();
       fetcher.start(member, fetch_of(fmt::format("{}/v3/kv/{}", members_[member], call), request,
@@ -80,7 +89,7 @@ std::string EtcdGateway::ask_members(std::string_view call, const std::string& r
       ask_at = now + kHedgeDelay;
     }
     std::optional<client::Fetched> ended =
-        fetcher.wait(asked < members_.size() ? ask_at : now + kTimeout);
+        fetcher.wait(std::min(give_up_at, asked < members_.size() ? ask_at : now + kTimeout));
     if (!ended) continue;
     const std::string failure = failure_of(*ended);
     if (failure.empty()) {

@@ -22,9 +22,13 @@ class EtcdGateway {
   /// The first answer of any member. The request must bear repeating, since a member that is slow
   /// is not waited for before the next is asked. Throws ArchiveDown or RequestTooLarge.
   [[nodiscard]] std::string post(std::string_view call, const std::string& request) const;
+  /// No member has answered a trivial request in that time, nor have all refused it.
+  [[nodiscard]] bool is_silent_for(Duration time) const;
 
  private:
-  [[nodiscard]] std::string ask_members(std::string_view call, const std::string& request) const;
+  /// Empty if `give_up_at` comes first.
+  [[nodiscard]] std::string ask_members(std::string_view call, const std::string& request,
+                                        Instant give_up_at = kNever) const;
 
   std::vector<std::string> members_;
   std::filesystem::path keys_folder_;

@@ -8,6 +8,7 @@
 
 #include "base/file.hpp"
 #include "deploy/archive.hpp"
+#include "deploy/etcd_gateway.hpp"
 #include "os/log.hpp"
 
 namespace vplc::deploy {
@@ -72,6 +73,11 @@ Revision newest_known(const plant::Plant& local) {
                         local.file.filename().string(), error.what()));
     return {};
   }
+}
+
+std::optional<Revision> kept_if_silent(const plant::Plant& local, Duration time) {
+  if (local.etcd.empty() || !EtcdGateway(local).is_silent_for(time)) return std::nullopt;
+  return kept(local);
 }
 
 Watch::Watch(plant::Plant local) : local_(std::move(local)) {

@@ -11,6 +11,7 @@
 #include <array>
 #include <cstring>
 #include <fstream>
+#include <memory>
 #include <string>
 
 namespace vplc::os {
@@ -113,6 +114,16 @@ void release_idle_libraries() {
 void keep_freed_memory() {
   mallopt(M_TRIM_THRESHOLD, -1);
   mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
+}
+
+void give_back_freed(std::size_t bytes) {
+  constexpr std::size_t kPieceBytes = 1U << 20;
+  using Piece = std::array<std::uint8_t, kPieceBytes>;
+  std::vector<std::unique_ptr<Piece>> pieces(bytes / kPieceBytes);
+  for (std::unique_ptr<Piece>& piece : pieces) {
+    piece = std::make_unique_for_overwrite<Piece>();
+    drop(whole_pages(*piece));
+  }
 }
 
 Shortfalls lock_memory() {

@@ -22,6 +22,10 @@ void release_idle_libraries();
 /// process.
 void keep_freed_memory();
 
+/// Gives the kernel back the pages behind the next `bytes` that this thread would allocate, which
+/// are those that it has freed. Unlike `malloc_trim`, it leaves the lanes' heaps alone.
+void give_back_freed(std::size_t bytes);
+
 /// Keeps every page that the process touches in memory, freed ones too.
 /// Call it when start-up's garbage has been freed, since it gives that back first.
 Shortfalls lock_memory();

@@ -97,6 +97,20 @@ TEST_F(ListenerTest, NoHeaderMakesItKeepMoreOfABodyThanWasStated) {
   }
 }
 
+TEST_F(ListenerTest, AMachineThatFloodsThePortCrowdsOutOnlyItself) {
+  RawClient panel(address_, INADDR_LOOPBACK + 1);
+  panel.send("GET /first HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(panel.read_answer(), EndsWith("/first "));
+  std::list<RawClient> flood;
+  while (flood.size() < client::kMaxWaitingConnections + 50) {
+    flood.emplace_back(address_).send("GET /flood HTTP/1.1\r\n\r\n");
+    flood.back().read_answer();
+  }
+  EXPECT_EQ(flood.front().read_answer(), "");
+  panel.send("GET /second HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(panel.read_answer(), EndsWith("/second "));
+}
+
 TEST_F(ListenerTest, AFaultyHeadGetsOneAnswer) {
   std::string cookies = "Cookie: ";
   for (int count = 0; count < 4000; ++count) cookies += "a=b;";

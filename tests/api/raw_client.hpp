@@ -9,7 +9,12 @@ namespace vplc::api {
 
 class RawClient {
  public:
-  explicit RawClient(Address server) : socket_(::socket(AF_INET, SOCK_STREAM, 0)) {
+  explicit RawClient(Address server, std::uint32_t own_ip = INADDR_ANY)
+      : socket_(::socket(AF_INET, SOCK_STREAM, 0)) {
+    if (own_ip != INADDR_ANY) {
+      const sockaddr_in own = net::to_sockaddr({own_ip, 0});
+      os::checked(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&own), sizeof own), "bind");
+    }
     const sockaddr_in address = net::to_sockaddr(server);
     const timeval patience{.tv_sec = 60};
     setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 namespace vplc::os {
 namespace {
@@ -29,6 +30,20 @@ long page_faults() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   return usage.ru_minflt;
+}
+
+TEST(FreedMemory, IsGivenBack) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer has a heap of its own";
+#endif
+  constexpr std::size_t kBytes = 32U << 20;
+  keep_freed_memory();
+  std::thread([] {
+    std::vector<Bytes>(kBytes / 1024, Bytes(1024, 1)).clear();
+    const std::size_t before = resident("");
+    give_back_freed(2 * kBytes);
+    EXPECT_LT(resident(""), before - kBytes / 2);
+  }).join();
 }
 
 TEST(SharedZeroPages, KeepEveryByteWhereverTheOthersLie) {

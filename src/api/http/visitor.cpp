@@ -40,10 +40,10 @@ RequestHead::Pairs pairs_of(MHD_Connection* connection, MHD_ValueKind kind) {
   return pairs;
 }
 
-std::string peer_of(MHD_Connection* connection) {
+std::uint32_t peer_of(MHD_Connection* connection) {
   const sockaddr* const address =
       MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CLIENT_ADDRESS)->client_addr;
-  return format_ip(ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr));
+  return ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr);
 }
 
 /// A stream has no deadline, so the kernel must notice a client whose machine has gone.
@@ -65,7 +65,8 @@ Visitor::Visitor(MHD_Connection* connection, House& house, std::function<void()>
     : connection_(connection),
       house_(house),
       wake_(std::move(wake)),
-      socket_(MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd) {
+      socket_(MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd),
+      peer_(peer_of(connection)) {
   enter(Phase::asking, client::kHeadTimeout);
 }
 
@@ -143,7 +144,7 @@ bool Visitor::take_head(const char* method) {
   RequestHead head{method, std::move(path_), pairs_of(connection_, MHD_HEADER_KIND),
                    pairs_of(connection_, MHD_GET_ARGUMENT_KIND)};
   for (auto& [name, value] : head.headers) value = percent_decode(std::move(value));
-  exchange_ = std::make_shared<Exchange>(std::move(head), socket_, peer_of(connection_), wake_);
+  exchange_ = std::make_shared<Exchange>(std::move(head), socket_, format_ip(peer_), wake_);
   return true;
 }
 

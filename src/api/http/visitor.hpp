@@ -56,6 +56,8 @@ class Visitor {
   [[nodiscard]] Instant deadline() const { return deadline_; }
   [[nodiscard]] std::size_t unsent() const { return body_.size(); }
   [[nodiscard]] int socket() const { return socket_; }
+  /// Its IP address.
+  [[nodiscard]] std::uint32_t peer() const { return peer_; }
 
  private:
   bool take_head(const char* method);
@@ -68,6 +70,7 @@ class Visitor {
   House& house_;
   std::function<void()> wake_;
   int socket_;
+  std::uint32_t peer_;
   Phase phase_ = Phase::asking;
   Instant since_;
   Instant deadline_;

@@ -1,0 +1,10 @@
+# A client with no token could crowd others out, and large writes kept a host's memory
+
+- **Found by** the developers, and listed as KB37.
+- **How it showed.** Past 256 waiting connections the oldest was closed, whoever had opened the rest. Eight writes of 250,000 elements took a host from 19 MB to 114 MB for good, and more of them to 139 MB.
+- **Cause.** The limit knew no peers. A host keeps what a thread frees, and parsing takes some 200 times the size of the text.
+- **Fix.** The machine with the most waiting connections loses one first. The thread that parses a large value gives its pages back: the same writes now leave 52 MB and 75 MB.
+- **Test.** `ListenerTest.AMachineThatFloodsThePortCrowdsOutOnlyItself`, `FreedMemory.IsGivenBack`.
+- **Cost.** Giving pages back interrupts the host's CPUs briefly, after each value of over 16 KB of text.
+- **Rejected.** `malloc_trim`, which would lock the lanes' heaps and drop the pages that they have touched in advance.
+- **What stays.** To refuse a request takes reading it, so a flood still costs time at the API's low priority. The peak during a parse is as before.
