@@ -21,8 +21,8 @@ class History {
       case 0:
         return save(controller);
       case 1:
-        put_[controller].started = static_cast<wire::Epoch>(++count_);
-        return log_->put_start(controller, put_[controller].started);
+        put_[controller].start.started = static_cast<wire::Epoch>(++count_);
+        return log_->put_start(controller, put_[controller].start);
       case 2:
         if (!log_->flush()) flushed_ = put_;
         return;
@@ -75,7 +75,7 @@ class History {
       VPLC_INVARIANT(cycle == 0 || entry->state == states_.at(cycle));
       if (!damaged_ || found.checkpoint.final) {
         VPLC_INVARIANT(cycle >= flushed_[controller].checkpoint.scan.cycle);
-        VPLC_INVARIANT(found.started >= flushed_[controller].started);
+        VPLC_INVARIANT(found.start.started >= flushed_[controller].start.started);
       }
       put_[controller] = found;
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "api/failed_disks.hpp"
 #include "api/online_change.hpp"
 #include "base/bits.hpp"
 #include "deploy/installer.hpp"
@@ -22,6 +23,11 @@ std::vector<std::string> describe(const store::Alarms& disk) {
   if (disk.full) alarms.emplace_back("its disk refuses writes");
   if (disk.slow) alarms.emplace_back("its disk is more than a second behind");
   if (disk.damaged) alarms.emplace_back("its stored state was damaged when it started");
+  if (disk.set_aside) {
+    alarms.emplace_back(
+        "a controller runs without a state that was stored here, which is now in a file "
+        "retained.aside-* of its data folder");
+  }
   return alarms;
 }
 
@@ -43,7 +49,7 @@ void add_keys(const host::Host& host, client::HostReport& report) {
 class HostBackend final : public Backend {
  public:
   HostBackend(const plant::Plant& plant, host::Host& host, deploy::Installer* installer)
-      : host_(host), installer_(installer) {
+      : plant_(plant), host_(host), installer_(installer) {
     for (const plant::Controller& controller : plant.controllers) {
       if (host.loaded(controller.id) != nullptr) wiring_[controller.id] = &controller.io;
     }
@@ -73,6 +79,7 @@ class HostBackend final : public Backend {
       report.alarms.push_back("it cannot follow the revisions: " + trouble);
     }
     if (installer_ != nullptr) add_program_alarms(*installer_, report);
+    add_start_alarm(plant_, snapshot.seats, report);
     for (const SeatStatus& seat : snapshot.seats) {
       if (seat.role == replica::Role::vacant) {
         report.vacant->push_back({seat.controller, totals_of(seat.activity)});
@@ -125,6 +132,7 @@ class HostBackend final : public Backend {
     return report;
   }
 
+  const plant::Plant& plant_;
   host::Host& host_;
   deploy::Installer* installer_;
   std::map<std::uint32_t, const IoMap*> wiring_;

@@ -1,9 +1,12 @@
 #include "api/failed_disks.hpp"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
+#include <set>
 
+#include "base/bits.hpp"
 #include "client/json.hpp"
 
 namespace vplc::api {
@@ -37,7 +40,37 @@ std::string describe_failed_disks(const plant::Plant& plant, const client::Crede
     text += fmt::format(" {} {}: a confirmed write that only it had is lost.",
                         plant.hosts[host].name, trouble);
   }
+  // No disk can tell that it has been put back, or that its partner went on alone.
+  if (controller.seats.size() == 2) {
+    text += fmt::format(
+        " If {} or {} ran it alone, and its disk has since been put back or cut, a confirmed write "
+        "that only it had is lost.",
+        plant.hosts[controller.seats[0]].name, plant.hosts[controller.seats[1]].name);
+  }
   return text;
+}
+
+void add_start_alarm(const plant::Plant& plant, std::span<const replica::SeatStatus> seats,
+                     client::HostReport& report) {
+  std::vector<std::string_view> controllers;
+  std::set<std::string_view> hosts;
+  for (const replica::SeatStatus& seat : seats) {
+    if (seat.awaited == 0) continue;
+    const auto found =
+        std::ranges::find(plant.controllers, seat.controller, &plant::Controller::id);
+    if (found == plant.controllers.end()) continue;
+    controllers.emplace_back(found->name);
+    for (const std::size_t number : Bits(seat.awaited)) {
+      if (const auto host = found->host_at(number)) hosts.insert(plant.hosts[*host].name);
+    }
+  }
+  if (controllers.empty()) return;
+  report.alarms.push_back(fmt::format(
+      "{}{} cannot start without {}, whose disk may have a later state. Bring each back, or give "
+      "that up with `vplc resume --force`",
+      controllers.front(),
+      controllers.size() > 1 ? fmt::format(" and {} more", controllers.size() - 1) : "",
+      fmt::join(hosts, ", ")));
 }
 
 }  // namespace vplc::api

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/status.hpp"
 #include "client/transport.hpp"
 
 namespace vplc::api {
@@ -8,5 +9,9 @@ namespace vplc::api {
 /// hosts whose disk may have lost a later one. Each begins with a space.
 std::string describe_failed_disks(const plant::Plant& plant, const client::Credentials& credentials,
                                   const plant::Controller& controller, Duration age);
+
+/// Names the silent hosts that keep any of these seats from starting its controller.
+void add_start_alarm(const plant::Plant& plant, std::span<const replica::SeatStatus> seats,
+                     client::HostReport& report);
 
 }  // namespace vplc::api

@@ -361,6 +361,7 @@ class SeatCall {
   client::Reply restart() {
     const auto request = new_request(Kind::restart);
     request->force = call_.verb == client::Verb::force_restart;
+    request->deadline += kPatience;  // Most of its hosts' disks must sync, however slowly.
     return submit(request, [&] {
       client::Reply reply = perform(request);
       if (!reply.done()) return reply;
@@ -371,8 +372,16 @@ class SeatCall {
       // Or the caller's next call could still be told that it is lost.
       await_seat([&] { return seat_.role == Role::owner; });
       reply.age = request->age;
-      return saying(std::move(reply), describe_restart(*request));
+      return saying(std::move(reply), describe_restart(*request) + describe_displaced(*request));
     });
+  }
+
+  [[nodiscard]] std::string describe_displaced(const replica::Request& request) const {
+    if (request.displaced_seats == 0) return "";
+    return fmt::format(
+        " The states on {} go back to an earlier start from initial "
+        "values, and are set aside in their data folders.",
+        hosts_at(request.displaced_seats));
   }
 
   /// A restart starts no stopped program, and clears no fault. Its id is entered all the same, or
@@ -492,6 +501,10 @@ class SeatCall {
         await_seat([&] { return seat_.cycle >= request->scan.cycle; });
         return failure(client::Result::refused, "is faulted, and only resume restarts it: " +
                                                     program_.describe(seat_.fault));
+      case Outcome::no_standby:
+        return failure(client::Result::unavailable,
+                       "has no standby, and takes no write that only one disk would have. Bring "
+                       "another of its hosts back");
       case Outcome::running:
         return failure(client::Result::unavailable, "has a running copy, which did not answer");
       case Outcome::newer_elsewhere:

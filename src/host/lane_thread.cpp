@@ -180,8 +180,8 @@ void LaneThread::read_mail() {
     lane_->submit(queued.controller, *queued.call);
   }
   for (store::Slot* slot : setup_.slots) {
-    if (const auto epoch = slot->take_start_saved()) {
-      lane_->on_start_saved(slot->controller(), *epoch);
+    if (const auto record = slot->take_start_saved()) {
+      lane_->on_start_saved(slot->controller(), *record);
     }
     if (const auto saved = slot->take_saved()) lane_->on_saved(slot->controller(), *saved);
   }
@@ -223,8 +223,8 @@ bool LaneThread::save(std::uint32_t controller, const replica::Checkpoint& check
   return true;
 }
 
-void LaneThread::save_start(std::uint32_t controller, wire::Epoch epoch) {
-  slot_of(controller).save_start(epoch);
+void LaneThread::save_start(std::uint32_t controller, const replica::StartRecord& record) {
+  slot_of(controller).save_start(record);
   if (flusher_ != nullptr) flusher_->hurry();
 }
 

@@ -95,7 +95,7 @@ class LaneThread final : private replica::Platform {
   void program_ended() override { book(&replica::Work::program_ns); }
   bool save(std::uint32_t controller, const replica::Checkpoint& checkpoint,
             ByteView state) override;
-  void save_start(std::uint32_t controller, wire::Epoch epoch) override;
+  void save_start(std::uint32_t controller, const replica::StartRecord& record) override;
   std::optional<replica::Restored> restore(std::uint32_t controller) override;
   replica::StartLeave leave_to_start(std::uint32_t controller) override {
     return slot_of(controller).leave_to_start();

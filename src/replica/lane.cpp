@@ -222,8 +222,8 @@ void Lane::on_saved(std::uint32_t controller, const Checkpoint& checkpoint) {
   with_seat(controller, [&](Seat& seat) { seat.on_saved(checkpoint); });
 }
 
-void Lane::on_start_saved(std::uint32_t controller, Epoch epoch) {
-  with_seat(controller, [&](Seat& seat) { seat.on_start_saved(epoch); });
+void Lane::on_start_saved(std::uint32_t controller, const StartRecord& record) {
+  with_seat(controller, [&](Seat& seat) { seat.on_start_saved(record); });
 }
 
 void Lane::set_presence(Presence presence) {

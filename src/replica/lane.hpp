@@ -67,7 +67,7 @@ class Lane {
   // Call `poll` after any of these.
   void submit(std::uint32_t controller, Request& request);
   void on_saved(std::uint32_t controller, const Checkpoint& checkpoint);
-  void on_start_saved(std::uint32_t controller, Epoch epoch);
+  void on_start_saved(std::uint32_t controller, const StartRecord& record);
   void set_presence(Presence presence);
   /// `ring` must last until the next such call.
   void rekey(const KeyRing& ring);

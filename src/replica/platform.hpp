@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "net/wire/envelope.hpp"
+#include "net/wire/host_messages.hpp"
 #include "replica/spec.hpp"
 #include "replica/start_leave.hpp"
 
@@ -21,8 +22,20 @@ struct Checkpoint {
   bool final = false;
   /// A client or a shutdown is waiting for it. Need not be stored.
   bool urgent = false;
+  wire::Birth birth = 0;
 
   bool operator==(const Checkpoint&) const = default;
+};
+
+/// What a seat keeps on disk about the runs of its controller. The fields are as in wire::Report.
+struct StartRecord {
+  Epoch started{};
+  Epoch abandoned{};
+  wire::Birth birth = 0;
+  wire::Memory memory = wire::Memory::partial;
+  std::uint8_t seats = 0;
+
+  bool operator==(const StartRecord&) const = default;
 };
 
 struct Restored {
@@ -51,8 +64,8 @@ class Platform {
   /// Takes a copy of `state` to store in the background, in place of any earlier one that is
   /// still waiting. Calls Lane::on_saved once it is on disk. False: not now, try again.
   virtual bool save(std::uint32_t controller, const Checkpoint& checkpoint, ByteView state) = 0;
-  /// Stores that a run has started in this epoch. Calls Lane::on_start_saved once it is on disk.
-  virtual void save_start(std::uint32_t controller, Epoch epoch) = 0;
+  /// Calls Lane::on_start_saved once it is on disk. A state of another birth is set aside.
+  virtual void save_start(std::uint32_t controller, const StartRecord& record) = 0;
   /// The state last taken by `save`, in this process or an earlier one. Nothing if there is none,
   /// or not now. Called only when a run starts.
   virtual std::optional<Restored> restore(std::uint32_t controller) = 0;
@@ -66,7 +79,7 @@ class Platform {
 /// What the disk held for a controller when the host started.
 struct OnDisk {
   Checkpoint checkpoint;
-  Epoch started{};
+  StartRecord start;
 };
 
 }  // namespace vplc::replica

@@ -28,6 +28,8 @@ enum class Outcome : std::uint8_t {
   forgotten,
   /// For RunCommand::start: the program is faulted. Nothing was done.
   faulted,
+  /// Only one disk could have had the write, and no standby came in time. Nothing was done.
+  no_standby,
   /// For `restart`: the controller is running.
   running,
   /// For `restart`: the host in `seat` has a newer state, so ask there.
@@ -129,6 +131,8 @@ class Request {
   SeatIndex seat = 0;
   /// Result of `restart`: the seats that have a host, and did not answer.
   std::uint64_t silent_seats = 0;
+  /// Result of `restart`: the seats whose states were of another birth, and are set aside.
+  std::uint64_t displaced_seats = 0;
 };
 
 }  // namespace vplc::replica

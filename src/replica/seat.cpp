@@ -15,7 +15,8 @@ Seat::Seat(Spec spec, const OnDisk& on_disk, Services& services)
     : context_(std::move(spec), services),
       storage_(context_, on_disk),
       witness_(context_),
-      starter_(context_, storage_) {
+      starter_(context_, storage_),
+      recall_(context_, storage_) {
   provide_exchange();
 }
 
@@ -193,6 +194,7 @@ void Seat::on(const wire::Dismiss& dismiss, Instant arrived) {
     if (auto* follower = std::get_if<Follower>(&role_)) follower->hurry(arrived);
     copy_->learn_of(dismiss.epoch);
     copy_->renounce();
+    storage_.end_idleness();
     resignation_.note_new_life(copy_->life);
     take(Turn::yield);
   } else if (claimant != nullptr) {
@@ -222,14 +224,23 @@ void Seat::on(const wire::Dismissed& dismissed, Instant /*arrived*/) {
 }
 
 void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
-  hear_of(std::max(survey.start, survey.known_start));
-  if (survey.start > storage_.started() && storage_.started() <= survey.known_start &&
-      !is_busy_for(survey.seat)) {
+  if (survey.descent.birth == storage_.birth()) hear_of(std::max(survey.start, survey.known_start));
+  if (agrees_to(survey)) {
     drop_copy();
-    storage_.note_start(survey.start);
+    storage_.agree_to(survey.start, survey.descent.birth);
     starter_.wake();
   }
+  starter_.on_survey(survey);
   report_to(survey);
+}
+
+bool Seat::agrees_to(const wire::Survey& survey) const {
+  if (survey.start == Epoch::none || is_busy_for(survey.seat)) return false;
+  const bool asker_knows = storage_.started() <= survey.known_start;
+  if (survey.descent.birth != storage_.birth()) {
+    return survey.descent.displaces || (asker_knows && !storage_.offered().scan);
+  }
+  return survey.start > storage_.started() && asker_knows;
 }
 
 bool Seat::is_busy_for(SeatIndex asker) const {
@@ -242,6 +253,13 @@ void Seat::report_to(const wire::Survey& survey) {
   const bool would_start =
       willing && starter_.active() && !context_.services.platform.is_behind(context_.spec.id);
   const Checkpoint& stored = storage_.offered();
+  const StartRecord& start = storage_.start();
+  wire::Report::Disk disk{start.birth, start.memory};
+  if (wire::asks_for_details(survey.ticket)) {
+    disk.seats = start.seats;
+    disk.recording = is_busy_for(survey.seat) && !live();
+    disk.idle = storage_.idle();
+  }
   context_.to_seat(survey.seat, wire::Report{.seat = context_.spec.seat,
                                              .ticket = survey.ticket,
                                              .live = is_busy_for(survey.seat),
@@ -250,20 +268,33 @@ void Seat::report_to(const wire::Survey& survey) {
                                              .program = context_.fingerprint,
                                              .started = storage_.started(),
                                              .start_saved = storage_.start_confirmed(),
-                                             .abandoned = starter_.abandoned(),
+                                             .abandoned = start.abandoned,
                                              .stored = stored.scan,
                                              .stored_epoch = stored.epoch,
-                                             .stored_final = stored.final});
+                                             .stored_final = stored.final,
+                                             .disk = disk});
 }
 
 void Seat::on(const wire::Report& report, Instant arrived) {
-  hear_of(std::max(report.started, report.stored.epoch));
+  const bool is_kin = report.disk.birth == storage_.birth();
+  if (is_kin) hear_of(std::max(report.started, report.stored.epoch));
   if (is_other_seat(report.seat)) context_.services.paths.host_heard = arrived;
   starter_.on_report(report);
-  if (copy_) copy_->tenure.on_report(report);
-  if (copy_) copy_->samples.on_report(report);
+  if (const std::optional<wire::Birth> birth = recall_.on_report(report, live())) {
+    drop_copy();
+    storage_.adopt(*birth);
+  }
+  if (!copy_) return;
+  // A seat of another birth knows nothing of this run, and takes no copy while it has a state.
+  wire::Report heard = report;
+  if (!is_kin) {
+    heard.started = Epoch::none;
+    heard.willing = report.willing && !report.stored;
+  }
+  copy_->tenure.on_report(heard);
+  copy_->samples.on_report(heard);
   auto* owner = std::get_if<Owner>(&role_);
-  if (owner != nullptr && is_other_seat(report.seat)) take(owner->on_report(report, arrived));
+  if (owner != nullptr && is_other_seat(report.seat)) take(owner->on_report(heard, arrived));
 }
 
 void Seat::take(Turn turn) {
@@ -277,7 +308,9 @@ void Seat::take(Turn turn) {
       if (copy_->rivals.empty()) copy_->renounce();
       break;
     case Turn::give_up:
-      if (copy_->has_base()) storage_.save(copy_->image, {copy_->held, copy_->highest});
+      if (copy_->has_base() && !precedes_first_scan(copy_->image, copy_->held)) {
+        storage_.save(copy_->image, {copy_->held, copy_->highest});
+      }
       break;
     case Turn::offer:
       break;
@@ -290,6 +323,7 @@ void Seat::take(Turn turn) {
       return take(Turn::win);
     case Turn::win:
     case Turn::inherit:
+      storage_.end_idleness();
       role_.emplace<Owner>(*copy_, turn);
       return;
   }
@@ -301,6 +335,8 @@ void Seat::launch(const Launch& launch) {
   drop_copy();
   copy_ = std::make_unique<Copy>(context_, storage_);
   copy_->image.load(launch.state);
+  storage_.agree_to(launch.from.epoch, copy_->ledger().birth);
+  storage_.end_idleness();
   copy_->advance(launch.from);
   copy_->base = started_ = launch.from.epoch;
   restored_ = launch.restored.cycle;
@@ -321,6 +357,7 @@ void Seat::drop_copy() {
 
 void Seat::poll(Instant drained) {
   if (const std::optional<Launch> start = starter_.poll(drained)) launch(*start);
+  if (!starter_.active()) recall_.poll(drained, running_edition());
   if (!copy_) return;
   if (drained >= storage_.retry_at()) storage_.retry(copy_->image);
   copy_->tenure.poll(drained);
@@ -363,8 +400,8 @@ Instant Seat::orphaned_at(const Follower& follower) const {
 }
 
 Instant Seat::deadline() const {
-  const Instant own = std::min(
-      {starter_.deadline(), storage_.retry_at(), copy_ ? copy_->tenure.deadline() : kNever});
+  const Instant own = std::min({starter_.active() ? starter_.deadline() : recall_.deadline(),
+                                storage_.retry_at(), copy_ ? copy_->tenure.deadline() : kNever});
   if (const auto* owner = std::get_if<Owner>(&role_)) {
     return std::min({own, owner->deadline(), exchange_ ? exchange_->deadline(*copy_) : kNever});
   }
@@ -409,8 +446,14 @@ bool Seat::live() const {
   return std::holds_alternative<Owner>(role_);
 }
 
+std::uint64_t Seat::running_edition() const {
+  return live() && copy_->held ? copy_->ledger().edition : context_.editions.newest().id;
+}
+
 bool Seat::vacated() const {
   if (copy_ && copy_->ledger().final != 0 && copy_->releaser.deadline() != kNever) return false;
+  // Only this host can put on record that its start never ran.
+  if (starter_.recording()) return false;
   const Role role = status().role;
   return role != Role::owner && role != Role::standby && role != Role::claimant &&
          storage_.retry_at() == kNever;
@@ -422,8 +465,7 @@ SeatStatus Seat::status() const {
     status.epoch = copy_->epoch;
     status.cycle = copy_->held.cycle;
   }
-  const std::uint64_t newest = context_.editions.newest().id;
-  status.edition = live() && copy_->held ? copy_->ledger().edition : newest;
+  status.edition = running_edition();
   if (live() && copy_->has_base()) {
     const Ledger& ledger = copy_->ledger();
     status.in_service = !ledger.halted() || ledger.awaits_inputs();
@@ -438,6 +480,7 @@ SeatStatus Seat::status() const {
   } else if (!live()) {
     const bool stuck = starter_.lost() || std::holds_alternative<Claimant>(role_);
     status.role = stuck ? Role::lost : starter_.starting() ? Role::starting : Role::vacant;
+    status.awaited = starter_.awaited();
   } else if (const auto* follower = std::get_if<Follower>(&role_)) {
     status.role = follower->is_standby() ? Role::standby : Role::learner;
     status.owner = wire::seat_of(copy_->epoch);

@@ -9,6 +9,7 @@
 #include "replica/roles/claimant.hpp"
 #include "replica/roles/follower.hpp"
 #include "replica/roles/owner.hpp"
+#include "replica/roles/recall.hpp"
 #include "replica/roles/resignation.hpp"
 #include "replica/roles/starter.hpp"
 
@@ -27,7 +28,7 @@ class Seat {
   void dispatch(Instant now);
   void submit(Request& request);
   void on_saved(const Checkpoint& checkpoint);
-  void on_start_saved(Epoch epoch) { storage_.on_start_saved(epoch); }
+  void on_start_saved(const StartRecord& record) { storage_.on_start_saved(record); }
   void set_coupler_key(const Key& key) { context_.spec.coupler_key = key; }
   void move_seats(const std::vector<SeatPlace>& seats) { context_.move_seats(seats); }
   void move_senders(const Senders& senders);
@@ -47,6 +48,8 @@ class Seat {
   [[nodiscard]] bool is_post(wire::PostIndex post, wire::CouplerMask present, bool in_field) const;
   [[nodiscard]] bool live() const;
   [[nodiscard]] bool is_owner() const { return std::holds_alternative<Owner>(role_); }
+  /// That of a live copy, or else the newest.
+  [[nodiscard]] std::uint64_t running_edition() const;
   void provide_exchange();
   template <typename Message>
   bool pass_to_exchange(ByteView body, Instant arrived);
@@ -60,6 +63,7 @@ class Seat {
   /// True if the epoch is of a superseded run. Its seat is then told so.
   bool turns_away(Epoch epoch);
   [[nodiscard]] bool is_busy_for(SeatIndex asker) const;
+  [[nodiscard]] bool agrees_to(const wire::Survey& survey) const;
   void report_to(const wire::Survey& survey);
 
   void on(const wire::Frame& frame, Instant arrived);
@@ -91,6 +95,7 @@ class Seat {
   /// See SeatStatus::started.
   Epoch started_{};
   Cycle restored_ = 0;
+  Recall recall_;
 };
 
 }  // namespace vplc::replica

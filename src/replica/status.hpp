@@ -59,6 +59,8 @@ struct SeatStatus {
   /// seat had a state, so that it began from the initial values.
   Epoch started{};
   Cycle restored = 0;
+  /// Silent seats that a start has been waiting for.
+  std::uint8_t awaited = 0;
 
   // The rest is for the owner only.
   RunState state = RunState::starting;

@@ -9,6 +9,8 @@ struct Alarms {
   bool slow = false;
   /// The log was damaged when the host started, and some of what it held is unknown.
   bool damaged = false;
+  /// A state that its controller's run does not descend from has been moved out of the log.
+  bool set_aside = false;
 
   bool operator==(const Alarms&) const = default;
 };

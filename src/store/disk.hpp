@@ -26,6 +26,10 @@ class Disk {
   virtual std::error_code append(ByteView bytes) = 0;
   /// After an error or a crash, the file is either the old one or the new one.
   virtual std::error_code replace(const Pieces& pieces) = 0;
+  /// An error if somebody else has removed, renamed or cut the file.
+  virtual std::error_code check() { return {}; }
+  /// Writes another file beside it, which is never read.
+  virtual std::error_code set_aside(const std::string& name, ByteView bytes) = 0;
 };
 
 }  // namespace vplc::store

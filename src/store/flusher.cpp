@@ -1,5 +1,6 @@
 #include "store/flusher.hpp"
 
+#include <algorithm>
 #include <random>
 
 #include "base/random.hpp"
@@ -38,12 +39,16 @@ Flusher::~Flusher() {
 Alarms Flusher::alarms() const {
   return {.full = error_ != 0,
           .slow = was_slow_ || flushing_since_.load() < os::now() - kSlow,
-          .damaged = log_.condition() == Condition::damaged};
+          .damaged = log_.condition() == Condition::damaged,
+          .set_aside = log_.has_set_aside()};
 }
 
 void Flusher::run() {
   os::set_up_thread({.name = "store", .nice = kNice});
   Random random(std::random_device{}());
+  log_.doubt_all_but([&](std::uint32_t controller) {
+    return std::ranges::count(slots_, controller, &Slot::controller) > 0;
+  });
   while (!stopping_) {
     flush();
     const Instant next =
@@ -53,6 +58,8 @@ void Flusher::run() {
     wakeup_.wait(next);
   }
   flush();
+  // If it was only the file that had gone, a new one takes everything.
+  if (error_ != 0) flush();
 }
 
 void Flusher::flush() {

@@ -5,6 +5,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <utility>
+
 namespace vplc::store {
 namespace {
 
@@ -69,17 +71,32 @@ std::optional<Bytes> FolderDisk::read() {
     if (count == 0) bytes.resize(done);
     done += count;
   }
+  log_bytes_ = bytes.size();
   return bytes;
 }
 
 std::error_code FolderDisk::append(ByteView bytes) {
-  struct stat status {};
-  if (!write_all(log_, bytes) || fdatasync(log_.get()) != 0 || fstat(log_.get(), &status) != 0) {
-    return last_error();
-  }
-  // Writes to a file that somebody has deleted succeed, and save nothing.
-  if (status.st_nlink == 0) return std::make_error_code(std::errc::no_such_file_or_directory);
-  return {};
+  if (!write_all(log_, bytes) || fdatasync(log_.get()) != 0) return last_error();
+  log_bytes_ += bytes.size();
+  return check();
+}
+
+/// Writes to such a file succeed, but the next start would not find them.
+std::error_code FolderDisk::check() {
+  struct stat own {};
+  struct stat named {};
+  if (fstat(log_.get(), &own) != 0 || stat(name().c_str(), &named) != 0) return last_error();
+  const bool is_in_place = own.st_dev == named.st_dev && own.st_ino == named.st_ino &&
+                           std::cmp_equal(own.st_size, log_bytes_);
+  return is_in_place ? std::error_code() : std::error_code(ESTALE, std::generic_category());
+}
+
+std::error_code FolderDisk::set_aside(const std::string& name, ByteView bytes) {
+  const os::Descriptor file(
+      openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const bool written =
+      file && write_all(file, bytes) && fdatasync(file.get()) == 0 && fsync(folder_.get()) == 0;
+  return written ? std::error_code() : last_error();
 }
 
 std::error_code FolderDisk::replace(const Pieces& pieces) {
@@ -92,8 +109,10 @@ std::error_code FolderDisk::write_replacement(const Pieces& pieces) {
   os::Descriptor next(openat(folder_.get(), kReplacementName,
                              O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0600));
   if (!next) return last_error();
+  std::uint64_t size = 0;
   for (ByteView piece = pieces(); !piece.empty(); piece = pieces()) {
     if (!write_all(next, piece)) return last_error();
+    size += piece.size();
   }
   if (fdatasync(next.get()) != 0 ||
       renameat(folder_.get(), kReplacementName, folder_.get(), kLogName) != 0 ||
@@ -101,7 +120,8 @@ std::error_code FolderDisk::write_replacement(const Pieces& pieces) {
     return last_error();
   }
   log_ = std::move(next);
-  return {};
+  log_bytes_ = size;
+  return check();
 }
 
 }  // namespace vplc::store

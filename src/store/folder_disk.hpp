@@ -17,6 +17,8 @@ class FolderDisk final : public Disk {
   std::optional<Bytes> read() override;
   std::error_code append(ByteView bytes) override;
   std::error_code replace(const Pieces& pieces) override;
+  std::error_code check() override;
+  std::error_code set_aside(const std::string& name, ByteView bytes) override;
 
  private:
   std::error_code write_replacement(const Pieces& pieces);
@@ -24,6 +26,7 @@ class FolderDisk final : public Disk {
   std::filesystem::path path_;
   os::Descriptor folder_;
   os::Descriptor log_;
+  std::uint64_t log_bytes_ = 0;
 };
 
 }  // namespace vplc::store

@@ -27,7 +27,7 @@ struct Header {
 
   [[nodiscard]] std::uint64_t hash(std::uint64_t offset) const {
     const std::array<std::uint64_t, 3> covered{offset, size, generation};
-    return XXH3_64bits_withSeed(covered.data(), sizeof covered, kFormatVersion);
+    return XXH3_64bits_withSeed(covered.data(), sizeof covered, kOldestFormatVersion);
   }
 };
 
@@ -79,9 +79,9 @@ void seal_frame(ByteSpan frame, std::uint64_t offset, std::uint32_t generation) 
 FramesRead read_frames(ByteView file, std::string_view name,
                        const std::function<void(ByteView)>& take) {
   const std::optional<std::uint32_t> version = version_of(file);
-  if (version && version != kFormatVersion) {
+  if (version && (version < kOldestFormatVersion || version > kFormatVersion)) {
     throw std::runtime_error(
-        fmt::format("{}: written in format {}, and this vplc reads only format {}. Run the vplc "
+        fmt::format("{}: written in format {}, and this vplc reads only up to {}. Run the vplc "
                     "that wrote it, or move the file away to start with an empty disk",
                     name, *version, kFormatVersion));
   }
@@ -101,7 +101,7 @@ FramesRead read_frames(ByteView file, std::string_view name,
     offset += kFrameHeaderBytes + header->size;
   }
   // A file appears with at least one frame.
-  return {generation ? condition : Condition::damaged, generation.value_or(0)};
+  return {generation ? condition : Condition::damaged, generation.value_or(0), version.value_or(0)};
 }
 
 }  // namespace vplc::store

@@ -14,7 +14,9 @@
 
 namespace vplc::store {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
+/// Its frames are the same, and its records are still understood.
+inline constexpr std::uint32_t kOldestFormatVersion = 1;
 inline constexpr std::size_t kFrameHeaderBytes = 20;
 
 Bytes preamble(std::uint32_t version = kFormatVersion);
@@ -33,10 +35,11 @@ enum class Condition : std::uint8_t {
 struct FramesRead {
   Condition condition = Condition::intact;
   std::uint32_t generation = 0;
+  std::uint32_t version = 0;
 };
 
 /// Gives each sound frame's payload to `take`, in order. Throws std::runtime_error, which starts
-/// with `name`, if the file is of another version.
+/// with `name`, if the file is of an unknown version.
 FramesRead read_frames(ByteView file, std::string_view name,
                        const std::function<void(ByteView)>& take);
 

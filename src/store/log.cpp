@@ -1,6 +1,9 @@
 #include "store/log.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "net/wire/patch.hpp"
 
@@ -13,28 +16,33 @@ constexpr std::size_t kStretchBytes = 1024;
 constexpr std::size_t kGrowthBeforeRewrite = 3;
 
 struct Record {
-  enum class Kind : std::uint8_t { start, whole, changes, last = changes };
+  /// The first two are of version 1, and only read.
+  enum class Kind : std::uint8_t { old_start, old_whole, changes, start, whole, last = whole };
 
   Kind kind = Kind::start;
   std::uint32_t controller = 0;
-  /// For a start, only the epoch.
   replica::Checkpoint checkpoint;
   std::uint64_t serial = 0;
   Duration saved_at{};
   ByteView layout;
   /// The state, or a run of wire::Patch.
   ByteView bytes;
+  replica::StartRecord start;
 
   static void fields(auto& m, auto& io) {
-    io(m.kind, m.controller, m.checkpoint.epoch);
-    if (m.kind == Kind::start) return;
-    io(m.checkpoint.scan, m.checkpoint.final, m.serial, m.saved_at, m.bytes);
-    if (m.kind == Kind::whole) io(m.layout);
+    io(m.kind, m.controller);
+    if (m.kind == Kind::old_start) return io(m.start.started);
+    if (m.kind == Kind::start) {
+      return io(m.start.started, m.start.abandoned, m.start.birth, m.start.memory, m.start.seats);
+    }
+    io(m.checkpoint.epoch, m.checkpoint.scan, m.checkpoint.final, m.serial, m.saved_at, m.bytes);
+    if (m.kind != Kind::changes) io(m.layout);
+    if (m.kind == Kind::whole) io(m.checkpoint.birth);
   }
 };
 
 Record start_record(std::uint32_t controller, const Entry& entry) {
-  return {Record::Kind::start, controller, {.epoch = entry.on_disk.started}};
+  return {.kind = Record::Kind::start, .controller = controller, .start = entry.on_disk.start};
 }
 
 Record whole_record(std::uint32_t controller, const Entry& entry) {
@@ -45,6 +53,22 @@ Record whole_record(std::uint32_t controller, const Entry& entry) {
           entry.state};
 }
 
+/// Empties the entry if it is of another birth. Serial numbers go on, so that none is used twice.
+void give_birth(Entry& entry, wire::Birth birth) {
+  if (entry.on_disk.start.birth == birth) return;
+  entry = {.on_disk = {.checkpoint = {.birth = birth}, .start = {.birth = birth}},
+           .serial = entry.serial};
+}
+
+void raise_start(Entry& entry, wire::Epoch epoch) {
+  entry.on_disk.start.started = std::max(entry.on_disk.start.started, epoch);
+}
+
+void take_start(Entry& entry, const replica::StartRecord& record) {
+  const wire::Epoch before = std::exchange(entry.on_disk.start, record).started;
+  raise_start(entry, before);
+}
+
 void append(Bytes& batch, const Record& record) {
   constexpr std::size_t kMostOtherBytes = 96;
   const std::size_t start = batch.size();
@@ -52,6 +76,19 @@ void append(Bytes& batch, const Record& record) {
   wire::Writer writer(ByteSpan(batch).subspan(start));
   writer(record);
   batch.resize(start + writer.written().size());
+}
+
+/// Adds a frame with all of the entry, if there is one, to a piece of a file that begins at
+/// `offset`.
+void append_frame(Bytes& piece, std::uint64_t offset, std::uint32_t generation,
+                  std::uint32_t controller, const Entry* entry) {
+  const std::size_t start = piece.size();
+  piece.resize(start + kFrameHeaderBytes);
+  if (entry != nullptr) {
+    append(piece, start_record(controller, *entry));
+    append(piece, whole_record(controller, *entry));
+  }
+  seal_frame(ByteSpan(piece).subspan(start), offset + start, generation);
 }
 
 /// Makes `stored` equal to `state`, and adds the patches that do so to `patches`.
@@ -90,13 +127,21 @@ Log::Log(Disk& disk, std::size_t slack_bytes)
   generation_ = found.generation;
   condition_ = sensible ? found.condition : Condition::damaged;
   if (condition_ == Condition::intact) {
-    file_bytes_ = file->size();
-  } else {
-    for (auto& [controller, entry] : entries_) entry.on_disk.checkpoint.final = false;
+    if (found.version == kFormatVersion) file_bytes_ = file->size();
+    return;
+  }
+  for (auto& [controller, entry] : entries_) {
+    replica::StartRecord& start = entry.on_disk.start;
+    entry.on_disk.checkpoint.final = false;
+    start.memory = std::max(start.memory, wire::Memory::partial);
+    if (condition_ != Condition::damaged) continue;
+    start.memory = wire::Memory::damaged;
+    start.abandoned = wire::Epoch::none;
   }
 }
 
 bool Log::replay(ByteView records) {
+  using Kind = Record::Kind;
   bool followed = true;
   wire::Reader reader(records);
   while (reader.more()) {
@@ -104,22 +149,28 @@ bool Log::replay(ByteView records) {
     reader(record);
     if (!reader.ok()) return false;
     Entry& entry = entries_[record.controller];
-    if (record.kind == Record::Kind::start) {
-      entry.on_disk.started = std::max(entry.on_disk.started, record.checkpoint.epoch);
+    if (record.kind <= Kind::old_whole) {
+      record.start.memory = entry.on_disk.start.memory = wire::Memory::whole;
+    }
+    if (record.kind == Kind::start || record.kind == Kind::old_start) {
+      give_birth(entry, record.start.birth);
+      take_start(entry, record.start);
       continue;
     }
-    if (record.kind == Record::Kind::whole) {
+    if (record.kind != Kind::changes) {
+      give_birth(entry, record.checkpoint.birth);
       entry.layout.assign(record.layout.begin(), record.layout.end());
       entry.state.assign(record.bytes.begin(), record.bytes.end());
     } else if (!entry.state.empty() && record.serial == entry.serial + 1) {
       wire::apply_patches(record.bytes, entry.state, [](Region) {});
     } else {
       // The state is beyond reach, but it is still known that a run got as far as this epoch.
-      entry.on_disk.started = std::max(entry.on_disk.started, record.checkpoint.epoch);
+      raise_start(entry, record.checkpoint.epoch);
       followed = false;
       continue;
     }
     entry.on_disk.checkpoint = record.checkpoint;
+    entry.on_disk.checkpoint.birth = entry.on_disk.start.birth;
     entry.saved_at = record.saved_at;
     entry.serial = record.serial;
   }
@@ -131,10 +182,26 @@ const Entry* Log::find(std::uint32_t controller) const {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
+void Log::set_aside(std::uint32_t controller) {
+  const Entry* const entry = find(controller);
+  if (entry == nullptr || entry->state.empty()) return;
+  Bytes& file = aside_[fmt::format("retained.aside-{}-{}", controller, entry->saved_at.count())];
+  file = preamble();
+  append_frame(file, 0, 1, controller, entry);
+}
+
+Entry& Log::entry_of(std::uint32_t controller, wire::Birth birth) {
+  Entry& entry = entries_[controller];
+  if (entry.on_disk.start.birth != birth) set_aside(controller);
+  give_birth(entry, birth);
+  return entry;
+}
+
 void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpoint,
                     Duration saved_at, std::string_view layout, ByteView state) {
-  Entry& entry = entries_[controller];
-  entry.on_disk.checkpoint = {checkpoint.scan, checkpoint.epoch, checkpoint.final};
+  Entry& entry = entry_of(controller, checkpoint.birth);
+  entry.on_disk.checkpoint = checkpoint;
+  entry.on_disk.checkpoint.urgent = false;
   entry.saved_at = saved_at;
   ++entry.serial;
   if (entry.layout != layout || entry.state.size() != state.size()) {
@@ -149,10 +216,34 @@ void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpo
                   patches_});
 }
 
-void Log::put_start(std::uint32_t controller, wire::Epoch epoch) {
-  Entry& entry = entries_[controller];
-  entry.on_disk.started = std::max(entry.on_disk.started, epoch);
+void Log::put_start(std::uint32_t controller, const replica::StartRecord& record) {
+  Entry& entry = entry_of(controller, record.birth);
+  take_start(entry, record);
   append(batch_, start_record(controller, entry));
+}
+
+void Log::doubt_all_but(const std::function<bool(std::uint32_t)>& is_seated) {
+  for (auto& [controller, entry] : entries_) {
+    if (entry.on_disk.start.memory != wire::Memory::whole || is_seated(controller)) continue;
+    entry.on_disk.start.memory = wire::Memory::partial;
+    append(batch_, start_record(controller, entry));
+  }
+}
+
+std::error_code Log::write_aside() {
+  for (; !aside_.empty(); aside_.erase(aside_.begin())) {
+    const auto& [name, bytes] = *aside_.begin();
+    if (const std::error_code error = disk_.set_aside(name, bytes)) return error;
+    has_set_aside_ = true;
+  }
+  return {};
+}
+
+std::error_code Log::write_batch() {
+  if (batch_.size() == kFrameHeaderBytes) return disk_.check();
+  seal_frame(batch_, *file_bytes_, generation_);
+  *file_bytes_ += batch_.size();
+  return disk_.append(batch_);
 }
 
 std::error_code Log::flush() {
@@ -160,14 +251,8 @@ std::error_code Log::flush() {
   for (const auto& [controller, entry] : entries_) {
     limit += kGrowthBeforeRewrite * (entry.state.size() + entry.layout.size());
   }
-  std::error_code error;
-  if (!file_bytes_ || *file_bytes_ > limit) {
-    error = rewrite();
-  } else if (batch_.size() > kFrameHeaderBytes) {
-    seal_frame(batch_, *file_bytes_, generation_);
-    error = disk_.append(batch_);
-    *file_bytes_ += batch_.size();
-  }
+  std::error_code error = write_aside();
+  if (!error) error = !file_bytes_ || *file_bytes_ > limit ? rewrite() : write_batch();
   // After a failed sync the kernel may have dropped the pages, and will not say so again.
   if (error) file_bytes_.reset();
   batch_.resize(kFrameHeaderBytes);
@@ -182,16 +267,14 @@ std::error_code Log::rewrite() {
   // spares the others.
   const std::error_code error = disk_.replace([&]() -> ByteView {
     if (offset != 0 && next == entries_.end()) return {};
-    batch_.clear();
-    if (offset == 0) batch_ = preamble();
-    const std::size_t start = batch_.size();
-    batch_.resize(start + kFrameHeaderBytes);
-    if (offset != 0) {
+    if (offset == 0) {
+      batch_ = preamble();
+      append_frame(batch_, offset, generation_, 0, nullptr);
+    } else {
       const auto& [controller, entry] = *next++;
-      append(batch_, start_record(controller, entry));
-      append(batch_, whole_record(controller, entry));
+      batch_.clear();
+      append_frame(batch_, offset, generation_, controller, &entry);
     }
-    seal_frame(ByteSpan(batch_).subspan(start), offset + start, generation_);
     offset += batch_.size();
     return batch_;
   });

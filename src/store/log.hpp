@@ -4,9 +4,11 @@
 // - A state that it reads back was put, byte for byte, together with that checkpoint and time.
 // - After a `flush` with no error, a crash loses nothing that was put before it.
 // - If any byte of the file is unaccounted for, no state reads back as final: what is missing may
-//   have been a later start.
+//   have been a later start. Nor is any memory whole, until its seat says so again.
+// - A state is replaced by one of another birth only once it is in a file of its own.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "replica/platform.hpp"
@@ -35,14 +37,20 @@ class Log {
 
   /// Null if nothing is known of the controller.
   [[nodiscard]] const Entry* find(std::uint32_t controller) const;
-  /// How the file was found.
   /// It was opened on a disk that had none.
   [[nodiscard]] bool is_new() const { return is_new_; }
+  /// Safe from any thread.
+  [[nodiscard]] bool has_set_aside() const { return has_set_aside_; }
+  /// How the file was found.
   [[nodiscard]] Condition condition() const { return condition_; }
 
   void put_state(std::uint32_t controller, const replica::Checkpoint& checkpoint, Duration saved_at,
                  std::string_view layout, ByteView state);
-  void put_start(std::uint32_t controller, wire::Epoch epoch);
+  void put_start(std::uint32_t controller, const replica::StartRecord& record);
+  /// Copies the controller's state, if it has one, to a file of its own.
+  void set_aside(std::uint32_t controller);
+  /// Other hosts have the seats of the other controllers, so those may start without this disk.
+  void doubt_all_but(const std::function<bool(std::uint32_t)>& is_seated);
 
   /// What has been put since the last flush waits in this much memory.
   [[nodiscard]] std::size_t unflushed_bytes() const { return batch_.size(); }
@@ -53,11 +61,18 @@ class Log {
  private:
   /// False if the records make no sense, or follow a state that is missing.
   bool replay(ByteView records);
+  /// The controller's entry, which is a new one if it had another birth.
+  Entry& entry_of(std::uint32_t controller, wire::Birth birth);
+  std::error_code write_aside();
+  std::error_code write_batch();
   std::error_code rewrite();
 
   Disk& disk_;
   std::size_t slack_bytes_;
   std::map<std::uint32_t, Entry> entries_;
+  /// Files that are yet to be written, by name.
+  std::map<std::string, Bytes> aside_;
+  std::atomic<bool> has_set_aside_ = false;
   bool is_new_ = false;
   Condition condition_ = Condition::intact;
   std::uint32_t generation_ = 0;

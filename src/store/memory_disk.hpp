@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "store/disk.hpp"
 
@@ -10,6 +11,7 @@ namespace vplc::store {
 /// A disk for tests and simulation. Tear, age or damage `file` between two runs of a host.
 struct MemoryDisk : Disk {
   std::optional<Bytes> file;
+  std::map<std::string, Bytes> aside;
   /// Writes stop here, as on a full disk.
   std::size_t capacity = std::numeric_limits<std::size_t>::max();
 
@@ -28,6 +30,10 @@ struct MemoryDisk : Disk {
     }
     file = std::move(next);
     return {};
+  }
+
+  std::error_code set_aside(const std::string& name, ByteView bytes) override {
+    return extend(aside[name] = {}, bytes);
   }
 
  private:

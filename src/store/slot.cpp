@@ -10,10 +10,27 @@ namespace vplc::store {
 
 using replica::Checkpoint;
 using replica::kLedgerBytes;
-using wire::Epoch;
 
 /// So that a deploy which adds a few variables makes no lane allocate.
 constexpr std::size_t kRoomToGrow = 4 << 10;
+
+namespace {
+
+/// Whether a later run began without a scan or a write that the entry has.
+bool is_passed_over(const Entry& entry, ByteView state) {
+  if (entry.state.size() < kLedgerBytes) return false;
+  replica::Ledger old;
+  replica::Ledger next;
+  std::memcpy(&old, entry.state.data(), sizeof old);
+  std::memcpy(&next, state.data(), sizeof next);
+  if (old.run_began == next.run_began) return false;
+  const std::uint64_t last_write = old.writes[old.write_count % old.writes.size()];
+  const bool would_remember = next.write_count < old.write_count + old.writes.size();
+  return (last_write != 0 && would_remember && std::ranges::count(next.writes, last_write) == 0) ||
+         (next.run_from != 0 && entry.on_disk.checkpoint.scan.cycle > next.run_from);
+}
+
+}  // namespace
 
 Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
            std::shared_ptr<const Bytes> initial_image, const Log& log, CouplerSet rewired)
@@ -25,10 +42,18 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   st::warm_restart(present, present);
   state_.reserve(state_bytes() + kRoomToGrow);
   const Entry* const entry = log.find(controller);
-  if (entry == nullptr) return;
-  on_disk_.started = entry->on_disk.started;
+  if (entry == nullptr) {
+    if (log.condition() != Condition::damaged) return;
+    // The log will be rewritten, and then look as if it had never had an entry.
+    on_disk_.start.memory = wire::Memory::damaged;
+    save_start(on_disk_.start);
+    return;
+  }
+  on_disk_.start = entry->on_disk.start;
+  birth_ = on_disk_.start.birth;
   if (entry->state.size() < kLedgerBytes) return;
   on_disk_ = entry->on_disk;
+  checkpoint_ = on_disk_.checkpoint;
   saved_at_ = entry->saved_at;
   state_ = entry->state;
   if (entry->layout == present.layout() && state_.size() == state_bytes()) return;
@@ -67,14 +92,14 @@ void Slot::take_offer(replica::Request& request) {
 replica::StartLeave Slot::leave_to_start() {
   if (starts_held_) return replica::StartLeave::not_yet;
   const replica::Edition& newest = editions_.newest();
-  awaits_consent_ = saved_at_ && program_ != newest.program.get() &&
+  awaits_consent_ = has_state() && program_ != newest.program.get() &&
                     loss_accepted_for_ != newest.id && !plan_for(*newest.program).risks().empty();
   return awaits_consent_ ? replica::StartLeave::needs_consent : replica::StartLeave::given;
 }
 
 std::uint64_t Slot::stored_revision() const {
   std::uint64_t revision = 0;
-  if (saved_at_)
+  if (has_state())
     std::memcpy(&revision, &state_[offsetof(replica::Ledger, revision)], sizeof revision);
   return revision;
 }
@@ -112,45 +137,46 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
   state_.assign(state.data(), state.data() + state.size());
   program_ = edition.program.get();
   checkpoint_ = checkpoint;
+  birth_ = checkpoint.birth;
   saved_at_ = time;
   turn_ = Turn::waiting;
   return true;
 }
 
 std::optional<replica::Restored> Slot::restore(Duration time) const {
-  if (!saved_at_) return std::nullopt;
+  if (!has_state()) return std::nullopt;
   return replica::Restored{warm(nullptr), std::max(Duration{}, time - *saved_at_)};
 }
 
-std::optional<Checkpoint> Slot::take_saved() {
-  const std::uint64_t version = saved_.version();
-  if (version == saved_version_taken_) return std::nullopt;
-  const std::optional<Checkpoint> saved = saved_.try_load();
-  if (saved) saved_version_taken_ = version;
-  return saved;
-}
-
-std::optional<Epoch> Slot::take_start_saved() {
-  const Epoch epoch = start_saved_.exchange(Epoch::none);
-  return epoch == Epoch::none ? std::nullopt : std::optional(epoch);
+void Slot::save_start(const replica::StartRecord& record) {
+  // In the log, a state that is waiting would follow the record, and bring its own birth back.
+  Turn waiting = Turn::waiting;
+  if (std::exchange(birth_, record.birth) != record.birth) {
+    turn_.compare_exchange_strong(waiting, Turn::idle);
+  }
+  start_waiting_.leave(record);
 }
 
 void Slot::collect(Log& log) {
-  if (const Epoch epoch = start_waiting_.exchange(Epoch::none); epoch != Epoch::none) {
-    log.put_start(controller_, epoch);
-    start_collected_ = epoch;
+  if (const std::optional<replica::StartRecord> record = start_waiting_.take()) {
+    log.put_start(controller_, *record);
+    start_collected_ = record;
   }
   Turn expected = Turn::waiting;
   if (!turn_.compare_exchange_strong(expected, Turn::collecting)) return;
+  const Entry* const entry = log.find(controller_);
+  if (entry != nullptr && is_passed_over(*entry, state_)) log.set_aside(controller_);
   log.put_state(controller_, checkpoint_, *saved_at_, program_.load()->layout(), state_);
   collected_ = checkpoint_;
   turn_ = Turn::idle;
 }
 
 bool Slot::confirm() {
-  const bool news = collected_ || start_collected_ != Epoch::none;
-  if (collected_) saved_.store(*std::exchange(collected_, std::nullopt));
-  if (start_collected_ != Epoch::none) start_saved_ = std::exchange(start_collected_, Epoch::none);
+  const bool news = collected_ || start_collected_;
+  if (collected_) saved_.leave(*collected_);
+  if (start_collected_) start_saved_.leave(*start_collected_);
+  collected_.reset();
+  start_collected_.reset();
   return news;
 }
 

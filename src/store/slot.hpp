@@ -41,7 +41,7 @@ class Slot {
 
   // For the lane. The first three are as in replica::Platform.
   bool save(const replica::Checkpoint& checkpoint, ByteView state, Duration time);
-  void save_start(wire::Epoch epoch) { start_waiting_ = epoch; }
+  void save_start(const replica::StartRecord& record);
   [[nodiscard]] std::optional<replica::Restored> restore(Duration time) const;
   replica::StartLeave leave_to_start();
   /// Ledger::revision of the state that is held now, or 0.
@@ -49,8 +49,8 @@ class Slot {
   /// Call with each request to the seat, so that this has all of the seat's editions.
   void take_offer(replica::Request& request);
   /// Each gives what has reached the disk since it last gave anything.
-  std::optional<replica::Checkpoint> take_saved();
-  std::optional<wire::Epoch> take_start_saved();
+  std::optional<replica::Checkpoint> take_saved() { return saved_.take(); }
+  std::optional<replica::StartRecord> take_start_saved() { return start_saved_.take(); }
 
   // For the writer.
   /// Puts whatever is waiting into the log.
@@ -60,6 +60,27 @@ class Slot {
 
  private:
   enum class Turn : std::uint8_t { idle, filling, waiting, collecting };
+
+  /// The latest value that one thread has left for one other.
+  template <typename Value>
+  class Note {
+   public:
+    void leave(const Value& value) { value_.store(value); }
+    /// Nothing if it has been taken, or another is just being left.
+    std::optional<Value> take() {
+      const std::uint64_t version = value_.version();
+      if (version == version_taken_) return std::nullopt;
+      const std::optional<Value> value = value_.try_load();
+      if (value) version_taken_ = version;
+      return value;
+    }
+
+   private:
+    os::Seqlock<Value> value_;
+    std::uint64_t version_taken_ = 0;
+  };
+
+  [[nodiscard]] bool has_state() const { return saved_at_ && checkpoint_.birth == birth_; }
 
   [[nodiscard]] std::size_t state_bytes() const {
     return replica::kLedgerBytes + editions_.newest().initial_image->size();
@@ -75,6 +96,8 @@ class Slot {
   /// The same, for `prepare_offer`.
   replica::Editions prepared_;
   replica::OnDisk on_disk_;
+  /// Only for the lane. A state of another birth has been set aside.
+  wire::Birth birth_ = 0;
   /// Of the state in the log, if that is not the first program's.
   std::string logged_layout_;
   std::size_t logged_image_bytes_ = 0;
@@ -92,14 +115,13 @@ class Slot {
   std::atomic<bool> awaits_consent_ = false;
 
   std::atomic<Turn> turn_ = Turn::idle;
-  std::atomic<wire::Epoch> start_waiting_{};
-  std::atomic<wire::Epoch> start_saved_{};
-  os::Seqlock<replica::Checkpoint> saved_;
-  std::uint64_t saved_version_taken_ = 0;
+  Note<replica::StartRecord> start_waiting_;
+  Note<replica::StartRecord> start_saved_;
+  Note<replica::Checkpoint> saved_;
 
   // In the log, and not yet confirmed.
   std::optional<replica::Checkpoint> collected_;
-  wire::Epoch start_collected_{};
+  std::optional<replica::StartRecord> start_collected_;
 };
 
 }  // namespace vplc::store

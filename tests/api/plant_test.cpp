@@ -74,12 +74,19 @@ TEST_F(RunningPlant, AWriteRepeatedAcrossATakeoverCountsOnce) {
   EXPECT_THAT(read({"Delivered"}), ElementsAre("10"));
 }
 
-TEST_F(RunningPlant, AWriteSaysWhenOneCopyHoldsIt) {
+TEST_F(RunningPlant, AWriteNeedsTwoDisksAndSaysHowManyHoldIt) {
   kill(2);
   kill(1);
+  ASSERT_TRUE(becomes(client::State::degraded));
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  EXPECT_EQ(client_.start(kMixer, kPatient).copies, 1);
+  const std::vector<std::string> before = read({"Recipe[1]"});
+  EXPECT_FALSE(client_.write(kMixer, "Recipe[1]", "55", client::new_id(), 4s).done());
+  EXPECT_EQ(read({"Recipe[1]"}), before);
+  start(1);
   const client::Reply reply = write("Recipe", "[16384(77)]");
   ASSERT_TRUE(reply.done()) << reply.message;
-  EXPECT_EQ(reply.copies, 1);
+  EXPECT_EQ(reply.copies, 2);
   EXPECT_THAT(read({"Recipe[1]", "Recipe[16384]"}), ElementsAre("77", "77"));
 }
 

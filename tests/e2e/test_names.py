@@ -46,6 +46,10 @@ class NamesTest(PlantCase):
         self.name_third(False)
         self.assertIn("host3 counts as down", self.run_vplc("check", self.plant).stdout)
         hosts = self.start_all()
+        # Nothing shows that this is the plant's first run, so it takes an operator's word.
+        self.wait_for(lambda: "without host3" in str(self.status()["hosts"]), "an alarm")
+        self.wait_for_state("starting")
+        self.run_vplc("resume", self.plant, "line", "--force")
         self.wait_for_state("protected")
         self.assertFalse(self.status()["hosts"]["host3"]["up"])
 

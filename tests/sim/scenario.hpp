@@ -29,8 +29,12 @@ class Scenario : public Trial {
 
   ~Scenario() {
     finish();
+    if (!judged) return;
     EXPECT_THAT(world.auditor().failures(), testing::IsEmpty()) << "seed " << world.setup().seed;
   }
+
+  /// False for a history that is meant to lose state.
+  bool judged = true;
 
   Host& host(std::uint32_t index) { return world.host(index); }
   Machine& machine() { return world.machine(0); }

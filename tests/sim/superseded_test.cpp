@@ -11,10 +11,12 @@ constexpr Duration kHidden = 8s;
 /// Host 0 owns the controller alone and freezes. The others resume it, and confirm 222.
 void supersede(Scenario& plant) {
   plant.world.excuse_deadlines();
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 111), Outcome::done);
   plant.host(1).crash();
   plant.host(2).crash();
   plant.run_periods(10);
-  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 111), Outcome::done);
+  // A client's call makes the owner seal its epoch.
+  ASSERT_TRUE(read_tag(plant.world, 0, "BatchTarget"));
   plant.host(0).freeze(kHidden);
   // Or it would find news of the resume waiting in its socket.
   plant.world.cut(plant.world.around(bit(0)), kHidden);
@@ -85,7 +87,8 @@ TEST(Superseded, ALoneOwnerServesClientsAndTakesBackACouplerThatWasOnlyOutOfReac
   plant.world.cut(plant.world.between_host_and_field(0), 1s);
   plant.world.run_for(1500ms);
   EXPECT_TRUE(plant.machine().driven());
-  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 5), Outcome::done);
+  EXPECT_TRUE(read_tag(plant.world, 0, "BatchTarget"));
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 5, replica::RunCommand::stop), Outcome::done);
 }
 
 TEST(Superseded, OneOfTwoHostsNeedsNobodysWordToAdmitACoupler) {

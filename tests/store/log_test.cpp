@@ -60,14 +60,14 @@ class LogTest : public testing::Test {
 
 TEST_F(LogTest, ReadsBackWhatWasFlushedAndNothingElse) {
   EXPECT_EQ(log_.condition(), Condition::intact);
-  log_.put_start(kPump, kFirst);
+  log_.put_start(kPump, {kFirst});
   for (Cycle cycle = 1; cycle <= 9; ++cycle) save(log_, kPump, cycle, cycle == 9);
   put(log_, kValve, 1);
   const Log reopened(disk_);
   EXPECT_EQ(reopened.condition(), Condition::intact);
   EXPECT_EQ(cycle_of(reopened, kPump), 9);
   EXPECT_TRUE(is_final(reopened, kPump));
-  EXPECT_EQ(reopened.find(kPump)->on_disk.started, kFirst);
+  EXPECT_EQ(reopened.find(kPump)->on_disk.start.started, kFirst);
   EXPECT_EQ(reopened.find(kValve), nullptr);
 }
 
@@ -91,7 +91,7 @@ TEST_F(LogTest, KeepsTheLayoutOfTheLatestState) {
 }
 
 TEST_F(LogTest, StaysBoundedAcrossRestartsAndKeepsIdleControllers) {
-  log_.put_start(kValve, kSecond);
+  log_.put_start(kValve, {kSecond});
   save(log_, kValve, 5, true);
   for (Cycle cycle = 1; cycle <= 200; ++cycle) {
     Log restarted(disk_, 1000);
@@ -102,7 +102,7 @@ TEST_F(LogTest, StaysBoundedAcrossRestartsAndKeepsIdleControllers) {
   EXPECT_EQ(cycle_of(reopened, kPump), 200);
   EXPECT_EQ(cycle_of(reopened, kValve), 5);
   EXPECT_TRUE(is_final(reopened, kValve));
-  EXPECT_EQ(reopened.find(kValve)->on_disk.started, kSecond);
+  EXPECT_EQ(reopened.find(kValve)->on_disk.start.started, kSecond);
 }
 
 TEST_F(LogTest, ATornTailCostsOnlyItsOwnBatch) {
@@ -127,7 +127,7 @@ TEST_F(LogTest, NoFlippedBitGivesAWrongStateOrHidesAStartBehindAFinal) {
     save(log_, kValve, cycle);
     save(log_, kPump, cycle, cycle == 4);
   }
-  log_.put_start(kPump, kSecond);
+  log_.put_start(kPump, {kSecond});
   ASSERT_FALSE(log_.flush());
   for (std::size_t bit = 0; bit < 8 * disk_.file->size(); ++bit) {
     MemoryDisk damaged = disk_;
@@ -146,13 +146,13 @@ TEST_F(LogTest, DamageInTheMiddleSparesOtherControllersAndLaterStarts) {
   const std::size_t second_save = disk_.file->size();
   save(log_, kPump, 2);
   save(log_, kPump, 3);
-  log_.put_start(kPump, kSecond);
+  log_.put_start(kPump, {kSecond});
   save(log_, kValve, 7);
   (*disk_.file)[second_save] ^= 1;
   const Log log(disk_);
   EXPECT_EQ(log.condition(), Condition::damaged);
   EXPECT_EQ(cycle_of(log, kPump), 1);
-  EXPECT_EQ(log.find(kPump)->on_disk.started, kSecond);
+  EXPECT_EQ(log.find(kPump)->on_disk.start.started, kSecond);
   EXPECT_EQ(cycle_of(log, kValve), 7);
 }
 
@@ -192,9 +192,9 @@ TEST_F(LogTest, AFullDiskKeepsTheOldStateAndCatchesUpLater) {
 }
 
 TEST_F(LogTest, RefusesAnotherVersion) {
-  disk_.file = preamble(2);
+  disk_.file = preamble(3);
   EXPECT_THAT([&] { return Log(disk_); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("memory: written in format 2")));
+              ThrowsMessage<std::runtime_error>(HasSubstr("memory: written in format 3")));
 }
 
 using FolderDiskTest = plant::Scratch;
@@ -220,6 +220,61 @@ TEST_F(FolderDiskTest, ConfirmsNothingIntoADeletedFile) {
   EXPECT_TRUE(log.flush());
   EXPECT_FALSE(log.flush());
   EXPECT_EQ(cycle_of(Log(disk), kPump), 2);
+}
+
+TEST_F(FolderDiskTest, ConfirmsNothingIntoAFileThatWasRotated) {
+  FolderDisk disk(folder_);
+  Log log(disk);
+  const std::vector<std::function<void()>> rotations{
+      [&] { std::filesystem::rename(disk.name(), disk.name() + ".1"); },
+      [&] { std::filesystem::resize_file(disk.name(), 0); },
+      [&] {
+        std::filesystem::rename(disk.name(), disk.name() + ".1");
+        std::filesystem::copy(disk.name() + ".1", disk.name());
+      }};
+  Cycle cycle = 0;
+  for (const auto& rotate : rotations) {
+    for (const bool is_idle : {false, true}) {
+      save(log, kPump, ++cycle);
+      rotate();
+      if (!is_idle) put(log, kPump, ++cycle);
+      EXPECT_TRUE(log.flush());
+      EXPECT_FALSE(log.flush());
+      EXPECT_EQ(cycle_of(Log(disk), kPump), cycle);
+    }
+  }
+}
+
+TEST_F(LogTest, AMemoryStaysInDoubtAfterDamageOrWhenTheSeatHasGone) {
+  const auto memory_of = [&](std::uint32_t controller) {
+    return Log(disk_).find(controller)->on_disk.start.memory;
+  };
+  for (const std::uint32_t controller : {kPump, kValve}) {
+    log_.put_start(controller, {.started = kFirst, .memory = wire::Memory::whole});
+  }
+  log_.doubt_all_but([](std::uint32_t controller) { return controller == kPump; });
+  ASSERT_FALSE(log_.flush());
+  EXPECT_EQ(memory_of(kPump), wire::Memory::whole);
+  EXPECT_EQ(memory_of(kValve), wire::Memory::partial);
+  disk_.file->front() ^= 1;
+  ASSERT_FALSE(Log(disk_).flush());
+  EXPECT_EQ(Log(disk_).condition(), Condition::intact);
+  EXPECT_EQ(memory_of(kPump), wire::Memory::damaged);
+}
+
+TEST_F(LogTest, AStateOfAnotherBirthGoesToALogOfItsOwn) {
+  log_.put_start(kPump, {kSecond});
+  save(log_, kPump, 5);
+  log_.put_start(kPump, {.started = kFirst, .birth = 99});
+  ASSERT_FALSE(log_.flush());
+  EXPECT_TRUE(log_.has_set_aside());
+  EXPECT_EQ(cycle_of(Log(disk_), kPump), 0);
+  EXPECT_EQ(Log(disk_).find(kPump)->on_disk.start.started, kFirst);
+  ASSERT_EQ(disk_.aside.size(), 1);
+  MemoryDisk aside;
+  aside.file = disk_.aside.begin()->second;
+  EXPECT_EQ(Log(aside).condition(), Condition::intact);
+  EXPECT_EQ(cycle_of(Log(aside), kPump), 5);
 }
 
 }  // namespace

@@ -78,13 +78,13 @@ TEST_F(SlotTest, ConfirmsTheLatestSaveOnceAndOnlyAfterTheFlush) {
   EXPECT_FALSE(slot_->restore({}));
   ASSERT_TRUE(slot_->save({{Epoch{8}, 99}}, state_with(41), 10s));
   ASSERT_TRUE(slot_->save(kCheckpoint, state_with(42), 10s));
-  slot_->save_start(Epoch{8});
+  slot_->save_start({Epoch{8}});
   EXPECT_EQ(restored("Count"), "42");
   EXPECT_FALSE(slot_->take_saved());
   EXPECT_FALSE(slot_->take_start_saved());
   flush();
   EXPECT_EQ(slot_->take_saved(), kCheckpoint);
-  EXPECT_EQ(slot_->take_start_saved(), Epoch{8});
+  EXPECT_EQ(slot_->take_start_saved(), replica::StartRecord{Epoch{8}});
   EXPECT_FALSE(slot_->take_saved());
   EXPECT_FALSE(slot_->take_start_saved());
 }

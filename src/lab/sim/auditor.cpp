@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
 #include <utility>
 
 #include "lab/sim/describe.hpp"
@@ -88,10 +89,18 @@ void Auditor::read(const verify::ClientRead& answer, wire::Cycle released_before
   });
 }
 
+void Auditor::confirmed(std::uint32_t controller, wire::Cycle cycle, std::uint8_t copies) {
+  for (wire::Cycle& last : confirmed_[controller] | std::views::take(copies)) {
+    last = std::max(last, cycle);
+  }
+}
+
 void Auditor::resumed(std::uint32_t controller, wire::Cycle cycle, bool forced) {
   ++resumes_;
-  if (forced) confirmed_[controller] = std::min(confirmed_[controller], cycle);
-  require(!disks_sound_ || cycle >= confirmed_[controller], "a resume lost a confirmed write");
+  for (wire::Cycle& last : confirmed_[controller] | std::views::drop(forced ? 0 : failed_disks_)) {
+    require(forced || cycle >= last, "a resume lost a confirmed write");
+    last = std::min(last, cycle);
+  }
 }
 
 bool Auditor::require(bool condition, std::string_view failure) {

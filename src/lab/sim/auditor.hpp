@@ -55,11 +55,9 @@ class Auditor {
   /// `released_before` is what `last_released` gave when the client asked.
   void read(const verify::ClientRead& answer, wire::Cycle released_before);
   /// A write was confirmed as being on disk, in this cycle.
-  void confirmed(std::uint32_t controller, wire::Cycle cycle) {
-    confirmed_[controller] = std::max(confirmed_[controller], cycle);
-  }
-  /// A disk has lost what it had confirmed.
-  void excuse_lost_writes() { disks_sound_ = false; }
+  void confirmed(std::uint32_t controller, wire::Cycle cycle, std::uint8_t copies);
+  /// So many disks may have lost what they had confirmed.
+  void excuse_lost_writes(std::size_t disks) { failed_disks_ = std::max(failed_disks_, disks); }
   /// An operator restarted the controller from this cycle's state.
   void resumed(std::uint32_t controller, wire::Cycle cycle, bool forced);
   [[nodiscard]] std::uint32_t resumes() const { return resumes_; }
@@ -85,14 +83,15 @@ class Auditor {
   std::array<std::uint64_t, replica::kMilestones> milestones_{};
   std::vector<wire::Cycle> released_;
   std::vector<wire::Cycle> applied_;
-  std::vector<wire::Cycle> confirmed_;
+  /// By controller, the last write that at least one disk has confirmed, and at least two.
+  std::vector<std::array<wire::Cycle, 2>> confirmed_;
   /// The last of each controller, by its id.
   std::map<std::uint32_t, Change> changes_;
   /// The last scan of each, and its program's time.
   std::map<std::uint32_t, std::pair<wire::ScanId, Duration>> times_;
   std::uint64_t flagged_outputs_ = 0;
   Duration last_claim_{};
-  bool disks_sound_ = true;
+  std::size_t failed_disks_ = 0;
   std::uint32_t resumes_ = 0;
   /// The last scans of runs that ended cleanly, by controller id.
   std::set<std::pair<std::uint32_t, wire::Cycle>> endings_;

@@ -127,7 +127,11 @@ void Client::complete(const Request& request) {
   ++attempt_;
   if (request.kind == Request::Kind::write) {
     if (!request.bytes.empty()) writes_.back().told.confirmed = request.scan;
-    world_.auditor().confirmed(controller_, request.scan.cycle);
+    world_.auditor().confirmed(controller_, request.scan.cycle, request.copies);
+    const bool has_spare =
+        described_.seats.size() > 2 && world_.layout().get() == &world_.setup().plant;
+    world_.auditor().require(request.bytes.empty() || !has_spare || request.copies > 1,
+                             "one disk confirmed a write");
   }
   operation_.reset();
   world_.timeline().after(between(random_, {}, 4 * described_.period), [this] { begin(); });

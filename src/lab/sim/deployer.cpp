@@ -108,7 +108,7 @@ void Deployer::ask(std::uint32_t controller) {
   const auto answered = [this, controller, final, revision = revision_](Outcome outcome,
                                                                         const Request& request) {
     if (outcome != Outcome::done) return;
-    world_.auditor().confirmed(controller, request.scan.cycle);
+    world_.auditor().confirmed(controller, request.scan.cycle, request.copies);
     if (!final || revision != revision_) return;
     unconfirmed_.erase(controller);
     changing_.erase(controller);

@@ -87,10 +87,11 @@ std::string text(const wire::Survey& m) {
 }
 
 std::string text(const wire::Report& m) {
-  return fmt::format("report started={} stored={}{}{}{}{}{}", number(m.started), describe(m.stored),
-                     flag(m.stored_final, " final"), flag(m.live, " live"),
+  return fmt::format("report started={} stored={}{}{}{}{}{}{}{}", number(m.started),
+                     describe(m.stored), flag(m.stored_final, " final"), flag(m.live, " live"),
                      flag(m.starting, " starting"), flag(m.willing, " willing"),
-                     flag(m.start_saved, " saved"));
+                     flag(m.start_saved, " saved"), flag(m.disk.idle, " idle"),
+                     name(m.disk.memory, {"", " partial", " damaged"}));
 }
 
 std::string text(const wire::Want& m) {

@@ -39,6 +39,7 @@ class Disk {
   [[nodiscard]] const Contents& contents() const { return medium_.file; }
   void replace(Contents contents) { medium_.file = std::move(contents); }
   void flip_a_bit();
+  [[nodiscard]] std::size_t states_set_aside() const { return medium_.aside.size(); }
 
  private:
   /// Small, so that short runs rewrite the log too.

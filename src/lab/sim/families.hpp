@@ -19,6 +19,8 @@ void run_storm(Trial& trial);
 void run_restarts(Trial& trial);
 /// A forced resume replaces a run whose copies are only out of reach. They come back in a storm.
 void run_revenants(Trial& trial);
+/// A host misses a run and another boots late, or a start is slow and interrupted.
+void run_late_boots(Trial& trial);
 /// Hosts come and go with no fault, which must cost no degraded scan.
 void run_growth(Trial& trial);
 /// Spells of storm, and stops of the whole plant, with time between them for seats to move.

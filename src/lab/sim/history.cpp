@@ -138,6 +138,7 @@ constexpr std::array kFamilies{
     Family{"throng", with_many_couplers_in_haste, run_storm_or_restarts},
     Family{"links", with_links, run_fault_or_losses},
     Family{"tangle", with_any_links, run_storm_or_restarts},
+    Family{"boot", with_spare, run_late_boots},
 };
 
 Shape draw_shape(Random& random) {

@@ -36,6 +36,12 @@ class Storm {
   /// Hides a minority of hosts, the owner among them, and resumes the controllers without them.
   /// Returns how much longer they stay hidden.
   Duration supersede();
+  /// Stops the plant, and runs it for a while without one host.
+  void run_without(std::uint32_t absent);
+  /// Starts all hosts that are down, one of them seconds after the rest.
+  void boot_with_one_late();
+  /// Stops the plant, and starts it on slow disks while hosts stall or are stopped.
+  void interrupt_start();
 
  private:
   struct Blow {
@@ -71,6 +77,8 @@ class Storm {
   /// The one host whose disk may forget. If most disks forget, nothing can know of a former run.
   std::uint32_t frail_;
   Disk::Contents backup_;
+  /// A disk that is put back cannot know it. So that must not happen to one of a bare majority.
+  bool may_be_old_ = true;
   /// Copies that were destroyed, or that are about to be.
   std::uint32_t losses_ = 0;
   bool disks_sound_ = true;
@@ -90,10 +98,9 @@ std::uint32_t Storm::draw_host() {
 void Storm::revive(std::uint32_t host) {
   Host& target = world_.host(host);
   if (target.up()) return;
-  // A seat that gets another host has a disk that forgot already.
-  const bool may_forget = host == frail_ && trial_.shape.reshapes == Deploys::none;
-  if (may_forget && world_.host_count() > 2 && random_.chance(0.5)) {
-    const std::uint64_t fate = random_.below(3);
+  if (host == frail_ && world_.host_count() > 2 && random_.chance(0.5)) {
+    std::uint64_t fate = random_.below(3);
+    if (fate == 1 && !may_be_old_) fate = 0;
     trial_.tell(fmt::format("h{}'s disk is {}", host, std::array{"empty", "old", "damaged"}[fate]));
     if (fate == 2) {
       target.disk().flip_a_bit();
@@ -102,7 +109,8 @@ void Storm::revive(std::uint32_t host) {
     }
     ++losses_;
     disks_sound_ = false;
-    world_.auditor().excuse_lost_writes();
+    // A seat that gets another host loses its disk too.
+    world_.auditor().excuse_lost_writes(trial_.shape.reshapes == Deploys::none ? 1 : 2);
   }
   target.start();
 }
@@ -213,8 +221,7 @@ Duration Storm::supersede() {
   const std::uint64_t others = (bit(world_.host_count()) - 1) & ~hidden;
   trial_.tell(fmt::format("hide hosts {:#b}", hidden));
   losses_ += 2;
-  // The others may be a bare majority, so the new run is forgotten if one of their disks forgets.
-  frail_ = owner;
+  may_be_old_ = has_bit(hidden, frail_);
   backup_ = world_.host(frail_).disk().contents();
   if (std::has_single_bit(hidden)) {
     for (const std::size_t host : Bits(others)) world_.host(host).crash();
@@ -257,6 +264,52 @@ Duration Storm::supersede() {
     for (std::uint32_t i = 0; i < world_.controller_count(); ++i) world_.machine(i).reboot();
   }
   return std::max(Duration(), back_at - world_.now());
+}
+
+void Storm::run_without(std::uint32_t absent) {
+  if (!world_.stop_cleanly()) losses_ += 2;
+  may_be_old_ = frail_ == absent;
+  trial_.tell(fmt::format("a run without h{}", absent));
+  for (std::uint32_t host = 0; host < world_.host_count(); ++host) {
+    if (host != absent) world_.host(host).start();
+  }
+  world_.run_for(1500ms + trial_.periods(20));
+  struck_ = true;
+}
+
+void Storm::boot_with_one_late() {
+  const std::uint32_t late = random_.below(world_.host_count());
+  trial_.tell(fmt::format("h{} boots late", late));
+  for (std::uint32_t host = 0; host < world_.host_count(); ++host) {
+    if (host != late) revive(host);
+  }
+  world_.run_for(between(random_, 1s, 4s));
+  revive(late);
+}
+
+void Storm::interrupt_start() {
+  if (!world_.stop_cleanly()) losses_ += 2;
+  trial_.tell("a start on slow disks");
+  const Duration delay = one_of<Duration>(random_, {20ms, 500ms, 6s});
+  for (std::uint32_t host = 0; host < world_.host_count(); ++host) {
+    world_.host(host).disk().set_delay(delay);
+  }
+  for (std::uint64_t steps = 1 + random_.below(5); steps > 0; --steps) {
+    world_.start_hosts();
+    world_.run_for(between(random_, {}, delay / 2));
+    // From then on it is a run, which other families strike.
+    for (std::uint32_t i = 0; i < world_.controller_count(); ++i) {
+      if (world_.owner(i)) return;
+    }
+    const std::uint32_t host = random_.below(world_.host_count());
+    const bool stalls = random_.chance(0.4);
+    trial_.tell(stalls ? fmt::format("h{} stalls", host) : "all are stopped");
+    if (stalls) {
+      world_.host(host).freeze(between(random_, {}, 3s));
+    } else if (!world_.stop_cleanly()) {
+      losses_ += 2;
+    }
+  }
 }
 
 /// Runs until some copy claims, takes over or pairs, so that the next blow strikes the recovery.
@@ -413,6 +466,19 @@ void run_revenants(Trial& trial) {
   const Duration hidden_for = storm.supersede();
   trial.world.run_for(hidden_for + trial.draw_length(30));
   storm.rage(trial.world.random().below(8));
+  storm.recover();
+}
+
+void run_late_boots(Trial& trial) {
+  Storm storm(trial);
+  Random& random = trial.world.random();
+  if (random.chance(0.4)) {
+    storm.interrupt_start();
+  } else {
+    storm.run_without(random.below(trial.shape.hosts));
+    storm.stop_plant();
+    storm.boot_with_one_late();
+  }
   storm.recover();
 }
 

@@ -249,10 +249,10 @@ bool Worker::save(std::uint32_t controller, const replica::Checkpoint& checkpoin
   return host_.disk_.slot(controller).save(checkpoint, state, time_);
 }
 
-void Worker::save_start(std::uint32_t controller, wire::Epoch epoch) {
+void Worker::save_start(std::uint32_t controller, const replica::StartRecord& record) {
   const Running simulator(false);
   affect([this] { host_.disk_.flush_soon(); });
-  host_.disk_.slot(controller).save_start(epoch);
+  host_.disk_.slot(controller).save_start(record);
 }
 
 std::optional<replica::Restored> Worker::restore(std::uint32_t controller) {
@@ -265,7 +265,7 @@ void Worker::take_confirmations() {
     for (const auto& [index, seat] : seats_) {
       const std::uint32_t id = host_.around_.setup.plant.controllers[index].id;
       store::Slot& slot = host_.disk_.slot(id);
-      if (const auto epoch = slot.take_start_saved()) lane.on_start_saved(id, *epoch);
+      if (const auto record = slot.take_start_saved()) lane.on_start_saved(id, *record);
       if (const auto checkpoint = slot.take_saved()) lane.on_saved(id, *checkpoint);
     }
   });

@@ -62,7 +62,7 @@ class Worker final : Socket, replica::Platform, replica::Observer {
   void send(std::span<const wire::Datagram> datagrams) override;
   bool save(std::uint32_t controller, const replica::Checkpoint& checkpoint,
             ByteView state) override;
-  void save_start(std::uint32_t controller, wire::Epoch epoch) override;
+  void save_start(std::uint32_t controller, const replica::StartRecord& record) override;
   std::optional<replica::Restored> restore(std::uint32_t controller) override;
 
   void started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,

@@ -189,8 +189,38 @@ struct Dismissed {
   }
 };
 
+/// Names a first run, and all that descend from it, by when it began. Epochs of different births
+/// cannot be compared. 0 for a seat that knows of no run, and for runs begun before births had
+/// names.
+using Birth = std::uint64_t;
+
+/// Whether a seat's disk has every start that the seat has agreed to.
+enum class Memory : std::uint8_t {
+  whole,
+  /// It is new, or was torn, or another host has had the seat.
+  partial,
+  /// It has lost something.
+  damaged,
+  last = damaged,
+};
+
+/// An even ticket asks for all of Report::Disk. Hosts of release 0.4.0 draw odd ones.
+constexpr bool asks_for_details(std::uint32_t ticket) {
+  return ticket != 0 && ticket % 2 == 0;
+}
+
 /// Asks a seat what it has. With `start`, also asks it to record that a run starts in that epoch.
 struct Survey {
+  struct Descent {
+    /// Of `start` and `known_start`.
+    Birth birth = 0;
+    /// The seat has reported another birth, and is to set that aside.
+    bool displaces = false;
+
+    bool operator==(const Descent&) const = default;
+    static void fields(auto& m, auto& io) { io(m.birth, m.displaces); }
+  };
+
   static constexpr Kind kKind = Kind::survey;
   SeatIndex seat = 0;
   std::uint32_t ticket = 0;
@@ -199,11 +229,31 @@ struct Survey {
   Epoch known_start{};
   /// The program that an owner is looking for a standby for.
   Digest edition;
+  Descent descent;
 
-  static void fields(auto& m, auto& io) { io(m.seat, m.ticket, m.start, m.known_start, m.edition); }
+  static void fields(auto& m, auto& io) {
+    io(m.seat, m.ticket, m.start, m.known_start, m.edition);
+    io.trailer(m.descent);
+  }
 };
 
 struct Report {
+  struct Disk {
+    /// Of all the epochs in the report.
+    Birth birth = 0;
+    Memory memory = Memory::whole;
+    // The rest only if the survey asks for details.
+    /// How many seats the controller had when this one last took part. 0 if not known.
+    std::uint8_t seats = 0;
+    /// It is `live` only because it is recording a start of its own.
+    bool recording = false;
+    /// It has been up ever since it agreed to `started`, and has had no part in any scan since.
+    bool idle = false;
+
+    bool operator==(const Disk&) const = default;
+    static void fields(auto& m, auto& io) { io(m.birth, m.memory, m.seats, m.recording, m.idle); }
+  };
+
   static constexpr Kind kKind = Kind::report;
   SeatIndex seat = 0;
   std::uint32_t ticket = 0;
@@ -217,16 +267,18 @@ struct Report {
   /// The newest start that it has agreed to, and whether its disk has that yet.
   Epoch started{};
   bool start_saved = false;
-  /// A start of its own that never ran.
+  /// A start of its own that never ran. Nor did any of its own since its stored state.
   Epoch abandoned{};
   /// Its stored state, the highest epoch known then, and whether the run ended with it.
   ScanId stored;
   Epoch stored_epoch{};
   bool stored_final = false;
+  Disk disk;
 
   static void fields(auto& m, auto& io) {
     io(m.seat, m.ticket, m.live, m.starting, m.willing, m.program, m.started, m.start_saved,
        m.abandoned, m.stored, m.stored_epoch, m.stored_final);
+    io.trailer(m.disk);
   }
 };
 

@@ -24,6 +24,12 @@ bool can_change(const Request& request, const Ledger& ledger, const Edition& new
   return request.change->to == newest.id && newest.id != ledger.edition;
 }
 
+/// Commands, forces and deploys must work however few copies are left.
+bool writes_values(const Request& request) {
+  return request.kind == Request::Kind::write && request.command == RunCommand::none &&
+         !request.bytes.empty();
+}
+
 /// For a write whose id the ledger lacks.
 MaybeOutcome refusal_of(const Request& request, const Ledger& ledger) {
   if (request.anchor && !has_anchor(ledger, *request.anchor)) return Outcome::forgotten;
@@ -58,7 +64,9 @@ void Clients::finish_where(auto&& outcome_of) {
 }
 
 Clients::~Clients() {
-  finish_where([](Entry&) { return Outcome::not_owner; });
+  finish_where([](Entry& entry) {
+    return entry.stage == Stage::lacks_standby ? Outcome::no_standby : Outcome::not_owner;
+  });
 }
 
 void Clients::submit(Request& request) {
@@ -80,6 +88,20 @@ bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, bool hol
     if (hold && now < entry.held_until) entry.stage = Stage::held;
   }
   return any;
+}
+
+void Clients::hold_values(const Ledger& ledger) {
+  std::size_t count = 0;
+  finish_where([&](Entry& entry) -> MaybeOutcome {
+    const Request& request = *entry.request;
+    if (entry.stage != Stage::waiting || !writes_values(request) ||
+        std::ranges::count(ledger.writes, request.id) > 0 || refusal_of(request, ledger)) {
+      return std::nullopt;
+    }
+    entry.stage = Stage::lacks_standby;
+    // They must leave room for reads and commands.
+    return ++count > kMostWaiting / 4 ? MaybeOutcome(Outcome::no_standby) : std::nullopt;
+  });
 }
 
 void Clients::change_program(Image& image, const Editions& editions) {
@@ -156,9 +178,10 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
   });
 }
 
-void Clients::saved(Cycle cycle, std::uint8_t copies) {
+void Clients::saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     if (entry.stage != Stage::secure || entry.request->scan.cycle > cycle) return std::nullopt;
+    if (copies < needed && writes_values(*entry.request)) return std::nullopt;
     entry.request->copies = copies;
     return Outcome::done;
   });
@@ -166,6 +189,8 @@ void Clients::saved(Cycle cycle, std::uint8_t copies) {
 
 void Clients::expire(Instant now) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
+    const Instant last_chance = std::min(entry.request->enter_by, entry.request->deadline);
+    if (entry.stage == Stage::lacks_standby && now >= last_chance) return Outcome::no_standby;
     if (entry.stage <= Stage::waiting && now > entry.request->enter_by) return Outcome::expired;
     if (now < entry.request->deadline) return std::nullopt;
     return entry.stage == Stage::secure ? Outcome::not_saved : Outcome::timed_out;
@@ -173,7 +198,9 @@ void Clients::expire(Instant now) {
 }
 
 bool Clients::want_secure_scan() const {
-  return std::ranges::any_of(entries(), [](Entry entry) { return entry.stage != Stage::secure; });
+  return std::ranges::any_of(entries(), [](const Entry& entry) {
+    return entry.stage != Stage::secure && entry.stage != Stage::lacks_standby;
+  });
 }
 
 Instant Clients::deadline() const {

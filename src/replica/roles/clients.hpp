@@ -20,6 +20,9 @@ class Clients {
   /// Whether a change to `newest` waits. If told to `hold` it, keeps it out of the next scan, until
   /// it has used up half of its time.
   bool hold_changes(const Ledger& ledger, const Edition& newest, bool hold, Instant now);
+  /// Keeps new writes of values out of the next scan, since no second disk would get them. Must
+  /// follow `hold_changes`.
+  void hold_values(const Ledger& ledger);
   /// Makes the first waiting change of program that fits the settled image, and turns away the
   /// writes that were meant for another program than the image has then.
   void change_program(Image& image, const Editions& editions);
@@ -29,8 +32,8 @@ class Clients {
   void joined(ScanId scan, Instant next_due);
   /// The image holds a secure scan.
   void secured(Image& image, ScanId scan, std::uint8_t copies);
-  /// Every copy's disk has reached `cycle`.
-  void saved(Cycle cycle, std::uint8_t copies);
+  /// The disks of so many `copies` have reached `cycle`. A write of values waits for `needed`.
+  void saved(Cycle cycle, std::uint8_t copies, std::uint8_t needed);
   void expire(Instant now);
 
   [[nodiscard]] bool empty() const { return count_ == 0; }
@@ -42,7 +45,7 @@ class Clients {
   /// Besides those, so that no number of other calls keeps a stop out.
   static constexpr std::size_t kRoomForStops = 4;
 
-  enum class Stage : std::uint8_t { held, waiting, in_scan, secure };
+  enum class Stage : std::uint8_t { lacks_standby, held, waiting, in_scan, secure };
   struct Entry {
     Request* request = nullptr;
     Stage stage = Stage::waiting;

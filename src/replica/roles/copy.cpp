@@ -6,7 +6,7 @@ Copy::Copy(Context& seat_context, Storage& seat_storage)
     : context(seat_context),
       storage(seat_storage),
       image(context.editions.newest().initial_image->size(), context.spec.io.is_large()),
-      tenure(context),
+      tenure(context, storage),
       samples(context, tenure),
       releaser(context, image),
       planner(context),
@@ -29,6 +29,19 @@ void Copy::reserve() {
 
 Cycle Copy::saved_cycle() const {
   return lineage.holds(storage.confirmed()) ? storage.confirmed().cycle : 0;
+}
+
+bool Copy::is_current(std::size_t copies) {
+  if (samples.member_heard_at(held.cycle, roster())) return true;
+  std::uint64_t members = 0;
+  for (const Rival rival : rivals.all()) members |= bit(rival.seat);
+  return tenure.vouches_for(held, copies, members, ledger());
+}
+
+bool Copy::may_scan_alone() {
+  if (!precedes_first_scan(image, held) || context.other_seats() == 0) return true;
+  if (storage.offered().scan != held) storage.save(image, {held, highest, false, true});
+  return storage.confirmed() == held;
 }
 
 Instant Copy::outputs_due() const {

@@ -107,10 +107,10 @@ struct Copy {
 
   /// No resume had replaced the run when the held scan, which so many `copies` have, was computed.
   /// If that is not known yet, it asks.
-  bool is_current(std::size_t copies) {
-    return samples.member_heard_at(held.cycle, roster()) ||
-           tenure.vouches_for(held, copies, ledger());
-  }
+  bool is_current(std::size_t copies);
+  /// Whether some disk will show that the run has scanned, though no other seat holds the scan.
+  /// If not yet, it sees to that.
+  bool may_scan_alone();
 
   /// Makes room for every edition of the seat.
   void reserve();

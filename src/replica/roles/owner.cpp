@@ -67,7 +67,8 @@ bool Owner::may_scan(Instant now) const {
   // Most standbys are back at once. A longer wait has scans that run no program and release
   // nothing, so that clients are served and ages go on.
   return now >= first_scan_by_ &&
-         (!awaits_standby() || now >= began_ + copy_.context.timing.heirs_wait);
+         (!awaits_standby() || now >= began_ + copy_.context.timing.heirs_wait) &&
+         copy_.may_scan_alone();
 }
 
 bool Owner::awaits_standby() const {
@@ -169,6 +170,7 @@ Turn Owner::scan() {
   const std::uint32_t missed = periods_missed(copy_, began);
   const bool is_idle = !final && awaits_standby();
   const CouplerSet joining = clients_.empty() ? 0 : await_couplers(edition, began);
+  if (!clients_.empty() && group_.size() + 1 < disks_needed()) clients_.hold_values(copy_.ledger());
   const Roster roster = next_roster(edition.couplers | joining, began);
   unsent_ = run_scan(copy_, clients_, {roster, final, is_idle}, began);
   if (!unsent_) return Turn::give_up;
@@ -331,10 +333,19 @@ Turn Owner::check_secure() {
   return Turn::give_up;
 }
 
+/// With a third host, one failure leaves two disks. Of two hosts the survivor must do with its own,
+/// but not when it is about to stop as well.
+std::uint8_t Owner::disks_needed() const {
+  const Context& context = copy_.context;
+  const int hosts = std::popcount(hosted_seats(context));
+  const bool is_stopping = context.services.presence == Presence::shutting_down;
+  return hosts > 2 || (hosts == 2 && is_stopping) ? 2 : 1;
+}
+
 void Owner::confirm_writes() {
   if (clients_.empty()) return;
   const Group::Saved saved = group_.saved();
-  clients_.saved(saved.cycle, saved.copies);
+  clients_.saved(saved.cycle, saved.copies, disks_needed());
 }
 
 Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {

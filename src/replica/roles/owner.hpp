@@ -54,6 +54,7 @@ class Owner {
   void stand_back(SeatIndex bidder);
   void postpone(Instant now);
   Turn check_secure();
+  [[nodiscard]] std::uint8_t disks_needed() const;
   void confirm_writes();
   void repeat_frames(Instant now);
   void review(Instant now, bool urgent);

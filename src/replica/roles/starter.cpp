@@ -11,14 +11,23 @@ constexpr Duration kGrace = 1s;
 constexpr Duration kRestartGrace = 300ms;
 constexpr Duration kRoundTime = 100ms;
 constexpr Duration kLostPause = 500ms;
+constexpr Duration kLongestPause = 1s;
+/// For a seat that only waits to hear that another has started the controller.
+constexpr Duration kLongestIdlePause = 4s;
 constexpr Duration kRecordRetry = 20ms;
-constexpr Duration kRecordTimeout = 2s;
+constexpr Duration kLongestRecordRetry = 250ms;
+/// It gives a start up if too few seats answer for this long. Slow disks only delay it.
+constexpr Duration kRecordSilence = 2s;
+/// For so long a silent seat is taken to be slow, or booting.
+constexpr Duration kPatience = 5s;
 constexpr Duration kRestartMargin = 2s;
 /// An owner's clock may gain on the calendar by one part in this many.
 constexpr std::int64_t kLeastTicksPerGain = 32;
 
-auto recency(const wire::Report& report) {
-  return std::tuple(report.stored, report.stored_final, report.stored_epoch);
+Ledger ledger_of(const Restored& restored) {
+  Ledger ledger;
+  std::memcpy(&ledger, restored.state.data(), sizeof ledger);
+  return ledger;
 }
 
 /// The highest cycle that the run of a stored state can have reached. The state's age cannot tell,
@@ -32,10 +41,9 @@ Cycle reach_of_run(const Ledger& saved, Duration calendar, Duration period) {
 }  // namespace
 
 Starter::Starter(Context& context, Storage& storage)
-    : context_(context),
-      storage_(storage),
-      grace_until_(context.now() + kGrace),
-      next_at_(context.now()) {}
+    : context_(context), storage_(storage), next_at_(context.now()), census_(context) {
+  begin_afresh(next_at_, kGrace);
+}
 
 bool Starter::is_majority(std::uint64_t seats) const {
   return 2 * static_cast<std::size_t>(std::popcount(seats)) > context_.spec.seats.size();
@@ -43,14 +51,31 @@ bool Starter::is_majority(std::uint64_t seats) const {
 
 bool Starter::heard_everyone() const {
   const std::uint64_t posts = context_.editions.newest().posts;
-  return reported_ == context_.all_seats() && (answered_ & posts) == posts;
+  return census_.reported() == context_.all_seats() && (answered_ & posts) == posts;
+}
+
+std::uint8_t Starter::awaited() const {
+  return active() && context_.now() - since_ >= kPatience ? awaited_ : 0;
+}
+
+/// Hosts that are too busy to answer must not be asked all the more.
+Duration Starter::backoff(Instant now) const {
+  return std::clamp((now - since_) / 4, kRoundTime, kLongestPause);
+}
+
+void Starter::begin_afresh(Instant now, Duration grace) {
+  ticket_ = context_.services.draw_even();
+  census_.clear();
+  answered_ = 0;
+  since_ = now;
+  grace_until_ = now + grace;
 }
 
 void Starter::restart(Request& request) {
   if (request_ != nullptr || recording()) return request.finish(Outcome::busy);
   request_ = &request;
   const Instant now = context_.now();
-  grace_until_ = now + kRestartGrace;
+  begin_afresh(now, kRestartGrace);
   survey(now);
 }
 
@@ -59,63 +84,82 @@ void Starter::rest() {
   phase_ = Phase::resting;
   lost_ = false;
   seen_run_ = true;
+  awaited_ = 0;
+  rival_heard_at_ = Instant::min();
 }
 
 void Starter::wake() {
   if (active()) return;
   phase_ = Phase::pausing;
   next_at_ = context_.now();
-  grace_until_ = next_at_ + kRestartGrace;
+  begin_afresh(next_at_, kRestartGrace);
+}
+
+void Starter::answer(Outcome outcome) {
+  if (request_ != nullptr) std::exchange(request_, nullptr)->finish(outcome);
 }
 
 void Starter::pause(Instant until, Outcome outcome) {
-  if (recording()) abandoned_ = start_;
-  if (request_ != nullptr) std::exchange(request_, nullptr)->finish(outcome);
+  if (recording()) {
+    // A resume hides the start of the lost run, so it must never be passed over.
+    if (!lost_) storage_.abandon(start_);
+    ticket_ = context_.services.draw_even();
+  }
+  answer(outcome);
+  census_.clear();
+  answered_ = 0;
   phase_ = Phase::pausing;
   next_at_ = until;
-}
-
-void Starter::ask() {
-  const wire::Survey survey{context_.spec.seat, ticket_, start_, known_start_};
-  for (const SeatIndex seat : Bits(context_.all_seats() & ~recorded_)) {
-    context_.to_seat(seat, survey);
-  }
+  held_until_ = Instant::min();
 }
 
 void Starter::survey(Instant now) {
   phase_ = Phase::surveying;
-  ticket_ = context_.services.draw();
-  reported_ = agreed_ = recorded_ = answered_ = 0;
-  start_ = Epoch::none;
-  // A copy of an earlier run thus ends before it can report that it is live.
-  known_start_ = storage_.latest_run();
   next_at_ = now + kRoundTime;
-  ask();
-  context_.probe(context_.segment_posts(), 0);
+  // With `known_start`, a copy of an earlier run ends before it can report that it is live.
+  const wire::Survey survey{.seat = context_.spec.seat,
+                            .ticket = ticket_,
+                            .known_start = storage_.latest_run(),
+                            .descent = {storage_.birth()}};
+  for (const SeatIndex seat : Bits(context_.all_seats())) context_.to_seat(seat, survey);
+  context_.probe(context_.segment_posts() & ~answered_, 0);
+}
+
+void Starter::on_survey(const wire::Survey& survey) {
+  if (!active() || survey.seat == context_.spec.seat) return;
+  const Instant now = context_.now();
+  if (survey.start != Epoch::none) rival_heard_at_ = now;
+  // A host has come up, or the asker has a copy.
+  if (phase_ == Phase::pausing && (has_bit(missed_, survey.seat) || survey.edition.value != 0)) {
+    missed_ &= ~bit(survey.seat);
+    held_until_ = Instant::min();
+    next_at_ = std::min(next_at_, now + kRecordRetry);
+  }
 }
 
 void Starter::on_report(const wire::Report& report) {
-  if (report.ticket != ticket_) return;
-  if (phase_ == Phase::surveying) {
-    reports_[report.seat] = report;
-    reported_ |= bit(report.seat);
-    known_start_ = std::max(known_start_, report.started);
-    highest_ = std::max({highest_, report.started, report.stored_epoch});
-    if (heard_everyone() || report.live) next_at_ = Instant::min();
-  } else if (phase_ == Phase::recording && report.started == start_) {
-    on_recording(report);
-  }
+  if (report.ticket != ticket_ || !active()) return;
+  if (recording()) return on_recording(report);
+  // One that comes after its round counts in the next. Seats check again when they record a start.
+  census_.add(report);
+  highest_ = std::max({highest_, report.started, report.abandoned, report.stored_epoch});
+  const bool runs = report.live && !report.disk.recording;
+  if (runs || (phase_ == Phase::surveying && heard_everyone())) next_at_ = Instant::min();
 }
 
 void Starter::on_recording(const wire::Report& report) {
-  if (report.stored > reports_[context_.spec.seat].stored) {
+  if (phase_ != Phase::recording || report.started != start_ || report.disk.birth != birth_) return;
+  if (report.stored > census_[context_.spec.seat].stored) {
     // A copy went on after the survey, and may have confirmed a write.
-    abandoned_ = start_;
-    return survey(context_.now());
+    const Instant now = context_.now();
+    if (!lost_) storage_.abandon(start_);
+    begin_afresh(now, kRestartGrace);
+    return survey(now);
   }
   agreed_ |= bit(report.seat);
+  agreed_lately_ |= bit(report.seat);
   if (report.start_saved) recorded_ |= bit(report.seat);
-  if (is_recorded()) next_at_ = Instant::min();
+  if (is_enough(recorded_, agreed_)) next_at_ = Instant::min();
 }
 
 void Starter::on_vote(const wire::Vote& vote) {
@@ -125,97 +169,154 @@ void Starter::on_vote(const wire::Vote& vote) {
 }
 
 void Starter::on_answer(const wire::Answer& answer) {
-  if (phase_ != Phase::surveying || answer.post >= wire::kFirstWitness) return;
+  if (!active() || recording() || answer.post >= wire::kFirstWitness) return;
   answered_ |= bit(answer.post);
   highest_ = std::max(highest_, answer.promised);
   last_applied_ = std::max(last_applied_, answer.applied);
-  if (heard_everyone()) next_at_ = Instant::min();
-}
-
-SeatIndex Starter::newest_seat() const {
-  // Among equals: the one asked to restart, else the first that would start by itself.
-  const auto merit = [&](SeatIndex seat) {
-    const bool ready = request_ != nullptr ? seat == context_.spec.seat : reports_[seat].starting;
-    return std::tuple(recency(reports_[seat]), ready);
-  };
-  SeatIndex newest = *Bits(reported_);
-  for (const SeatIndex seat : Bits(reported_)) {
-    if (merit(seat) > merit(newest)) newest = seat;
-  }
-  return newest;
-}
-
-bool Starter::provably_last(const wire::Report& newest) const {
-  if ((newest.stored && !newest.stored_final) || last_applied_ > newest.stored.cycle) return false;
-  for (const SeatIndex seat : Bits(reported_)) {
-    const Epoch started = reports_[seat].started;
-    const SeatIndex starter = wire::seat_of(started);
-    const bool never_ran = has_bit(reported_, starter) && reports_[starter].abandoned == started;
-    if (started > newest.stored_epoch && !never_ran) return false;
-  }
-  return true;
-}
-
-std::uint64_t Starter::silent_seats(std::uint64_t heard) const {
-  std::uint64_t silent = 0;
-  for (const SeatIndex seat : Bits(context_.all_seats() & ~heard)) {
-    // The disk of an empty seat has left the plant, and no waiting brings it back.
-    if (context_.address_of(seat).port != 0) silent |= bit(seat);
-  }
-  return silent;
+  if (phase_ == Phase::surveying && heard_everyone()) next_at_ = Instant::min();
 }
 
 bool Starter::needs_every_seat() const {
-  return lost_ && request_ != nullptr && !request_->force;
+  return lost_ ? request_ != nullptr && !request_->force : rests_on_everyone_;
 }
 
-bool Starter::is_recorded() const {
-  return is_majority(recorded_) && (!needs_every_seat() || silent_seats(agreed_) == 0);
+bool Starter::is_enough(std::uint64_t recorded, std::uint64_t agreed) const {
+  return is_majority(recorded) && (!needs_every_seat() || (hosted_seats(context_) & ~agreed) == 0);
+}
+
+bool Starter::gives_way(Instant now) {
+  const std::uint64_t running =
+      census_.where([](const wire::Report& each) { return each.live && !each.disk.recording; });
+  if (running != 0) {
+    // A host that comes back with an old disk must not forget that a run began.
+    storage_.note_start(census_.latest_start(running & census_.born(storage_.birth())));
+    rest();
+    return true;
+  }
+  if (census_.where([](const wire::Report& each) { return each.live; }) == 0) return false;
+  rival_heard_at_ = now;
+  lost_ = false;
+  awaited_ = 0;
+  pause(now + backoff(now), Outcome::busy);
+  return true;
+}
+
+void Starter::judge(SeatIndex newest, Instant now) {
+  const Census::Verdict verdict = census_.judge(newest);
+  const bool refuted = verdict.refuted || last_applied_ > census_[newest].stored.cycle;
+  lost_ = refuted || verdict.unproven || verdict.starters != 0;
+  rests_on_everyone_ = verdict.rests_on_everyone;
+  awaited_ = refuted ? 0 : verdict.unproven ? census_.silent() : verdict.starters;
+  undecided_ = awaited_ != 0 && (verdict.starters == 0 || now - kPatience < rival_heard_at_);
+}
+
+bool Starter::is_repeat() const {
+  if (request_ == nullptr || request_->id == 0 || !census_[context_.spec.seat].stored) return false;
+  const std::optional<Restored> found = context_.services.platform.restore(context_.spec.id);
+  return found && std::ranges::count(ledger_of(*found).writes, request_->id) > 0;
 }
 
 void Starter::conclude(Instant now) {
-  for (const SeatIndex seat : Bits(reported_)) {
-    if (!reports_[seat].live) continue;
-    // A host that comes back with an old or empty disk must not forget that a run began.
-    storage_.note_start(reports_[seat].started);
-    return rest();
-  }
+  const SeatIndex own = context_.spec.seat;
+  if (gives_way(now)) return;
   if (!heard_everyone() && now < grace_until_) return survey(now);
-  if (request_ != nullptr) request_->silent_seats = silent_seats(reported_);
-  if (!is_majority(reported_) || !has_bit(reported_, context_.spec.seat)) {
+  missed_ = census_.silent();
+  if (request_ != nullptr) request_->silent_seats = missed_;
+  if (!is_majority(census_.reported()) || !has_bit(census_.reported(), own)) {
     lost_ = lost_ || seen_run_;
-    return pause(now + kRoundTime, Outcome::too_few_hosts);
+    awaited_ = missed_;
+    return pause(now + backoff(now), Outcome::too_few_hosts);
   }
-  const SeatIndex newest = newest_seat();
-  lost_ = !provably_last(reports_[newest]);
-  if (needs_every_seat() && silent_seats(reported_) != 0) {
+  // Among equals: the one asked to restart, else the first that would start by itself.
+  const SeatIndex newest = census_.newest(
+      request_ != nullptr ? bit(own)
+                          : census_.where([](const wire::Report& each) { return each.starting; }));
+  judge(newest, now);
+  if (lost_ && needs_every_seat() && missed_ != 0) {
     return pause(now + kLostPause, Outcome::state_on_silent_host);
   }
-  if (newest == context_.spec.seat) {
-    if (context_.services.platform.is_behind(context_.spec.id)) {
-      return pause(now + kRoundTime, Outcome::behind);
-    }
-    const StartLeave leave = context_.services.platform.leave_to_start(context_.spec.id);
-    if (leave == StartLeave::not_yet) return pause(now + kRecordRetry, Outcome::busy);
-    if (leave == StartLeave::needs_consent) return pause(now + kLostPause, Outcome::needs_consent);
+  if (newest != own) {
+    if (request_ != nullptr) request_->seat = newest;
+    const bool is_idle = !lost_ && census_[newest].starting;
+    const Duration idle_pause = std::min((now - since_) / 4, kLongestIdlePause);
+    return pause(now + std::max(backoff(now), is_idle  ? idle_pause
+                                              : lost() ? kLostPause
+                                                       : 0ms),
+                 Outcome::newer_elsewhere);
   }
-  if (newest == context_.spec.seat &&
-      (request_ != nullptr || (!lost_ && reports_[newest].starting))) {
-    return begin_recording(now);
+  if (context_.services.platform.is_behind(context_.spec.id)) {
+    return pause(now + backoff(now), Outcome::behind);
   }
-  if (request_ != nullptr) request_->seat = newest;
-  pause(now + (lost_ ? kLostPause : kRoundTime), Outcome::newer_elsewhere);
+  const StartLeave leave = context_.services.platform.leave_to_start(context_.spec.id);
+  if (leave == StartLeave::not_yet) {
+    pause(now + kRecordRetry, Outcome::busy);
+    held_until_ = now + kLongestIdlePause;
+    return;
+  }
+  if (leave == StartLeave::needs_consent) return pause(now + kLostPause, Outcome::needs_consent);
+  if (is_repeat()) {
+    request_->repeated = true;
+    return pause(now + kLostPause, Outcome::done);
+  }
+  if (request_ != nullptr || (!lost_ && context_.serving())) return begin_recording(now);
+  pause(now + std::max(backoff(now), lost() ? kLostPause : 0ms), Outcome::busy);
+}
+
+wire::Birth Starter::choose_birth() const {
+  const wire::Report& own = census_[context_.spec.seat];
+  if (own.stored) return own.disk.birth;
+  const wire::Birth latest = census_.latest_birth();
+  // It tries a first run again, or must be able to supersede a copy on a silent host.
+  const bool goes_on =
+      lost_ ? missed_ != 0 && census_.latest_start(census_.reported()) != Epoch::none : latest != 0;
+  const Duration calendar = std::max(context_.services.platform.calendar(), Duration());
+  return goes_on ? latest : std::max<wire::Birth>(latest + 1, calendar.count());
 }
 
 void Starter::begin_recording(Instant now) {
   const std::uint64_t leap = lost_ ? kResumeEpochs : 0;
   start_ = wire::epoch_above(Epoch{wire::number(highest_) + leap}, context_.spec.seat);
   highest_ = start_;
+  birth_ = choose_birth();
   phase_ = Phase::recording;
-  ticket_ = context_.services.draw();
-  give_up_at_ = now + kRecordTimeout;
+  ticket_ = context_.services.draw_even();
+  agreed_ = agreed_lately_ = recorded_ = awaited_ = 0;
+  recording_since_ = now;
+  give_up_at_ = now + kRecordSilence;
   next_at_ = now + kRecordRetry;
-  ask();
+  ask_to_record();
+}
+
+void Starter::ask_to_record() {
+  for (const SeatIndex seat : Bits(context_.all_seats() & ~recorded_)) {
+    const bool reported = has_bit(census_.reported(), seat);
+    // No start that the survey did not show may be hidden by one that can be abandoned.
+    const Epoch known = reported ? census_[seat].started
+                        : lost_  ? census_.latest_start(census_.born(birth_))
+                                 : census_[context_.spec.seat].stored_epoch;
+    const bool displaces = lost_ && reported && census_[seat].disk.birth != birth_;
+    context_.to_seat(
+        seat, wire::Survey{context_.spec.seat, ticket_, start_, known, {}, {birth_, displaces}});
+  }
+}
+
+std::optional<Launch> Starter::go_on_recording(Instant now) {
+  if (is_enough(recorded_ | agreed_lately_, agreed_)) {
+    give_up_at_ = now + kRecordSilence;
+    agreed_lately_ = 0;
+  }
+  const bool is_superseded =
+      storage_.birth() == birth_ && supersedes(storage_.latest_run(), start_);
+  if (now >= give_up_at_ || is_superseded || (request_ != nullptr && now >= request_->deadline) ||
+      context_.services.presence == Presence::shutting_down) {
+    pause(now + Duration(context_.services.random.below(kLostPause.count())), Outcome::timed_out);
+    return std::nullopt;
+  }
+  next_at_ = now + kRecordRetry;
+  if (is_enough(recorded_, agreed_)) return lost_ ? fence(now) : launch();
+  next_at_ = now + std::clamp((now - recording_since_) / 4, kRecordRetry, kLongestRecordRetry);
+  ask_to_record();
+  return std::nullopt;
 }
 
 /// The first frame would do the same, but it may wait a second for a standby.
@@ -233,7 +334,7 @@ std::optional<Launch> Starter::fence(Instant now) {
 
 std::optional<Launch> Starter::launch() {
   const Spec& spec = context_.spec;
-  const ScanId stored = reports_[spec.seat].stored;
+  const ScanId stored = census_[spec.seat].stored;
   const Edition& edition = context_.editions.newest();
   const Duration calendar = context_.services.platform.calendar();
   Restored restored;
@@ -243,14 +344,15 @@ std::optional<Launch> Starter::launch() {
     std::optional<Restored> found = context_.services.platform.restore(spec.id);
     if (!found) return std::nullopt;
     restored = std::move(*found);
-    Ledger saved;
-    std::memcpy(&saved, restored.state.data(), sizeof saved);
+    const Ledger saved = ledger_of(restored);
     reach = reach_of_run(saved, calendar, spec.period);
     ledger = {.time = saved.time,
               .write_count = saved.write_count,
+              // A site names a place in one program.
+              .fault_site = saved.edition == edition.id ? saved.fault_site : UINT32_MAX,
+              .fault_kind = saved.fault_kind,
               .stopped = with_flag(saved.stopped, kStoppedForLinks, false),
               .writes = saved.writes,
-              .birth = saved.birth,
               .revision = saved.revision};
   } else {
     restored.state.resize(kLedgerBytes);
@@ -261,6 +363,10 @@ std::optional<Launch> Starter::launch() {
   if (ledger.revision < edition.provenance.stopped_by) ledger.stopped |= kStoppedByOperator;
   // It may go down, since revisions are numbered afresh once they have been deleted.
   ledger.revision = edition.provenance.revision;
+  ledger.birth = birth_;
+  if (request_ != nullptr && request_->id != 0) {
+    ledger.writes[++ledger.write_count % ledger.writes.size()] = request_->id;
+  }
   Cycle cycle = stored ? stored.cycle : spec.first_cycle - 1;
   if (lost_) {
     const std::int64_t periods =
@@ -275,8 +381,11 @@ std::optional<Launch> Starter::launch() {
     request_->scan = stored;
     request_->last_applied = last_applied_;
     request_->age = restored.age;
-    std::exchange(request_, nullptr)->finish(Outcome::done);
+    request_->displaced_seats = ~census_.born(birth_) & census_.where([](const wire::Report& each) {
+      return static_cast<bool>(each.stored);
+    });
   }
+  answer(Outcome::done);
   phase_ = Phase::resting;
   rest();
   return Launch{{start_, cycle}, std::move(restored.state), stored};
@@ -285,16 +394,14 @@ std::optional<Launch> Starter::launch() {
 std::optional<Launch> Starter::poll(Instant drained) {
   if (drained < next_at_) return std::nullopt;
   const Instant now = context_.now();
-  if (phase_ == Phase::pausing) {
-    survey(now);
-  } else if (phase_ == Phase::surveying) {
+  if (recording()) return go_on_recording(now);
+  if (phase_ == Phase::surveying) {
     conclude(now);
-  } else if (now >= give_up_at_ || supersedes(storage_.latest_run(), start_)) {
-    pause(now + Duration(context_.services.random.below(kLostPause.count())), Outcome::timed_out);
-  } else {
-    next_at_ = now + kRecordRetry;
-    if (is_recorded()) return lost_ ? fence(now) : launch();
-    ask();
+  } else if (now < held_until_ &&
+             context_.services.platform.leave_to_start(context_.spec.id) == StartLeave::not_yet) {
+    next_at_ = now + std::max(backoff(now) / 4, kRecordRetry);
+  } else if (!gives_way(now)) {
+    survey(now);
   }
   return std::nullopt;
 }

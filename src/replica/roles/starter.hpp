@@ -2,13 +2,14 @@
 //  - By itself it starts only from nothing, or from a state that provably ended the last run.
 //  - A majority of seats has the start on disk before anything is released, so that two starts
 //    exclude each other, and no older state passes for the last one again.
+//  - A start that it gives up is on record as such, so that it hides nothing and blocks nothing.
 //  - Unless forced, a resume has every confirmed write: any seat may have been left alone with one,
 //    so all of them have shown their disks and given up their copies.
 //  - A resume fences the couplers that it can reach before it says that it is done.
 #pragma once
 
-#include "net/wire/host_messages.hpp"
 #include "replica/request.hpp"
+#include "replica/roles/census.hpp"
 #include "replica/state/storage.hpp"
 
 namespace vplc::replica {
@@ -32,6 +33,7 @@ class Starter {
   /// This seat has lost touch with the run. Finds out whether the controller is lost.
   void wake();
 
+  void on_survey(const wire::Survey& survey);
   void on_report(const wire::Report& report);
   void on_answer(const wire::Answer& answer);
   void on_vote(const wire::Vote& vote);
@@ -41,53 +43,76 @@ class Starter {
   [[nodiscard]] bool active() const { return phase_ != Phase::resting; }
   [[nodiscard]] bool starting() const { return active() && !seen_run_; }
   [[nodiscard]] bool recording() const { return phase_ >= Phase::recording; }
-  [[nodiscard]] bool lost() const { return active() && lost_; }
-  [[nodiscard]] Epoch abandoned() const { return abandoned_; }
+  [[nodiscard]] bool lost() const { return active() && lost_ && (seen_run_ || !undecided_); }
+  /// The silent seats that keep it from starting, once they have had time to boot.
+  [[nodiscard]] std::uint8_t awaited() const;
 
  private:
   enum class Phase : std::uint8_t { resting, pausing, surveying, recording, fencing };
 
   [[nodiscard]] bool is_majority(std::uint64_t seats) const;
   [[nodiscard]] bool heard_everyone() const;
-  [[nodiscard]] SeatIndex newest_seat() const;
-  [[nodiscard]] bool provably_last(const wire::Report& newest) const;
-  /// Those with a host that are not among `heard`.
-  [[nodiscard]] std::uint64_t silent_seats(std::uint64_t heard) const;
+  /// A majority is not enough, because any seat may have had a later scan.
   [[nodiscard]] bool needs_every_seat() const;
-  [[nodiscard]] bool is_recorded() const;
-  void on_recording(const wire::Report& report);
-  std::optional<Launch> fence(Instant now);
-  void ask();
+  [[nodiscard]] bool is_enough(std::uint64_t recorded, std::uint64_t agreed) const;
+  [[nodiscard]] Duration backoff(Instant now) const;
+  [[nodiscard]] wire::Birth choose_birth() const;
+  /// Whether this very request has restarted the controller before.
+  [[nodiscard]] bool is_repeat() const;
+  /// Forgets what it has heard, and ignores late answers.
+  void begin_afresh(Instant now, Duration grace);
   void survey(Instant now);
+  /// Whether some seat has a copy, or is starting one. If so, this attempt is over.
+  bool gives_way(Instant now);
+  void judge(SeatIndex newest, Instant now);
   void conclude(Instant now);
   void begin_recording(Instant now);
+  void ask_to_record();
+  void on_recording(const wire::Report& report);
+  std::optional<Launch> go_on_recording(Instant now);
+  std::optional<Launch> fence(Instant now);
   std::optional<Launch> launch();
+  void answer(Outcome outcome);
   /// Ends this attempt, and the restart request if there is one.
   void pause(Instant until, Outcome outcome);
 
   Context& context_;
   Storage& storage_;
   Phase phase_ = Phase::pausing;
+  Instant next_at_;
+  /// There is no proof that the newest state is the last.
   bool lost_ = false;
+  /// Silent seats may yet give that proof.
+  bool undecided_ = false;
+  bool rests_on_everyone_ = false;
   bool seen_run_ = false;
   Request* request_ = nullptr;
+  /// When it began to look. The longer ago, the less often it asks.
+  Instant since_;
   /// Until then it waits for every seat and segment.
   Instant grace_until_;
-  Instant next_at_;
+  /// Until then it asks nobody, unless it gets leave to start.
+  Instant held_until_ = Instant::min();
+  /// When another seat was last seen to be recording a start.
+  Instant rival_heard_at_ = Instant::min();
+  Instant recording_since_;
   Instant give_up_at_;
   Instant fenced_by_;
   std::uint32_t ticket_ = 0;
-  std::array<wire::Report, kMaxSeats> reports_{};
-  std::uint64_t reported_ = 0;
-  /// Seats that have agreed to the start, and those whose disks have it.
+  Census census_;
+  /// The seats that did not answer the last survey, and those of them that it cannot do without.
+  std::uint64_t missed_ = 0;
+  std::uint64_t awaited_ = 0;
+  /// Seats that have agreed to the start, those that have said so lately, and those whose disks
+  /// have it.
   std::uint64_t agreed_ = 0;
+  std::uint64_t agreed_lately_ = 0;
   std::uint64_t recorded_ = 0;
   /// Segments that answered the survey. Each leaves the set once it is fenced.
   std::uint64_t answered_ = 0;
   Epoch highest_{};
-  Epoch known_start_{};
   Epoch start_{};
-  Epoch abandoned_{};
+  wire::Birth birth_ = 0;
   Cycle last_applied_ = 0;
 };
 

@@ -10,16 +10,26 @@ constexpr Duration kLongestRetry = 100ms;
 }  // namespace
 
 bool Tenure::leaves_no_majority(std::size_t seats) const {
-  return 2 * seats >= context_.spec.seats.size();
+  return meets_every_majority(seats, context_.spec.seats.size());
+}
+
+std::uint64_t Tenure::whole_among(std::uint64_t seats) const {
+  const std::uint64_t own = storage_.is_whole() ? bit(context_.spec.seat) : 0;
+  return seats & ((whole_ & context_.other_seats()) | own);
 }
 
 bool Tenure::trusts(std::size_t coupler, Life life, const Ledger& ledger) {
   return former_[coupler] == life || prove(met_at_, ledger);
 }
 
-bool Tenure::vouches_for(ScanId scan, std::size_t copies, const Ledger& ledger) {
+bool Tenure::vouches_for(ScanId scan, std::size_t copies, std::uint64_t members,
+                         const Ledger& ledger) {
+  // Within an epoch, a seat that has restarted reports before it becomes a member again.
+  if (std::exchange(whole_in_, scan.epoch) != scan.epoch) whole_ = 0;
+  const std::uint64_t seats = members | bit(context_.spec.seat);
+  const std::size_t doubtful = std::popcount(seats & ~whole_among(seats));
   // A seat that knows of a later run acknowledges nothing of this one.
-  if (leaves_no_majority(copies)) return true;
+  if (leaves_no_majority(copies - std::min(copies, doubtful))) return true;
   if (std::exchange(scan_, scan) != scan) scan_at_ = context_.now();
   return prove(scan_at_, ledger);
 }
@@ -42,7 +52,7 @@ void Tenure::begin_round() {
 void Tenure::ask(Instant now) {
   // With no edition every seat would answer that it is unwilling, and the standby seem to leave.
   const wire::Survey survey{.seat = context_.spec.seat, .ticket = ticket_, .edition = {edition_}};
-  for (const SeatIndex seat : Bits(context_.all_seats() & ~answered_)) {
+  for (const SeatIndex seat : Bits(context_.other_seats() & ~whole_among(answered_))) {
     context_.to_seat(seat, survey);
   }
   ask_again_at_ =
@@ -50,9 +60,14 @@ void Tenure::ask(Instant now) {
 }
 
 void Tenure::on_report(const wire::Report& report) {
+  const bool is_whole =
+      report.disk.memory == wire::Memory::whole && report.disk.birth == storage_.birth();
+  whole_ = is_whole ? whole_ | bit(report.seat) : whole_ & ~bit(report.seat);
   if (ask_again_at_ == kNever || report.ticket != ticket_) return;
   answered_ |= bit(report.seat);
-  if (!leaves_no_majority(std::popcount(answered_))) return;
+  // If no seat knows of a resume, there is nobody left to ask.
+  const bool heard_all = (hosted_seats(context_) & ~answered_) == 0;
+  if (!heard_all && !leaves_no_majority(std::popcount(whole_among(answered_)))) return;
   proven_at_ = asked_at_;
   ask_again_at_ = kNever;
   if (wanted_at_ > proven_at_) begin_round();

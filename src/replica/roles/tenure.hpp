@@ -1,19 +1,19 @@
 // An owner's proof that no resume has replaced its run. A resume needs a majority of the seats to
 // record it. So none had begun when the owner asked, if the seats that then knew of none leave no
-// majority over. It keeps these invariants:
+// majority over, and their memories are whole. It keeps these invariants:
 //  - A coupler's life is trusted only if it was seen before such a proof. It therefore remembers
 //    every later run that has spoken to it.
 //  - A scan is vouched for only by such a proof, or by a trusted life.
 #pragma once
 
-#include "net/wire/host_messages.hpp"
-#include "replica/context.hpp"
+#include "replica/roles/census.hpp"
+#include "replica/state/storage.hpp"
 
 namespace vplc::replica {
 
 class Tenure {
  public:
-  explicit Tenure(Context& context) : context_(context) {}
+  Tenure(Context& context, const Storage& storage) : context_(context), storage_(storage) {}
 
   /// A coupler has answered with a life that is not in the roster.
   void meet_stranger() { met_at_ = context_.now(); }
@@ -23,8 +23,9 @@ class Tenure {
   bool trusts(std::size_t coupler, Life life, const Ledger& ledger);
   /// The roster is about to lose this member, which may come back without a proof.
   void remember(std::size_t coupler, Life life) { former_[coupler] = life; }
-  /// Whether the seats vouch for this scan, which `copies` of them hold. If not, it asks them.
-  bool vouches_for(ScanId scan, std::size_t copies, const Ledger& ledger);
+  /// Whether the seats vouch for this scan, which `copies` of them hold. Those are this seat and
+  /// some of `members`. If not, it asks them.
+  bool vouches_for(ScanId scan, std::size_t copies, std::uint64_t members, const Ledger& ledger);
 
   /// Only for a report that knows of no later run.
   void on_report(const wire::Report& report);
@@ -33,12 +34,15 @@ class Tenure {
 
  private:
   [[nodiscard]] bool leaves_no_majority(std::size_t seats) const;
+  /// Those of `seats` that are known to have forgotten no resume.
+  [[nodiscard]] std::uint64_t whole_among(std::uint64_t seats) const;
   /// Whether there is a proof from that time on. If not, it seeks one.
   bool prove(Instant since, const Ledger& ledger);
   void begin_round();
   void ask(Instant now);
 
   Context& context_;
+  const Storage& storage_;
   std::array<Life, kMaxCouplersPerController> former_{};
   Instant met_at_ = Instant::min();
   /// The scan that clients last waited for, and since when.
@@ -51,6 +55,9 @@ class Tenure {
   std::uint64_t edition_ = 0;
   std::uint32_t ticket_ = 0;
   std::uint64_t answered_ = 0;
+  /// The seats whose last report was of a whole memory.
+  std::uint64_t whole_ = 0;
+  Epoch whole_in_{};
 };
 
 }  // namespace vplc::replica

@@ -12,6 +12,8 @@ constexpr Duration kSaveRetry = 5ms;
 }  // namespace
 
 void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
+  if (precedes_first_scan(image, scan)) return adopt(image.ledger().birth);
+  idle_ = false;
   const bool urgent = image.ledger().write_count != offered_writes_;
   if (scan != offered_.scan && (urgent || now + context_.timing.period > next_save_)) {
     save(image, {.scan = scan, .epoch = epoch, .urgent = urgent});
@@ -19,7 +21,9 @@ void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
 }
 
 void Storage::save(const Image& image, const Checkpoint& checkpoint) {
+  adopt(image.ledger().birth);
   waiting_ = checkpoint;
+  waiting_.birth = birth();
   retry(image);
 }
 
@@ -43,10 +47,54 @@ Cycle Storage::writes_kept_from(const Image& image) const {
                                                        : std::numeric_limits<Cycle>::max();
 }
 
+void Storage::on_saved(const Checkpoint& checkpoint) {
+  if (checkpoint.birth == birth()) confirmed_ = checkpoint;
+}
+
 void Storage::note_start(Epoch epoch) {
-  if (epoch <= started_) return;
-  started_ = epoch;
-  context_.services.platform.save_start(context_.spec.id, epoch);
+  if (epoch <= started()) return;
+  start_.started = epoch;
+  idle_ = false;
+  save_start();
+}
+
+void Storage::agree_to(Epoch start, wire::Birth birth) {
+  const Epoch abandoned = start_.abandoned;
+  adopt(birth);
+  // It may have given up this very start, before its own request came.
+  if (abandoned <= start) start_.abandoned = abandoned;
+  make_whole(start);
+  idle_ = true;
+  // The run's first scan is to be saved at once.
+  next_save_ = Instant::min();
+}
+
+void Storage::abandon(Epoch start) {
+  start_.abandoned = start;
+  save_start();
+}
+
+void Storage::adopt(wire::Birth birth) {
+  if (birth == start_.birth) return;
+  start_ = {.birth = birth};
+  offered_ = confirmed_ = {};
+  offered_writes_ = 0;
+  idle_ = false;
+  next_save_ = Instant::min();
+  retry_at_ = kNever;
+  save_start();
+}
+
+void Storage::recall(Epoch start) {
+  idle_ = false;
+  make_whole(start);
+}
+
+void Storage::make_whole(Epoch start) {
+  start_.started = std::max(started(), start);
+  start_.memory = wire::Memory::whole;
+  start_.seats = static_cast<std::uint8_t>(context_.spec.seats.size());
+  save_start();
 }
 
 }  // namespace vplc::replica

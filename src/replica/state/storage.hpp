@@ -5,6 +5,11 @@
 
 namespace vplc::replica {
 
+/// Whether the image is as a start made it. It then has nothing that the start's disk lacks.
+inline bool precedes_first_scan(const Image& image, ScanId scan) {
+  return image.ledger().unrun != 0 && scan.cycle == image.ledger().run_from;
+}
+
 /// What one seat has given its disk, and what the disk has confirmed.
 class Storage {
  public:
@@ -12,8 +17,8 @@ class Storage {
       : context_(context),
         offered_(on_disk.checkpoint),
         confirmed_(on_disk.checkpoint),
-        started_(on_disk.started),
-        confirmed_start_(on_disk.started) {}
+        start_(on_disk.start),
+        confirmed_start_(on_disk.start) {}
 
   /// Saves the image if it has new client writes, or the last save is getting old.
   void keep(const Image& image, ScanId scan, Epoch epoch, Instant now);
@@ -24,26 +29,48 @@ class Storage {
   /// The image no longer holds the scan that is waiting for a retry.
   void cancel_retry() { retry_at_ = kNever; }
 
+  /// Some seat has agreed to this start.
   void note_start(Epoch epoch);
-  void on_saved(const Checkpoint& checkpoint) { confirmed_ = checkpoint; }
-  void on_start_saved(Epoch epoch) { confirmed_start_ = std::max(confirmed_start_, epoch); }
+  /// This seat agrees to it.
+  void agree_to(Epoch start, wire::Birth birth);
+  /// A start of its own, from the end of the last run, will never run.
+  void abandon(Epoch start);
+  /// Sets aside all that it knows, if that is of another birth.
+  void adopt(wire::Birth birth);
+  /// It has learnt the latest start that it may have agreed to and forgotten.
+  void recall(Epoch start);
+  /// This seat may have a part in a scan from now on.
+  void end_idleness() { idle_ = false; }
+  void on_saved(const Checkpoint& checkpoint);
+  void on_start_saved(const StartRecord& record) { confirmed_start_ = record; }
 
   [[nodiscard]] const Checkpoint& offered() const { return offered_; }
   [[nodiscard]] ScanId confirmed() const { return confirmed_.scan; }
   /// A stored scan from this cycle on has all of the image's writes.
   [[nodiscard]] Cycle writes_kept_from(const Image& image) const;
-  [[nodiscard]] Epoch started() const { return started_; }
+  [[nodiscard]] const StartRecord& start() const { return start_; }
+  [[nodiscard]] Epoch started() const { return start_.started; }
+  [[nodiscard]] wire::Birth birth() const { return start_.birth; }
+  [[nodiscard]] bool is_whole() const { return start_.memory == wire::Memory::whole; }
+  /// See wire::Report::Disk::idle.
+  [[nodiscard]] bool idle() const { return idle_; }
   /// An epoch of the latest run that this seat knows of.
-  [[nodiscard]] Epoch latest_run() const { return std::max(started_, offered_.scan.epoch); }
-  [[nodiscard]] bool start_confirmed() const { return confirmed_start_ == started_; }
+  [[nodiscard]] Epoch latest_run() const { return std::max(started(), offered_.scan.epoch); }
+  [[nodiscard]] bool start_confirmed() const {
+    return confirmed_start_.started == started() && confirmed_start_.birth == birth();
+  }
 
  private:
+  void make_whole(Epoch start);
+  void save_start() { context_.services.platform.save_start(context_.spec.id, start_); }
+
   Context& context_;
   Checkpoint offered_;
   Checkpoint confirmed_;
   Checkpoint waiting_;
-  Epoch started_;
-  Epoch confirmed_start_;
+  StartRecord start_;
+  StartRecord confirmed_start_;
+  bool idle_ = false;
   std::uint64_t offered_writes_ = 0;
   /// The first cycle that was offered with that many.
   Cycle writes_offered_in_ = 0;

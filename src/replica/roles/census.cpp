@@ -1,0 +1,115 @@
+#include "replica/roles/census.hpp"
+
+#include "replica/state/runs.hpp"
+
+namespace vplc::replica {
+
+using wire::Memory;
+using wire::Report;
+
+std::uint64_t hosted_seats(const Context& context) {
+  std::uint64_t seats = 0;
+  for (const SeatIndex seat : Bits(context.all_seats())) {
+    if (context.address_of(seat).port != 0) seats |= bit(seat);
+  }
+  return seats;
+}
+
+void Census::add(const Report& report) {
+  reports_[report.seat] = report;
+  reported_ |= bit(report.seat);
+}
+
+std::uint64_t Census::born(wire::Birth birth) const {
+  return where([&](const Report& report) { return report.disk.birth == birth; });
+}
+
+std::uint64_t Census::whole(wire::Birth birth) const {
+  return born(birth) &
+         where([](const Report& report) { return report.disk.memory == Memory::whole; });
+}
+
+Epoch Census::latest_start(std::uint64_t seats) const {
+  Epoch latest{};
+  for (const SeatIndex seat : Bits(seats)) latest = std::max(latest, reports_[seat].started);
+  return latest;
+}
+
+wire::Birth Census::latest_birth() const {
+  wire::Birth latest = 0;
+  for (const SeatIndex seat : Bits(reported_)) latest = std::max(latest, reports_[seat].disk.birth);
+  return latest;
+}
+
+SeatIndex Census::newest(std::uint64_t preferred) const {
+  const auto merit = [&](SeatIndex seat) {
+    const Report& report = reports_[seat];
+    const bool has_state = static_cast<bool>(report.stored);
+    return std::tuple(has_state, has_state ? report.disk.birth : 0, report.stored,
+                      report.stored_final, report.stored_epoch, has_bit(preferred, seat));
+  };
+  SeatIndex best = *Bits(reported_);
+  for (const SeatIndex seat : Bits(reported_)) {
+    if (merit(seat) > merit(best)) best = seat;
+  }
+  return best;
+}
+
+bool Census::was_abandoned(const Report& witness, bool any_birth) const {
+  const Report& starter = reports_[wire::seat_of(witness.started)];
+  if (!any_birth && starter.disk.birth != witness.disk.birth) return false;
+  // A host of release 0.4.0 speaks of one start alone.
+  const bool covers_earlier = starter.disk.seats != 0 || starter.disk.birth != 0;
+  return wire::seat_of(starter.abandoned) == starter.seat &&
+         (covers_earlier ? starter.abandoned >= witness.started
+                         : starter.abandoned == witness.started);
+}
+
+/// A run's first scan goes to another seat, or else waits until its owner's disk has the run.
+bool Census::died_idle(const Report& witness) const {
+  const SeatIndex starter = wire::seat_of(witness.started);
+  const std::uint64_t others = context_.all_seats() & ~bit(starter);
+  const std::uint64_t idle = born(witness.disk.birth) & where([&](const Report& report) {
+                               return report.disk.idle && report.started == witness.started;
+                             });
+  return others != 0 && (others & ~idle) == 0 && has_bit(whole(witness.disk.birth), starter);
+}
+
+bool Census::is_vouched_for(const Report& newest) const {
+  if (!newest.stored) return silent() == 0;
+  std::size_t seats = context_.spec.seats.size();
+  // Seats that were added since cannot have had a majority of the last run's.
+  if (silent() == 0 && newest.disk.seats != 0) {
+    seats = std::min<std::size_t>(seats, newest.disk.seats);
+  }
+  return meets_every_majority(std::popcount(whole(newest.disk.birth)), seats);
+}
+
+Census::Verdict Census::judge(SeatIndex seat) const {
+  const Report& newest = reports_[seat];
+  const bool is_first = !newest.stored;
+  Verdict verdict{.refuted = !is_first && !newest.stored_final,
+                  .unproven = !is_vouched_for(newest)};
+  for (const SeatIndex each : Bits(reported_)) {
+    const Report& report = reports_[each];
+    if (is_first && report.disk.memory == Memory::damaged) verdict.refuted = true;
+    if (!is_first && report.disk.birth != newest.disk.birth) {
+      if (report.stored || report.disk.birth > newest.disk.birth) verdict.refuted = true;
+      continue;
+    }
+    if (report.started <= newest.stored_epoch) continue;
+    const SeatIndex starter = wire::seat_of(report.started);
+    const bool is_resume = supersedes(report.started, newest.stored_epoch);
+    if (!has_bit(reported_, starter)) {
+      const bool may_tell = !is_resume && has_bit(silent(), starter);
+      verdict.refuted = verdict.refuted || !may_tell;
+      verdict.starters |= may_tell ? bit(starter) : 0;
+    } else if (!was_abandoned(report, is_first)) {
+      verdict.refuted = verdict.refuted || is_resume || !died_idle(report);
+      verdict.rests_on_everyone = true;
+    }
+  }
+  return verdict;
+}
+
+}  // namespace vplc::replica

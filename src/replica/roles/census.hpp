@@ -1,0 +1,67 @@
+// What the seats of a controller have reported about their disks, and what follows from that.
+//  - Only a disk whose memory is whole vouches that no later run has started.
+//  - Epochs of different births are never compared.
+#pragma once
+
+#include "replica/context.hpp"
+
+namespace vplc::replica {
+
+/// So many seats include one of every majority.
+constexpr bool meets_every_majority(std::size_t count, std::size_t seats) {
+  return 2 * count >= seats;
+}
+
+/// The seats that have a host. The disk of any other has left the plant, and no waiting brings it
+/// back.
+std::uint64_t hosted_seats(const Context& context);
+
+class Census {
+ public:
+  explicit Census(const Context& context) : context_(context) {}
+
+  void add(const wire::Report& report);
+  /// The reports can still be read, until others replace them.
+  void clear() { reported_ = 0; }
+
+  [[nodiscard]] const wire::Report& operator[](SeatIndex seat) const { return reports_[seat]; }
+  [[nodiscard]] std::uint64_t reported() const { return reported_; }
+  [[nodiscard]] std::uint64_t silent() const { return hosted_seats(context_) & ~reported_; }
+  [[nodiscard]] std::uint64_t where(const auto& test) const {
+    std::uint64_t seats = 0;
+    for (const SeatIndex seat : Bits(reported_)) seats |= test(reports_[seat]) ? bit(seat) : 0;
+    return seats;
+  }
+  [[nodiscard]] std::uint64_t born(wire::Birth birth) const;
+  /// Those of that birth whose memory is whole.
+  [[nodiscard]] std::uint64_t whole(wire::Birth birth) const;
+  [[nodiscard]] Epoch latest_start(std::uint64_t seats) const;
+  [[nodiscard]] wire::Birth latest_birth() const;
+
+  /// The seat with the newest state of the latest birth. Among equals, the first of `preferred`.
+  [[nodiscard]] SeatIndex newest(std::uint64_t preferred) const;
+
+  /// Whether the state at a seat, or its lack of one, is where the last run ended.
+  struct Verdict {
+    /// Some disk shows that it is not, or may not be.
+    bool refuted = false;
+    /// Too few disks vouch for it.
+    bool unproven = false;
+    /// Silent seats that alone can say whether a start of theirs ran.
+    std::uint64_t starters = 0;
+    /// A start is known not to have run only because all seats are idle.
+    bool rests_on_everyone = false;
+  };
+  [[nodiscard]] Verdict judge(SeatIndex seat) const;
+
+ private:
+  [[nodiscard]] bool was_abandoned(const wire::Report& witness, bool any_birth) const;
+  [[nodiscard]] bool died_idle(const wire::Report& witness) const;
+  [[nodiscard]] bool is_vouched_for(const wire::Report& newest) const;
+
+  const Context& context_;
+  std::array<wire::Report, kMaxSeats> reports_{};
+  std::uint64_t reported_ = 0;
+};
+
+}  // namespace vplc::replica

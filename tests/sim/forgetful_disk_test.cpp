@@ -1,0 +1,289 @@
+// Disks that are empty, damaged or from another first run, and what a write needs of disks.
+#include <gtest/gtest-spi.h>
+
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using replica::Presence;
+using replica::Role;
+using replica::RunCommand;
+
+/// The power fails at the couplers too, so that they can contradict nothing.
+void cut_power(Scenario& plant) {
+  for (std::uint32_t i = 0; i < plant.shape.hosts; ++i) plant.host(i).crash();
+  plant.machine().reboot();
+}
+
+void stop_plant(Scenario& plant) {
+  plant.world.excuse_deadlines();
+  ASSERT_TRUE(plant.world.stop_cleanly());
+  plant.machine().reboot();
+}
+
+/// Hosts 1 and 2 run the controller without host 0, confirm 222, and lose power.
+void miss_a_run(Scenario& plant) {
+  plant.host(1).start();
+  plant.host(2).start();
+  ASSERT_TRUE(plant.becomes_healthy());
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  cut_power(plant);
+}
+
+TEST(ForgetfulDisk, ItDoesNotVouchForAnOldRunWhileAHostIsLate) {
+  for (const Disk::Contents& forgotten : {Disk::Contents(), Disk::Contents(Bytes())}) {
+    Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+    stop_plant(plant);
+    miss_a_run(plant);
+    plant.host(1).disk().replace(forgotten);
+    plant.host(0).start();
+    // The second time, its log is sound again.
+    for (int boots = 0; boots < 2; ++boots) {
+      plant.host(1).stop();
+      plant.host(1).start();
+      EXPECT_TRUE(plant.stays_safe());
+    }
+    EXPECT_EQ(plant.host(0).status(0).awaited, bit(2));
+    plant.host(2).start();
+    EXPECT_TRUE(plant.stays_safe());
+    ASSERT_TRUE(plant.world.resume(0));
+    EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+  }
+}
+
+TEST(ForgetfulDisk, OneCostsACleanStartNothingWhenAllAnswer) {
+  for (const std::uint32_t hosts : {2, 3, 4}) {
+    Scenario plant({.hosts = hosts, .clients = 0});
+    stop_plant(plant);
+    plant.host(0).disk().replace({});
+    plant.world.start_hosts();
+    EXPECT_TRUE(plant.becomes_healthy());
+  }
+}
+
+TEST(ForgetfulDisk, ItVouchesAgainOnceItHasCaughtUp) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  plant.host(2).crash();
+  plant.host(2).disk().replace({});
+  plant.host(2).start();
+  plant.world.run_for(2s);
+  stop_plant(plant);
+  plant.host(0).start();
+  plant.host(2).start();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(ForgetfulDisk, AMajorityOfEmptyOnesBeginsNoFirstRun) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  stop_plant(plant);
+  for (const std::uint32_t host : {1, 2}) {
+    plant.host(host).disk().replace({});
+    plant.host(host).start();
+  }
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_EQ(plant.host(1).status(0).role, Role::starting);
+  plant.host(0).start();
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+}
+
+TEST(ForgetfulDisk, DamagedOnesBeginNoFirstRun) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  stop_plant(plant);
+  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().replace(Bytes());
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_TRUE(plant.world.lost(0));
+}
+
+/// Host 0 owns the controller alone, and is hidden while the others resume it. Then they and the
+/// couplers lose power, and host 1 comes back with that disk.
+void forget_a_resume(Scenario& plant, bool is_put_back) {
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.host(2).crash();
+  const Disk::Contents old = plant.host(1).disk().contents();
+  plant.run_periods(10);
+  ASSERT_TRUE(read_tag(plant.world, 0, "BatchTarget"));
+  plant.host(0).freeze(6s);
+  plant.world.cut(plant.world.around(bit(0)), 6s);
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.resume(0, true));
+  ASSERT_TRUE(plant.becomes_healthy());
+  plant.host(1).crash();
+  plant.host(2).crash();
+  plant.machine().reboot();
+  plant.host(1).disk().replace(is_put_back ? old : Disk::Contents());
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.host(0).responsive(); }, 6s));
+  plant.host(1).start();
+}
+
+TEST(ForgetfulDisk, ItDoesNotVouchForASupersededRun) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  forget_a_resume(plant, false);
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 5), Outcome::done);
+}
+
+// journal/bugs/kb2-old-run-after-forced-resume.md
+TEST(KnownBugDiskPutBack, ItVouchesForASupersededRun) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.judged = false;
+  forget_a_resume(plant, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.stays_safe()), "stays_safe");
+}
+
+// journal/bugs/n1-bad-disk-restarts-old-run.md
+TEST(KnownBugDiskPutBack, ItVouchesForAnOldRunWhileAHostIsLate) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  plant.judged = false;
+  stop_plant(plant);
+  const Disk::Contents old = plant.host(1).disk().contents();
+  miss_a_run(plant);
+  plant.host(1).disk().replace(old);
+  plant.host(0).start();
+  plant.host(1).start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.stays_safe()), "stays_safe");
+  plant.host(2).start();
+  plant.world.run_for(2s);
+  EXPECT_EQ(plant.host(2).disk().states_set_aside(), 1);
+}
+
+/// Host 2's disk in another plant, which has been resumed and so has far higher epochs.
+Disk::Contents disk_of_another_plant() {
+  Scenario other({.hosts = 3, .standbys = 2, .clients = 0}, 7);
+  other.world.excuse_deadlines();
+  cut_power(other);
+  other.world.start_hosts();
+  EXPECT_TRUE(other.world.resume(0));
+  EXPECT_EQ(write_tag(other.world, 0, "BatchTarget", 111), Outcome::done);
+  other.world.run_for(1s);
+  stop_plant(other);
+  return other.host(2).disk().contents();
+}
+
+TEST(ForeignDisk, ItIsSetAsideAndDisturbsNoRun) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  plant.host(2).crash();
+  plant.host(2).disk().replace(disk_of_another_plant());
+  plant.host(2).start();
+  plant.world.run_for(2s);
+  EXPECT_TRUE(plant.world.all_complete());
+  EXPECT_EQ(plant.host(2).disk().states_set_aside(), 1);
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+  stop_plant(plant);
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(ForeignDisk, AtAColdStartItNeedsAResume) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  plant.judged = false;
+  stop_plant(plant);
+  plant.host(2).disk().replace(disk_of_another_plant());
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_TRUE(plant.world.lost(0));
+  ASSERT_TRUE(plant.world.resume(0));
+  plant.world.run_for(2s);
+  EXPECT_TRUE(plant.world.all_complete());
+  EXPECT_EQ(plant.host(1).disk().states_set_aside() + plant.host(2).disk().states_set_aside(), 1);
+}
+
+TEST(TwoDisks, AWriteWaitsForASpareAndIsNotAppliedWithoutOne) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.run_periods(3);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
+  plant.host(2).crash();
+  plant.run_periods(10);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::no_standby);
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 1U);
+  EXPECT_EQ(write_tag(plant.world, 0, "Churn", 1, RunCommand::stop), Outcome::done);
+  plant.world.timeline().after(300ms, [&] { plant.host(1).start(); });
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 3), Outcome::done);
+}
+
+TEST(TwoDisks, AWriteWhoseStandbyHasJustDiedIsNotConfirmedByOne) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.host(2).crash();
+  EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
+}
+
+TEST(TwoDisks, TheSurvivorOfTwoHostsConfirmsUntilItIsStopping) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.run_periods(10);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
+  plant.host(0).set_presence(Presence::shutting_down);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::no_standby);
+}
+
+TEST(InterruptedStart, SlowDisksOnlyDelayIt) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  stop_plant(plant);
+  for (std::uint32_t host = 0; host < 3; ++host) plant.host(host).disk().set_delay(12s);
+  plant.world.start_hosts();
+  bool said_lost = false;
+  const auto runs = [&] {
+    for (std::uint32_t i = 0; i < 3; ++i) said_lost |= plant.host(i).status(0).role == Role::lost;
+    return plant.world.all_healthy();
+  };
+  EXPECT_TRUE(plant.world.run_until(runs, 25s));
+  EXPECT_FALSE(said_lost);
+}
+
+TEST(InterruptedStart, AStopAtAnyMomentNeedsNoResume) {
+  for (Duration after = 0ms; after < 40ms; after += 1ms) {
+    Scenario plant({.hosts = 3, .clients = 0});
+    stop_plant(plant);
+    plant.world.start_hosts();
+    plant.world.run_for(after);
+    stop_plant(plant);
+    plant.world.start_hosts();
+    EXPECT_TRUE(plant.becomes_healthy()) << to_ms(after);
+  }
+}
+
+TEST(InterruptedStart, TheDeathOfItsHostAtAnyMomentNeedsNoResume) {
+  for (Duration after = 0ms; after < 60ms; after += 1ms) {
+    Scenario plant({.hosts = 3, .period = 10ms, .clients = 0});
+    stop_plant(plant);
+    plant.world.start_hosts();
+    plant.world.run_for(after);
+    plant.host(0).stop();
+    plant.world.run_for(2s);
+    plant.host(0).start();
+    EXPECT_TRUE(plant.becomes_healthy()) << to_ms(after);
+  }
+}
+
+TEST(InterruptedStart, SeatsThatWaitAskLessAndLessAndTakeLateAnswers) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  stop_plant(plant);
+  plant.host(0).start();
+  plant.world.run_for(10s);
+  const std::uint64_t before = plant.host(0).datagrams_sent();
+  int surveys = 0;
+  plant.world.network().watch([&, is_survey = carrying(wire::Kind::survey)](
+                                  const Packet& packet) { surveys += is_survey(packet) ? 1 : 0; },
+                              plant.world.now() + 10s);
+  plant.world.run_for(10s);
+  EXPECT_GT(plant.host(0).datagrams_sent(), before);
+  EXPECT_LE(surveys, 3 * 10);
+  plant.world.network().impair({.affects = carrying(wire::Kind::report),
+                                .until = plant.world.now() + 20s,
+                                .most_delay = 3s});
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.owner(0).has_value(); }, 15s));
+}
+
+}  // namespace
+}  // namespace vplc::sim
