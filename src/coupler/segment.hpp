@@ -79,6 +79,10 @@ class Segment {
   void reset(std::size_t coupler) { couplers_[coupler].locked = false; }
 
   [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
+  /// It is driven, and its watchdog has not expired by then.
+  [[nodiscard]] bool is_driven_at(std::size_t coupler, Instant time) const {
+    return couplers_[coupler].driving && time <= couplers_[coupler].expires;
+  }
   [[nodiscard]] bool is_locked(std::size_t coupler) const { return couplers_[coupler].locked; }
   /// The highest cycle that any of its couplers has applied.
   [[nodiscard]] wire::Cycle newest_cycle() const;

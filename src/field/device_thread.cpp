@@ -22,6 +22,8 @@ constexpr Duration kLookUpEvery = 1s;
 constexpr Duration kShortestQuiet = 2s;
 constexpr Duration kLongestQuiet = 64s;
 constexpr int kWatchdogsOfQuiet = 4;
+/// How long a thread that is to stop goes on with requests that get no answer.
+constexpr Duration kLastAttempt = 10s;
 /// A reading must last until the next is in, so an exchange may take half of the watchdog time. To
 /// come back it must be quicker, or a device that is only just too slow would come and go.
 constexpr int kQuickExchangesPerWatchdog = 3;
@@ -43,17 +45,15 @@ DeviceThread::DeviceThread(Rigs& rigs, record::Sink* sink, std::size_t rig,
 void DeviceThread::run(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { bell_.ring(); });
   await_address(stop);
-  gateway_ = modbus::Gateway::join(device_.address, device_.unit);
-  for (bool goes_on = !stop.stop_requested(); goes_on;) {
+  while (!stop.stop_requested()) {
     try {
-      goes_on = serve(stop);
+      serve(stop);
     } catch (const modbus::Failure& failure) {
       tend(Reading{});
       quick_exchanges_ = 0;
       if (!make_safe(stop)) return;
       report(fmt::format("absent: {}", failure.what()));
       pause(kReconnectAfter, stop);
-      goes_on = !stop.stop_requested();
     }
   }
 }
@@ -68,24 +68,29 @@ void DeviceThread::await_address(const std::stop_token& stop) {
   }
 }
 
-bool DeviceThread::serve(const std::stop_token& stop) {
-  const bool was_shared = gateway_->is_shared();
+void DeviceThread::serve(const std::stop_token& stop) {
   const std::unique_ptr<modbus::Client> client = connect();
   client->set_up();
-  while (!stop.stop_requested() && gateway_->is_shared() == was_shared)
-    bell_.wait(exchange(*client));
-  if (!stop.stop_requested()) return true;
+  while (!stop.stop_requested()) {
+    const Instant next = exchange(*client, stop);
+    if (!stop.stop_requested()) bell_.wait(next);
+  }
   client->write(coupler_.safe_outputs);
-  return false;
 }
 
 bool DeviceThread::make_safe(const std::stop_token& stop) {
   const Duration shortest_quiet = std::max(kShortestQuiet, kWatchdogsOfQuiet * coupler_.watchdog);
   // It may only have been busy.
   Duration quiet = kReconnectAfter;
+  Instant give_up_at = kNever;
+  const auto connect_in_time = [&] {
+    if (stop.stop_requested()) give_up_at = std::min(give_up_at, os::now() + kLastAttempt);
+    if (os::now() > give_up_at) throw modbus::Failure("the field is letting go of it", false);
+    return connect();
+  };
   for (bool has_answered = false;;) {
     const modbus::SafeAttempt attempt =
-        modbus::make_safe(device_, coupler_.safe_outputs, [this] { return connect(); });
+        modbus::make_safe(device_, coupler_.safe_outputs, connect_in_time);
     if (attempt.failure.empty()) return true;
     has_answered = has_answered || attempt.answered;
     report(
@@ -108,20 +113,26 @@ void DeviceThread::pause(Duration length, const std::stop_token& stop) const {
 
 std::unique_ptr<modbus::Client> DeviceThread::connect() {
   return std::make_unique<modbus::Client>(device_, std::max(coupler_.watchdog, kShortestTimeout),
-                                          gateway_->is_shared() ? gateway_.get() : nullptr,
                                           coupler_.watchdog / kWaitsPerWatchdog);
 }
 
-Instant DeviceThread::exchange(modbus::Client& client) {
+Instant DeviceThread::exchange(modbus::Client& client, const std::stop_token& stop) {
   const Instant began = os::now();
   const Duty before = tend(std::nullopt);
   Reading reading{.stale_at = began + coupler_.watchdog};
   const ByteView outputs = ByteView(before.outputs).first(coupler_.outputs.size);
-  client.write(outputs);
-  reading.safe = std::ranges::equal(outputs, coupler_.safe_outputs);
+  const bool safe = std::ranges::equal(outputs, coupler_.safe_outputs);
+  const auto wanted = [&] {
+    const Instant now = os::now();
+    return safe || (!stop.stop_requested() && now < reading.stale_at &&
+                    draft_.drives(rig_, device_.coupler, now));
+  };
+  client.begin_exchange();
+  const bool written = client.write(outputs, wanted);
+  reading.safe = safe && written;
   // Outputs that took this long are out of date, and must not be kept alive.
   if (os::now() < reading.stale_at) {
-    client.feed_watchdog();
+    if (written) client.feed_watchdog(wanted);
     client.read(ByteSpan(reading.inputs).first(coupler_.inputs.size));
   }
   const bool quick = os::now() - began <= coupler_.watchdog / kQuickExchangesPerWatchdog;
@@ -136,7 +147,7 @@ Instant DeviceThread::exchange(modbus::Client& client) {
   } else if (reported_ == "in service") {
     report("absent: the field was late in asking it");
   }
-  if (after.outputs != before.outputs) return began;
+  if (!written || after.outputs != before.outputs) return began;
   return std::min(began + device_.poll, after.watchdog_due);
 }
 

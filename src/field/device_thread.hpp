@@ -4,7 +4,6 @@
 
 #include "field/rig.hpp"
 #include "gateway/modbus/client.hpp"
-#include "gateway/modbus/gateway.hpp"
 
 namespace vplc::field {
 
@@ -18,9 +17,8 @@ class DeviceThread {
   void run(const std::stop_token& stop);
 
  private:
-  /// Until it is asked to stop. Returns true if it must connect again instead, because another unit
-  /// has come to share its address. Throws modbus::Failure.
-  bool serve(const std::stop_token& stop);
+  /// Until it is asked to stop. Throws modbus::Failure.
+  void serve(const std::stop_token& stop);
   /// Tries until every block has its safe values. False if it was asked to stop before that.
   bool make_safe(const std::stop_token& stop);
   void pause(Duration length, const std::stop_token& stop) const;
@@ -28,7 +26,7 @@ class DeviceThread {
   void await_address(const std::stop_token& stop);
   std::unique_ptr<modbus::Client> connect();
   /// Writes the outputs, feeds the watchdog and reads the inputs. Returns when to do so again.
-  Instant exchange(modbus::Client& client);
+  Instant exchange(modbus::Client& client, const std::stop_token& stop);
   Duty tend(const std::optional<Reading>& reading);
   /// Says nothing that it has just said.
   void report(const std::string& state);
@@ -39,7 +37,6 @@ class DeviceThread {
   const CouplerMap& coupler_;
   const os::Wakeup& bell_;
   Draft draft_;
-  std::shared_ptr<modbus::Gateway> gateway_;
   /// Exchanges in a row that were quick enough, since the device became absent.
   int quick_exchanges_ = 0;
   std::string reported_;

@@ -9,6 +9,8 @@
 #include <functional>
 #include <thread>
 
+#include "gateway/modbus/make_safe.hpp"
+
 namespace vplc::modbus {
 namespace {
 
@@ -18,8 +20,16 @@ class ModbusClient : public testing::Test {
  protected:
   ~ModbusClient() override { modbus_mapping_free(memory_); }
 
-  /// Serves one connection for as long as `use` takes.
+  std::unique_ptr<Client> connect() {
+    return std::make_unique<Client>(device_, std::chrono::seconds(30));
+  }
+
   void connected(const std::function<void(Client&)>& use) {
+    serving([&] { use(*connect()); });
+  }
+
+  /// Serves one connection for as long as `use` takes.
+  void serving(const std::function<void()>& use) {
     modbus_t* const server = modbus_new_tcp("127.0.0.1", 0);
     int listener = modbus_tcp_listen(server, 1);
     sockaddr_in bound{};
@@ -27,7 +37,7 @@ class ModbusClient : public testing::Test {
     ASSERT_EQ(getsockname(listener, reinterpret_cast<sockaddr*>(&bound), &size), 0);
     device_.address.ip = INADDR_LOOPBACK;
     device_.address.port = ntohs(bound.sin_port);
-    const std::jthread serving([&] {
+    const std::jthread thread([&] {
       modbus_tcp_accept(server, &listener);
       std::array<std::uint8_t, MODBUS_TCP_MAX_ADU_LENGTH> request{};
       for (int length = 0; (length = modbus_receive(server, request.data())) > 0;) {
@@ -41,8 +51,7 @@ class ModbusClient : public testing::Test {
       modbus_free(server);
       close(listener);
     });
-    Client client(device_, std::chrono::seconds(30));
-    use(client);
+    use();
   }
 
   [[nodiscard]] std::vector<std::uint16_t> registers() const {
@@ -88,11 +97,15 @@ TEST_F(ModbusClient, UsesOnlyTheFunctionsThatTheDeviceTakes) {
   }
 }
 
-TEST_F(ModbusClient, WritesTheRestOfABlockPastARefusedRegister) {
+TEST_F(ModbusClient, MakesTheRestOfABlockSafePastARefusedRegister) {
   device_.writes = {{ModbusTable::holding_registers, 0, 3}};
   device_.register_function = 6;
   refuses_ = [](int, int address) { return address == 1; };
-  EXPECT_THROW(connected([](Client& client) { client.write(Bytes{1, 0, 2, 0, 3, 0}); }), Failure);
+  SafeAttempt attempt;
+  serving([&] {
+    attempt = make_safe(device_, Bytes{1, 0, 2, 0, 3, 0}, [&] { return connect(); });
+  });
+  EXPECT_THAT(attempt.failure, testing::HasSubstr("holding registers 1 to 1"));
   EXPECT_THAT(registers(), ElementsAre(1, 0, 3, 0));
 }
 

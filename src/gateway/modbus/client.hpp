@@ -1,57 +1,41 @@
 #pragma once
 
-#include <memory>
-#include <stdexcept>
-
-#include "base/modbus_device.hpp"
-#include "os/descriptor.hpp"
+#include "gateway/modbus/line.hpp"
+#include "gateway/modbus/request.hpp"
 
 namespace vplc::modbus {
 
-/// The device could not be reached, did not answer, or refused.
-class Failure : public std::runtime_error {
- public:
-  Failure(const std::string& what, bool device_answered)
-      : std::runtime_error(what), answered(device_answered) {}
-
-  /// The device itself refused. Neither it nor the connection is gone.
-  bool answered;
-};
-
-class Gateway;
-
-/// A TCP connection that discards what is unsent when it is closed. Throws Failure.
-os::Descriptor connect_to(Address address, Duration timeout);
-
-/// One connection to one device, with one request in flight, so that the device gets its outputs
-/// in order. Every call blocks, and throws Failure, after which the client must be destroyed
-/// unless the device answered.
-///
-/// In bytes, a register has its low byte first, as %IW and %QW do. Bits fill each byte from bit 0.
+/// One device, with one request in flight, so that it gets its outputs in order. Every call blocks,
+/// and throws Failure, after which the client must be destroyed unless the device answered.
 class Client {
  public:
-  /// Connects, through `gateway` if that is not null. `timeout` is for each request, and `patience`
-  /// is how long one waits for that of another unit.
-  Client(const ModbusDevice& device, Duration timeout, Gateway* gateway = nullptr,
-         Duration patience = {});
-  ~Client();
+  /// Connects, or joins the other units at that address. `timeout` is for each request, and
+  /// `patience` is how long one waits for that of another unit.
+  Client(const ModbusDevice& device, Duration timeout, Duration patience = {});
 
+  /// Once a request has run out of patience, none waits for another unit until this is called.
+  void begin_exchange() { patience_ = full_patience_; }
   /// Writes the device's setup. A refusal does not count if the register holds that value already.
   void set_up();
-  void write(ByteView outputs);
-  void write(const ModbusBlock& block, ByteView bytes);
-  void feed_watchdog();
+  /// False if it broke off, since the rest was no longer wanted.
+  bool write(ByteView outputs, const Wanted& wanted = {});
+  void feed_watchdog(const Wanted& wanted = {});
   void read(ByteSpan inputs);
+  /// Gives the answer, or nothing if the request was no longer wanted.
+  std::optional<Bytes> perform(const Request& request, const Wanted& wanted = {});
+  /// Whether the device itself has answered anything.
+  [[nodiscard]] bool was_answered() const { return was_answered_; }
 
  private:
-  struct Connection;
-
-  void set(ModbusSetting setting);
+  void read(const ModbusBlock& block, ByteSpan inputs);
   bool holds(ModbusSetting setting);
 
   const ModbusDevice& device_;
-  std::unique_ptr<Connection> connection_;
+  Line::User line_;
+  Duration full_patience_;
+  Duration patience_;
   std::uint16_t feeds_ = 0;
+  bool was_answered_ = false;
 };
 
 }  // namespace vplc::modbus

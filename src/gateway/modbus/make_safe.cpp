@@ -9,30 +9,29 @@ SafeAttempt make_safe(const ModbusDevice& device, ByteView safe,
   SafeAttempt attempt;
   std::unique_ptr<Client> client;
   // Gives the cause of a failure, and leaves a client only if it can still be used.
-  const auto perform = [&](const auto& request) -> std::string {
+  const auto perform = [&](const auto& step) -> std::string {
+    std::optional<Failure> failure;
     try {
-      request();
-      return "";
-    } catch (const Failure& failure) {
-      attempt.answered = attempt.answered || failure.answered;
-      if (!failure.answered) client.reset();
-      return failure.what();
+      step();
+    } catch (const Failure& caught) {
+      failure = caught;
     }
+    attempt.answered = attempt.answered || (client && client->was_answered());
+    if (failure && !failure->answered) client.reset();
+    return failure ? failure->what() : "";
   };
+  const auto connect = [&] { return client ? "" : perform([&] { client = make_client(); }); };
   bool set_up = device.setup.empty();
-  for (const ModbusBlock& block : device.writes) {
-    const auto connect = [&] { return client ? "" : perform([&] { client = make_client(); }); };
+  for (const Request& request : write_requests(device, safe)) {
     std::string failure = connect();
     if (client && !std::exchange(set_up, true)) {
-      if (perform([&] { client->set_up(); }).empty()) attempt.answered = true;
+      perform([&] { client->set_up(); });
       failure = connect();
     }
     const bool connected = client != nullptr;
-    if (connected) failure = perform([&] { client->write(block, safe.first(block.bytes())); });
-    attempt.answered = attempt.answered || failure.empty();
+    if (connected) failure = perform([&] { client->perform(request); });
     if (attempt.failure.empty()) attempt.failure = failure;
     if (!connected) break;
-    safe = safe.subspan(block.bytes());
   }
   return attempt;
 }

@@ -1,0 +1,32 @@
+// What is asked of a device, and what counts as its answer.
+//
+// In bytes, a register has its low byte first, as %IW and %QW do. Bits fill each byte from bit 0.
+#pragma once
+
+#include "base/modbus_device.hpp"
+
+namespace vplc::modbus {
+
+/// On the wire, the high byte comes first.
+std::uint16_t word_at(ByteView bytes, std::size_t at);
+void put_word(Bytes& bytes, std::uint16_t word);
+
+struct Request {
+  /// What it reads or writes.
+  ModbusBlock block;
+  /// The function code and its data.
+  Bytes data;
+
+  /// Throws Failure unless that is the answer of a device that has carried it out.
+  void check(ByteView answer) const;
+  /// Of a read whose answer has been checked.
+  void take_inputs(ByteView answer, ByteSpan inputs) const;
+  [[noreturn]] void fail(std::string_view cause, bool device_answered) const;
+};
+
+Request read_request(const ModbusBlock& block);
+Request write_request(const ModbusDevice& device, ModbusSetting setting);
+/// One for each block, or for each coil or register if the device takes only those.
+std::vector<Request> write_requests(const ModbusDevice& device, ByteView outputs);
+
+}  // namespace vplc::modbus
