@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "base/bits.hpp"
 #include "base/error.hpp"
 #include "cli/session.hpp"
 #include "deploy/archive.hpp"
@@ -29,6 +28,7 @@ std::string revisions_folder;
 std::string cpus;
 bool spin = false;
 bool xdp = false;
+bool loopback_only = false;
 std::vector<std::string> words;
 
 /// The panel is opened anew, since it is named after the field's first address.
@@ -43,9 +43,8 @@ std::string describe(const field::Field& field, std::uint64_t revision) {
   std::string line = revision == 0
                          ? name + " has its couplers"
                          : fmt::format("{} has the couplers of revision {}", name, revision);
-  for (const auto& [controller, machine] : field.awaited()) {
-    line += fmt::format("\n  but not those of {}, since the name '{}' has no address", controller,
-                        machine);
+  for (const auto& [controller, cause] : field.troubles()) {
+    line += fmt::format("\n  but not those of {}, since {}", controller, cause);
   }
   return line;
 }
@@ -55,25 +54,27 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
   deploy::Revision newest = watch.first();
   bool pending = false;
   Instant look_up_at = os::now() + kLookUpEvery;
-  for (std::string said;;) {
+  // A start with no trouble needs no line.
+  for (std::string said = field.troubles().empty() ? describe(field, newest.number) : "";;) {
     std::array<pollfd, 2> sources{
         {{stop.get(), POLLIN}, {panel ? panel->descriptor() : -1, POLLIN}}};
     poll(sources.data(), sources.size(), kLookEveryMs);
     if (sources[0].revents != 0) return;
-    if (sources[1].revents != 0) panel->serve_one();
-    field.sweep();
     if (std::optional<deploy::Revision> news = watch.take()) {
       newest = std::move(*news);
       pending = true;
     }
-    if (!pending && (field.awaited().empty() || os::now() < look_up_at)) continue;
-    look_up_at = os::now() + kLookUpEvery;
     std::string line;
     try {
-      plant::Plant plant = deploy::plant_of(newest, watch.local(), plant::every_controller);
-      plant::set_addresses(plant, plant::resolve_again(plant));
-      take_up(plant, field, panel);
-      pending = false;
+      if (sources[1].revents != 0) panel->serve_one();
+      field.sweep();
+      if (pending || (!field.awaited().empty() && os::now() >= look_up_at)) {
+        look_up_at = os::now() + kLookUpEvery;
+        plant::Plant plant = deploy::plant_of(newest, watch.local(), plant::every_controller);
+        plant::set_addresses(plant, plant::resolve_again(plant));
+        take_up(plant, field, panel);
+        pending = false;
+      }
       line = describe(field, newest.number);
     } catch (const std::exception& error) {
       line =
@@ -99,7 +100,7 @@ int run_field() {
       {record_folder, cpus.empty() ? os::CpuList{} : os::parse_cpu_list(cpus), spin,
        data_folder.empty() ? watch.local().file.parent_path() / "data" / ("field-" + name)
                            : std::filesystem::path(data_folder),
-       xdp});
+       xdp, loopback_only});
   std::optional<field::Panel> panel(std::in_place, plant, index, field);
   for (const std::string& shortfall : field.shortfalls()) {
     os::log(fmt::format("{} runs without {}", name, shortfall));
@@ -128,10 +129,10 @@ int run_coupler() {
     throw InputError(
         fmt::format("the last word must be off, on, reboot or reset, not '{}'", words.back()));
   }
-  const CouplerSet couplers =
-      words.size() == 1 ? kAllCouplers : only(field::coupler_index(controller, words[0]));
+  const std::string coupler = words.size() == 1 ? "" : words[0];
+  if (words.size() > 1 && coupler.empty()) throw InputError("a coupler's name cannot be empty");
   for (const field::Switch position : action->second) {
-    field::operate(plant, controller, couplers, position);
+    field::operate(plant, controller, coupler, position);
   }
   return kDone;
 }
@@ -148,6 +149,7 @@ const Registration kField({
         {"--revisions", &revisions_folder, "Read revisions here, not where the description says"},
         {"--cpus", &cpus, "Run a thread on each of these, such as 2-5,8"},
         {"--xdp", &xdp, kXdpHelp},
+        {"--loopback", &loopback_only, "Send nothing to a device outside 127.0.0.0/8"},
         {"--poll", &spin, "Spin instead of sleeping"},
     },
     run_field,

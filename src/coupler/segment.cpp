@@ -7,6 +7,13 @@
 #include "base/random.hpp"
 
 namespace vplc::coupler {
+namespace {
+
+/// Every start begins with a wait for inputs. One that ends within this is still the operator's
+/// start.
+constexpr Duration kLongestHarmlessWait = std::chrono::seconds(2);
+
+}  // namespace
 
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,
                  const Key& key) {
@@ -39,6 +46,7 @@ void Segment::copy_from(const Segment& other) {
   powered_ = other.powered_;
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
+  newest_frame_ = other.newest_frame_;
   copy_used(couplers_, used_, other.couplers_, other.used_);
   copy_used(latches_, used_latches_, other.latches_, other.used_latches_);
 }
@@ -76,6 +84,9 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
   if (parcel.kind == wire::Kind::frame) {
     const auto frame = wire::decode<wire::Frame>(parcel.body);
     if (!frame || !take(wiring, *frame, arrived, terminals)) return wire::Receipt::malformed;
+    // One that only asks for an answer says nothing of a halt.
+    if (frame->epoch != wire::Epoch::none) newest_frame_.halted = frame->halted;
+    newest_frame_.cycle = std::max(newest_frame_.cycle, frame->scan.cycle);
     const Question question{frame->scan.cycle, 0, frame->owner, frame->listener};
     const bool is_news = question.cycle > last_question_.cycle;
     if (!will_answer(wiring, question, arrived, now)) return receipt;
@@ -157,10 +168,20 @@ void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
                     const wire::Frame& frame, Instant arrived, Terminals& terminals) {
   Coupler& coupler = couplers_[index];
   expire(wiring, index, arrived, terminals);
+  coupler.halted = frame.halted;
+  if (wiring.couplers[index].stay_safe) {
+    const bool waits = frame.halted == wire::kHaltedForInputs;
+    if (waits && coupler.locks_at == Instant())
+      coupler.locks_at = arrived + (coupler.driving ? Duration() : kLongestHarmlessWait);
+    if (coupler.locks_at != Instant() && arrived >= coupler.locks_at) {
+      coupler.locked = true;
+      coupler.locks_at = kNever;
+    }
+    if (!waits) coupler.locks_at = Instant();
+  }
   if (frame.halted != wire::kNotHalted) {
     if (!coupler.driving) return;
     coupler.driving = false;
-    coupler.locked = frame.halted == wire::kHaltedForInputs && wiring.couplers[index].stay_safe;
     terminals.go_safe(index, SafeCause::program_halted, arrived);
     return;
   }
@@ -226,29 +247,28 @@ wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant no
   }
   answer.present = powered_;
   answer.entries = writer.written();
+  answer.identities = wiring.identities;
   return answer;
-}
-
-wire::Cycle Segment::newest_cycle() const {
-  wire::Cycle newest = 0;
-  for (const std::size_t i : Bits(powered_)) {
-    newest = std::max(newest, couplers_[i].arbiter.applied().cycle);
-  }
-  return newest;
-}
-
-bool Segment::is_left_behind(std::size_t coupler, wire::Cycle newest) const {
-  constexpr wire::Cycle kScansToLeaveTheRoster = 8;
-  return is_safe(coupler) &&
-         couplers_[coupler].arbiter.applied().cycle + kScansToLeaveTheRoster <= newest;
 }
 
 void Segment::notice_inputs(const Wiring& wiring, std::size_t coupler, ByteView inputs) {
   use_latch(coupler).notice(wiring.couplers[coupler].latched_bits, inputs);
 }
 
+void Segment::reset(std::size_t coupler) {
+  couplers_[coupler].locked = false;
+  if (couplers_[coupler].locks_at != Instant()) couplers_[coupler].locks_at = kNever;
+}
+
 void Segment::power_off(const Wiring& wiring, std::size_t coupler, Instant now,
                         Terminals& terminals) {
+  if (is_powered(coupler) && applied_cycle(coupler) != 0 && wiring.couplers[coupler].stay_safe)
+    lock(coupler);
+  withdraw(wiring, coupler, now, terminals);
+}
+
+void Segment::withdraw(const Wiring& wiring, std::size_t coupler, Instant now,
+                       Terminals& terminals) {
   if (couplers_[coupler].driving) {
     couplers_[coupler].driving = false;
     couplers_[coupler].locked = wiring.couplers[coupler].stay_safe;

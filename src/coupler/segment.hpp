@@ -2,6 +2,7 @@
 // A Segment owns no socket or clock, and is plain bytes that may be copied with memcpy.
 #pragma once
 
+#include "base/bits.hpp"
 #include "coupler/arbiter.hpp"
 #include "coupler/edge_latch.hpp"
 #include "net/wire/envelope.hpp"
@@ -20,6 +21,8 @@ struct Wiring {
   std::array<std::uint8_t, kMaxCouplersPerSegment> numbers{};
   /// It is taken as well, while the key is being replaced.
   std::optional<Key> spare_key;
+  /// For wire::Answer::identities.
+  Bytes identities{};
 };
 
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,
@@ -51,6 +54,11 @@ struct Replies {
 
 class Segment {
  public:
+  struct Heard {
+    wire::Cycle cycle = 0;
+    wire::Halt halted = wire::kNotHalted;
+  };
+
   /// All couplers are on, and safe. `seed` must differ from one start to the next.
   Segment(const Wiring& wiring, std::uint64_t seed);
 
@@ -69,14 +77,17 @@ class Segment {
   /// Call when a latched input may have changed between two samples.
   void notice_inputs(const Wiring& wiring, std::size_t coupler, ByteView inputs);
 
-  /// That sends its outputs safe as a trip does, so one that is set to stay safe does stay so.
+  /// One that is set to stay safe is locked if a controller had it, since it would otherwise start
+  /// whenever it came back.
   void power_off(const Wiring& wiring, std::size_t coupler, Instant now, Terminals& terminals);
+  /// The same for one that is taken away on purpose. It is locked only if it was being driven.
+  void withdraw(const Wiring& wiring, std::size_t coupler, Instant now, Terminals& terminals);
   /// The coupler remembers only that it is locked, and is safe until an owner names its new life.
   void power_on(std::size_t coupler);
   /// For a coupler that is not driven: it stays safe until `reset`.
   void lock(std::size_t coupler) { use(coupler).locked = true; }
   /// Lets a coupler that is set to stay safe follow frames again.
-  void reset(std::size_t coupler) { couplers_[coupler].locked = false; }
+  void reset(std::size_t coupler);
 
   [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
   /// It is driven, and its watchdog has not expired by then.
@@ -84,12 +95,15 @@ class Segment {
     return couplers_[coupler].driving && time <= couplers_[coupler].expires;
   }
   [[nodiscard]] bool is_locked(std::size_t coupler) const { return couplers_[coupler].locked; }
-  /// The highest cycle that any of its couplers has applied.
-  [[nodiscard]] wire::Cycle newest_cycle() const;
-  /// Whether a removed coupler may be switched off, now that another has applied cycle `newest`.
-  /// Until the controller has gone on without it, it may still be driven, or be needed for its
-  /// vote.
-  [[nodiscard]] bool is_left_behind(std::size_t coupler, wire::Cycle newest) const;
+  [[nodiscard]] bool is_powered(std::size_t coupler) const { return has_bit(powered_, coupler); }
+  [[nodiscard]] wire::Cycle applied_cycle(std::size_t coupler) const {
+    return couplers_[coupler].arbiter.applied().cycle;
+  }
+  [[nodiscard]] wire::Halt applied_halt(std::size_t coupler) const {
+    return couplers_[coupler].halted;
+  }
+  /// Of the frames that it has heard, whether or not they named a coupler.
+  [[nodiscard]] Heard newest_frame() const { return newest_frame_; }
 
   // The steps of `receive`, for a witness, whose messages travel in its host's datagrams.
 
@@ -104,11 +118,16 @@ class Segment {
     wire::Life life = 0;
     bool driving = false;
     bool locked = false;
+    /// Of the last frame that it applied.
+    wire::Halt halted = wire::kNotHalted;
     /// No released scan has seen its last trip yet.
     bool trip_unseen = false;
     /// When a sample first showed that trip.
     Instant trip_shown = kNever;
     Instant expires;
+    /// While the program waits for inputs: when that locks it, or kNever once it has. Else
+    /// Instant().
+    Instant locks_at;
     Arbiter arbiter;
   };
 
@@ -140,6 +159,7 @@ class Segment {
   wire::CouplerMask powered_ = 0;
   Instant last_sample_;
   Question last_question_;
+  Heard newest_frame_;
   /// Any other coupler or latch is as it was made.
   wire::CouplerMask used_ = 0;
   wire::CouplerMask used_latches_ = 0;

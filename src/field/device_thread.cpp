@@ -51,11 +51,12 @@ void DeviceThread::run(const std::stop_token& stop) {
     } catch (const modbus::Failure& failure) {
       tend(Reading{});
       quick_exchanges_ = 0;
-      if (!make_safe(stop)) return;
+      if (!make_safe(stop)) break;
       report(fmt::format("absent: {}", failure.what()));
       pause(kReconnectAfter, stop);
     }
   }
+  ended_ = true;
 }
 
 void DeviceThread::await_address(const std::stop_token& stop) {

@@ -7,6 +7,10 @@
 
 namespace vplc::field {
 
+inline bool is_same_unit(const ModbusDevice& one, const ModbusDevice& other) {
+  return one.address == other.address && one.unit == other.unit;
+}
+
 /// Keeps one Modbus device in step with its coupler. Only this thread ever waits for the device.
 class DeviceThread {
  public:
@@ -15,6 +19,8 @@ class DeviceThread {
 
   /// Ends by writing the safe values.
   void run(const std::stop_token& stop);
+  /// Whether `run` has. Safe in any thread.
+  [[nodiscard]] bool has_ended() const { return ended_; }
 
  private:
   /// Until it is asked to stop. Throws modbus::Failure.
@@ -40,6 +46,7 @@ class DeviceThread {
   /// Exchanges in a row that were quick enough, since the device became absent.
   int quick_exchanges_ = 0;
   std::string reported_;
+  std::atomic<bool> ended_ = false;
 };
 
 }  // namespace vplc::field

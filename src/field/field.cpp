@@ -5,16 +5,18 @@
 
 #include <set>
 
+#include "plant/keys.hpp"
+
 namespace vplc::field {
 namespace {
 
 constexpr rlim_t kSpareDescriptors = 256;
 
+/// Devices and later threads need some too, so it takes all that it may have.
 void allow_sockets(std::size_t sockets) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = std::max(limit.rlim_cur, sockets + kSpareDescriptors);
-  limit.rlim_max = std::max(limit.rlim_max, limit.rlim_cur);
+  limit.rlim_cur = limit.rlim_max = std::max(limit.rlim_max, sockets + kSpareDescriptors);
   os::checked(setrlimit(RLIMIT_NOFILE, &limit),
               fmt::format("this field needs {} open files: raise `ulimit -Hn`, or use more fields",
                           limit.rlim_cur));
@@ -29,9 +31,31 @@ std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& co
 Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options)
     : name_(plant.fields[index].name),
       key_file_(plant::field_key_file(plant.keys_folder, name_)),
-      record_folder_(options.record_folder),
-      data_folder_(options.data_folder) {
-  take_up(plant, options);
+      later_options_{.record_folder = options.record_folder,
+                     .loopback_only = options.loopback_only},
+      permits_(options.data_folder) {
+  try {
+    note_devices(plant);
+    const std::exception_ptr missing_key = take_up(plant, options);
+    serve();
+    follow_keys();
+    if (std::ranges::any_of(banks_, &Bank::serves_any)) return;
+    if (missing_key) std::rethrow_exception(missing_key);
+    if (!unserved_.empty()) throw std::runtime_error(unserved_.begin()->second);
+  } catch (...) {
+    stop();
+    throw;
+  }
+}
+
+Field::~Field() {
+  stop();
+}
+
+void Field::stop() {
+  for (Bank& bank : banks_) bank.stop_frames();
+  for (Bank& bank : banks_) bank.release_devices();
+  permits_.store();
 }
 
 void Field::reshape(const plant::Plant& plant) {
@@ -44,8 +68,6 @@ void Field::reshape(const plant::Plant& plant) {
     if (!extends(controller.io, served.io)) continue;
     staying.insert(controller.id);
     if (controller.io == served.io || awaits_name(controller)) continue;
-    // One that comes back needs a new socket.
-    sockets_ += controller.io.segments.size();
     served.bank->rewire(controller);
     served.io = controller.io;
   }
@@ -57,14 +79,9 @@ void Field::reshape(const plant::Plant& plant) {
       each = served_.erase(each);
     }
   }
-  banks_.remove_if([&](const Bank& bank) {
-    return std::ranges::none_of(served_,
-                                [&](const auto& each) { return each.second.bank == &bank; });
-  });
-  require_free_devices(plant);
-  allow_sockets(sockets_);
-  for (Bank& bank : banks_) bank.serve_added();
-  take_up(plant, {.record_folder = record_folder_, .data_folder = data_folder_});
+  note_devices(plant);
+  take_up(plant, later_options_);
+  sweep();
 }
 
 bool Field::awaits_name(const plant::Controller& controller) {
@@ -72,13 +89,42 @@ bool Field::awaits_name(const plant::Controller& controller) {
   const auto lacking = std::ranges::find_if(segments, [&](const SegmentMap& segment) {
     return segment.address.is_unresolved() && (segment.couplers & controller.io.in_use()) != 0;
   });
-  if (lacking != segments.end()) awaited_[controller.name] = lacking->address.machine;
-  return lacking != segments.end();
+  if (lacking == segments.end()) return false;
+  awaited_[controller.name] = fmt::format("the name '{}' has no address", lacking->address.machine);
+  return true;
+}
+
+void Field::note_devices(const plant::Plant& plant) {
+  devices_.clear();
+  for (const plant::Controller& controller : plant.controllers) {
+    for (const std::size_t number : Bits(controller.io.in_use())) {
+      if (const ModbusDevice* device = controller.io.device_of(number)) devices_.push_back(*device);
+      // It may trip there.
+      if (plant.fields[controller.field].name != name_)
+        permits_.use_up(machine_of(controller, number));
+    }
+  }
 }
 
 void Field::sweep() {
-  for (Bank& bank : banks_) bank.sweep();
+  const DeviceTest claimed = [this](const ModbusDevice& device) {
+    return std::ranges::any_of(devices_, std::bind_front(is_same_unit, std::cref(device)));
+  };
+  for (Bank& bank : banks_) bank.sweep(claimed);
+  banks_.remove_if([&](const Bank& bank) {
+    const auto has_it = [&](const auto& each) { return each.second.bank == &bank; };
+    return !bank.is_releasing() && std::ranges::none_of(served_, has_it);
+  });
+  serve();
   follow_keys();
+}
+
+void Field::serve() {
+  const DeviceTest held = [this](const ModbusDevice& device) {
+    return std::ranges::any_of(banks_, [&](const Bank& bank) { return bank.is_leaving(device); });
+  };
+  unserved_.clear();
+  for (Bank& bank : banks_) bank.serve(held, unserved_);
 }
 
 void Field::follow_keys() {
@@ -91,43 +137,51 @@ void Field::follow_keys() {
   for (Bank& bank : banks_) bank.rekey(keys);
 }
 
-void Field::require_free_devices(const plant::Plant& plant) const {
-  for (const plant::Controller& controller : plant.controllers) {
-    for (const ModbusDevice& device : controller.io.devices) {
-      const auto holds_it = [&](const Bank& bank) { return bank.is_leaving(device); };
-      if (has_bit(controller.io.removed, device.coupler) || std::ranges::none_of(banks_, holds_it))
-        continue;
-      throw std::runtime_error(
-          fmt::format("the device at {} still has the coupler that is being removed",
-                      format_address(device.address)));
-    }
-  }
-}
-
-void Field::take_up(const plant::Plant& plant, const Options& options) {
+std::exception_ptr Field::take_up(const plant::Plant& plant, const Options& options) {
   plant::Plant part{.keys_folder = plant.keys_folder, .fields = plant.fields};
   std::map<std::uint32_t, Served> arriving;
+  std::vector<Key> keys;
+  std::optional<std::map<std::string, plant::CouplerKeys>> by_name;
+  std::exception_ptr missing_key;
   std::size_t segments = 0;
   for (const plant::Controller& controller : plant.controllers) {
-    if (plant.fields[controller.field].name != name_ || served_.contains(controller.id)) continue;
-    if (awaits_name(controller)) continue;
+    if (plant.fields[controller.field].name != name_ || controller.io.segments.empty()) continue;
+    segments += controller.io.segments.size();
+    if (served_.contains(controller.id) || awaits_name(controller)) continue;
+    try {
+      if (!by_name) by_name = plant::read_field_keys(key_file_);
+      keys.push_back(plant::key_among(*by_name, controller.name, key_file_));
+    } catch (const std::runtime_error& error) {
+      awaited_[controller.name] = error.what();
+      if (!missing_key) missing_key = std::current_exception();
+      continue;
+    }
     part.controllers.push_back(controller);
     arriving[controller.id] = {hash_of_build(plant, controller), controller.io};
-    segments += controller.io.segments.size();
   }
-  if (arriving.empty()) return;
-  allow_sockets(sockets_ + segments);
-  Bank& bank = banks_.emplace_back(part, plant.field_index(name_), options);
-  sockets_ += segments;
+  allow_sockets(segments);
+  if (arriving.empty()) return missing_key;
+  Bank& bank = banks_.emplace_back(part, plant.field_index(name_), keys, options, permits_);
   for (auto& [id, served] : arriving) served.bank = &bank;
   served_.merge(arriving);
-  os::merge(shortfalls_, bank.shortfalls());
-  follow_keys();
+  return missing_key;
 }
 
-bool Field::operate(std::uint32_t controller_id, CouplerSet couplers, Switch position) {
+bool Field::operate(std::uint32_t controller_id, std::string_view coupler, Switch position) {
   const auto found = served_.find(controller_id);
-  return found != served_.end() && found->second.bank->operate(controller_id, couplers, position);
+  return found != served_.end() && found->second.bank->operate(controller_id, coupler, position);
+}
+
+Troubles Field::troubles() const {
+  Troubles all = awaited_;
+  all.insert(unserved_.begin(), unserved_.end());
+  return all;
+}
+
+os::Shortfalls Field::shortfalls() const {
+  os::Shortfalls all;
+  for (const Bank& bank : banks_) os::merge(all, bank.shortfalls());
+  return all;
 }
 
 Counters Field::counters() const {

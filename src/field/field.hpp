@@ -10,27 +10,34 @@ namespace vplc::field {
 /// For one thread.
 class Field {
  public:
-  /// Opens a socket for each segment, and starts serving.
+  /// Opens a socket for each segment, and starts serving. Throws only if it can serve nothing of
+  /// what it should.
   Field(const plant::Plant& plant, std::uint32_t index, const Options& options);
+  /// Sends the real devices safe, all at once.
+  ~Field();
 
   /// Takes up the couplers that another plant gives this field, and switches off those that it
   /// does not. A controller whose lasting build stays the same, and whose map is only extended,
-  /// carries on. New segments get threads of their own, which do not spin. If this throws, it may
-  /// be called again.
+  /// carries on. New segments get threads that do not spin. If this throws, it may be called again.
   void reshape(const plant::Plant& plant);
-  /// Call now and then. It switches off the couplers that a running controller has lost, and
-  /// takes up the next step of a replacement from its key file.
+  /// Call now and then. It switches off the couplers that a running controller has lost, tries
+  /// again those that had to wait, and takes up the next step of a replacement from its key file.
   void sweep();
 
   /// As Bank::operate.
-  bool operate(std::uint32_t controller_id, CouplerSet couplers, Switch position);
+  bool operate(std::uint32_t controller_id, std::string_view coupler, Switch position);
+  [[nodiscard]] bool has(std::uint32_t controller_id) const {
+    return served_.contains(controller_id);
+  }
 
-  /// By controller, the name of a segment that has no address to listen at. That controller's
-  /// couplers are not taken up, until a `reshape` brings the address.
-  [[nodiscard]] const std::map<std::string, std::string>& awaited() const { return awaited_; }
+  /// The controllers that only another `reshape` can take up, once a name has an address or the key
+  /// file has their keys.
+  [[nodiscard]] const Troubles& awaited() const { return awaited_; }
+  /// Those, and the ones that `sweep` tries again.
+  [[nodiscard]] Troubles troubles() const;
   [[nodiscard]] Counters counters() const;
   /// The real-time rights that were not granted.
-  [[nodiscard]] const os::Shortfalls& shortfalls() const { return shortfalls_; }
+  [[nodiscard]] os::Shortfalls shortfalls() const;
 
  private:
   struct Served {
@@ -40,24 +47,27 @@ class Field {
     Bank* bank = nullptr;
   };
 
-  /// Throws while a device is still with the coupler that it is taken from.
-  void require_free_devices(const plant::Plant& plant) const;
   /// Notes it in `awaited_`, if so.
   bool awaits_name(const plant::Controller& controller);
+  void note_devices(const plant::Plant& plant);
   void follow_keys();
-  void take_up(const plant::Plant& plant, const Options& options);
+  /// Gives the error, if a key is missing.
+  std::exception_ptr take_up(const plant::Plant& plant, const Options& options);
+  void serve();
+  void stop();
 
   std::string name_;
   std::filesystem::path key_file_;
-  std::filesystem::path record_folder_;
-  std::filesystem::path data_folder_;
+  /// For banks after the first.
+  Options later_options_;
+  Permits permits_;
   std::list<Bank> banks_;
   /// By the controller's id.
   std::map<std::uint32_t, Served> served_;
-  /// Every segment since the start, since a retired one keeps its descriptor.
-  std::size_t sockets_ = 0;
-  os::Shortfalls shortfalls_;
-  std::map<std::string, std::string> awaited_;
+  /// The devices that are in use, at any field.
+  std::vector<ModbusDevice> devices_;
+  Troubles awaited_;
+  Troubles unserved_;
 };
 
 }  // namespace vplc::field

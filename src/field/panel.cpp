@@ -6,21 +6,30 @@
 
 #include "base/error.hpp"
 #include "base/suggest.hpp"
+#include "os/clock.hpp"
 
 namespace vplc::field {
 namespace {
 
 // Both ends are on one machine, so these travel as they lie in memory.
 
+constexpr std::uint64_t kForm = 0x6e61'6d65'6420'0001;
+constexpr std::uint32_t kOnlyAsk = 0x100;
+constexpr Duration kOrderLasts = std::chrono::milliseconds(1500);
+constexpr std::size_t kLongestName = 1024;
+
+/// The coupler's name follows, or nothing for all of them. Its number would mean another coupler
+/// once the caller's description has been edited.
 struct Order {
-  std::uint64_t couplers = 0;
   /// 0 only asks for the counters.
   std::uint32_t controller = 0;
-  /// A Switch. With kSecondWord, `couplers` counts from 64, and release 0.3.0 does nothing.
-  std::uint32_t position = 0;
+  /// A Switch, or kOnlyAsk.
+  std::uint32_t position = kOnlyAsk;
+  /// Tells it from an order of another form.
+  std::uint64_t form = kForm;
+  /// Later than this its caller may have reported a failure, so it must not be carried out.
+  Instant expires = os::now() + kOrderLasts;
 };
-
-constexpr std::uint32_t kSecondWord = 0x100;
 
 struct Outcome {
   std::uint64_t done = 0;
@@ -59,26 +68,27 @@ bool is_trusted(const os::Descriptor& connection) {
          (peer.uid == geteuid() || peer.uid == 0);
 }
 
-bool send_whole(const os::Descriptor& connection, const auto& message) {
-  return send(connection.get(), &message, sizeof message, MSG_NOSIGNAL) == sizeof message;
-}
-
-bool receive_whole(const os::Descriptor& connection, auto& message) {
+/// Gives the size that it had.
+ssize_t receive(const os::Descriptor& connection, auto& message) {
   // With a timeout on the socket, merely pausing the process interrupts the call.
-  return TEMP_FAILURE_RETRY(recv(connection.get(), &message, sizeof message, MSG_TRUNC)) ==
-         sizeof message;
+  return TEMP_FAILURE_RETRY(recv(connection.get(), &message, sizeof message, MSG_TRUNC));
 }
 
-std::optional<Outcome> call(const plant::Plant& plant, std::uint32_t field, const Order& order) {
+std::optional<Outcome> call(const plant::Plant& plant, std::uint32_t field, const Order& order,
+                            std::string_view coupler = {}) {
   const std::optional<sockaddr_un> address = address_of(plant, field);
   if (!address) return std::nullopt;
   const os::Descriptor connection = open_socket(0);
   limit_waits(connection);
+  std::string message(reinterpret_cast<const char*>(&order), sizeof order);
+  message += coupler;
   Outcome outcome;
-  const bool answered = connect(connection.get(), reinterpret_cast<const sockaddr*>(&*address),
-                                sizeof *address) == 0 &&
-                        (geteuid() == 0 || is_trusted(connection)) &&
-                        send_whole(connection, order) && receive_whole(connection, outcome);
+  const bool answered =
+      connect(connection.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) ==
+          0 &&
+      (geteuid() == 0 || is_trusted(connection)) &&
+      send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL) == std::ssize(message) &&
+      receive(connection, outcome) == sizeof outcome;
   return answered ? std::optional(outcome) : std::nullopt;
 }
 
@@ -97,15 +107,24 @@ void Panel::serve_one() {
   const os::Descriptor connection(accept4(descriptor(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!connection || !is_trusted(connection)) return;
   limit_waits(connection);
-  Order order;
-  if (!receive_whole(connection, order)) return;
-  const std::uint32_t position = order.position & ~kSecondWord;
-  const CouplerSet couplers = order.couplers == UINT64_MAX ? kAllCouplers
-                              : position == order.position ? CouplerSet({order.couplers, 0, 0})
-                                                           : CouplerSet({0, order.couplers, 0});
-  const bool done = position <= static_cast<std::uint32_t>(Switch::last) &&
-                    field_.operate(order.controller, couplers, static_cast<Switch>(position));
-  send_whole(connection, Outcome{done, field_.counters()});
+  struct {
+    Order order;
+    std::array<char, kLongestName> name{};
+  } message;
+  const ssize_t size = receive(connection, message);
+  const Order& order = message.order;
+  if (size < static_cast<ssize_t>(sizeof order) || order.form != kForm) return;
+  if (order.position <= static_cast<std::uint32_t>(Switch::last) && os::now() > order.expires)
+    return;
+  const std::size_t length = size - sizeof order;
+  const bool done = order.position == kOnlyAsk
+                        ? field_.has(order.controller)
+                        : length <= kLongestName &&
+                              order.position <= static_cast<std::uint32_t>(Switch::last) &&
+                              field_.operate(order.controller, {message.name.data(), length},
+                                             static_cast<Switch>(order.position));
+  const Outcome outcome{done, field_.counters()};
+  send(connection.get(), &outcome, sizeof outcome, MSG_NOSIGNAL);
 }
 
 std::size_t coupler_index(const plant::Controller& controller, std::string_view name) {
@@ -118,27 +137,26 @@ std::size_t coupler_index(const plant::Controller& controller, std::string_view 
                                suggestion_or_list(name, names)));
 }
 
-void operate(const plant::Plant& plant, const plant::Controller& controller, CouplerSet couplers,
-             Switch position) {
+void operate(const plant::Plant& plant, const plant::Controller& controller,
+             std::string_view coupler, Switch position) {
   const std::string& field = plant.fields[controller.field].name;
-  VPLC_INVARIANT(couplers == kAllCouplers || count_bits(couplers) == 1);
-  Order order{couplers.word(0), controller.id, static_cast<std::uint32_t>(position)};
-  if (order.couplers == 0) order = {couplers.word(1), controller.id, order.position | kSecondWord};
-  const std::optional<Outcome> outcome = call(plant, controller.field, order);
+  if (!coupler.empty()) coupler_index(controller, coupler);
+  const std::optional<Outcome> outcome =
+      call(plant, controller.field, {controller.id, static_cast<std::uint32_t>(position)}, coupler);
+  if (outcome && outcome->done != 0) return;
   if (!outcome) {
     throw std::runtime_error(
-        fmt::format("the field '{}' is not running on this machine, belongs to another user, or "
-                    "did not answer in time",
+        fmt::format("the field '{}' is not running on this machine, belongs to another user or "
+                    "release, or did not answer in time",
                     field));
   }
-  if (outcome->done == 0) {
-    throw std::runtime_error(fmt::format("{} has no coupler of {}", field, controller.name));
-  }
+  throw std::runtime_error(fmt::format("{} has no coupler {}of {} in service", field,
+                                       coupler.empty() ? "" : fmt::format("'{}' ", coupler),
+                                       controller.name));
 }
 
 bool may_have(const plant::Plant& plant, const plant::Controller& controller) {
-  const std::optional<Outcome> outcome =
-      call(plant, controller.field, {0, controller.id, static_cast<std::uint32_t>(Switch::on)});
+  const std::optional<Outcome> outcome = call(plant, controller.field, {controller.id, kOnlyAsk});
   return !outcome || outcome->done != 0;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/bits.hpp"
 #include "base/random.hpp"
+#include "coupler/identities.hpp"
 #include "model/catalog.hpp"
 
 namespace vplc::field {
@@ -27,6 +28,7 @@ RigSpec make_spec(const plant::Controller& controller, const Key& key) {
   const IoMap& io = spec.controller.io;
   for (std::size_t post = 0; post < io.segments.size(); ++post) {
     spec.wirings.push_back(coupler::wiring_of(controller.id, controller.period, io, post, key));
+    spec.wirings.back().identities = coupler::identities_of(controller.io, post);
   }
   spec.model =
       model::make_model(controller.model.kind, controller.model.seed, io, controller.period);
@@ -114,12 +116,19 @@ Instant Rigs::watchdog_due(std::size_t rig) const {
   return versions_[block_of(heads_[rig].value.load(std::memory_order_acquire))]->watchdog_due;
 }
 
-Draft::Draft(Rigs& rigs, record::Sink* sink)
-    : rigs_(rigs),
-      sink_(sink),
-      block_(rigs.add_version()),
-      version_(rigs.versions_[block_].get()),
-      segment_(&rigs.segments_.emplace_back(coupler::Wiring{}, 0)) {}
+Draft::Draft(Rigs& rigs, record::Sink* sink) : rigs_(rigs), sink_(sink) {
+  if (rigs.spares_.empty()) {
+    rigs.spares_.emplace_back(rigs.add_version(),
+                              &rigs.segments_.emplace_back(coupler::Wiring{}, 0));
+  }
+  std::tie(block_, segment_) = rigs.spares_.back();
+  rigs.spares_.pop_back();
+  version_ = rigs.versions_[block_].get();
+}
+
+Draft::~Draft() {
+  rigs_.spares_.emplace_back(block_, segment_);
+}
 
 // As with a sequence lock, the blocks may be reused while they are read. They are never freed, and
 // nothing read from them is used until the head shows that they were still current.
@@ -210,8 +219,13 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
       } else if (has_bit(state.off, i) == (position == Switch::on)) {
         state.off ^= bit(i);
         if (has_bit(state.absent, i)) continue;
-        position == Switch::on ? segment_->power_on(i)
-                               : segment_->power_off(wiring, i, time, *this);
+        if (position == Switch::on) {
+          segment_->power_on(i);
+        } else if (position == Switch::off) {
+          segment_->power_off(wiring, i, time, *this);
+        } else {
+          segment_->withdraw(wiring, i, time, *this);
+        }
         batch_.powered(wiring.numbers[i], position == Switch::on, time);
       }
     }
@@ -263,18 +277,21 @@ const coupler::Segment& Draft::look_at(std::size_t rig, std::size_t post) {
   return *segment_;
 }
 
-CouplerSet Draft::left_behind(std::size_t rig, CouplerSet couplers) {
+coupler::Standing Draft::standing_of(std::size_t rig, std::size_t coupler) {
   const IoMap& io = rigs_.spec(rig).controller.io;
-  wire::Cycle newest = 0;
-  for (std::size_t post = 0; post < io.segments.size(); ++post) {
-    newest = std::max(newest, look_at(rig, post).newest_cycle());
-  }
-  for (const std::size_t number : Bits(couplers)) {
-    const std::size_t post = io.segment_of(number);
-    if (!look_at(rig, post).is_left_behind(io.segments[post].place_of(number), newest))
-      couplers &= ~only(number);
-  }
-  return couplers;
+  coupler::Standing standing;
+  for (std::size_t post = 0; post < io.segments.size(); ++post) standing.hear(look_at(rig, post));
+  const std::size_t post = io.segment_of(coupler);
+  standing.look_at(look_at(rig, post), io.segments[post].place_of(coupler));
+  return standing;
+}
+
+CouplerSet Draft::switched_off(std::size_t rig) {
+  look_at(rig, 0);
+  CouplerSet off = 0;
+  for (std::size_t post = 0; const SegmentMap& segment : spec_->controller.io.segments)
+    off |= unpack_bits(version_->posts[post++].off, segment.couplers);
+  return off;
 }
 
 // A device's thread is one more writer of the rig. So neither it nor a worker ever waits for the

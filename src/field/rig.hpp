@@ -14,6 +14,7 @@
 #include <map>
 
 #include "base/random.hpp"
+#include "coupler/departure.hpp"
 #include "coupler/segment.hpp"
 #include "model/model.hpp"
 #include "os/wakeup.hpp"
@@ -22,8 +23,9 @@
 
 namespace vplc::field {
 
-/// What an operator can do to a coupler, up to `last`. Only the field itself locks one.
-enum class Switch : std::uint8_t { off, on, reset, last = reset, lock };
+/// What an operator can do to a coupler, up to `last`. Only the field itself locks one, or
+/// withdraws it, which unlike `off` locks none that is halted.
+enum class Switch : std::uint8_t { off, on, reset, last = reset, lock, withdraw };
 
 /// What only a deploy or a new key changes about a rig, by giving it another.
 struct RigSpec {
@@ -129,14 +131,19 @@ class Rigs {
   std::vector<std::unique_ptr<Version>> versions_;
   std::uint32_t version_count_ = 0;
   std::deque<coupler::Segment> segments_;
+  /// What drafts that have ended held, for the next ones.
+  std::vector<std::pair<std::uint32_t, coupler::Segment*>> spares_;
 };
 
-/// One thread's working copy. Only one thread may make drafts and `rewire`. `post` is a segment's
-/// place in its controller.
+/// One thread's working copy. Only one thread may make and end drafts, and `rewire`. `post` is a
+/// segment's place in its controller.
 class Draft final : private coupler::Terminals {
  public:
   /// `sink` may be null. It gets a batch for each version that this draft publishes.
   Draft(Rigs& rigs, record::Sink* sink);
+  ~Draft() override;
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
 
   wire::Receipt receive(std::size_t rig, std::size_t post, ByteView datagram, Instant arrived,
                         Instant now);
@@ -160,8 +167,9 @@ class Draft final : private coupler::Terminals {
   void rekey(std::size_t rig, const Key& key, const std::optional<Key>& spare);
   /// Valid until the next call.
   const coupler::Segment& look_at(std::size_t rig, std::size_t post);
-  /// Those of these couplers that Segment::is_left_behind.
-  CouplerSet left_behind(std::size_t rig, CouplerSet couplers);
+  /// These two count couplers from the controller's first.
+  coupler::Standing standing_of(std::size_t rig, std::size_t coupler);
+  CouplerSet switched_off(std::size_t rig);
 
   /// For the thread of the device behind `coupler`, which counts from the controller's first.
   Duty tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,
@@ -189,9 +197,9 @@ class Draft final : private coupler::Terminals {
 
   Rigs& rigs_;
   record::Sink* sink_;
-  std::uint32_t block_;
-  Rigs::Version* version_;
-  coupler::Segment* segment_;
+  std::uint32_t block_ = 0;
+  Rigs::Version* version_ = nullptr;
+  coupler::Segment* segment_ = nullptr;
   const RigSpec* spec_ = nullptr;
   const coupler::Wiring* wiring_ = nullptr;
   /// The couplers whose outputs this draft has set.

@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "base/error.hpp"
 #include "plant/key_text.hpp"
 #include "plant/keys.hpp"
 
@@ -84,6 +85,14 @@ std::map<std::string, CouplerKeys> read_field_keys(const fs::path& file) {
     }
   }
   return by_name;
+}
+
+Key key_among(const std::map<std::string, CouplerKeys>& by_name, const std::string& controller,
+              const fs::path& file) {
+  const auto found = by_name.find(controller);
+  if (found != by_name.end()) return found->second.key;
+  throw InputError(fmt::format("{}: no key for '{}'. Run `vplc check` where the host key is",
+                               file.string(), controller));
 }
 
 std::string field_key_lines(const HostKeys& keys, const Controller& controller) {

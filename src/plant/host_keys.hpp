@@ -62,6 +62,9 @@ void write_host_keys(const std::filesystem::path& keys_folder, const HostKeys& k
 
 /// By the controller's name.
 std::map<std::string, CouplerKeys> read_field_keys(const std::filesystem::path& file);
+/// Of those that `file` has. Throws InputError if the controller's is missing.
+Key key_among(const std::map<std::string, CouplerKeys>& by_name, const std::string& controller,
+              const std::filesystem::path& file);
 /// A controller's part of that file.
 std::string field_key_lines(const HostKeys& keys, const Controller& controller);
 

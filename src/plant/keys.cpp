@@ -209,12 +209,7 @@ std::vector<Key> read_coupler_keys(const Plant& plant, std::uint32_t field) {
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const Controller& controller = plant.controllers[index];
     if (controller.field != field) continue;
-    const auto found = by_name.find(controller.name);
-    if (found == by_name.end()) {
-      throw InputError(fmt::format("{}: no key for '{}'. Run `vplc check` where the host key is",
-                                   file.string(), controller.name));
-    }
-    keys[index] = found->second.key;
+    keys[index] = key_among(by_name, controller.name, file);
   }
   return keys;
 }

@@ -49,6 +49,8 @@ struct Activity {
   CouplerSet locked_couplers = 0;
   /// By coupler, how many such samples have come in a row.
   std::array<std::uint8_t, kMaxCouplersPerController> safe_samples{};
+  /// Not a total: the couplers that their field last took for others than this host does.
+  CouplerSet mismatched_couplers = 0;
 
   void note_trip(std::size_t coupler) {
     ++trips;

@@ -1,5 +1,7 @@
 #include "replica/context.hpp"
 
+#include "coupler/identities.hpp"
+
 namespace vplc::replica {
 namespace {
 
@@ -38,7 +40,9 @@ Context::Context(Spec controller_spec, Services& lane_services)
 void Context::follow_wiring() {
   wiring_.clear();
   wiring_.reserve(spec.io.couplers.size());
+  identities_.clear();
   for (const CouplerMap& coupler : spec.io.couplers) {
+    identities_.push_back(identity_of(spec.io, wiring_.size()));
     wiring_.push_back({coupler.inputs, coupler.outputs, coupler.status_offset});
     outputs_end_ = std::max(outputs_end_, coupler.outputs.end());
   }
@@ -47,6 +51,24 @@ void Context::follow_wiring() {
     segment_channels_.push_back(
         services.outbox.channel(segment.address, spec.id, spec.coupler_key, services.random));
   }
+}
+
+wire::Answer Context::understood(wire::Answer answer) {
+  if (answer.post >= wire::kFirstWitness) return answer;
+  const CouplerSet couplers = voters_at(answer.post);
+  const wire::CouplerMask mismatches = coupler::mismatches_of(
+      answer, couplers, [this](std::size_t number) -> const auto& { return identities_[number]; });
+  activity.mismatched_couplers &= ~couplers;
+  if (mismatches == 0) [[likely]]
+    return answer;
+  activity.mismatched_couplers |= unpack_bits(mismatches, couplers);
+  answer.present &= bit(std::countr_zero(mismatches)) - 1;
+  std::size_t bytes = 0;
+  for (const std::size_t number : Bits(unpack_bits(answer.present, couplers))) {
+    bytes += sizeof(Life) + 1 + wiring_[number].inputs.size;
+  }
+  answer.entries = answer.entries.first(std::min(bytes, answer.entries.size()));
+  return answer;
 }
 
 Edition Context::wired(Edition edition) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/coupler_identity.hpp"
 #include "replica/edition.hpp"
 #include "replica/services.hpp"
 #include "replica/state/ledger.hpp"
@@ -97,6 +98,10 @@ class Context {
     return *edition_of(ledger).program;
   }
 
+  /// The answer up to the first coupler that its segment takes for another than this host does.
+  /// That one and those after it count as absent, so they are neither read nor driven.
+  wire::Answer understood(wire::Answer answer);
+
   /// Takes up another edition, and any new couplers or addresses that come with it.
   void take_offer(const Request& offer);
   /// Seats have other hosts or ranks now. Their number stays.
@@ -126,6 +131,7 @@ class Context {
   /// The segments whose names have no address.
   std::uint64_t unresolved_posts_ = 0;
   std::vector<Wiring> wiring_;
+  std::vector<CouplerIdentity> identities_;
   std::uint32_t outputs_end_ = 0;
 };
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/coupler_identity.hpp"
+
 namespace vplc::coupler {
 namespace {
 
@@ -27,7 +29,7 @@ class OneCoupler : public testing::Test, Terminals {
     wire::Reader(replies.answer.entries)(life, status, shown);
   }
 
-  wire::Receipt release(wire::Cycle cycle, bool halted = false) {
+  wire::Receipt release(wire::Cycle cycle, wire::Halt halted = wire::kNotHalted) {
     std::array<std::uint8_t, 5> entries{};
     wire::Writer{entries}(life, static_cast<std::uint8_t>(cycle));
     return deliver(wire::Frame{kEpoch,
@@ -160,6 +162,29 @@ TEST_F(OneCoupler, StaysSafeThroughARebootWhetherItHadTrippedOrWasDriven) {
     segment.reset(0);
   }
   EXPECT_THAT(applied, ElementsAre(1, 3));
+}
+
+TEST_F(OneCoupler, StaysSafeThroughARebootWhileItWasHalted) {
+  map.stay_safe = true;
+  release(1, true);
+  power_off();
+  segment.power_on(0);
+  EXPECT_TRUE(segment.is_locked(0));
+}
+
+TEST_F(OneCoupler, StaysSafeAfterALongWaitForInputsThatBeganWhileItWasHalted) {
+  map.stay_safe = true;
+  wire::Cycle cycle = 0;
+  const auto after_wait_of = [&](Duration length) {
+    release(++cycle, wire::kHaltedOnPurpose);
+    release(++cycle, wire::kHaltedForInputs);
+    wait(length);
+    ask();
+    release(++cycle);
+    return segment.is_safe(0);
+  };
+  EXPECT_FALSE(after_wait_of(1s));
+  EXPECT_TRUE(after_wait_of(3s));
 }
 
 TEST_F(OneCoupler, GoesSafeAtOnceWhenTheProgramHalts) {
@@ -326,6 +351,15 @@ TEST(FullSegment, EachMessageFitsADatagramHoweverManyCouplersShareIt) {
     const Longest full{couplers};
     EXPECT_GE(full.bytes, 1100) << "release 0.3.0 took that many";
     EXPECT_LE(std::max({full.frame(), full.answer(), full.vote()}), wire::kMaxPayloadBytes);
+  }
+}
+
+TEST(FullSegment, ItsAnswerHasRoomForTheIdentities) {
+  for (std::size_t couplers = 1; couplers <= kMaxCouplersPerSegment; ++couplers) {
+    const Longest full{couplers};
+    const std::size_t length_and_count = 2;
+    EXPECT_LE(full.answer() + length_and_count + couplers * CouplerIdentity::kBytes,
+              wire::kMaxPayloadBytes);
   }
 }
 

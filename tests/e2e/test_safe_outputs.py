@@ -94,6 +94,8 @@ class SafeOutputsCase(PlantCase):
         for number in (1, 2, 3):
             self.start("host", self.plant, f"host{number}")
         self.wait_until_whole()
+        if self.stay_safe == "true":
+            self.switch("valves", "reset")
         self.wait_for_outputs(ON)
 
     def start_field(self) -> subprocess.Popen[bytes]:

@@ -71,9 +71,17 @@ TEST_F(RigTest, ACouplerIsLeftBehindOnceItIsSafeAndOthersHaveGoneOn) {
   send(draft_, 1, look(1, kStart + 1ms), 5, kStart + 2ms);
   send(draft_, 0, others, 6, kStart + 3ms);
   draft_.check_watchdogs(0, 1, kStart + 30ms);
-  EXPECT_EQ(draft_.left_behind(0, 0b1100), 0);
+  std::array<coupler::Departure, 4> departures;
+  const auto left_behind = [&] {
+    unsigned due = 0;
+    for (std::size_t i = 0; i < departures.size(); ++i) {
+      if (departures[i].is_due(draft_.standing_of(0, i), false, 20ms, kStart)) due |= bit(i);
+    }
+    return due;
+  };
+  EXPECT_EQ(left_behind(), 0);
   send(draft_, 0, others, 20, kStart + 31ms);
-  EXPECT_EQ(draft_.left_behind(0, 0b1111), 0b1100);
+  EXPECT_EQ(left_behind(), 0b1100);
 }
 
 TEST_F(RigTest, ATripIsRecordedAtItsExpiryHoweverLateItIsNoticed) {

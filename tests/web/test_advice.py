@@ -49,6 +49,7 @@ class AdviceTest(PageCase):
             program.write_text(program.read_text().replace("END_PROGRAM", FAULT))
         self.up()
         locking, faulty, stopped, forced = self.controllers
+        self.run_vplc("coupler", self.plant, locking, "head", "reset")
         self.run_vplc("coupler", self.plant, locking, "head", "off")
         self.run_vplc("write", self.plant, faulty, "BatchTarget", "-1")
         self.run_vplc("stop", self.plant, stopped)

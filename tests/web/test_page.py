@@ -143,6 +143,7 @@ class PageTest(PageCase):
         self.plant.write_text(text)
         self.up()
         name = self.controllers[0]
+        self.run_vplc("coupler", self.plant, name, "head", "reset")
         self.visit("host01", f"token={self.token('read')}")
         self.wait_for_text("#headline", ALL_IS_WELL)
         for host in self.addresses:

@@ -162,7 +162,10 @@ bool Line::await_turn(Lock& lock, Request& request, Instant deadline) {
 
 void Line::send(Request& request, ByteView data) {
   if (socket_ == nullptr) return;
-  request.number = ++sent_;
+  // A silent unit may await its answer until the 16 bits have come round.
+  do {
+    request.number = ++sent_;
+  } while (asker_of(static_cast<std::uint16_t>(sent_)) != unanswered_.end());
   Bytes frame;
   put_word(frame, static_cast<std::uint16_t>(request.number));
   put_word(frame, 0);
@@ -207,6 +210,12 @@ void Line::receive(Lock& lock, Instant deadline) {
   }
 }
 
+std::list<Line::Request*>::iterator Line::asker_of(std::uint16_t transaction) {
+  return std::ranges::find(unanswered_, transaction, [](const Request* request) {
+    return static_cast<std::uint16_t>(request->number);
+  });
+}
+
 /// An answer that nobody awaits any more is dropped.
 void Line::hand_out_answers() {
   while (received_.size() >= kHeaderBytes) {
@@ -216,9 +225,7 @@ void Line::hand_out_answers() {
     }
     if (received_.size() < size) return;
     const auto end = received_.begin() + static_cast<std::ptrdiff_t>(size);
-    const auto asker = std::ranges::find(unanswered_, word_at(received_, 0), [](Request* request) {
-      return static_cast<std::uint16_t>(request->number);
-    });
+    const auto asker = asker_of(word_at(received_, 0));
     if (asker != unanswered_.end() && !may_be_from((*asker)->unit, received_[kHeaderBytes])) {
       (*asker)->stranger = received_[kHeaderBytes];
     } else if (asker != unanswered_.end()) {

@@ -68,6 +68,7 @@ class Line {
   void await_answer(Lock& lock, Request& request, Instant deadline);
   /// One of the threads that await an answer does this for all.
   void receive(Lock& lock, Instant deadline);
+  std::list<Request*>::iterator asker_of(std::uint16_t transaction);
   void hand_out_answers();
   void give_up(const Request& request);
   void close(const std::string& cause);

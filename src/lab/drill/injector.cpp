@@ -169,7 +169,10 @@ void Injector::switch_couplers(const PlannedFault& fault, bool on) const {
     const plant::Controller& controller = plant_.controllers[index];
     if (controller.io.couplers.empty()) continue;
     const NetNamespace::Visit visit = supervisor_.visit_field(controller.field);
-    field::operate(plant_, controller, fault.couplers, on ? field::Switch::on : field::Switch::off);
+    std::string name;
+    if (fault.couplers != kAllCouplers)
+      name = controller.io.couplers[width_of(fault.couplers) - 1].name;
+    field::operate(plant_, controller, name, on ? field::Switch::on : field::Switch::off);
   }
 }
 

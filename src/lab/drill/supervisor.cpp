@@ -125,6 +125,8 @@ void Supervisor::start_field(const std::string& name, const os::CpuList& cpus, b
   Child& child = fields_.emplace_back(new_child("field", name));
   std::vector<std::string> words = command("field", name, cpus);
   if (poll) words.emplace_back("--poll");
+  // It follows revisions by itself, and one may name a real device.
+  if (launch_.ethernet == nullptr && !launch_.share) words.emplace_back("--loopback");
   if (!launch_.sandbox.empty()) {
     words.insert(words.end(), {"--data", launch_.sandbox / ("field-" + name)});
   }

@@ -53,10 +53,7 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
     switch_off_the_unpowered();
   }
 
-  [[nodiscard]] wire::Cycle newest_cycle() const { return segment_.newest_cycle(); }
-  [[nodiscard]] bool is_left_behind(std::size_t coupler, wire::Cycle newest) const {
-    return segment_.is_left_behind(place_of(coupler), newest);
-  }
+  [[nodiscard]] const coupler::Segment& segment() const { return segment_; }
 
   void set_lag(Duration lag, Duration until) {
     lag_ = lag;
@@ -246,11 +243,17 @@ void Machine::rewire(std::size_t numbered, CouplerSet in_use) {
 }
 
 void Machine::sweep() {
-  wire::Cycle newest = 0;
-  for (const auto& cabinet : cabinets_) newest = std::max(newest, cabinet->newest_cycle());
-  for (const std::size_t coupler : Bits(in_service_ & io_.removed)) {
-    if (cabinets_[io_.segment_of(coupler)]->is_left_behind(coupler, newest))
-      in_service_ &= ~only(coupler);
+  const CouplerSet leaving = in_service_ & io_.removed;
+  std::erase_if(departures_, [&](const auto& each) { return !has_bit(leaving, each.first); });
+  for (const std::size_t number : Bits(leaving)) {
+    coupler::Standing standing;
+    for (const auto& cabinet : cabinets_) standing.hear(cabinet->segment());
+    const std::size_t post = io_.segment_of(number);
+    standing.look_at(cabinets_[post]->segment(), io_.segments[post].place_of(number));
+    if (departures_[number].is_due(standing, false, io_.couplers[number].watchdog,
+                                   Instant(around_.timeline.now()))) {
+      in_service_ &= ~only(number);
+    }
   }
   follow_switches();
 }

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "coupler/departure.hpp"
 #include "coupler/segment.hpp"
 #include "lab/sim/surroundings.hpp"
 #include "model/model.hpp"
@@ -65,6 +66,7 @@ class Machine {
   /// A bit for each coupler.
   CouplerSet switched_on_ = kAllCouplers;
   CouplerSet in_service_;
+  std::map<std::size_t, coupler::Departure> departures_;
   CouplerSet powered_;
   CouplerSet permanent_;
   CouplerSet driving_ = 0;

@@ -43,6 +43,9 @@ class Writer {
   void trailer(const Value& value) {
     if (value != Value{}) put(value);
   }
+  void trailer(ByteView value) {
+    if (!value.empty()) put(value);
+  }
 
   /// Room for the caller to fill. Empty if there is not enough.
   ByteSpan reserve(std::size_t size) {

@@ -67,10 +67,14 @@ struct Answer {
   ByteView entries;
   /// This answers a repeat whose original had not arrived.
   bool needed_repeat = false;
+  /// Says which coupler is meant by each place: see coupler/identities.hpp. Without it, the host
+  /// takes the segment to be wired as described.
+  ByteView identities{};
 
   static void fields(auto& m, auto& io) {
     io(m.post, m.clock, m.sampled, m.asked, m.promised, m.committed, m.applied, m.needed_repeat,
        m.present, m.entries);
+    io.trailer(m.identities);
   }
 };
 

@@ -42,9 +42,11 @@ void Samples::reserve() {
   }
 }
 
-bool Samples::on_answer(const wire::Answer& answer, const Image& image, Cycle cycle,
+bool Samples::on_answer(const wire::Answer& heard, const Image& image, Cycle cycle,
                         Instant arrived) {
-  if (answer.asked + kOldestAnswerCycles < cycle) return false;
+  if (heard.asked + kOldestAnswerCycles < cycle) return false;
+  const wire::Answer answer = context_.understood(heard);
+  if (answer.present != heard.present && answer.present == 0) return false;
   wire::Reader entries(answer.entries);
   if (answer.post >= wire::kFirstWitness) {
     Witness& witness = witnesses_[answer.post - wire::kFirstWitness];

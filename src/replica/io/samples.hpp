@@ -19,7 +19,7 @@ class Samples {
 
   /// Keeps the answer if it is well-formed, and the newest. The rest is the copy's own. True if
   /// it brings a life that the roster lacks.
-  bool on_answer(const wire::Answer& answer, const Image& image, Cycle cycle, Instant arrived);
+  bool on_answer(const wire::Answer& heard, const Image& image, Cycle cycle, Instant arrived);
 
   /// A seat that is not willing is on a host that may soon be switched off.
   void on_report(const wire::Report& report) { witnesses_[report.seat].leaving = !report.willing; }

@@ -1,0 +1,26 @@
+// On the wire a coupler is only a place in its segment. Its identity shows whether a field and a
+// host mean the same one by that place.
+#pragma once
+
+#include "base/io_map.hpp"
+
+namespace vplc {
+
+/// Two digests of its places in %I and %Q, and of its device and that device's blocks. Its name is
+/// left out, since that may change while it runs. They differ only if the device's machine is given
+/// by a name, which may stand for different addresses at the two ends, or at only one.
+struct CouplerIdentity {
+  static constexpr std::size_t kBytes = 3;
+  using Digest = std::array<std::uint8_t, kBytes>;
+
+  Digest as_written{};
+  Digest as_resolved{};
+
+  [[nodiscard]] bool has(ByteView digest) const {
+    return std::ranges::equal(digest, as_written) || std::ranges::equal(digest, as_resolved);
+  }
+};
+
+CouplerIdentity identity_of(const IoMap& io, std::size_t coupler);
+
+}  // namespace vplc

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "coupler/segment.hpp"
+
+namespace vplc::coupler {
+
+/// How one coupler stands with its controller.
+struct Standing {
+  bool present = false;
+  bool driven = false;
+  bool locked = false;
+  /// The last cycle that it has applied since it came on, and the newest that any segment has heard
+  /// of.
+  wire::Cycle applied = 0;
+  wire::Cycle newest = 0;
+  /// What the frames of those two cycles said.
+  wire::Halt applied_halt = wire::kNotHalted;
+  wire::Halt newest_halt = wire::kNotHalted;
+
+  /// Call this for its own segment, and `hear` for each of its controller's.
+  void look_at(const Segment& segment, std::size_t place);
+  void hear(const Segment& segment);
+};
+
+/// Judges when a coupler that a revision removes may be switched off. The field is not told when
+/// its controller changes programs, and until then the coupler is still needed, and may drop out
+/// and return like any other.
+class Departure {
+ public:
+  /// Call now and then. `claimed`: another coupler is to have its device.
+  bool is_due(const Standing& standing, bool claimed, Duration watchdog, Instant now);
+
+ private:
+  /// Since when it has stood so, and how it stood then.
+  std::optional<Standing> first_;
+  Instant since_;
+};
+
+}  // namespace vplc::coupler

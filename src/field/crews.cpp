@@ -1,0 +1,215 @@
+#include "field/crews.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <future>
+
+#include "base/parallel.hpp"
+#include "os/memory.hpp"
+#include "plant/costs.hpp"
+
+namespace vplc::field {
+namespace {
+
+/// Above the hosts' lanes, for when they share a CPU: real couplers never wait for a host.
+constexpr int kPriority = 70;
+/// Leaves a thread room to cover for another.
+constexpr double kLoadOfAThread = 0.5;
+constexpr std::size_t kFewestThreads = 2;
+/// On a small machine the checker runs only when the plant leaves it time.
+constexpr double kRingSeconds = 10;
+constexpr std::size_t kSmallestRingBytes = 1 << 20;
+constexpr std::size_t kRecordedBytesPerFrame = 160;
+
+struct Load {
+  double cpu = 0;
+  double recorded_bytes_per_second = 0;
+  Duration shortest_period = plant::kLongestPeriod;
+};
+
+Load load_of(const Rigs& rigs, const std::vector<Port*>& ports) {
+  Load load;
+  for (const Port* port : ports) {
+    const plant::Controller& controller = rigs.spec(port->rig()).controller;
+    std::size_t bytes = kRecordedBytesPerFrame;
+    for (const CouplerMap& map : rigs.spec(port->rig()).wirings[port->post()].couplers)
+      bytes += map.inputs.size + map.outputs.size;
+    const double scans_per_second = 1000 / to_ms(controller.period);
+    load.cpu += plant::cpu_of_segment(controller, controller.io.segments[port->post()]);
+    load.recorded_bytes_per_second += scans_per_second * static_cast<double>(bytes);
+    load.shortest_period = std::min(load.shortest_period, controller.period);
+  }
+  return load;
+}
+
+std::size_t threads_for(const Load& load) {
+  const auto wanted = static_cast<std::size_t>(load.cpu / kLoadOfAThread) + 1;
+  return std::min(std::max(wanted, kFewestThreads), os::allowed_cpus().size());
+}
+
+}  // namespace
+
+std::jthread start_thread(const os::ThreadSetup& setup, os::Shortfalls& shortfalls,
+                          std::function<void(const std::stop_token&)> body) {
+  std::promise<os::Shortfalls> refused;
+  std::future<os::Shortfalls> outcome = refused.get_future();
+  std::jthread thread([setup, body = std::move(body),
+                       refused = std::move(refused)](const std::stop_token& stop) mutable {
+    refused.set_value(os::set_up_thread(setup));
+    body(stop);
+  });
+  os::merge(shortfalls, outcome.get());
+  return thread;
+}
+
+std::vector<Rings::Ring> Rings::take(std::size_t count, double bytes_per_second, os::CpuList cpus) {
+  std::vector<Ring> rings(count);
+  if (folder_.empty()) return rings;
+  const auto bytes = std::clamp(static_cast<std::size_t>(bytes_per_second * kRingSeconds),
+                                kSmallestRingBytes, record::kFieldRingBytes);
+  std::size_t reused = 0;
+  for (auto each = made_.lower_bound(bytes); each != made_.end() && reused < count; ++each) {
+    if (each->second.use_count() == 1) rings[reused++] = each->second;
+  }
+  if (reused == count) return rings;
+  std::ranges::copy(os::allowed_cpus(), std::back_inserter(cpus));
+  // A large one takes a third of a second.
+  in_parallel(count - reused, [&](std::size_t i) {
+    os::set_up_thread({.name = "ring", .cpus = cpus});
+    rings[reused + i] = std::make_shared<record::RingWriter>(folder_, source_, bytes);
+  });
+  for (const Ring& ring : std::span(rings).subspan(reused)) made_.emplace(bytes, ring);
+  return rings;
+}
+
+Crews::Crews(Rigs& rigs, Rings& rings, Options options)
+    : rigs_(rigs), rings_(rings), options_(std::move(options)) {}
+
+Crews::~Crews() {
+  stop();
+}
+
+void Crews::open(std::size_t rig, std::size_t post) {
+  if (is_open(rig, post)) return;
+  const Address address = rigs_.spec(rig).wirings[post].address;
+  Port& port = started_ ? later_ports_.emplace_back(address, rig, post)
+                        : first_ports_.emplace_back(address, rig, post);
+  open_[{rig, post}] = &port;
+  later_changed_ = started_;
+  os::merge(shortfalls_, port.socket().shortfalls());
+}
+
+void Crews::close(std::size_t rig, std::size_t post) {
+  const auto open = open_.extract({rig, post});
+  if (!open) return;
+  const Port* const port = open.mapped();
+  const auto later = std::ranges::find(later_ports_, port, [](const Port& each) { return &each; });
+  if (later != later_ports_.end()) {
+    closing_ports_.splice(closing_ports_.end(), later_ports_, later);
+    later_changed_ = true;
+    return;
+  }
+  if (first_->xdp) first_->xdp->steering().release(port->socket().address());
+  // Workers hold the descriptor's number, so it is made to stand for a socket that hears nothing.
+  const os::Descriptor deaf(
+      os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  os::checked(dup3(deaf.get(), port->socket().descriptor(), O_CLOEXEC), "dup3");
+  if (--open_first_ports_ > 0) return;
+  dismiss(first_);
+  first_ports_.clear();
+}
+
+void Crews::settle() {
+  const auto addresses = [](auto& ports) {
+    std::vector<Port*> all;
+    for (Port& port : ports) all.push_back(&port);
+    return all;
+  };
+  if (!started_) {
+    first_ = start(addresses(first_ports_), options_);
+    open_first_ports_ = first_ports_.size();
+    started_ = true;
+  }
+  if (!later_changed_) return;
+  // Any worker may serve any port, so the two crews can overlap and no frame waits.
+  std::unique_ptr<Crew> old = std::exchange(later_, start(addresses(later_ports_), {}));
+  dismiss(old);
+  closing_ports_.clear();
+  later_changed_ = false;
+}
+
+void Crews::stop() {
+  dismiss(first_);
+  dismiss(later_);
+}
+
+void Crews::dismiss(std::unique_ptr<Crew>& crew) {
+  if (crew == nullptr) return;
+  for (std::jthread& thread : crew->threads) thread.request_stop();
+  crew->threads.clear();
+  for (const Worker& worker : crew->workers) past_.add(worker.counters());
+  crew.reset();
+}
+
+std::unique_ptr<Crews::Crew> Crews::start(std::vector<Port*> ports, const Options& options) {
+  if (ports.empty()) return nullptr;
+  const Load load = load_of(rigs_, ports);
+  const std::size_t threads = options.cpus.empty() ? threads_for(load) : options.cpus.size();
+  const double bytes_per_second = load.recorded_bytes_per_second / static_cast<double>(threads);
+  const std::uint32_t ip = ports.front()->socket().address().ip;
+  // Before the rings, since locking their pages afterwards would take one thread as long again.
+  os::merge(shortfalls_, os::lock_memory());
+  auto made = std::make_unique<Crew>();
+  Crew& crew = *made;
+  crew.rings = rings_.take(threads, bytes_per_second, options.cpus);
+  if (options.xdp) crew.xdp = net::xdp::Device::open({ip, threads, ports.size()}, shortfalls_);
+  for (std::size_t i = 0; i < threads; ++i) {
+    crew.workers.emplace_back(
+        rigs_, crew.rings[i].get(), Pace(load.shortest_period, i, threads, !options.cpus.empty()),
+        ip, crew.xdp ? std::make_unique<Inlet>(crew.xdp->channel(i), first_ports_) : nullptr);
+  }
+  // Rigs whose frames come together are to go to different workers.
+  const std::vector<Port*> labelled = ports;
+  std::ranges::stable_sort(ports, {}, [&](const Port* port) {
+    const plant::Controller& controller = rigs_.spec(port->rig()).controller;
+    return std::tuple(controller.period, controller.phase, port->rig());
+  });
+  std::vector<std::size_t> sockets(threads);
+  for (auto port = ports.begin(); port != ports.end();) {
+    const std::size_t rig = (*port)->rig();
+    const auto fewest = std::ranges::min_element(sockets);
+    std::vector<Port*> own;
+    for (; port != ports.end() && (*port)->rig() == rig; ++port) {
+      own.push_back(*port);
+      if (!crew.xdp) continue;
+      crew.xdp->steering().steer((*port)->socket().address(), fewest - sockets.begin(),
+                                 std::ranges::find(labelled, *port) - labelled.begin());
+    }
+    *fewest += own.size();
+    crew.workers[fewest - sockets.begin()].adopt(rig, own);
+  }
+  for (std::size_t i = 0; i < threads; ++i) {
+    os::ThreadSetup setup{fmt::format("field-{}", i), {}, options.poll ? 0 : kPriority};
+    if (!options.cpus.empty()) {
+      setup.cpus = {options.cpus[i]};
+      if (options.poll) setup = os::spinning_thread(setup.name, options.cpus[i]);
+    }
+    crew.threads.push_back(start_thread(
+        setup, shortfalls_, [&crew, i, spin = options.poll](const std::stop_token& stop) {
+          crew.workers[i].run(stop, crew.workers, spin);
+        }));
+  }
+  return made;
+}
+
+Counters Crews::counters() const {
+  Counters total = past_;
+  for (const Crew* crew : {first_.get(), later_.get()}) {
+    if (crew == nullptr) continue;
+    for (const Worker& worker : crew->workers) total.add(worker.counters());
+  }
+  return total;
+}
+
+}  // namespace vplc::field

@@ -1,0 +1,56 @@
+#include "field/permits.hpp"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "base/file.hpp"
+#include "os/log.hpp"
+#include "os/synced_file.hpp"
+
+namespace vplc::field {
+
+namespace fs = std::filesystem;
+
+std::string machine_of(const plant::Controller& controller, std::size_t coupler) {
+  const auto as_written = [](const NamedAddress& address) {
+    return fmt::format("{}:{}", address.machine.empty() ? format_ip(address.ip) : address.machine,
+                       address.port);
+  };
+  if (const ModbusDevice* device = controller.io.device_of(coupler)) {
+    return fmt::format("{} unit {}", as_written(device->address), device->unit);
+  }
+  const SegmentMap& segment = controller.io.segments[controller.io.segment_of(coupler)];
+  const Region outputs = controller.io.couplers[coupler].outputs;
+  return fmt::format("{} place {} outputs {} at {}", as_written(segment.address),
+                     segment.place_of(coupler), outputs.size, outputs.offset);
+}
+
+Permits::Permits(const fs::path& folder) : file_(fs::absolute(folder / "permits")) {
+  std::ifstream file(file_);
+  if (!file) return;
+  // A line that was cut short could name another machine.
+  for (std::string line; std::getline(file, line) && !file.eof();) machines_.insert(line);
+  try {
+    fs::remove(file_);
+    os::sync_folder(file_.parent_path());
+  } catch (const std::system_error& error) {
+    machines_.clear();
+    os::log(fmt::format("vplc: stay_safe couplers begin locked: {}", error.what()));
+  }
+}
+
+void Permits::store() const noexcept {
+  if (machines_.empty()) return;
+  try {
+    std::string text;
+    for (const std::string& machine : machines_) text += machine + '\n';
+    fs::create_directories(file_.parent_path());
+    replace_file(file_, text, os::sync_file);
+    os::sync_folder(file_.parent_path());
+  } catch (const std::exception& error) {
+    os::log(std::string("vplc: stay_safe couplers will begin locked: ") + error.what());
+  }
+}
+
+}  // namespace vplc::field
