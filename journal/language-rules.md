@@ -16,6 +16,15 @@ program's id or refuses the program. But hosts pair only on equal ids, and a rec
 In a compressed revision the marks are in the line of JSON, since a new format for the bulk would shut out released fields.
 A recording of a plant that ran from files has no sources, so a replay tries the files under both rules.
 
+## The third rules
+
+Release 0.5.0 mends some twenty meanings. No search of the text can tell which programs they touch, so every new revision now has the mark
+`third_rules`, and the search is gone. The first deploy after an upgrade lists each controller as changed, which is true: it is the step that
+takes up the mends, also those of 0.4.0 that a revision of 0.3.0 still lacks. Only a program that uses a mended form gets another id.
+
+Crashes do not wait for a deploy. A base block's located parameter and the count of stack apply under all rules, and change the C only of
+programs that wrote to the image's header or could exhaust the stack. The same goes for the initial value of a `%M` word that a VAR_CONFIG names.
+
 ## EN
 
 The standard skips the body. But libraries written for CODESYS declare an ordinary input called `EN`, and reset their outputs in

@@ -163,7 +163,7 @@ class SeatCall {
     for (const auto& [name, value] : assignments) {
       const st::Tag tag = writable_tag(name);
       client::check_tag_bytes(bytes += tag.region.size);
-      append_value(patches, program_, tag, value);
+      append_value(patches, tag, value);
     }
     return change(std::move(patches), RunCommand::none);
   }
@@ -196,7 +196,9 @@ class SeatCall {
           fmt::format("this is a backup of {}. To restore it into {}, delete its first line",
                       *owner, controller_.name));
     }
-    const Restoration found = read_backup(program_, call_.value);
+    const auto clock = new_request(Kind::read);
+    if (client::Reply reply = perform(clock); !reply.done()) return reply;
+    const Restoration found = read_backup(program_, call_.value, clock->time);
     if (found.values == 0 || (!found.misfits.empty() && call_.verb == client::Verb::restore)) {
       throw InputError(found.refusal());
     }

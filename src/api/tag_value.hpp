@@ -26,8 +26,7 @@ inline void append_pieces(Bytes& patches, const std::vector<st::Piece>& pieces) 
 }
 
 /// The members and elements that the text leaves out get no patch.
-inline void append_value(Bytes& patches, const st::Program& /*program*/, const st::Tag& tag,
-                         std::string_view text) {
+inline void append_value(Bytes& patches, const st::Tag& tag, std::string_view text) {
   const st::Parts parts = parse_in_turn(text, [&] { return st::parse_parts(tag, text); });
   append_pieces(patches, st::pieces_of(tag, parts));
   // Each patch has a header, so many small ones can outgrow the value that they are parts of.

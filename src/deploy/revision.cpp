@@ -55,14 +55,16 @@ auto or_damaged(const auto& decode) {
 Json additions_of(const Sources& sources) {
   Json json = Json::object();
   if (sources.dialect.addresses == st::Addresses::words) json["word_addresses"] = true;
-  if (sources.dialect.rules == st::Rules::present) json["second_rules"] = true;
+  if (sources.dialect.rules >= st::Rules::second) json["second_rules"] = true;
+  if (sources.dialect.is_present()) json["third_rules"] = true;
   if (!sources.links.empty()) json["links"] = json_of(sources.links);
   return json;
 }
 
 void read_additions(const Json& json, Sources& sources) {
   if (json.value("word_addresses", false)) sources.dialect.addresses = st::Addresses::words;
-  if (json.value("second_rules", false)) sources.dialect.rules = st::Rules::present;
+  if (json.value("second_rules", false)) sources.dialect.rules = st::Rules::second;
+  if (json.value("third_rules", false)) sources.dialect.rules = st::Rules::present;
   if (json.contains("links")) sources.links = links_of(json["links"]);
 }
 
@@ -208,11 +210,10 @@ void Placement::prefer(const std::vector<std::string>& hosts) {
 
 void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint32_t>& indexes) {
   std::map<fs::path, std::string> digests;
-  std::set<std::string> depending_on_rules;
   for (const std::uint32_t index : indexes) {
     const plant::Controller& controller = plant.controllers[index];
     Sources sources{.program_name = controller.program_name, .step_budget = controller.step_budget};
-    sources.dialect.addresses = controller.dialect.addresses;
+    sources.dialect = {.addresses = controller.dialect.addresses};
     sources.links = controller.links;
     for (const auto& [tag, text] : controller.initial_values) {
       sources.initial_values.emplace_back(tag, text);
@@ -223,9 +224,7 @@ void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint
         const std::string text = read_file(file, kMaxFileBytes);
         digest = digest_of(text);
         texts[digest] = text;
-        if (st::depends_on_rules(text)) depending_on_rules.insert(digest);
       }
-      if (depending_on_rules.contains(digest)) sources.dialect.rules = st::Rules::present;
       sources.files.emplace_back(file.filename(), digest);
     }
     controllers[controller.name] = std::move(sources);

@@ -44,8 +44,9 @@ void refuse_based_numbers(const std::filesystem::path& file, std::string_view te
     const std::string_view before = text.substr(0, at);
     const std::string_view base = before.substr(before.find_last_not_of("0123456789") + 1);
     const bool digit_follows =
-        at + 1 < text.size() && std::isxdigit(static_cast<unsigned char>(text[at + 1])) != 0;
-    if (digit_follows && (base == "2" || base == "8" || base == "16")) {
+        at + 1 < text.size() &&
+        (text[at + 1] == '_' || std::isxdigit(static_cast<unsigned char>(text[at + 1])) != 0);
+    if (digit_follows && (base == "2" || base == "8" || base == "10" || base == "16")) {
       throw InputError(
           fmt::format("{}:{}: '#' begins a comment here, so this would be {}. Write 16#FF as 0xFF, "
                       "and 2#101 as 0b101",

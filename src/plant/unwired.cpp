@@ -24,6 +24,19 @@ std::vector<std::uint32_t> unwired_bytes(Region place, const std::vector<Region>
   return bytes;
 }
 
+/// A device's last byte of a block of bits may have some to spare.
+bool is_spare_bit(const IoMap& io, bool is_input, std::uint32_t byte, std::uint8_t bit) {
+  for (const ModbusDevice& device : io.devices) {
+    const CouplerMap& coupler = io.couplers[device.coupler];
+    std::uint32_t end = (is_input ? coupler.inputs : coupler.outputs).offset;
+    for (const ModbusBlock& block : is_input ? device.reads : device.writes) {
+      end += block.bytes();
+      if (block.holds_bits() && byte + 1 == end) return bit > (block.count - 1) % 8;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string warn_of_unwired(const Controller& controller, const st::Program& program) {
@@ -53,6 +66,9 @@ std::string warn_of_unwired(const Controller& controller, const st::Program& pro
     // An array may well have room to spare, but a number with a byte missing is wrong.
     if (bytes.size() == place.size || (!bytes.empty() && tag.type->is_scalar())) {
       unwired.push_back(fmt::format("{} (%{}B{})", tag.name, is_input ? 'I' : 'Q', bytes.front()));
+    } else if (tag.bit && is_spare_bit(controller.io, is_input, place.offset, *tag.bit)) {
+      unwired.push_back(
+          fmt::format("{} (%{}X{}.{})", tag.name, is_input ? 'I' : 'Q', place.offset, *tag.bit));
     }
   }
   if (unwired.empty()) return "";

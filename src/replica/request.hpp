@@ -120,6 +120,8 @@ class Request {
   /// Result of a write: an earlier scan had taken it. `first_entered` is that scan, if known.
   bool repeated = false;
   ScanId first_entered;
+  /// Result of a read: the time that the timers saw in that scan.
+  Duration time{};
   /// Result: how many copies hold that scan.
   std::uint8_t copies = 0;
   /// Result of a `force_command`: the table was full, or had no such force to release.

@@ -65,6 +65,8 @@ struct Tag {
   /// Of a whole variable: where it is declared, which no other declaration changes. That is
   /// `Instance.Name` for a PROGRAM's, and `List/Name` for a global.
   std::string path;
+  /// A located variable of a block or function, which all its instances share.
+  bool of_block = false;
   /// All of the program's, which owns them.
   std::span<const Twin> twins;
 };

@@ -135,6 +135,8 @@ TEST_F(Load, NamesTheLineAndCauseOfEachMistake) {
       {"door", "c0", "18: this controller already has a coupler 'c0'"},
       {"0xff, 1", "1, 2, 3, 4", "18: 'safe' must be at most the coupler's 3 bytes"},
       {"0xff, 1", "16#FF, 1", "18: '#' begins a comment here, so this would be 16"},
+      {"cores = 2", "cores = 10#2", "7: '#' begins a comment here, so this would be 10"},
+      {"cores = 2", "cores = 16#_2", "7: '#' begins a comment here, so this would be 16"},
       {"cores = 2", "cores = 2#10", "7: '#' begins a comment here, so this would be 2"},
       {"cores = 2", "# Gr\xF6sse", "7: Encountered invalid utf-8 sequence. Save the file as UTF-8"},
       {"[9]", "[16]", "18: 'latch' must be a whole number from 0 to 15"},

@@ -52,8 +52,10 @@ std::string results_of(const st::Program& program) {
   return digest.substr(0, 16);
 }
 
-void expect_as_released(const Released& released, std::uint64_t rewired = 0) {
-  const auto program = st::compile({fs::path(VPLC_ROOT) / released.file}, {});
+void expect_as_released(const Released& released, std::uint64_t rewired = 0,
+                        st::Rules rules = st::Rules::present) {
+  const auto program =
+      st::compile({fs::path(VPLC_ROOT) / released.file}, {.dialect = {.rules = rules}});
   EXPECT_EQ(results_of(*program), released.results)
       << released.file << " would compute other values after a takeover from a released host";
   if (!is_released_platform()) return;
@@ -68,7 +70,13 @@ void expect_as_released(const Released& released, std::uint64_t rewired = 0) {
 using ReleasedProgram = testing::TestWithParam<Released>;
 
 TEST_P(ReleasedProgram, KeepsItsIdAndItsResults) {
-  expect_as_released(GetParam());
+  const Released& released = GetParam();
+  for (const st::Rules stored : {st::Rules::first, st::Rules::second})
+    expect_as_released(released, 0, stored);
+  // These two use what the present rules have mended, which gives them other C.
+  if (!released.file.ends_with("/language.st") && !released.file.ends_with("/conversions.st"))
+    return expect_as_released(released);
+  EXPECT_EQ(results_of(*st::compile({fs::path(VPLC_ROOT) / released.file}, {})), released.results);
 }
 
 INSTANTIATE_TEST_SUITE_P(Table, ReleasedProgram, testing::ValuesIn(released_programs()));

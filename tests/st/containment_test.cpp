@@ -76,7 +76,8 @@ class GivenValue : public testing::Test {
     TYPE Mode : (Auto := 1, Manual := 2); Lot : STRUCT Name : STRING[4]; n : SINT; END_STRUCT; END_TYPE
     FUNCTION_BLOCK Filler VAR CONSTANT Table : ARRAY[1..2] OF INT := [330, 500]; END_VAR VAR n : INT; END_VAR
     END_FUNCTION_BLOCK
-    PROGRAM P VAR Lots : ARRAY[1..2] OF Lot; F : Filler; m : Mode; Modes : ARRAY[1..1] OF Mode; END_VAR END_PROGRAM)"};
+    PROGRAM P VAR Lots : ARRAY[1..2] OF Lot; F : Filler; m : Mode;
+    Reals : ARRAY[1..1] OF REAL; Head : INT(1..9); Modes : ARRAY[1..1] OF Mode; END_VAR END_PROGRAM)"};
 };
 
 TEST_F(GivenValue, IsRefusedAtAnyDepthIfItWouldBeCutOrWrapped) {
@@ -86,6 +87,17 @@ TEST_F(GivenValue, IsRefusedAtAnyDepthIfItWouldBeCutOrWrapped) {
               ThrowsMessage<InputError>(HasSubstr("outside")));
   write("Lots", "[(Name := 'abcd', n := -128)]");
   EXPECT_EQ(machine_.get("Lots[1]"), "(Name := 'abcd', n := -128)");
+}
+
+TEST_F(GivenValue, IsNeitherArithmeticNorRoundedTwice) {
+  EXPECT_THAT(writing("Lots", "[(n := 24-01-05)]"),
+              ThrowsMessage<InputError>(HasSubstr("not a single value")));
+  write("Reals", "[-7.038531e-26]");
+  EXPECT_EQ(machine_.get("Reals"), "[-7.038531e-26]");
+}
+
+TEST_F(GivenValue, CannotBeOneBitOfASubrange) {
+  EXPECT_FALSE(machine_.program().find_tag("Head.7").writable);
 }
 
 TEST_F(GivenValue, MayRepeatAConstantButNotChangeIt) {

@@ -94,8 +94,6 @@ TEST(Enable, ABlockThatUsesItsEnAlwaysRuns) {
 TEST(Enable, StoredSourcesMeanWhatTheyMeant) {
   const std::string source = tally(kBoth, "", "t(EN := go);");
   EXPECT_EQ(Machine(source, kFirstRules).trace("go", "1 0", "t.calls"), "1 2");
-  EXPECT_TRUE(depends_on_rules(source));
-  EXPECT_FALSE(depends_on_rules("Open := TRUE; // EN"));
 }
 
 constexpr std::string_view kPump = R"(

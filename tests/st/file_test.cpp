@@ -163,6 +163,7 @@ TEST_F(Files, AMistakeInATableNamesItsLine) {
            {"Go,Count\n1,1\n1,\n", "in.csv:3: Count has no value"},
            {"Count\n1\n40000\n", "in.csv:3: Count: 40000 is outside"},
            {"Level\n\"1,5\"\n", "ambiguous"},
+           {"Go;Level\n1;1.250\n", "ambiguous between semicolons"},
            {"Level\n1,5\n", "no name in the header"},
            {"Count\n1.000\n", "expected INT"},
            {"Count\n\"1\n", "not closed"},

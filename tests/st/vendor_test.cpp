@@ -265,7 +265,9 @@ TEST(VendorText, VarConfigGivesOpenAddresses) {
   const auto outputs = machine.image().begin() + machine.program().outputs().offset;
   EXPECT_EQ(Bytes(outputs, outputs + 4), (Bytes{8, 0, 7, 0}));
   EXPECT_THAT(machine.program().warnings(),
-              testing::ElementsAre(HasSubstr("'Spare' has no address")));
+              testing::ElementsAre(HasSubstr("'Main.v[1].Open' has no address"),
+                                   HasSubstr("'Main.v[1].Flow' has no address"),
+                                   HasSubstr("'Spare' has no address")));
   EXPECT_THAT(errors_of(wired("Main.Go AT %QX0.0 : BOOL;")), HasSubstr("declared with %I*"));
   EXPECT_THAT(errors_of(wired("Main.v[1].Flow AT %QW0 : WORD;")), HasSubstr("is INT"));
   EXPECT_THAT(errors_of(wired("Main.v[3].Flow AT %QW0 : INT;")), HasSubstr("no such element"));

@@ -51,13 +51,16 @@ class Search {
     }
   }
 
-  /// A recorded plant has its files compiled by the first rules, and this tries the present ones.
+  /// A recorded plant has its files compiled by the first rules, and this tries the later ones.
   void look_in_files() {
     if (wants_.empty()) return;
     attempt([&] {
       deploy::Revision files;
       files.take_files(*wants_.front().subject->plant, wanting());
-      take(files);
+      for (const st::Rules rules : {st::Rules::present, st::Rules::second}) {
+        for (auto& [name, sources] : files.controllers) sources.dialect.rules = rules;
+        take(files);
+      }
     });
   }
 

@@ -168,6 +168,7 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
     if (request.kind != Request::Kind::read) return std::nullopt;
     if (!fits(request, image.ledger())) return Outcome::not_owner;
     request.scan = scan;
+    request.time = image.ledger().time;
     request.copies = copies;
     copy_bytes(image.program().subspan(request.region.offset, request.region.size),
                request.bytes.data());

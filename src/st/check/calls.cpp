@@ -114,7 +114,10 @@ Checker::Arguments Checker::split_arguments(const std::vector<syntax::Expression
 Expression Checker::call(const syntax::Expression& source, const Type* hint) {
   const syntax::Expression& target = source.operands[0];
   const Variable* variable = target.form == Form::name ? find_variable(target.text) : nullptr;
-  const Type* named = variable == nullptr ? nullptr : variable->type;
+  const bool in_library = scope_ != nullptr && scope_->standard;
+  const Type* named = variable == nullptr || (in_library && variable->storage == Storage::global)
+                          ? nullptr
+                          : variable->type;
   if (named != nullptr && named->is_reference()) named = named->element;
   const bool is_super = is_own(target, "SUPER");
   std::optional<Expression> instance;
@@ -168,6 +171,16 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
                                : call_standard(target, arguments, hint);
   }
   if (arguments.enable == nullptr && arguments.enable_out == nullptr) return result;
+  const bool sets_enable_out = callee != nullptr && callee->variables.find("ENO") != nullptr;
+  if (dialect_.is_present() && arguments.enable_out != nullptr && !sets_enable_out &&
+      result.dispatch != nullptr) {
+    for (const auto& [type, extension] : result.dispatch->targets) {
+      if (extension->variables.find("ENO") == nullptr) continue;
+      fail(arguments.enable_out->position,
+           "{} has an ENO that this call cannot reach; declare ENO as an output of {}", type->name,
+           callee->name);
+    }
+  }
   const Type& boolean = elementary("BOOL");
   std::vector<Expression> operands =
       list_of(arguments.enable != nullptr ? expression_as(value_of(*arguments.enable), boolean)
@@ -179,7 +192,9 @@ Expression Checker::call(const syntax::Expression& source, const Type* hint) {
   }
   if (own_enable_out) operands.push_back(std::move(*own_enable_out));
   const Type& type = *operands[1].type;
-  return make_node(Op::enabled, type, source.position, std::move(operands));
+  result = make_node(Op::enabled, type, source.position, std::move(operands));
+  result.value.integer = sets_enable_out ? 1 : 0;
+  return result;
 }
 
 Expression Checker::call_pou(const Pou& callee, std::optional<Expression> instance,
@@ -262,6 +277,17 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
     if (argument.form == Form::negated_output)
       value = apply_unary("NOT", std::move(value), nullptr);
     operands.push_back(convert(std::move(value), *operands[0].type));
+  } else if (parameter.storage == Storage::reference && parameter.constant &&
+             type.is(Kind::string)) {
+    // A literal, or a shorter string, is passed as a copy.
+    Expression given = source.form == Form::string ? expression(source, &type) : place(source);
+    if (is_place(given)) take_address(given);
+    if (!given.type->is(Kind::string) || given.type->element != type.element ||
+        (given.is_constant() && given.type->size > type.size)) {
+      fail(source.position, "'{}' needs a {}, but this is {}", parameter.name, type.name,
+           given.type->name);
+    }
+    operands.push_back(std::move(given));
   } else if (parameter.storage == Storage::reference) {
     operands.push_back(parameter.constant ? place(source) : writable_place(source));
     if (!suits_reference(type, *operands[0].type)) {
@@ -320,7 +346,10 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
   if (names.size() != arguments.list.size()) {
     fail(position, "{} takes ({})", key, fmt::join(names, ", "));
   }
-  StandardCall checked{key, position, std::vector<Expression>(names.size()), hint};
+  StandardCall checked{key, position, std::vector<Expression>(names.size()), hint,
+                       dialect_.is_present()};
+  const bool selects = key == "SEL" || key == "MUX";
+  std::vector<Expression*> as_written;
   for (std::size_t at = 0; at < names.size(); ++at) {
     const syntax::Expression& argument = *arguments.list[at];
     const std::size_t slot = is_named(argument) ? slot_of(names, upper(argument.text)) : at;
@@ -328,12 +357,26 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
       fail(argument.position, "{} takes ({})", key, fmt::join(names, ", "));
     }
     const bool is_output = slot >= names.size() - standard->outputs;
-    checked.operands[slot] = is_output ? writable_place(value_of(argument))
-                                       : expression(value_of(argument), standard->hint(hint));
+    const Type* wanted = standard->hint(hint);
+    // The selector is not of the result's type, so no value of that hides a variable there.
+    if (dialect_.is_present() && selects && slot == 0 && hint != nullptr &&
+        hint->is(Kind::enumeration))
+      wanted = nullptr;
+    checked.operands[slot] =
+        is_output ? writable_place(value_of(argument)) : expression(value_of(argument), wanted);
+    const Type& given = *checked.operands[slot].type;
+    if (!is_output && (given.is_scalar() || given.is(Kind::string)))
+      as_written.push_back(&checked.operands[slot]);
   }
+  const auto is_time = [](const Expression* operand) { return operand->type->is_time(); };
+  const bool keeps_order =
+      std::ranges::is_sorted(as_written) &&
+      (std::ranges::none_of(as_written, is_time) || (key != "ADD" && key != "MUL"));
+  std::vector<Expression> first;
+  if (!selects && !keeps_order) first = evaluate_first(as_written);
   Expression result = standard->check(checked);
   result.position = position;
-  return result;
+  return after(std::move(first), std::move(result));
 }
 
 }  // namespace vplc::st

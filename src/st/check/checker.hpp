@@ -111,8 +111,11 @@ class Checker {
   Expression call_member(Expression routine, syntax::Role role, Arguments& arguments);
   Expression call_body(Expression instance, Arguments& arguments, Position position);
   Expression call_base_body(Arguments& arguments, Position position);
-  Dispatch& dispatch_of(const Pou& view, const std::string& key, Position position);
-  void dispatch(Expression& call, const Pou& view, const std::string& key);
+  /// With `fixed`, each class runs its copy of that member, whatever it has of that name.
+  Dispatch& dispatch_of(const Pou& view, const std::string& key, Position position,
+                        const Member* fixed = nullptr);
+  void dispatch(Expression& call, const Pou& view, const std::string& key,
+                const Member* fixed = nullptr);
   bool is_polymorphic(const Expression& instance);
   Expression query(const std::string& function, const Arguments& arguments, Position position);
 
@@ -137,6 +140,7 @@ class Checker {
                                    std::string_view name);
   void index_wires(const std::vector<syntax::Wire>& wires);
   void connect_wires();
+  void warn_of_unwired_instances();
   Expression wired_place(const syntax::Expression& path);
 
   // qualified_names.cpp
@@ -189,6 +193,9 @@ class Checker {
   const Variable* find_variable(std::string_view name);
   Expression name(const syntax::Expression& source, const Type* hint);
   Expression typed_literal(const syntax::Expression& source, const Type* hint);
+  /// For operands that will not stay in this order. Replaces each, if the order matters, and
+  /// returns what to give to `after`.
+  std::vector<Expression> evaluate_first(std::vector<Expression*> operands);
   Expression binary(const syntax::Expression& source, const Type* hint);
   Expression member(const syntax::Expression& source);
   Expression index(const syntax::Expression& source);
@@ -272,6 +279,7 @@ class Checker {
   Pou* scope_ = nullptr;
   int resolve_depth_ = 0;
   int loop_depth_ = 0;
+  int early_values_ = 0;
   std::size_t initial_bytes_ = 0;
 };
 
@@ -298,6 +306,7 @@ bool is_parameter(const Variable& variable);
 
 Statement assign(const Variable& target, Expression value);
 Statement assign(Expression target, Expression value);
+Expression after(std::vector<Expression> first, Expression result);
 Statement make_call(Expression call);
 Expression make_member(Expression whole, const Variable& field);
 

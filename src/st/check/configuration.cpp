@@ -53,8 +53,10 @@ std::vector<syntax::Configuration> configurations_of(const syntax::Tree& user) {
       continue;
     }
     joined.name = each.name;
-    std::ranges::copy(each.tasks, std::back_inserter(joined.tasks));
-    std::ranges::copy(each.instances, std::back_inserter(joined.instances));
+    const std::size_t resource = joined.tasks.size();
+    for (const syntax::Task& task : each.tasks) joined.tasks.emplace_back(task).resource = resource;
+    for (const syntax::ProgramInstance& instance : each.instances)
+      joined.instances.emplace_back(instance).resource = resource;
   }
   if (written.empty() && !joined.instances.empty()) written.push_back(std::move(joined));
   return written;
@@ -107,9 +109,12 @@ Statement Checker::instantiate(const syntax::ProgramInstance& instance) {
 void Checker::plan_tasks(const syntax::Configuration& configuration, Duration period) {
   VPLC_INVARIANT(period.count() > 0);
   module_.scan.position = configuration.name.position;
+  // A program may name another resource's task, if its own has none of that name.
   std::map<std::string, Schedule> tasks;
+  std::map<std::pair<std::size_t, std::string>, Schedule> by_resource;
   for (const syntax::Task& task : configuration.tasks) {
     Schedule& schedule = tasks[upper(task.name.text)];
+    if (dialect_.is_present()) schedule = {.priority = Schedule{}.priority - 1};
     for (const syntax::Expression& setting : task.settings) {
       const std::string key = setting.form == syntax::Form::input ? upper(setting.text) : "";
       if (key == "PRIORITY") {
@@ -128,13 +133,20 @@ void Checker::plan_tasks(const syntax::Configuration& configuration, Duration pe
       }
       schedule.every = std::max<Integer>(interval / period.count(), 1);
     }
+    if (dialect_.is_present() &&
+        !by_resource.try_emplace({task.resource, upper(task.name.text)}, schedule).second) {
+      fail(task.name.position, "there is already a TASK called '{}'", task.name.text);
+    }
   }
   std::multimap<Integer, Statement> by_priority;
   for (const syntax::ProgramInstance& instance : configuration.instances) {
     const auto [task, position] = instance.task.value_or(syntax::Name{});
     if (instance.task && !tasks.contains(upper(task)))
       fail(position, "there is no TASK called '{}'", task);
-    const Schedule schedule = instance.task ? tasks.at(upper(task)) : Schedule{};
+    Schedule schedule = instance.task ? tasks.at(upper(task)) : Schedule{};
+    if (const auto own = by_resource.find({instance.resource, upper(task)});
+        own != by_resource.end())
+      schedule = own->second;
     Statement when_due{StatementKind::if_then, instance.name.position};
     Branch& branch = when_due.branches.emplace_back();
     branch.condition =

@@ -205,7 +205,9 @@ void Checker::declare_own_variables(const syntax::Pou& source, Pou& pou) {
       declare_variables(declaration, pou.variables, &pou);
     }
   }
-  if (pou.owner == nullptr) declare_enable(source, pou);
+  const bool is_enabled_method = dialect_.is_present() && source.role == syntax::Role::method &&
+                                 pou.variables.find("EN") != nullptr;
+  if (pou.owner == nullptr || is_enabled_method) declare_enable(source, pou);
 }
 
 void Checker::declare_variables(const syntax::Declaration& declaration, Variables& into,

@@ -128,7 +128,10 @@ Expression make_member(Expression whole, const Variable& field) {
 }
 
 Expression Checker::expression(const syntax::Expression& source, const Type* hint) {
-  return follow(bare(source, hint));
+  Expression value = follow(bare(source, hint));
+  if (dialect_.is_present() && value.narrow_type != nullptr && value.narrow_type->low == 0)
+    value.goes_negative = carries_negative(value);
+  return value;
 }
 
 Expression Checker::follow(Expression value) {
@@ -174,7 +177,14 @@ Expression Checker::bare(const syntax::Expression& source, const Type* hint) {
 
 Expression Checker::expression_as(const syntax::Expression& source, const Type& type) {
   if (type.is_reference()) return to_reference(follow(designator(source)), type);
-  return convert(expression(source, &type), type);
+  Expression value = expression(source, &type);
+  // TRUNC has no type of its own, so it stops at the limits of the one that takes it.
+  if (dialect_.is_present() && type.is_integer() && !type.is_subrange() && value.name == "TRUNC" &&
+      source.form == Form::call && upper(source.operands[0].text) == "TRUNC") {
+    value.type = &type.root();
+    value.narrow_type = nullptr;
+  }
+  return convert(std::move(value), type);
 }
 
 Expression Checker::designator(const syntax::Expression& source) {
@@ -281,6 +291,36 @@ Expression Checker::typed_literal(const syntax::Expression& source, const Type* 
   return value;
 }
 
+std::vector<Expression> Checker::evaluate_first(std::vector<Expression*> operands) {
+  std::erase_if(operands, [](const Expression* each) { return each->is_constant(); });
+  std::vector<Expression> first;
+  if (!dialect_.is_present() || operands.size() < 2 ||
+      std::ranges::none_of(operands, &Expression::has_call))
+    return first;
+  for (Expression* operand : operands) {
+    Expression later = make_node(Op::early, *operand->type, operand->position);
+    later.value.integer = ++early_values_;
+    later.narrow_type = operand->narrow_type;
+    later.goes_negative = operand->goes_negative;
+    first.push_back(
+        make_node(Op::early, *later.type, later.position, list_of(std::move(*operand))));
+    first.back().value = later.value;
+    *operand = std::move(later);
+  }
+  return first;
+}
+
+Expression after(std::vector<Expression> first, Expression result) {
+  if (first.empty()) return result;
+  const Type& type = *result.type;
+  const Type* const narrow_type = result.narrow_type;
+  const Position position = result.position;
+  first.push_back(std::move(result));
+  Expression whole = make_node(Op::sequence, type, position, std::move(first));
+  whole.narrow_type = narrow_type;
+  return whole;
+}
+
 Expression Checker::binary(const syntax::Expression& source, const Type* hint) {
   const std::string sign = upper(source.text);
   if (is_comparison(sign)) hint = nullptr;
@@ -288,7 +328,12 @@ Expression Checker::binary(const syntax::Expression& source, const Type* hint) {
   const bool guides = hint == nullptr && !left.type->is_untyped();
   Expression right = expression(source.operands[1], guides ? &left.declared_type() : hint);
   warn_of_operands(source, left, right, hint);
-  return apply_binary(sign, source.position, std::move(left), std::move(right), hint);
+  std::vector<Expression> first;
+  if (left.type->is_time() || right.type->is_time()) {
+    if (sign == "+" || sign == "*") first = evaluate_first({&left, &right});
+  }
+  return after(std::move(first),
+               apply_binary(sign, source.position, std::move(left), std::move(right), hint));
 }
 
 Expression Checker::member(const syntax::Expression& source) {

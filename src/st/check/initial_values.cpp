@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/number.hpp"
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
@@ -96,6 +97,16 @@ void Checker::write_given(const Type& type, const syntax::Expression& value, Byt
 }
 
 Constant Checker::given_value(const Type& type, const syntax::Expression& value) {
+  // A date's 2024-01-05 must not pass as arithmetic.
+  if (value.form == Form::binary || value.form == Form::call)
+    fail(value.position, "this is not a single value of type {}", type.name);
+  const bool is_negative = value.form == Form::unary && value.text == "-";
+  const syntax::Expression& digits = is_negative ? value.operands[0] : value;
+  if (type.is(Kind::real) && type.size == sizeof(float) && digits.form == Form::number) {
+    // By way of an LREAL it would be rounded twice.
+    if (const std::optional<float> real = parse_number<float>(digits.text))
+      return {.real = is_negative ? -*real : *real};
+  }
   const Expression source = expression(value, &type);
   if (source.is_constant() && source.type->is_integer()) {
     const Type& number = type.is(Kind::enumeration) ? *type.element : type;
@@ -154,6 +165,12 @@ void Checker::write_value(const Type& type, const syntax::Expression& value, Byt
     if (given_ && field->constant) {
       check_given_constant(*field, item);
       continue;
+    }
+    if (field->constant && dialect_.is_present()) {
+      fail(
+          item.position,
+          "'{}' is a constant of {}; to set it for each instance, declare it as VAR_INPUT CONSTANT",
+          field->name, type.name);
     }
     const Type& field_type = *complete(*field).type;
     write_value(field_type, item.operands[0], bytes.subspan(field->offset));

@@ -153,10 +153,12 @@ Expression Checker::call_member(Expression routine, Role role, Arguments& argume
   }
   if (!is_place(instance)) fail(position, "expected an instance that is a variable");
   const bool is_fixed = is_private || routine.value.integer != 0 || key == "FB_INIT";
-  if (is_interface || (!is_fixed && is_polymorphic(instance))) {
+  // A private method is not replaced, but what it calls may be.
+  const bool runs_copy = is_private && dialect_.is_present();
+  if (is_interface || ((!is_fixed || runs_copy) && is_polymorphic(instance))) {
     Expression call =
         bind_call(routine_of(*member->origin, *member), std::move(instance), arguments, position);
-    dispatch(call, actual, key);
+    dispatch(call, actual, key, runs_copy && !is_interface ? member : nullptr);
     return call;
   }
   if (!is_fixed) member = &definition_of(actual).members.at(key);
@@ -178,8 +180,9 @@ Expression Checker::call_base_body(Arguments& arguments, Position position) {
   return call;
 }
 
-Dispatch& Checker::dispatch_of(const Pou& view, const std::string& key, Position position) {
-  Dispatch*& known = dispatches_[{&view, key}];
+Dispatch& Checker::dispatch_of(const Pou& view, const std::string& key, Position position,
+                               const Member* fixed) {
+  Dispatch*& known = dispatches_[{&view, fixed != nullptr ? fixed->origin->name + "." + key : key}];
   if (known != nullptr) return *known;
   known = &module_.dispatches.emplace_back();
   for (const Definition* kind : definition_of(view).kinds) {
@@ -187,6 +190,8 @@ Dispatch& Checker::dispatch_of(const Pou& view, const std::string& key, Position
     const auto member = kind->members.find(key);
     if (key.empty()) {
       known->targets.emplace_back(kind->type, kind->pou);
+    } else if (fixed != nullptr) {
+      known->targets.emplace_back(kind->type, &routine_of(*kind->pou, *fixed));
     } else if (member != kind->members.end()) {
       known->targets.emplace_back(kind->type, &routine_of(*kind->pou, member->second));
     }
@@ -194,8 +199,9 @@ Dispatch& Checker::dispatch_of(const Pou& view, const std::string& key, Position
   return *known;
 }
 
-void Checker::dispatch(Expression& call, const Pou& view, const std::string& key) {
-  Dispatch& choice = dispatch_of(view, key, call.position);
+void Checker::dispatch(Expression& call, const Pou& view, const std::string& key,
+                       const Member* fixed) {
+  Dispatch& choice = dispatch_of(view, key, call.position, fixed);
   if (choice.router == nullptr) {
     Pou& router = module_.pous.emplace_back(
         Pou{PouKind::function, fmt::format("({}.{})", view.name, key), call.position});

@@ -25,8 +25,13 @@ enum class Op : std::uint8_t {
   output,      ///< After the call, operand 0 := operand 1, which is made from `produced`.
   produced,    ///< The value of the output in question.
   distribute,  ///< Operand 0 is what is `produced` for the other operands, which are outputs.
-  enabled,     ///< Operand 1 if EN, operand 0, is true. Any others receive ENO.
-  self,        ///< THIS^.
+  /// Operand 1 if EN, operand 0, is true. Any others receive ENO, unless `value` is 1 and the call
+  /// is made, since it then sets them.
+  enabled,
+  /// Its last operand, after the others have been evaluated in turn. Each of those is an `early`.
+  sequence,
+  early,  ///< Evaluates operand 0, or with no operand gives the value of the one of its `value`.
+  self,   ///< THIS^.
   /// The method or property `name` of operand 0, as `callee` knows it. Only within the checker.
   routine,
   is_bound,  ///< Whether the reference in operand 0 can be followed.
@@ -60,6 +65,8 @@ struct Expression {
   std::uint32_t depth = 1;
   bool has_call = false;
   bool can_fault = false;
+  /// Its `narrow_type` is unsigned, but what is carried may be less than zero.
+  bool goes_negative = false;
 
   [[nodiscard]] const Type& declared_type() const {
     return narrow_type != nullptr ? *narrow_type : *type;

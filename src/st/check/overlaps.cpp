@@ -11,29 +11,41 @@ struct Extent {
   const Variable* variable;
   std::uint32_t first;
   std::uint32_t end;
+  bool is_named;
 };
 
 /// Of the globals and of the code that can run, each before those that lie within it.
-std::vector<Extent> extents_in(const Module& module, Area area) {
+std::vector<Extent> extents_in(const Module& module, Area area, Dialect dialect) {
+  std::set<const Variable*> wired;
+  std::set<const Pou*> seen(module.call_order.begin(), module.call_order.end());
+  std::vector<const Pou*> owners;
+  if (dialect.is_present()) {
+    for (const auto& [place, located] : module.wires) wired.insert(located);
+    for (const Pou* pou : module.call_order) {
+      if (pou->owner != nullptr && seen.insert(pou->owner).second) owners.push_back(pou->owner);
+    }
+  }
   std::vector<Extent> extents;
   const auto add = [&](const auto& variables) {
     for (const Variable& variable : variables) {
       const Location& location = variable.location;
       if (variable.storage != Storage::located || location.area != area) continue;
       const std::uint32_t first = 8 * location.offset + location.bit.value_or(0);
-      extents.push_back({&variable, first, first + (location.bit ? 1 : 8 * variable.type->size)});
+      extents.push_back({&variable, first, first + (location.bit ? 1 : 8 * variable.type->size),
+                         !variable.name.starts_with('%') || wired.contains(&variable)});
     }
   };
   add(module.globals);
   for (const Pou* pou : module.call_order) add(pou->variables), add(pou->direct_variables);
+  for (const Pou* pou : owners) add(pou->variables);
   std::ranges::stable_sort(extents, [](const Extent& one, const Extent& other) {
     return std::tie(one.first, other.end) < std::tie(other.first, one.end);
   });
   return extents;
 }
 
-bool is_named_and_set(const Variable& variable) {
-  return variable.writes > 0 && !variable.name.starts_with('%');
+bool is_named_and_set(const Extent& extent) {
+  return extent.is_named && extent.variable->writes > 0;
 }
 
 struct Finding {
@@ -56,7 +68,7 @@ Finding judge(const Extent& outer, const Extent& inner, Addresses addresses) {
                 "--addresses words",
             true};
   }
-  const bool both_set = is_named_and_set(one) && is_named_and_set(other);
+  const bool both_set = is_named_and_set(inner) && is_named_and_set(outer);
   if (outer.first == inner.first && outer.end == inner.end) {
     return {both_set ? both + " have one address, and both are assigned" : ""};
   }
@@ -76,7 +88,7 @@ Finding judge(const Extent& outer, const Extent& inner, Addresses addresses) {
 
 void Checker::check_overlaps(Area area) {
   std::vector<Extent> around;
-  for (const Extent& extent : extents_in(module_, area)) {
+  for (const Extent& extent : extents_in(module_, area, dialect_)) {
     while (!around.empty() && around.back().end <= extent.first) around.pop_back();
     const Finding found =
         around.empty() ? Finding{} : judge(around.back(), extent, dialect_.addresses);

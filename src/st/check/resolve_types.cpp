@@ -3,6 +3,7 @@
 
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
+#include "st/files/folders.hpp"
 #include "st/limits.hpp"
 #include "st/syntax/unsupported.hpp"
 
@@ -102,6 +103,9 @@ const Type& Checker::resolve_type(const syntax::TypeSpec& spec) {
     const auto entry = definitions_.find(upper(spec.name.text));
     if (entry != definitions_.end() && entry->second.members.contains("FB_INIT")) {
       return find_type(spec.name);
+    }
+    if (entry != definitions_.end() && entry->second.pou != nullptr && spec.arguments.empty()) {
+      return find_type(spec.name);  // `TON()`.
     }
     if (spec.form == TypeForm::instances ||
         (entry != definitions_.end() && entry->second.pou != nullptr)) {
@@ -223,7 +227,11 @@ Type Checker::resolve_enumeration(const syntax::TypeSpec& spec) {
     type.enumerators.push_back({std::string(item.text), next++});
   }
   type.initial.resize(type.size);
-  store(type, {type.enumerators.front().value}, type.initial);
+  // TwinCAT starts at 0 if that has a name, and the standard at the first value.
+  const bool starts_at_zero =
+      dialect_.is_present() && std::ranges::count(type.enumerators, 0, &Enumerator::value) > 0 &&
+      is_twincat_file(diagnostics_.source_of(spec.arguments[0].position).name);
+  store(type, {starts_at_zero ? 0 : type.enumerators.front().value}, type.initial);
   return type;
 }
 
@@ -256,7 +264,7 @@ Type Checker::resolve_structure(const syntax::TypeSpec& spec) {
   }
   complete_all(fields);
   if (inherited < fields.size()) fields[inherited].begins_extension = true;
-  lay_out(type, fields, spec.name.position);
+  lay_out(type, fields, spec.name.position, spec.packing != 0 ? spec.packing : UINT32_MAX);
   return type;
 }
 

@@ -54,6 +54,31 @@ void for_each_element(Pou& scope, const Expression& place, Block& into, const Vi
   if (!loop.body.empty()) into.push_back(std::move(loop));
 }
 
+/// Puts the code that gives a variable its initial value before any that reads the variable.
+struct StartOrder {
+  Block& into;
+  std::map<const Variable*, Block*> values;
+
+  void add(Block& body) {
+    Block taken = std::exchange(body, {});
+    for (const Statement& statement : taken) visit(statement);
+    std::ranges::move(taken, std::back_inserter(into));
+  }
+
+  void visit(const Statement& statement) {
+    for (const Expression& operand : statement.operands) visit(operand);
+    for (const Statement& inner : statement.body) visit(inner);
+  }
+
+  void visit(const Expression& value) {
+    if (value.op == Op::address) return;
+    if (const auto read = values.find(value.variable);
+        value.op == Op::variable && read != values.end())
+      add(*read->second);
+    for (const Expression& operand : value.operands) visit(operand);
+  }
+};
+
 }  // namespace
 
 void Checker::plan_start() {
@@ -94,6 +119,7 @@ const Pou& Checker::starter_of(Definition& definition) {
 }
 
 void Checker::start_variables(const Variables& variables, Storage storage) {
+  std::vector<std::pair<const Variable*, Block>> starts;
   for (std::size_t at = 0; at < variables.size(); ++at) {
     const Variable& variable = variables[at];
     const bool is_passed = storage == Storage::local && variable.section == Section::input;
@@ -106,10 +132,16 @@ void Checker::start_variables(const Variables& variables, Storage storage) {
         scope_->origin = scope_->origin->base;
       }
     }
-    diagnostics_.attempt([&] {
-      start_variable(make_variable(variable, variable.position), variable, scope_->body);
-    });
+    Block body;
+    diagnostics_.attempt(
+        [&] { start_variable(make_variable(variable, variable.position), variable, body); });
+    if (!body.empty()) starts.emplace_back(&variable, std::move(body));
   }
+  StartOrder order{.into = scope_->body};
+  for (auto& [variable, body] : starts) {
+    if (dialect_.is_present() && variable->starts_late) order.values.emplace(variable, &body);
+  }
+  for (auto& [variable, body] : starts) order.add(body);
 }
 
 void Checker::start_variable(const Expression& place, const Variable& variable, Block& into) {

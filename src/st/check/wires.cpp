@@ -25,6 +25,18 @@ std::string text_of(const syntax::Expression& path) {
   return text;
 }
 
+/// Of a place whose indexes are constant.
+std::string name_of(const Expression& place) {
+  if (place.op == Op::variable) return place.variable->name;
+  if (place.op == Op::member) return name_of(place.operands[0]) + "." + place.variable->name;
+  return fmt::format("{}[{}]", name_of(place.operands[0]), place.operands[1].value.integer);
+}
+
+std::string no_address(std::string_view name) {
+  return fmt::format("'{}' has no address, so no coupler reaches it; give it one in a VAR_CONFIG",
+                     name);
+}
+
 void check_area(const syntax::Declaration& declared, const syntax::Wire& wire) {
   const syntax::Name address = wire.declaration.location.value_or(syntax::Name{});
   const std::string area = upper(declared.open_area.value_or(syntax::Name{}).text);
@@ -97,6 +109,37 @@ Expression Checker::wired_place(const syntax::Expression& path) {
   return make_member(std::move(whole), *field);
 }
 
+/// Of the members that some instances have an address for, and others not.
+void Checker::warn_of_unwired_instances() {
+  std::map<Position, std::set<std::string>> wired;
+  for (const auto& [place, located] : module_.wires)
+    wired[place.variable->position].insert(name_of(place));
+  const auto visit = [&](const auto& again, const Variable& variable, const Type& type,
+                         const std::string& name) -> void {
+    const auto names = wired.find(variable.position);
+    if (names != wired.end() && declarations_.contains(&variable)) {
+      if (names->second.contains(name)) return;
+      return diagnostics_.warn(variable.position, no_address(name));
+    }
+    const Type* innermost = &type;
+    while (innermost->is(Kind::array)) innermost = innermost->element;
+    if (innermost->fields == nullptr) return;
+    for (Integer index = type.low; type.is(Kind::array) && index <= type.high; ++index)
+      again(again, variable, *type.element, fmt::format("{}[{}]", name, index));
+    if (type.is(Kind::array)) return;
+    for (const Variable& field : *type.fields) {
+      if (field.storage == Storage::member && field.type != nullptr)
+        again(again, field, *field.type, name + "." + field.name);
+    }
+  };
+  if (wired.empty()) return;
+  for (const Variables* variables : {&module_.globals, &module_.instances}) {
+    for (const Variable& variable : *variables) {
+      if (variable.type != nullptr) visit(visit, variable, *variable.type, variable.name);
+    }
+  }
+}
+
 void Checker::connect_wires() {
   Block inputs;
   for (const auto& entry : wires_) {
@@ -125,12 +168,8 @@ void Checker::connect_wires() {
     });
   }
   module_.scan.body.insert(module_.scan.body.begin(), inputs.begin(), inputs.end());
-  for (const auto& [position, name] : unwired_) {
-    diagnostics_.warn(position,
-                      fmt::format("'{}' has no address, so no coupler reaches it; give it "
-                                  "one in a VAR_CONFIG",
-                                  name));
-  }
+  for (const auto& [position, name] : unwired_) diagnostics_.warn(position, no_address(name));
+  warn_of_unwired_instances();
 }
 
 }  // namespace vplc::st

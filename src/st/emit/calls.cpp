@@ -92,6 +92,11 @@ std::string Emitter::pass(const Expression& argument, bool calls_follow) {
   const Type& type = *argument.type;
   const Expression& given = argument.operands[0];
   if (argument.variable->storage == Storage::reference) {
+    if (type.is(Kind::string) && (given.is_constant() || given.type->size < type.size)) {
+      const Place copy = scratch(type);
+      write(copy, value(given));
+      return "(void *)&" + copy.lvalue;
+    }
     const Place target = checked_place(given);
     if (type.is(Kind::open_array)) return pass_open_array(type, target);
     if (type.size <= kSmallBytes) mark(target);
@@ -115,15 +120,22 @@ std::string Emitter::pass_open_array(const Type& parameter, const Place& array) 
 void Emitter::deliver(const Expression& output, std::string produced) {
   const Place target = checked_place(output.operands[0]);
   produced_ = std::move(produced);
-  write(target, value(output.operands[1]));
+  const std::string result = value(output.operands[1]);
+  if (options_.dialect.is_present() && target.type->class_mark != 0)
+    return copy_instance(target, result);
+  write(target, result);
 }
 
 /// A call that is not enabled gives the initial value of its type.
 std::string Emitter::enabled(const Expression& source) {
   const Type& type = *source.type;
   const std::string enable = temporary("u8", value(source.operands[0]));
-  for (const Expression& out : std::span(source.operands).subspan(2))
-    write(checked_place(out), enable);
+  const auto pass_on = [&] {
+    for (const Expression& out : std::span(source.operands).subspan(2))
+      write(checked_place(out), enable);
+  };
+  const bool is_present = options_.dialect.is_present();
+  if (!is_present) pass_on();
   std::optional<Place> result;
   if (!type.is(Kind::nothing)) {
     result = type.is_scalar() ? Place{temporary(types_.stored(type), "0"), &type} : scratch(type);
@@ -133,6 +145,12 @@ std::string Emitter::enabled(const Expression& source) {
   const std::string produced = value(source.operands[1]);
   if (result) write(*result, produced);
   line("}}");
+  // Only now, since an input may name the same variable.
+  if (is_present && source.operands.size() > 2) {
+    line("{}{{", source.value.integer != 0 ? "else " : "");
+    pass_on();
+    line("}}");
+  }
   return result ? read(*result) : "";
 }
 

@@ -35,6 +35,7 @@ EmittedProgram Emitter::emit() {
     header += fmt::format("#define LOANS_END {}\n#define START_FLAG {}\n{}", loans_end_, kStartFlag,
                           embedded::references_h);
   }
+  if (reads_words_) header += embedded::words_h;
   CProgram code{header + declarations_, divide_into_units(functions_)};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
   return {std::move(code),         size, std::move(sites_), std::move(causes_), reads_calendar_,

@@ -218,6 +218,7 @@ class Emitter {
   std::uint32_t loans_end_ = 0;
   std::uint32_t first_frame_ = 0;
   bool reads_calendar_ = false;
+  bool reads_words_ = false;
   /// Those that can run while the program is set up.
   std::set<const Pou*> starting_;
 
@@ -236,6 +237,7 @@ class Emitter {
   std::uint64_t known_rounds_ = 0;
   std::set<std::string> swept_arrays_;
   std::string produced_;
+  std::map<Integer, std::string> early_;
   std::uint32_t frame_top_ = 0;
   std::uint32_t lent_bytes_ = 0;
   std::uint32_t names_used_ = 0;

@@ -59,6 +59,12 @@ std::string Emitter::unsettled_value(const Expression& source) {
       return query(source);
     case Op::enabled:
       return enabled(source);
+    case Op::sequence:
+      for (const Expression& first : std::span(source.operands).first(source.operands.size() - 1))
+        early_[first.value.integer] = hold(value(first.operands[0]), *first.type);
+      return value(source.operands.back());
+    case Op::early:
+      return early_.at(source.value.integer);
     case Op::distribute: {
       const std::string whole = hold(value(source.operands[0]), *source.operands[0].type);
       for (std::size_t at = 1; at < source.operands.size(); ++at)
@@ -89,6 +95,7 @@ std::string Emitter::intrinsic(const Expression& source) {
     arguments += ", " + (may_change ? hold(text, *operand->type) : text);
     if (operand->type->is(Kind::string)) routine_.cost += operand->type->size;
   }
+  if (source.name == "FIRST_WORD") reads_words_ = true;
   if (source.name == kCalendarIntrinsic) reads_calendar_ = true;
   if (source.name == "FIND") {
     routine_.cost +=

@@ -13,29 +13,45 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Projects hold much other XML.
-bool is_plcopen(const fs::path& file) {
+std::string head_of(const fs::path& file) {
   std::string head(4096, ' ');
   std::ifstream(file).read(head.data(), std::ssize(head));
+  return head;
+}
+
+/// By the heading that `vplc backup` gives it.
+bool is_backup(const fs::path& file) {
+  const std::string head = head_of(file);
+  const std::string_view line = std::string_view(head).substr(0, head.find('\n'));
+  return line.find("// Retained values of ") != std::string_view::npos &&
+         line.find(", after cycle ") != std::string_view::npos;
+}
+
+/// Projects hold much other XML.
+bool is_plcopen(const fs::path& file) {
+  std::string head = head_of(file);
   std::erase(head, '\0');  // UTF-16 is then refused by name, and not passed over.
   return head.find("plcopen.org/xml") != std::string::npos;
 }
 
 bool is_program_file(const fs::path& file) {
-  static const std::set<std::string> endings{".ST",    ".TCPOU", ".TCGVL",
-                                             ".TCDUT", ".TCIO",  ".TCTTO"};
   const std::string ending = upper(file.extension().string());
-  return endings.contains(ending) || (ending == ".XML" && is_plcopen(file));
+  return (ending == ".ST" && !is_backup(file)) || is_twincat_file(file) ||
+         (ending == ".XML" && is_plcopen(file));
 }
 
-/// Hidden, or the text that OpenPLC's editor makes of plc.xml.
+/// Hidden, a folder of vplc's own copies of programs, or the text that OpenPLC's editor makes of
+/// plc.xml.
 bool is_passed_over(const fs::path& path) {
   if (path.extension() == ".st" && exists(path.parent_path() / "plc.xml") &&
       (path.stem() == "generated_plc" || path.stem() == "plc" ||
        exists(path.parent_path() / "beremiz.xml"))) {
     return true;
   }
-  return path.filename().string().starts_with('.') ||
+  const std::string name = path.filename();
+  const bool is_copy = path.parent_path().filename() == "revisions" && name.size() == 32 &&
+                       name.find_first_not_of("0123456789abcdef") == std::string::npos;
+  return name.starts_with('.') || is_copy ||
          (path.filename() == "build" && exists(path.parent_path() / "plc.xml"));
 }
 
@@ -61,6 +77,11 @@ std::set<fs::path> files_in(const fs::path& folder) {
 }
 
 }  // namespace
+
+bool is_twincat_file(const fs::path& file) {
+  static const std::set<std::string> endings{".TCPOU", ".TCGVL", ".TCDUT", ".TCIO", ".TCTTO"};
+  return endings.contains(upper(file.extension().string()));
+}
 
 std::vector<fs::path> expand_folders(const std::vector<fs::path>& paths) try {
   std::vector<fs::path> files;

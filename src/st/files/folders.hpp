@@ -9,4 +9,6 @@ namespace vplc::st {
 /// Throws InputError.
 std::vector<std::filesystem::path> expand_folders(const std::vector<std::filesystem::path>& paths);
 
+bool is_twincat_file(const std::filesystem::path& file);
+
 }  // namespace vplc::st

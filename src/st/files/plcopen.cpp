@@ -271,6 +271,7 @@ class Reader {
     begin(configuration);
     add(configuration, "CONFIGURATION Exported");
     for (const Node resource : configuration.children("resource")) {
+      add(resource, "RESOURCE Each ON PLC");
       for (const Node task : resource.children("task")) {
         const Node first = task.child("pouInstance");
         if (first.empty() ||

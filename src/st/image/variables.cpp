@@ -98,6 +98,7 @@ std::vector<Tag> list_located_in_blocks(const Module& module) {
       const std::string name = fmt::format(
           "{}{}.{}", pou.owner != nullptr ? pou.owner->name + "." : "", pou.name, variable.name);
       tags.push_back(declared_at(name, make_tag(variable, owner, name)));
+      tags.back().of_block = true;
     }
   }
   return tags;

@@ -28,7 +28,7 @@ FUNCTION_BLOCK {name}
     LastStep := Step;
   END_IF;
   Direct := Y_OFFSET + KP * (Error - MAX(TV, 0.0) * Rate);
-  IF TN > 0.0 THEN Change := KP * Error * Step / TN; END_IF;
+{checks}  IF TN > 0.0 THEN Change := KP * Error * Step / TN; END_IF;
   OVERFLOW := NOT IS_VALID(LREAL_TO_REAL(Direct + Integral + Change));
   IF MANUAL THEN
     Wanted := Y_MANUAL;

@@ -1,6 +1,7 @@
 #include "st/offline/run.hpp"
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.hpp"
 #include "base/file.hpp"
@@ -64,7 +65,7 @@ class InputTable {
       return {{}, true};
     Tag tag;
     try {
-      tag = program_.find_tag(name);
+      tag = at_address(program_.find_tag(name));
     } catch (const InputError& error) {
       throw InputError(fmt::format("the header must name only variables. {}", error.what()));
     }
@@ -93,14 +94,22 @@ class InputTable {
     constexpr std::string_view kMinusSign = "\u2212";
     if (cell.starts_with(kMinusSign)) cell.replace(0, kMinusSign.size(), "-");
     const std::size_t comma = cell.find(',');
+    const std::size_t dot = cell.find('.');
+    const bool has_semicolons = reader_.separator() == ';';
     if (comma != std::string::npos) {
-      if (reader_.separator() != ';' || cell.find('.') != std::string::npos) {
+      if (!has_semicolons || dot != std::string::npos) {
         throw InputError(
             fmt::format("{}: '{:.40}' is ambiguous; write a decimal point, and no "
                         "thousands separators",
                         tag.name, cell));
       }
       cell[comma] = '.';
+    } else if (static const std::regex thousands(R"(-?[1-9]\d{0,2}\.\d{3})");
+               has_semicolons && cell.size() <= 8 && std::regex_match(cell, thousands)) {
+      throw InputError(
+          fmt::format("{}: '{}' is ambiguous between semicolons; write a decimal comma, and no "
+                      "thousands separators",
+                      tag.name, cell));
     }
     const std::size_t point = cell.find('.');
     const bool is_whole =
@@ -119,7 +128,7 @@ std::vector<Tag> output_columns(const Program& program, const OfflineRun& run) {
   std::vector<Tag> columns = program.tags();
   const Region outputs = program.outputs();
   std::erase_if(columns, [&](const Tag& tag) {
-    return tag.region.offset < outputs.offset || tag.region.offset >= outputs.end();
+    return tag.of_block || tag.region.offset < outputs.offset || tag.region.offset >= outputs.end();
   });
   for (const std::string& name : run.watched) columns.push_back(program.find_tag(name));
   return columns;

@@ -89,7 +89,8 @@ bool is_word(char letter) {
 
 class Lexer {
  public:
-  Lexer(std::string_view text, Position start) : rest_(text), position_(start) {}
+  Lexer(std::string_view text, Position start, bool by_present_rules)
+      : rest_(text), position_(start), by_present_rules_(by_present_rules) {}
 
   /// Always makes progress, even when it throws.
   Token next(bool after_dot) {
@@ -100,6 +101,7 @@ class Lexer {
     token.text = {start, rest_.data()};
     token.end = position_;
     token.after_init = std::exchange(after_init_, false);
+    token.packing = std::exchange(packing_, 0);
     if (token.kind == TokenKind::type_prefix) token.text.remove_suffix(1);
     return token;
   }
@@ -168,6 +170,16 @@ class Lexer {
     if (opening.starts_with("{{") && accept("}")) fail_unsupported(start, "{{");
     // Skipping these would silently compile both branches.
     if (opening == "{IF ") fail_unsupported(start, "{IF");
+    if (!by_present_rules_) return;
+    std::string signs = upper(pragma);
+    std::erase_if(signs, [](char letter) { return letter <= ' '; });
+    if (signs == "{ELSE" || signs == "{END_IF") fail_unsupported(start, "{IF");
+    constexpr std::string_view kPacking = "{ATTRIBUTE'PACK_MODE':='";
+    if (!signs.starts_with(kPacking)) return;
+    const std::size_t mode = std::string_view("01248").find(signs[kPacking.size()]);
+    if (mode == std::string_view::npos || signs.size() != kPacking.size() + 2)
+      fail(start, "pack_mode is '0', '1', '2', '4' or '8'");
+    packing_ = std::max(signs[kPacking.size()] - '0', 1);
   }
 
   TokenKind scan(bool after_dot) {
@@ -253,14 +265,16 @@ class Lexer {
 
   std::string_view rest_;
   Position position_;
+  bool by_present_rules_;
   bool after_init_ = false;
+  std::uint8_t packing_ = 0;
 };
 
 }  // namespace
 
 std::vector<Token> tokenize(std::string_view text, Position start, Diagnostics& diagnostics,
                             std::size_t most_tokens) {
-  Lexer lexer(text, start);
+  Lexer lexer(text, start, diagnostics.by_present_rules());
   std::vector<Token> tokens;
   while (tokens.empty() || tokens.back().kind != TokenKind::end) {
     if (tokens.size() > most_tokens) fail(tokens.back().position, "too many values");

@@ -22,6 +22,8 @@ struct Token {
   std::string_view text;
   Position end;             ///< Just after the token.
   bool after_init = false;  ///< It follows {attribute 'call_after_init'}.
+  /// The greatest alignment, if it follows {attribute 'pack_mode'}, and otherwise 0.
+  std::uint8_t packing = 0;
 };
 
 /// Drops comments and pragmas. The last token is `end`. Unless there are errors, tokens point into

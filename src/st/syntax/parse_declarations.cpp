@@ -25,9 +25,12 @@ void Parser::parse_top_level(Tree& tree) {
     parse_members(tree.pous.back());
   } else if (at("VAR_CONFIG")) {
     parse_wires(tree);
-  } else if (accept("TYPE")) {
+  } else if (at("TYPE")) {
+    const std::uint8_t packing = take().packing;
+    const std::size_t first = tree.types.size();
     parse_modifiers();
     parse_declarations({}, "END_TYPE", tree.types);
+    if (packing != 0 && first < tree.types.size()) tree.types[first].type.packing = packing;
   } else if (accept("CONFIGURATION")) {
     parse_configuration(tree);
   } else if (at("VAR_GLOBAL")) {
@@ -125,7 +128,9 @@ void Parser::parse_declarations(const Declaration& qualifiers, std::string_view 
     if (!named || at(":=", 1) || at_top_level()) fail_expecting(closing);
     const std::size_t start = next_;
     const bool parsed = diagnostics_.attempt([&] {
+      const std::uint8_t packing = peek().packing;
       into.push_back(parse_declaration(qualifiers));
+      into.back().type.packing = packing;
       if (into.back().type.form != TypeForm::structure && !at("END_TYPE")) expect(";");
     });
     if (parsed) continue;
@@ -257,21 +262,25 @@ void Parser::parse_wires(Tree& tree) {
 /// Resources only group things: the whole configuration runs on one controller.
 void Parser::parse_configuration(Tree& tree) {
   Configuration configuration{expect_name()};
+  std::size_t resource = 0;
   while (!accept("END_CONFIGURATION")) {
     if (at("VAR_GLOBAL")) {
       parse_section(tree.globals);
     } else if (at("VAR_CONFIG")) {
       parse_wires(tree);
     } else if (accept("RESOURCE")) {
+      ++resource;
       expect_name();
       expect("ON");
       expect_name();
     } else if (accept("TASK")) {
-      Task& task = configuration.tasks.emplace_back(Task{expect_name()});
+      Task& task =
+          configuration.tasks.emplace_back(Task{.name = expect_name(), .resource = resource});
       expect("(");
       task.settings = parse_list(&Parser::parse_argument, ")");
     } else if (accept("PROGRAM")) {
       configuration.instances.push_back(parse_instance());
+      configuration.instances.back().resource = resource;
     } else if (!accept("END_RESOURCE") && !accept(";")) {
       refuse_unsupported();
       fail_expecting("VAR_GLOBAL, RESOURCE, TASK, PROGRAM or END_CONFIGURATION");

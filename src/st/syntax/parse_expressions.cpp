@@ -192,6 +192,8 @@ Expression Parser::parse_field_value() {
   const Token& name = peek();
   expect_name();
   expect(":=");
+  if (peek().kind == TokenKind::number && at("(", 1))
+    fail(peek().position, "a count of repeats needs square brackets around it, as in [8(3)]");
   return node(Form::input, name, parse_initial_value());
 }
 

@@ -105,6 +105,8 @@ struct TypeSpec {
   std::vector<Expression> arguments;
   std::shared_ptr<TypeSpec> element;
   std::vector<Declaration> fields;
+  /// Of a structure: the greatest alignment of a member, or 0 for no limit.
+  std::uint8_t packing = 0;
 };
 
 enum class Edge : std::uint8_t { none, rising, falling };
@@ -164,6 +166,8 @@ struct Wire {
 struct Task {
   Name name;
   std::vector<Expression> settings;
+  /// Counts those of its configuration. Each has its own names for tasks.
+  std::size_t resource = 0;
 };
 
 struct ProgramInstance {
@@ -172,6 +176,7 @@ struct ProgramInstance {
   Name program;
   std::vector<Expression> connections;
   bool retained = false;
+  std::size_t resource = 0;
 };
 
 struct Configuration {

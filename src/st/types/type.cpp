@@ -172,15 +172,17 @@ Type make_array(const Type& element, Integer low, Integer high, Position positio
   return type;
 }
 
-void lay_out(Type& type, Variables& fields, Position position) {
+void lay_out(Type& type, Variables& fields, Position position, std::uint32_t packing) {
   std::uint32_t end = 0;
   for (Variable& field : fields) {
     if (field.begins_extension) end = align_up(end, type.alignment);
     if (field.storage != Storage::member || field.type == nullptr) continue;
     type.needs_start |= field.starts_late;
-    field.offset = checked_size(align_up(end, field.type->alignment), field.position);
+    field.offset =
+        checked_size(align_up(end, std::min(field.type->alignment, packing)), field.position);
     end = checked_size(field.offset + field.type->size, field.position);
     include_part(type, *field.type, field.position);
+    type.alignment = std::min(type.alignment, packing);
     type.holds_retained |= field.retained;
     type.holds_non_retain |= field.non_retain;
     type.holds_partly_retained |= field.retained && field.type->holds_non_retain;

@@ -178,8 +178,9 @@ const Type& string_type(std::uint32_t character_size, std::uint32_t length);
 Type make_pointer(const Type& target, Binding binding = Binding::raw);
 /// Throws CompileError if it is too large.
 Type make_array(const Type& element, Integer low, Integer high, Position position);
-/// Gives the members of `fields` their offsets, and `type` its size. Throws CompileError.
-void lay_out(Type& type, Variables& fields, Position position);
+/// Gives the members of `fields` their offsets, and `type` its size. None is aligned to more than
+/// `packing` bytes. Throws CompileError.
+void lay_out(Type& type, Variables& fields, Position position, std::uint32_t packing = UINT32_MAX);
 
 /// Whether the two have the same layout and meaning, whatever their names.
 bool same_type(const Type& left, const Type& right);

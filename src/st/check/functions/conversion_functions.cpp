@@ -34,10 +34,36 @@ std::optional<Conversion> read_name(std::string_view name) {
   return std::nullopt;
 }
 
+Expression number_to_time(Expression number, const Type& to) {
+  const Type& wide = elementary("LINT");
+  const Position position = number.position;
+  if (number.type->is_real() && to.unit > 1) {
+    number = convert_explicitly(std::move(number), wide);
+    for (const auto& [name, limit] : {std::pair{"MIN", wide.high}, {"MAX", wide.low}}) {
+      number = make_intrinsic(
+          name, wide, list_of(std::move(number), make_constant(wide, {limit / to.unit}, position)));
+    }
+  }
+  Expression time = convert_explicitly(std::move(number), to);
+  if (!to.is(Kind::date) && !to.is(Kind::time_of_day)) return time;
+  // Drops what the type does not show. A constant that has none of that stays a constant.
+  const Integer since = time.value.integer;
+  if (time.is_constant() && (to.is(Kind::date) ? since % kDay == 0 : since >= 0 && since < kDay))
+    return time;
+  return make_intrinsic(to.is(Kind::date) ? "DATE_PART" : "CLOCK_PART", to,
+                        list_of(std::move(time)));
+}
+
 Expression check_conversion(StandardCall& call) {
   const auto [method, from, to] = read_name(call.name).value_or(Conversion{});
   Expression value = std::move(call.operands[0]);
   value = from != nullptr ? convert(std::move(value), *from) : settle(std::move(value), nullptr);
+  if (method == Method::value && call.by_present_rules) {
+    const Type& given = *value.type;
+    if (given.is_number() && to->is_time()) return number_to_time(std::move(value), *to);
+    if (given.is(Kind::string) && (to->is_time() || to->is(Kind::boolean)))
+      value = make_intrinsic("FIRST_WORD", given, list_of(std::move(value)));
+  }
   if (method == Method::value) return convert_explicitly(std::move(value), *to);
   if (method != Method::truncate) {
     return make_intrinsic(method == Method::to_bcd ? "TO_BCD" : "FROM_BCD", *to,

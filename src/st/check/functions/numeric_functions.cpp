@@ -66,7 +66,32 @@ Expression check_shift(StandardCall& call) {
                                                                   "the number of places")));
 }
 
-Expression extreme(std::string_view name, std::vector<Expression> operands, const Type* hint) {
+/// No type holds both a ULINT and a negative number. But their least is a LINT, and their greatest
+/// a ULINT, so each operand is first brought within that.
+void fit_extremes(std::string_view name, std::vector<Expression>& operands) {
+  const bool least = name == "MIN";
+  const Type& result = elementary(least ? "LINT" : "ULINT");
+  const Type& other = elementary(least ? "ULINT" : "LINT");
+  for (Expression& operand : operands) {
+    if (may_be_negative(operand) != least) {
+      Expression limit = make_constant(other, {least ? result.high : 0}, operand.position);
+      operand = make_intrinsic(
+          name, other, list_of(convert_explicitly(std::move(operand), other), std::move(limit)));
+    }
+    operand = convert_explicitly(std::move(operand), result);
+  }
+}
+
+bool mixes_signs(const Type& common, const std::vector<Expression>& operands) {
+  return common.is_integer() && common.low == 0 && std::ranges::any_of(operands, may_be_negative);
+}
+
+Expression extreme(std::string_view name, std::vector<Expression> operands,
+                   const StandardCall& call) {
+  const Type* const hint = call.hint;
+  if (call.by_present_rules &&
+      mixes_signs(working_type(common_type(operands, hint), operands), operands))
+    fit_extremes(name, operands);
   const Type& common = common_type(operands, hint);
   const Type& type = working_type(common, operands);
   const bool widens = &type != &common;
@@ -88,15 +113,14 @@ Expression extreme(std::string_view name, std::vector<Expression> operands, cons
 }
 
 Expression check_extreme(StandardCall& call) {
-  return extreme(call.name, std::move(call.operands), call.hint);
+  return extreme(call.name, std::move(call.operands), call);
 }
 
 Expression check_limit(StandardCall& call) {
   Expression high = std::move(call.operands.back());
   call.operands.pop_back();
-  return extreme("MIN",
-                 list_of(extreme("MAX", std::move(call.operands), call.hint), std::move(high)),
-                 call.hint);
+  return extreme("MIN", list_of(extreme("MAX", std::move(call.operands), call), std::move(high)),
+                 call);
 }
 
 Expression check_selection(StandardCall& call) {
@@ -104,6 +128,18 @@ Expression check_selection(StandardCall& call) {
                             ? convert(std::move(call.operands[0]), elementary("BOOL"))
                             : require_integer(std::move(call.operands[0]), "K");
   call.operands.erase(call.operands.begin());
+  const Type& common = common_type(call.operands, call.hint);
+  if (call.by_present_rules && mixes_signs(common, call.operands)) {
+    const Type& type = working_type(common, call.operands);
+    if (type.low == 0) {
+      fail(call.position, "no type holds both {} and a negative choice; convert one of them",
+           common.name);
+    }
+    for (Expression& choice : call.operands) choice = convert_explicitly(std::move(choice), type);
+    Expression result = make_select(std::move(selector), std::move(call.operands));
+    result.narrow_type = &common;
+    return result;
+  }
   unify(call.operands, call.hint);
   return make_select(std::move(selector), std::move(call.operands));
 }

@@ -1,0 +1,297 @@
+// Results that release 0.4.0 got wrong. What it stored keeps its meaning until the next deploy.
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "st/files/folders.hpp"
+#include "st/machine.hpp"
+
+namespace vplc::st {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const CompileOptions kReleased{.dialect = {.rules = Rules::second}};
+
+std::string after_scans(std::string_view source, const std::string& tags, int scans = 1,
+                        const CompileOptions& options = {}) {
+  Machine machine(source, options);
+  const std::string fault = machine.scan(scans);
+  return fault.empty() ? machine.get_all(tags) : fault;
+}
+
+/// It must also be seen to differ under the released rules.
+void expect_mended(std::string_view source, const std::string& tags, std::string_view expected,
+                   int scans = 1) {
+  EXPECT_EQ(after_scans(source, tags, scans), expected) << source;
+  EXPECT_NE(after_scans(source, tags, scans, kReleased), expected) << source;
+}
+
+void expect_refused(std::string_view source, std::string_view cause, CompileOptions options = {}) {
+  EXPECT_THAT(errors_of(source, options), HasSubstr(cause)) << source;
+  options.dialect.rules = Rules::second;
+  EXPECT_EQ(errors_of(source, options), "");
+}
+
+TEST(MixedSigns, GoByValueInChoicesAndDifferences) {
+  const std::string variables =
+      "no : BOOL; three : UINT := 3; five : UINT := 5; ten : UDINT := 10; trim : INT := -20; "
+      "huge : ULINT := 16#FFFFFFFFFFFFFFF0; r : LINT; b : BOOL;";
+  for (const auto& [body, expected] : {std::pair{"r := SEL(no, -1, five);", "-1 FALSE"},
+                                       {"r := MUX(1, ten, trim);", "-20 FALSE"},
+                                       {"b := three - five < ten;", "0 TRUE"},
+                                       {"r := (three - five) * 10 / ten;", "-2 FALSE"},
+                                       {"r := MIN(ULINT#100, trim);", "-20 FALSE"},
+                                       {"b := MAX(huge, trim + 10) = huge;", "0 TRUE"}}) {
+    expect_mended(program_of(variables, body), "r b", expected);
+  }
+  expect_refused(program_of(variables, "r := SEL(no, huge, trim);"), "no type holds both");
+}
+
+TEST(MixedSigns, AgreeWithWholeNumbersForEveryPairOfTypes) {
+  const std::vector<std::pair<std::string, std::vector<std::int64_t>>> types{
+      {"SINT", {-128, 5}},      {"USINT", {3, 255}},          {"INT", {-32768, 7}},
+      {"UINT", {1, 65535}},     {"DINT", {INT32_MIN + 1, 9}}, {"UDINT", {2, UINT32_MAX}},
+      {"LINT", {-(1LL << 40)}}, {"ULINT", {4, 1LL << 41}}};
+  for (const auto& [left, lefts] : types) {
+    std::string variables = fmt::format("a : {}; no : BOOL;", left);
+    std::string body;
+    for (const auto& [right, rights] : types) {
+      variables +=
+          fmt::format("b{0} : {0}; lo{0}, hi{0}, first{0} : LREAL; less{0} : BOOL;", right);
+      body +=
+          fmt::format("lo{0} := MIN(a, b{0}); hi{0} := MAX(a, b{0}); less{0} := a < b{0};", right);
+      const bool can_choose = left != "ULINT" && right != "ULINT";
+      body += fmt::format(
+          fmt::runtime(can_choose ? "first{0} := SEL(no, a, b{0});" : "first{0} := a;"), right);
+    }
+    Machine machine(program_of(variables, body));
+    for (const auto& [right, rights] : types) {
+      for (const std::int64_t a : lefts) {
+        for (const std::int64_t b : rights) {
+          machine.set("a", std::to_string(a));
+          machine.set("b" + right, std::to_string(b));
+          machine.scan();
+          EXPECT_EQ(machine.get_all(fmt::format("lo{0} hi{0} first{0} less{0}", right)),
+                    fmt::format("{}.0 {}.0 {}.0 {}", std::min(a, b), std::max(a, b), a,
+                                a < b ? "TRUE" : "FALSE"))
+              << left << ' ' << a << ", " << right << ' ' << b;
+        }
+      }
+    }
+  }
+}
+
+TEST(Conversions, TruncStopsAtTheLimitsOfItsTargetOnly) {
+  const std::string source =
+      program_of("x : LREAL := 40000.0; i, part : INT; u : UINT; d : UDINT;",
+                 "i := TRUNC(x); u := TRUNC(-x); d := TRUNC(x * 1.0E5); part := TRUNC(x) / 10;");
+  expect_mended(source, "i u d part", "32767 0 4000000000 4000");
+}
+
+TEST(Conversions, ATimeFromANumberIsWhatItShows) {
+  expect_mended(program_of("zero : REAL; b : BOOL;", "b := REAL_TO_TIME(1.0 / zero) > T#100000d;"),
+                "b", "TRUE");
+  expect_mended(
+      program_of("n : DWORD := 1700000000; b : BOOL;", "b := DWORD_TO_DATE(n) = D#2023-11-14;"),
+      "b", "TRUE");
+  expect_mended(program_of("b : BOOL;", "b := DWORD_TO_TOD(90000000) = TOD#01:00;"), "b", "TRUE");
+}
+
+TEST(Conversions, ATextMayGoOnAfterItsValue) {
+  expect_mended(program_of("t : TIME; b : BOOL;",
+                           "t := STRING_TO_TIME(' T#5s$R$N'); b := STRING_TO_BOOL('TRUE ');"),
+                "t b", "T#5s TRUE");
+}
+
+TEST(Pid, KeepsItsOutputIfALimitOrATimeIsNoNumber) {
+  for (const char* input : {"Y_MAX", "Y_MIN", "TN", "FILTER"}) {
+    expect_mended(
+        program_of("c : PID := (KP := 2.0, Y_MAX := 100.0, SET_POINT := 10.0); zero : REAL;",
+                   fmt::format("c(); c.{} := zero / zero; c.SET_POINT := 500.0;", input)),
+        "c.Y c.OVERFLOW", "20.0 TRUE", 5);
+  }
+}
+
+TEST(InitialValues, MayNameLaterOnes) {
+  const std::string variables = "a : INT := b * 2; b : INT := c + 10; c : INT := 100;";
+  expect_mended(program_of(variables, ""), "a", "220");
+  expect_mended("VAR_GLOBAL " + variables + " END_VAR PROGRAM P END_PROGRAM", "a", "220");
+}
+
+TEST(InitialValues, CannotChangeAnInstancesConstant) {
+  expect_refused("FUNCTION_BLOCK B VAR CONSTANT k : INT := 1; END_VAR END_FUNCTION_BLOCK " +
+                     program_of("x : B := (k := 5);", ""),
+                 "'k' is a constant of B");
+}
+
+TEST(InitialValues, OfAnEnumerationAreThoseOfItsFilesMaker) {
+  const TemporaryFolder folder;
+  const std::string type = "TYPE E : (Back := -1, Stop := 0); END_TYPE";
+  write_file(folder.path() / "e.st", type);
+  write_file(folder.path() / "e.TcDUT", "<TcPlcObject><DUT Name=\"E\"><Declaration>" + type +
+                                            "</Declaration></DUT></TcPlcObject>");
+  write_file(folder.path() / "p.st", program_of("x : E;", ""));
+  for (const auto& [file, expected] : {std::pair{"e.st", "Back"}, {"e.TcDUT", "Stop"}}) {
+    const auto program = compile({folder.path() / file, folder.path() / "p.st"}, {});
+    const Tag tag = program->find_tag("x");
+    EXPECT_EQ(program->format(tag, program->initial_image().subspan(tag.region.offset)), expected);
+  }
+}
+
+TEST(Pragmas, RefuseConditionsHoweverTheyAreSpaced) {
+  for (const char* opening : {"{IF(defined(X))}", "{ IF defined(X) }", "{IF\tdefined(X)}"})
+    expect_refused(program_of("n : INT;", std::string(opening) + " n := 1; { END_IF }"),
+                   "conditional compilation");
+}
+
+TEST(Pragmas, PackAStructure) {
+  for (const auto& [mode, size] : {std::pair{0, 8}, {1, 8}, {2, 10}, {4, 12}, {8, 12}}) {
+    const std::string source = fmt::format(
+        "{{attribute 'pack_mode' := '{}'}} TYPE S : STRUCT a : BYTE; b : DINT; c : BYTE; d : INT; "
+        "END_STRUCT END_TYPE {}",
+        mode,
+        program_of("n, i : INT; all : ARRAY[1..20] OF S;",
+                   "n := SIZEOF(S); FOR i := 1 TO 20 DO all[i].b := -i; END_FOR;"));
+    EXPECT_EQ(after_scans(source, "n all[7].b"), fmt::format("{} -7", size));
+  }
+}
+
+constexpr std::string_view kOrdered =
+    "VAR_GLOBAL n : DINT; END_VAR PROGRAM A n := n * 10 + 1; END_PROGRAM "
+    "PROGRAM B n := n * 10 + 2; END_PROGRAM CONFIGURATION C {} END_CONFIGURATION";
+
+TEST(Tasks, BelongToTheirResource) {
+  expect_mended(fmt::format(kOrdered,
+                            "RESOURCE R ON X TASK t(INTERVAL := T#10ms, PRIORITY := 0); PROGRAM a1 "
+                            "WITH t : A; END_RESOURCE "
+                            "RESOURCE S ON X TASK t(INTERVAL := T#1s, PRIORITY := 1); PROGRAM b1 "
+                            "WITH t : B; END_RESOURCE"),
+                "n", "1211", 3);
+}
+
+TEST(Tasks, WithNoPriorityRunBeforeProgramsWithNoTask) {
+  expect_mended(
+      fmt::format(kOrdered, "TASK t(INTERVAL := T#10ms); PROGRAM b1 : B; PROGRAM a1 WITH t : A;"),
+      "n", "12");
+}
+
+TEST(Enable, PassesOnOnlyAfterTheInputsAreRead) {
+  expect_mended(
+      program_of("ok : BOOL; t : TON;", "t(EN := TRUE, IN := ok, PT := T#0s, ENO => ok);"),
+      "t.Q ok", "FALSE TRUE");
+}
+
+TEST(Enable, SkipsAMethodThatDeclaresIt) {
+  expect_mended(
+      "FUNCTION_BLOCK V VAR_OUTPUT n : INT; END_VAR METHOD Open VAR_INPUT EN : BOOL; END_VAR "
+      "n := n + 1; END_METHOD END_FUNCTION_BLOCK " +
+          program_of("x : V; ok : BOOL := TRUE;", "x.Open(EN := FALSE, ENO => ok); x.Open();"),
+      "x.n ok", "1 FALSE");
+}
+
+TEST(Enable, ThatOnlyAnExtensionSetsIsNotAskedOfTheBase) {
+  expect_refused(
+      "FUNCTION_BLOCK B ; END_FUNCTION_BLOCK FUNCTION_BLOCK F EXTENDS B ENO := FALSE; "
+      "END_FUNCTION_BLOCK " +
+          program_of("x : F; r : REFERENCE TO B := x; ok : BOOL;", "r(ENO => ok);"),
+      "declare ENO as an output of B");
+}
+
+TEST(Extension, RunsItsOwnMethodsHoweverItIsReached) {
+  const std::string blocks =
+      "FUNCTION_BLOCK M VAR_INPUT Next : POINTER TO M; END_VAR METHOD Kind : INT Kind := 1; "
+      "END_METHOD "
+      "METHOD PRIVATE Own : INT Own := Kind(); END_METHOD METHOD Ask : INT Ask := Next^.Own(); "
+      "END_METHOD "
+      "END_FUNCTION_BLOCK FUNCTION_BLOCK Slow EXTENDS M METHOD Kind : INT Kind := 2; END_METHOD "
+      "END_FUNCTION_BLOCK FUNCTION Make : BOOL VAR_OUTPUT Made : M; END_VAR ; END_FUNCTION ";
+  for (const char* body : {"a.Next := ADR(b); n := a.Ask();", "Make(Made => r); n := r.Kind();"})
+    expect_mended(blocks + program_of("a : M; b : Slow; r : REFERENCE TO M := b; n : INT;", body),
+                  "n", "2");
+}
+
+TEST(Operands, AreEvaluatedAsTheyAreWritten) {
+  const std::string functions =
+      "VAR_GLOBAL n : INT; END_VAR FUNCTION Next : INT n := n + 1; Next := n; END_FUNCTION "
+      "FUNCTION Span : TIME n := n + 1; Span := INT_TO_TIME(n * 10 + 1); END_FUNCTION ";
+  for (const auto& [value, expected] : {std::pair{"SUB(IN2 := Next(), IN1 := Next())", "1"},
+                                        {"TIME_TO_DINT(Next() * Span())", "21"},
+                                        {"TIME_TO_DINT(MUL(Next(), Span()))", "21"}}) {
+    expect_mended(functions + program_of("r : DINT;", fmt::format("r := {};", value)), "r",
+                  expected);
+  }
+}
+
+TEST(Names, ASelectorIsAVariableBeforeItIsAValueOfTheResult) {
+  expect_mended("TYPE Mode : (Off, Auto, Manual); END_TYPE " +
+                    program_of("Manual : INT := 1; m : Mode;",
+                               "m := MUX(Manual, Mode#Off, Mode#Auto, Mode#Manual);"),
+                "m", "Auto");
+}
+
+TEST(Names, AnInstanceCalledMinLeavesTheTimersAlone) {
+  EXPECT_EQ(
+      after_scans(
+          "VAR_GLOBAL Min : TON; END_VAR PROGRAM P Min(IN := TRUE, PT := T#10ms); END_PROGRAM",
+          "Min.Q", 2),
+      "TRUE");
+}
+
+TEST(ForLoop, KeepsItsCounterInItsSubrange) {
+  const auto up_to = [](int last) {
+    return program_of(fmt::format("head : INT(1..9); last : INT := {}; sum : INT;", last),
+                      "FOR head := 1 TO last DO sum := sum + head; END_FOR;");
+  };
+  expect_mended(up_to(9), "head sum", "9 45");
+  EXPECT_THAT(after_scans(up_to(10), "sum"), HasSubstr("value out of range"));
+}
+
+TEST(Overlaps, AreFoundInBlocksOfMethodsAndThroughVarConfig) {
+  expect_refused(
+      "FUNCTION_BLOCK D VAR a AT %QW0 : WORD; b AT %QW1 : WORD; END_VAR METHOD Set a := 1; "
+      "END_METHOD "
+      "END_FUNCTION_BLOCK " +
+          program_of("x : D;", "x.Set();"),
+      "'a' and 'b' share byte 1");
+  expect_refused(
+      "FUNCTION_BLOCK S VAR Lamp AT %Q* : BOOL; END_VAR Lamp := TRUE; END_FUNCTION_BLOCK "
+      "PROGRAM P VAR Speed AT %QW0 : INT; x : S; END_VAR Speed := 1000; x(); END_PROGRAM "
+      "VAR_CONFIG P.x.Lamp AT %QX0.0 : BOOL; END_VAR",
+      "both are assigned", {.dialect = {.addresses = Addresses::words}});
+}
+
+TEST(OpenAddress, ThatOneInstanceLacksIsWarnedOf) {
+  EXPECT_THAT(compile_text("FUNCTION_BLOCK T VAR Full AT %I* : BOOL; END_VAR END_FUNCTION_BLOCK "
+                           "PROGRAM P VAR x : ARRAY[1..2] OF T; END_VAR x[1](); END_PROGRAM "
+                           "VAR_CONFIG P.x[1].Full AT %IX0.0 : BOOL; END_VAR")
+                  ->warnings(),
+              ElementsAre(HasSubstr("'P.x[2].Full' has no address")));
+}
+
+TEST(VendorsForms, AreTakenOrNamed) {
+  EXPECT_EQ(after_scans("FUNCTION Size : INT VAR_IN_OUT CONSTANT s : STRING; END_VAR Size := "
+                        "LEN(s); END_FUNCTION " +
+                            program_of("short : STRING(4) := 'abc'; n : INT; t : TON();",
+                                       "n := Size(short) + Size('hello'); t();"),
+                        "n"),
+            "8");
+  EXPECT_THAT(errors_of("TYPE S : STRUCT a : ARRAY[1..2] OF INT; END_STRUCT END_TYPE " +
+                        program_of("x : S := (a := 2(3));", "")),
+              HasSubstr("needs square brackets"));
+}
+
+TEST(Folder, LeavesOutBackupsAndAHostsCopies) {
+  const TemporaryFolder folder;
+  const std::filesystem::path copies = folder.path() / "data/a/revisions" / std::string(32, 'e');
+  std::filesystem::create_directories(copies);
+  for (const auto& each : {copies, folder.path()})
+    write_file(each / "p.st", "PROGRAM P END_PROGRAM");
+  write_file(folder.path() / "values.st",
+             "// Retained values of tank, after cycle 4, at noon.\nn := 1;");
+  EXPECT_THAT(expand_folders({folder.path()}), ElementsAre(folder.path() / "p.st"));
+}
+
+}  // namespace
+}  // namespace vplc::st
