@@ -40,7 +40,8 @@ def retained(shown):
 
 def from_backup(text):
     """What the scan of that backup showed. What is not retained is None."""
-    kept = {name: json.loads(value) for name, value in re.findall(r"(\w+) := ([^;]*);", text)}
+    lines = re.findall(r"(\w+)(?:\[0\.\.\d+\])? := ([^;]*);", text)
+    kept = {name: json.loads(value) for name, value in lines}
     (taken0, taken1), (folded0, folded1) = kept["Taken"], kept["Folded"]
     edition, table = kept["LastEdition"], kept["Recipe"]
     return Shown(
