@@ -8,6 +8,7 @@
 #include "lab/drill/part/part.hpp"
 #include "lab/drill/up.hpp"
 #include "lab/verify/report_files.hpp"
+#include "record/recording.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -72,6 +73,9 @@ int run_drill() {
     throw InputError("--overlaps, --desk and --data need --at");
   if (xdp && !on_ethernet) throw InputError("--xdp needs --ethernet");
   const verify::ReportFiles files(report_file, html_file);
+  // Every drill begins with the same epochs and cycles.
+  if (!record_folder.empty() && record::holds_events(record_folder))
+    throw InputError(record_folder + " holds a recording already. Choose another folder");
   options.recording = recording();
   options.recording.check_live = check_live;
   const plant::Plant described = plant::load(plant_file);

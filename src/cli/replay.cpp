@@ -24,8 +24,12 @@ int run() {
   verify::Subject subject{&plant, &plant.controllers[index], index};
   subject.add_edition(plant::load_programs(plant, {index}).front());
   fmt::print(stderr, "{}", verify::add_recorded_editions({&subject, 1}, recording, paths));
+  std::vector<IoMap> wirings;
+  for (const auto& [whose, io] : recorded.lineage().later_wirings) {
+    if (whose == index) wirings.push_back(io);
+  }
   const verify::Replayed replayed =
-      verify::replay(recording, subject, cycle != 0 ? std::optional(cycle) : std::nullopt);
+      verify::replay(recording, subject, cycle != 0 ? std::optional(cycle) : std::nullopt, wirings);
   if (replayed.later_run) {
     fmt::print(stderr,
                "{} began another run after this one, but the recording has no output of that\n",

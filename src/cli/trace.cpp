@@ -13,12 +13,8 @@ std::string controller;
 int run() {
   const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
   const record::Recording recording(paths);
-  const std::uint64_t holes = record::print_trace(recording, controller, stdout);
-  fmt::print(stderr, "{}", recording.cuts());
-  if (holes > 0) {
-    fmt::print(stderr, "The recording lacks events in {} places, which look like long gaps here.\n",
-               holes);
-  }
+  const std::string lacks = record::print_trace(recording, controller, stdout);
+  fmt::print(stderr, "{}{}", recording.cuts(), lacks);
   return kDone;
 }
 

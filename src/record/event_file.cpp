@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "record/append.hpp"
+#include "record/block.hpp"
 #include "record/ring.hpp"
 
 namespace vplc::record {
@@ -35,6 +36,14 @@ void EventFile::write(ByteView blocks) {
     blocks = blocks.subspan(size);
     written_ += size;
   }
+}
+
+void EventFile::finish(Instant end) {
+  Bytes time;
+  append(time, end, 0);
+  Bytes block;
+  append(block, Block{.packed = time}, time.size());
+  write(block);
 }
 
 void EventFile::write_back() {

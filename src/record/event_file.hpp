@@ -1,4 +1,5 @@
-// An event file is a FileHeader, and then a Block after another.
+// An event file is a FileHeader, and then a Block after another. A last Block of no size says
+// when its recorder finished.
 #pragma once
 
 #include <atomic>
@@ -12,7 +13,9 @@ namespace vplc::record {
 inline constexpr std::string_view kEventsExtension = ".events";
 
 struct FileHeader {
-  static constexpr wire::Digest kFormat{0x3474'7665'636c'7076};  // "vplcevt4"
+  static constexpr wire::Digest kFormat{0x3574'7665'636c'7076};  // "vplcevt5"
+  /// Such a file does not say when its recorder finished.
+  static constexpr wire::Digest kEndlessFormat{0x3474'7665'636c'7076};  // "vplcevt4"
   /// In such a file, batches follow the header as they are.
   static constexpr wire::Digest kUnpackedFormat{0x3374'7665'636c'7076};  // "vplcevt3"
 
@@ -32,6 +35,8 @@ class EventFile {
   EventFile(const std::filesystem::path& folder, bool whole);
   /// Returns once the kernel has the bytes, so that they outlive this process.
   void write(ByteView blocks);
+  /// Says that it has all that happened until then. Nothing may follow.
+  void finish(Instant end);
   /// Has the disk take each whole megabyte that has been written, and waits for it. Left alone, the
   /// kernel would write half a minute's worth at once, on any CPU. For one thread, which need not
   /// be the one that writes.

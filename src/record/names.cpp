@@ -76,13 +76,20 @@ void add_later(Names& all, const Names& later, Duration since) {
     const auto known = std::ranges::find(all.controllers, controller.id, &Names::Controller::id);
     if (known == all.controllers.end()) {
       all.controllers.push_back(controller);
-    } else if (continues(controller.couplers, known->couplers)) {
-      known->couplers.insert(known->couplers.end(),
-                             controller.couplers.begin() + std::ssize(known->couplers),
-                             controller.couplers.end());
-    } else {
-      known->rewired = true;
+      continue;
     }
+    std::vector<Names::Coupler>& couplers = known->couplers;
+    if (!continues(controller.couplers, couplers)) {
+      known->rewired = known->rewired.value_or(since);
+      continue;
+    }
+    for (std::size_t index = 0; index < couplers.size(); ++index) {
+      Names::Coupler& ours = couplers[index];
+      const std::string& name = controller.couplers[index].name;
+      if (name != ours.name || !ours.renamed.empty()) ours.renamed[since] = name;
+    }
+    couplers.insert(couplers.end(), controller.couplers.begin() + std::ssize(couplers),
+                    controller.couplers.end());
   }
 }
 

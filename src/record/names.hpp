@@ -1,6 +1,9 @@
 // What a recording says of its plant, so that it can be read without the description.
 #pragma once
 
+#include <map>
+#include <optional>
+
 #include "plant/plant.hpp"
 
 namespace vplc::record {
@@ -12,6 +15,8 @@ struct Names {
     Bytes safe_outputs;
     /// Among the controller's. -1 in older recordings, so it is not compared.
     int segment = -1;
+    /// Not stored: the names that later plants gave this place, and when, since 1970.
+    std::map<Duration, std::string> renamed;
 
     bool operator==(const Coupler& other) const {
       return name == other.name && input_bytes == other.input_bytes &&
@@ -23,8 +28,8 @@ struct Names {
     std::uint32_t id = 0;
     std::int64_t period_ns = 0;
     std::vector<Coupler> couplers;
-    /// Not stored: a later plant gave it other couplers.
-    bool rewired = false;
+    /// Not stored: when a later plant first gave it other couplers, since 1970.
+    std::optional<Duration> rewired;
 
     bool operator==(const Controller&) const = default;
   };

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/error.hpp"
@@ -22,6 +23,34 @@ std::string describe_cut(const std::filesystem::path& folder) {
   return fmt::format("The recording in {} ends before the run did: {}.\n", folder.string(),
                      reason.empty() ? "its disk was full" : reason);
 }
+
+/// A field's life is the calendar at its start, which may have been set back since the one before.
+/// This renumbers such lives, so that they rise.
+class Lives {
+ public:
+  /// `boot` names the clock of the batch's times.
+  std::uint64_t of(const Batch& batch, ByteView boot) {
+    const auto [known, is_new] = numbers_.try_emplace(batch.source.life, batch.source.life);
+    if (!is_new) return known->second;
+    FieldEvent event;
+    const Instant began = FieldEvents(batch.bytes).next(event) ? time_of(event) : Instant::min();
+    if (known->second <= newest_) {
+      if (same_bytes(boot, boot_) && began <= began_) return known->second;
+      known->second = newest_ + 1;
+    }
+    newest_ = known->second;
+    began_ = began;
+    boot_ = boot;
+    return newest_;
+  }
+
+ private:
+  std::map<std::uint64_t, std::uint64_t> numbers_;
+  /// Of the latest life so far.
+  std::uint64_t newest_ = 0;
+  Instant began_;
+  ByteView boot_;
+};
 
 /// A field's threads write a controller's batches a little out of order, and a recorder that was
 /// killed and started again may have kept some twice.
@@ -85,6 +114,13 @@ void mark_cut_short(const std::filesystem::path& folder, const std::string& reas
   std::ofstream(folder / kCutFile) << reason << '\n';
 }
 
+bool holds_events(const std::filesystem::path& folder) {
+  std::error_code absent;
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(folder, absent),
+      [](const auto& entry) { return entry.path().extension() == kEventsExtension; });
+}
+
 Recording::Recording(std::span<const std::filesystem::path> folders)
     : names_(first_names(folders)) {
   // A file's name begins with the time at which its recorder started, and FieldOrder drops what
@@ -116,14 +152,16 @@ void Recording::index_file(const std::filesystem::path& path) {
   wire::Reader reader(bytes);
   FileHeader header;
   reader(header);
-  const bool packed = header.format == FileHeader::kFormat;
+  const bool packed =
+      header.format == FileHeader::kFormat || header.format == FileHeader::kEndlessFormat;
   if (!reader.ok() || (!packed && header.format != FileHeader::kUnpackedFormat)) {
     throw InputError(path.string() + " is not an event file of this version of vplc");
   }
-  if (file == 0) first_boot_.assign(header.boot.begin(), header.boot.end());
-  shared_clock_ = shared_clock_ && !header.boot.empty() && same_bytes(header.boot, first_boot_);
+  boots_.emplace_back(header.boot.begin(), header.boot.end());
+  shared_clock_ = shared_clock_ && !header.boot.empty() && same_bytes(header.boot, boots_.front());
   whole_ = whole_ && header.whole;
   calendar_offsets_.push_back(header.calendar_offset);
+  ends_.emplace_back();
 
   if (!packed) {
     bytes = bytes.subspan(reader.raw(0).data() - bytes.data());
@@ -133,8 +171,18 @@ void Recording::index_file(const std::filesystem::path& path) {
     return;
   }
   // After a loss of power, a file may end in zeros.
-  for (Block block; reader(block), reader.ok() && block.size > 0;) {
+  Block block;
+  while (reader(block), reader.ok() && block.size > 0) {
     places_[block.controller].push_back({file, block});
+  }
+  if (header.format != FileHeader::kFormat) return;
+  wire::Reader last(reader.ok() ? block.packed : ByteView());
+  Instant end;
+  last(end);
+  if (last.complete()) {
+    ends_.back() = end;
+  } else {
+    unfinished_.insert(file);
   }
 }
 
@@ -143,16 +191,18 @@ void Recording::read(std::uint32_t controller, const Visitor& visit) const {
   if (found == places_.end()) return;
   const std::vector<Place>& places = found->second;
   Unpacker unpacker;
+  Lives lives;
   FieldOrder field(visit);
   const auto sweep = [&](std::initializer_list<Role> roles) {
     for (const Place& place : places) {
       const Block& block = place.block;
       const ByteView batches = block.size > 0 ? unpacker.unpack(block) : block.packed;
       for (const Role role : roles) {
-        for_each_batch(batches, [&](const Batch& batch) {
+        for_each_batch(batches, [&](Batch& batch) {
           if (batch.source.role != role) return;
-          const bool in_sequence = role == Role::field && controller != kNoController;
-          in_sequence ? field.add(batch, place.file) : visit(batch, place.file);
+          if (role != Role::field || controller == kNoController) return visit(batch, place.file);
+          batch.source.life = lives.of(batch, boots_[place.file]);
+          field.add(batch, place.file);
         });
       }
     }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "record/block.hpp"
@@ -14,6 +15,9 @@ namespace vplc::record {
 
 /// Leaves word in the folder that keeping ended before the run did, if the disk has room for that.
 void mark_cut_short(const std::filesystem::path& folder, const std::string& reason);
+
+/// Whether a recorder has kept events there.
+bool holds_events(const std::filesystem::path& folder);
 
 /// Reads recordings of one plant. A file may end in the middle of a block, as after a crash.
 class Recording {
@@ -41,6 +45,11 @@ class Recording {
   [[nodiscard]] Duration calendar_offset(std::uint32_t file) const {
     return calendar_offsets_[file];
   }
+  /// When that file's recorder finished. Nothing if it did not, or is of a release that did not
+  /// say.
+  [[nodiscard]] std::optional<Instant> end_of(std::uint32_t file) const { return ends_[file]; }
+  /// Its recorder was killed, ran out of room or still runs, or only a part of it was copied.
+  [[nodiscard]] bool is_unfinished(std::uint32_t file) const { return unfinished_.contains(file); }
 
   /// Visits the batches about a controller, or with kNoController those about none. The field's
   /// come in their true order, each once, and after all that hosts had reported by their time.
@@ -61,9 +70,11 @@ class Recording {
   bool whole_ = true;
   std::string cuts_;
   bool shared_clock_ = true;
-  Bytes first_boot_;
   std::deque<Mapping> files_;
   std::vector<Duration> calendar_offsets_;
+  std::vector<std::optional<Instant>> ends_;
+  std::set<std::uint32_t> unfinished_;
+  std::vector<Bytes> boots_;
   std::map<std::uint32_t, std::vector<Place>> places_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <system_error>
+#include <utility>
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
@@ -60,7 +61,7 @@ class Tracer {
   Tracer(const Names& names, const Names::Controller& controller, Output& output)
       : names_(names), controller_(controller), output_(output) {
     for (const Names::Coupler& coupler : controller.couplers) {
-      rows_.push_back({fmt::format(",{},{},", csv_cell(controller.name), csv_cell(coupler.name))});
+      rows_.push_back({cells_for(coupler.name), coupler.renamed});
     }
   }
 
@@ -68,13 +69,21 @@ class Tracer {
     if (batch.source.role != Role::field || ended_) return;
     calendar_offset_ = calendar_offset;
     FieldEvents events(batch.bytes);
+    // A field that was down during the deploy retired nothing.
+    const std::uint64_t former = std::exchange(life_, batch.source.life);
+    if (FieldEvent first; former != 0 && former != life_ && FieldEvents(batch.bytes).next(first)) {
+      ended_ = time_of(first).time_since_epoch() + calendar_offset >=
+               controller_.rewired.value_or(Duration::max());
+      if (ended_) return;
+    }
     if (last_sequence_ != 0 && events.sequence() > last_sequence_ + 1) ++holes_;
     last_sequence_ = events.sequence();
     for (FieldEvent event; events.next(event);) std::visit(*this, event);
     if (events.complete()) return;
     throw InputError("the recording is damaged: an event of " + controller_.name + " is malformed");
   }
-  [[nodiscard]] std::uint64_t holes() const { return holes_ + (ended_ ? 1 : 0); }
+  [[nodiscard]] std::uint64_t holes() const { return holes_; }
+  [[nodiscard]] bool has_ended() const { return ended_; }
 
   void operator()(const Applied& frame) {
     if (frame.epoch != epoch_ || frame.owner != owner_) {
@@ -116,7 +125,7 @@ class Tracer {
     }
   }
   void operator()(const Tallied& /*tally*/) {}
-  void operator()(const Retired& /*event*/) { ended_ = controller_.rewired; }
+  void operator()(const Retired& /*event*/) { ended_ = controller_.rewired.has_value(); }
 
  private:
   /// A frame whose sample is older than these is far past the input age.
@@ -129,12 +138,18 @@ class Tracer {
   struct Row {
     /// Both have a comma on either side.
     std::string names;
+    /// Those of the coupler's that are still to come.
+    std::map<Duration, std::string> renamed;
     /// The epoch, cycle and host of the last output.
     std::string origin = ",0,0,,";
     Instant time = Instant::min();
     /// Oldest first.
     std::deque<Sample> samples;
   };
+
+  [[nodiscard]] std::string cells_for(const std::string& coupler) const {
+    return fmt::format(",{},{},", csv_cell(controller_.name), csv_cell(coupler));
+  }
 
   [[nodiscard]] const Names::Coupler& coupler(std::size_t index) const {
     if (index < controller_.couplers.size()) return controller_.couplers[index];
@@ -158,6 +173,10 @@ class Tracer {
     // A frame may wait in the socket while its coupler's power is switched.
     Row& row = rows_[index];
     row.time = std::max(row.time, time);
+    while (!row.renamed.empty() &&
+           row.renamed.begin()->first <= row.time.time_since_epoch() + calendar_offset_) {
+      row.names = cells_for(row.renamed.extract(row.renamed.begin()).mapped());
+    }
     const fmt::format_int digits(row.time.time_since_epoch().count());
     output_.add({digits.data(), digits.size()});
     output_.add(row.names);
@@ -171,6 +190,7 @@ class Tracer {
   Output& output_;
   std::vector<Row> rows_;
   Duration calendar_offset_{};
+  std::uint64_t life_ = 0;
   std::uint64_t last_sequence_ = 0;
   std::uint64_t holes_ = 0;
   /// Its later events are of other couplers than those named.
@@ -183,7 +203,7 @@ class Tracer {
 
 }  // namespace
 
-std::uint64_t print_trace(const Recording& recording, std::string_view only, std::FILE* file) {
+std::string print_trace(const Recording& recording, std::string_view only, std::FILE* file) {
   const Names& names = recording.all_names();
   if (!only.empty() && std::ranges::count(names.controllers, only, &Names::Controller::name) == 0) {
     throw InputError(fmt::format("the recording has no controller named '{}'", only));
@@ -192,6 +212,7 @@ std::uint64_t print_trace(const Recording& recording, std::string_view only, std
   output.add(
       "time_ns,controller,coupler,event,epoch,cycle,host,outputs,degraded,sampled_ns,inputs\n");
   std::uint64_t holes = 0;
+  std::string lacks;
   for (const Names::Controller& controller : names.controllers) {
     if (!only.empty() && controller.name != only) continue;
     Tracer tracer(names, controller, output);
@@ -199,9 +220,17 @@ std::uint64_t print_trace(const Recording& recording, std::string_view only, std
       tracer.add(batch, recording.calendar_offset(number));
     });
     holes += tracer.holes();
+    if (!tracer.has_ended()) continue;
+    lacks += fmt::format(
+        "A deploy gave {} other couplers, so its trace ends there. A new recording would follow "
+        "them.\n",
+        controller.name);
   }
   output.flush();
-  return holes;
+  if (holes == 0) return lacks;
+  return lacks +
+         fmt::format("The recording lacks events in {} places, which look like long gaps here.\n",
+                     holes);
 }
 
 }  // namespace vplc::record

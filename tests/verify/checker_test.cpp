@@ -444,6 +444,65 @@ TEST_F(Running, AnOperatorMayResumeFromAnOlderState) {
   EXPECT_EQ(report.counts.skipped_cycles, 0);
 }
 
+/// Every host loses its power, and the run goes on from a state that the test picks.
+class PowerCut : public Running {
+ protected:
+  Report resume_from(const Bytes& state) {
+    checker_->tell(Fault{
+        .from = now_, .excuses_deadlines = true, .may_lose_state = true, .spares_disks = true});
+    pause(1s);
+    swap_roles();
+    image_ = state;
+    start(5000);
+    beats(2);
+    return finish();
+  }
+
+  void write() {
+    const Bytes write = patch_of("BatchTarget", 7);
+    beat({.write = write});
+    checker_->tell(ClientWrite{0, write, scan_});
+  }
+};
+
+TEST_F(PowerCut, ExcusesTheScansSinceTheLastSave) {
+  write();
+  const Bytes saved = image_;
+  beats(90);
+  const Report report = resume_from(saved);
+  EXPECT_EQ(report.verdict(), Verdict::held) << to_text(report);
+  EXPECT_EQ(report.counts.rollbacks, 1);
+}
+
+TEST_F(PowerCut, ExcusesNoConfirmedWrite) {
+  const Bytes saved = image_;
+  write();
+  EXPECT_THAT(violations_in(resume_from(saved)), testing::ElementsAre("lost_write"));
+}
+
+TEST_F(PowerCut, ExcusesNoEmptyDisk) {
+  beats(600);
+  EXPECT_THAT(violations_in(resume_from(*edition_->loaded.initial_image)),
+              testing::ElementsAre("lost_count"));
+}
+
+TEST_F(Running, ACleanStopDoesNotExcuseTheHaltBeforeIt) {
+  for (std::size_t i = 0; i < kCouplers; ++i)
+    batch_.went_safe(i, coupler::SafeCause::program_halted, now_ + kPeriod);
+  flush();
+  beats(50, {.reaches = {false, false},
+             .before = [](ScanInput& input, ByteSpan) { input.ran = false; }});
+  reach(owner_, replica::Milestone::stopped_cleanly, now_);
+  EXPECT_EQ(expect(Verdict::late).periods[0].misses, kCouplers);
+}
+
+TEST_F(Running, NoFaultExcusesAGapThatBeganLongBeforeIt) {
+  checker_->tell(Fault{.from = now_ + 7s, .until = now_ + 8s, .excuses_deadlines = true});
+  pause(8s);
+  beats(2);
+  EXPECT_EQ(expect(Verdict::late).periods[0].misses, kCouplers);
+}
+
 TEST_F(Running, TheFieldsBatchesMayComeInAnyOrder) {
   LateSink late;
   field_ = &late;

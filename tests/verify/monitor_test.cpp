@@ -43,16 +43,19 @@ class Recorded : public Script {
             .keep_folder = folder_ / machine};
   }
 
-  /// Records a second's run, with the hosts and the field on machines of those names.
-  void record_run(const Beat& middle = {}) {
-    const Monitor hosts(plant_, keeping("hosts"));
-    const Monitor field(plant_, keeping("field"));
+  /// Records a second's run, with the hosts and the field on machines of those names. The
+  /// couplers then trip, and the recorders finish so long after the last scan.
+  void record_run(const Beat& middle = {}, Duration after = {}) {
+    Monitor hosts(plant_, keeping("hosts"));
+    Monitor field(plant_, keeping("field"));
     use_rings(folder_ / "rings-hosts", folder_ / "rings-field");
     start();
     beats(50);
     beat(middle);
     beats(49);
     trip();
+    field.finish(now_ + after);
+    hosts.finish(now_ + after);
   }
 
   Report check(const std::vector<fs::path>& folders) {
@@ -224,6 +227,66 @@ TEST_F(Recorded, RecordingsOfSeveralMachinesAreCheckedTogether) {
   EXPECT_THAT([&] { check({folder_}); }, refuses("is not a recording"));
   plant_.controllers[0].io.couplers.pop_back();
   EXPECT_THAT([&] { check({folder_ / "field"}); }, refuses("of counter with other couplers"));
+}
+
+TEST_F(Recorded, APlantThatStandsDeadUntilTheRecorderEndsIsLateAndLost) {
+  record_run({}, 8s);
+  const Report report = check({folder_ / "field", folder_ / "hosts"});
+  EXPECT_EQ(report.verdict(), Verdict::late) << to_text(report);
+  EXPECT_EQ(report.safe_trips(), kCouplers);
+  EXPECT_EQ(report.counts.controllers_lost, 1);
+}
+
+TEST_F(Recorded, AFileThatLacksItsEndShowsNothing) {
+  record_run();
+  const fs::path file = largest_event_file(folder_ / "field");
+  fs::resize_file(file, fs::file_size(file) - 1);
+  const Report report = check({folder_ / "field", folder_ / "hosts"});
+  EXPECT_EQ(report.verdict(), Verdict::not_shown);
+  EXPECT_THAT(to_text(report), HasSubstr("breaks off"));
+}
+
+TEST_F(Recorded, AnAddedControllerThatNeverRanShowsNothing) {
+  subjects_[0].added = true;
+  const fs::path folder = folder_ / "empty";
+  record::write_names(folder, {});
+  EXPECT_THAT(to_text(check({folder})), HasSubstr("nothing shows that it ran"));
+}
+
+TEST_F(Recorded, AStandbyThatIsNotRecordedIsAHoleButOneThatLacksAScanIsAViolation) {
+  for (const bool new_standby : {true, false}) {
+    const MonitorOptions options = keeping(fmt::format("new-{}", new_standby));
+    Monitor monitor(plant_, options);
+    use_rings(options.ring_folder, options.ring_folder);
+    sequence_ = 0;
+    start(scan_.cycle);
+    beats(50);
+    beats(3, {.held = false, .degraded = true});
+    if (new_standby) reach(owner_, replica::Milestone::paired, now_);
+    beats(50, {.held = false});
+    monitor.finish(now_);
+    EXPECT_EQ(check({options.keep_folder}).verdict(),
+              new_standby ? Verdict::not_shown : Verdict::broken);
+  }
+}
+
+TEST_F(Recorded, AFieldThatRestartsWithItsCalendarSetBackIsFollowed) {
+  const MonitorOptions options = keeping("one");
+  Monitor monitor(plant_, options);
+  use_rings(options.ring_folder, options.ring_folder);
+  start();
+  for (const std::uint64_t life : {9000, 5000}) {
+    field_ = &rings_.emplace_back(options.ring_folder, record::Source{record::Role::field, 0, life},
+                                  1 << 20);
+    sequence_ = 0;
+    beats(50);
+    const std::string last = fmt::format(",{},a,", scan_.cycle);
+    for (int tries = 0; tries < 2000 && trace(options.keep_folder).find(last) == std::string::npos;
+         ++tries)
+      std::this_thread::sleep_for(5ms);
+  }
+  monitor.finish(now_);
+  EXPECT_EQ(check({options.keep_folder}).counts.scans_checked, 100);
 }
 
 TEST_F(Recorded, AFlippedBitIsFoundInARecording) {

@@ -186,7 +186,8 @@ verify::Fault to_tell(const PlannedFault& plan, Instant from, Instant until) {
           .hosts = plan.hosts,
           .controllers = plan.controllers,
           .excuses_deadlines = loses_all || plan.kind == Kind::reboot || plan.kind == Kind::dark,
-          .may_lose_state = loses_all};
+          .may_lose_state = loses_all,
+          .spares_disks = true};
 }
 
 PlannedFault draw_fault(const plant::Plant& plant, Random& random) {

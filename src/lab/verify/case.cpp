@@ -76,16 +76,32 @@ bool Case::is_named_by(const Fault& fault) const {
 }
 
 bool Case::excused(Interval time) const {
-  return std::ranges::any_of(run.faults, [&](const Fault& fault) {
-    return fault.excuses_deadlines && time.overlaps(fault.from, fault.until) &&
-           time.until - run.options.recovery <= fault.until && is_named_by(fault);
-  });
+  // Faults may follow each other, but none explains what began long before it.
+  const Duration slack = run.options.recovery;
+  bool beginning = false;
+  bool ending = false;
+  for (const Fault& fault : run.faults) {
+    if (!fault.excuses_deadlines || !time.overlaps(fault.from, fault.until) || !is_named_by(fault))
+      continue;
+    beginning = beginning || time.from + slack + 2 * period >= fault.from;
+    ending = ending || time.until - slack <= fault.until;
+  }
+  return beginning && ending;
+}
+
+bool Case::allows_rollback(const Fault& fault) const {
+  return fault.may_lose_state && fault.from <= now && now - run.options.recovery <= fault.until &&
+         is_named_by(fault);
 }
 
 bool Case::may_lose_state() const {
+  return std::ranges::any_of(run.faults,
+                             [&](const Fault& fault) { return allows_rollback(fault); });
+}
+
+bool Case::may_lose_disks() const {
   return std::ranges::any_of(run.faults, [&](const Fault& fault) {
-    return fault.may_lose_state && fault.from <= now && now - run.options.recovery <= fault.until &&
-           is_named_by(fault);
+    return !fault.spares_disks && allows_rollback(fault);
   });
 }
 

@@ -54,6 +54,8 @@ class Case {
   /// Whether a fault excuses this controller's deadlines in that time.
   [[nodiscard]] bool excused(Interval time) const;
   [[nodiscard]] bool may_lose_state() const;
+  /// It may lose even what was saved.
+  [[nodiscard]] bool may_lose_disks() const;
   /// The latest fault that struck this controller or one of the hosts, in or just before that time.
   [[nodiscard]] const Fault* cause_of(Interval time, std::span<const std::uint32_t> hosts) const;
 
@@ -103,6 +105,7 @@ class Case {
   };
 
   [[nodiscard]] bool is_named_by(const Fault& fault) const;
+  [[nodiscard]] bool allows_rollback(const Fault& fault) const;
 
   /// The record::source_id of each seat's host.
   std::vector<std::uint32_t> seat_ids_;

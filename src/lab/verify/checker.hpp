@@ -25,6 +25,11 @@ struct CheckOptions {
   Duration recovery = std::chrono::seconds(5);
   /// The hosts' events come in short turns. If not, any host's may all come last.
   bool hosts_in_turns = true;
+  /// The field may have been dead since, so nothing shows that its couplers held their outputs.
+  Instant field_last_heard = kNever;
+  /// Without a shared clock: for how long before the end a controller with no couplers made no
+  /// scan.
+  Duration silent_for{};
 };
 
 struct Progress {

@@ -143,6 +143,13 @@ void ClientCheck::judge(Write& write) {
     if (i >= write.entered.size() || write.entered[i] > write.confirmed[i].cycle) {
       case_.found(Violation::lost_write, "a write confirmed in {} is not in the history by then",
                   describe(write.confirmed[i]));
+      continue;
+    }
+    for (const auto& [kept, last] : undone_) {
+      if (write.entered[i] <= kept || write.confirmed[i].cycle > last) continue;
+      case_.found(Violation::lost_write,
+                  "a write was confirmed in {}, but a run went back to cycle {}",
+                  describe(write.confirmed[i]), kept);
     }
   }
 }

@@ -22,6 +22,8 @@ class ClientCheck {
   void scanned(ScanId scan, ByteView image);
   /// A run began from an older state, which may lack any write so far.
   void rolled_back();
+  /// It lacks the scans after `kept` up to `last`, and no write may have been confirmed in those.
+  void undone(Cycle kept, Cycle last) { undone_.emplace_back(kept, last); }
 
   /// The newest scan of an epoch below `epoch` that a client has seen. It counts as released.
   [[nodiscard]] ScanId newest_seen(Epoch epoch) const;
@@ -52,6 +54,7 @@ class ClientCheck {
   std::multimap<Cycle, ClientRead> reads_;
   /// By a hash of what they write, and to which variables.
   std::map<std::size_t, Write> writes_;
+  std::vector<std::pair<Cycle, Cycle>> undone_;
   /// The highest cycle of each epoch that a client has seen.
   std::map<Epoch, Cycle> seen_;
 };

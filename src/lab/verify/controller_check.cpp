@@ -54,9 +54,10 @@ void ControllerCheck::feed_host(const record::Batch& batch) {
     notes_.add(*milestone, case_.host_of(batch.source));
     protection_.reached(*milestone, batch.source);
     if (milestone->is(replica::Milestone::stopped_cleanly)) {
-      deadlines_.stopped_cleanly();
+      deadlines_.stopped_cleanly(milestone->cycle);
       ++clean_stops_;
     }
+    if (milestone->is(replica::Milestone::faulted)) deadlines_.faulted(milestone->cycle);
     if (milestone->is(replica::Milestone::secured)) {
       secured_.emplace(ScanId{milestone->epoch, milestone->cycle}, milestone->time);
       if (case_.run.options.hosts_in_turns) follow_secured(kLongestTurn / case_.period + 2);
@@ -70,7 +71,9 @@ void ControllerCheck::follow_secured(std::size_t left) {
     // An owner that has been frozen says so late.
     if (clients().in_history(secured.key())) continue;
     case_.now = secured.mapped();
-    if (const PastScan* scan = reference_.reach(secured.key())) {
+    const PastScan* scan = reference_.reach(secured.key());
+    deadlines_.secured(secured.key().cycle, case_.now, scan == nullptr || scan->ran);
+    if (scan != nullptr) {
       case_.was_lost = case_.was_lost || scan->run > 1 + clean_stops_;
       case_.copies.released(case_.now, scan->host, case_.controller.seats.size() == 1);
     }
@@ -203,7 +206,7 @@ void ControllerCheck::finish(Instant end) {
   reference_.links().finish(end);
   protection_.finish(end, whole);
   watchdogs_.finish(end);
-  if (!case_.controller.io.couplers.empty()) deadlines_.finish(end, whole);
+  deadlines_.finish(end, whole);
   if (case_.was_lost) ++case_.counts.controllers_lost;
 }
 

@@ -38,6 +38,7 @@ DeadlineCheck::DeadlineCheck(Case& which, const HostNotes& notes)
 
 void DeadlineCheck::applied(const record::Applied& frame, const PastScan* scan,
                             Instant last_takeover) {
+  newest_ = std::max(newest_, frame.scan.cycle);
   // The frame's echo is the owner's word. The reference knows which sample was really used.
   const std::size_t first = *Bits(frame.couplers);
   const Instant sampled = scan == nullptr
@@ -86,8 +87,28 @@ void DeadlineCheck::went_safe(const record::WentSafe& event) {
   if (event.is(coupler::SafeCause::program_halted)) couplers_[event.coupler].halted = event.time;
 }
 
+void DeadlineCheck::secured(Cycle cycle, Instant time, bool ran) {
+  newest_ = std::max(newest_, cycle);
+  secured_at_ = time;
+  if (!ran) {
+    ++halted_scans_;
+    return;
+  }
+  if (case_.run.options.shared_clock && ran_at_ != kNever) add_standstill({ran_at_, time});
+  ran_at_ = time;
+}
+
+void DeadlineCheck::add_standstill(Interval time) {
+  if (time.length() <= longest_takeover()) return;
+  add_gap(time, 1);
+}
+
+Duration DeadlineCheck::longest_takeover() const {
+  return std::max(kAbandonedAfter, kAbandonedAfterPeriods * case_.period);
+}
+
 void DeadlineCheck::left(Instant time) {
-  add_final_gaps(time, true);
+  add_final_gaps(time, faulted_in_ > newest_ ? std::nullopt : std::optional(Duration{}));
   for (Coupler& coupler : couplers_) coupler.fresh = coupler.halted = kNever;
   present_since_ = kNever;
 }
@@ -159,12 +180,13 @@ void DeadlineCheck::judge_pace(Instant arrived, const PastScan& scan) {
   pace_ = {arrived, scan.time, scan.run};
 }
 
-void DeadlineCheck::add_final_gaps(Instant end, bool on_purpose) {
+void DeadlineCheck::add_final_gaps(Instant end, std::optional<Duration> after_halt) {
   for (const std::size_t index : Bits(case_.couplers())) {
     const Coupler& coupler = couplers_[index];
     const Instant last = coupler.fresh == kNever ? present_since_ : coupler.fresh;
+    const bool ends_sooner = after_halt && coupler.halted < end - *after_halt;
     const Interval time{std::max(last, case_.added_at(index)),
-                        on_purpose ? std::min(end, coupler.halted) : end};
+                        ends_sooner ? coupler.halted + *after_halt : end};
     if (time.until <= time.from) continue;
     add_gap(time, 1);
     consider_for_worst(time, index, nullptr, nullptr, false);
@@ -177,7 +199,7 @@ bool DeadlineCheck::abandoned(Instant end) const {
     if (coupler.halted != kNever) return false;
     if (coupler.fresh != kNever) last = std::max(last, coupler.fresh);
   }
-  return last < end - std::max(kAbandonedAfter, kAbandonedAfterPeriods * case_.period);
+  return last < end - longest_takeover();
 }
 
 void DeadlineCheck::measure_beyond_stops(Interval gap) {
@@ -246,9 +268,33 @@ void DeadlineCheck::judge_misses(Instant end) {
   }
 }
 
+void DeadlineCheck::finish_without_couplers(Instant end) {
+  // Nothing tells when it was removed.
+  if (case_.run.hosts_lost_events || case_.subject.removed) return;
+  const CheckOptions& options = case_.run.options;
+  if (secured_at_ == kNever) {
+    secured_at_ = present_since_;
+  } else if (!options.shared_clock) {
+    secured_at_ = end - options.silent_for;
+    ran_at_ = secured_at_ - halted_scans_ * case_.period;
+  }
+  if (secured_at_ == kNever) return;
+  const bool ended = stopped_in_ != 0 && stopped_in_ >= newest_;
+  const Instant from = ran_at_ != kNever ? ran_at_ : secured_at_ - halted_scans_ * case_.period;
+  add_standstill({from, ended ? std::min(secured_at_, end) : end});
+  if (!ended && end - secured_at_ > longest_takeover()) case_.was_lost = true;
+}
+
 void DeadlineCheck::finish(Instant end, bool whole) {
-  if (whole) add_final_gaps(end, stopped_cleanly_);
-  if (whole && abandoned(end)) case_.was_lost = true;
+  if (whole && couplers_.empty()) {
+    finish_without_couplers(end);
+  } else if (whole) {
+    // A program that was halted before the last scan of its run kept its couplers waiting.
+    const auto halted_scans = static_cast<std::int64_t>(stopped_in_ - newest_) - 1;
+    add_final_gaps(
+        end, stopped_in_ > newest_ ? std::optional(halted_scans * case_.period) : std::nullopt);
+    if (abandoned(end)) case_.was_lost = true;
+  }
   judge_misses(end);
   for (Gap& gap : worst_) {
     const Instant from = case_.run.options.start + gap.from;

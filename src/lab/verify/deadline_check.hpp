@@ -13,8 +13,12 @@ class DeadlineCheck {
   /// `scan` is null if the reference does not know it.
   void applied(const record::Applied& frame, const PastScan* scan, Instant last_takeover);
   void went_safe(const record::WentSafe& event);
-  /// A host ended the run on purpose, so the couplers that it halted wait for no more outputs.
-  void stopped_cleanly() { stopped_cleanly_ = true; }
+  /// A host ended the run on purpose with that scan, after which nothing waits for outputs.
+  void stopped_cleanly(Cycle cycle) { stopped_in_ = std::max(stopped_in_, cycle); }
+  void faulted(Cycle cycle) { faulted_in_ = std::max(faulted_in_, cycle); }
+  /// Of a controller with no couplers, on its host's clock. No deadline binds it, but it must not
+  /// stand still for longer than any takeover lasts.
+  void secured(Cycle cycle, Instant time, bool ran);
   /// A deploy has given the field these couplers, or taken them away. Only in between, and not
   /// after the program was stopped for its removal, do they wait for outputs.
   void arrived(Instant time) { present_since_ = time; }
@@ -45,8 +49,11 @@ class DeadlineCheck {
   void consider_for_worst(Interval time, std::size_t coupler, const record::Applied* frame,
                           const PastScan* scan, bool takeover);
   void judge_pace(Instant arrived, const PastScan& scan);
-  /// `on_purpose`: a gap ends where its coupler was halted.
-  void add_final_gaps(Instant end, bool on_purpose);
+  /// With `after_halt`, a gap ends that long after its coupler was halted.
+  void add_final_gaps(Instant end, std::optional<Duration> after_halt);
+  void add_standstill(Interval time);
+  void finish_without_couplers(Instant end);
+  [[nodiscard]] Duration longest_takeover() const;
   void judge_misses(Instant end);
   /// Whether no coupler has had outputs for so long that no copy can be left.
   [[nodiscard]] bool abandoned(Instant end) const;
@@ -69,7 +76,14 @@ class DeadlineCheck {
   Instant missed_until_ = Instant::min();
   /// kNever while the field does not have the couplers.
   Instant present_since_;
-  bool stopped_cleanly_ = false;
+  /// The newest scan that was applied, or with no couplers secured.
+  Cycle newest_ = 0;
+  Cycle stopped_in_ = 0;
+  Cycle faulted_in_ = 0;
+  /// With no couplers: when the newest scan was secured, and the newest that ran the program.
+  Instant secured_at_ = kNever;
+  Instant ran_at_ = kNever;
+  std::int64_t halted_scans_ = 0;
 };
 
 }  // namespace vplc::verify

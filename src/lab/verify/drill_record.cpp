@@ -165,7 +165,8 @@ void DrillRecord::add_power_cuts(std::vector<Fault>& faults) const {
               .from = moment,
               .until = kNever,
               .excuses_deadlines = true,
-              .may_lose_state = true};
+              .may_lose_state = true,
+              .spares_disks = true};
     std::set<std::uint32_t> down;
     for (const Fault& fault : faults) {
       if (!is_part(fault)) continue;

@@ -1,9 +1,12 @@
 #include "lab/verify/edition.hpp"
 
 #include <strings.h>
+#include <xxhash.h>
 
+#include "base/bits.hpp"
 #include "host/spec.hpp"
 #include "lab/verify/turns.hpp"
+#include "st/types/type.hpp"
 
 namespace vplc::verify {
 
@@ -17,6 +20,27 @@ Edition::Edition(plant::Loaded program_and_values, const std::vector<std::string
     const st::Tag* tag = tag_named(name);
     watched.push_back(tag != nullptr ? tag->region : Region{});
   }
+  for (const st::Tag& tag : tags) {
+    if (!tag.retained || tag.type->holds_non_retain) continue;
+    if (tag.bit) {
+      retained_bits_.emplace_back(tag.region.offset, *tag.bit);
+    } else if (!retained_bytes_.empty() && retained_bytes_.back().end() == tag.region.offset) {
+      retained_bytes_.back().size += tag.region.size;
+    } else {
+      retained_bytes_.push_back(tag.region);
+    }
+  }
+}
+
+std::uint64_t Edition::retained_digest(ByteView image) const {
+  std::uint64_t digest = 0;
+  for (const Region part : retained_bytes_)
+    digest = XXH3_64bits_withSeed(&image[part.offset], part.size, digest);
+  for (const auto& [offset, bit] : retained_bits_) {
+    const bool value = has_bit(image[offset], bit);
+    digest = XXH3_64bits_withSeed(&value, sizeof value, digest);
+  }
+  return digest;
 }
 
 const st::Tag* Edition::tag_named(const std::string& name) const {

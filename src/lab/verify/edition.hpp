@@ -13,6 +13,9 @@ struct Edition {
   [[nodiscard]] const st::Tag* tag_named(const std::string& name) const;
   /// The first variable that covers this byte of the image, or null.
   [[nodiscard]] const st::Tag* tag_at(std::uint32_t offset) const;
+  /// The same for two images whose retained values are. Variables that are retained only in part
+  /// are left out.
+  [[nodiscard]] std::uint64_t retained_digest(ByteView image) const;
 
   plant::Loaded loaded;
   /// That of the replica::Edition.
@@ -22,6 +25,11 @@ struct Edition {
   std::optional<Region> produced;
   /// The place of each watched tag. Its size is 0 if the program lacks it.
   std::vector<Region> watched;
+
+ private:
+  std::vector<Region> retained_bytes_;
+  /// The offset of each byte with a retained bit, and that bit.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> retained_bits_;
 };
 
 /// The image of `to` that an online change makes of `image`.

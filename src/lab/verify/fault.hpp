@@ -33,6 +33,9 @@ struct Fault {
   /// `hosts` had all been stopped by then. If it is given, the fault excuses not `controllers`, but
   /// those that the record shows to have had no copy on any other host.
   std::optional<Instant> struck_by;
+  /// With `may_lose_state`: no disk was harmed, so the older state must be a recent one, with every
+  /// confirmed write.
+  bool spares_disks = false;
 };
 
 /// A read that succeeded. It is checked if it lies within a watched tag.

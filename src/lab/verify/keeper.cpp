@@ -68,6 +68,10 @@ void Keeper::write(ByteView blocks) {
   kept_bytes_ += blocks.size();
 }
 
+void Keeper::finish(Instant end) {
+  if (is_active()) use_file([&](record::EventFile& file) { file.finish(end); });
+}
+
 void Keeper::write_back() {
   use_file(&record::EventFile::write_back);
 }

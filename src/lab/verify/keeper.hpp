@@ -34,6 +34,8 @@ class Keeper {
 
   /// The record::Blocks of one pass. `notable`: something happened that is worth a window.
   void add(Instant now, ByteView blocks, bool notable);
+  /// Nothing more will be added. See EventFile::finish.
+  void finish(Instant end);
   /// See EventFile::write_back.
   void write_back();
 

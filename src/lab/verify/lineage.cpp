@@ -36,6 +36,11 @@ void Lineage::add(const plant::Plant& later) {
       return std::tie(each.name, each.address, each.cores);
     }));
   }
+  for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
+    if (std::ranges::count(later.controllers, plant.controllers[index].id,
+                           &plant::Controller::id) == 0)
+      removed.insert(index);
+  }
   for (const plant::Controller& controller : later.controllers) {
     const std::size_t known = plant.controllers.size();
     const std::uint32_t index = index_in(plant.controllers, controller, &plant::Controller::id);
@@ -50,6 +55,7 @@ void Lineage::add(const plant::Plant& later) {
     if (plant::lasting_build_of(plant, ours) != plant::lasting_build_of(later, controller) ||
         !unite(ours.io, controller.io)) {
       rebuilt.insert(index);
+      later_wirings.emplace(index, controller.io);
     } else if (controller.io.rewired() != ours.io.rewired()) {
       rewirings.emplace(index, controller.io.rewired());
     }

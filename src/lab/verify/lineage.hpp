@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "plant/plant.hpp"
@@ -20,6 +21,10 @@ struct Lineage {
   std::size_t first_controllers;
   /// The controllers that a deploy changed in a way that ends a run.
   std::set<std::uint32_t> rebuilt;
+  /// The wiring that each of those had afterwards.
+  std::multimap<std::uint32_t, IoMap> later_wirings;
+  /// The controllers that a deploy removed, if only for a time.
+  std::set<std::uint32_t> removed;
   /// A controller, and an IoMap::rewired that it has had.
   std::set<std::pair<std::uint32_t, CouplerSet>> rewirings;
 };

@@ -28,18 +28,52 @@ struct TimeSpan {
 
 /// Who reported on one controller.
 struct Survey {
-  std::set<std::uint32_t> hosts;
+  /// The highest cycle that each host reported.
+  std::map<std::uint32_t, wire::Cycle> hosts;
   /// The times of its couplers' events.
   std::map<std::uint32_t, TimeSpan> by_file;
+  /// The last cycle in which an owner said that it had so many copies.
+  std::map<std::size_t, wire::Cycle> had_copies;
+  /// With no couplers: its newest secure scan, and the file that has it.
+  std::optional<record::Reached> secured;
+  std::uint32_t secured_in = 0;
+
+  void add(const record::Reached& event, std::uint32_t host, std::uint32_t file,
+           std::size_t copies) {
+    using replica::Milestone;
+    hosts[host] = std::max(hosts[host], event.cycle);
+    if (event.is(Milestone::paired) || event.is(Milestone::complete)) {
+      wire::Cycle& cycle = had_copies[event.is(Milestone::paired) ? 2 : copies];
+      cycle = std::max(cycle, event.cycle);
+    }
+    if (event.is(Milestone::secured) && (!secured || event.cycle > secured->cycle)) {
+      secured = event;
+      secured_in = file;
+    }
+  }
+
+  /// An owner had more copies than there are hosts which reported from then on.
+  [[nodiscard]] bool has_unrecorded_copy() const {
+    return std::ranges::any_of(had_copies, [&](const auto& had) {
+      return std::cmp_less(
+          std::ranges::count_if(hosts, [&](const auto& host) { return host.second >= had.second; }),
+          had.first);
+    });
+  }
 };
 
 Survey survey_of(const Subject& subject, const record::Recording& recording) {
   Survey survey;
+  const std::size_t copies =
+      std::min<std::size_t>(1 + subject.controller->standbys, subject.controller->seats.size());
   recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t file) {
-    record::FieldEvent event;
     if (batch.source.role == record::Role::host) {
-      survey.hosts.insert(batch.source.index);
-    } else if (record::FieldEvents(batch.bytes).next(event)) {
+      survey.hosts.try_emplace(batch.source.index);
+      wire::Reader reader(batch.bytes);
+      std::variant<record::Reached> event;
+      if (record::read_event(reader, event))
+        survey.add(std::get<0>(event), batch.source.index, file, copies);
+    } else if (record::FieldEvent event; record::FieldEvents(batch.bytes).next(event)) {
       survey.by_file[file].cover({record::time_of(event), record::time_of(event)});
     }
   });
@@ -51,17 +85,16 @@ class Coverage {
  public:
   Coverage(std::span<const Subject> subjects, const record::Recording& recording,
            const std::optional<DrillRecord>& drill)
-      : drill_(drill) {
-    std::vector<Survey> surveys(subjects.size());
-    in_parallel(subjects.size(),
-                [&](std::size_t index) { surveys[index] = survey_of(subjects[index], recording); });
+      : drill_(drill), surveys_(subjects.size()) {
+    in_parallel(subjects.size(), [&](std::size_t index) {
+      surveys_[index] = survey_of(subjects[index], recording);
+    });
     for (std::size_t index = 0; index < subjects.size(); ++index) {
       const std::uint32_t field = subjects[index].controller->field;
-      hosts_.merge(surveys[index].hosts);
-      for (const auto& [file, span] : surveys[index].by_file) {
+      for (const auto& [host, cycle] : surveys_[index].hosts) hosts_.insert(host);
+      for (const auto& [file, span] : surveys_[index].by_file) {
         by_field_[field].cover(span);
         by_file_[{field, file}].cover(span);
-        files_of_[subjects[index].index].insert(file);
         const Duration offset =
             calendar_offsets_.try_emplace(field, recording.calendar_offset(file)).first->second;
         calendar_.cover({span.first + offset, span.last + offset});
@@ -75,8 +108,8 @@ class Coverage {
   [[nodiscard]] bool has_host(const plant::Plant& plant, std::uint32_t host) const {
     return hosts_.contains(host) || hosts_.contains(record::source_id(plant.hosts[host].name));
   }
-  [[nodiscard]] bool has_couplers_of(const Subject& subject) const {
-    return files_of_.contains(subject.index);
+  [[nodiscard]] const Survey& survey(const Subject& subject) const {
+    return surveys_.at(subject.index);
   }
   /// What all fields cover between them, as times since 1970.
   [[nodiscard]] TimeSpan calendar() const { return calendar_; }
@@ -89,27 +122,33 @@ class Coverage {
         .value_or(by_calendar);
   }
 
+  /// The events of its field, up to the last one in `file`.
+  struct Heard {
+    TimeSpan span;
+    std::uint32_t file = 0;
+  };
+
   /// Throws InputError if its field recorded nothing.
-  [[nodiscard]] TimeSpan of(const Subject& subject) const {
+  [[nodiscard]] Heard of(const Subject& subject) const {
     const std::uint32_t field = subject.controller->field;
     if (!by_field_.contains(field)) {
       throw InputError("the recording has no events of " + subject.plant->fields.at(field).name +
                        ", and the couplers' record is what is checked");
     }
-    TimeSpan span = by_field_.at(field);
-    if (files_of_.contains(subject.index)) {
-      span.last = span.first;
-      for (const std::uint32_t file : files_of_.at(subject.index))
-        span.cover(by_file_.at({field, file}));
+    const std::map<std::uint32_t, TimeSpan>& own = survey(subject).by_file;
+    Heard heard{{by_field_.at(field).first, Instant::min()}};
+    for (const auto& [place, span] : by_file_) {
+      if (place.first != field || (!own.empty() && !own.contains(place.second))) continue;
+      if (span.last > heard.span.last) heard = {{heard.span.first, span.last}, place.second};
     }
-    return span;
+    return heard;
   }
 
  private:
   const std::optional<DrillRecord>& drill_;
+  std::vector<Survey> surveys_;
   std::map<std::uint32_t, TimeSpan> by_field_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, TimeSpan> by_file_;
-  std::map<std::uint32_t, std::set<std::uint32_t>> files_of_;
   std::map<std::uint32_t, Duration> calendar_offsets_;
   TimeSpan calendar_;
   std::set<std::uint32_t> hosts_;
@@ -150,23 +189,55 @@ bool is_field_batch_after(const record::Batch& batch, Instant time) {
          record::time_of(event) > time;
 }
 
+void add_hole(Report& report, std::string description) {
+  ++report.counts.events_lost;
+  report.holes.insert(report.holes.begin(), std::move(description));
+}
+
+/// For a controller with no couplers, by the clock of the machine that made its newest scan.
+Duration silence_in(const Survey& survey, const record::Recording& recording) {
+  if (!survey.secured) return {};
+  const Instant last = survey.secured->time;
+  return std::max(recording.end_of(survey.secured_in).value_or(last) - last, Duration{});
+}
+
+/// A scan looks released too early if only the record of its standby is lost. That is no evidence.
+void doubt_early_releases(Report& report) {
+  std::uint64_t& early = report.violations.at(static_cast<std::size_t>(Violation::early_release));
+  if (early == 0) return;
+  report.holes.insert(report.holes.begin(),
+                      fmt::format("no standby's record shows {} scans held", early));
+  report.counts.events_lost += std::exchange(early, 0);
+  std::erase_if(report.findings, [](const Finding& finding) {
+    return finding.violation == Violation::early_release;
+  });
+}
+
 Report check_controller(const Subject& subject, const record::Recording& recording,
                         const Coverage& coverage, const Circumstances& circumstances) {
-  // The recording may have ended before its field took it up.
-  if (subject.added && !subject.controller->io.couplers.empty() &&
-      !coverage.has_couplers_of(subject))
-    return {};
-  const TimeSpan span = coverage.of(subject);
+  const Survey& survey = coverage.survey(subject);
+  const std::string& name = subject.controller->name;
+  const bool has_couplers = !subject.controller->io.couplers.empty();
+  if (subject.added && (has_couplers ? survey.by_file.empty() : !survey.secured)) {
+    Report report;
+    add_hole(report, name + ": a deploy added it, but nothing shows that it ran");
+    return report;
+  }
+  const auto [span, last_file] = coverage.of(subject);
   // The machines of a drill all record past its end, the hosts' no less than the fields'.
   const Instant cut =
       circumstances.drill
           ? coverage.on_clock_of(subject, coverage.calendar().last.time_since_epoch()) + kRaggedEnd
           : kNever;
-  const Instant end = std::max(span.first, std::min(span.last, cut) - kRaggedEnd);
+  // Couplers that get nothing report nothing, so the run does not end with their last event.
+  const Instant listened = recording.end_of(last_file).value_or(span.last);
+  const Instant end = std::max(span.first, std::min(listened, cut) - kRaggedEnd);
   const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());
   Checker checker({&subject, 1}, {.start = start,
                                   .shared_clock = recording.shared_clock(),
-                                  .hosts_in_turns = recording.is_one_file()});
+                                  .hosts_in_turns = recording.is_one_file(),
+                                  .field_last_heard = span.last - kRaggedEnd,
+                                  .silent_for = silence_in(survey, recording)});
   const std::optional<Duration> from = circumstances.measured_from;
   if (from && !coverage.calendar().contains(Instant(*from))) {
     throw InputError("the couplers' record does not cover the time at which measuring began");
@@ -198,25 +269,27 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
     checker.feed(batch);
     checker.check();
   });
-  return checker.finish(end);
+  Report report = checker.finish(end);
+  const bool by_host = !has_couplers && survey.secured && !recording.shared_clock();
+  if (recording.is_unfinished(by_host ? survey.secured_in : last_file)) {
+    add_hole(report, name +
+                         ": its record breaks off, as when a recorder is killed or out of room, or "
+                         "a file is copied in part");
+  }
+  // A drill records every host that it starts.
+  if (!circumstances.drill && survey.has_unrecorded_copy()) doubt_early_releases(report);
+  return report;
 }
 
-/// A scan looks released too early if only the record of its standby is lost. That is no evidence,
-/// so where hosts' events are known to be missing, it is one more hole.
 void allow_for_lost_hosts(const plant::Plant& plant, const Coverage& coverage, Report& report) {
-  std::uint64_t& early = report.violations.at(static_cast<std::size_t>(Violation::early_release));
+  // A spare host, or one that was down throughout, has nothing to report.
+  if (report.counts.events_lost == 0) return;
+  doubt_early_releases(report);
   std::vector<std::string> holes;
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
     if (coverage.has_host(plant, host)) continue;
     holes.push_back("the recording has no events of " + plant.hosts[host].name);
   }
-  // A spare host, or one that was down throughout, has nothing to report.
-  if (report.counts.events_lost == 0) return;
-  if (early > 0) holes.push_back(fmt::format("no standby's record shows {} scans held", early));
-  report.counts.events_lost += std::exchange(early, 0);
-  std::erase_if(report.findings, [](const Finding& finding) {
-    return finding.violation == Violation::early_release;
-  });
   report.holes.insert(report.holes.begin(), holes.begin(), holes.end());
   report.trim();
 }
@@ -244,11 +317,8 @@ void allow_for_strangers(std::span<const Subject> subjects, const record::Record
   std::set<std::uint32_t> strangers = recording.controllers();
   for (const Subject& subject : subjects) strangers.erase(subject.controller->id);
   if (strangers.empty()) return;
-  ++report.counts.events_lost;
-  report.holes.insert(
-      report.holes.begin(),
-      fmt::format("{} controllers were added by a revision that the recording lacks",
-                  strangers.size()));
+  add_hole(report, fmt::format("{} controllers were added by a revision that the recording lacks",
+                               strangers.size()));
 }
 
 }  // namespace

@@ -141,6 +141,10 @@ std::string timing_of(const Report& report) {
         " Not counted: couplers went safe {} at start-up, or in faults that no standby can cover.",
         times(excused));
   }
+  if (report.counts.program_faults > 0) {
+    return text + fmt::format(" A program faulted {}, which stops its machine.",
+                              times(report.counts.program_faults));
+  }
   return report.safe_trips() + excused == 0 ? text + " No coupler dropped to its safe values."
                                             : text;
 }

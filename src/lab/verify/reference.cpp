@@ -24,6 +24,8 @@ static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16, "Program::scan needs an al
 /// any amount, so the depth grows with the slowest segment's lag.
 constexpr std::size_t kSpareDepth = 6;
 constexpr std::size_t kMostDepth = 4096;
+/// A disk's state is a second old at most. The rest is for a disk that is slow.
+constexpr Duration kOldestSave = std::chrono::seconds(5);
 
 ByteView part_of(ByteView image, Region region) {
   return image.subspan(region.offset, region.size);
@@ -215,6 +217,7 @@ void Reference::begin_run(ScanId from, Start start) {
   following_ = true;
   time_.reset();
   ++runs_;
+  note_savable();
 }
 
 void Reference::keep_for_lagging_segments() {
@@ -248,6 +251,7 @@ void Reference::judge_restart(ScanId from, const Start& start) {
   if (case_.may_lose_state()) {
     ++case_.counts.rollbacks;
     clients_.rolled_back();
+    if (!case_.may_lose_disks()) judge_rollback(start);
   } else if (continues) {
     case_.found(Violation::wrong_start, "a run continued from {}, but not with its value of {}",
                 describe(head_), difference->name);
@@ -255,6 +259,25 @@ void Reference::judge_restart(ScanId from, const Start& start) {
     case_.found(Violation::lost_count, "a run started without the value of {} that {} released",
                 difference->name, describe(released));
   }
+}
+
+void Reference::note_savable() {
+  if (std::ssize(savable_) > kOldestSave / case_.period + 2) savable_.pop_front();
+  savable_.push_back({head_.cycle, case_.edition, case_.edition->retained_digest(image_)});
+}
+
+void Reference::judge_rollback(const Start& start) {
+  const std::uint64_t digest = start.edition->retained_digest(start.image);
+  // What another program saved cannot be compared.
+  const auto saved =
+      std::ranges::find_if(savable_.rbegin(), savable_.rend(), [&](const Savable& state) {
+        return state.edition != start.edition || state.digest == digest;
+      });
+  if (saved != savable_.rend()) return clients_.undone(saved->cycle, head_.cycle);
+  case_.found(Violation::lost_count,
+              "a run started from retained values that no scan had in the {} up to {}, so a disk "
+              "lost what it had saved",
+              format_duration(kOldestSave), describe(head_));
 }
 
 Reference::Chain Reference::last_scans_before(ScanId from) const {
@@ -343,6 +366,7 @@ void Reference::run_scan(const Reported& reported) {
   clients_.scanned(head_, image_);
   links_.scanned(scan, image_);
   remember(reported);
+  note_savable();
   ++case_.counts.scans;
   ++case_.counts.scans_checked;
   case_.counts.missed_periods += scan.missed;
@@ -368,6 +392,7 @@ void Reference::remember(const Reported& reported) {
   past.due = scan.due - scan.missed * case_.period;
   past.began = scan.began;
   past.ended = scan.ended;
+  past.ran = scan.ran;
   past.run = runs_;
   past.couplers = case_.couplers();
   past.left_flagged = past.left_unflagged = false;

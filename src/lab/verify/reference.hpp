@@ -5,6 +5,8 @@
 // with no couplers says itself which scans are secure, and they too must form one chain.
 #pragma once
 
+#include <deque>
+
 #include "lab/verify/client_check.hpp"
 #include "lab/verify/count_check.hpp"
 #include "lab/verify/link_check.hpp"
@@ -22,6 +24,7 @@ struct PastScan {
   Instant due;
   Instant began;
   Instant ended;
+  bool ran = true;
   /// Counts the runs.
   std::uint32_t run = 0;
   /// See InputCheck::used.
@@ -70,6 +73,12 @@ class Reference {
     const Edition* edition = nullptr;
     Bytes image;
   };
+  /// The retained values after one scan.
+  struct Savable {
+    Cycle cycle = 0;
+    const Edition* edition = nullptr;
+    std::uint64_t digest = 0;
+  };
   enum class Link : std::uint8_t { to_head, to_start, forks, missing };
   using Chain = std::vector<const Reported*>;
   using ScanKey = std::pair<Cycle, Epoch>;
@@ -88,6 +97,9 @@ class Reference {
   void begin_run(ScanId from, Start start);
   void keep_for_lagging_segments();
   void judge_restart(ScanId from, const Start& start);
+  /// Judges a start from an older state, after a fault that left the disks as they were.
+  void judge_rollback(const Start& start);
+  void note_savable();
   /// The scans after the head that the run before `from` most likely ended with, newest first.
   [[nodiscard]] Chain last_scans_before(ScanId from) const;
   [[nodiscard]] const st::Tag* first_retained_difference(const Start& start) const;
@@ -121,6 +133,8 @@ class Reference {
   bool ran_ = true;
   Bytes image_;
   Bytes marks_;
+  /// The states that a sound disk may have as its newest, oldest first.
+  std::deque<Savable> savable_;
   /// Indexed by cycle modulo `depth_`.
   std::vector<PastScan> past_;
   std::size_t depth_ = 0;

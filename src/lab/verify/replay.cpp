@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/bits.hpp"
@@ -31,21 +32,34 @@ struct History {
     record::HostEvent event;
     if (!record::read_event(reader, event)) return;
     if (const auto* start = std::get_if<record::Started>(&event)) starts[start->from] = *start;
-    if (const auto* scan = std::get_if<record::Scanned>(&event)) scans[scan->scan] = *scan;
+    if (const auto* scan = std::get_if<record::Scanned>(&event)) {
+      // A recorder that was killed and started again may have kept one twice.
+      if (scans.try_emplace(scan->scan, *scan).first->second.began != scan->began) {
+        throw InputError(
+            fmt::format("the recording has two scans with cycle {} and one epoch, so it mixes "
+                        "separate runs of the plant",
+                        scan->scan.cycle));
+      }
+    }
+    const auto* reached = std::get_if<record::Reached>(&event);
+    if (reached != nullptr && reached->is(replica::Milestone::secured))
+      released.insert({reached->epoch, reached->cycle});
   }
 
   void add_field_events(ByteView bytes) {
     record::FieldEvents events(bytes);
     for (record::FieldEvent event; events.next(event);) {
-      if (const auto* frame = std::get_if<record::Applied>(&event))
-        frames.emplace(frame->scan, *frame);
+      const auto* frame = std::get_if<record::Applied>(&event);
+      if (frame == nullptr) continue;
+      frames.emplace(frame->scan, *frame);
+      released.insert(frame->scan);
     }
   }
 
-  /// The first scan from `cycle` on that a coupler applied, or else the last one of all.
+  /// The first scan from `cycle` on that was released, or else the last one of all.
   [[nodiscard]] ScanId applied_near(std::optional<Cycle> cycle) const {
     ScanId found;
-    for (const auto& [scan, frame] : frames) {
+    for (const ScanId scan : released) {
       if (!scans.contains(scan)) continue;
       found = scan;
       if (cycle && scan.cycle >= *cycle) break;
@@ -55,7 +69,7 @@ struct History {
 
   /// Says so if couplers applied scans after `last`, which is the last that a host recorded.
   [[nodiscard]] std::string unrecorded_after(ScanId last) const {
-    const ScanId newest = frames.rbegin()->first;
+    const ScanId newest = *released.rbegin();
     if (newest == last) return {};
     return fmt::format(
         "The couplers went on to cycle {}, but the host that made those scans was not recorded",
@@ -84,6 +98,8 @@ struct History {
   std::map<ScanId, record::Started> starts;
   std::map<ScanId, record::Scanned> scans;
   std::multimap<ScanId, record::Applied> frames;
+  /// Applied by a coupler, or secure if there is none.
+  std::set<ScanId> released;
 };
 
 /// False if the program faults, which the recorded scan did not.
@@ -115,12 +131,15 @@ bool has_outputs_of(const record::Applied& frame, const IoMap& io, ByteView area
 }
 
 Replayed run_chain(const History& history, const Subject& subject,
-                   std::span<const record::Scanned* const> chain) {
+                   std::span<const record::Scanned* const> chain, std::vector<IoMap> wirings) {
   const record::Started& start = history.starts.at(chain.front()->previous);
   wire::Digest running = start.edition.value != 0 ? start.edition : chain.front()->edition;
   const Edition* edition = subject.find_edition(running.value);
-  // Another release may give the same program another id. The outputs show whether it is the same.
-  if (edition == nullptr) edition = &subject.editions.front();
+  if (edition == nullptr) {
+    throw InputError(
+        "the run began with a program that neither the description nor a revision has. Use the one "
+        "that was running");
+  }
   Bytes image(start.image.begin(), start.image.end());
   Bytes marks;
   for (const record::Scanned* scan : chain) {
@@ -140,9 +159,11 @@ Replayed run_chain(const History& history, const Subject& subject,
     same = same && run_scan(program, *scan, image, marks);
     for (auto [frame, end] = history.frames.equal_range(scan->scan); same && frame != end;
          ++frame) {
-      same =
-          has_outputs_of(frame->second, subject.controller->io,
-                         ByteView(image).subspan(program.outputs().offset, program.outputs().size));
+      const ByteView area =
+          ByteView(image).subspan(program.outputs().offset, program.outputs().size);
+      std::erase_if(wirings,
+                    [&](const IoMap& io) { return !has_outputs_of(frame->second, io, area); });
+      same = !wirings.empty();
     }
     if (same) continue;
     throw InputError(fmt::format(
@@ -155,12 +176,14 @@ Replayed run_chain(const History& history, const Subject& subject,
 }  // namespace
 
 Replayed replay(const record::Recording& recording, const Subject& subject,
-                std::optional<Cycle> cycle) {
+                std::optional<Cycle> cycle, std::span<const IoMap> later_wirings) {
   const plant::Controller& controller = *subject.controller;
   const History history(recording, controller.id);
   const ScanId applied = history.applied_near(cycle);
   if (!applied) {
-    throw InputError("the recording has no scan of " + controller.name + " that a coupler applied");
+    throw InputError(
+        "the recording has no scan of " + controller.name +
+        (controller.io.couplers.empty() ? " that became secure" : " that a coupler applied"));
   }
   const Cycle wanted = cycle.value_or(applied.cycle);
   if (wanted > applied.cycle) {
@@ -175,7 +198,9 @@ Replayed replay(const record::Recording& recording, const Subject& subject,
                     applied.cycle));
   }
 
-  Replayed replayed = run_chain(history, subject, chain);
+  std::vector<IoMap> wirings(later_wirings.begin(), later_wirings.end());
+  wirings.push_back(controller.io);
+  Replayed replayed = run_chain(history, subject, chain, std::move(wirings));
   replayed.later_run = !cycle && history.starts.rbegin()->first > applied;
   if (!cycle) replayed.unrecorded = history.unrecorded_after(applied);
   return replayed;

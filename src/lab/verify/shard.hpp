@@ -28,6 +28,7 @@ class Shard {
   /// Judges the oldest pass of the backlog. False if there is none, or another thread is judging.
   bool judge_next();
   Report finish(Instant end, std::span<const Interval> machine_stops = {}) {
+    keeper_.finish(end);
     return checker_.finish(end, machine_stops);
   }
 

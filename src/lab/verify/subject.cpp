@@ -9,7 +9,7 @@ namespace vplc::verify {
 
 void Subject::add_edition(const plant::Loaded& loaded) {
   if ((loaded.rewired & ~controller->io.all()) != 0) return;
-  if (const st::Links* links = loaded.program->links()) {
+  if (const st::Links* links = loaded.program->links(); links != nullptr && link_board) {
     for (const st::Feed& feed : links->feeds) {
       LinkPost& post = link_board->posts[feed.sender];
       post.name = feed.name;
@@ -46,6 +46,7 @@ std::vector<Subject> subjects_of(const Lineage& lineage) {
   for (Subject& subject : subjects) {
     subject.added = subject.index >= lineage.first_controllers;
     subject.rebuilt = lineage.rebuilt.contains(subject.index);
+    subject.removed = lineage.removed.contains(subject.index);
   }
   return subjects;
 }

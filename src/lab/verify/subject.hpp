@@ -28,7 +28,9 @@ struct Subject {
   /// See Lineage.
   bool added = false;
   bool rebuilt = false;
-  /// All subjects of a plant share it. With links, a subject therefore serves only one run.
+  bool removed = false;
+  /// All subjects of a plant share it. With links, a subject therefore serves only one run. Null
+  /// for one that serves no checker.
   std::shared_ptr<LinkBoard> link_board;
 };
 

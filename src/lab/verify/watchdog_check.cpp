@@ -48,8 +48,9 @@ void WatchdogCheck::field_restarted() {
 }
 
 void WatchdogCheck::finish(Instant end) {
+  const Instant heard = std::min(end, case_.run.options.field_last_heard);
   for (std::size_t index = 0; index < driving_since_.size(); ++index) {
-    judge_hold(index, end - case_.run.options.watchdog_grace);
+    judge_hold(index, heard - case_.run.options.watchdog_grace);
   }
   PeriodReport& report = case_.run.report.of_period(case_.period);
   for (const Trips& trips : trips_) {
