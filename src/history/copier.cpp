@@ -17,6 +17,9 @@ constexpr Duration kRetryInterval = 1s;
 constexpr Duration kClosedPortInterval = 200ms;
 /// For an answer that is due.
 constexpr Duration kPatience = 1s;
+/// While more sources than this are silent, they are more likely busy than down.
+constexpr int kLikelyDown = 2;
+constexpr int kMostDoublings = 5;
 /// The second request is for when it was this host that stalled.
 constexpr int kFailuresToBeDown = 2;
 constexpr int kUnauthorized = 401;
@@ -51,6 +54,8 @@ class Copier {
     int failures = 0;
     /// It answers, but has no history or refuses the token.
     bool useless = false;
+    /// Its last request got neither an answer nor a refusal.
+    bool silent = false;
     bool more = true;
     /// It has given all that it had, at least once.
     bool drained = false;
@@ -75,18 +80,17 @@ class Copier {
 
   /// Returns when to ask again.
   Instant ask_sources() {
-    const std::set<std::uint32_t> hosts =
-        sources_of(plant_->host_index(history_.host()), plant_->hosts.size(),
-                   [&](std::uint32_t host) { return source_at(host).usable(); });
+    asked_ = sources_of(plant_->host_index(history_.host()), plant_->hosts.size(),
+                        [&](std::uint32_t host) { return source_at(host).usable(); });
     const auto is_done = [&](std::uint32_t host) {
       return source_at(host).drained || !source_at(host).usable();
     };
-    if (!caught_up_ && std::ranges::all_of(hosts, is_done)) {
+    if (!caught_up_ && std::ranges::all_of(asked_, is_done)) {
       caught_up_ = true;
       history_.set_caught_up();
     }
     Instant next = kNever;
-    for (const std::uint32_t host : hosts) {
+    for (const std::uint32_t host : asked_) {
       if (fetcher_.awaits(host)) continue;
       if (const Instant not_before = source_at(host).not_before; os::now() < not_before) {
         next = std::min(next, not_before);
@@ -97,6 +101,14 @@ class Copier {
     return next;
   }
 
+  /// Each source that is given up is replaced by one that must send its whole history. So a busy
+  /// plant gets more time, or it would end with every host copying from every other.
+  [[nodiscard]] Duration patience() const {
+    const auto silent = std::ranges::count_if(
+        asked_, [&](std::uint32_t host) { return sources_.at(plant_->hosts[host].name).silent; });
+    return kPatience * (1 << std::clamp<int>(silent - kLikelyDown, 0, kMostDoublings));
+  }
+
   void ask(std::uint32_t host) {
     Source& source = source_at(host);
     const bool waits = source.failures == 0 && !source.more;
@@ -104,7 +116,7 @@ class Copier {
     client::Fetch fetch = client::fetch_from(
         *plant_, credentials_.value(), host,
         path_of(FeedRequest{.after = source.cursor, .keeps = true, .waits = waits}));
-    fetch.timeout = wait + kPatience;
+    fetch.timeout = wait + patience();
     source.asked = os::now();
     source.due = time_now() + duration_cast<Time>(wait);
     fetcher_.start(host, std::move(fetch));
@@ -113,6 +125,8 @@ class Copier {
   void take(const client::Fetched& answer) {
     const std::string& name = plant_->hosts[answer.key].name;
     Source& source = source_at(answer.key);
+    source.silent = answer.end != client::Fetched::End::answered &&
+                    answer.end != client::Fetched::End::port_closed;
     if (answer.end != client::Fetched::End::answered)
       return fail(name, source, answer.end == client::Fetched::End::port_closed);
     const std::optional<FeedPage> page = decode_feed_page(answer.body);
@@ -153,6 +167,8 @@ class Copier {
   std::optional<client::Credentials> credentials_;
   client::Fetcher fetcher_;
   std::map<std::string, Source> sources_;
+  /// The hosts that it copies from, or waits for.
+  std::set<std::uint32_t> asked_;
   bool caught_up_ = false;
 };
 

@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kEvery = std::chrono::seconds(1);
 /// After a sign of a loss. It takes two in a row to believe it.
 constexpr int kSurveys = 3;
+/// So few hosts cannot swamp each other with surveys.
+constexpr int kFewHosts = 8;
+constexpr Duration kRestPerHost = std::chrono::milliseconds(200);
+constexpr Duration kLongestRest = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -98,17 +102,25 @@ void Recorder::look_for_losses() try {
   // When a whole plant stops, its controllers end with their hosts.
   if (surveys_left_ <= 0 || installer_.host().presence() == replica::Presence::shutting_down)
     return;
+  if (os::now() < rest_until_) return;
   --surveys_left_;
   const Time time = time_now();
   const std::shared_ptr<const plant::Plant> plant = installer_.plant();
   client::PlantStatus status = client::Client(*plant, plant::Access::read_only).status();
+  const auto hosts = std::ssize(status.hosts);
+  const auto answered =
+      std::ranges::count(status.hosts, true, &std::optional<client::HostReport>::has_value);
+  // Every host asks every other, which a plant that is short of CPU would never recover from.
+  const bool is_swamped =
+      hosts > kFewHosts && 2 * (answered + std::ssize(status.not_running)) <= hosts;
+  rest_ =
+      is_swamped ? std::min(std::max(2 * rest_, hosts * kRestPerHost), kLongestRest) : Duration();
+  rest_until_ = os::now() + rest_;
   if (!status.refusals.empty()) return;
   client::mark_unknown(*plant, status);
   client::mark_undeployed(*plant, status);
   // To a host that is cut off, every controller seems to be gone.
-  const bool sees_most =
-      2 * std::ranges::count(status.hosts, true, &std::optional<client::HostReport>::has_value) >
-      std::ssize(status.hosts);
+  const bool sees_most = 2 * answered > hosts;
   for (const std::uint32_t index : plant->all_controllers()) {
     const plant::Controller& controller = plant->controllers[index];
     const client::State state = status.controllers[index].state;

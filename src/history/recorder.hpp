@@ -38,6 +38,9 @@ class Recorder {
   std::set<std::uint32_t> lost_seats_;
 
   std::atomic<int> surveys_left_ = 0;
+  /// How long it asks nobody after a survey that most hosts were too slow for, and until when.
+  Duration rest_{};
+  Instant rest_until_;
   /// By name, the controllers that had no copy in the last survey, and when that was.
   std::map<std::string, Time> missing_;
 

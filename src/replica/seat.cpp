@@ -134,6 +134,8 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   context_.note_heard(wire::seat_of(sync.epoch), arrived);
   if (turns_away(sync.epoch)) return;
   hear_of(sync.epoch);
+  // Its disk remembers, even if no copy does, that this owner has been deposed.
+  if (sync.epoch < storage_.offered().scan.epoch) return;
   if (const auto dismissed = resignation_.for_asker(sync.life, sync.owner_life)) {
     if (!dismissed->second_hand()) return context_.to_seat(wire::seat_of(sync.epoch), *dismissed);
   }
@@ -290,6 +292,8 @@ void Seat::on(const wire::Report& report, Instant arrived) {
   if (!is_kin) {
     heard.started = Epoch::none;
     heard.willing = report.willing && !report.stored;
+  } else if (is_owner() && report.stored.epoch > copy_->epoch) {
+    heard.willing = false;
   }
   copy_->tenure.on_report(heard);
   copy_->samples.on_report(heard);

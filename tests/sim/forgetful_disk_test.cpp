@@ -148,7 +148,7 @@ TEST(KnownBugDiskPutBack, ItVouchesForAnOldRunWhileAHostIsLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.stays_safe()), "stays_safe");
   plant.host(2).start();
   plant.world.run_for(2s);
-  EXPECT_EQ(plant.host(2).disk().states_set_aside(), 1);
+  EXPECT_EQ(plant.host(2).status(0).role, Role::vacant) << "it keeps its later state";
 }
 
 /// Host 2's disk in another plant, which has been resumed and so has far higher epochs.
@@ -226,6 +226,30 @@ TEST(TwoDisks, TheSurvivorOfTwoHostsConfirmsUntilItIsStopping) {
   EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::no_standby);
 }
 
+TEST(ThawedOwner, ItOverwritesNoLaterState) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Scenario plant({.hosts = 3, .standbys = 2, .period = 100ms, .clients = 0}, seed);
+    plant.world.excuse_deadlines();
+    plant.host(2).crash();
+    plant.world.run_for(2s + plant.draw_length(1));
+    plant.host(0).freeze(10s);
+    plant.world.cut(plant.world.around(bit(0)), 10s);
+    plant.world.run_for(1s);
+    plant.host(2).start();
+    ASSERT_TRUE(plant.becomes_healthy());
+    ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+    plant.host(1).crash();
+    plant.host(1).disk().replace({});
+    plant.host(2).crash();
+    plant.machine().reboot();
+    plant.host(2).start();
+    plant.world.run_for(12s);
+    plant.host(1).start();
+    ASSERT_TRUE(plant.world.resume(0));
+    EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U) << seed;
+  }
+}
+
 TEST(InterruptedStart, SlowDisksOnlyDelayIt) {
   Scenario plant({.hosts = 3, .clients = 0});
   stop_plant(plant);
@@ -238,6 +262,30 @@ TEST(InterruptedStart, SlowDisksOnlyDelayIt) {
   };
   EXPECT_TRUE(plant.world.run_until(runs, 25s));
   EXPECT_FALSE(said_lost);
+}
+
+TEST(InterruptedStart, ALateHostDoesNotSayLostOfARunThatIsSlowToAnswer) {
+  Scenario plant({.hosts = 5, .clients = 0});
+  plant.host(4).crash();
+  for (const std::uint32_t copy : {0, 1}) plant.world.cut(plant.world.from_to(copy, 4), 8s);
+  plant.host(4).start();
+  EXPECT_FALSE(
+      plant.world.run_until([&] { return plant.host(4).status(0).role == Role::lost; }, 10s));
+  EXPECT_EQ(plant.host(4).status(0).role, Role::vacant);
+}
+
+TEST(PassedOverState, AForcedResumeSetsItAside) {
+  Scenario plant({.hosts = 5, .clients = 0});
+  plant.world.excuse_deadlines();
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  plant.host(0).crash();
+  plant.host(1).crash();
+  ASSERT_TRUE(plant.world.resume(0, true));
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 10s));
+  plant.world.run_for(1s);
+  EXPECT_EQ(plant.host(0).disk().states_set_aside(), 1);
+  EXPECT_EQ(plant.host(2).disk().states_set_aside(), 0);
 }
 
 TEST(InterruptedStart, AStopAtAnyMomentNeedsNoResume) {

@@ -43,6 +43,7 @@ Cycle reach_of_run(const Ledger& saved, Duration calendar, Duration period) {
 Starter::Starter(Context& context, Storage& storage)
     : context_(context), storage_(storage), next_at_(context.now()), census_(context) {
   begin_afresh(next_at_, kGrace);
+  life_seen_at_ = next_at_;
 }
 
 bool Starter::is_majority(std::uint64_t seats) const {
@@ -82,7 +83,7 @@ void Starter::restart(Request& request) {
 void Starter::rest() {
   pause(kNever, Outcome::running);
   phase_ = Phase::resting;
-  lost_ = false;
+  lost_ = says_lost_ = false;
   seen_run_ = true;
   awaited_ = 0;
   rival_heard_at_ = Instant::min();
@@ -142,6 +143,7 @@ void Starter::on_report(const wire::Report& report) {
   if (recording()) return on_recording(report);
   // One that comes after its round counts in the next. Seats check again when they record a start.
   census_.add(report);
+  if (has_bit(missed_, report.seat)) life_seen_at_ = context_.now();
   highest_ = std::max({highest_, report.started, report.abandoned, report.stored_epoch});
   const bool runs = report.live && !report.disk.recording;
   if (runs || (phase_ == Phase::surveying && heard_everyone())) next_at_ = Instant::min();
@@ -172,6 +174,7 @@ void Starter::on_answer(const wire::Answer& answer) {
   if (!active() || recording() || answer.post >= wire::kFirstWitness) return;
   answered_ |= bit(answer.post);
   highest_ = std::max(highest_, answer.promised);
+  if (answer.applied > last_applied_) life_seen_at_ = context_.now();
   last_applied_ = std::max(last_applied_, answer.applied);
   if (phase_ == Phase::surveying && heard_everyone()) next_at_ = Instant::min();
 }
@@ -195,7 +198,7 @@ bool Starter::gives_way(Instant now) {
   }
   if (census_.where([](const wire::Report& each) { return each.live; }) == 0) return false;
   rival_heard_at_ = now;
-  lost_ = false;
+  lost_ = says_lost_ = false;
   awaited_ = 0;
   pause(now + backoff(now), Outcome::busy);
   return true;
@@ -204,10 +207,16 @@ bool Starter::gives_way(Instant now) {
 void Starter::judge(SeatIndex newest, Instant now) {
   const Census::Verdict verdict = census_.judge(newest);
   const bool refuted = verdict.refuted || last_applied_ > census_[newest].stored.cycle;
+  const bool was_lost = lost_;
   lost_ = refuted || verdict.unproven || verdict.starters != 0;
   rests_on_everyone_ = verdict.rests_on_everyone;
   awaited_ = refuted ? 0 : verdict.unproven ? census_.silent() : verdict.starters;
-  undecided_ = awaited_ != 0 && (verdict.starters == 0 || now - kPatience < rival_heard_at_);
+  const Instant long_ago = now - kPatience;
+  // Reports are of different moments, so one survey can catch a start halfway.
+  const bool is_early = !was_lost || rival_heard_at_ > long_ago ||
+                        (census_.silent() != 0 && life_seen_at_ > long_ago);
+  const bool waits_for_hosts = awaited_ != 0 && verdict.starters == 0;
+  says_lost_ = lost_ && (says_lost_ || seen_run_ || !(is_early || waits_for_hosts));
 }
 
 bool Starter::is_repeat() const {
@@ -223,7 +232,7 @@ void Starter::conclude(Instant now) {
   missed_ = census_.silent();
   if (request_ != nullptr) request_->silent_seats = missed_;
   if (!is_majority(census_.reported()) || !has_bit(census_.reported(), own)) {
-    lost_ = lost_ || seen_run_;
+    says_lost_ = says_lost_ || seen_run_;
     awaited_ = missed_;
     return pause(now + backoff(now), Outcome::too_few_hosts);
   }

@@ -43,7 +43,7 @@ class Starter {
   [[nodiscard]] bool active() const { return phase_ != Phase::resting; }
   [[nodiscard]] bool starting() const { return active() && !seen_run_; }
   [[nodiscard]] bool recording() const { return phase_ >= Phase::recording; }
-  [[nodiscard]] bool lost() const { return active() && lost_ && (seen_run_ || !undecided_); }
+  [[nodiscard]] bool lost() const { return active() && says_lost_; }
   /// The silent seats that keep it from starting, once they have had time to boot.
   [[nodiscard]] std::uint8_t awaited() const;
 
@@ -82,8 +82,8 @@ class Starter {
   Instant next_at_;
   /// There is no proof that the newest state is the last.
   bool lost_ = false;
-  /// Silent seats may yet give that proof.
-  bool undecided_ = false;
+  /// Nor is it likely that some seat is only slow to give that proof, or to say that it runs.
+  bool says_lost_ = false;
   bool rests_on_everyone_ = false;
   bool seen_run_ = false;
   Request* request_ = nullptr;
@@ -95,6 +95,8 @@ class Starter {
   Instant held_until_ = Instant::min();
   /// When another seat was last seen to be recording a start.
   Instant rival_heard_at_ = Instant::min();
+  /// When this host came up, or last had a sign that silent seats are alive.
+  Instant life_seen_at_;
   Instant recording_since_;
   Instant give_up_at_;
   Instant fenced_by_;

@@ -22,6 +22,8 @@ void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
 
 void Storage::save(const Image& image, const Checkpoint& checkpoint) {
   adopt(image.ledger().birth);
+  // The stored scan may have a confirmed write, and a start takes the highest for the newest.
+  if (checkpoint.scan < offered_.scan) return;
   waiting_ = checkpoint;
   waiting_.birth = birth();
   retry(image);

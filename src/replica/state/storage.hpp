@@ -22,7 +22,8 @@ class Storage {
 
   /// Saves the image if it has new client writes, or the last save is getting old.
   void keep(const Image& image, ScanId scan, Epoch epoch, Instant now);
-  /// Saves it at once. `retry` repeats this until the disk has taken it.
+  /// Saves it at once, unless a later scan is stored. `retry` repeats this until the disk has taken
+  /// it.
   void save(const Image& image, const Checkpoint& checkpoint);
   void retry(const Image& image);
   [[nodiscard]] Instant retry_at() const { return retry_at_; }
