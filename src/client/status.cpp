@@ -72,6 +72,7 @@ ControllerStatus believe_owner(const plant::Controller& controller, const Witnes
                           .locked_couplers = owner.seat->locked_couplers};
   status.silent_links = owner.seat->silent_links;
   status.halts = seat.halts;
+  status.cut_off_seats = seat.cut_off;
   status.lacks_inputs = seat.lacks_inputs;
   status.outputs_unknown = seat.outputs_unknown;
   status.standbys_wanted = standbys_wanted(controller, seat);
@@ -162,6 +163,24 @@ void note_missing_programs(const plant::Plant& plant, PlantStatus& status) {
   }
 }
 
+/// Only a primary knows that the couplers are there to be reached.
+void note_cut_off_hosts(const plant::Plant& plant, PlantStatus& status) {
+  std::map<std::uint32_t, std::vector<std::string_view>> unreached;
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    for (const std::size_t seat : Bits(status.controllers[index].cut_off_seats)) {
+      if (const std::optional<std::uint32_t> host = plant.controllers[index].host_at(seat)) {
+        unreached[*host].emplace_back(plant.controllers[index].name);
+      }
+    }
+  }
+  for (const auto& [host, names] : unreached) {
+    if (!status.hosts[host]) continue;
+    status.hosts[host]->alarms.push_back(fmt::format(
+        "it cannot reach the couplers of {}{}, so it is no standby. Check its network",
+        names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : ""));
+  }
+}
+
 void note_closed_seats(const plant::Plant& plant, PlantStatus& status) {
   std::map<std::uint32_t, std::size_t> closed;
   for (const plant::Controller& controller : plant.controllers) {
@@ -243,6 +262,7 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
     drop_departed_standbys(by_controller[controller.id], status, status.controllers.back());
   }
   note_missing_programs(plant, status);
+  note_cut_off_hosts(plant, status);
   note_closed_seats(plant, status);
   note_odd_keys(status);
   return status;

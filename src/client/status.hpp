@@ -128,6 +128,7 @@ struct ControllerStatus {
   /// For `unknown`, the hosts that could not be asked.
   std::vector<std::uint32_t> unasked;
   replica::Halts halts;
+  std::uint8_t cut_off_seats = 0;
 
   [[nodiscard]] std::optional<std::uint32_t> standby() const {
     return standbys.empty() ? std::nullopt : std::optional(standbys.front());

@@ -70,6 +70,8 @@ struct SeatStatus {
   SeatIndex second_standby = wire::kNoSeat;
   /// The seats of its members, in sync or not.
   std::uint8_t members = 0;
+  /// The seats whose copies cannot reach the couplers, and so count as no standby.
+  std::uint8_t cut_off = 0;
   /// The seats that vote as witnesses, and so cannot be a second standby.
   std::uint8_t witnesses = 0;
   st::Fault fault;

@@ -61,6 +61,8 @@ struct Timing {
   /// How long an heir keeps its right, if no learner is ready and a client or a coupler is waiting.
   Duration heirs_wait =
       std::clamp<Duration>(period * 3, patience, std::max<Duration>(patience, 1s));
+  /// How long after a claim a stall of two periods, which caused it, has ended.
+  Duration short_stall = std::min(period * 2, heirs_wait);
   /// How long one of two members may be silent before the owner goes on without it.
   Duration absence = std::max<Duration>(suspicion + grace, 10ms);
   /// How long before it would claim a copy tests its own paths, and a member asks its sibling.

@@ -146,6 +146,16 @@ TEST_F(LinkedVariable, IsHeldFromWhenADeployAddsItsLink) {
   EXPECT_EQ(scan(), held);
 }
 
+TEST_F(LinkedVariable, IsHeldOnlyInTheMemoryThatTheChecksumCovers) {
+  change_to(edition("Holder.Got", "Holder.Got := Blank;"));
+  const Bytes table = fresh_table();
+  scan(table);
+  // What it has outside the image now differs from the image, as after damage.
+  Image other(32 << 10);
+  value_->give(other, 0, fresh_table());
+  EXPECT_EQ(scan(), table);
+}
+
 TEST_F(LinkedVariable, IsReplicatedOnceIfNothingOverwritesIt) {
   change_to(edition("Holder.Got", "Address := ADR(Blank); Address^ := Holder.Got[7];"));
   scan();

@@ -49,6 +49,20 @@ TEST(Ageing, ASilentCouplersInputsDoNotOutlastAGapInScans) {
   }
 }
 
+TEST(Ageing, AWatchdogOfMoreThan65535PeriodsIsNotCutShort) {
+  const Shape shape{.hosts = 1, .clients = 0, .unmarked = true};
+  sim::Setup setup = small_plant(shape, 1);
+  setup.plant.controllers[0].io.couplers[1].watchdog = 600s;
+  Scenario plant(shape, std::move(setup));
+  plant.world.excuse_deadlines();
+  plant.machine().set_power(1, false);
+  plant.host(0).freeze(599s);
+  plant.world.run_for(599900ms);
+  EXPECT_FALSE(plant.world.status(0).halts.inputs);
+  plant.world.run_for(200ms);
+  EXPECT_TRUE(plant.world.status(0).halts.inputs);
+}
+
 TEST(Ageing, TheScanAfterAStallAsksForNewInputsFirst) {
   const Shape shape{.hosts = 1, .clients = 0, .substitute = true};
   sim::Setup setup = small_plant(shape, 1);

@@ -105,7 +105,8 @@ void forget_a_resume(Scenario& plant, bool is_put_back) {
   plant.host(1).crash();
   plant.host(2).crash();
   const Disk::Contents old = plant.host(1).disk().contents();
-  plant.run_periods(10);
+  // By then the owner has sealed its epoch.
+  plant.world.run_for(600ms);
   ASSERT_TRUE(read_tag(plant.world, 0, "BatchTarget"));
   plant.host(0).freeze(6s);
   plant.world.cut(plant.world.around(bit(0)), 6s);

@@ -36,10 +36,20 @@ TEST(Round, RecordsAndAcknowledgementsShareADatagramToEachPeer) {
     const auto sent = [&](std::uint32_t host) { return plant.host(host).datagrams_sent(); };
     const std::uint64_t by_owner = sent(0);
     const std::uint64_t by_standby = sent(1);
+    std::uint64_t tests_of_reach = 0;
+    plant.world.network().watch(
+        [&, from_standby = plant.world.from(1)](const Packet& packet) {
+          const wire::Parcel parcel = parcels_of(packet.datagram).at(0);
+          if (!from_standby(packet) || parcel.kind != wire::Kind::frame) return;
+          if (wire::decode<wire::Frame>(parcel.body).value().named == 0) ++tests_of_reach;
+        },
+        plant.world.now() + plant.periods(50));
     plant.run_periods(50);
+    // One for each controller in half a second.
+    EXPECT_LE(tests_of_reach, 6U);
     EXPECT_EQ(sent(0) - by_owner, 50 * standbys);
     // Each controller has three segments.
-    EXPECT_EQ(sent(1) - by_standby, 50 * (1 + 6 * 3));
+    EXPECT_EQ(sent(1) - by_standby - tests_of_reach, 50 * (1 + 6 * 3));
   }
 }
 

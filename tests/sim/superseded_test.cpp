@@ -14,8 +14,8 @@ void supersede(Scenario& plant) {
   ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 111), Outcome::done);
   plant.host(1).crash();
   plant.host(2).crash();
-  plant.run_periods(10);
-  // A client's call makes the owner seal its epoch.
+  // By then the owner has sealed its epoch.
+  plant.world.run_for(600ms);
   ASSERT_TRUE(read_tag(plant.world, 0, "BatchTarget"));
   plant.host(0).freeze(kHidden);
   // Or it would find news of the resume waiting in its socket.

@@ -64,8 +64,9 @@ void Releaser::pass_on(const Terms& terms, Instant at, Instant now) {
   retry_at_ = pass_on_at_ = kNever;
 }
 
-void Releaser::watch(const Terms& terms, Instant by) {
+void Releaser::watch(const Terms& terms, Instant by, SeatIndex sender) {
   terms_ = terms;
+  sender_ = sender;
   retry_at_ = pending() != 0 ? by : kNever;
   watching_ = true;
   owed_ = context_.posts_of(image_.roster().members() & terms.voters) & ~terms.served;
@@ -108,6 +109,11 @@ void Releaser::on_answer(const wire::Answer& answer) {
   halt_removed();
 }
 
+bool Releaser::sender_is_silent() const {
+  return sender_ != wire::kNoSeat && heard_ == 0 &&
+         context_.heard_from(sender_) < retry_at_ - context_.timing.frame_retry - context_.lag();
+}
+
 void Releaser::poll(Instant now) {
   if (now >= pass_on_at_) hurry(now);
   if (now < retry_at_) return;
@@ -127,7 +133,9 @@ void Releaser::poll(Instant now) {
   for (const std::size_t post : Bits(posts & indebted_)) {
     if (debts_[post] >= kMostDebt) posts &= ~bit(post);
   }
-  if (posts != 0 && context_.services.spare_effort.spend(std::popcount(posts))) {
+  // Frames that have never left are no repeat, and must not wait for the lane to afford one.
+  const bool is_first = retries_ == 0 && sender_is_silent();
+  if (posts != 0 && (context_.services.spare_effort.spend(std::popcount(posts)) || is_first)) {
     indebted_ |= posts;
     for (const wire::PostIndex post : Bits(posts)) {
       send(post, true);

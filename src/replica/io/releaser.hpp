@@ -29,7 +29,7 @@ class Releaser {
   /// Sends at once what it is holding.
   void hurry(Instant now) { pass_on(terms_, now, now); }
   /// The other copy sends the frames. They are sent from here if no answer has come by `by`.
-  void watch(const Terms& terms, Instant by);
+  void watch(const Terms& terms, Instant by, SeatIndex sender = wire::kNoSeat);
   void on_answer(const wire::Answer& answer);
   void poll(Instant now);
   /// The next scan is about to replace a late one, and its own frames may be too late to make up
@@ -59,6 +59,8 @@ class Releaser {
   [[nodiscard]] std::uint64_t posts() const;
   [[nodiscard]] std::uint64_t lively() const { return heard_ | heard_last_ | heard_earlier_; }
   [[nodiscard]] std::uint64_t pending() const { return posts() & ~applied_ & lively(); }
+  /// Nothing suggests that the member has sent the frames at all.
+  [[nodiscard]] bool sender_is_silent() const;
   void halt_removed();
   /// With `halting`, the frame is for those couplers only, and sends them safe.
   void send(wire::PostIndex post, bool repeat, CouplerSet halting = 0);
@@ -76,6 +78,8 @@ class Releaser {
   Terms terms_;
   /// The terms are for this scan, and its answers come here.
   bool watching_ = false;
+  /// The member that was to send the frames, if any.
+  SeatIndex sender_ = wire::kNoSeat;
   /// Posts that they give outputs to.
   std::uint64_t owed_ = 0;
   std::uint64_t applied_ = 0;

@@ -37,9 +37,20 @@ void Samples::reserve() {
   for (const CouplerMap& coupler : std::span(couplers).subspan(validity_.size())) {
     if (coupler.is_vital()) vital_ |= only(validity_.size());
     if (coupler.is_needed_to_start()) needed_to_start_ |= only(validity_.size());
-    validity_.push_back(
-        std::min<std::int64_t>(coupler.watchdog / context_.spec.period, UINT16_MAX));
+    validity_.push_back(coupler.watchdog / context_.spec.period /
+                        periods_per_step(validity_.size()));
   }
+}
+
+/// Ledger::valid_for has 16 bits, so a long watchdog counts in steps of several periods.
+std::int64_t Samples::periods_per_step(std::size_t coupler) const {
+  return context_.spec.io.couplers[coupler].watchdog / context_.spec.period / (UINT16_MAX + 1) + 1;
+}
+
+std::uint16_t Samples::aged(const Image& image, std::size_t coupler, std::uint32_t missed) const {
+  const std::int64_t step = periods_per_step(coupler);
+  const std::int64_t into_step = image.ledger().clock() / context_.spec.period % step;
+  return std::max<std::int64_t>(image.valid_for(coupler) - (into_step + missed + 1) / step, 0);
 }
 
 bool Samples::on_answer(const wire::Answer& heard, const Image& image, Cycle cycle,
@@ -285,7 +296,7 @@ bool Samples::would_lapse(const Image& image, Cycle cycle, std::uint32_t missed,
   for (const wire::PostIndex post : Bits(edition.posts)) {
     if (has_news(image.ledger(), post, cycle, now)) continue;
     for (const std::size_t coupler : Bits(edition.couplers & context_.voters_at(post))) {
-      if (image.valid_for(coupler) > 0 && image.valid_for(coupler) - 1U <= missed) return true;
+      if (image.valid_for(coupler) > 0 && aged(image, coupler, missed) == 0) return true;
     }
   }
   return false;
@@ -367,7 +378,7 @@ void Samples::unwire(Image& image, CouplerSet couplers) const {
 
 void Samples::age(Image& image, std::size_t coupler, std::uint32_t missed) const {
   const std::uint16_t& valid_for = image.valid_for(coupler);
-  image.set(valid_for, valid_for > missed ? valid_for - missed - 1 : 0);
+  image.set(valid_for, aged(image, coupler, missed));
   const CouplerMap& map = context_.spec.io.couplers[coupler];
   const Region area = context_.program_of(image.ledger()).inputs();
   const Wiring& wiring = context_.wiring_of(coupler);

@@ -99,6 +99,10 @@ class Samples {
   [[nodiscard]] bool has_left(RosterView roster, std::size_t coupler, std::uint32_t missed) const;
   [[nodiscard]] bool has_news(const Ledger& ledger, wire::PostIndex post, Cycle cycle,
                               Instant now) const;
+  [[nodiscard]] std::int64_t periods_per_step(std::size_t coupler) const;
+  /// Its Ledger::valid_for after another scan with no sample.
+  [[nodiscard]] std::uint16_t aged(const Image& image, std::size_t coupler,
+                                   std::uint32_t missed) const;
   void age(Image& image, std::size_t coupler, std::uint32_t missed) const;
   void keep_a_majority(Roster& roster, CouplerSet heard, Cycle cycle, const Members& members) const;
   [[nodiscard]] bool all_three_can_witness() const;
@@ -107,7 +111,7 @@ class Samples {
   Context& context_;
   Tenure& tenure_;
   std::vector<Sample> segments_;
-  /// For each coupler, how many periods a sample stays valid.
+  /// For each coupler, for how many steps a sample stays valid.
   std::vector<std::uint16_t> validity_;
   /// The couplers that are CouplerMap::is_vital.
   CouplerSet vital_ = 0;

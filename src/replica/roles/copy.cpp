@@ -1,5 +1,7 @@
 #include "replica/roles/copy.hpp"
 
+#include "replica/io/reach.hpp"
+
 namespace vplc::replica {
 
 Copy::Copy(Context& seat_context, Storage& seat_storage)
@@ -137,16 +139,12 @@ void Copy::test_field(bool again) {
   constexpr int kPostsPerRetest = 4;
   const RosterView roster = image.roster();
   const std::uint64_t posts = context.posts_of(roster.members() & ~roster.abstaining());
-  std::uint64_t chosen = 0;
-  for (int count = again ? kPostsPerRetest : 1; count > 0 && posts != 0; --count) {
-    const std::uint64_t later = posts & ~(bit(tested_post) * 2 - 1);
-    tested_post = *Bits(later != 0 ? later : posts);
-    chosen |= bit(tested_post);
-  }
+  const std::uint64_t chosen = next_in_turn(posts, tested_post, again ? kPostsPerRetest : 1);
   if (!again) {
     // A cycle whose answer nothing else waits for, and that no frame in flight has.
     constexpr Cycle kLongAgo = 4;
     tested_cycle = held.cycle - std::min(held.cycle, kLongAgo);
+    if (tested_cycle == Reach::kCycle) tested_cycle = 0;
     first_tested_post = tested_post;
   }
   context.probe(chosen, tested_cycle);

@@ -99,7 +99,7 @@ void Follower::follow(const wire::Sync& sync) {
   relay_.forget();
   announced_ = 0;
   adopted_ = probing_ = second_ = in_reserve_ = false;
-  outrun_until_ = Instant::min();
+  spared_until_ = Instant::min();
   offer_again_at_ = kNever;
 }
 
@@ -147,7 +147,7 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
                                     std::min(both_records, timing.longest_record - timing.lead);
   }
   const Duration turn = second ? timing.stagger : Duration();
-  late_at = std::max(late_at + copy_.claim_lag() + turn, outrun_until_);
+  late_at = std::max(late_at + copy_.claim_lag() + turn, spared_until_);
   detector_.expect(timing, {late_at, grace_ends + turn, utmost + turn});
   doubted_ = doubted_ && detector_.late_at() - timing.doubt <= arrived;
 }
@@ -188,7 +188,7 @@ Progress Follower::receive(const wire::Sync& sync) {
   // Its sibling may still hold the old roster, until the owner gives this scan a duty.
   if (!paired() || !copy_.has_sibling() || copy_.agreed.members() == 0) agree_on_roster();
   probing_ = cleared_ = in_reserve_ = false;
-  outrun_until_ = Instant::min();
+  spared_until_ = Instant::min();
   return Progress::holds;
 }
 
@@ -257,6 +257,7 @@ void Follower::perform(Duty duty, Instant arrived) {
 
 void Follower::acknowledge(Progress progress, Cycle asked, std::uint32_t version) {
   Context& context = copy_.context;
+  const bool lacks_reach = progress != Progress::probed && reach_.is_lacking();
   context.to_seat(
       wire::seat_of(copy_.epoch),
       wire::Ack{.seat = context.spec.seat,
@@ -269,13 +270,18 @@ void Follower::acknowledge(Progress progress, Cycle asked, std::uint32_t version
                 .paired = paired(),
                 .leaving = !context.serving(),
                 .unsaved = copy_.held.cycle - copy_.saved_cycle(),
-                .couplers_heard = static_cast<std::uint8_t>(copy_.releaser.couplers_heard()),
+                .couplers_heard = lacks_reach
+                                      ? Reach::kLacking
+                                      : static_cast<std::uint8_t>(copy_.releaser.couplers_heard()),
                 .missing = progress == Progress::partial ? reassembly_.missing() : ByteView(),
                 .version = version});
 }
 
 Turn Follower::on_answer(const wire::Answer& answer) {
   copy_.note_echo(detector_, answer);
+  const bool has_gained_reach =
+      answer.post < wire::kFirstWitness && reach_.on_answer(copy_.context.now());
+  if (has_gained_reach) tell_reach();
   // Its owner has fenced the scan that this copy passed on, and may be unable to hear the votes.
   const bool owner_claims =
       answer.promised > copy_.epoch && wire::seat_of(answer.promised) == wire::seat_of(copy_.epoch);
@@ -292,9 +298,12 @@ Turn Follower::on_answer(const wire::Answer& answer) {
 void Follower::on_word(const wire::Word& word, Instant arrived) {
   const Timing& timing = copy_.context.timing;
   if (word.needs != Duration()) {
-    if (word.claim > copy_.epoch && detector_.waiting()) {
-      wait_until(std::max(detector_.late_at(),
-                          arrived + std::clamp(word.needs, Duration(), timing.abandonment)));
+    const Instant until = arrived + std::clamp(word.needs, Duration(), timing.abandonment);
+    // Once it has that scan, the word is stale.
+    const bool is_scanning = word.claim == copy_.epoch && word.cycle >= copy_.held.cycle;
+    if (is_scanning) spared_until_ = std::max(spared_until_, until);
+    if ((word.claim > copy_.epoch || is_scanning) && detector_.waiting()) {
+      wait_until(std::max(detector_.late_at(), until));
     }
     return;
   }
@@ -309,8 +318,8 @@ void Follower::on_word(const wire::Word& word, Instant arrived) {
   }
   if (!paired() || !copy_.has_sibling() || word.group != copy_.base) return;
   if (word.cycle > copy_.held.cycle && detector_.waiting()) {
-    outrun_until_ = arrived + timing.period * 2;
-    wait_until(outrun_until_);
+    spared_until_ = std::max(spared_until_, arrived + timing.period * 2);
+    wait_until(spared_until_);
   } else if (word.cycle < copy_.held.cycle && !word.pledge) {
     // If the owner has cleared the scan, the sibling is in reserve, as it would have been.
     const Duty duty = cleared_ ? Duty::reserve : Duty::none;
@@ -342,6 +351,19 @@ void Follower::doubt(Instant now) {
   }
 }
 
+Instant Follower::test_reach_at() const {
+  // An owner that has dropped it for lack of reach still wants to know.
+  const Duration interest = copy_.context.timing.abandonment + (reach_.is_lacking() ? 10s : 0s);
+  const bool has_owner = reach_.deadline() < heard_at_ + interest;
+  return copy_.held && has_owner ? std::max(reach_.deadline(), heard_at_) : kNever;
+}
+
+/// A copy that has been dismissed vouches for no scan.
+void Follower::tell_reach() {
+  if (wire::seat_of(copy_.epoch) == copy_.context.spec.seat) return;
+  adopted_ ? acknowledge(Progress::holds, copy_.held.cycle) : acknowledge(Progress::partial, 0);
+}
+
 void Follower::on_dismissed(Life life) {
   if (copy_.rivals.all().size() > 1) copy_.rivals.remove(life);
 }
@@ -358,12 +380,17 @@ Turn Follower::poll(Instant drained) {
   if (!copy_.has_base() && drained >= detector_.deadline()) detector_.rest();
   if (copy_.suspects(detector_, wire::seat_of(copy_.epoch), drained)) return Turn::claim;
   if (drained >= offer_again_at_) send_offer(copy_.context.now());
+  if (drained >= test_reach_at()) {
+    const bool was_lacking = reach_.is_lacking();
+    reach_.poll(copy_.context, copy_.roster(), drained);
+    if (reach_.is_lacking() != was_lacking) tell_reach();
+  }
   return Turn::stay;
 }
 
 Instant Follower::deadline() const {
   return std::min({detector_.deadline(), offer_again_at_, doubt_at(), copy_.releaser.deadline(),
-                   relay_.deadline()});
+                   relay_.deadline(), test_reach_at()});
 }
 
 }  // namespace vplc::replica

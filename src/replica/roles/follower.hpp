@@ -4,6 +4,7 @@
 //  - It sends frames only for a scan that it holds, in an epoch that it is paired in.
 #pragma once
 
+#include "replica/io/reach.hpp"
 #include "replica/io/reassembly.hpp"
 #include "replica/roles/relay.hpp"
 
@@ -49,12 +50,15 @@ class Follower {
   [[nodiscard]] Duration sending_time(std::size_t fragments) const;
   void wait_until(Instant time);
   [[nodiscard]] Instant doubt_at() const;
+  [[nodiscard]] Instant test_reach_at() const;
+  void tell_reach();
   void doubt(Instant now);
   void send_offer(Instant now);
 
   Copy& copy_;
   Reassembly reassembly_;
   Relay relay_{copy_};
+  Reach reach_{copy_.has_base()};
   /// The newest cycle that the present owner has named, and when it first did.
   Cycle announced_ = 0;
   Instant announced_at_;
@@ -72,8 +76,8 @@ class Follower {
   bool in_reserve_ = false;
   /// It has told its sibling that the next record is overdue.
   bool doubted_ = false;
-  /// Its sibling is ahead, so the owner is not to blame until then.
-  Instant outrun_until_ = Instant::min();
+  /// Its sibling is ahead, or the next scan is a long one, so the owner is not to blame until then.
+  Instant spared_until_ = Instant::min();
   /// The epoch in which it last made way for a claim of its sibling.
   Epoch waited_in_{};
   Instant heard_at_;

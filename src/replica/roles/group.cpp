@@ -1,5 +1,7 @@
 #include "replica/roles/group.hpp"
 
+#include "replica/io/reach.hpp"
+
 namespace vplc::replica {
 
 using wire::Duty;
@@ -132,6 +134,30 @@ void Group::announce(SeatIndex probing, Instant now) {
   }
 }
 
+void Group::warn_of_work(std::size_t bytes) {
+  // To write, compare, hash and encode a byte: as a rule, and on a busy host with cold memory.
+  constexpr Duration kUsualCost = 4ns;
+  constexpr Duration kWorstCost = 25ns;
+  Context& context = copy_.context;
+  const Timing& timing = context.timing;
+  const auto count = static_cast<std::int64_t>(bytes);
+  if (kUsualCost * count <= timing.suspicion / 2 &&
+      context.services.record_pacer.time_for(bytes) <= timing.longest_record / 2) {
+    return;
+  }
+  // If the record is slow to send too, this copy claims meanwhile, and goes on with the scan.
+  const Duration needs = kWorstCost * count + timing.period * 3;
+  for (std::size_t place = 0; place < members_; ++place) {
+    context.to_seat(seat_at(place), wire::Word{.seat = context.spec.seat,
+                                               .sender_life = copy_.life,
+                                               .life = member(place).peer().life,
+                                               .cycle = copy_.held.cycle,
+                                               .claim = copy_.epoch,
+                                               .needs = needs});
+  }
+  context.services.outbox.flush();
+}
+
 void Group::clear_frames(Instant now) {
   if (!std::exchange(duties_withheld_, false)) return;
   for (std::size_t place = 0; place < members_; ++place) {
@@ -142,6 +168,9 @@ void Group::clear_frames(Instant now) {
 
 bool Group::on_ack(const wire::Ack& ack, Instant arrived) {
   const std::size_t index = index_of(ack.seat);
+  if (ack.progress != wire::Progress::probed && ack.couplers_heard != Reach::kLacking) {
+    copy_.planner.note_reach(ack.seat, true);
+  }
   if (index == links_.size()) return true;
   Link& link = *links_[index];
   const bool was_confirmed = link.confirmed();

@@ -26,6 +26,9 @@ class Group {
   SeatIndex send_record(const Record& record, Instant now);
   /// Says again when the next scan is to be expected. Only the seat `probing` is asked to probe.
   void announce(SeatIndex probing, Instant now);
+  /// Before a scan that clients' calls may change so many bytes in. If that will make it late, the
+  /// members are asked to wait: a takeover would drop the calls, and their repeat be as late.
+  void warn_of_work(std::size_t bytes);
   /// The scan is cleared for release. Members that could not be told so with its record are now.
   void clear_frames(Instant now);
   /// False if a learner turned out to have started afresh, and was dropped.

@@ -1,5 +1,7 @@
 #include "replica/roles/link.hpp"
 
+#include "replica/io/reach.hpp"
+
 namespace vplc::replica {
 
 namespace {
@@ -161,6 +163,12 @@ bool Link::on_ack(const wire::Ack& ack, bool may_fill, Instant arrived) {
     fail_trial();
   }
   leaving_ = ack.leaving;
+  if (ack.progress != Progress::probed) {
+    const bool lacks_reach = ack.couplers_heard == Reach::kLacking;
+    // It tries only once it holds a scan.
+    const Instant since = ack.progress == Progress::holds ? arrived : kNever;
+    lacks_reach_since_ = lacks_reach ? std::min(lacks_reach_since_, since) : kNever;
+  }
   silent_since_ = std::max(silent_since_, arrived);
   if (ack.progress == Progress::partial) {
     if (ack.asked != transfer_.scan.cycle) return true;

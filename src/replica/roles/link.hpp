@@ -63,6 +63,8 @@ class Link {
   [[nodiscard]] bool unfit() const;
   [[nodiscard]] bool filling() const { return transfer_.fill; }
   [[nodiscard]] bool leaving() const { return leaving_; }
+  /// Since when it has said that it cannot reach the couplers, or kNever.
+  [[nodiscard]] Instant lacks_reach_since() const { return lacks_reach_since_; }
   [[nodiscard]] Cycle saved_cycle() const { return saved_cycle_; }
   /// How many scans in a row it has acknowledged as promptly as a standby must.
   [[nodiscard]] std::uint32_t steady_scans() const { return tardy_ ? 0 : steady_scans_; }
@@ -133,6 +135,7 @@ class Link {
   std::uint32_t prompt_answers_ = 0;
   std::uint32_t failed_trials_ = 0;
   Instant paired_since_;
+  Instant lacks_reach_since_ = kNever;
   /// When a fragment was last sent for the first time.
   Instant heard_at_ = Instant::min();
   Instant spoke_at_ = Instant::min();

@@ -61,6 +61,15 @@ Owner::Owner(Copy& copy, Turn turn)
   proceed(began_);
 }
 
+void Owner::submit(Request& request) {
+  if (request.kind == Request::Kind::write) work_bytes_ += request.bytes.size();
+  if (request.change) {
+    work_bytes_ += std::max<std::size_t>(copy_.ledger().program_bytes,
+                                         copy_.context.editions.newest().initial_image->size());
+  }
+  clients_.submit(request);
+}
+
 bool Owner::may_scan(Instant now) const {
   if (copy_.ledger().final != 0) return false;
   if (group_.size() > 0) return true;
@@ -84,7 +93,9 @@ bool Owner::lacks_inputs_after_gap(Instant now) const {
 bool Owner::should_end_run(Instant now) const {
   const Services& services = copy_.context.services;
   if (services.presence != Presence::shutting_down || copy_.ledger().final != 0) return false;
-  const auto stays = [](const Link& link) { return link.paired() && !link.leaving(); };
+  const auto stays = [&](const Link& link) {
+    return link.paired() && !link.leaving() && !has_bit(copy_.planner.cut_off(), link.peer().seat);
+  };
   return now - services.presence_since >= kShutdownWait &&
          copy_.planner.unwanted_for() >= kLongestSearch &&
          std::ranges::none_of(group_.links(), stays);
@@ -172,6 +183,9 @@ Turn Owner::scan() {
   const CouplerSet joining = clients_.empty() ? 0 : await_couplers(edition, began);
   if (!clients_.empty() && group_.size() + 1 < disks_needed()) clients_.hold_values(copy_.ledger());
   const Roster roster = next_roster(edition.couplers | joining, began);
+  if (work_bytes_ != 0) group_.warn_of_work(work_bytes_);
+  // A change that waits for its couplers has its work yet to come.
+  if (joining == 0) work_bytes_ = 0;
   unsent_ = run_scan(copy_, clients_, {roster, final, is_idle}, began);
   if (!unsent_) return Turn::give_up;
   // A rival that has no voters yet can win none, so only the first roster counts.
@@ -241,7 +255,11 @@ Turn Owner::proceed(Instant now) {
   const bool may_release = !awaits_standby() && (copy_.ledger().stopped & kStoppedForStandby) == 0;
   if (frames_ != Frames::sent && may_release) release(now);
   copy_.storage.keep(copy_.image, copy_.held, copy_.highest, now);
-  if (clients_.want_secure_scan() || copy_.ledger().final != 0) recruiter_.need_seal(now);
+  // While voters apply its scans, clients need no seal, and the heir keeps its chance to rescue.
+  const bool is_applied = applied_ + 1 >= copy_.held.cycle && may_release;
+  if ((clients_.want_secure_scan() && !is_applied) || copy_.ledger().final != 0) {
+    recruiter_.need_seal(now);
+  }
   const Turn turn = check_secure();
   return turn == Turn::stay && may_offer(now) ? Turn::offer : turn;
 }
@@ -270,8 +288,8 @@ void Owner::release(Instant now) {
   }
   if (paired) copy_.note(Milestone::acknowledged);
   if (passed_on) {
-    copy_.releaser.watch(terms(),
-                         sent_at + timing.frame_retry / (is_late ? 4 : 1) + copy_.context.lag());
+    copy_.releaser.watch(
+        terms(), sent_at + timing.frame_retry / (is_late ? 4 : 1) + copy_.context.lag(), sender_);
   } else {
     copy_.releaser.release(terms(), now);
   }
@@ -314,10 +332,14 @@ Turn Owner::check_secure() {
     const bool vouched = copy_.releaser.heard() != 0 || copy_.roster().members() == 0 || final;
     // A member that lacks the scan could rescue the one before, until a voter has applied this.
     const bool beyond_rescue = group_.holders() == group_.size() || copy_.releaser.applied() != 0;
-    secure_ = paired ? !group_.awaited() && beyond_rescue : group_.sealed() && vouched;
-    // Links do not wait for a seal: what a voter has applied is released in any case.
+    const bool applied = copy_.releaser.applied() != 0;
+    if (applied) applied_ = copy_.held.cycle;
+    // An heir that lacks a scan which a voter has applied can rescue nothing. A run's end is stored
+    // as such only once there is no heir at all.
+    secure_ = paired ? !group_.awaited() && beyond_rescue
+                     : (group_.sealed() && vouched) || (applied && !final);
     Exchange* const exchange = copy_.context.exchange;
-    if (exchange != nullptr && (secure_ || copy_.releaser.applied() != 0)) exchange->release(copy_);
+    if (exchange != nullptr && (secure_ || applied)) exchange->release(copy_);
     const std::uint8_t copies = 1 + group_.holders();
     if (secure_ && clients_.want_secure_scan()) {
       const bool current = copy_.is_current(copies);
@@ -539,11 +561,15 @@ void Owner::describe(SeatStatus& status) const {
   const Ledger& ledger = copy_.ledger();
   // An owner that has been frozen knows nothing of its members until they answer again.
   const Instant long_ago = copy_.context.now() - copy_.context.timing.abandonment;
+  status.cut_off = copy_.planner.cut_off();
+  bool has_copy = false;
   for (std::size_t place = 0; place < group_.size(); ++place) {
     const Link& member = group_.member(place);
     status.members |= bit(member.peer().seat);
     if (member.heard_at() < long_ago || member.restarted()) continue;
     if (!(group_.size() > 1 ? member.in_step() : member.confirmed())) continue;
+    has_copy = true;
+    if (has_bit(status.cut_off, member.peer().seat)) continue;
     (status.standby == wire::kNoSeat ? status.standby : status.second_standby) = member.peer().seat;
   }
   const bool in_sync = status.standby != wire::kNoSeat;
@@ -568,7 +594,7 @@ void Owner::describe(SeatStatus& status) const {
                   .inputs = (ledger.stopped & kStoppedForInputs) != 0,
                   .link = (ledger.stopped & kStoppedForLinks) != 0,
                   .standby = (ledger.stopped & kStoppedForStandby) != 0 ||
-                             (!in_sync && copy_.context.spec.stop_on_standby_loss)};
+                             (!has_copy && copy_.context.spec.stop_on_standby_loss)};
   status.lacks_inputs = status.halts.inputs || status.halts.link;
   if (const Exchange* exchange = copy_.context.exchange)
     status.silent_feeds = exchange->silent_feeds();

@@ -21,7 +21,7 @@ class Owner {
   Turn on_dismissed(Life life);
   Turn on_report(const wire::Report& report, Instant arrived);
   void on_saved() { confirm_writes(); }
-  void submit(Request& request) { clients_.submit(request); }
+  void submit(Request& request);
   Turn poll(Instant drained);
   /// Sends the record, if `poll` has just scanned. Its timers start here.
   Turn dispatch(Instant now);
@@ -101,6 +101,10 @@ class Owner {
   /// After a gap, the scan has asked for new inputs, and waits for them until then.
   Instant inputs_by_ = Instant::min();
   Instant postpone_at_ = kNever;
+  /// How much of the image the calls that wait for a scan may change.
+  std::size_t work_bytes_ = 0;
+  /// The newest cycle that a voter has applied.
+  Cycle applied_ = 0;
 };
 
 }  // namespace vplc::replica

@@ -10,6 +10,8 @@ constexpr std::uint64_t kMostDoublings = 6;
 /// So many that a host which is late half of the time does not pass by luck.
 constexpr std::uint32_t kTrialScans = 20;
 constexpr Duration kFirstShunTime = 2s;
+/// A seat that could not reach the couplers says so once it can. Failing that, it is tried again.
+constexpr Duration kCutOffTime = 5s;
 /// When a whole plant stops, its hosts are told within this time. No copy need move for that.
 constexpr Duration kNoticeTime = 100ms;
 
@@ -20,7 +22,7 @@ void Planner::recall(const Ledger& ledger) {
     if (ledger.strikes[seat].last > strikes_[seat].last) strikes_[seat] = ledger.strikes[seat];
   }
   time_ = ledger.clock();
-  willing_ = answered_ = 0;
+  willing_ = answered_ = cut_off_ = 0;
   survey_interval_ = unwanted_for_ = {};
 }
 
@@ -59,9 +61,20 @@ bool Planner::late_lately(SeatIndex seat) const {
   return shunned(seat) || (strikes_[seat].count > 0 && time_ - strikes_[seat].last < memory);
 }
 
+void Planner::note_reach(SeatIndex seat, bool has_reach) {
+  cut_off_ = has_reach ? cut_off_ & ~bit(seat) : cut_off_ | bit(seat);
+  if (!has_reach) cut_off_until_[seat] = context_.now() + kCutOffTime;
+}
+
+void Planner::retry_cut_off(Instant now) {
+  for (const SeatIndex seat : Bits(cut_off_)) {
+    if (now >= cut_off_until_[seat]) cut_off_ &= ~bit(seat);
+  }
+}
+
 void Planner::survey(std::uint64_t edition, Duration interval) {
   willing_ &= std::exchange(answered_, 0);
-  if (willing_ == 0) unwanted_for_ += survey_interval_;
+  if ((willing_ & ~cut_off_) == 0) unwanted_for_ += survey_interval_;
   survey_interval_ = interval;
   ticket_ = context_.services.draw();
   for (const SeatIndex seat : Bits(context_.other_seats())) {
@@ -75,7 +88,7 @@ void Planner::on_report(const wire::Report& report) {
   if (!report.willing || report.program != context_.fingerprint) return forget(report.seat);
   willing_ |= bit(report.seat);
   answered_ |= bit(report.seat);
-  unwanted_for_ = {};
+  if (!has_bit(cut_off_, report.seat)) unwanted_for_ = {};
 }
 
 bool Planner::leaving() const {
@@ -95,7 +108,8 @@ std::size_t Planner::rank(SeatIndex seat) const {
 }
 
 bool Planner::unfit(SeatIndex seat, const Others& others) const {
-  return shunned(seat) || (seat == context_.spec.seat ? leaving() : has_bit(others.leaving, seat));
+  return shunned(seat) || has_bit(cut_off_, seat) ||
+         (seat == context_.spec.seat ? leaving() : has_bit(others.leaving, seat));
 }
 
 bool Planner::content(const Others& others, std::size_t standbys) const {
@@ -111,7 +125,10 @@ bool Planner::content(const Others& others, std::size_t standbys) const {
 SeatIndex Planner::best_owner(const Others& others) const {
   const SeatIndex own = context_.spec.seat;
   SeatIndex best = wire::kNoSeat;
-  for (const SeatIndex seat : Bits(bit(own) | others.members | others.learners | candidates())) {
+  std::uint64_t outside = others.learners | candidates();
+  // A witness that has nowhere else to go is dismissed as soon as it is paired.
+  if (leaving() || context_.spec.seats.size() == 3) outside &= ~others.witnesses;
+  for (const SeatIndex seat : Bits(bit(own) | others.members | outside)) {
     if (rank(seat) < rank(best) && !unfit(seat, others)) best = seat;
   }
   return best != wire::kNoSeat ? best : own;
@@ -128,15 +145,16 @@ std::uint64_t Planner::best_members(const Others& others, std::size_t count) con
     }
     // With two standbys the placement has weighed the racks already.
     const bool is_spare = count > 1 && !spec.seats[seat].usual;
-    return std::tuple(has_bit(others.leaving, seat), shunned(seat), is_spare, shares_rack,
-                      rank(seat));
+    return std::tuple(has_bit(cut_off_, seat), has_bit(others.leaving, seat), shunned(seat),
+                      is_spare, shares_rack, rank(seat));
   };
   for (std::size_t taken = std::popcount(chosen); taken < count; ++taken) {
     std::uint64_t seats = (others.members | others.learners | candidates()) & ~chosen;
-    // A host that is being emptied, or shunned, is better than no standby, and no more. A witness
-    // must outlive the member that it would vote out.
-    if (chosen != 0) seats &= ~others.leaving & ~others.witnesses;
-    if (count > 1 && (seats & ~others.witnesses & ~others.leaving) != 0) seats &= ~others.witnesses;
+    // A host that is being emptied, cut off or shunned is better than no standby, and no more. A
+    // witness must outlive the member that it would vote out.
+    if (chosen != 0) seats &= ~others.leaving & ~others.witnesses & ~cut_off_;
+    if (count > 1 && (seats & ~others.witnesses & ~others.leaving & ~cut_off_) != 0)
+      seats &= ~others.witnesses;
     SeatIndex best = wire::kNoSeat;
     for (const SeatIndex seat : Bits(seats)) {
       if (chosen != 0 && (count > 1 ? has_bit(others.unfit, seat) : shunned(seat))) continue;

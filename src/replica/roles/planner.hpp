@@ -60,6 +60,13 @@ class Planner {
   /// This seat should hand its copy on.
   [[nodiscard]] bool leaving() const;
 
+  /// A copy on that seat can, or cannot, reach the couplers that this one hears.
+  void note_reach(SeatIndex seat, bool has_reach);
+  /// Forgets what it has not been told again for a while.
+  void retry_cut_off(Instant now);
+  /// The seats that could not take over for that reason.
+  [[nodiscard]] std::uint64_t cut_off() const { return cut_off_; }
+
  private:
   /// The willing seats that are not closed. The host of a closed one may not know it.
   [[nodiscard]] std::uint64_t candidates() const;
@@ -76,6 +83,8 @@ class Planner {
   /// Seats that were willing in this survey or the last, and in this one.
   std::uint64_t willing_ = 0;
   std::uint64_t answered_ = 0;
+  std::uint64_t cut_off_ = 0;
+  std::array<Instant, kMaxSeats> cut_off_until_{};
 };
 
 }  // namespace vplc::replica

@@ -11,6 +11,8 @@ constexpr int kLearnerPatiences = 3;
 constexpr std::uint32_t kMostFailedTrials = 12;
 constexpr std::uint32_t kProofScans = 2;
 constexpr int kMostProofPeriods = 8;
+/// When the field comes back, every copy that can reach it has said so by then.
+constexpr Duration kTimeToReach = 250ms;
 
 }  // namespace
 
@@ -149,14 +151,29 @@ void Recruiter::find_first_member(Instant now) {
     if (!link.level()) continue;
     const bool is_heir = link.standing() == Standing::heir;
     if (is_heir && (heir_is_closed || heir_must_wait(best, link, now))) continue;
+    // Or an heir that was ruled out for being late would come back as a learner.
+    const Link* better = link.peer().seat != best ? group_.find(best) : nullptr;
+    if (!is_heir && better != nullptr && group_.may_pair(*better)) continue;
     // With nothing released alone, no outputs are waiting.
     if (!copy_.context.spec.stop_on_standby_loss && !outputs_have_left(now)) return;
-    if (!group_.may_pair(link)) return group_.seal(now);
+    if (!group_.may_pair(link)) {
+      if (heir_may_be_stalled(now)) continue;
+      return group_.seal(now);
+    }
     group_.pair(link.peer().seat, now);
     reconsider_at_ = now;
     return;
   }
   if (best != wire::kNoSeat && known.learners == 0) recruit(best, now);
+}
+
+/// From a seal until the learner hears that it is paired, nobody could take over. A short stall,
+/// which is far commoner than a death, must not open that window.
+bool Recruiter::heir_may_be_stalled(Instant now) {
+  const Link* heir = group_.find(copy_.rivals.first().seat);
+  return heir != nullptr && heir->heard_at() < began_ && group_.sealing_since() == kNever &&
+         !copy_.context.spec.stop_on_standby_loss &&
+         !has_come(began_ + copy_.context.timing.short_stall, now);
 }
 
 bool Recruiter::heir_must_wait(SeatIndex best, const Link& heir, Instant now) const {
@@ -193,8 +210,9 @@ void Recruiter::improve(Instant now) {
   const std::uint64_t surplus = known.members & ~best;
   const std::uint64_t missing = best & ~known.members;
   // A member that keeps being late protects little, and its repeats crowd out a replacement.
-  const bool is_useless =
-      surplus != 0 && (wanted() == 1 || (surplus & (known.unfit | known.witnesses)) != 0);
+  // A witness is a member only until the next scan, unless the other goes first.
+  const bool is_useless = surplus != 0 && (wanted() == 1 || (surplus & known.unfit) != 0 ||
+                                           (known.members & known.witnesses) != 0);
   if (group_.size() == Group::kMostMembers && surplus != 0 && (missing == 0 || is_useless)) {
     // A member that leaves is kept until the seats have had time to offer a replacement.
     const Duration patience = copy_.context.timing.patience;
@@ -230,6 +248,7 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
     return;
   }
   if (!learner->level()) return;
+  if (learner->lacks_reach_since() != kNever && hears_couplers()) return;
   const std::uint32_t trial = copy_.planner.trial_scans(urgent);
   if (!has_vacancy && learner->steady_scans() < trial) return;
   if (has_vacancy && seat != trusted_ && copy_.planner.late_lately(seat) &&
@@ -254,8 +273,25 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
   trusted_ = wire::kNoSeat;
 }
 
+bool Recruiter::hears_couplers() const {
+  const Cycle cycle = copy_.held.cycle;
+  return copy_.samples.member_heard_at(cycle, copy_.roster()) ||
+         copy_.samples.member_heard_at(cycle - 1, copy_.roster());
+}
+
+void Recruiter::judge_reach(Instant now) {
+  hearing_since_ = hears_couplers() ? std::min(hearing_since_, now) : kNever;
+  copy_.planner.retry_cut_off(now);
+  for (const Link& link : group_.links()) {
+    if (std::max(link.lacks_reach_since(), hearing_since_) <= now - kTimeToReach) {
+      copy_.planner.note_reach(link.peer().seat, false);
+    }
+  }
+}
+
 void Recruiter::survey(Instant now) {
   const Timing& timing = copy_.context.timing;
+  judge_reach(now);
   const bool content = copy_.planner.content(others(), wanted());
   const Duration interval =
       group_.size() >= wanted()

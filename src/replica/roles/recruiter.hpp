@@ -35,6 +35,7 @@ class Recruiter {
   void drop_unfit_learners(Instant now);
   void find_first_member(Instant now);
   [[nodiscard]] bool heir_must_wait(SeatIndex best, const Link& heir, Instant now) const;
+  bool heir_may_be_stalled(Instant now);
   void improve(Instant now);
   void make_room(std::uint64_t surplus, Instant now);
   void try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Instant now);
@@ -42,6 +43,9 @@ class Recruiter {
   /// False until then. It asks to be reconsidered when the time has come.
   bool has_come(Instant time, Instant now);
   bool outputs_have_left(Instant now);
+  [[nodiscard]] bool hears_couplers() const;
+  /// Tells the planner which copies cannot reach the couplers, though this one can.
+  void judge_reach(Instant now);
   void survey(Instant now);
 
   Copy& copy_;
@@ -52,6 +56,8 @@ class Recruiter {
   Instant began_;
   /// Since when it has been asking the seats, or kNever while it is content.
   Instant searching_since_ = kNever;
+  /// Since when every survey has found that the couplers answer, or kNever.
+  Instant hearing_since_ = kNever;
   Instant survey_at_;
   Instant reconsider_at_ = kNever;
   Instant narrow_until_ = Instant::min();

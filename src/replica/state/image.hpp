@@ -20,6 +20,10 @@ class Image {
   /// The ledger and the program, as they are stored.
   [[nodiscard]] ByteView state() const { return {bytes_of(working_) + ledger_at_, size()}; }
   [[nodiscard]] ByteSpan program() { return state_span().subspan(kLedgerBytes); }
+  /// As the last settled scan left it.
+  [[nodiscard]] ByteView settled_program() const {
+    return {bytes_of(shadow_) + program_at(), room()};
+  }
   [[nodiscard]] const Ledger& ledger() const {
     return *reinterpret_cast<const Ledger*>(bytes_of(working_) + ledger_at_);
   }

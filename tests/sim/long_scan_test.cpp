@@ -1,0 +1,35 @@
+// A scan that a client's call makes long must not be thrown away.
+#include "net/wire/patch.hpp"
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+TEST(LongScan, OfALargeWriteIsLeftToTheOwner) {
+  for (const std::uint32_t standbys : {1, 2}) {
+    const Shape shape{.standbys = standbys, .scan_cost = 100us, .clients = 0, .large = true};
+    Scenario plant(shape);
+    plant.world.excuse_deadlines();
+    ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 1, replica::RunCommand::stop),
+              Outcome::done);
+    ASSERT_TRUE(plant.world.run_until_sent(carrying(wire::Kind::answer), 1s));
+    plant.run_periods(0.2);
+
+    // A patch for each byte, as a fault's resume may have.
+    const Region recipe = plant.world.setup().programs[0].program->find_tag("Recipe").region;
+    const auto prepare = [&](replica::Request& request) {
+      request.kind = replica::Request::Kind::write;
+      request.id = 7;
+      for (std::uint32_t at = recipe.offset; at < recipe.end(); ++at) {
+        wire::append_patch(request.bytes, {.offset = at, .bytes = Bytes{1}});
+      }
+    };
+    // The simulator charges nothing for patches, so the host pauses once it has begun the scan.
+    plant.host(0).freeze_after(standbys, plant.periods(2.5));
+    EXPECT_EQ(plant.world.call(0, {.prepare = prepare, .patience = 1s}), Outcome::done);
+    EXPECT_EQ(plant.count(Milestone::took_over), 0U);
+  }
+}
+
+}  // namespace
+}  // namespace vplc::sim

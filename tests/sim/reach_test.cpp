@@ -1,0 +1,77 @@
+// A copy that cannot reach the couplers could not take over, so it is no protection.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+void cut_from_field(Scenario& plant, std::uint32_t host, Duration length = 1h) {
+  plant.world.cut(plant.world.between_host_and_field(host), length);
+  plant.world.run_for(2s);
+}
+
+TEST(Reach, AStandbyWithoutItIsNotCountedUntilItIsBack) {
+  Scenario plant({.hosts = 2, .period = 10ms});
+  cut_from_field(plant, 1, 3s);
+  EXPECT_EQ(plant.world.status(0).state, RunState::degraded);
+  EXPECT_EQ(plant.world.status(0).cut_off, bit(1));
+  plant.world.run_for(1300ms);
+  EXPECT_EQ(plant.world.status(0).state, RunState::protected_);
+  EXPECT_EQ(plant.world.status(0).cut_off, 0U);
+}
+
+TEST(Reach, AStandbyWithoutItIsReplacedForAsLongAsItLacksIt) {
+  Scenario plant({.period = 10ms});
+  cut_from_field(plant, 1, 12s);
+  EXPECT_FALSE(plant.world.run_until([&] { return plant.world.status(0).members != bit(2); }, 9s));
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 5s));
+}
+
+TEST(Reach, ADrainGoesPastAHostWithoutIt) {
+  for (const std::uint32_t standbys : {1, 2}) {
+    Scenario plant({.standbys = standbys, .period = 10ms});
+    plant.world.cut(plant.world.between_host_and_field(1), 1h);
+    plant.host(0).set_presence(replica::Presence::draining);
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.owner(0) == 2U; }, 3s));
+  }
+}
+
+TEST(Reach, ADrainKeepsTheOnlyStandbyThatHasIt) {
+  Scenario plant({.standbys = 2, .period = 10ms});
+  cut_from_field(plant, 2);
+  plant.host(1).set_presence(replica::Presence::draining);
+  EXPECT_FALSE(plant.world.run_until([&] { return plant.host(1).vacated(); }, 10s));
+  plant.host(0).crash();
+  plant.run_periods(10);
+  EXPECT_TRUE(plant.machine().driven());
+}
+
+TEST(Reach, HostsAreDrainedInTurnWhileAllCouplersAreOff) {
+  for (const std::uint32_t standbys : {1, 2}) {
+    for (const std::uint32_t hosts : {3, 4}) {
+      Scenario plant({.hosts = hosts, .standbys = standbys, .period = 10ms, .clients = 0});
+      plant.world.excuse_deadlines();
+      for (const std::size_t coupler : {0, 1, 2}) plant.machine().set_power(coupler, false);
+      for (std::uint32_t host = 0; host < hosts; ++host) {
+        plant.world.run_for(2s);
+        plant.host(host).set_presence(replica::Presence::draining);
+        ASSERT_TRUE(plant.world.run_until([&] { return plant.host(host).vacated(); }, 3s))
+            << standbys << " standbys, host " << host << " of " << hosts;
+        plant.host(host).stop();
+        plant.host(host).start();
+        plant.host(host).set_presence(replica::Presence::serving);
+      }
+    }
+  }
+}
+
+TEST(Reach, NobodyIsBlamedForAFieldThatIsDown) {
+  Scenario plant({.hosts = 4, .standbys = 2, .period = 10ms});
+  plant.world.excuse_deadlines();
+  for (std::uint32_t host = 0; host < 4; ++host) {
+    plant.world.cut(plant.world.between_host_and_field(host), 2s);
+  }
+  EXPECT_FALSE(plant.world.run_until([&] { return plant.world.status(0).cut_off != 0; }, 5s));
+}
+
+}  // namespace
+}  // namespace vplc::sim
