@@ -1,0 +1,269 @@
+// Open bugs. Each test names its file in journal/bugs, and fails once the bug is gone.
+#include <gtest/gtest-spi.h>
+
+#include "schedule/detector.hpp"
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+/// For bugs that need a rare moment: whether any of so many seeds finds one.
+bool happens(std::uint64_t seeds, const std::function<bool(std::uint64_t)>& history) {
+  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+    if (history(seed)) return true;
+  }
+  return false;
+}
+
+bool runs_on(Scenario& plant) {
+  plant.world.run_for(2s);
+  return plant.machine().driven();
+}
+
+// kb10-lost-goes-on-by-itself.md
+TEST(KnownBugStatus, ALostControllerDoesNotGoOnByItself) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.cut(plant.world.between_host_and_field(1), 3s);
+  plant.host(0).crash();
+  plant.world.run_for(2s);
+  const bool said_lost = plant.host(1).status(0).role == replica::Role::lost;
+  const bool went_on = runs_on(plant);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(said_lost && went_on), "said_lost && went_on");
+}
+
+// kb11-late-answers.md
+TEST(KnownBugDetector, AnEchoOfAnEarlierTestIsNotTakenForThatOfTheNext) {
+  const schedule::Timing timing(10ms, 0.35, 0.5, 1);
+  constexpr Duration kRoundTrip = 4ms;
+  schedule::Paths paths;
+  schedule::Detector detector;
+  const auto next_test = [&] {
+    for (;;) {
+      const Instant now = detector.deadline();
+      if (detector.look(timing, {now}, paths).test_field) return now;
+    }
+  };
+  detector.expect(timing, {Instant() + 1s});
+  const Instant test = next_test();
+  const Instant retest = next_test();
+  detector.on_echo(test + kRoundTrip, true, paths);
+  // Another wait for the same scan, whose test leaves just before the retest's answer comes.
+  detector.expect(timing, {retest + kRoundTrip - 100us + timing.doubt});
+  next_test();
+  detector.on_echo(retest + kRoundTrip, true, paths);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(paths.echo_took, kRoundTrip), "echo_took");
+}
+
+// kb17-staggered-cut.md
+TEST(KnownBugTakeover, AHostOfTwoThatIsCutOffInTwoStepsStopsNothing) {
+  // Whichever host wins the first step is the one that loses the field too.
+  Scenario plant({.hosts = 2, .period = 20ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.cut(plant.world.between_hosts(0, 1), 1h);
+  plant.run_periods(5);
+  plant.world.cut(plant.world.between_host_and_field(plant.world.owner(0).value()), 1h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(runs_on(plant)), "runs_on");
+}
+
+// kb18-couplers-off-then-death.md
+TEST(KnownBugTakeover, ADeathJustAfterMostCouplersWentOffLosesNothing) {
+  Scenario plant({.standbys = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  for (const std::size_t coupler : {1, 2}) plant.machine().set_power(coupler, false);
+  plant.host(0).crash();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(runs_on(plant)), "runs_on");
+}
+
+// kb19-resume-with-no-copy-destroyed.md
+TEST(KnownBugTakeover, ANewControllerOutlivesItsFirstHost) {
+  const bool lost = happens(40, [](std::uint64_t datagrams) {
+    World world(small_plant({.clients = 0}, 1));
+    world.start_hosts();
+    world.host(0).crash_after(datagrams);
+    world.run_for(2s);
+    world.host(0).mend();
+    world.host(0).start();
+    return !world.run_until([&] { return world.healthy(0); }, 5s);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "lost");
+}
+
+// kb19-resume-with-no-copy-destroyed.md
+TEST(KnownBugTakeover, ALoneOwnerOutlivesARebootJustAfterItsStandbysDeath) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.run_periods(10);
+  plant.machine().reboot();
+  plant.host(1).start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(runs_on(plant)), "runs_on");
+}
+
+// kb20-stall-then-death.md
+TEST(KnownBugTakeover, ADeathJustAfterASealLosesNothing) {
+  const bool lost = happens(150, [](std::uint64_t datagrams) {
+    Scenario plant({.couplers = 1, .period = 20ms, .clients = 0});
+    plant.world.excuse_deadlines();
+    plant.host(1).freeze(plant.periods(6));
+    plant.host(0).crash_after(datagrams);
+    plant.run_periods(6);
+    plant.host(0).mend();
+    return !runs_on(plant);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "lost");
+}
+
+// kb21-last-host-and-rebooted-coupler.md
+TEST(KnownBugTakeover, TheLastHostOfThreeTakesBackARebootedCoupler) {
+  Scenario plant({.standbys = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  for (const std::uint32_t host : {0, 1}) {
+    plant.host(host).crash();
+    ASSERT_TRUE(runs_on(plant));
+  }
+  plant.machine().reboot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(runs_on(plant)), "runs_on");
+}
+
+// kb22-two-hosts.md
+TEST(KnownBugTwoHosts, AControllerWithNoCouplersOutlivesItsPrimary) {
+  Scenario plant({.hosts = 2,
+                  .controllers = 2,
+                  .clients = 0,
+                  .linking = Linking::flagged,
+                  .coordinator = true});
+  plant.world.excuse_deadlines();
+  plant.host(plant.world.owner(1).value()).crash();
+  plant.world.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.world.owner(1)), "owner(1)");
+}
+
+// kb22-two-hosts.md
+TEST(KnownBugTwoHosts, ACutBetweenThemTimesNoLinkOut) {
+  Scenario plant({.hosts = 2, .controllers = 2, .clients = 0, .linking = Linking::flagged});
+  plant.world.excuse_deadlines();
+  plant.world.cut(plant.world.between_hosts(0, 1), 1h);
+  plant.run_periods(50);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.world.status(0).silent_feeds, 0U), "silent_feeds");
+}
+
+// kb22-two-hosts.md
+TEST(KnownBugTwoHosts, OneCanResumeWhenTheOtherIsGoneForGood) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  for (const std::uint32_t host : {0, 1}) plant.host(host).crash();
+  plant.host(0).start();
+  plant.world.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.world.resume(0, true, 5s)), "resume");
+}
+
+/// Of 42 controllers on six hosts, after `fault`.
+std::uint64_t trips_of_busy_plant(std::uint32_t standbys, std::uint64_t seed,
+                                  const std::function<void(Trial&)>& fault) {
+  const Shape shape{.hosts = 6,
+                    .controllers = 42,
+                    .standbys = standbys,
+                    .couplers = 4,
+                    .scan_cost = 35us,
+                    .clients = 0};
+  Trial plant(shape, small_plant(shape, seed));
+  EXPECT_TRUE(plant.start());
+  fault(plant);
+  plant.run_periods(20);
+  std::uint64_t trips = 0;
+  for (std::uint32_t i = 0; i < shape.controllers; ++i) trips += plant.world.machine(i).trips();
+  return trips;
+}
+
+void slow_all_hosts(Trial& plant, double factor) {
+  for (const double slowdown : {factor, 1.0}) {
+    for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) {
+      plant.world.host(host).set_slowdown(slowdown);
+    }
+    plant.run_periods(20);
+  }
+}
+
+// kb27-slow-spell.md, kb26-bound-at-2-ms.md
+TEST(KnownBugDeadlines, ASlowSpellTripsNoMoreWithStandbysThanWithout) {
+  const auto spell = [](Trial& plant) { slow_all_hosts(plant, 4.5); };
+  const std::uint64_t without = trips_of_busy_plant(0, 1, spell);
+  const std::uint64_t with_two = trips_of_busy_plant(2, 1, spell);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(with_two, without), "with_two");
+}
+
+// kb28-many-couplers.md
+TEST(KnownBugDeadlines, OneFaultCostsAControllerOfManyCouplersNoDeadline) {
+  const Shape shape{.hosts = 4, .couplers = 125, .segment = 5, .tuning = {.lead = 0}};
+  const bool missed = happens(200, [&](std::uint64_t seed) {
+    Trial plant(shape, small_plant(shape, seed));
+    plant.start();
+    plant.demand_deadlines();
+    plant.world.cut(plant.world.to(0), plant.periods(1 + plant.world.random().fraction()));
+    plant.run_periods(12);
+    plant.finish();
+    return !plant.world.auditor().failures().empty();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(missed), "missed");
+}
+
+// kb29-large-records.md
+TEST(KnownBugDeadlines, OneFaultDegradesNoScanWithLargeRecordsOnAGigabitLink) {
+  const Shape shape{.standbys = 2,
+                    .couplers = 1,
+                    .link_bits_per_second = 1'000'000'000,
+                    .clients = 0,
+                    .large = true,
+                    .tuning = {.lead = 0}};
+  // The first standby dies while the second still lacks a rewritten recipe.
+  const bool degraded = happens(100, [&](std::uint64_t seed) {
+    Scenario plant(shape, seed);
+    plant.world.excuse_deadlines();
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_complete(); }, 3s));
+    plant.host(1).crash_after(1 + plant.world.random().below(4));
+    write_tag(plant.world, 0, "Changeover", 1);
+    plant.run_periods(10);
+    return plant.count(Milestone::went_on_alone) > 0;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(degraded), "degraded");
+}
+
+// kb30-jittery-network.md
+TEST(KnownBugDeadlines, AKillOnAJitteryNetworkTripsNothing) {
+  const bool tripped = happens(100, [](std::uint64_t seed) {
+    const Shape shape{
+        .hosts = 5, .standbys = 2, .couplers = 6, .segment = 2, .period = 40ms, .clients = 0};
+    Trial plant(shape, small_plant(shape, seed));
+    plant.start();
+    plant.world.network().impair(
+        {.affects = [](const Packet&) { return true; }, .most_delay = plant.periods(0.25)});
+    plant.run_periods(20);
+    const std::uint64_t before = plant.world.machine(0).trips();
+    plant.world.host(plant.world.owner(0).value_or(0)).crash();
+    plant.run_periods(10);
+    return before == 0 && plant.world.machine(0).trips() > 0;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tripped), "tripped");
+}
+
+// kb31-lossy-host-returns.md
+TEST(KnownBugPlacement, ALossyHostDoesNotBecomeAStandbyAgain) {
+  const bool returned = happens(30, [](std::uint64_t seed) {
+    Scenario plant({.standbys = 2, .period = 10ms, .clients = 0}, seed);
+    World& world = plant.world;
+    world.excuse_deadlines();
+    // The sound hosts are taken over until they are shunned, as a lossy one's claims can make them.
+    for (int stall = 0; stall < 14; ++stall) {
+      world.host(world.owner(0).value_or(0)).freeze(plant.periods(2.5));
+      plant.run_periods(6);
+    }
+    world.network().impair({.affects = world.around(bit(2)), .loss = 0.4});
+    const auto has_it = [&] { return world.owner(0) == 2U || has_bit(world.status(0).members, 2); };
+    return world.run_until([&] { return !has_it(); }, 2s) && world.run_until(has_it, 1s);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(returned), "returned");
+}
+
+}  // namespace
+}  // namespace vplc::sim
