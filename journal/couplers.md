@@ -103,6 +103,9 @@ The lock lived in the field's memory, so a restart of the field, or a reboot of 
 
 A field that is killed while its controller is stopped also comes back locked, which errs on the safe side.
 
+That choice failed: no file meant unlocked, so a rename, a full disk or an empty folder each released a tripped machine. The marks are now
+turned round into permits, at the price of one reset at commissioning. See `bugs/n52-stay-safe-starts-without-reset.md`.
+
 ## Latched inputs
 
 A pulse that begins and ends between two scans is missed, and a takeover makes that stretch longer. With `latch`, the coupler counts a bit's edges, and shows each

@@ -52,8 +52,18 @@ So the advice for 2 ms is a longer watchdog. The rule for coming back stayed, si
 
 ## libmodbus
 
-Version 3.1.6 waits with `select`, which cannot take a descriptor above 1,023, and a field has a socket for each segment. Hence the limit
-of 128 devices and 128 segments for a field with devices, which is checked when the description is read.
+The first client was libmodbus 3.1.6, with a relay thread in front of it for units that share a gateway. The field now frames its eight
+functions itself (`gateway/modbus/line.cpp` and `request.cpp`), and takes only constants and messages from the library.
+
+| libmodbus 3.1.6 | What that did |
+|---|---|
+| Waits with `select` | A descriptor above 1,023 aborted the field |
+| Compares neither an answer's unit nor the echo of functions 5 and 6 | Another meter's value became an input, and a refusal passed for `safe` |
+| Reports a maker's own exception code like a broken answer | The device was taken for silent, and its watchdog was fed for good |
+| Sends and waits in one call | Nothing could ask whether outputs were still current once a shared line was free |
+
+A relay for every address could have mended these around the library, with a thread, a socket pair and a second parser of the same frames.
+The tests still run the client against libmodbus and pymodbus servers. The limit of 128 devices stays, since no more have been tried.
 
 ## A block that cannot be made safe
 

@@ -46,5 +46,5 @@ Many gateways take only one or two connections, so the units behind one share it
 | Every unit's request in flight at once | The standard allows it, but a small gateway may serve only one |
 | **One at a time, but overtake after a quarter of the watchdog** | Chosen. Answers are matched by their transaction's number |
 
-Each unit keeps its libmodbus client, on a local socket to one thread that renumbers the frames. A lone device connects directly, as before.
-A unit that gives up closes the shared connection only if no later request was answered, since only then can old outputs still be on their way.
+A relay thread in front of libmodbus did this at first. `modbus.md` says why the field now frames requests itself, and
+`bugs/n59-silent-unit-starves-neighbours.md` when the shared connection is closed.

@@ -1,5 +1,6 @@
 #include "api/backend.hpp"
 
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -85,6 +86,7 @@ class HostBackend final : public Backend {
         report.vacant->push_back({seat.controller, totals_of(seat.activity)});
       } else {
         report.seats.push_back(explain(seat));
+        add_wiring_alarm(seat, report);
       }
     }
     return report;
@@ -113,6 +115,21 @@ class HostBackend final : public Backend {
   [[nodiscard]] deploy::Installer* installer() const override { return installer_; }
 
  private:
+  void add_wiring_alarm(const SeatStatus& seat, client::HostReport& report) const {
+    if (seat.role != replica::Role::owner || !wiring_.contains(seat.controller)) return;
+    const IoMap& io = *wiring_.at(seat.controller);
+    std::vector<std::string_view> names;
+    for (const std::size_t index : Bits(seat.activity.mismatched_couplers & io.all())) {
+      names.push_back(io.couplers[index].name);
+    }
+    if (names.empty()) return;
+    report.alarms.push_back(fmt::format(
+        "the field of {} has another description of {}, so those couplers stay safe, as do later "
+        "ones of their segment. Restart the field or the hosts on the right description",
+        std::ranges::find(plant_.controllers, seat.controller, &plant::Controller::id)->name,
+        fmt::join(names, ", ")));
+  }
+
   [[nodiscard]] client::SeatReport explain(const SeatStatus& seat) const {
     client::SeatReport report{.status = seat, .totals = totals_of(seat.activity)};
     if (seat.role != replica::Role::owner) return report;

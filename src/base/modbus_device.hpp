@@ -1,6 +1,7 @@
 // A Modbus TCP device that stands behind a coupler, as the plant description gives it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/address.hpp"
@@ -67,6 +68,19 @@ struct ModbusDevice {
   std::uint8_t register_function = 0;
   std::uint8_t coil_function = 0;
 
+  [[nodiscard]] bool is_same_unit(const ModbusDevice& other) const {
+    return address == other.address && unit == other.unit;
+  }
+  /// Whether any of it is among the outputs.
+  [[nodiscard]] bool is_written(const ModbusBlock& block) const {
+    return std::ranges::any_of(writes, [&](const ModbusBlock& other) {
+      return other.table == block.table && other.first < block.first + block.count &&
+             block.first < other.first + other.count;
+    });
+  }
+  [[nodiscard]] bool is_written(ModbusSetting setting) const {
+    return is_written(ModbusBlock{ModbusTable::holding_registers, setting.address, 1});
+  }
   bool operator==(const ModbusDevice&) const = default;
 };
 

@@ -145,7 +145,7 @@ const Registration kField({
         {"NAME", &name, "Which of its fields", true},
         {"--record", &record_folder, "Hand every coupler event to a recorder through this folder"},
         {"--data", &data_folder,
-         "Keep the locks of stay_safe couplers here, not in data/field-NAME"},
+         "Keep the state of stay_safe couplers here, not in data/field-NAME"},
         {"--revisions", &revisions_folder, "Read revisions here, not where the description says"},
         {"--cpus", &cpus, "Run a thread on each of these, such as 2-5,8"},
         {"--xdp", &xdp, kXdpHelp},

@@ -30,15 +30,16 @@ void Standing::hear(const Segment& segment) {
   newest = heard.cycle;
 }
 
-bool Departure::is_due(const Standing& standing, bool claimed, Duration watchdog, Instant now) {
+bool Departure::is_due(const Standing& standing, Claim claim, Duration watchdog, Instant now) {
   const bool may_be_awaited = !standing.present && standing.newest_halt == wire::kHaltedForInputs;
   if (standing.driven || may_be_awaited) {
     first_.reset();
     return false;
   }
-  // The change halts it, and no other.
+  // The change halts it, and no other. Another field does not wait for its device.
+  const wire::Cycle scans = claim == Claim::elsewhere ? 1 : kScansToLeaveTheRoster;
   if (standing.applied_halt == wire::kHaltedOnPurpose && standing.newest_halt == wire::kNotHalted &&
-      standing.newest >= standing.applied + kScansToLeaveTheRoster) {
+      standing.newest >= standing.applied + scans) {
     return true;
   }
   if (!first_ || first_->present != standing.present || first_->applied != standing.applied) {
@@ -49,7 +50,8 @@ bool Departure::is_due(const Standing& standing, bool claimed, Duration watchdog
     return standing.newest >=
            std::max(standing.applied + kScansToLeaveTheRoster, first_->newest + kScansToReturn);
   }
-  const Duration patience = standing.present || claimed ? kTimeToReturn : kTimeWithoutIt + watchdog;
+  const Duration patience =
+      standing.present || claim != Claim::none ? kTimeToReturn : kTimeWithoutIt + watchdog;
   return standing.newest >= first_->newest + kScansToLeaveTheRoster && now - since_ >= patience;
 }
 

@@ -22,13 +22,16 @@ struct Standing {
   void hear(const Segment& segment);
 };
 
+/// Whether another coupler is to have its device, at this field or at another.
+enum class Claim : std::uint8_t { none, here, elsewhere };
+
 /// Judges when a coupler that a revision removes may be switched off. The field is not told when
 /// its controller changes programs, and until then the coupler is still needed, and may drop out
 /// and return like any other.
 class Departure {
  public:
-  /// Call now and then. `claimed`: another coupler is to have its device.
-  bool is_due(const Standing& standing, bool claimed, Duration watchdog, Instant now);
+  /// Call now and then.
+  bool is_due(const Standing& standing, Claim claim, Duration watchdog, Instant now);
 
  private:
   /// Since when it has stood so, and how it stood then.

@@ -26,6 +26,12 @@ void EdgeLatch::show(std::span<const std::uint16_t> bits, ByteSpan inputs, Insta
   }
 }
 
+void EdgeLatch::catch_up() {
+  queued_edges_ = {};
+  shown_ = levels_;
+  unconfirmed_ = 0;
+}
+
 void EdgeLatch::confirm(Instant sampled) {
   for (const std::size_t i : Bits(unconfirmed_)) {
     if (sampled >= shown_since_[i]) unconfirmed_ &= ~bit(i);

@@ -16,6 +16,8 @@ class EdgeLatch {
   void show(std::span<const std::uint16_t> bits, ByteSpan inputs, Instant now);
   /// A released scan used the sample taken at `sampled`.
   void confirm(Instant sampled);
+  /// Forgets the edges so far, so that the next sample has the levels as they are.
+  void catch_up();
 
  private:
   std::array<std::uint8_t, kMaxLatchedBits> queued_edges_{};

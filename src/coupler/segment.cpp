@@ -12,6 +12,8 @@ namespace {
 /// Every start begins with a wait for inputs. One that ends within this is still the operator's
 /// start.
 constexpr Duration kLongestHarmlessWait = std::chrono::seconds(2);
+/// Latched edges wait for a controller that is silent this long past the watchdog's time.
+constexpr Duration kLongestTakeover = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -168,7 +170,9 @@ void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
                     const wire::Frame& frame, Instant arrived, Terminals& terminals) {
   Coupler& coupler = couplers_[index];
   expire(wiring, index, arrived, terminals);
+  drop_stale_edges(wiring, index, arrived);
   coupler.halted = frame.halted;
+  coupler.followed_at = arrived;
   if (wiring.couplers[index].stay_safe) {
     const bool waits = frame.halted == wire::kHaltedForInputs;
     if (waits && coupler.locks_at == Instant())
@@ -243,6 +247,7 @@ wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant no
     if (map.latched_bits.empty()) continue;
     EdgeLatch& latch = use_latch(i);
     latch.notice(map.latched_bits, inputs);
+    drop_stale_edges(wiring, i, last_sample_);
     latch.show(map.latched_bits, inputs, last_sample_);
   }
   answer.present = powered_;
@@ -253,6 +258,16 @@ wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant no
 
 void Segment::notice_inputs(const Wiring& wiring, std::size_t coupler, ByteView inputs) {
   use_latch(coupler).notice(wiring.couplers[coupler].latched_bits, inputs);
+}
+
+void Segment::drop_stale_edges(const Wiring& wiring, std::size_t coupler, Instant now) {
+  if (!has_bit(used_latches_, coupler)) return;
+  Coupler& state = couplers_[coupler];
+  if (state.followed_at == Instant()) state.followed_at = now;
+  if (state.halted != wire::kNotHalted ||
+      now - state.followed_at > wiring.couplers[coupler].watchdog + kLongestTakeover) {
+    latches_[coupler].catch_up();
+  }
 }
 
 void Segment::reset(std::size_t coupler) {

@@ -76,6 +76,8 @@ class Segment {
 
   /// Call when a latched input may have changed between two samples.
   void notice_inputs(const Wiring& wiring, std::size_t coupler, ByteView inputs);
+  /// Drops the queued edges if no program is running that would see them in time.
+  void drop_stale_edges(const Wiring& wiring, std::size_t coupler, Instant now);
 
   /// One that is set to stay safe is locked if a controller had it, since it would otherwise start
   /// whenever it came back.
@@ -125,6 +127,8 @@ class Segment {
     /// When a sample first showed that trip.
     Instant trip_shown = kNever;
     Instant expires;
+    /// When it last applied a frame, or else first looked at its latched inputs.
+    Instant followed_at;
     /// While the program waits for inputs: when that locks it, or kNever once it has. Else
     /// Instant().
     Instant locks_at;

@@ -197,15 +197,16 @@ void Bank::rewire(const plant::Controller& controller) {
   set_switches(rig, controller.io.removed & ~services_[rig].couplers, Switch::withdraw);
 }
 
-void Bank::sweep(const DeviceTest& claimed) {
+void Bank::sweep(const ClaimOn& claim_on) {
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
     const IoMap& io = io_of(rig);
     CouplerSet due = 0;
     for (const std::size_t number : Bits(services_[rig].couplers & io.removed)) {
       const ModbusDevice* device = io.device_of(number);
-      if (services_[rig].departures[number].is_due(operator_draft_.standing_of(rig, number),
-                                                   device != nullptr && claimed(*device),
-                                                   io.couplers[number].watchdog, os::now())) {
+      if (services_[rig].departures[number].is_due(
+              operator_draft_.standing_of(rig, number),
+              device != nullptr ? claim_on(*device) : coupler::Claim::none,
+              io.couplers[number].watchdog, os::now())) {
         due |= only(number);
       }
     }
@@ -216,7 +217,7 @@ void Bank::sweep(const DeviceTest& claimed) {
 }
 
 bool Bank::is_leaving(const ModbusDevice& device) const {
-  const auto is_it = [&](const Device& other) { return is_same_unit(other.described, device); };
+  const auto is_it = [&](const Device& other) { return other.described.is_same_unit(device); };
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
     for (const auto& [coupler, other] : services_[rig].devices) {
       if (has_bit(io_of(rig).removed, coupler) && is_it(other)) return true;

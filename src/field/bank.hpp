@@ -10,6 +10,7 @@ namespace vplc::field {
 
 /// Whether something holds for a device.
 using DeviceTest = std::function<bool(const ModbusDevice&)>;
+using ClaimOn = std::function<coupler::Claim(const ModbusDevice&)>;
 /// By the controller's name, why some of its couplers are not in service.
 using Troubles = std::map<std::string, std::string>;
 
@@ -39,9 +40,8 @@ class Bank {
   /// Puts into service what it can of the couplers in use, and notes why it cannot do more. A
   /// device for which `held` holds has to wait.
   void serve(const DeviceTest& held, Troubles& troubles);
-  /// Takes the removed couplers out of service that their controllers have left behind. `claimed`
-  /// says whether a coupler in use has that device.
-  void sweep(const DeviceTest& claimed);
+  /// Takes the removed couplers out of service that their controllers have left behind.
+  void sweep(const ClaimOn& claim_on);
   /// Whether a coupler that is leaving still has this device's address and unit.
   [[nodiscard]] bool is_leaving(const ModbusDevice& device) const;
   /// Whether a device of a coupler that has left is still being made safe.

@@ -7,10 +7,6 @@
 
 namespace vplc::field {
 
-inline bool is_same_unit(const ModbusDevice& one, const ModbusDevice& other) {
-  return one.address == other.address && one.unit == other.unit;
-}
-
 /// Keeps one Modbus device in step with its coupler. Only this thread ever waits for the device.
 class DeviceThread {
  public:

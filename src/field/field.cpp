@@ -97,20 +97,24 @@ bool Field::awaits_name(const plant::Controller& controller) {
 void Field::note_devices(const plant::Plant& plant) {
   devices_.clear();
   for (const plant::Controller& controller : plant.controllers) {
+    const bool here = plant.fields[controller.field].name == name_;
     for (const std::size_t number : Bits(controller.io.in_use())) {
-      if (const ModbusDevice* device = controller.io.device_of(number)) devices_.push_back(*device);
+      if (const ModbusDevice* device = controller.io.device_of(number))
+        devices_.emplace_back(*device, here ? coupler::Claim::here : coupler::Claim::elsewhere);
       // It may trip there.
-      if (plant.fields[controller.field].name != name_)
-        permits_.use_up(machine_of(controller, number));
+      if (!here) permits_.use_up(machine_of(controller, number));
     }
   }
 }
 
 void Field::sweep() {
-  const DeviceTest claimed = [this](const ModbusDevice& device) {
-    return std::ranges::any_of(devices_, std::bind_front(is_same_unit, std::cref(device)));
+  const ClaimOn claim_on = [this](const ModbusDevice& device) {
+    for (const auto& [other, claim] : devices_) {
+      if (other.is_same_unit(device)) return claim;
+    }
+    return coupler::Claim::none;
   };
-  for (Bank& bank : banks_) bank.sweep(claimed);
+  for (Bank& bank : banks_) bank.sweep(claim_on);
   banks_.remove_if([&](const Bank& bank) {
     const auto has_it = [&](const auto& each) { return each.second.bank == &bank; };
     return !bank.is_releasing() && std::ranges::none_of(served_, has_it);

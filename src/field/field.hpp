@@ -65,7 +65,7 @@ class Field {
   /// By the controller's id.
   std::map<std::uint32_t, Served> served_;
   /// The devices that are in use, at any field.
-  std::vector<ModbusDevice> devices_;
+  std::vector<std::pair<ModbusDevice, coupler::Claim>> devices_;
   Troubles awaited_;
   Troubles unserved_;
 };

@@ -311,6 +311,7 @@ Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Readi
       version_->readings[coupler] = *reading;
       follow_devices(wiring, state, now);
       segment_->notice_inputs(wiring, here, reading->inputs);
+      segment_->drop_stale_edges(wiring, here, state.time);
     }
     const Region outputs = io.couplers[coupler].outputs;
     std::copy_n(version_->outputs.begin() + outputs.offset, outputs.size, duty.outputs.begin());

@@ -120,6 +120,18 @@ Bytes initial_image(const Plant& plant, const Controller& controller, const st::
   return image;
 }
 
+/// A stored revision may have such a setup, so it is not refused as the description is read.
+static void check_setups(const Plant& plant, const Controller& controller) {
+  for (const ModbusDevice& device : controller.io.devices) {
+    for (const ModbusSetting setting : device.setup) {
+      if (has_bit(controller.io.removed, device.coupler) || !device.is_written(setting)) continue;
+      refuse(plant, controller,
+             fmt::format("the 'setup' register {} of coupler {} is also one of its outputs",
+                         setting.address, controller.io.couplers[device.coupler].name));
+    }
+  }
+}
+
 std::vector<ProgramPointer> check_programs(const Plant& plant) {
   const std::vector<std::uint32_t> all = plant.all_controllers();
   std::vector<ProgramPointer> programs = compile_programs(plant, all);
@@ -128,6 +140,7 @@ std::vector<ProgramPointer> check_programs(const Plant& plant) {
   for (const std::uint32_t index : all) {
     const std::string cause = find_unstated_word_order(plant.controllers[index], *programs[index]);
     if (!cause.empty()) refuse(plant, plant.controllers[index], cause);
+    check_setups(plant, plant.controllers[index]);
   }
   check_exposed(plant, check_all_links(plant, programs));
   return programs;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kShortestPoll = std::chrono::microseconds(250);
 constexpr Duration kLongestUsualPoll = std::chrono::milliseconds(100);
-/// libmodbus waits with select(), which takes only the first 1,024 descriptors of a process.
+/// Each device has a thread, and no larger field with devices has been tried.
 constexpr std::size_t kMostDevicesOrSegments = 128;
 
 // The limits of Modbus itself.
@@ -69,13 +69,6 @@ ModbusBlock read_block(const Value& value, bool written) {
   return block;
 }
 
-bool is_written(const ModbusDevice& device, const ModbusBlock& block) {
-  return std::ranges::any_of(device.writes, [&](const ModbusBlock& other) {
-    return other.table == block.table && other.first < block.first + block.count &&
-           block.first < other.first + other.count;
-  });
-}
-
 /// `size` is 0 if the coupler states none.
 void fit_size(const Value& where, const std::vector<ModbusBlock>& blocks, std::string_view key,
               std::uint32_t& size) {
@@ -102,7 +95,8 @@ void read_watchdog(const Value& where, const Table& table, ModbusDevice& device)
   if (address && address->node().value<std::string_view>() != "none") {
     if (!address->node().is_integer()) address->expected(R"(a holding register, or "none")");
     device.watchdog_register = read_word(*address);
-    if (is_written(device, {ModbusTable::holding_registers, *device.watchdog_register, 1})) {
+    if (device.is_written(
+            ModbusBlock{ModbusTable::holding_registers, *device.watchdog_register, 1})) {
       address->refuse("the watchdog register is also one of the outputs");
     }
   }
@@ -132,7 +126,7 @@ ModbusDevice read_modbus(const Value& value, CouplerMap& coupler, AddressBook& a
   for (const Value& each : table.list("read")) device.reads.push_back(read_block(each, false));
   for (const Value& each : table.list("write")) {
     const ModbusBlock block = read_block(each, true);
-    if (is_written(device, block)) each.refuse("this block overlaps another that is written");
+    if (device.is_written(block)) each.refuse("this block overlaps another that is written");
     device.writes.push_back(block);
   }
   if (device.reads.empty() && device.writes.empty()) value.refuse("modbus needs 'read' or 'write'");

@@ -1,5 +1,6 @@
 #include "coupler/departure.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace vplc::coupler {
@@ -8,11 +9,11 @@ namespace {
 using namespace std::chrono_literals;
 
 /// How long it takes while the controller goes on scanning, or a minute.
-Duration time_to_leave(Standing standing, bool claimed = false) {
+Duration time_to_leave(Standing standing, Claim claim = Claim::none) {
   Departure departure;
   Duration time{};
   for (standing.newest = 100; time < 1min; time += 100ms, ++standing.newest) {
-    if (departure.is_due(standing, claimed, 200ms, Instant(time))) break;
+    if (departure.is_due(standing, claim, 200ms, Instant(time))) break;
   }
   return time;
 }
@@ -23,11 +24,23 @@ TEST(Departure, ComesSoonForOneThatFramesNoLongerName) {
   EXPECT_EQ(time_to_leave({.present = true, .driven = true, .applied = 100}), 1min);
 }
 
+TEST(Departure, DoesNotKeepADeviceFromAnotherField) {
+  const Standing halted{.present = true, .applied = 99, .applied_halt = wire::kHaltedOnPurpose};
+  EXPECT_EQ(time_to_leave(halted, Claim::elsewhere), 0ms);
+  EXPECT_EQ(time_to_leave(halted, Claim::here), 700ms);
+}
+
 TEST(Departure, LeavesOneThatDroppedOutTimeToReturn) {
   EXPECT_EQ(time_to_leave({.applied = 50, .newest_halt = wire::kHaltedForInputs}), 1min);
   EXPECT_EQ(time_to_leave({.applied = 50}), 10200ms);
-  EXPECT_EQ(time_to_leave({.applied = 50}, true), 2s);
+  EXPECT_EQ(time_to_leave({.applied = 50}, Claim::here), 2s);
   EXPECT_EQ(time_to_leave({.present = true}), 2s);
+}
+
+// journal/bugs/n64-removed-coupler-never-returns.md
+TEST(KnownBugDeparture, WaitsHoweverLongTheOldProgramRunsWithoutIt) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(time_to_leave({.applied = 50}), 1min) << "switched off early",
+                          "switched off early");
 }
 
 }  // namespace

@@ -222,6 +222,22 @@ TEST_F(OneCoupler, ShowsEachLatchedEdgeUntilAReleasedScanHasUsedIt) {
   EXPECT_THAT(levels, ElementsAre(1, 0, 1, 0, 0));
 }
 
+TEST_F(OneCoupler, ReplaysNoLatchedEdgeOfAHaltOrALongSilence) {
+  map.latched_bits = {0};
+  wire::Cycle cycle = 0;
+  for (const bool halted : {true, false}) {
+    ask();
+    release(++cycle, halted);
+    for (const std::uint8_t level : {1, 0, 1, 0}) segment.notice_inputs(wiring, 0, {&level, 1});
+    if (!halted) wait(2s);
+    for (int scan = 0; scan < 4; ++scan) {
+      ask();
+      EXPECT_EQ(shown, 0);
+      release(++cycle);
+    }
+  }
+}
+
 TEST_F(OneCoupler, ACopyCarriesOnAndKeepsNothingOfWhatItReplaced) {
   map.latched_bits = {0};
   for (const std::uint8_t level : {1, 0}) segment.notice_inputs(wiring, 0, {&level, 1});

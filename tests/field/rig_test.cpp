@@ -75,7 +75,8 @@ TEST_F(RigTest, ACouplerIsLeftBehindOnceItIsSafeAndOthersHaveGoneOn) {
   const auto left_behind = [&] {
     unsigned due = 0;
     for (std::size_t i = 0; i < departures.size(); ++i) {
-      if (departures[i].is_due(draft_.standing_of(0, i), false, 20ms, kStart)) due |= bit(i);
+      if (departures[i].is_due(draft_.standing_of(0, i), coupler::Claim::none, 20ms, kStart))
+        due |= bit(i);
     }
     return due;
   };

@@ -81,6 +81,14 @@ TEST_F(Modbus, AVariableOverSeveralRegistersNeedsTheirOrder) {
   EXPECT_EQ(warning(high + ", value_bits = 64", "Level AT %IL0 : LREAL"), "");
 }
 
+TEST_F(Modbus, ACheckRefusesASetupRegisterAmongTheOutputs) {
+  write_file(folder_ / "press.st", "PROGRAM P END_PROGRAM");
+  Plant plant = described(std::string(kHost) + kController);
+  ModbusDevice& device = plant.controllers[0].io.devices[0];
+  device.writes = {{ModbusTable::holding_registers, device.setup[0].address, 1}};
+  EXPECT_THAT([&] { check_programs(plant); }, refuses("is also one of its outputs"));
+}
+
 TEST_F(Modbus, RefusesAFieldWithTooManyDevices) {
   EXPECT_THAT([&] { with_devices(129); }, refuses("at most 128 of them"));
 }

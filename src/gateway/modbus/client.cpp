@@ -30,6 +30,8 @@ std::optional<Bytes> Client::perform(const Request& request, const Wanted& wante
 
 void Client::set_up() {
   for (const ModbusSetting setting : device_.setup) {
+    // An output is given only what the program or `safe` says.
+    if (device_.is_written(setting)) continue;
     try {
       perform(write_request(device_, setting));
     } catch (const Failure& failure) {

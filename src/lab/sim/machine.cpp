@@ -250,7 +250,7 @@ void Machine::sweep() {
     for (const auto& cabinet : cabinets_) standing.hear(cabinet->segment());
     const std::size_t post = io_.segment_of(number);
     standing.look_at(cabinets_[post]->segment(), io_.segments[post].place_of(number));
-    if (departures_[number].is_due(standing, false, io_.couplers[number].watchdog,
+    if (departures_[number].is_due(standing, coupler::Claim::none, io_.couplers[number].watchdog,
                                    Instant(around_.timeline.now()))) {
       in_service_ &= ~only(number);
     }

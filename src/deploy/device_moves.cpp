@@ -1,0 +1,45 @@
+#include "deploy/device_moves.hpp"
+
+#include <fmt/core.h>
+
+namespace vplc::deploy {
+namespace {
+
+struct Use {
+  const ModbusDevice* device;
+  std::string_view controller;
+  std::string_view field;
+};
+
+std::vector<Use> uses_of(const plant::Plant& plant) {
+  std::vector<Use> uses;
+  for (const plant::Controller& controller : plant.controllers) {
+    for (const ModbusDevice& device : controller.io.devices) {
+      if (has_bit(controller.io.removed, device.coupler)) continue;
+      uses.push_back({&device, controller.name, plant.fields[controller.field].name});
+    }
+  }
+  return uses;
+}
+
+}  // namespace
+
+std::vector<std::string> device_moves(const plant::Plant& from, const plant::Plant& to) {
+  std::vector<std::string> lines;
+  const std::vector<Use> earlier = uses_of(from);
+  for (const Use& use : uses_of(to)) {
+    for (const Use& old : earlier) {
+      // A controller that changes fields is stopped, so both send only safe values.
+      if (old.field == use.field || old.controller == use.controller) continue;
+      if (!old.device->is_same_unit(*use.device)) continue;
+      lines.push_back(fmt::format(
+          "the device at {} would have two masters, the fields '{}' and '{}'. Remove it from {} in "
+          "one deploy, and add it to {} in the next",
+          format_address(use.device->address), old.field, use.field, old.controller,
+          use.controller));
+    }
+  }
+  return lines;
+}
+
+}  // namespace vplc::deploy

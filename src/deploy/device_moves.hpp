@@ -1,0 +1,11 @@
+#pragma once
+
+#include "plant/plant.hpp"
+
+namespace vplc::deploy {
+
+/// A line for each Modbus device that would pass to another controller at another field. Fields do
+/// not hear of each other, so it would have two masters for a time.
+std::vector<std::string> device_moves(const plant::Plant& from, const plant::Plant& to);
+
+}  // namespace vplc::deploy

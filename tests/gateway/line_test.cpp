@@ -1,0 +1,192 @@
+// The Modbus client against a gateway that misbehaves.
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "gateway/modbus/make_safe.hpp"
+
+namespace vplc::modbus {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr Duration kShort = 300ms;
+constexpr Duration kLong = 60s;
+/// In a frame.
+constexpr std::size_t kUnit = 6;
+constexpr std::size_t kFunction = 7;
+constexpr std::size_t kAddress = 8;
+
+/// It takes one connection at a time, and only requests of 12 bytes, which it echoes.
+class Gateway : public testing::Test {
+ protected:
+  Gateway() : listener_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    sockaddr_in bound{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof bound;
+    os::checked(bind(listener_.get(), reinterpret_cast<sockaddr*>(&bound), size), "bind");
+    getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&bound), &size);
+    listen(listener_.get(), 4);
+    for (std::uint8_t number = 0; number < units_.size(); ++number) {
+      units_[number] = {.address = {INADDR_LOOPBACK, ntohs(bound.sin_port)},
+                        .unit = number,
+                        .writes = {{ModbusTable::coils, 0, 4}},
+                        .watchdog_register = 9,
+                        .coil_function = 5};
+    }
+  }
+  ~Gateway() override { shutdown(listener_.get(), SHUT_RDWR); }
+
+  /// `edit` may change an answer, or empty it.
+  void serve(std::function<void(Bytes&)> edit) {
+    thread_ = std::jthread([this, edit = std::move(edit)] {
+      while (const os::Descriptor peer{accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)}) {
+        ++connections_;
+        for (Bytes frame(12); recv(peer.get(), frame.data(), 12, MSG_WAITALL) == 12;) {
+          Bytes answer = frame;
+          edit(answer);
+          ++requests_;
+          requests_.notify_all();
+          send(peer.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
+        }
+      }
+    });
+  }
+
+  SafeAttempt try_safe(Duration timeout) {
+    return make_safe(units_[1], Bytes{0},
+                     [&] { return std::make_unique<Client>(units_[1], timeout); });
+  }
+
+  os::Descriptor listener_;
+  std::array<ModbusDevice, 4> units_;
+  std::atomic<int> connections_ = 0;
+  std::atomic<int> requests_ = 0;
+  std::array<std::atomic<bool>, 4> asked_for_{};
+  std::jthread thread_;
+};
+
+void silence_unit_1(Bytes& answer) {
+  if (answer[kUnit] == 1) answer.clear();
+}
+
+TEST_F(Gateway, IsAskedForEveryCoilPastOneThatItDoesNotAnswer) {
+  serve([&](Bytes& answer) {
+    asked_for_.at(word_at(answer, kAddress)) = true;
+    if (word_at(answer, kAddress) == 1) answer.clear();
+  });
+  const SafeAttempt attempt = try_safe(2s);
+  EXPECT_THAT(attempt.failure, HasSubstr("coils 1 to 1"));
+  EXPECT_TRUE(attempt.answered);
+  EXPECT_TRUE(asked_for_[2] && asked_for_[3]);
+}
+
+TEST_F(Gateway, HasRefusedIfItsEchoDiffers) {
+  serve([](Bytes& answer) { answer[10] = 0xff; });
+  const SafeAttempt attempt = try_safe(kLong);
+  EXPECT_THAT(attempt.failure, HasSubstr("does not repeat the request"));
+  EXPECT_TRUE(attempt.answered);
+}
+
+TEST_F(Gateway, HasAnsweredIfItRefusesWithACodeOfItsOwn) {
+  serve([](Bytes& answer) {
+    answer.resize(9);
+    answer[5] = 3;
+    answer[kFunction] |= 0x80;
+    answer[8] = 0x22;
+  });
+  const SafeAttempt attempt = try_safe(kLong);
+  EXPECT_THAT(attempt.failure, HasSubstr("exception 34"));
+  EXPECT_TRUE(attempt.answered);
+}
+
+TEST_F(Gateway, CannotAnswerForOneUnitWithAnother) {
+  serve([](Bytes& answer) { answer[kUnit] = answer[kUnit] == 1 ? 2 : 255; });
+  EXPECT_THROW(Client(units_[1], kShort).feed_watchdog(), Failure);
+  EXPECT_NO_THROW(Client(units_[3], kLong).feed_watchdog());
+}
+
+TEST_F(Gateway, GetsNoRequestThatIsNoLongerWanted) {
+  serve([](Bytes&) {});
+  Client client(units_[1], kLong);
+  EXPECT_FALSE(client.write(Bytes{0x0f}, [&] { return requests_ < 2; }));
+  EXPECT_EQ(requests_, 2);
+}
+
+TEST_F(Gateway, GetsNoSetupForAnOutput) {
+  serve([](Bytes&) {});
+  units_[1].writes = {{ModbusTable::holding_registers, 4, 2}};
+  units_[1].setup = {{5, 200}, {6, 200}};
+  Client(units_[1], kLong).set_up();
+  EXPECT_EQ(requests_, 1);
+}
+
+TEST_F(Gateway, KeepsItsOneConnectionForAUnitThatOutwaitsASilentOne) {
+  serve(silence_unit_1);
+  Client patient(units_[2], kLong, kLong);
+  patient.feed_watchdog();
+  auto silent = std::async(std::launch::async, [&] { Client(units_[1], 2s).feed_watchdog(); });
+  requests_.wait(1);
+  EXPECT_NO_THROW(patient.feed_watchdog());
+  EXPECT_THROW(silent.get(), Failure);
+  EXPECT_EQ(connections_, 1);
+}
+
+TEST_F(Gateway, IsConnectedAgainOnceAllItsUnitsAreSilent) {
+  serve([&](Bytes& answer) {
+    if (connections_ == 1) answer.clear();
+  });
+  Client first(units_[1], kShort);
+  Client second(units_[2], kShort);
+  EXPECT_THROW(first.feed_watchdog(), Failure);
+  EXPECT_THROW(second.feed_watchdog(), Failure);
+  EXPECT_NO_THROW(Client(units_[1], kLong).feed_watchdog());
+}
+
+TEST_F(Gateway, CostsAnExchangeItsPatienceOnlyOnce) {
+  serve(silence_unit_1);
+  Line::User hasty(units_[2].address, 2, kLong);
+  auto silent = std::async(std::launch::async, [&] { Client(units_[1], 3s).feed_watchdog(); });
+  requests_.wait(0);
+  Duration patience = 1ms;
+  EXPECT_TRUE(hasty.ask(write_request(units_[2], {}).data, patience, {}));
+  EXPECT_EQ(patience, Duration());
+}
+
+TEST_F(Gateway, GetsNoTransactionNumberThatIsStillAwaited) {
+  std::atomic<int> awaited = -1;
+  std::atomic<int> repeats = 0;
+  serve([&](Bytes& answer) {
+    const int number = word_at(answer, 0);
+    if (answer[kUnit] == 3) answer[2] = 0xff;  // That ends the connection.
+    if (number == awaited) ++repeats;
+    if (answer[kUnit] == 1) awaited = number;
+    silence_unit_1(answer);
+  });
+  Client busy(units_[2], kLong);
+  auto silent = std::async(std::launch::async, [&] { Client(units_[1], 1h).feed_watchdog(); });
+  requests_.wait(0);
+  for (int i = 0; i <= UINT16_MAX; ++i) busy.feed_watchdog();
+  EXPECT_THROW(Client(units_[3], kLong).feed_watchdog(), Failure);
+  EXPECT_THROW(silent.get(), Failure);
+  EXPECT_EQ(repeats, 0);
+}
+
+TEST_F(Gateway, IsReachedOnADescriptorThatSelectCouldNotTake) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  std::vector<os::Descriptor> taken;
+  while (taken.empty() || taken.back().get() < FD_SETSIZE)
+    taken.emplace_back(os::checked(dup(listener_.get()), "dup"));
+  serve([](Bytes&) {});
+  EXPECT_EQ(try_safe(kLong).failure, "");
+}
+
+}  // namespace
+}  // namespace vplc::modbus
