@@ -110,12 +110,12 @@ void Crews::close(std::size_t rig, std::size_t post) {
     later_changed_ = true;
     return;
   }
-  if (first_->xdp) first_->xdp->steering().release(port->socket().address());
+  if (first_ != nullptr && first_->xdp) first_->xdp->steering().release(port->socket().address());
   // Workers hold the descriptor's number, so it is made to stand for a socket that hears nothing.
   const os::Descriptor deaf(
       os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
   os::checked(dup3(deaf.get(), port->socket().descriptor(), O_CLOEXEC), "dup3");
-  if (--open_first_ports_ > 0) return;
+  if (!started_ || --open_first_ports_ > 0) return;
   dismiss(first_);
   first_ports_.clear();
 }
@@ -123,6 +123,7 @@ void Crews::close(std::size_t rig, std::size_t post) {
 void Crews::settle() {
   const auto addresses = [](auto& ports) {
     std::vector<Port*> all;
+    all.reserve(ports.size());
     for (Port& port : ports) all.push_back(&port);
     return all;
   };

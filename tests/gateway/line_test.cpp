@@ -31,9 +31,9 @@ class Gateway : public testing::Test {
     os::checked(bind(listener_.get(), reinterpret_cast<sockaddr*>(&bound), size), "bind");
     getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&bound), &size);
     listen(listener_.get(), 4);
-    for (std::uint8_t number = 0; number < units_.size(); ++number) {
+    for (std::size_t number = 0; number < units_.size(); ++number) {
       units_[number] = {.address = {INADDR_LOOPBACK, ntohs(bound.sin_port)},
-                        .unit = number,
+                        .unit = static_cast<std::uint8_t>(number),
                         .writes = {{ModbusTable::coils, 0, 4}},
                         .watchdog_register = 9,
                         .coil_function = 5};
