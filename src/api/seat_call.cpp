@@ -25,7 +25,6 @@ using replica::ForceCommand;
 using replica::Outcome;
 using replica::Role;
 using replica::RunCommand;
-using replica::RunState;
 using Kind = replica::Request::Kind;
 
 /// How long a request may take besides its wait for the next scans. A restart spends a second on
@@ -137,22 +136,21 @@ class SeatCall {
 
   client::Reply read() {
     std::vector<st::Tag> tags;
-    std::uint32_t start = st::kMaxImageBytes;
-    std::uint32_t end = 0;
+    const auto request = new_request(Kind::read);
     std::size_t bytes = 0;
     for (const std::string& name : call_.tags) {
       const Region region = tags.emplace_back(program_.find_tag(name)).region;
-      start = std::min(start, region.offset);
-      end = std::max(end, region.end());
+      request->more_regions.push_back(region);
       bytes += region.size;
     }
     client::check_tag_bytes(bytes);
-    Bytes memory;
-    client::Reply reply = fetch({start, end - start}, memory);
+    request->bytes.resize(bytes);
+    client::Reply reply = perform(request);
     if (!reply.done()) return reply;
+    ByteView rest = request->bytes;
     for (const st::Tag& tag : tags) {
-      reply.values.push_back(program_.format(
-          tag, ByteView(memory).subspan(tag.region.offset - start, tag.region.size)));
+      reply.values.push_back(program_.format(tag, rest.first(tag.region.size)));
+      rest = rest.subspan(tag.region.size);
     }
     return reply;
   }
@@ -163,9 +161,24 @@ class SeatCall {
     for (const auto& [name, value] : assignments) {
       const st::Tag tag = writable_tag(name);
       client::check_tag_bytes(bytes += tag.region.size);
+      const std::size_t start = patches.size();
       append_value(patches, tag, value);
+      require_no_link(tag, ByteView(patches).subspan(start));
     }
     return change(std::move(patches), RunCommand::none);
+  }
+
+  /// The link would overwrite that part before the program saw it.
+  void require_no_link(const st::Tag& tag, ByteView patches) const {
+    for (wire::Reader reader(patches); program_.links() != nullptr && reader.more();) {
+      wire::Patch patch;
+      reader(patch);
+      const Region region{patch.offset, static_cast<std::uint32_t>(patch.bytes.size())};
+      if (const std::string* part = st::linked_within(program_, {region, patch.mask})) {
+        throw InputError(fmt::format(
+            "{} cannot be given this value: a link writes {}. Leave it out", tag.name, *part));
+      }
+    }
   }
 
   [[nodiscard]] st::Tag writable_tag(const std::string& name) const {
@@ -269,9 +282,12 @@ class SeatCall {
     if (before.lacks_inputs) {
       return saying(
           reply,
-          fmt::format("Not running yet. It will run by itself once these couplers answer: {}",
-                      names_where(~before.valid_couplers, &CouplerMap::is_vital)));
+          fmt::format(
+              "Not running yet. It will run by itself once these couplers answer: {}",
+              names_where(~before.valid_couplers,
+                          before.unrun ? &CouplerMap::is_needed_to_start : &CouplerMap::is_vital)));
     }
+    if (before.halts.standby) return saying(reply, "Not running yet. It waits for a standby.");
     if (!before.halts.by_operator) return saying(reply, controller_.name + " is running already.");
     return saying(reply, before.unrun
                              ? "Started. It was restarted while it was stopped, so only its "
@@ -439,7 +455,13 @@ class SeatCall {
   /// Every change goes through here. `make` is to perform the request.
   client::Reply submit(const std::shared_ptr<host::Call>& request,
                        const std::function<client::Reply()>& make) {
-    request->id = client::fingerprint(call_);
+    // A repeat may spell its tag in another way. Or it may be the program that does, since a
+    // deploy.
+    const std::string spelt = call_.tags.empty() ? "" : program_.find_tag(call_.tags.front()).name;
+    request->id = client::fingerprint(call_, spelt);
+    if (!spelt.empty() && spelt != call_.tags.front()) {
+      request->alias = client::fingerprint(call_, call_.tags.front());
+    }
     request->anchor = call_.anchor;
     if (is_expired(call_)) return expired();
     if (call_.expires) {

@@ -34,11 +34,10 @@ void take_anchor_from_id(Call& call) {
   }
 }
 
-std::uint64_t fingerprint(const Call& call) {
+std::uint64_t fingerprint(const Call& call, std::string_view tag) {
   // The first attempt at a resume may be a restart, and its repeat finds the controller running.
   const Verb verb = is_restart(call.verb) ? Verb::resume : call.verb;
-  const std::string text = fmt::format("{} {} {}\n{}", call.id, name_of(verb),
-                                       call.tags.empty() ? "" : call.tags.front(), call.value);
+  const std::string text = fmt::format("{} {} {}\n{}", call.id, name_of(verb), tag, call.value);
   std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
                      text.size(), nullptr, 0);

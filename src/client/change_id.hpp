@@ -17,7 +17,8 @@ std::string id_to_repeat(const Call& call);
 void take_anchor_from_id(Call& call);
 
 /// What the copies remember a change by. It covers the content, so that an id used again for
-/// another value is not mistaken for a retry and confirmed unwritten. Never 0.
-std::uint64_t fingerprint(const Call& call);
+/// another value is not mistaken for a retry and confirmed unwritten. Never 0. `tag` is its tag, if
+/// it has one, in the spelling that is to count.
+std::uint64_t fingerprint(const Call& call, std::string_view tag = {});
 
 }  // namespace vplc::client

@@ -86,14 +86,18 @@ class Request {
 
   /// Read: the part of the program's image to copy into `bytes`, which must be that large.
   Region region;
+  /// Read: further parts, which are copied after it, one after another.
+  std::vector<Region> more_regions;
   std::optional<Sampling> sampling;
   /// Write: a run of wire::Patch.
   Bytes bytes;
   /// Write and restart: chosen at random by the client, and not 0.
   std::uint64_t id = 0;
+  /// Write: another id that an earlier attempt may have had, or 0.
+  std::uint64_t alias = 0;
   /// Write: a SeatStatus::anchor from before the first attempt with this id.
   std::optional<std::uint64_t> anchor;
-  /// Write: it is not made unless it has entered a scan by then.
+  /// Write and restart: it is not made unless it has entered a scan, or been begun, by then.
   Instant enter_by = kNever;
   RunCommand command = RunCommand::none;
   /// Write: what to do with `force_entry`.

@@ -2,6 +2,7 @@
 
 #include "replica/io/outbox.hpp"
 #include "replica/lane.hpp"
+#include "replica/state/old_ids.hpp"
 #include "schedule/detector.hpp"
 #include "schedule/field_pace.hpp"
 #include "schedule/lag.hpp"
@@ -56,6 +57,7 @@ struct Services {
   schedule::Paths paths;
   schedule::Lag lag;
   schedule::FieldPace field_pace;
+  OldIds old_ids;
 };
 
 }  // namespace vplc::replica

@@ -148,6 +148,21 @@ const Feed* feed_of(const Program& program, const Tag& tag) {
   return nullptr;
 }
 
+const std::string* linked_within(const Program& program, const LinkEnd& bits) {
+  if (program.links() == nullptr) return nullptr;
+  const auto meets = [&](const LinkEnd& end) {
+    return end.region.offset < bits.region.end() && bits.region.offset < end.region.end() &&
+           (bits.mask & end.mask) != 0;
+  };
+  for (const Feed& feed : program.links()->feeds) {
+    for (const Inlet& inlet : feed.inlets) {
+      if (meets(inlet.end)) return &inlet.name;
+      if (inlet.valid && meets(*inlet.valid)) return &inlet.valid_name;
+    }
+  }
+  return nullptr;
+}
+
 LinkEnd link_end_of(const Tag& tag) {
   return {tag.region, static_cast<std::uint8_t>(tag.bit ? 1 << *tag.bit : 0xff)};
 }

@@ -83,6 +83,8 @@ std::vector<std::string> senders_of(const Program& program, std::uint64_t feeds)
 
 /// The feed that writes all of that variable, or null.
 const Feed* feed_of(const Program& program, const Tag& tag);
+/// The name of a variable that a link writes and that has any of those bits, or null.
+const std::string* linked_within(const Program& program, const LinkEnd& bits);
 
 LinkEnd link_end_of(const Tag& tag);
 /// Equal for two types only if a link may join them: same layout, ranges and names of members.

@@ -32,8 +32,11 @@ struct FakeController {
     request.scan = {wire::Epoch{8}, ++cycle};
     request.copies = copies;
     if (request.kind == replica::Request::Kind::read) {
-      std::copy_n(image.begin() + request.region.offset, request.region.size,
-                  request.bytes.begin());
+      auto into = std::copy_n(image.begin() + request.region.offset, request.region.size,
+                              request.bytes.begin());
+      for (const Region region : request.more_regions) {
+        into = std::copy_n(image.begin() + region.offset, region.size, into);
+      }
     } else if (outcome != Outcome::busy && writes.insert(request.id).second) {
       wire::apply_patches(request.bytes, image, [](Region) {});
     }

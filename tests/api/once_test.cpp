@@ -132,6 +132,23 @@ TEST_F(OnceTest, SeveralTagsAreOneChangeOrNone) {
               testing::ElementsAre("3", "TRUE", "TRUE"));
 }
 
+TEST_F(OnceTest, ARepeatMaySpellItsTagInAnotherWay) {
+  for (const char* tag : {"recipe[ 1+1 ]", "Recipe[2]", "RECIPE[2]"}) {
+    EXPECT_TRUE(client_.write(kMixer, tag, "9", "mine", kPatient).done());
+  }
+  EXPECT_EQ(writes_applied(), 1);
+}
+
+TEST_F(OnceTest, AReadCopiesNothingBetweenItsTags) {
+  std::size_t copied = 0;
+  with_mixer([&](FakeController& mixer) {
+    mixer.on_request = [&](const replica::Request& request) { copied = request.bytes.size(); };
+  });
+  EXPECT_THAT(client_.read(kMixer, {"Recipe[16384]", "Target", "Recipe[1]"}, kPatient).values,
+              testing::ElementsAre("0", "7", "0"));
+  EXPECT_EQ(with_mixer([&](FakeController&) { return copied; }), 12);
+}
+
 TEST_F(OnceTest, ARestartIsOpenAtOneHostAtATime) {
   give_to(wire::kNoSeat);
   std::atomic<int> restarts = 0;

@@ -139,9 +139,22 @@ TEST_F(RunningPlant, ARestartNeitherStartsAStoppedProgramNorClearsAFault) {
   }
 }
 
+TEST_F(RunningPlant, ARepeatedResumeLeavesAStoppedControllerStopped) {
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  for (std::uint32_t host = 0; host < 3; ++host) kill(host);
+  for (std::uint32_t host = 0; host < 3; ++host) start(host);
+  ASSERT_TRUE(becomes(client::State::lost));
+  client::Caller caller(plant_, plant::Access::operate);
+  const client::Call resume{.verb = client::Verb::resume, .id = "same"};
+  ASSERT_TRUE(eventually([&] { return caller.call(resume, kPatient).done(); }));
+  ASSERT_TRUE(becomes(client::State::stopped));
+  EXPECT_THAT(caller.call(resume, kPatient).message, HasSubstr("mixer is stopped"));
+  EXPECT_THAT(read({"Scans"}), ElementsAre("0"));
+}
+
 TEST_F(RunningPlant, ARepeatSaysWhatHasBecomeOfItsChange) {
   client::Caller caller(plant_, plant::Access::operate);
-  const auto call = [&](client::Verb verb, std::vector<std::string> tags = {}) {
+  const auto call = [&](client::Verb verb, const std::vector<std::string>& tags = {}) {
     const client::Reply reply = caller.call(
         {.verb = verb, .tags = tags, .value = tags.empty() ? "" : "5", .id = "same"}, kPatient);
     EXPECT_TRUE(reply.done()) << reply.message;

@@ -89,6 +89,21 @@ class CommandsTest(CallsCase):
         self.assertRegex(self.run_vplc("status", self.plant).stdout, r"host03 +\S+ +unknown")
 
 
+class LinkTest(CallsCase):
+    size = ["--hosts", "3", "--controllers", "100ms=2", "--couplers", "2"]
+
+    def test_a_target_cannot_be_written_by_way_of_what_it_is_part_of(self):
+        self.edit(1, "Row : ARRAY[1..2] OF DINT; Fine : BOOL;")
+        link = f'from = "{self.controllers[1]}.Ticks"\nto = "{self.name}.Row[2]"\nvalid = "Fine"'
+        self.plant.write_text(f"{self.plant.read_text()}\n[[link]]\n{link}\n")
+        self.up()
+        refused = self.run_vplc("write", self.plant, self.name, "Row", "[5, 6]", statuses=(2,))
+        self.assertIn("a link writes Row[2]", refused.stderr)
+        self.assertEqual(self.read(self.name, "Row[1]"), 0)
+        self.run_vplc("write", self.plant, self.name, "Row", "[5]")
+        self.assertEqual(self.read(self.name, "Row[1]"), 5)
+
+
 class ReaderTest(CallsCase, test_out_of_reach.OutOfReachCase):
     size = ["--hosts", "4", "--controllers", "100ms=1", "--couplers", "2"]
 

@@ -1,4 +1,7 @@
 // Writes that are repeated with the same id.
+#include <gtest/gtest-spi.h>
+
+#include "replica/state/old_ids.hpp"
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -52,6 +55,57 @@ TEST(Retry, WithAnAnchorIsNotMadeOnceItsIdMayHaveBeenForgotten) {
     EXPECT_EQ(attempt(plant, 2, stop), Outcome::forgotten);
     EXPECT_FALSE(plant.world.status(0).halts.by_operator);
     EXPECT_FALSE(write(plant, 2).repeated);
+  }
+}
+
+void turn_the_ring(Scenario& plant) {
+  for (std::size_t count = 0; count < 2 * replica::kRememberedWrites; ++count) {
+    write(plant, plant.world.random().next() | 1);
+  }
+}
+
+TEST(Retry, IsKnownLongAfterTheLedgerHasForgottenItEvenByTheStandby) {
+  Scenario plant({.clients = 0});
+  write(plant, 2);
+  turn_the_ring(plant);
+  EXPECT_TRUE(write(plant, 2).repeated);
+  plant.host(0).crash();
+  ASSERT_TRUE(plant.becomes_healthy());
+  EXPECT_TRUE(write(plant, 2).repeated);
+  EXPECT_FALSE(write(plant, 4).repeated);
+}
+
+TEST(Retry, IsNotMadeAgainByAPrimaryThatWasFrozenWhileItWasForgotten) {
+  Scenario plant({.clients = 0});
+  write(plant, 2);
+  plant.host(0).freeze(5s);
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.owner(0) == 1; }, 1s));
+  turn_the_ring(plant);
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
+  EXPECT_EQ(attempt(plant, 2, [](Request&) {}), Outcome::forgotten);
+}
+
+TEST(KnownBugRetry, IsNotKnownToAPrimaryThatWasDownWhileItWasForgotten) {
+  Scenario plant({.clients = 0});
+  write(plant, 2);
+  plant.host(0).crash();
+  ASSERT_TRUE(plant.becomes_healthy());
+  turn_the_ring(plant);
+  plant.host(0).start();
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
+  const bool repeated = write(plant, 2).repeated;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repeated) << "it counted twice", "it counted twice");
+}
+
+TEST(OldIds, HasExactlyTheLatest) {
+  constexpr std::uint32_t kKept = replica::OldIds::kKept;
+  replica::OldIds ids;
+  EXPECT_FALSE(ids.has(0));
+  Random random(1);
+  std::vector<std::uint64_t> keys(2 * kKept + 5);
+  for (std::uint64_t& key : keys) ids.add(key = random.next());
+  for (std::size_t at = 0; at < keys.size(); ++at) {
+    ASSERT_EQ(ids.has(keys[at]), at + kKept >= keys.size()) << at;
   }
 }
 

@@ -11,6 +11,7 @@ namespace vplc::replica {
 namespace {
 
 using MaybeOutcome = std::optional<Outcome>;
+using Past = WriteDates::Past;
 
 bool fits(const Request& request, const Ledger& ledger) {
   if (request.change) return request.change->to == ledger.edition;
@@ -30,6 +31,16 @@ bool writes_values(const Request& request) {
          !request.bytes.empty();
 }
 
+Past past_of(const Request& request, Image& image) {
+  const Ledger& ledger = image.ledger();
+  if (std::ranges::find(ledger.writes, request.id) != ledger.writes.end()) return Past::made;
+  const Past past = image.write_dates().past_of(request.id);
+  if (past != Past::unseen || request.alias == 0) return past;
+  return std::ranges::count(ledger.writes, request.alias) > 0
+             ? Past::made
+             : image.write_dates().past_of(request.alias);
+}
+
 /// For a write whose id the ledger lacks.
 MaybeOutcome refusal_of(const Request& request, const Ledger& ledger) {
   if (request.anchor && !has_anchor(ledger, *request.anchor)) return Outcome::forgotten;
@@ -37,11 +48,15 @@ MaybeOutcome refusal_of(const Request& request, const Ledger& ledger) {
   return std::nullopt;
 }
 
-void take_sample(Image& image, Sampling& sampling, std::uint8_t* into) {
-  for (const Region region : sampling.regions) {
+void copy_regions(Image& image, std::span<const Region> regions, std::uint8_t* into) {
+  for (const Region region : regions) {
     copy_bytes(image.program().subspan(region.offset, region.size), into);
     into += region.size;
   }
+}
+
+void take_sample(Image& image, Sampling& sampling, std::uint8_t* into) {
+  copy_regions(image, sampling.regions, into);
   for (const std::size_t coupler : Bits(sampling.silent_couplers)) {
     if (image.valid_for(coupler) > 0) sampling.silent_couplers &= ~only(coupler);
   }
@@ -127,8 +142,10 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
   for (Entry& entry : entries()) {
     Request& request = *entry.request;
     if (entry.stage != Stage::waiting || request.kind != Request::Kind::write) continue;
-    request.repeated = std::ranges::find(ledger.writes, request.id) != ledger.writes.end();
-    entry.refusal = request.repeated ? std::nullopt : refusal_of(request, ledger);
+    const Past past = past_of(request, image);
+    request.repeated = past == Past::made;
+    entry.refusal = past == Past::unseen ? refusal_of(request, ledger) : std::nullopt;
+    if (past == Past::perhaps_made) entry.refusal = Outcome::forgotten;
     if (entry.refusal) continue;
     if (!request.repeated && request.force_command != ForceCommand::none) {
       request.force_refused = !change_forces(image, request.force_command, request.force_entry);
@@ -172,6 +189,7 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
     request.copies = copies;
     copy_bytes(image.program().subspan(request.region.offset, request.region.size),
                request.bytes.data());
+    copy_regions(image, request.more_regions, request.bytes.data() + request.region.size);
     if (request.sampling) take_sample(image, *request.sampling, request.bytes.data());
     request.forces.resize(std::min<std::size_t>(request.forces.size(), image.ledger().force_count));
     std::copy_n(image.ledger().forces.begin(), request.forces.size(), request.forces.begin());

@@ -13,6 +13,7 @@ Copy::Copy(Context& seat_context, Storage& seat_storage)
       releaser(context, image),
       planner(context),
       life(context.services.draw_life()) {
+  image.write_dates().keep_in(context.services.old_ids, context.spec.id);
   reserve();
 }
 

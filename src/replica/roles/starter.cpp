@@ -263,6 +263,7 @@ void Starter::conclude(Instant now) {
     return;
   }
   if (leave == StartLeave::needs_consent) return pause(now + kLostPause, Outcome::needs_consent);
+  if (request_ != nullptr && now > request_->enter_by) return pause(now, Outcome::expired);
   if (is_repeat()) {
     request_->repeated = true;
     return pause(now + kLostPause, Outcome::done);

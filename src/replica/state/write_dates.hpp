@@ -1,31 +1,31 @@
 #pragma once
 
 #include "replica/state/ledger.hpp"
+#include "replica/state/old_ids.hpp"
 
 namespace vplc::replica {
 
-/// The scan that each of the ledger's remembered writes entered, as far as this copy saw it
-/// happen. The ledger has no room for them.
+/// What the ledger has no room for, as far as this copy saw it happen: the scan that each of its
+/// remembered writes entered, and the ids that it has forgotten.
 class WriteDates {
  public:
+  enum class Past : std::uint8_t { unseen, made, perhaps_made };
+
+  /// Before any other call. `old_ids` must outlive this.
+  void keep_in(OldIds& old_ids, std::uint32_t controller) {
+    old_ids_ = &old_ids;
+    controller_ = controller;
+  }
+
   /// The ledger is now that of `scan`. `is_next`: it came from the last one by that scan alone.
   void follow(const Ledger& ledger, ScanId scan, bool is_next) {
-    if (is_next && ledger.write_count == write_count_) return;
-    write_count_ = ledger.write_count;
-    for (std::size_t slot = 0; slot < dates_.size(); ++slot) {
-      Date& date = dates_[slot];
-      // After a jump, the same write may have entered another history at another time.
-      if (!is_next || date.id != ledger.writes[slot]) {
-        date = {ledger.writes[slot], is_next ? scan : ScanId{}};
-      }
-    }
+    if (!is_next || ledger.write_count != write_count_) take_news(ledger, scan, is_next);
   }
 
   /// None if it is not known.
-  [[nodiscard]] ScanId of(std::uint64_t id) const {
-    const auto* const found = std::ranges::find(dates_, id, &Date::id);
-    return found != dates_.end() ? found->scan : ScanId{};
-  }
+  [[nodiscard]] ScanId of(std::uint64_t id) const;
+  /// For an id that the ledger lacks.
+  [[nodiscard]] Past past_of(std::uint64_t id) const;
 
  private:
   struct Date {
@@ -33,7 +33,14 @@ class WriteDates {
     ScanId scan;
   };
 
+  void take_news(const Ledger& ledger, ScanId scan, bool is_next);
+  void keep_forgotten(const Ledger& ledger, bool is_next);
+  [[nodiscard]] std::uint64_t key_of(std::uint64_t id, Past past) const;
+
   std::uint64_t write_count_ = 0;
+  OldIds* old_ids_ = nullptr;
+  std::uint32_t controller_ = 0;
+  Duration run_began_{};
   std::array<Date, kRememberedWrites> dates_{};
 };
 
