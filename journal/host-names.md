@@ -18,4 +18,4 @@ Segments and Modbus devices follow the same rule. A map of couplers is compared 
 an address keeps its name, and two are equal by name while either lacks its number. The seat then takes the number with an offer, and keeps running.
 A device's own thread looks its name up. A field cannot listen at a name with no address, so it leaves that controller out and tries again every second.
 
-Still open: a name that moves to another address needs a restart of the hosts.
+Hosts also ask again for eight of the other hosts' names each second, and follow one that has moved. A host's own name, and those of segments, still need a restart: sockets are bound to them.

@@ -60,7 +60,7 @@ start if they run one. If none of them answers either, it cannot know.
 ## What is refused
 
 - **A seat more, for a new host.** The count is in the fingerprint that copies compare before they pair, and in every majority. It needs
-  agreement on when the count changes.
+  agreement on when the count changes. So it changes only [while the controller is stopped](revisions.md#the-number-of-seats).
 - **Other settings for a running controller's coupler.** It can [gain and lose couplers](couplers.md), but one that changes must reboot.
 - **Removing a running controller.** A table deleted by mistake must not stop a line.
 

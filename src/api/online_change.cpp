@@ -92,9 +92,8 @@ client::Reply plan_change(const Backend& backend, const plant::Controller& contr
         host::edition_of(next).id, st::plan_online_change(*running.program, *next.program)});
     if (change.to == request.edition) return client::Reply{.result = client::Result::done};
     if (seat.forces > 0) return refusal(controller.name + " has forces. Release them first");
-    if (!change.plan.risks().empty() && !target->accepts_loss) {
-      return refusal("the revision was not recorded with --accept-loss, and " +
-                     change.plan.risks().front());
+    if (const auto risks = target->consent.beyond(change.plan.risks()); !risks.empty()) {
+      return refusal("no deploy with --accept-loss has shown that " + risks.front());
     }
     return client::Reply{.result = client::Result::done};
   });

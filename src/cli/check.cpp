@@ -7,11 +7,13 @@
 
 #include "base/parallel.hpp"
 #include "cli/command.hpp"
+#include "deploy/seat_count.hpp"
 #include "plant/capacity.hpp"
 #include "plant/certificate.hpp"
 #include "plant/keys.hpp"
 #include "plant/link_programs.hpp"
 #include "plant/machines.hpp"
+#include "plant/placement.hpp"
 #include "plant/trial.hpp"
 #include "plant/unwired.hpp"
 #include "plant/word_order.hpp"
@@ -137,6 +139,7 @@ int run() {
   const std::vector<std::string> warnings = try_programs(plant);
   plant::create_keys(plant);
   if (!plant::is_clients_machine(plant)) plant::check_host_keys(plant);
+  deploy::take_deployed_seats(plant);
   const std::vector<plant::HostForecast> hosts = plant::forecast(plant);
   const plant::Assessment assessment = plant::assess(plant, hosts);
 
@@ -144,14 +147,18 @@ int run() {
   print_hosts(plant, hosts);
   fmt::print("\n");
   const std::vector<std::string> shared = plant::warn_of_shared_machines(plant);
-  for (const auto& texts : {warnings, warn_of_names(plant), assessment.warnings, shared}) {
+  for (const auto& texts : {warnings, warn_of_names(plant), assessment.warnings,
+                            deploy::warn_of_seat_counts(plant), shared}) {
     for (const std::string& text : texts) fmt::print("warning: {}\n", text);
   }
   for (const std::string& text : assessment.overloads) {
     fmt::print("cannot keep its periods: {}\n", text);
   }
   const char* verdict = "The plant does not fit with any one host gone";
-  if (assessment.fits) {
+  const auto is_unseated = [&](const plant::Controller& each) {
+    return plant::is_unseated_by_one_death(plant, each);
+  };
+  if (assessment.fits && std::ranges::none_of(plant.controllers, is_unseated)) {
     verdict = shared.empty() ? "The plant fits with any one host gone"
                              : "The load fits with any one host's process gone, but the plant "
                                "stops with a shared machine";

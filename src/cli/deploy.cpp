@@ -15,9 +15,10 @@
 #include "deploy/own_description.hpp"
 #include "deploy/preview.hpp"
 #include "deploy/rebalance.hpp"
+#include "deploy/relinking.hpp"
 #include "deploy/roll_call.hpp"
-#include "deploy/rollback_mark.hpp"
 #include "deploy/rollout.hpp"
+#include "deploy/seat_count.hpp"
 #include "deploy/shipping.hpp"
 #include "os/clock.hpp"
 #include "os/thread.hpp"
@@ -35,6 +36,7 @@ constexpr int kBackgroundNice = 10;
 
 std::string plant_file;
 bool rollback = false;
+bool undo = false;
 bool dry_run = false;
 bool accept_loss = false;
 bool stopped = false;
@@ -105,14 +107,14 @@ void require_confirmed(const std::string& lines, std::uint64_t number, std::size
       number, changed, lines));
 }
 
-/// The revision to go back to: that of a rollback which was cut short, or else the one before.
-std::uint64_t goal_of_rollback(const deploy::Archive& archive, const Revision& newest,
-                               const deploy::Rollout& rollout, const plant::Plant& local) {
+/// The revision to go back to: that of the last rollback, so that a repeat does not undo it, or
+/// else the one before.
+std::uint64_t goal_of_rollback(const deploy::Archive& archive, const Revision& newest) {
   const std::uint64_t goal = newest.rollback_goal;
-  if (goal != 0 && (goal < newest.number || rollout.is_unfinished(newest.number) ||
-                    deploy::is_rollback_marked(local, newest.number) ||
-                    !unconfirmed(rollout.out_of_reach(), archive, newest.number, local).empty())) {
-    fmt::print("This finishes the rollback of {} at {}\n", newest.user, newest.time);
+  const bool is_recorded = goal == newest.number;
+  if (goal != 0 && !(undo && is_recorded)) {
+    fmt::print("This finishes the rollback of {} at {}{}\n", newest.user, newest.time,
+               is_recorded ? ". To undo that instead, add --undo" : "");
     return goal;
   }
   if (newest.number < 2)
@@ -144,8 +146,8 @@ Revision with_description(Revision revision, const plant::Plant& local, const st
   if (!revision.description.empty()) return revision;
   if (std::optional<std::string> running = deploy::running_description(local)) {
     revision.description = std::move(*running);
-  } else if (std::optional<deploy::OwnDescription> last = deploy::last_start(local)) {
-    revision.description = std::move(last->text);
+  } else if (std::optional<std::string> last = deploy::last_start(local)) {
+    revision.description = std::move(*last);
   } else {
     revision.seats_unchecked = true;  // So the hosts compare for themselves.
   }
@@ -180,6 +182,13 @@ void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
 
 void say_what_is_left(const deploy::Reshaping& change, const plant::Plant& after,
                       std::vector<std::string> absent) {
+  const auto is_elsewhere = [&](const plant::Host& host) {
+    return !is_loopback(host.address) && host.address.ip != after.hosts.front().address.ip;
+  };
+  if (stopped && after.etcd.empty() && std::ranges::any_of(after.hosts, is_elsewhere)) {
+    fmt::print("With no etcd, it reaches only the hosts that share {}\n",
+               after.revisions_folder.string());
+  }
   if (stopped) return;
   for (const std::string& host : change.added_hosts) std::erase(absent, host);
   if (!absent.empty()) {
@@ -266,6 +275,15 @@ deploy::Takers takers() {
   return rebalance ? deploy::Takers::all_hosts : deploy::Takers::added_hosts;
 }
 
+deploy::Resizing resizing(const plant::Plant& before, deploy::Rollout& rollout) {
+  deploy::Resizing allowed{deploy::stopped_in(before, rollout.settled_status()),
+                           rebalance || stopped};
+  for (const plant::Controller& controller : before.controllers) {
+    if (stopped) allowed.stopped.insert(controller.name);
+  }
+  return allowed;
+}
+
 /// A seat may get another host only once no owner would give it a copy, so a revision of its own
 /// closes those seats first. A failure then cancels moves, or the whole deploy if it removes a
 /// host.
@@ -334,11 +352,12 @@ void keep_safe(const deploy::Reshaping& change, const Revision& running, std::ui
 }
 
 /// Prints what would change, and throws if it must not go ahead. False if there is nothing.
+/// `wanted` gets the losses that were agreed to.
 bool review(const deploy::Reshaping& change, const plant::Plant& before, const plant::Plant& after,
-            Revision running, const Revision& wanted, deploy::Rollout& rollout) {
+            Revision running, Revision& wanted, deploy::Rollout& rollout) {
   // A new controller has no program to compare with.
   for (const std::string& name : change.added) running.take(wanted, name);
-  const deploy::Preview preview = deploy::preview(after, running, wanted);
+  const deploy::Preview preview = deploy::preview(before, after, running, wanted);
   const bool strands = stopped && change.strands_values;
   std::string text = change.text + preview.text;
   if (strands) text += "! retained values stay behind on a host that loses its seat\n";
@@ -355,10 +374,17 @@ bool review(const deploy::Reshaping& change, const plant::Plant& before, const p
   }
   std::fflush(stdout);
   require_safety(change, before, after, rollout.settled_status(), running.number > 0);
-  if ((preview.loses || strands || only_consent || !change.bereft.empty()) && !accept_loss) {
+  if ((!preview.losses.empty() || strands || only_consent || !change.bereft.empty()) &&
+      !accept_loss) {
     throw std::runtime_error(
         "the lines marked ! lose retained values. Nothing was changed. To go ahead, add "
         "--accept-loss");
+  }
+  if (accept_loss) {
+    deploy::Losses& shown = wanted.losses_shown.emplace(preview.losses);
+    for (const auto& [name, losses] : rollout.unaccepted_losses()) {
+      shown[name].insert(losses.begin(), losses.end());
+    }
   }
   require_no_forces(before, running, wanted, rollout);
   return !text.empty();
@@ -378,6 +404,7 @@ void sign_all(deploy::Archive& archive, const Revision& newest, bool differs) {
 
 std::unique_ptr<deploy::Archive> open_archive(const plant::Plant& local) {
   if (keep_revisions == 1) throw InputError("--keep-revisions must be at least 2, for a rollback");
+  if (undo && !rollback) throw InputError("--undo needs --rollback");
   if (sign && rollback) throw InputError("--sign goes by the files, so it cannot roll back");
   if (sign && local.etcd.empty()) throw InputError("--sign is for revisions in etcd");
   return deploy::archive_of(local, sign ? deploy::Unsigned::accept : deploy::Unsigned::refuse);
@@ -403,18 +430,20 @@ int run() {
   Revision running = rollout.running(base);
   rollout.require_agreement(newest);
 
-  const std::uint64_t goal = rollback ? goal_of_rollback(*archive, newest, rollout, local) : 0;
+  const std::uint64_t goal = rollback ? goal_of_rollback(*archive, newest) : 0;
   Revision wanted =
       rollback ? rolled_back(*archive, goal, running) : with_warnings(files.get(), local, running);
   plant::Plant after = rollback
                            ? deploy::read_beside(local, wanted.description, plant::every_controller)
                            : described.get();
-  deploy::Reshaping change = deploy::reshape(before, running.placements, after);
+  deploy::Reshaping change =
+      deploy::reshape(before, running.placements, after, resizing(before, rollout));
   deploy::Rebalancing plan =
       deploy::plan_rebalancing(change, before, after, rollout.settled_status(), takers());
   change.text += deploy::describe(plan.moves);
   wanted = narrowed(wanted, after);
   change.settle(wanted);
+  if (!stopped) change.relinked = deploy::changed_vital_links(before, running, after, wanted);
   wanted.accepts_loss = accept_loss;
   wanted.seats_unchecked = running.seats_unchecked && !accept_loss;
   plant::Plant balanced = after;
@@ -427,6 +456,8 @@ int run() {
   }
 
   if (changes) rollout.require_one_release();
+  rollout.require_shared_folder(number);
+  running.origin = wanted.origin = deploy::origin_of(local);
   // Also with no changes, for a host that could not get its code the last time.
   deploy::Shipment shipment(*archive);
   shipment.add(before, running);
@@ -457,7 +488,7 @@ int run() {
     require_no_forces(before, running, wanted, rollout);
     vacate_seats(change, plan, before, after, running, *archive, number, rollout);
     deploy::carry_out(plan.moves, wanted.placements, after);
-    if (rollback) deploy::mark_rollback(local, wanted.rollback_goal = number + 1);
+    if (rollback) wanted.rollback_goal = number + 1;
     keep_safe(change, running, number + 1, wanted);
     record(*archive, wanted, ++number);
     shipment.discard_the_rest();
@@ -472,10 +503,12 @@ int run() {
   // A first revision that only records what runs changes no program.
   if (changes || !unrecorded)
     require_confirmed(unconfirmed(out_of_reach, *archive, number, local), number, changed);
-  deploy::mark_rollback(local, 0);
   fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
   say_what_is_left(change, after, absent);
   say_who_is_silent(change, after);
+  if (rebalance || change.added_hosts.size() + change.removed_hosts.size() > 0) {
+    for (const std::string& line : deploy::warn_of_seat_counts(after)) fmt::print("{}\n", line);
+  }
   say_if_held_back(plan);
   if (!stopped && changed + change.added.size() > 0)
     require_no_fresh_faults(before, earlier, after);
@@ -496,6 +529,7 @@ const Registration kDeploy({
         {"--keep-seats", &keep_seats, "Move no running controller to a host that is added"},
         {"--rebalance", &rebalance, "Move running controllers to every host that lacks its share"},
         {"--rollback", &rollback, "Go back to the revision before the newest, not to the files"},
+        {"--undo", &undo, "With --rollback: go back even if the newest is itself a rollback"},
         {"--keep-revisions", &keep_revisions,
          "Afterwards, delete all but this many of the newest revisions"},
         {"--sign", &sign, "Sign the revisions in etcd, if the newest is the same as the files"},

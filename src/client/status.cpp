@@ -197,6 +197,23 @@ void note_closed_seats(const plant::Plant& plant, PlantStatus& status) {
   }
 }
 
+/// On the host that it would miss most.
+void note_unfit_seats(const plant::Plant& plant, PlantStatus& status) {
+  std::map<std::uint32_t, std::vector<std::string_view>> unfit;
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    const std::optional<std::uint32_t> primary = status.controllers[index].primary;
+    if (primary && plant::is_unseated_by_one_death(plant, plant.controllers[index])) {
+      unfit[*primary].emplace_back(plant.controllers[index].name);
+    }
+  }
+  for (const auto& [host, names] : unfit) {
+    status.hosts[host]->alarms.push_back(fmt::format(
+        "{}{} would not outlive its death, with seats from when the plant had other hosts. {}",
+        names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
+        plant::kHowToReseat));
+  }
+}
+
 /// To a host with another key, the rest only seem to be down.
 void note_odd_keys(PlantStatus& status) {
   std::map<std::string, std::size_t> holders;
@@ -264,6 +281,7 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
   note_missing_programs(plant, status);
   note_cut_off_hosts(plant, status);
   note_closed_seats(plant, status);
+  note_unfit_seats(plant, status);
   note_odd_keys(status);
   return status;
 }

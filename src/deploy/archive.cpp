@@ -8,6 +8,7 @@
 
 #include "base/file.hpp"
 #include "deploy/packing.hpp"
+#include "deploy/shared_folder.hpp"
 #include "os/synced_file.hpp"
 
 namespace vplc::deploy {
@@ -18,7 +19,10 @@ namespace fs = std::filesystem;
 /// Revision 7 is the file `7.json` in every format, so that a number can be taken only once.
 class FolderArchive final : public Archive {
  public:
-  explicit FolderArchive(fs::path folder) : folder_(std::move(folder)) {}
+  explicit FolderArchive(fs::path folder, std::optional<plant::Plant> owner = std::nullopt)
+      : folder_(std::move(folder)), owner_(std::move(owner)) {}
+
+  [[nodiscard]] std::set<std::string> probes() const override { return probes_in(folder_); }
 
   [[nodiscard]] std::uint64_t newest() const override {
     const std::set<std::uint64_t> all = numbers();
@@ -45,14 +49,23 @@ class FolderArchive final : public Archive {
     os::sync_folder(code_folder());
   }
 
-  void keep_only_code(const std::set<std::string>& ids) override {
-    if (!fs::is_directory(code_folder())) return;
-    for (const fs::directory_entry& entry : fs::directory_iterator(code_folder())) {
-      if (!ids.contains(entry.path().filename())) fs::remove(entry.path());
-    }
+  [[nodiscard]] std::vector<std::string> code_ids() const override {
+    std::vector<std::string> ids;
+    if (!fs::is_directory(code_folder())) return ids;
+    for (const fs::path& file : fs::directory_iterator(code_folder()))
+      ids.push_back(file.filename());
+    return ids;
   }
 
  private:
+  void require_own(const Revision& revision) const override {
+    if (!owner_ || !is_another_plants(revision, *owner_)) return;
+    throw std::runtime_error(
+        "it is another plant's. Give each description a `revisions` folder of its own");
+  }
+
+  void erase_code(const std::string& id) override { fs::remove(code_folder() / id); }
+
   [[nodiscard]] fs::path code_folder() const { return folder_ / kCodeFolder; }
 
   [[nodiscard]] std::set<std::uint64_t> numbers() const {
@@ -100,6 +113,8 @@ class FolderArchive final : public Archive {
   }
 
   fs::path folder_;
+  /// Its name, file and hosts.
+  std::optional<plant::Plant> owner_;
 };
 
 }  // namespace
@@ -118,6 +133,7 @@ Revision Archive::copy_to(Archive& other, std::uint64_t number) const {
 Revision Archive::decode(std::uint64_t number, std::string_view text) const {
   try {
     Revision revision = decode_revision(text);
+    require_own(revision);
     if (revision.number == number) return revision;
     throw std::runtime_error("it has another number");
   } catch (const std::runtime_error& error) {
@@ -141,12 +157,21 @@ std::uint64_t Archive::keep_only(std::uint64_t count) {
   return end - count - first;
 }
 
+void Archive::keep_only_code(const std::set<std::string>& ids) {
+  for (const std::string& id : code_ids()) {
+    if (!ids.contains(id)) erase_code(id);
+  }
+}
+
 std::unique_ptr<Archive> folder_archive(const fs::path& folder) {
   return std::make_unique<FolderArchive>(folder);
 }
 
 std::unique_ptr<Archive> archive_of(const plant::Plant& plant, Unsigned policy) {
-  return plant.etcd.empty() ? folder_archive(plant.revisions_folder) : etcd_archive(plant, policy);
+  if (!plant.etcd.empty()) return etcd_archive(plant, policy);
+  return std::make_unique<FolderArchive>(
+      plant.revisions_folder,
+      plant::Plant{.name = plant.name, .file = plant.file, .hosts = plant.hosts});
 }
 
 plant::Plant with_archive(plant::Plant plant, const fs::path& folder) {

@@ -44,16 +44,24 @@ class Archive {
 
   /// Empty if there is none.
   [[nodiscard]] virtual std::string get_code(const std::string& id) const = 0;
+  [[nodiscard]] virtual std::vector<std::string> code_ids() const = 0;
   /// Replaces what has that id, whole or not at all.
   virtual void put_code(const std::string& id, const std::string& parcel) = 0;
-  virtual void keep_only_code(const std::set<std::string>& ids) = 0;
+  void keep_only_code(const std::set<std::string>& ids);
+
+  /// The marks that commands have left in a folder, to find out who shares it. See
+  /// shared_folder.hpp.
+  [[nodiscard]] virtual std::set<std::string> probes() const { return {}; }
 
  private:
+  /// Throws if it is another plant's.
+  virtual void require_own(const Revision& /*revision*/) const {}
   [[nodiscard]] Revision decode(std::uint64_t number, std::string_view text) const;
   [[nodiscard]] virtual std::string read(std::uint64_t number) const = 0;
   /// Does nothing if the number is taken.
   virtual void create(std::uint64_t number, const std::string& text) = 0;
   virtual void erase_before(std::uint64_t number) = 0;
+  virtual void erase_code(const std::string& id) = 0;
 };
 
 /// Within such a folder.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/bits.hpp"
 #include "deploy/overload.hpp"
 
 namespace vplc::deploy {
@@ -23,15 +24,24 @@ std::optional<std::string> lack_of_hosts(const plant::Plant& plant, const std::v
   for (const plant::Controller& controller : plant.controllers) {
     if (std::ranges::count(controller.seats, host) == 0) continue;
     std::vector<std::string_view> absent;
+    std::vector<std::string_view> closed;
     for (const std::uint32_t other : controller.seats) {
-      if (out[other] && other != host) absent.emplace_back(plant.hosts[other].name);
+      if (other == host) continue;
+      if (out[other]) {
+        absent.emplace_back(plant.hosts[other].name);
+      } else if (has_bit(controller.closed_seats, *controller.seat_of(other))) {
+        closed.emplace_back(plant.hosts[other].name);
+      }
     }
-    const std::size_t left = controller.seats.size() - absent.size() - 1;
+    const std::size_t left = controller.seats.size() - absent.size() - closed.size() - 1;
     // It may step down from two standbys to one.
     if (left > std::min(controller.standbys, 1U)) continue;
     return fmt::format(
-        "{} would have no {}{}", controller.name, left == 0 ? "host" : "standby",
-        absent.empty() ? "" : fmt::format(", with {} down or draining", fmt::join(absent, ", ")));
+        "{} would have no {}{}{}", controller.name, left == 0 ? "host" : "standby",
+        absent.empty() ? "" : fmt::format(", with {} down or draining", fmt::join(absent, ", ")),
+        closed.empty() ? ""
+                       : fmt::format(", since an interrupted deploy has closed its seat on {}",
+                                     fmt::join(closed, ", ")));
   }
   return std::nullopt;
 }

@@ -96,18 +96,22 @@ class EtcdArchive final : public Archive {
     }
   }
 
-  void keep_only_code(const std::set<std::string>& ids) override {
+  [[nodiscard]] std::vector<std::string> code_ids() const override {
     const Json all = ask(
         "range",
         {{"key", to_base64(code_)}, {"range_end", to_base64(code_ + '\xFF')}, {"keys_only", true}});
+    std::vector<std::string> ids;
     for (const Json& entry : all.value("kvs", Json::array())) {
-      if (ids.contains(from_base64(entry.at("key").get<std::string>()).substr(code_.size())))
-        continue;
-      std::ignore = ask("deleterange", {{"key", entry.at("key")}});
+      ids.push_back(from_base64(entry.at("key").get<std::string>()).substr(code_.size()));
     }
+    return ids;
   }
 
  private:
+  void erase_code(const std::string& id) override {
+    std::ignore = ask("deleterange", {{"key", to_base64(code_ + id)}});
+  }
+
   /// The newest number is at least `first`, and below `end`.
   struct Bounds {
     std::uint64_t first = 0;

@@ -17,6 +17,7 @@ namespace vplc::deploy {
 namespace {
 
 constexpr Duration kLookEvery = std::chrono::seconds(1);
+constexpr std::size_t kNamesAtOnce = 8;
 
 std::filesystem::path data_folder_of(const plant::Plant& local, const std::string& host_name) {
   const bool known = std::ranges::count(local.hosts, host_name, &plant::Host::name) > 0;
@@ -49,7 +50,16 @@ Installer::Installer(OwnDescription own, std::string host_name,
       folder_(data_folder_ / "revisions"),
       archive_(archive_of(local_)),
       kept_(folder_archive(folder_)),
-      accept_loss_(accept_loss) {
+      accept_loss_(accept_loss),
+      has_described_data_(data_folder.empty()) {
+  if (const auto before = deserted_data_folder(local_, host_name_, data_folder_);
+      before && has_described_data_ && !accept_loss_) {
+    throw InputError(
+        fmt::format("its data folder is now {}, but its retained values are in {}. Copy that "
+                    "folder's contents. "
+                    "To give them up, start once with --accept-loss",
+                    data_folder_.string(), before->string()));
+  }
   std::optional<Revision> fetched;
   attempt([&] { fetched = fetch(); });
   began_without_archive_ = !trouble_.empty();
@@ -112,8 +122,14 @@ void Installer::join_running_plant() {
 void Installer::require_values_kept(const Revision& revision, const plant::Plant& next) const {
   const bool from_file = revision.description.empty();
   if (accept_loss_ || borrowed_ || !(from_file || revision.seats_unchecked)) return;
-  const std::optional<OwnDescription> last = last_start(local_, data_folder_);
-  const std::optional<std::string> loss = last ? stranded_values(last->plant, next) : std::nullopt;
+  const std::optional<std::string> last = last_start(local_, data_folder_);
+  if (!last || *last == (from_file ? own_description_ : revision.description)) return;
+  std::optional<std::string> loss;
+  try {
+    loss = stranded_values(read_beside(local_, *last, plant::seated_on({})), next);
+  } catch (const InputError&) {
+    // The copy is damaged, and tells nothing.
+  }
   if (!loss) return;
   throw InputError(fmt::format(
       "the description has changed since the plant last ran: {}. To keep them, {}. To give them "
@@ -127,18 +143,20 @@ void Installer::require_values_kept(const Revision& revision, const plant::Plant
 std::jthread Installer::follow(host::Host& host) {
   host_ = &host;
   note_start(data_folder_, own_description_);
+  if (has_described_data_) note_data_folder(local_, host_name_, data_folder_);
   host.standing().take_up(number_);
   if (number_ > 0) {
     const std::scoped_lock work(work_mutex_);
     supplied_ = false;
     attempt([&] { take_up(kept_copy(number_), true); });
   }
-  if (began_without_archive_) ask_peers();
+  if (began_without_archive_) find_out_if_behind();
   // A thread apart, since a look-up can block for long. It ends with the other.
   const auto finder = std::make_shared<std::jthread>(repeat(kLookEvery, [this] { find_names(); }));
   return repeat(kLookEvery, [this, finder] {
     look();
     const std::scoped_lock work(work_mutex_);
+    pass_on_consent();  // A seat's stored state may be another by now.
     let_go_of_older_programs();
   });
 }
@@ -152,10 +170,11 @@ void Installer::release_starts() {
 
 void Installer::look() {
   attempt([&] { catch_up(); });
-  if (!trouble().empty()) ask_peers();
+  if (!trouble().empty()) find_out_if_behind();
 }
 
-void Installer::ask_peers() {
+void Installer::find_out_if_behind() {
+  host_->standing().hear_of(uncopied_);
   try {
     host_->standing().hear_of(revision_of_peers(*plant(), host_name_));
   } catch (const std::runtime_error&) {
@@ -164,7 +183,15 @@ void Installer::ask_peers() {
 }
 
 void Installer::find_names() {
-  const std::map<std::string, std::uint32_t> found = plant::resolve_again(*plant());
+  const std::shared_ptr<const plant::Plant> now = plant();
+  std::map<std::string, std::uint32_t> found = plant::resolve_again(*now);
+  // Its own sockets cannot move. A few at a time, since every host asks.
+  const std::string& own = now->hosts[now->host_index(host_name_)].machine;
+  for (std::size_t count = 0; count < std::min(kNamesAtOnce, now->hosts.size()); ++count) {
+    const plant::Host& other = now->hosts[next_name_++ % now->hosts.size()];
+    if (other.machine == own) continue;
+    if (const auto ip = plant::moved_address(other)) found[other.machine] = *ip;
+  }
   if (found.empty()) return;
   attempt([&] {
     const std::scoped_lock work(work_mutex_);
@@ -252,16 +279,51 @@ void Installer::attempt(const std::function<void()>& action) {
 }
 
 std::optional<Revision> Installer::fetch() {
+  const bool compared = compared_.exchange(false);
   const std::uint64_t newest = archive_->newest();
   if (newest > 0) receiver_.note_archive_up();
+  if (!compared) drop_copies_if_replaced(newest);
+  compared_ = true;
   const std::uint64_t had = kept_->newest();
   if (newest < had) {
     throw std::runtime_error(fmt::format("{} ends at revision {}, but {} has revision {}",
                                          archive_->place(), newest, kept_->place(), had));
   }
+  uncopied_ = 0;
   if (newest == had) return std::nullopt;
-  if (newest > had + 1) archive_->copy_to(*kept_, newest - 1);
-  return archive_->copy_to(*kept_, newest);
+  try {
+    if (newest > had + 1) archive_->copy_to(*kept_, newest - 1);
+    return archive_->copy_to(*kept_, newest);
+  } catch (const std::system_error&) {
+    uncopied_ = archive_->get(newest).number;
+    throw;
+  }
+}
+
+void Installer::drop_copies_if_replaced(std::uint64_t newest) {
+  const std::uint64_t had = kept_->newest();
+  // The states of running copies name the higher number, so only a host that starts can go down.
+  if (newest == 0 || newest > had || (newest < had && host_ != nullptr)) return;
+  Revision own;
+  try {
+    own = kept_->get(had);
+  } catch (const std::runtime_error&) {
+    return;  // See `kept_copy`.
+  }
+  const Revision archived = archive_->get(newest);
+  const bool is_same = archived.time == own.time && archived.description == own.description &&
+                       archived.controllers == own.controllers;
+  if (newest == had ? is_same : archived.time <= own.time) return;
+  const auto loss = stranded_values(plant_of(own, local_, plant::seated_on({})),
+                                    plant_of(archived, local_, plant::seated_on({})));
+  if (loss && !accept_loss_) {
+    throw std::runtime_error(fmt::format(
+        "revision {} in {} does not follow from those that it ran, and {}. Put the revisions "
+        "back, or start it once with --accept-loss",
+        newest, archive_->place(), *loss));
+  }
+  for (std::uint64_t number = kept_->oldest(); number <= had; ++number) kept_->erase(number);
+  supplied_ = host_ == nullptr;
 }
 
 Revision Installer::kept_copy(std::uint64_t number) {
@@ -317,9 +379,7 @@ void Installer::take_up(const Revision& revision, bool with_predecessor) {
   supplied_ = true;
   // A revision that did not compile here is no obstacle to the one that replaces it.
   if (with_predecessor) attempt([&] { install(kept_copy(number - 1), false); });
-  for (const auto& [name, target] : targets_) {
-    if (accepts_loss(name)) host_->accept_loss(plant::controller_id(name), target.edition);
-  }
+  pass_on_consent();
   // A new seat has waited for its program's provenance.
   if (starts_released_) host_->release_starts();
   let_go_of_older_programs();
@@ -327,10 +387,21 @@ void Installer::take_up(const Revision& revision, bool with_predecessor) {
   attempt([&] { discard_older(number); });
 }
 
-bool Installer::accepts_loss(const std::string& controller) const {
+Consent Installer::consent_for(const std::string& controller) const {
+  Consent consent = targets_.at(controller).consent;
   const auto earlier = earlier_targets_.find(controller);
-  return targets_.at(controller).accepts_loss ||
-         (earlier != earlier_targets_.end() && earlier->second.accepts_loss);
+  if (earlier != earlier_targets_.end()) consent.add(earlier->second.consent);
+  return consent;
+}
+
+void Installer::pass_on_consent() {
+  for (const auto& [name, target] : targets_) {
+    const Consent consent = consent_for(name);
+    if (!consent.is_given()) continue;
+    const std::uint32_t id = plant::controller_id(name);
+    const std::vector<std::string> risks = host_->risks_of_start(id, *target.loaded.program);
+    if (!risks.empty() && consent.beyond(risks).empty()) host_->accept_loss(id, target.edition);
+  }
 }
 
 void Installer::let_go_of_older_programs() {
@@ -363,7 +434,7 @@ std::map<std::string, Target> Installer::targets_in(const Revision& revision) co
     const plant::Controller& controller = now->controllers[index];
     const auto sources = revision.controllers.find(controller.name);
     if (sources == revision.controllers.end()) continue;
-    Target& target = targets[controller.name] = {.accepts_loss = revision.accepts_loss,
+    Target& target = targets[controller.name] = {.consent = revision.consent_for(controller.name),
                                                  .sources = sources->second,
                                                  .period = controller.period};
     const auto had = targets_.find(controller.name);
@@ -417,7 +488,7 @@ std::optional<Target> Installer::target(std::uint64_t number, const std::string&
   const auto found = targets_.find(controller);
   if (found == targets_.end()) return std::nullopt;
   Target target = found->second;
-  target.accepts_loss = accepts_loss(controller);
+  target.consent = consent_for(controller);
   return target;
 }
 
@@ -451,7 +522,7 @@ std::map<std::string, std::vector<std::string>> Installer::unaccepted_losses() c
 std::vector<std::string> Installer::unaccepted_risks(const std::string& controller) const {
   const auto running = host_->loaded(plant::controller_id(controller));
   std::unique_lock lock(mutex_);
-  if (!running || !targets_.contains(controller) || accepts_loss(controller)) return {};
+  if (!running || !targets_.contains(controller)) return {};
   // The deploy has compared these two, and planning that again would slow every change.
   const auto earlier = earlier_targets_.find(controller);
   if (earlier != earlier_targets_.end() &&
@@ -459,13 +530,15 @@ std::vector<std::string> Installer::unaccepted_risks(const std::string& controll
     return {};
   }
   const plant::Loaded next = targets_.at(controller).loaded;
+  const Consent consent = consent_for(controller);
   lock.unlock();
-  return st::plan_online_change(*running->program, *next.program).risks();
+  return consent.beyond(st::plan_online_change(*running->program, *next.program).risks());
 }
 
 Holdings Installer::holdings() const {
   Holdings holdings{
       .revision = number_, .unrecorded = unrecorded_, .unaccepted_losses = unaccepted_losses()};
+  holdings.probes = archive_->probes();
   for (const Laggard& each : laggards()) {
     if (auto risks = unaccepted_risks(each.name); !risks.empty()) {
       holdings.unaccepted_losses[each.name] = std::move(risks);

@@ -16,7 +16,7 @@ namespace vplc::deploy {
 /// What a controller should run.
 struct Target {
   plant::Loaded loaded;
-  bool accepts_loss = false;
+  Consent consent;
   /// What `loaded` was made from.
   Sources sources;
   Duration period{};
@@ -98,6 +98,9 @@ class Installer {
   /// Copies the archive's two newest revisions to the host's disk. Gives the newest, if that is
   /// new.
   std::optional<Revision> fetch();
+  /// An archive that was emptied or put back gives a number out again. This drops the host's copies
+  /// then, and throws if the archive's revision would leave stored values behind.
+  void drop_copies_if_replaced(std::uint64_t newest);
   /// From the host's own disk, where a damaged copy is replaced. Throws ArchiveDown if it cannot
   /// be.
   Revision kept_copy(std::uint64_t number);
@@ -107,9 +110,10 @@ class Installer {
   void require_values_kept(const Revision& revision, const plant::Plant& next) const;
   /// Catches up, or else finds out whether other hosts are ahead.
   void look();
-  void ask_peers();
+  void find_out_if_behind();
   void catch_up();
-  /// Gives the lanes the addresses of hosts and segments whose names had none.
+  /// Gives the lanes the addresses of hosts and segments whose names had none, and of hosts that
+  /// have moved.
   void find_names();
   void take_up(const Revision& revision, bool with_predecessor);
   /// Deletes the copies of all but the two newest revisions, and the sources and code that only
@@ -123,7 +127,9 @@ class Installer {
   [[nodiscard]] std::map<std::string, Target> targets_in(const Revision& revision) const;
   void install(const Revision& revision, bool newest);
   /// The newest revision was compared with the one before, so consent given there still counts.
-  [[nodiscard]] bool accepts_loss(const std::string& controller) const;
+  [[nodiscard]] Consent consent_for(const std::string& controller) const;
+  /// Lets those controllers start whose stored states lose no more than was agreed to.
+  void pass_on_consent();
   /// What the change of a running controller may lose, beyond what a revision accepts.
   [[nodiscard]] std::vector<std::string> unaccepted_risks(const std::string& controller) const;
   void let_go_of_older_programs();
@@ -143,8 +149,12 @@ class Installer {
   Revision unrecorded_;
   host::Host* host_ = nullptr;
   bool accept_loss_;
+  /// No option overrides the description's data folder, as a drill's does for a while.
+  bool has_described_data_;
   bool began_without_archive_ = false;
   bool borrowed_ = false;
+  /// Only for `find_names`.
+  std::size_t next_name_ = 0;
   std::atomic<Instant> attended_until_ = Instant::min();
 
   /// Held while it fetches and compiles.
@@ -153,6 +163,10 @@ class Installer {
   std::atomic<std::uint64_t> number_ = 0;
   /// False if the host started from a revision, and its seats have yet to be offered that.
   std::atomic<bool> supplied_ = true;
+  /// The host's copies have been compared with the archive, since that last failed.
+  std::atomic<bool> compared_ = false;
+  /// A sound revision that the host's disk did not take.
+  std::atomic<std::uint64_t> uncopied_ = 0;
   std::atomic<bool> dismissed_ = false;
   /// Of the description and placements that the host has been given.
   std::string layout_;

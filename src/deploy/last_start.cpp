@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/error.hpp"
 #include "base/file.hpp"
 #include "os/synced_file.hpp"
 
@@ -21,20 +22,28 @@ fs::path parent_of(const fs::path& folder) {
   return (fs::absolute(folder) / "..").lexically_normal();
 }
 
-std::optional<OwnDescription> read_copy(const plant::Plant& local, const fs::path& copy) {
+std::optional<std::string> read_if_there(const fs::path& file) {
   try {
-    std::string text = plant::read_text(copy);
-    // Only names matter here, so none is looked up.
-    plant::Plant plant = plant::load_text(local.file, text, plant::seated_on({}),
-                                          [](const std::string&) { return std::nullopt; });
-    return OwnDescription{std::move(text), std::move(plant)};
+    return plant::read_text(file);
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }
 }
 
-std::optional<OwnDescription> newest_under(const plant::Plant& local,
-                                           const std::set<fs::path>& parents) {
+bool describes(const plant::Plant& local, const std::string& text) {
+  try {
+    return plant::load_text(local.file, text, plant::seated_on({})).name == local.name;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+fs::path pointer_of(const plant::Plant& local, const std::string& host) {
+  return local.cache_folder / ("data-folder-of-" + host);
+}
+
+std::optional<std::string> newest_under(const plant::Plant& local,
+                                        const std::set<fs::path>& parents) {
   std::multimap<fs::file_time_type, fs::path, std::greater<>> copies;
   for (const fs::path& parent : parents) {
     std::error_code missing;
@@ -44,8 +53,8 @@ std::optional<OwnDescription> newest_under(const plant::Plant& local,
     }
   }
   for (const auto& [written, copy] : copies) {
-    std::optional<OwnDescription> found = read_copy(local, copy);
-    if (found && found->plant.name == local.name) return found;
+    std::optional<std::string> found = read_if_there(copy);
+    if (found && describes(local, *found)) return found;
   }
   return std::nullopt;
 }
@@ -65,15 +74,37 @@ void note_start(const fs::path& data_folder, const std::string& description) {
   }
 }
 
-std::optional<OwnDescription> last_start(const plant::Plant& local, const fs::path& data_folder) {
-  std::optional<OwnDescription> own = read_copy(local, copy_in(data_folder));
+std::optional<std::string> last_start(const plant::Plant& local, const fs::path& data_folder) {
+  std::optional<std::string> own = read_if_there(copy_in(data_folder));
   return own ? own : newest_under(local, {parent_of(data_folder)});
 }
 
-std::optional<OwnDescription> last_start(const plant::Plant& local) {
+std::optional<std::string> last_start(const plant::Plant& local) {
   std::set<fs::path> parents;
   for (const plant::Host& host : local.hosts) parents.insert(parent_of(host.data_folder));
   return newest_under(local, parents);
+}
+
+void note_data_folder(const plant::Plant& local, const std::string& host, const fs::path& folder) {
+  try {
+    fs::create_directories(local.cache_folder);
+    // Relative, so that a copy of the plant's folder does not point at the original's data.
+    replace_file(pointer_of(local, host), fs::relative(folder, local.cache_folder).native());
+  } catch (const std::system_error&) {
+    // The cache may be read-only.
+  }
+}
+
+std::optional<fs::path> deserted_data_folder(const plant::Plant& local, const std::string& host,
+                                             const fs::path& folder) {
+  const std::optional<std::string> pointer = read_if_there(pointer_of(local, host));
+  if (!pointer) return std::nullopt;
+  std::error_code unknown;
+  const fs::path before = fs::weakly_canonical(local.cache_folder / *pointer, unknown);
+  const auto has_values = [&](const fs::path& data) {
+    return exists(data / "retained.log", unknown);
+  };
+  return has_values(before) && !has_values(folder) ? std::optional(before) : std::nullopt;
 }
 
 std::optional<std::string> stranded_values(const plant::Plant& before, const plant::Plant& after) {

@@ -3,7 +3,7 @@
 // from.
 #pragma once
 
-#include "deploy/own_description.hpp"
+#include "plant/plant.hpp"
 
 namespace vplc::deploy {
 
@@ -11,11 +11,19 @@ namespace vplc::deploy {
 void note_start(const std::filesystem::path& data_folder, const std::string& description);
 
 /// The copy in that data folder. For a host that is new or has been renamed, the newest of this
-/// plant's in the folders beside it. Its controllers are outlines.
-std::optional<OwnDescription> last_start(const plant::Plant& local,
-                                         const std::filesystem::path& data_folder);
+/// plant's in the folders beside it.
+std::optional<std::string> last_start(const plant::Plant& local,
+                                      const std::filesystem::path& data_folder);
 /// The same from any data folder that this machine has.
-std::optional<OwnDescription> last_start(const plant::Plant& local);
+std::optional<std::string> last_start(const plant::Plant& local);
+
+/// Remembers on this machine which data folder the description gave the host.
+void note_data_folder(const plant::Plant& local, const std::string& host,
+                      const std::filesystem::path& folder);
+/// The folder that it had before, if that has stored values and this one has none.
+std::optional<std::filesystem::path> deserted_data_folder(const plant::Plant& local,
+                                                          const std::string& host,
+                                                          const std::filesystem::path& folder);
 
 /// Says which controller of both plants has lost a host, which may have its newest values.
 std::optional<std::string> stranded_values(const plant::Plant& before, const plant::Plant& after);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "deploy/overload.hpp"
+#include "plant/placement.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -26,6 +27,15 @@ class Objections {
     } else {
       require_hosts_of(name);  // It may be running on one that does not answer.
     }
+  }
+
+  void require_no_scans_on(const std::string& link, const std::string& receiver) {
+    const client::ControllerStatus& seen = status_.controllers[plant_.controller_index(receiver)];
+    if (seen.halts.need_operator() || seen.state == client::State::lost) return;
+    lines.insert(fmt::format(
+        "{} would run on an old value, and not know it, while the link {} changes. Stop it first. "
+        "Or give the link `valid`, `substitute` or `hold_inputs`, both before and after the change",
+        receiver, link));
   }
 
   /// So that none of them is left with the old view of the controller.
@@ -94,6 +104,7 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
     objections.require_halted(name);
     objections.require_hosts_of(name);
   }
+  for (const auto& [name, link] : change.relinked) objections.require_no_scans_on(link, name);
   for (const std::string& name : change.reseated) {
     objections.require_running_elsewhere(name);
     objections.require_saved(name);
@@ -102,6 +113,16 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
   for (const std::string& name : change.removed_hosts) {
     const std::uint32_t host = from.host_index(name);
     if (status.hosts[host] && !status.hosts[host]->vacated) objections.require_drained(host);
+  }
+  for (const plant::Controller& controller : to.controllers) {
+    if (!plant::is_unseated_by_one_death(to, controller)) continue;
+    const auto old = std::ranges::find(from.controllers, controller.id, &plant::Controller::id);
+    if (old == from.controllers.end() || plant::is_unseated_by_one_death(from, *old)) continue;
+    objections.lines.insert(fmt::format(
+        "{} would not outlive one host's death, since its {} seats cannot change while it runs. "
+        "Stop it first, with `vplc stop`{}",
+        controller.name, controller.numbered_seats().size(),
+        change.removed_hosts.empty() ? "" : ", or add another host in the same deploy"));
   }
   if (!change.text.empty()) {
     for (const std::string& line : new_overloads(from, to)) objections.lines.insert(line);

@@ -88,11 +88,16 @@ std::string describe_variables(const st::Program& from, const st::Program& to) {
   return text + gone;
 }
 
-Preview describe_programs(const st::Program& from, const st::Program& to) {
+struct Comparison {
+  std::string text;
+  std::vector<std::string> risks;
+};
+
+Comparison describe_programs(const st::Program& from, const st::Program& to) {
   const st::CarryPlan plan = st::plan_online_change(from, to);
-  Preview preview{describe_variables(from, to), !plan.risks().empty()};
-  for (const std::string& risk : plan.risks()) preview.text += fmt::format("  ! {}\n", risk);
-  return preview;
+  Comparison found{describe_variables(from, to), plan.risks()};
+  for (const std::string& risk : plan.risks()) found.text += fmt::format("  ! {}\n", risk);
+  return found;
 }
 
 std::string heading(const std::vector<std::string>& names) {
@@ -103,7 +108,8 @@ std::string heading(const std::vector<std::string>& names) {
 
 }  // namespace
 
-Preview preview(const plant::Plant& plant, const Revision& from, const Revision& to) {
+Preview preview(const plant::Plant& earlier, const plant::Plant& plant, const Revision& from,
+                const Revision& to) {
   std::vector<std::uint32_t> changed;
   for (std::uint32_t index = 0; index < plant.controllers.size(); ++index) {
     const auto next = to.controllers.find(plant.controllers[index].name);
@@ -111,15 +117,27 @@ Preview preview(const plant::Plant& plant, const Revision& from, const Revision&
     const auto old = from.controllers.find(next->first);
     if (old == from.controllers.end() || old->second != next->second) changed.push_back(index);
   }
-  const auto compile_side = [&](const Revision& side) {
+  // A program is compiled for its period, which may change with it.
+  std::map<std::string_view, std::uint32_t> earlier_indexes;
+  for (const std::uint32_t index : earlier.all_controllers()) {
+    earlier_indexes[earlier.controllers[index].name] = index;
+  }
+  std::vector<std::uint32_t> replaced;
+  for (const std::uint32_t index : changed) {
+    const auto found = earlier_indexes.find(plant.controllers[index].name);
+    if (found != earlier_indexes.end()) replaced.push_back(found->second);
+  }
+  const auto compile_side = [](const plant::Plant& of, const Revision& side,
+                               const std::vector<std::uint32_t>& indexes) {
     const st::TemporaryFolder folder;
-    return compile_programs(plant, side, changed, folder.path());
+    return compile_programs(of, side, indexes, folder.path());
   };
-  auto old_side = std::async(std::launch::async, compile_side, std::cref(from));
-  const auto new_side = compile_side(to);
+  auto old_side =
+      std::async(std::launch::async, [&] { return compile_side(earlier, from, replaced); });
+  const auto new_side = compile_side(plant, to, changed);
   const auto before = old_side.get();
-  Preview whole{.changed = changed};
-  std::map<std::pair<const st::Program*, const st::Program*>, Preview> known;
+  Preview whole;
+  std::map<std::pair<const st::Program*, const st::Program*>, Comparison> known;
   std::map<std::string, std::vector<std::string>> paragraphs;
   for (const auto& [name, after] : new_side) {
     if (!before.contains(name)) {
@@ -130,7 +148,7 @@ Preview preview(const plant::Plant& plant, const Revision& from, const Revision&
     const st::Program& old = *before.at(name);
     const auto [entry, fresh] = known.try_emplace({&old, after.get()});
     if (fresh) entry->second = describe_programs(old, *after);
-    whole.loses = whole.loses || entry->second.loses;
+    for (const std::string& risk : entry->second.risks) whole.losses[name].insert(risk);
     paragraphs[describe_sources(from.controllers.at(name), to.controllers.at(name)) +
                entry->second.text]
         .push_back(name);

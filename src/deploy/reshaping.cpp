@@ -40,9 +40,10 @@ bool keeps_hosts(const Placement& old, const Names& seats) {
 class Planner {
  public:
   Planner(const plant::Plant& from, const std::map<std::string, Placement>& placements,
-          plant::Plant& to)
+          plant::Plant& to, const Resizing& resizing)
       : from_(from),
         to_(to),
+        resizing_(resizing),
         old_controllers_(by_name(from.controllers)),
         hosts_(by_name(to.hosts)),
         plan_{.placements = placements} {
@@ -137,10 +138,42 @@ class Planner {
       // A placement may have had its reasons to do without a third rack.
       if (controller.standbys > 1 && *seats != placement.seats) part_racks(next, 2);
     }
+    if (!is_new && may_resize(controller)) resize(controller.name, placement, fresh, next);
     if (!is_new) note_preference(controller.name, placement, next);
     placement = std::move(next);
     put(placement, to_, controller);
     return true;
+  }
+
+  [[nodiscard]] bool may_resize(const plant::Controller& controller) const {
+    const bool hosts_change = !plan_.added_hosts.empty() || !plan_.removed_hosts.empty();
+    return resizing_.stopped.contains(controller.name) &&
+           (resizing_.always || hosts_change ||
+            plant::lasting_build_of(from_, *old_controllers_.at(controller.name)) !=
+                plant::lasting_build_of(to_, controller));
+  }
+
+  /// Drops the empty seats and adds others, as far as the hosts that know of its runs stay at least
+  /// half. Only as many as must get another number.
+  void resize(const std::string& controller, const Placement& old, const Placement& fresh,
+              Placement& next) {
+    Names seats = next.seats;
+    for (auto hole = seats.end(); (hole = std::ranges::find(seats, "")) != seats.end();) {
+      std::swap(*hole, seats.back());
+      seats.pop_back();
+    }
+    Names hosts = next.preferred();
+    const std::size_t knowing =
+        std::ranges::count_if(seats, [&](const std::string& host) { return has(old.seats, host); });
+    while (seats.size() < std::min(fresh.seats.size(), 2 * knowing)) {
+      hosts.push_back(successor(seats, fresh.pinned));
+      seats.push_back(hosts.back());
+    }
+    if (seats.size() == old.seats.size()) return;
+    next.seats = std::move(seats);
+    next.prefer(hosts);
+    plan_.resized.push_back(controller);
+    if (!has(plan_.reseated, controller)) plan_.reseated.push_back(controller);
   }
 
   /// The standby of that rank is the best seat in a rack that no better copy is in.
@@ -253,6 +286,7 @@ class Planner {
     Rewiring rewiring = old.io == controller.io ? Rewiring{old.io} : rewire(old, controller.io);
     Names aspects =
         differences(plant::lasting_build_of(from_, old), plant::lasting_build_of(to_, controller));
+    if (has(plan_.resized, controller.name)) aspects.emplace_back("number of seats");
     if (aspects.empty() && rewiring.obstacle.empty()) {
       plan_.text += rewiring.text;
       if (old.standbys != controller.standbys) {
@@ -275,6 +309,7 @@ class Planner {
 
   const plant::Plant& from_;
   plant::Plant& to_;
+  const Resizing& resizing_;
   std::map<std::string, const plant::Controller*> old_controllers_;
   std::map<std::string, const plant::Host*> hosts_;
   std::map<Duration, std::uint32_t> class_of_;
@@ -295,8 +330,8 @@ void Reshaping::settle(Revision& revision) const {
 }
 
 Reshaping reshape(const plant::Plant& from, const std::map<std::string, Placement>& placements,
-                  plant::Plant& to) {
-  return Planner(from, placements, to).run();
+                  plant::Plant& to, const Resizing& resizing) {
+  return Planner(from, placements, to, resizing).run();
 }
 
 }  // namespace vplc::deploy

@@ -22,9 +22,13 @@ struct Reshaping {
   std::vector<std::string> rebuilt;
   /// One of its seats gets another host, or none.
   std::vector<std::string> reseated;
+  /// It gets more or fewer seats. Each is also among the two above.
+  std::vector<std::string> resized;
   /// By controller, a bit for each coupler that it gains and is to drive at once. So there are none
   /// for one that has returned or is rebuilt, which waits to be resumed.
   std::map<std::string, CouplerSet> new_couplers;
+  /// See relinking.hpp. `reshape` leaves it empty, since it knows no programs.
+  std::map<std::string, std::string> relinked;
   /// Each change that no running plant can take.
   std::vector<std::string> need_stop;
   /// Stored values may be left behind on a host that loses its seat, if the plant is not running.
@@ -37,9 +41,16 @@ struct Reshaping {
   void settle(Revision& revision) const;
 };
 
+/// Which controllers may get the number of seats that is due, which ends their run.
+struct Resizing {
+  std::set<std::string> stopped;
+  /// Otherwise only where hosts come or go, or the run ends in any case.
+  bool always = false;
+};
+
 /// `placements` are those of `from`'s revision. `to` comes placed as if it had no past, and is left
 /// with the result's placements and maps.
 Reshaping reshape(const plant::Plant& from, const std::map<std::string, Placement>& placements,
-                  plant::Plant& to);
+                  plant::Plant& to, const Resizing& resizing = {});
 
 }  // namespace vplc::deploy

@@ -37,6 +37,11 @@ std::string digest_of(std::string_view text) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
+/// A file's name may be in any encoding, and JSON takes only one.
+std::string as_utf8(const std::string& name) {
+  return Json::parse(Json(name).dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
 std::vector<std::uint8_t> numbers_of(const Placement& placement) {
   std::vector<std::uint8_t> numbers(placement.seats.size());
   std::iota(numbers.begin(), numbers.end(), 0);
@@ -68,6 +73,23 @@ void read_additions(const Json& json, Sources& sources) {
   if (json.contains("links")) sources.links = links_of(json["links"]);
 }
 
+/// Many controllers share a program, and so its losses.
+using LossGroups = std::map<std::set<std::string>, std::vector<std::string>>;
+
+LossGroups grouped(const Losses& losses) {
+  LossGroups groups;
+  for (const auto& [name, sentences] : losses) groups[sentences].push_back(name);
+  return groups;
+}
+
+Losses ungrouped(const LossGroups& groups) {
+  Losses losses;
+  for (const auto& [sentences, names] : groups) {
+    for (const std::string& name : names) losses[name] = sentences;
+  }
+  return losses;
+}
+
 Json head_of(const Revision& revision, int format) {
   Json head{{"format", format},
             {"number", revision.number},
@@ -76,6 +98,8 @@ Json head_of(const Revision& revision, int format) {
             {"accepts_loss", revision.accepts_loss}};
   // Only `vplc deploy` needs it, and a release that does not know it passes over it.
   if (revision.rollback_goal != 0) head["rollback_goal"] = revision.rollback_goal;
+  if (revision.losses_shown) head["losses_shown"] = grouped(*revision.losses_shown);
+  if (!revision.origin.empty()) head["origin"] = revision.origin;
   if (revision.seats_unchecked) head["seats_unchecked"] = true;
   if (!revision.stopped_by.empty()) head["stopped_by"] = revision.stopped_by;
   return head;
@@ -87,6 +111,10 @@ void read_head(const Json& json, Revision& revision) {
   json.at("time").get_to(revision.time);
   json.at("accepts_loss").get_to(revision.accepts_loss);
   revision.rollback_goal = json.value("rollback_goal", std::uint64_t{0});
+  if (json.contains("losses_shown")) {
+    revision.losses_shown = ungrouped(json["losses_shown"].get<LossGroups>());
+  }
+  revision.origin = json.value("origin", "");
   revision.seats_unchecked = json.value("seats_unchecked", false);
   if (json.contains("stopped_by")) json["stopped_by"].get_to(revision.stopped_by);
 }
@@ -191,7 +219,7 @@ void from_json(const Json& json, Revision& revision) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, revision, unrecorded, shapes, outdated, current,
-                                   unaccepted_losses)
+                                   unaccepted_losses, probes)
 
 std::vector<std::string> Placement::preferred() const {
   std::vector<std::string> hosts;
@@ -206,6 +234,12 @@ void Placement::prefer(const std::vector<std::string>& hosts) {
   std::ranges::stable_sort(
       order, {}, [&](std::uint8_t seat) { return std::ranges::find(hosts, seats[seat]); });
   if (std::ranges::is_sorted(order)) order.clear();
+}
+
+Consent Revision::consent_for(const std::string& controller) const {
+  if (!accepts_loss || !losses_shown) return {.to_any = accepts_loss};
+  const auto found = losses_shown->find(controller);
+  return found != losses_shown->end() ? Consent{found->second} : Consent{};
 }
 
 void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint32_t>& indexes) {
@@ -225,7 +259,7 @@ void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint
         digest = digest_of(text);
         texts[digest] = text;
       }
-      sources.files.emplace_back(file.filename(), digest);
+      sources.files.emplace_back(as_utf8(file.filename()), digest);
     }
     controllers[controller.name] = std::move(sources);
   }
@@ -234,6 +268,10 @@ void Revision::take_files(const plant::Plant& plant, const std::vector<std::uint
 void Revision::take(const Revision& other, const std::string& controller) {
   const Sources& sources = controllers[controller] = other.controllers.at(controller);
   for (const auto& [name, digest] : sources.files) texts.emplace(digest, other.texts.at(digest));
+}
+
+std::string origin_of(const plant::Plant& plant) {
+  return digest_of(plant.name) + '/' + digest_of(plant.file.filename().native());
 }
 
 plant::Build shape_of(const plant::Plant& plant, const plant::Controller& controller) {
@@ -337,7 +375,9 @@ Holdings decode_holdings(std::string_view text) {
     // During a rolling upgrade, a host of release 0.2.0 names only the outdated ones.
     if (!json.contains("current")) json["current"] = Json::array();
     // Nor does one of 0.3.0 name these.
-    const bool earlier = json.emplace("unaccepted_losses", Json::object()).second;
+    json.emplace("unaccepted_losses", Json::object());
+    // Nor one of 0.4.0 these.
+    const bool earlier = json.emplace("probes", Json::array()).second;
     auto holdings = json.get<Holdings>();
     holdings.earlier_release = earlier;
     return holdings;

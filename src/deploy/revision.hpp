@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "deploy/consent.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::deploy {
@@ -50,8 +51,12 @@ struct Revision {
   std::uint64_t number = 0;
   std::string user;
   std::string time;
+  /// The `origin_of` the plant that recorded it. May be empty.
+  std::string origin;
   /// Its author has agreed to drop or narrow retained values.
   bool accepts_loss = false;
+  /// Which ones. Nothing, if a release up to 0.4.0 recorded it.
+  std::optional<Losses> losses_shown;
   /// 0 unless a rollback recorded it. Then it is the revision that completes that rollback: an
   /// older one to go back to, or else its own number.
   std::uint64_t rollback_goal = 0;
@@ -70,6 +75,7 @@ struct Revision {
   /// By the controller's name. That of a removed one stays, to find its stored values again.
   std::map<std::string, Placement> placements;
 
+  [[nodiscard]] Consent consent_for(const std::string& controller) const;
   /// Reads the files that the description names for these controllers. Throws InputError.
   void take_files(const plant::Plant& plant, const std::vector<std::uint32_t>& indexes);
   /// Takes over what `other` has for that controller.
@@ -91,9 +97,14 @@ struct Holdings {
   std::vector<std::string> current;
   /// By controller, the retained values whose loss it needs consent for, to start or to change.
   std::map<std::string, std::vector<std::string>> unaccepted_losses;
-  /// It runs release 0.3.0 or older, which would misread what a revision says today.
+  /// It runs release 0.4.0 or older, which would misread what a revision says today.
   bool earlier_release = false;
+  /// Archive::probes. An earlier release names none.
+  std::set<std::string> probes;
 };
+
+/// A digest of the plant's name, and of that of its description's file.
+std::string origin_of(const plant::Plant& plant);
 
 /// What a controller's hosts must agree on: a digest for each aspect, by that aspect's name. It is
 /// empty for one that this process cannot know.

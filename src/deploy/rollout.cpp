@@ -9,6 +9,7 @@
 #include "deploy/installer.hpp"
 #include "deploy/rollout_queue.hpp"
 #include "deploy/shapes.hpp"
+#include "deploy/shared_folder.hpp"
 #include "deploy/watch.hpp"
 
 namespace vplc::deploy {
@@ -250,9 +251,25 @@ void Rollout::note_out_of_reach() {
   }
 }
 
-bool Rollout::is_unfinished(std::uint64_t revision) const {
-  const auto behind = [&](const auto& each) { return each.second.revision < revision; };
-  return std::ranges::any_of(holdings_, behind) || !outdated().empty();
+void Rollout::require_shared_folder(std::uint64_t newest) {
+  const auto has_newest = [&](const auto& each) {
+    return newest > 0 && each.second.revision == newest;
+  };
+  if (!plant_.etcd.empty() || std::ranges::all_of(holdings_, has_newest)) return;
+  const Probe probe(plant_.revisions_folder);
+  const std::string refusals =
+      ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
+  if (!refusals.empty()) throw std::runtime_error("nothing was changed:" + refusals);
+  std::vector<std::string_view> names;
+  for (const auto& [host, holdings] : holdings_) {
+    if (!holdings.earlier_release && !holdings.probes.contains(probe.name()))
+      names.push_back(plant_.hosts[host].name);
+  }
+  if (names.empty()) return;
+  throw std::runtime_error(fmt::format(
+      "nothing was changed, since these hosts do not share {}: {}. Hosts on several machines need "
+      "etcd",
+      plant_.revisions_folder.string(), fmt::join(names, ", ")));
 }
 
 void Rollout::require_one_release() const {

@@ -32,8 +32,9 @@ class Rollout {
   /// `newest`, with the programs that hosts started from files. Leaves out removed controllers.
   /// Throws if a host is past it, since a number must never stand for two revisions.
   [[nodiscard]] Revision running(const Revision& newest) const;
-  /// Whether a host that answers lacks that revision, or has a copy that runs an older program.
-  [[nodiscard]] bool is_unfinished(std::uint64_t revision) const;
+  /// Throws if a host that answers would not find a revision that is put in this machine's folder.
+  /// One that has `newest` has shown that it does.
+  void require_shared_folder(std::uint64_t newest);
   /// Throws if a host that answers has yet to be upgraded.
   void require_one_release() const;
   /// Throws if one of these controllers has a force, which names a place in its present program.

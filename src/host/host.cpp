@@ -507,6 +507,14 @@ Standing& Host::standing() const {
   return parts_->standing;
 }
 
+std::vector<std::string> Host::risks_of_start(std::uint32_t controller,
+                                              const st::Program& next) const {
+  const std::shared_lock seats_lock(parts_->mutex);
+  const std::scoped_lock lock(parts_->offers_mutex);
+  const auto slot = parts_->slots.find(controller);
+  return slot != parts_->slots.end() ? slot->second.risks(next) : std::vector<std::string>();
+}
+
 void Host::accept_loss(std::uint32_t controller, std::uint64_t edition) {
   const std::shared_lock lock(parts_->mutex);
   const auto slot = parts_->slots.find(controller);

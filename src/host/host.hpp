@@ -92,6 +92,9 @@ class Host {
   void release_starts();
   /// Its seats start no run while it has missed a revision.
   [[nodiscard]] Standing& standing() const;
+  /// What a run of that program may lose of the state that is stored now.
+  [[nodiscard]] std::vector<std::string> risks_of_start(std::uint32_t controller,
+                                                        const st::Program& next) const;
   /// A run of that program may drop or narrow stored values. Otherwise it does not start.
   void accept_loss(std::uint32_t controller, std::uint64_t edition);
   /// For each controller that waits for that, a sentence for each value that is at stake.

@@ -79,6 +79,12 @@ std::map<std::string, std::uint32_t> resolve_again(const Plant& plant, const Res
   return found;
 }
 
+std::optional<std::uint32_t> moved_address(const Host& host) {
+  if (host.machine.empty() || host.is_unresolved()) return std::nullopt;
+  const std::optional<std::uint32_t> ip = try_to_resolve(resolve_by_system, host.machine);
+  return ip && *ip != host.address.ip && is_of_one_machine(*ip) ? ip : std::nullopt;
+}
+
 void set_addresses(Plant& plant, const std::map<std::string, std::uint32_t>& by_name) {
   for (Host& host : plant.hosts) {
     if (by_name.contains(host.machine)) host.address.ip = by_name.at(host.machine);

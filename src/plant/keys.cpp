@@ -93,11 +93,13 @@ std::set<std::string> controllers_in(const fs::path& file) {
   return names;
 }
 
-void write_field_keys(const Plant& plant, bool keep_others) {
+/// `goes` is asked about each controller that has a key, and is not in the plant.
+void write_field_keys(const Plant& plant, const std::function<bool(const std::string&)>& goes) {
   const HostKeys host_keys = read_host_keys(plant.keys_folder);
   for (std::uint32_t field = 0; field < plant.fields.size(); ++field) {
     const fs::path file = field_key_file(plant.keys_folder, plant.fields[field].name);
-    std::set<std::string> others = keep_others ? controllers_in(file) : std::set<std::string>();
+    std::set<std::string> others = controllers_in(file);
+    std::erase_if(others, goes);
     std::string content;
     for (const Controller& controller : plant.controllers) {
       if (controller.field != field) continue;
@@ -163,14 +165,20 @@ void create_keys(const Plant& plant) {
     create_if_missing(certificate_file(plant), [&] { return make_certificate(plant); });
   }
   const os::Descriptor lock = lock_keys(plant);
-  write_field_keys(plant, true);
+  write_field_keys(plant, [](const std::string&) { return false; });
+}
+
+void remove_key(const Plant& plant, const std::string& controller) {
+  if (!has_host_key(plant)) return;
+  const os::Descriptor lock = lock_keys(plant);
+  write_field_keys(plant, [&](const std::string& name) { return name == controller; });
 }
 
 void remove_other_keys(const Plant& plant, const std::function<bool()>& is_newest) {
   if (!has_host_key(plant)) return;
   try {
     const os::Descriptor lock = lock_keys(plant);
-    if (is_newest()) write_field_keys(plant, false);
+    if (is_newest()) write_field_keys(plant, [](const std::string&) { return true; });
   } catch (const std::runtime_error&) {
     // What is left over does no harm, and the next deploy tries again.
   }

@@ -15,6 +15,8 @@ void create_keys(const Plant& plant);
 /// Leaves the fields only the keys of this plant, unless `is_newest` says that another has replaced
 /// it. Does nothing without the host key.
 void remove_other_keys(const Plant& plant, const std::function<bool()>& is_newest);
+/// For one that `plant` lacks, and that is known not to run.
+void remove_key(const Plant& plant, const std::string& controller);
 /// It has the plant's certificate, and none of the hosts' secrets.
 bool is_clients_machine(const Plant& plant);
 

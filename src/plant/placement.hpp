@@ -24,6 +24,15 @@ inline std::uint32_t usual_standbys(const Controller& controller) {
   return std::min<std::uint32_t>(controller.standbys, controller.seats.size() - 1);
 }
 
+/// How many seats it would get in this plant if it had no past.
+std::size_t seats_due(const Plant& plant, const Controller& controller);
+/// Its seats date from when the plant had other hosts, so that one host's death now stops it or its
+/// calls, which would not be so with those that are due.
+bool is_unseated_by_one_death(const Plant& plant, const Controller& controller);
+/// What to do about that.
+inline constexpr std::string_view kHowToReseat =
+    "Stop it, run `vplc deploy --rebalance`, and then resume and start it";
+
 /// Fills in the seats of every controller that has none.
 void assign_seats(Plant& plant, Partners partners = Partners::two);
 

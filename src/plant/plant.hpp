@@ -189,6 +189,8 @@ std::set<std::string> unresolved_names(const Plant& plant);
 /// Those of them that now have one.
 std::map<std::string, std::uint32_t> resolve_again(const Plant& plant,
                                                    const Resolver& resolve = resolve_by_system);
+/// The address that its name has now, if it had another.
+std::optional<std::uint32_t> moved_address(const Host& host);
 void set_addresses(Plant& plant, const std::map<std::string, std::uint32_t>& by_name);
 
 /// Reads, checks and places. Compiles nothing. Throws InputError naming file, line and cause.

@@ -3,6 +3,7 @@
 // among those with room. A new controller therefore displaces one short chain of others.
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <tuple>
 
@@ -280,6 +281,21 @@ class Seating {
 };
 
 }  // namespace
+
+std::size_t seats_due(const Plant& plant, const Controller& controller) {
+  if (controller.pinned) return controller.seats.size();
+  return controller.standbys == 0 ? 1 : std::min(plant.hosts.size(), kPlacedSeats);
+}
+
+bool is_unseated_by_one_death(const Plant& plant, const Controller& controller) {
+  const std::size_t hosts = controller.seats.size();
+  const std::size_t empty = std::popcount(controller.empty_seats);
+  const bool keeps_majority = 2 * (hosts - 1) > hosts + empty;
+  // Of two hosts, either goes on with the couplers' votes.
+  const bool needs_three =
+      empty > 0 || controller.stop_on_standby_loss || controller.io.segments.empty();
+  return !keeps_majority && needs_three && seats_due(plant, controller) >= 3;
+}
 
 void assign_seats(Plant& plant, Partners partners) {
   Seating(plant, partners).run();

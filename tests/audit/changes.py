@@ -100,7 +100,7 @@ class Changes(Faults):
         self.change_to(edition, self.fail_one)
 
     def rollback(self):
-        self.change_to(self.previous_edition(), self.fail_one, "--rollback")
+        self.change_to(self.previous_edition(), self.fail_one, "--rollback", "--undo")
 
     def deploy_both(self):
         self.change_to(self.new_edition(), self.both)
@@ -146,12 +146,13 @@ class Changes(Faults):
         self.deployed()
 
     def killed_rollback(self):
-        """While any controller has not gone back, a second rollback must finish the first."""
+        """However far it got, a second rollback must finish the first, and not undo it."""
         edition = self.previous_edition()
         self.deploying(edition)
-        unfinished = self.kill_command(*DEPLOY, "--rollback") != {edition}
+        base = self.plant.newest_revision()
+        self.kill_command(*DEPLOY, "--rollback", "--undo")
         self.write_edition(edition)
-        self.operate(*DEPLOY, *["--rollback"] * unfinished)
+        self.operate(*DEPLOY, "--rollback", *["--undo"] * (self.plant.newest_revision() == base))
         self.deployed()
 
     def cut(self):

@@ -75,7 +75,7 @@ TEST(Packing, AMapOfCouplersIsKeptAndCountsAsLayout) {
 TEST(Holdings, ShowWhichHostsRunAnEarlierRelease) {
   std::string text = encode(Holdings{});
   EXPECT_FALSE(decode_holdings(text).earlier_release);
-  const std::string added = R"("unaccepted_losses":{},)";
+  const std::string added = R"("probes":[],)";
   EXPECT_TRUE(decode_holdings(text.erase(text.find(added), added.size())).earlier_release);
 }
 

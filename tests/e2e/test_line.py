@@ -99,7 +99,18 @@ class DeployTest(LineCase):
         # With no flag the link is vital, and its sender had none to this receiver.
         added = before + '[[link]]\nfrom = "tank.Setpoint"\nto = "packer.Speed"\n'
         added += '[[link]]\nfrom = "line.Volume"\nto = "tank.Setpoint"\n'
+        self.rewrite_plant(added)
+        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
+        self.assertIn("packer would run on an old value", refusal)
+        vital = added
+        added = before + vital[len(before):].replace("\nto", "\nhold_inputs = true\nto")
         self.assertIn("+ link from tank.Setpoint to Speed", self.deploy(added))
+        self.wait_until("packer", "Speed", "20000")
+        self.assertIn("~ link from tank.Setpoint to Speed", self.deploy(vital))
+        self.rewrite_plant(before)
+        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
+        self.assertIn("packer would run on an old value", refusal)
+        self.deploy(added)
         self.wait_until("packer", "Speed", "20000")
         refusal = self.run_vplc("write", self.plant, "packer", "Speed", "7", statuses=(2,)).stderr
         self.assertIn("a link from tank writes it", refusal)
@@ -129,7 +140,7 @@ class DeployTest(LineCase):
         text += '[[controller]]\nname = "tally"\nperiod = "300ms"\n'
         text += 'program = ["line.st", "signals.st"]\n'
         text += '[[link]]\nfrom = "packer.Own"\nto = "tally.Last"\n'
-        text += '[[link]]\nfrom = "tally.Volume"\nto = "tank.Setpoint"\n'
+        text += '[[link]]\nfrom = "tally.Volume"\nto = "tank.Setpoint"\nhold_inputs = true\n'
         self.deploy(text)
         self.controllers.append("tally")
         self.wait_until_whole()

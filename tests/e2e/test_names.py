@@ -59,6 +59,16 @@ class NamesTest(PlantCase):
         self.wait_for(lambda: "host3" in self.status_of("line")["standbys"], "its use as a standby")
         self.wait_for_state("protected")
 
+    def test_the_others_follow_a_name_that_moves(self):
+        self.name_third(True)
+        hosts = self.start_all()
+        self.wait_until_whole()
+        self.interrupt(hosts["host3"])
+        (PRIVATE[0] / "hosts").write_text(f"{self.network}33 third\n")
+        self.start("host", self.plant, "host3")
+        self.wait_until_whole()
+        self.assertIn("host3", self.hosts_of_copies("line"))
+
     def test_a_deploy_removes_it(self):
         self.name_third(True)
         hosts = self.start_all()

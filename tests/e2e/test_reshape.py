@@ -337,7 +337,7 @@ class ApartTest(ReshapeCase):
             self.assertEqual(seats(), (["a", "b", "d"], 0b100), died)
         self.assertIn("This finishes the rollback", self.deploy("--rollback"))
         self.assertEqual(seats(), (["a", "b", "c"], 0))
-        self.assertNotIn("This finishes", self.deploy("--rollback"))
+        self.assertNotIn("This finishes", self.deploy("--rollback", "--undo"))
         self.assertEqual(seats(), (["a", "b", "d"], 0))
         self.assert_steady_never_restarted()
 

@@ -78,8 +78,14 @@ void Reshaper::publish(Shape shape) {
   revision_ = archive_->newest() + 1;
   deploy::Revision revision = shapes_.revision(round_, shape, archive_->get(revision_ - 1));
   revision.number = revision_;
-  view_ = std::make_unique<View>(shapes_.plant_of(revision), supervisor_.launch().cpus.spare);
+  const std::unique_ptr<View> before = std::exchange(
+      view_, std::make_unique<View>(shapes_.plant_of(revision), supervisor_.launch().cpus.spare));
   plant::create_keys(view_->plant);
+  for (const plant::Controller& each : (before ? before->plant : plant_).controllers) {
+    if (std::ranges::count(view_->plant.controllers, each.id, &plant::Controller::id) == 0) {
+      plant::remove_key(view_->plant, each.name);
+    }
+  }
   if (chronicle_ != nullptr) chronicle_->keep(revision);
   if (!archive_->put(revision)) throw std::runtime_error("its number is taken");
 }

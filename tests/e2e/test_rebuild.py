@@ -1,0 +1,67 @@
+"""A whole plant's backup and its keys are all that new machines need."""
+
+import os
+import shutil
+from unittest import mock
+
+from test_behind import AlarmCase
+
+
+class RebuildTest(AlarmCase):
+    def back_up_and_lose_everything(self):
+        self.start_apart()
+        self.wait_until_whole()
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
+        backup = self.folder / "new" / "site"
+        self.run_vplc("backup", self.plant, "--all", backup)
+        self.stop_hosts()
+        self.interrupt(self.field)
+        shutil.copytree(self.plant.parent / "keys", backup / "keys")
+        (self.folder / "counter.st").unlink()
+        self.plant = backup / "plant.toml"
+
+    def assert_rebuilds(self):
+        self.start("field", self.plant, "field")
+        self.start_hosts()
+
+        def has_ended():
+            return any(process.poll() for process in self.servers.values())
+
+        self.wait_for(lambda: has_ended() or self.status()["controllers"]["steady"]["primary"],
+                      "its start")
+        self.assertFalse(has_ended(), self.last_words())
+        self.run_vplc("restore", self.plant, "--all", self.plant.parent)
+        self.assertEqual(self.read("steady", "Setpoint"), 4711)
+
+    def test_hosts_need_no_compiler(self):
+        self.deploy("--stopped")
+        self.back_up_and_lose_everything()
+        with mock.patch.dict(os.environ, PATH=str(self.folder / "nothing")):
+            self.assert_rebuilds()
+
+    def test_a_folder_gets_all_its_files_back_whatever_this_machine_has(self):
+        source = self.folder / "source"
+        source.mkdir()
+        shutil.copy(self.folder / "counter.st", source)
+        odd = source / os.fsdecode(b"F\xfcller.st")
+        odd.write_text("VAR_GLOBAL Extra : INT := 7; END_VAR\n")
+        self.rewrite_plant(self.plant.read_text().replace('"counter.st"', '"source"'))
+        self.start_apart()
+        self.wait_until_whole()
+        self.run_vplc("deploy", self.plant)
+        self.stop_hosts()
+        self.interrupt(self.field)
+        odd.unlink()
+        self.back_up_and_lose_everything()
+        shutil.rmtree(self.plant.parent / "revisions")
+        self.assert_rebuilds()
+        self.assertEqual(self.read("steady", "Extra"), 7)
+
+    def test_a_program_from_outside_the_folder_is_found(self):
+        text = self.plant.read_text().replace('"counter.st"', '"../counter.st"')
+        self.plant = self.folder / "old" / "plant.toml"
+        self.plant.parent.mkdir()
+        self.plant.write_text(text)
+        self.run_vplc("check", self.plant)
+        self.back_up_and_lose_everything()
+        self.assert_rebuilds()
