@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "host/call.hpp"
+#include "host/scan_watch.hpp"
 #include "host/standing.hpp"
 #include "host/work_account.hpp"
 #include "net/udp_socket.hpp"
@@ -91,8 +92,14 @@ class LaneThread final : private replica::Platform {
   Duration calendar() override { return os::calendar_now(); }
   Duration time_zone_offset() override { return os::time_zone_offset(); }
   void send(std::span<const wire::Datagram> datagrams) override;
-  void program_begins() override { book(&replica::Work::own_ns); }
-  void program_ended() override { book(&replica::Work::program_ns); }
+  void program_begins(replica::Overrun& overrun) override {
+    book(&replica::Work::own_ns);
+    watch_->begin(overrun);
+  }
+  void program_ended() override {
+    watch_->end();
+    book(&replica::Work::program_ns);
+  }
   bool save(std::uint32_t controller, const replica::Checkpoint& checkpoint,
             ByteView state) override;
   void save_start(std::uint32_t controller, const replica::StartRecord& record) override;
@@ -139,6 +146,7 @@ class LaneThread final : private replica::Platform {
   std::atomic<replica::Presence> wanted_presence_ = replica::Presence::serving;
   replica::Presence presence_ = replica::Presence::serving;
 
+  std::optional<ScanWatch> watch_;
   Instant seen_at_ = kNever;
   WorkAccount account_;
   os::Seqlock<LaneReport> report_;

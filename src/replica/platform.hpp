@@ -46,6 +46,16 @@ struct Restored {
   Duration age{};
 };
 
+/// What a scan does if its program is still running at some time.
+class Overrun {
+ public:
+  virtual ~Overrun() = default;
+
+  [[nodiscard]] virtual Instant due() const = 0;
+  /// Sends, and moves `due` on.
+  virtual void announce(Instant now) = 0;
+};
+
 class Platform {
  public:
   virtual ~Platform() = default;
@@ -57,8 +67,9 @@ class Platform {
   /// How far local time is ahead of that.
   virtual Duration time_zone_offset() { return {}; }
   virtual void send(std::span<const wire::Datagram> datagrams) = 0;
-  /// Around each run of a program, for a platform that accounts for its time.
-  virtual void program_begins() {}
+  /// Around each run of a program. In between, the platform interrupts it whenever `overrun` is
+  /// due.
+  virtual void program_begins(Overrun& /*overrun*/) {}
   virtual void program_ended() {}
 
   /// Takes a copy of `state` to store in the background, in place of any earlier one that is

@@ -221,6 +221,26 @@ Instant Worker::now() {
   return host_.clock_.read(time_);
 }
 
+void Worker::program_begins(replica::Overrun& overrun) {
+  stretch_work();
+  overrun_ = &overrun;
+  program_began_ = time_;
+}
+
+/// The program has spent its time at once, so this goes through that time again.
+void Worker::program_ended() {
+  stretch_work();
+  for (Duration left = time_ - program_began_;;) {
+    const Duration until =
+        std::max(host_.clock_.when(overrun_->due()) - (time_ - left), Duration());
+    if (until >= left) return;
+    left -= until;
+    stretched_until_ = time_ -= left;
+    overrun_->announce(now());
+    stretched_until_ = time_ += left;
+  }
+}
+
 void Worker::count_toward_strike() {
   if (!host_.strike_ || host_.strike_->datagrams-- > 0) return;
   const Duration length = host_.strike_->length;

@@ -59,6 +59,8 @@ class Worker final : Socket, replica::Platform, replica::Observer {
 
   Instant now() override;
   Duration calendar() override { return time_; }
+  void program_begins(replica::Overrun& overrun) override;
+  void program_ended() override;
   void send(std::span<const wire::Datagram> datagrams) override;
   bool save(std::uint32_t controller, const replica::Checkpoint& checkpoint,
             ByteView state) override;
@@ -81,6 +83,8 @@ class Worker final : Socket, replica::Platform, replica::Observer {
   Duration time_{};
   /// Its work until then has been slowed as much as its host is.
   Duration stretched_until_{};
+  replica::Overrun* overrun_ = nullptr;
+  Duration program_began_{};
   Duration next_pass_ = kForever;
   std::deque<Packet> inbox_;
   std::vector<std::function<void(replica::Lane&)>> posted_;

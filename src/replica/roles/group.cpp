@@ -1,6 +1,7 @@
 #include "replica/roles/group.hpp"
 
 #include "replica/io/reach.hpp"
+#include "replica/roles/long_scan.hpp"
 
 namespace vplc::replica {
 
@@ -146,16 +147,7 @@ void Group::warn_of_work(std::size_t bytes) {
     return;
   }
   // If the record is slow to send too, this copy claims meanwhile, and goes on with the scan.
-  const Duration needs = kWorstCost * count + timing.period * 3;
-  for (std::size_t place = 0; place < members_; ++place) {
-    context.to_seat(seat_at(place), wire::Word{.seat = context.spec.seat,
-                                               .sender_life = copy_.life,
-                                               .life = member(place).peer().life,
-                                               .cycle = copy_.held.cycle,
-                                               .claim = copy_.epoch,
-                                               .needs = needs});
-  }
-  context.services.outbox.flush();
+  ask_to_wait(copy_, kWorstCost * count + timing.period * 3);
 }
 
 void Group::clear_frames(Instant now) {

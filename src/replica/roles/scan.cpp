@@ -1,6 +1,7 @@
 #include "replica/roles/scan.hpp"
 
 #include "replica/exchange/exchange.hpp"
+#include "replica/roles/long_scan.hpp"
 #include "replica/roles/time_of_day.hpp"
 #include "replica/state/force_table.hpp"
 
@@ -119,7 +120,8 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
   }
 
   hold_forces(image);
-  context.services.platform.program_begins();
+  LongScan long_scan(copy, input.due, now);
+  context.services.platform.program_begins(long_scan);
   const st::Fault fault =
       input.ran ? program.scan(image.program().data(), input.time, image.program_marks())
                 : st::Fault{};
