@@ -42,6 +42,12 @@ ProgramPointer compile(const Plant& plant, const Controller& controller) {
                       .code_source = plant.code_source});
 }
 
+void require_word_order(const Plant& plant, const Controller& controller,
+                        const st::Program& program) {
+  const std::string cause = find_unstated_word_order(controller, program);
+  if (!cause.empty()) refuse(plant, controller, cause);
+}
+
 /// Adds the place in the description to whatever `action` throws.
 auto about_links(const Plant& plant, const Controller& controller, const auto& action) {
   try {
@@ -138,8 +144,7 @@ std::vector<ProgramPointer> check_programs(const Plant& plant) {
   in_parallel(all.size(),
               [&](std::size_t at) { initial_image(plant, plant.controllers[at], *programs[at]); });
   for (const std::uint32_t index : all) {
-    const std::string cause = find_unstated_word_order(plant.controllers[index], *programs[index]);
-    if (!cause.empty()) refuse(plant, plant.controllers[index], cause);
+    require_word_order(plant, plant.controllers[index], *programs[index]);
     check_setups(plant, plant.controllers[index]);
   }
   check_exposed(plant, check_all_links(plant, programs));
@@ -154,6 +159,8 @@ std::vector<Loaded> load_programs(const Plant& plant,
   loaded.reserve(controllers.size());
   for (const ProgramPointer& compiled : compile_programs(plant, controllers)) {
     const Controller& controller = plant.controllers[controllers[loaded.size()]];
+    // A revision that an earlier release stored goes on as it ran.
+    if (controller.dialect.is_present()) require_word_order(plant, controller, *compiled);
     const ProgramPointer program = linked(plant, controller, compiled);
     std::vector<std::string> values;
     for (const auto& [tag, text] : controller.initial_values)

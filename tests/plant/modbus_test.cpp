@@ -89,6 +89,14 @@ TEST_F(Modbus, ACheckRefusesASetupRegisterAmongTheOutputs) {
   EXPECT_THAT([&] { check_programs(plant); }, refuses("is also one of its outputs"));
 }
 
+TEST_F(Modbus, AHostRefusesToGuessAWordOrder) {
+  write_file(folder_ / "press.st", "PROGRAM P VAR Level AT %ID0 : REAL; END_VAR END_PROGRAM");
+  Plant plant = described(kHost + std::string(kController));
+  EXPECT_THAT([&] { load_programs(plant, {0}); }, refuses("states no 'word_order'"));
+  plant.controllers[0].dialect.rules = st::Rules::second;
+  EXPECT_EQ(load_programs(plant, {0}).size(), 1);
+}
+
 TEST_F(Modbus, RefusesAFieldWithTooManyDevices) {
   EXPECT_THAT([&] { with_devices(129); }, refuses("at most 128 of them"));
 }
