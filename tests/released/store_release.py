@@ -54,6 +54,23 @@ class StoreRelease(ReleaseCase):
         self.run_vplc("deploy", self.plant)
         self.wait_until_whole()
 
+    def keep_tokens_and_backup(self) -> None:
+        for name in ("kept", "revoked"):
+            rights = ["--write", "line.*", "--file", self.folder / name]
+            self.run_vplc("token", self.plant, "issue", name, *rights)
+        self.run_vplc("token", self.plant, "revoke", "revoked")
+        (self.kept / "tokens.txt").write_text(self.run_vplc("token", self.plant, "list").stdout)
+        self.run_vplc("backup", self.plant, "--all", self.kept / "whole")
+        events = self.run_vplc("events", self.plant, "--json").stdout
+        (self.kept / "events.jsonl").write_text(events)
+
+    def keep_from_data(self, *names: str) -> None:
+        for host in HOSTS:
+            for name in names:
+                path = self.folder / "data" / host / name
+                copy = shutil.copytree if path.is_dir() else shutil.copy
+                copy(path, self.kept / "deployed" / host / name)
+
     def deploy_and_record(self) -> None:
         recording = self.kept / "recording"
         plant = self.up("--record", recording)
@@ -64,8 +81,12 @@ class StoreRelease(ReleaseCase):
             self.rewrite_plant(self.plant.read_text() + added)
             self.deploy(3)
             self.deploy(4, PADDING)
+        if self.version >= "0.4.0":
+            self.keep_tokens_and_backup()
         self.assertEqual(self.interrupt(plant), 0)
         self.keep_logs("deployed")
+        if self.version >= "0.4.0":
+            self.keep_from_data("history", "tokens.json")
         shutil.copytree(self.folder / "revisions", self.kept / "revisions")
         replay = self.run_vplc("replay", self.plant, "line", recording)
         (self.kept / "replay.txt").write_text(replay.stdout)

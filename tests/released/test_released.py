@@ -67,10 +67,11 @@ class Release010(ReleaseCase):
 
     def test_a_recording_is_traced(self) -> None:
         trace = self.run_vplc("trace", self.stored / "recording").stdout
-        # Later columns follow the eight that were released.
+        stored = (self.stored / "trace.csv").read_text()
+        # Later columns follow those that were released.
         rows = [line.split(",") for line in trace.splitlines()]
-        released = "".join(",".join(row[:8]) + "\n" for row in rows)
-        self.assertEqual(released, (self.stored / "trace.csv").read_text())
+        columns = stored.splitlines()[0].count(",") + 1
+        self.assertEqual("".join(",".join(row[:columns]) + "\n" for row in rows), stored)
         self.assertEqual(rows[0][8:], ["degraded", "sampled_ns", "inputs"])
         for time_ns, _, _, event, _, _, _, _, degraded, sampled_ns, inputs in rows[1:]:
             if event == "applied":
@@ -97,3 +98,25 @@ class Release020(Release010):
 
 class Release030(Release020):
     stored = HERE / "0.3.0"
+
+
+class Release040(Release030):
+    stored = HERE / "0.4.0"
+
+    def test_the_tokens_and_the_history_are_kept(self) -> None:
+        self.take("deployed", "data")
+        self.take("revisions", "revisions")
+        plant = self.up()
+        tokens = self.run_vplc("token", self.plant, "list").stdout
+        self.assertEqual(tokens, (self.stored / "tokens.txt").read_text())
+        events = self.run_vplc("events", self.plant, "--json").stdout.splitlines()
+        stored = (self.stored / "events.jsonl").read_text().splitlines()
+        self.assertLessEqual(set(stored), set(events))
+        self.interrupt(plant)
+
+    def test_a_backup_of_the_whole_plant_rebuilds_it(self) -> None:
+        shutil.copytree(self.stored / "whole", self.folder, dirs_exist_ok=True)
+        plant = self.up()
+        self.run_vplc("restore", self.plant, "--all", self.stored / "whole")
+        self.expect(Starts="1", Edition=str(self.newest_edition))
+        self.interrupt(plant)
