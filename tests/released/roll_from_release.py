@@ -21,10 +21,6 @@ class RollFromRelease(PlantCase):
         words = [RELEASED, "generate", self.folder, *self.size, "--stretch", STRETCH]
         subprocess.run(words, check=True, stdout=subprocess.DEVNULL)
 
-    def has_all_standbys(self) -> bool:
-        """While a host of the release is in its group, a controller keeps to one."""
-        return self.upgraded < set(self.status()["hosts"]) or super().has_all_standbys()
-
     def start_released(self, *words):
         return self.start(*words, program=RELEASED, log_name="released.log")
 
@@ -82,6 +78,11 @@ class RollFromRelease(PlantCase):
         for name in hosts:
             hosts[name] = self.replace(name, hosts[name], self.start, *record)
 
+        for at, field in enumerate(description["field"]):
+            self.assertEqual(self.interrupt(fields[at]), 0)
+            fields[at] = self.start("field", self.plant, field["name"], *record)
+        self.wait_until_whole()
+
         for name in self.controllers:
             self.assertEqual(len(self.hosts_of_copies(name)), 3)
         said = self.run_vplc("deploy", self.plant, "--rollback").stdout
@@ -89,7 +90,7 @@ class RollFromRelease(PlantCase):
         self.interrupt(recorder)
         for process in [*hosts.values(), *fields]:
             process.send_signal(signal.SIGINT)
-        print(self.run_vplc("verify", self.plant, recording, "--from", str(began)).stdout)
+        self.judge("verify", recording, "--from", str(began))
 
 
 if __name__ == "__main__":
