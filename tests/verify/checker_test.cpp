@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "record/write_batch.hpp"
+#include "replica/force.hpp"
 #include "verify/script.hpp"
 
 namespace vplc::verify {
@@ -484,6 +485,39 @@ TEST_F(PowerCut, ExcusesNoEmptyDisk) {
   beats(600);
   EXPECT_THAT(violations_in(resume_from(*edition_->loaded.initial_image)),
               testing::ElementsAre("lost_count"));
+}
+
+/// BatchTarget is forced to the value that it has, so the outputs are the same either way.
+class Forced : public Running {
+ protected:
+  Beat forced(bool asked = false) {
+    return {.before = [this, asked](ScanInput& input, ByteSpan) {
+      input.forces = {reinterpret_cast<const std::uint8_t*>(&force_), sizeof force_};
+      if (asked) input.writes = {&call_, 1};
+    }};
+  }
+
+  replica::Force force_{.offset = region_of("BatchTarget").offset, .size = 4};
+  ByteView call_;
+};
+
+TEST_F(Forced, AForceMayGoOnlyByACall) {
+  beat(forced(true));
+  beats(3, forced());
+  beat({.before = [this](ScanInput& input, ByteSpan) { input.writes = {&call_, 1}; }});
+  beat(forced(true));
+  EXPECT_EQ(checker_->progress().violations, 0);
+  beat();
+  EXPECT_THAT(violations_in(finish()), testing::ElementsAre("lost_write"));
+}
+
+TEST_F(Forced, CountsAreComparedMeanwhile) {
+  beat(forced(true));
+  // The reference takes this write too, and so miscounts just as the hosts do.
+  Beat miscount = forced();
+  miscount.write = patch_of("Seen", -5);
+  beat(miscount);
+  EXPECT_THAT(violations_in(finish()), testing::ElementsAre("lost_count"));
 }
 
 TEST_F(Running, ACleanStopDoesNotExcuseTheHaltBeforeIt) {

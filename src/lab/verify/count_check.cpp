@@ -1,16 +1,18 @@
 #include "lab/verify/count_check.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/bits.hpp"
 #include "model/catalog.hpp"
+#include "replica/force.hpp"
 
 namespace vplc::verify {
 namespace {
 
 template <typename Number>
 Number number_at(ByteView image, std::size_t offset) {
-  Number value = 0;
+  Number value{};
   std::memcpy(&value, &image[offset], sizeof value);
   return value;
 }
@@ -43,10 +45,35 @@ void CountCheck::written(Region part, ByteView image) {
   offset_.reset();
 }
 
+/// A force may hold the count, the machine's counter, or whatever the program remembers of that.
+bool CountCheck::may_be_forced(ByteView forces) const {
+  if (forces.empty()) return false;
+  const Edition& edition = *case_.edition;
+  const auto holds = [](Region outer, Region part) {
+    return outer.offset <= part.offset && part.end() <= outer.end();
+  };
+  const Region inputs = edition.program().inputs();
+  const std::uint32_t counter =
+      inputs.offset + (case_.controller.io.couplers.empty() ? 0 : case_.coupler(0).inputs.offset);
+  const auto is_harmless = [&](Region part) {
+    if (edition.produced && part.end() > edition.produced->offset &&
+        part.offset < edition.produced->end())
+      return false;
+    if (holds(inputs, part))
+      return part.end() <= counter || part.offset >= counter + sizeof(std::uint32_t);
+    return holds(edition.program().outputs(), part) ||
+           std::ranges::any_of(edition.watched, [&](Region tag) { return holds(tag, part); });
+  };
+  for (; forces.size() >= sizeof(replica::Force); forces = forces.subspan(sizeof(replica::Force))) {
+    const auto force = number_at<replica::Force>(forces, 0);
+    if (!is_harmless({force.offset, force.size})) return true;
+  }
+  return false;
+}
+
 void CountCheck::scanned(const record::Scanned& scan, ByteView image, const InputCheck& inputs) {
   const std::int64_t before = std::exchange(produced_, produced_in(image));
-  if (!scan.forces.empty()) {
-    // A force may hold the count, or the machine's counter.
+  if (may_be_forced(scan.forces)) {
     offset_.reset();
     return;
   }

@@ -19,6 +19,7 @@ class CountCheck {
   void finish();
 
  private:
+  [[nodiscard]] bool may_be_forced(ByteView forces) const;
   [[nodiscard]] std::int64_t produced_in(ByteView image) const;
 
   Case& case_;

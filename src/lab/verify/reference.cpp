@@ -216,6 +216,7 @@ void Reference::begin_run(ScanId from, Start start) {
   std::ranges::fill(applied_, from.cycle);
   following_ = true;
   time_.reset();
+  forces_.reset();
   ++runs_;
   note_savable();
 }
@@ -317,6 +318,18 @@ const st::Tag* Reference::first_retained_difference(const Start& start) const {
   return nullptr;
 }
 
+/// The call that sets or releases a force is in its scan as a write of no values.
+void Reference::judge_forces(const record::Scanned& scan) {
+  if (forces_ && record::same_bytes(*forces_, scan.forces)) return;
+  bool asked = false;
+  scan.for_each_write([&](ByteView patches) { asked = asked || patches.empty(); });
+  if (forces_ && !asked) {
+    case_.found(Violation::lost_write, "the forces changed in {}, which no client asked for",
+                describe(scan.scan));
+  }
+  forces_.emplace(scan.forces.begin(), scan.forces.end());
+}
+
 void Reference::run_scan(const Reported& reported) {
   make_way();
   const record::Scanned& scan = reported.scan;
@@ -353,6 +366,7 @@ void Reference::run_scan(const Reported& reported) {
   });
   wire::apply_patches(scan.linked, image_, [&](Region part) { counts_.written(part, image_); });
   links_.took(scan, image_);
+  judge_forces(scan);
   replica::apply_forces(scan.forces, image_, [](Region) {});
   const st::Fault fault =
       scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};

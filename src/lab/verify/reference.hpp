@@ -100,6 +100,7 @@ class Reference {
   /// Judges a start from an older state, after a fault that left the disks as they were.
   void judge_rollback(const Start& start);
   void note_savable();
+  void judge_forces(const record::Scanned& scan);
   /// The scans after the head that the run before `from` most likely ended with, newest first.
   [[nodiscard]] Chain last_scans_before(ScanId from) const;
   [[nodiscard]] const st::Tag* first_retained_difference(const Start& start) const;
@@ -129,6 +130,8 @@ class Reference {
   bool ever_lost_ = false;
   std::uint32_t runs_ = 0;
   std::optional<Duration> time_;
+  /// Those of the run's newest scan.
+  std::optional<Bytes> forces_;
   Duration paused_{};
   bool ran_ = true;
   Bytes image_;
