@@ -23,37 +23,45 @@ void print_row(std::string_view what, const host::Spread& spread) {
              to_ms(spread.worst));
 }
 
-/// Prints the slowest host that answers, and returns its median round trip.
-Duration report_hosts(const plant::Plant& plant) {
+/// Prints the slowest host that answers, and returns the worst of each figure.
+host::Spread report_hosts(const plant::Plant& plant) {
   const std::vector<std::optional<host::Spread>> trips = host::measure_hosts(plant);
   std::optional<std::size_t> slowest;
   std::vector<std::size_t> silent;
+  host::Spread all;
   for (std::size_t i = 0; i < trips.size(); ++i) {
     if (!trips[i]) {
       silent.push_back(i);
-    } else if (!slowest || trips[i]->median > trips[*slowest]->median) {
-      slowest = i;
+      continue;
     }
+    if (!slowest || trips[i]->worst > all.worst) slowest = i;
+    all.median = std::max(all.median, trips[i]->median);
+    all.worst = std::max(all.worst, trips[i]->worst);
+    all.lost += trips[i]->lost;
   }
   if (slowest) print_row("Round trip, slowest: " + plant.hosts[*slowest].name, *trips[*slowest]);
   if (!silent.empty()) {
     fmt::print("Not measured: {} of {} hosts did not answer, such as {}\n", silent.size(),
                trips.size(), plant.hosts[silent.front()].name);
   }
-  return slowest ? trips[*slowest]->median : Duration{};
+  if (all.lost > 0)
+    fmt::print("Round trips that were lost: {}. Mend the network first\n", all.lost);
+  return all;
 }
 
 /// Returns whether every period of the plant can be held.
-bool report_periods(const plant::Plant& plant, Duration paired, Duration alone) {
+bool report_periods(const plant::Plant& plant, Duration paired, Duration alone, bool lossy) {
   std::set<std::pair<Duration, bool>> kinds;
   for (const plant::Controller& controller : plant.controllers) {
     kinds.emplace(controller.period, controller.standbys > 0);
   }
   bool all_hold = true;
   for (const auto& [period, has_standby] : kinds) {
-    const bool holds = period >= (has_standby ? paired : alone);
+    const bool holds = !lossy && period >= (has_standby ? paired : alone);
     fmt::print("  {}{}: {}\n", format_duration(period), has_standby ? "" : " with no standby",
-               holds ? "holds" : "too short");
+               holds   ? "holds"
+               : lossy ? "not with such loss"
+                       : "too short");
     all_hold = all_hold && holds;
   }
   return all_hold;
@@ -84,14 +92,16 @@ int run() {
   print_row("Late waking", stalls.alone);
   fmt::print("{:<32}{:>27.3f}\n", "Late waking, better of two CPUs", to_ms(stalls.worst_of_pair));
   print_row("Round trip, loopback", loopback);
-  // A round trip's own tail is the stalls, which are counted apart.
-  const Duration round_trip = std::max(loopback.median, report_hosts(plant));
+  const host::Spread network = report_hosts(plant);
+  // A round trip's own tail is the stalls, which are counted apart, or a pause of the network.
+  const Duration round_trip = std::max(loopback.median, network.median);
 
-  const Duration paired = host::shortest_period_paired(stalls, round_trip, plant.tuning.suspicion);
-  const Duration alone = host::shortest_period_alone(stalls, round_trip);
+  const Duration paired = std::max(
+      network.worst, host::shortest_period_paired(stalls, round_trip, plant.tuning.suspicion));
+  const Duration alone = std::max(network.worst, host::shortest_period_alone(stalls, round_trip));
   fmt::print("\nShortest period, before any load: {:.1f} ms with a standby, {:.1f} ms without\n",
              to_ms(paired), to_ms(alone));
-  const bool holds = report_periods(plant, paired, alone);
+  const bool holds = report_periods(plant, paired, alone, network.lost > 0);
   if (!plant.controllers.empty()) report_load(plant, cpus);
   for (const std::string& right : shortfalls) fmt::print("Not granted: {}\n", right);
   for (const std::string& advice : host::tuning_advice("/sys")) {

@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 constexpr Duration kTick = 1ms;
 constexpr Duration kPatience = 200ms;
 constexpr std::size_t kLoopbackTrips = 2000;
+constexpr int kFirstTries = 4;
 constexpr std::size_t kHandshakes = 20;
 constexpr std::size_t kHostsAtOnce = 32;
 
@@ -57,14 +58,22 @@ std::optional<Duration> handshake(Address address) {
 
 std::optional<Spread> measure_host(Address address) {
   // The first also waits for ARP, so it only shows that the host is there.
-  if (address.ip == 0 || !handshake(address)) return std::nullopt;
+  bool there = false;
+  for (int tries = 0; address.ip != 0 && !there && tries < kFirstTries; ++tries)
+    there = handshake(address).has_value();
+  if (!there) return std::nullopt;
   std::vector<Duration> trips;
+  std::size_t lost = 0;
   while (trips.size() < kHandshakes) {
     // Time for the host to accept the last one, as its backlog is short.
     os::sleep_until(os::now() + 5ms);
-    trips.push_back(handshake(address).value_or(kPatience));
+    const std::optional<Duration> trip = handshake(address);
+    if (!trip) ++lost;
+    trips.push_back(trip.value_or(kPatience));
   }
-  return spread_of(trips);
+  Spread spread = spread_of(trips);
+  spread.lost = lost;
+  return spread;
 }
 
 /// Empty if the file is missing.

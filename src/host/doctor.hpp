@@ -13,6 +13,8 @@ struct Spread {
   /// One sample in a thousand is longer.
   Duration rare{};
   Duration worst{};
+  /// Of round trips: those that got no answer, and count as very long ones.
+  std::size_t lost = 0;
 };
 
 /// All zero if there are no samples.

@@ -93,16 +93,20 @@ void assess_hosts(const Plant& plant, const std::vector<HostForecast>& hosts, As
   }
 }
 
-void assess_controllers(const Plant& plant, Assessment& result) {
+void assess_controllers(const Plant& plant, std::span<const Duration> longest_scans,
+                        Assessment& result) {
   std::vector<std::string_view> alone;
   std::vector<std::string_view> no_spare;
   std::vector<std::string_view> one_rack;
-  for (const Controller& each : plant.controllers) {
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    const Controller& each = plant.controllers[index];
+    const Duration scan =
+        std::max(each.scan_cost, longest_scans.empty() ? Duration{} : longest_scans[index]);
     // A scan that is cut short by a failure runs again on the standby, within the same period.
-    if (2 * each.scan_cost > each.period) {
-      (each.scan_cost > each.period ? result.overloads : result.warnings)
+    if (2 * scan > each.period) {
+      (scan > each.period ? result.overloads : result.warnings)
           .push_back(fmt::format("a scan of {} takes {:.2f}ms of its {} period", each.name,
-                                 to_ms(each.scan_cost), format_duration(each.period)));
+                                 to_ms(scan), format_duration(each.period)));
     }
     // With no couplers, only a third host can tell a standby that it may take over.
     const bool needs_three = each.stop_on_standby_loss || each.io.segments.empty();
@@ -170,9 +174,10 @@ std::vector<HostForecast> forecast(const Plant& plant) {
   return hosts;
 }
 
-Assessment assess(const Plant& plant, const std::vector<HostForecast>& hosts) {
+Assessment assess(const Plant& plant, const std::vector<HostForecast>& hosts,
+                  std::span<const Duration> longest_scans) {
   Assessment result;
-  assess_controllers(plant, result);
+  assess_controllers(plant, longest_scans, result);
   assess_hosts(plant, hosts, result);
   result.fits = result.fits && result.overloads.empty();
   return result;

@@ -31,6 +31,8 @@ struct Assessment {
   std::vector<std::string> warnings;
 };
 
-Assessment assess(const Plant& plant, const std::vector<HostForecast>& hosts);
+/// `longest_scans` has, by controller, the longest that was measured, if any was.
+Assessment assess(const Plant& plant, const std::vector<HostForecast>& hosts,
+                  std::span<const Duration> longest_scans = {});
 
 }  // namespace vplc::plant

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ctime>
+#include <numeric>
 
 #include "model/catalog.hpp"
 
@@ -9,6 +11,12 @@ namespace vplc::plant {
 namespace {
 
 static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16, "a vector must be able to hold an image");
+
+Duration thread_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
 
 std::uint64_t count_changes(ByteView before, ByteView after, Region skipped) {
   std::uint64_t changes = 0;
@@ -90,10 +98,13 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
     if (!sent.empty()) last = trial.image;
     trial.sample();
     before = trial.image;
+    const Duration used = thread_time();
     const Instant start = std::chrono::steady_clock::now();
     result.fault = trial.scan();
+    const Duration passed = std::chrono::steady_clock::now() - start;
     if (scan > 0) {
-      costs.push_back(std::chrono::steady_clock::now() - start);
+      // One clock counts other threads' turns too, and the other its own slow reading.
+      costs.push_back(std::min(passed, thread_time() - used));
       changes += count_changes(before, trial.image, program.inputs());
       for (std::size_t place = 0; place < sent.size(); ++place) {
         const auto [offset, size] = sent[place];
@@ -104,8 +115,8 @@ ScanProfile profile(const Controller& controller, const st::Program& program, By
     trial.drive(trial.outputs(), controller.period);
   }
   if (costs.empty()) return result;
-  std::ranges::sort(costs);
-  result.cost = costs[costs.size() / 2];
+  result.cost = std::reduce(costs.begin(), costs.end()) / std::ssize(costs);
+  result.longest = std::ranges::max(costs);
   result.changed_bytes = static_cast<std::uint32_t>(changes / costs.size());
   return result;
 }

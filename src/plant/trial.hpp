@@ -31,9 +31,10 @@ class Trial {
   Duration scan_time_{};
 };
 
-/// What a typical scan of one controller takes on this machine.
+/// What the scans of one controller take on this machine.
 struct ScanProfile {
   Duration cost{};
+  Duration longest{};
   /// Outside %I.
   std::uint32_t changed_bytes = 0;
   /// For each of its outgoing links.
@@ -41,8 +42,8 @@ struct ScanProfile {
   st::Fault fault;
 };
 
-/// Runs `scans` scans, or up to a fault. The cost is their median, and the bytes their mean. The
-/// first scan is left out of both, since it is the one that sets things up.
+/// Runs `scans` scans, or up to a fault. The cost and the bytes are their means. The
+/// first scan is left out, since it is the one that sets things up.
 ScanProfile profile(const Controller& controller, const st::Program& program, Bytes initial_image,
                     std::uint32_t scans);
 

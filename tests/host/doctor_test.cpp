@@ -40,6 +40,11 @@ TEST(Doctor, TellsAListeningHostFromASilentOne) {
   const std::vector<std::optional<Spread>> trips = measure_hosts(plant);
   EXPECT_TRUE(trips.at(0));
   EXPECT_FALSE(trips.at(1));
+  EXPECT_EQ(trips[0].value_or(Spread{}).lost, 0);
+
+  // The kernel drops the handshakes for which a backlog has no room.
+  ASSERT_EQ(listen(sockets[1].get(), 17), 0);
+  EXPECT_GT(measure_hosts(plant).at(1).value_or(Spread{}).lost, 0);
 }
 
 using Advice = plant::Scratch;
