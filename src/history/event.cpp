@@ -64,6 +64,7 @@ void each_field(auto& event, const auto& visit) {
   visit("tag", event.tag);
   visit("value", event.value);
   visit("repeats", event.repeats);
+  visit("own_time", event.own_time);
 }
 
 template <typename Field>
@@ -85,6 +86,11 @@ std::string name_some(const std::vector<std::string>& names, std::size_t total) 
   const std::span shown = std::span(names).first(std::min(names.size(), kNamesInSentence));
   return fmt::format("{}{}", fmt::join(shown, ", "),
                      total > shown.size() ? fmt::format(" and {} more", total - shown.size()) : "");
+}
+
+std::string mention_of(const std::string& controller) {
+  if (controller.empty()) return "";
+  return "\"controller\":" + Json(controller).dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 std::string encode(const Event& event) {

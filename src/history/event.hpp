@@ -23,6 +23,8 @@ struct Event {
   std::string message;
   Time time{};
   std::string id;
+  /// Only as stored: its time, if its place in the history is far later than that.
+  std::optional<std::uint64_t> own_time;
 
   /// Of a takeover or handover: the host that had the controller.
   std::string from;
@@ -59,6 +61,9 @@ const Kind& kind_of(std::string_view name);
 
 /// "a, b, c and 5 more", if there are `total` in all.
 std::string name_some(const std::vector<std::string>& names, std::size_t total);
+
+/// What the stored events of that controller, and no others, have in them. Empty for an empty name.
+std::string mention_of(const std::string& controller);
 
 /// One line, with no line end. The id and the time are left out while the id is empty.
 std::string encode(const Event& event);

@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kPatienceWithKeeper = std::chrono::seconds(1);
 
+/// Between clocks that are all right.
+constexpr Duration kMostSkew = std::chrono::minutes(1);
+
 std::string lives_of(const std::string& host) {
   return fmt::format("host/{}/", host);
 }
@@ -70,6 +73,7 @@ void History::append(Note note) {
   Time time = note.event.time;
   // Whatever the hosts' clocks say, a state comes after the one that it replaces.
   if (!note.topic.empty()) time = std::max(time, log_.topic(note.topic).time + Time(1));
+  if (time - note.event.time > kMostSkew) note.event.own_time = note.event.time.count();
   const Id id = note.id && note.event.repeats == 0 ? *note.id : Id{life_, ++recorded_};
   const std::string json = note.event.kind.empty() ? "" : encode(note.event);
   log_.add(line_of({id, time, host_, note.topic, note.state, json}));
@@ -92,6 +96,17 @@ void History::record_host(const std::string& host, std::uint64_t life, bool up, 
            .time = time},
           topic,
           up ? "up" : "down"});
+}
+
+void History::record_stall(Time from, Time until) {
+  const std::string topic = topic_of(host_, life_);
+  record({{.kind = "host_down",
+           .message = fmt::format("stood still for {} s",
+                                  floor<std::chrono::seconds>(until - from).count()),
+           .time = from},
+          topic,
+          "down"});
+  record_host(host_, life_, true, until);
 }
 
 void History::set_caught_up() {

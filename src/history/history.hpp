@@ -29,6 +29,8 @@ class History {
 
   /// Whether that life of a host answers.
   void record_host(const std::string& host, std::uint64_t life, bool up, Time time);
+  /// This host did nothing in that time, and perhaps no other was there to see it.
+  void record_stall(Time from, Time until);
 
   /// Once it has what other hosts recorded while it was away, or none of them answers. Records
   /// the end of any earlier life that no other host saw end, as in a power cut.

@@ -53,7 +53,7 @@ std::vector<Told> in_order(std::string_view lines) {
 }
 
 bool can_join(const Group& group, const std::vector<Event>& events, const Event& event) {
-  return event.time - events[group.members.back()].time <= kLongestPause &&
+  return abs(event.time - events[group.members.back()].time) <= kLongestPause &&
          event.time - events[group.members.front()].time <= kLongestGroup &&
          (kind_of(event.kind).passing || !group.subjects.contains(event.subject()));
 }
@@ -110,7 +110,8 @@ std::vector<Event> events_in(std::string_view lines, Time since, std::string_vie
     std::optional<Event> event = decode(entry.json);
     if (!event || (each->repeats_state && event->repeats == 0)) continue;
     if (!controller.empty() && event->controller != controller) continue;
-    event->time = entry.time;
+    event->time = Time(std::exchange(event->own_time, {}).value_or(entry.time.count()));
+    if (event->time < since) continue;
     event->id = fmt::format("{:016x}-{}", entry.id.stream, entry.id.number);
     events.push_back(std::move(*event));
   }

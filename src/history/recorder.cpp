@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kEvery = std::chrono::seconds(1);
 /// After a sign of a loss. It takes two in a row to believe it.
 constexpr int kSurveys = 3;
+/// Other hosts take as long to call this one down.
+constexpr Duration kLongStall = std::chrono::seconds(3);
 /// So few hosts cannot swamp each other with surveys.
 constexpr int kFewHosts = 8;
 constexpr Duration kRestPerHost = std::chrono::milliseconds(200);
@@ -50,10 +52,28 @@ void Recorder::follow_revision() {
                    .id = id_for(fmt::format("revision {} {}", revision_, stamp.time))});
 }
 
+bool Recorder::stood_still(const host::Snapshot& snapshot, Duration away) const {
+  bool any = false;
+  for (const replica::SeatStatus& seat : snapshot.seats) {
+    const auto watched = watches_.find(seat.controller);
+    if (watched == watches_.end()) continue;
+    const std::optional<wire::Cycle> before = watched->second.cycle;
+    const auto half = static_cast<wire::Cycle>(away / controllers_.at(seat.controller)->period / 2);
+    if (!before || half < 2) continue;
+    if (seat.cycle >= *before + half) return false;
+    any = true;
+  }
+  return any;
+}
+
 void Recorder::look(const host::Snapshot& snapshot) {
   follow_revision();
   const Time time = time_now();
   const Instant now = os::now();
+  if (const Duration away = now - std::min(std::exchange(looked_, now), now);
+      away > kLongStall && stood_still(snapshot, away)) {
+    history_.record_stall(time - duration_cast<Time>(away), time);
+  }
   for (const replica::SeatStatus& seat : snapshot.seats) {
     const auto found = controllers_.find(seat.controller);
     if (found == controllers_.end()) continue;
@@ -65,6 +85,7 @@ void Recorder::look(const host::Snapshot& snapshot) {
     const plant::Controller& controller = *found->second;
     const bool owns = seat.role == replica::Role::owner;
     Watched& watched = watches_[seat.controller];
+    watched.cycle = seat.role >= replica::Role::standby ? std::optional(seat.cycle) : std::nullopt;
     std::shared_ptr<const plant::Loaded>& loaded = watched.loaded;
     if (!owns) {
       loaded.reset();

@@ -18,12 +18,17 @@ class Recorder {
  private:
   struct Watched {
     SeatWatch watch;
+    /// At the last look, if the seat had a live copy.
+    std::optional<wire::Cycle> cycle;
     /// While the seat is the primary, the program that it runs.
     std::uint64_t edition = 0;
     std::shared_ptr<const plant::Loaded> loaded;
   };
 
   void follow_revision();
+  /// Whether no copy has kept pace since the last look, though some should have. That this thread
+  /// was held up proves nothing, since its priority is low.
+  [[nodiscard]] bool stood_still(const host::Snapshot& snapshot, Duration away) const;
   [[nodiscard]] Event describe_fault(const plant::Controller& controller,
                                      const plant::Loaded& loaded, st::Fault fault) const;
   /// No one host can tell that a controller is lost, so this asks all of them.
@@ -36,6 +41,7 @@ class Recorder {
   std::map<std::uint32_t, const plant::Controller*> controllers_;
   std::map<std::uint32_t, Watched> watches_;
   std::set<std::uint32_t> lost_seats_;
+  Instant looked_ = kNever;
 
   std::atomic<int> surveys_left_ = 0;
   /// How long it asks nobody after a survey that most hosts were too slow for, and until when.

@@ -80,10 +80,48 @@ void record_moves(History& history, const Look& look, const char* kind, const re
   history.record({std::move(event)}, fmt::format("{}/{}", kind, look.controller.name));
 }
 
+constexpr const char* kFaulted = "faulted";
+constexpr const char* kWaiting = "waiting";
+constexpr const char* kWaitingForStandby = "waiting for a standby";
+/// A primary that was deposed while it stood still finds that out sooner.
+constexpr Duration kSurelyPrimary = std::chrono::seconds(1);
+
 std::string run_state(const replica::SeatStatus& seat) {
-  if (seat.fault) return fmt::format("faulted {} {}", seat.edition, seat.fault.site);
-  if (seat.lacks_inputs) return "waiting";
+  if (seat.fault) return kFaulted;
+  if (seat.lacks_inputs) return kWaiting;
+  if (seat.halts.standby) return kWaitingForStandby;
   return seat.state == RunState::stopped ? "stopped" : "running";
+}
+
+Event fault_of(const Look& look, Time time) {
+  if (!look.seat.fault) return event_of(look, "fault", "faulted, and was resumed at once", time);
+  const Event fault = look.describe_fault();
+  Event event = event_of(look, "fault", fault.message, time);
+  event.revision = fault.revision;
+  return event;
+}
+
+/// With no `kind`, if the change is a call's to tell.
+Event change_of(const Look& look, const std::string& before, const std::string& state, Time time) {
+  if (state == kFaulted) return fault_of(look, time);
+  if (state.starts_with(kWaiting)) {
+    return event_of(
+        look, "waiting",
+        fmt::format(
+            "is {} {}",
+            look.seat.halts.by_operator ? "stopped, and cannot start until" : "halted until",
+            state == kWaiting ? "its silent couplers or links are back" : "it has a standby"),
+        time);
+  }
+  if (before == "lost") {
+    return event_of(
+        look, "running",
+        state == "running" ? "has a primary again" : "has a primary again, and is still stopped",
+        time);
+  }
+  if (state == "running" && before.starts_with(kWaiting))
+    return event_of(look, "running", "runs again", time);
+  return {.time = time};
 }
 
 }  // namespace
@@ -92,11 +130,16 @@ std::string run_topic(const plant::Controller& controller) {
   return "run/" + controller.name;
 }
 
+std::string trip_topic(const plant::Controller& controller) {
+  return "trip/" + controller.name;
+}
+
 void SeatWatch::update(History& history, const Look& look) {
   const replica::SeatStatus& seat = look.seat;
   // A seat that a deploy has made anew counts from nothing.
   if (seat.activity.scan_ns < activity_.scan_ns) *this = {};
   record_counts(history, look);
+  record_new_faults(history, look);
   activity_ = seat.activity;
   started_ = seat.started;
   if (seat.role != replica::Role::owner || seat.state == RunState::starting) {
@@ -118,15 +161,15 @@ void SeatWatch::update(History& history, const Look& look) {
     record_links(history, look, *time);
   }
   record_run(history, look, settling);
-  if (seat.state != RunState::protected_ && seat.state != RunState::degraded) return;
 
   // A new primary needs six samples to know, and a program that does not run cannot tell.
+  const bool runs = seat.state == RunState::protected_ || seat.state == RunState::degraded;
   const CouplerSet locked = look.driven & seat.activity.locked_couplers;
-  if (const auto time = states_.locked.update(locked, look, 3 * settling)) {
+  if (const auto time = runs ? states_.locked.update(locked, look, 3 * settling) : std::nullopt) {
     record_couplers(history, look, "couplers_locked", "couplers_unlocked", locked, *time);
   }
-  const bool degraded =
-      seat.state == RunState::degraded && plant::usual_standbys(look.controller) > 0;
+  const bool alone = runs ? seat.state == RunState::degraded : seat.standby == wire::kNoSeat;
+  const bool degraded = alone && plant::usual_standbys(look.controller) > 0;
   if (const std::optional<Time> time = states_.degraded.update(degraded, look, settling)) {
     history.record({degraded ? event_of(look, "degraded", "has no standby", *time)
                              : event_of(look, "protected", "has a standby again", *time),
@@ -152,29 +195,38 @@ void SeatWatch::record_counts(History& history, const Look& look) const {
   for (std::size_t number = 0; number < kMaxCouplersPerController; ++number) {
     if (seat.activity.trips_of[number] != activity_.trips_of[number]) tripped |= only(number);
   }
-  history.record({of_couplers(look, "trip", tripped, look.time)}, "trip/" + look.controller.name);
+  history.record({of_couplers(look, "trip", tripped, look.time), trip_topic(look.controller),
+                  fmt::format("{} {}", look.time.count(), seat.activity.trips)});
+}
+
+/// A resume and the next fault may both fall between two looks.
+void SeatWatch::record_new_faults(History& history, const Look& look) {
+  const std::uint32_t faults = look.seat.activity.faults - activity_.faults;
+  if (faults == 0 || look.seat.role != replica::Role::owner) return;
+  const std::string topic = run_topic(look.controller);
+  if (history.state_of(topic).starts_with(kFaulted))
+    history.record({{.time = look.time}, topic, "running"});
+  Event event = fault_of(look, look.time);
+  event.repeats = faults - 1;
+  history.record({std::move(event), topic, kFaulted});
+  states_.run = {};
 }
 
 void SeatWatch::record_run(History& history, const Look& look, Duration settling) {
-  const std::string state = run_state(look.seat);
-  // A fault may be cleared at once, so neither it nor its end waits.
-  const auto time = states_.run.update(state, look, state == "waiting" ? settling : Duration());
-  if (!time) return;
   const std::string topic = run_topic(look.controller);
   const std::string before = history.state_of(topic);
-  Event event{.time = *time};
-  if (look.seat.fault) {
-    const Event fault = look.describe_fault();
-    event = event_of(look, "fault", fault.message, *time);
-    event.revision = fault.revision;
-  } else if (state == "waiting") {
-    event =
-        event_of(look, "waiting", "is halted until its silent couplers or links are back", *time);
-  } else if (state == "running" && (before == "waiting" || before == "lost")) {
-    event =
-        event_of(look, "running", before == "lost" ? "has a primary again" : "runs again", *time);
-  }
-  history.record({std::move(event), topic, state});
+  const std::string state = run_state(look.seat);
+  // A fault may be cleared at once, so neither it nor its end waits.
+  std::optional<Time> time =
+      states_.run.update(state, look, state.starts_with(kWaiting) ? settling : Duration());
+  // Other hosts gave it up while this one stood still, so nothing has changed here.
+  const bool given_up = before == "lost";
+  const std::optional<Time> back =
+      states_.given_up.update(given_up, look, kSurelyPrimary + settling);
+  if (given_up && !time) time = back;
+  // An earlier release has added the fault's place.
+  if (!time || (state == kFaulted && before.starts_with(kFaulted))) return;
+  history.record({change_of(look, before, state, *time), topic, state});
 }
 
 }  // namespace vplc::history

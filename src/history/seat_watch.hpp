@@ -9,6 +9,8 @@ namespace vplc::history {
 
 /// Of whether a controller runs.
 std::string run_topic(const plant::Controller& controller);
+/// Its time is that of the last trip.
+std::string trip_topic(const plant::Controller& controller);
 
 /// One controller, as one of its hosts sees it.
 class SeatWatch {
@@ -56,6 +58,8 @@ class SeatWatch {
   };
   struct States {
     Settled<std::string> run;
+    /// The history has it as lost.
+    Settled<bool> given_up;
     Settled<bool> degraded;
     Settled<CouplerSet> silent;
     Settled<CouplerSet> locked;
@@ -63,6 +67,7 @@ class SeatWatch {
   };
 
   void record_counts(History& history, const Look& look) const;
+  void record_new_faults(History& history, const Look& look);
   void record_run(History& history, const Look& look, Duration settling);
 
   replica::Activity activity_;

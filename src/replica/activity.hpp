@@ -40,6 +40,8 @@ struct Activity {
   std::uint64_t trips = 0;
   /// The same by coupler, modulo 256.
   std::array<std::uint8_t, kMaxCouplersPerController> trips_of{};
+  /// Scans in which the program faulted.
+  std::uint32_t faults = 0;
   Moves takeovers;
   Moves handovers;
   /// Changes that clients made.

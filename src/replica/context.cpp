@@ -124,6 +124,7 @@ std::uint64_t Context::posts_of(CouplerSet voters) const {
 
 void Context::note(Milestone milestone, Epoch epoch, Cycle cycle) {
   ++services.counters.milestones[static_cast<std::size_t>(milestone)];
+  if (milestone == Milestone::faulted) ++activity.faults;
   if (services.observer != nullptr) {
     services.observer->reached(spec.id, milestone, epoch, cycle, now());
   }

@@ -66,7 +66,7 @@ class HistoryTest : public testing::Test {
   History b_{host("b")};
   SeatWatch on_a_;
   SeatWatch on_b_;
-  replica::SeatStatus seat_{.role = Role::owner, .state = RunState::protected_};
+  replica::SeatStatus seat_{.role = Role::owner, .state = RunState::protected_, .standby = 1};
   Time start_ = time_now();
   Instant now_;
   std::vector<std::string> silent_links_;
@@ -94,6 +94,61 @@ TEST_F(HistoryTest, TheSameFaultAfterAResumeIsANewEvent) {
     look(a_, on_a_, 50ms);
   }
   EXPECT_THAT(told(events()), ElementsAre("fault: oops", "fault: oops"));
+}
+
+TEST_F(HistoryTest, AFaultIsToldEachTimeThatItHappensAndNotAtADeploy) {
+  seat_.fault = {st::FaultKind::division_by_zero, 1};
+  for (int round = 0; round < 2; ++round) {
+    ++seat_.activity.faults;
+    look(a_, on_a_);
+  }
+  EXPECT_THAT(told(events()), ElementsAre("fault: oops", "fault: oops"));
+  ++seat_.edition;
+  seat_.fault.site = UINT32_MAX;
+  look(a_, on_a_);
+  EXPECT_EQ(told(events()).size(), 2);
+}
+
+TEST_F(HistoryTest, AHaltForWantOfAStandbyIsToldWithItsCause) {
+  for (const bool alone : {true, false}) {
+    seat_.halts.standby = alone;
+    seat_.standby = alone ? wire::kNoSeat : 1;
+    seat_.state = alone ? RunState::stopped : RunState::protected_;
+    look(a_, on_a_);
+  }
+  EXPECT_THAT(told(events()),
+              ElementsAre("waiting: is halted until it has a standby", "degraded: has no standby",
+                          "running: runs again", "protected: has a standby again"));
+}
+
+TEST_F(HistoryTest, APrimaryThatOthersGaveUpSaysThatItRuns) {
+  look(a_, on_a_);
+  b_.record({{.kind = "lost", .controller = "filler", .message = "is gone", .time = start_ + 1s},
+             run_topic(plant_.controllers.front()),
+             "lost"});
+  a_.log().add(lines_of(b_));
+  look(a_, on_a_, 3s);
+  EXPECT_THAT(told(events()), ElementsAre("lost: is gone", "running: has a primary again"));
+}
+
+TEST_F(HistoryTest, AnEventKeepsItsTimeAfterOneFromAClockThatWasAhead) {
+  a_.record({{.kind = "waiting", .time = start_ + 24h}, "run/filler", "waiting"});
+  b_.log().add(lines_of(a_));
+  b_.record({{.kind = "running", .time = start_}, "run/filler", "running"});
+  EXPECT_EQ(events().back().kind, "running");
+  EXPECT_EQ(events().back().time, start_);
+}
+
+TEST_F(HistoryTest, AControllersEventsAreNotCrowdedOutByThoseOfALongerName) {
+  a_.record({{.kind = "stop", .controller = "tank", .time = start_}});
+  for (int number = 1; number < 5000; ++number) {
+    a_.record({{.kind = "force",
+                .controller = "tank2",
+                .message = std::string(200, 'x'),
+                .time = start_ + Time(number)}});
+  }
+  EXPECT_THAT(told(events_in(a_.log().newest(10, {}, mention_of("tank")), {}, "tank")),
+              ElementsAre("stop: "));
 }
 
 TEST_F(HistoryTest, TellsOfCouplersAndStandbysOnlyWhatLasts) {

@@ -68,6 +68,32 @@ tests:
           - {value: 1, labels: '{alertname="VplcControllerUnreachable",controller="dark"}'}
           - {value: 1, labels: '{alertname="VplcCouplersLocked",controller="locked"}'}
           - {value: 1, labels: '{alertname="VplcHostKeyDiffers"}'}
+  # Host b dies, and then "removed" is removed.
+  - interval: 10s
+    input_series:
+      - {series: 'up{job="vplc",instance="a"}', values: 1x9}
+      - {series: 'up{job="vplc",instance="b"}', values: 1 0x8}
+      - {series: 'vplc_controller_primary{controller="removed",instance="a"}', values: 1 1 1 stale}
+      - {series: 'vplc_controller_primary{controller="removed",instance="b"}', values: 0 stale}
+      - {series: 'vplc_controller_halted{controller="alone",reason="standby"}', values: 1x9}
+      - {series: 'vplc_controller_halted{controller="alone",reason="operator"}', values: 0x9}
+      - {series: 'vplc_controller_state{controller="alone",state="stopped"}', values: 1x9}
+      - {series: 'vplc_controller_standbys{controller="alone"}', values: 0x9}
+      - {series: 'vplc_controller_standbys_wanted{controller="alone"}', values: 1x9}
+      - {series: 'vplc_controller_halted{controller="stopped",reason="inputs"}', values: 1x9}
+      - {series: 'vplc_controller_halted{controller="stopped",reason="operator"}', values: 1x9}
+      - {series: 'vplc_controller_state{controller="stuck",state="starting"}', values: 1x9}
+      - {series: 'vplc_controller_last_trip_timestamp_seconds{controller="tripped"}', values: 0 0 15x7}
+    promql_expr_test:
+      - expr: count by (alertname, controller) (ALERTS{alertstate="firing"})
+        eval_time: 80s
+        exp_samples:
+          - {value: 1, labels: '{alertname="VplcHostDown"}'}
+          - {value: 1, labels: '{alertname="VplcControllerWaiting",controller="alone"}'}
+          - {value: 1, labels: '{alertname="VplcControllerDegraded",controller="alone"}'}
+          - {value: 1, labels: '{alertname="VplcControllerStopped",controller="stopped"}'}
+          - {value: 1, labels: '{alertname="VplcControllerStarting",controller="stuck"}'}
+          - {value: 1, labels: '{alertname="VplcCouplersTripped",controller="tripped"}'}
   - interval: 10s
     input_series:
       - {series: 'up{job="vplc",instance="a"}', values: 1 0x400}

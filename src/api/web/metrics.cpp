@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "history/seat_watch.hpp"
+
 namespace vplc::api::web {
 namespace {
 
@@ -61,6 +63,8 @@ struct Seat {
   const plant::Controller* controller;
   std::string labels;
   replica::SeatStatus status;
+  /// Those that it has counted, even if it has no copy now.
+  std::uint64_t trips = 0;
 };
 
 std::vector<Seat> seats_of(const plant::Plant& plant, std::uint32_t host,
@@ -74,6 +78,11 @@ std::vector<Seat> seats_of(const plant::Plant& plant, std::uint32_t host,
                      fmt::format(",{},{}", label("controller", controller.name),
                                  label("line", controller.line)),
                      found != report.seats.end() ? found->status : replica::SeatStatus{}});
+    seats.back().trips = seats.back().status.activity.trips;
+    if (!report.vacant) continue;
+    const auto vacant =
+        std::ranges::find(*report.vacant, controller.id, &client::VacantSeat::controller);
+    if (vacant != report.vacant->end()) seats.back().trips = vacant->totals.trips;
   }
   return seats;
 }
@@ -120,6 +129,17 @@ void add_states(Exposition& out, const std::vector<Seat>& primaries) {
   for (const Seat& seat : primaries) {
     out.sample(1, seat.labels + "," + label("state", name_of(client::state_of(seat.status.state))));
   }
+  out.begin("controller_halted", "1 for each reason why its program does not run, and else 0.");
+  for (const Seat& seat : primaries) {
+    const replica::Halts& halts = seat.status.halts;
+    for (const auto& [reason, holds] : {std::pair{"operator", halts.by_operator},
+                                        {"fault", halts.fault},
+                                        {"inputs", halts.inputs},
+                                        {"link", halts.link},
+                                        {"standby", halts.standby}}) {
+      out.sample(holds, seat.labels + "," + label("reason", reason));
+    }
+  }
   out.begin("controller_program", "1 for the program that the primary runs.");
   for (const Seat& seat : primaries)
     out.sample(1, seat.labels + program_label(seat.status.edition));
@@ -147,9 +167,20 @@ void add_states(Exposition& out, const std::vector<Seat>& primaries) {
     out.sample(std::popcount(seat.status.silent_feeds), seat.labels);
 }
 
-void add_activity(Exposition& out, const std::vector<Seat>& copies) {
+void add_trips(Exposition& out, const std::vector<Seat>& seats, history::History* history) {
   out.begin("controller_trips_total", "Expired watchdogs that couplers have reported.");
-  for (const Seat& seat : copies) out.sample(seat.status.activity.trips, seat.labels);
+  for (const Seat& seat : seats) out.sample(seat.trips, seat.labels);
+  // The host that counted it may die before it is scraped.
+  out.begin("controller_last_trip_timestamp_seconds",
+            "By the plant's history, or 0 if that has none.");
+  if (history == nullptr) return;
+  for (const Seat& seat : seats) {
+    const history::Time time = history->log().topic(history::trip_topic(*seat.controller)).time;
+    out.sample(std::chrono::duration<double>(time).count(), seat.labels);
+  }
+}
+
+void add_activity(Exposition& out, const std::vector<Seat>& copies) {
   out.begin("controller_scan_seconds_total", "Time spent in scans.");
   for (const Seat& seat : copies) {
     out.sample(static_cast<double>(seat.status.activity.scan_ns) * kNanosecond, seat.labels);
@@ -175,12 +206,13 @@ void add_activity(Exposition& out, const std::vector<Seat>& copies) {
 }  // namespace
 
 std::string encode_metrics(const plant::Plant& plant, std::uint32_t host,
-                           const client::HostReport& report) {
+                           const client::HostReport& report, history::History* history) {
   Exposition out(plant.hosts[host].name);
   add_host(out, report);
   std::vector<Seat> seats = seats_of(plant, host, report);
   out.begin("controller_primary", "1 on the primary, and 0 on the controller's other hosts.");
   for (const Seat& seat : seats) out.sample(seat.status.role == Role::owner, seat.labels);
+  add_trips(out, seats, history);
   // A standby shows its zeros, or Prometheus would not see the increase that a takeover brings.
   std::erase_if(seats, [](const Seat& seat) { return seat.status.role == Role::vacant; });
   add_activity(out, seats);

@@ -48,8 +48,9 @@ HttpResponse Monitor::metrics() {
     return respond(client::Result::busy,
                    fmt::format("a host takes {} scrapes a second", client::kRequestsPerSecond));
   }
-  return {.body = encode_metrics(sources_.plant, sources_.host, sources_.report()),
-          .content_type = "text/plain; version=0.0.4; charset=utf-8"};
+  return {
+      .body = encode_metrics(sources_.plant, sources_.host, sources_.report(), sources_.history),
+      .content_type = "text/plain; version=0.0.4; charset=utf-8"};
 }
 
 HttpResponse Monitor::seat(std::string_view controller_name) const {

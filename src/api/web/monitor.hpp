@@ -7,6 +7,10 @@
 #include "api/shared_answer.hpp"
 #include "client/caller.hpp"
 
+namespace vplc::history {
+class History;
+}  // namespace vplc::history
+
 namespace vplc::api::web {
 
 /// Thread-safe.
@@ -18,6 +22,8 @@ class Monitor {
     const Backend& backend;
     const client::Caller& caller;
     std::function<client::HostReport()> report;
+    /// Null if the host keeps none.
+    history::History* history = nullptr;
   };
 
   /// With `demo`, an operator may kill this host, which shows a takeover at one click. It is off

@@ -2,7 +2,7 @@
 
 import { controllerLink, html, number, reveal, show, someOf } from './dom.js';
 import { severity } from './health.js';
-import { CONTROLLER_TROUBLES, HOST_TROUBLES, SILENT_PLANT } from './troubles.js';
+import { CONTROLLER_TROUBLES, HOST_TROUBLES, REFUSING_PLANT, SILENT_PLANT } from './troubles.js';
 
 const NAMES_SHOWN = 3;
 const COMMANDS_SHOWN = 2;
@@ -40,6 +40,9 @@ function entry({ kind, items, key }, plant) {
 
 /** Of these controllers and hosts, the worst first. */
 export function findTroubles(plant, controllers, hosts) {
+  if (plant.stale && plant.refusal) {
+    return [{ kind: REFUSING_PLANT, items: [{ name: plant.refusal.host, refusal: plant.refusal.message }], key: 'refusing' }];
+  }
   if (plant.stale) return [{ kind: SILENT_PLANT, items: [{}], key: 'silent' }];
   const among = (kinds, items) => kinds.map((kind) => ({ kind, items: items.filter(kind.applies) }));
   return [...among(CONTROLLER_TROUBLES, controllers), ...among(HOST_TROUBLES, hosts)]

@@ -1,12 +1,17 @@
 // Calls to the hosts. The page asks one host about the plant, and moves on when that one is silent.
 
 const TIMEOUT_MS = 2500;
+/** A host that is well gives an overview within this time, even while others are silent. */
+const HEAD_START_MS = 800;
+/** Each overview makes its host ask all the others, so only these few are tried before the rest. */
+const NEXT_HOSTS = 3;
 
 /** A host answered, and said no. */
 class Refusal extends Error {
-  constructor(status, message) {
+  constructor(status, message, host) {
     super(message);
     this.status = status;
+    this.host = host;
   }
 }
 
@@ -18,8 +23,10 @@ export const hasToken = () => sessionStorage.getItem('token') !== null;
 export const setToken = (token) => sessionStorage.setItem('token', token.trim());
 export const forgetToken = () => sessionStorage.removeItem('token');
 
+const nameOf = (address) => hosts.find((host) => host.address === address)?.name ?? address;
+
 /** The name of the host that is being asked, or the address that the page was opened with. */
-export const source = () => hosts.find((host) => host.address === current)?.name ?? current;
+export const source = () => nameOf(current);
 
 async function request(address, path, { method, headers, timeoutMs = TIMEOUT_MS } = {}) {
   const response = await fetch(`${location.protocol}//${address}${path}`, {
@@ -27,30 +34,36 @@ async function request(address, path, { method, headers, timeoutMs = TIMEOUT_MS 
     headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem('token')}` },
     signal: AbortSignal.timeout(timeoutMs),
   });
-  const body = await response.json();
-  if (!response.ok) throw new Refusal(response.status, body.message);
-  return body;
+  if (response.ok) return response.json();
+  const { message = response.statusText } = await response.json().catch(() => ({}));
+  throw new Refusal(response.status, message, nameOf(address));
 }
 
 const addressOf = (name) => hosts.find((host) => host.name === name).address;
 const tagsPath = (controller) => `/v1/controllers/${encodeURIComponent(controller)}/tags`;
 
-/** Tries each host once, those that were last up first. Throws if none gives an overview. */
+/**
+ * Tries each host once, those that were last up first, and waits for no silent one before it tries
+ * more. Throws if none gives an overview: a refusal, if there was any.
+ */
 export async function fetchOverview() {
-  const others = hosts.toSorted((a, b) => b.up - a.up).map((host) => host.address);
-  let failure;
-  for (const address of new Set([current, ...others])) {
-    try {
-      const overview = await request(address, '/v1/overview');
-      current = address;
-      ({ hosts, controllers } = overview);
-      return overview;
-    } catch (error) {
-      if (error.status === 401) throw error;
-      failure = error;
-    }
+  const others = hosts.toSorted((a, b) => b.up - a.up).map((host) => host.address).filter((each) => each !== current);
+  const ask = (address) => request(address, '/v1/overview').then(
+    (overview) => ({ address, overview }),
+    (error) => (error.status === 401 ? { error } : Promise.reject(error)));
+  const asked = [];
+  let answer;
+  for (const wave of [[current], others.slice(0, NEXT_HOSTS), others.slice(NEXT_HOSTS)]) {
+    asked.push(...wave.map(ask));
+    const patience = new Promise((resolve) => { setTimeout(resolve, HEAD_START_MS); });
+    answer = await Promise.race([Promise.any(asked).catch(() => undefined), patience]);
+    if (answer) break;
   }
-  throw failure;
+  answer ??= await Promise.any(asked).catch(({ errors }) => ({ error: errors.find(({ status }) => status) ?? errors[0] }));
+  if (answer.error) throw answer.error;
+  current = answer.address;
+  ({ hosts, controllers } = answer.overview);
+  return answer.overview;
 }
 
 /** The newest events of the plant, or of one controller, oldest first. */

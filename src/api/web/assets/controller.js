@@ -66,7 +66,7 @@ export function drawController(controller, plant) {
     figure(`${number(controller.period_ms)} ms`, 'period'),
     figure(controller.primary ?? 'none', 'primary'),
     figure(controller.standbys.join(', ') || 'none', controller.standbys.length > 1 ? 'standbys' : 'standby'),
-    figure(number(controller.cycle), 'cycle'),
+    figure(controller.primary === null && controller.cycle === 0 ? 'unknown' : number(controller.cycle), 'cycle'),
   ]);
   reveal(byId('machine'), showMachines(byId('machine'), [controller]));
   drawSeat(controller);

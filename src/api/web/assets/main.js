@@ -10,9 +10,14 @@ import { listenToSearch } from './search.js';
 const REFRESH_MS = 1000;
 /** A hidden tab still shows trouble in its title. */
 const HIDDEN_REFRESH_MS = 10_000;
-const STALE_AFTER_MS = 4000;
+/** From a request for an overview, since a hidden tab seldom makes one. */
+const STALE_AFTER_MS = 3000;
+const NO_TOKEN = "That is not one of this plant's tokens, or it has been revoked.";
+const LONGEST_TOKEN = 1000;
 
 let overview;
+/** When the first request was made that has not brought an overview. */
+let askingSince;
 /** The controller on show, if any. */
 let shown;
 
@@ -20,8 +25,9 @@ const fragment = () => new URLSearchParams(location.hash.slice(1));
 
 function draw() {
   if (fragment().has('token')) {
-    setToken(fragment().get('token'));
+    const token = fragment().get('token');
     history.replaceState(null, '', location.pathname);
+    signIn(token);
   }
   const chosen = fragment().get('controller');
   const controller = overview?.controllers.find(({ name }) => name === chosen);
@@ -47,12 +53,18 @@ function draw() {
 }
 
 function drawFreshness() {
-  const stale = overview && Date.now() - overview.time > STALE_AFTER_MS;
+  const stale = overview && Date.now() - askingSince > STALE_AFTER_MS;
   document.body.classList.toggle('stale', Boolean(stale));
-  if (!stale || overview.stale) return;
+  if (!stale) return;
   overview.stale = true;
-  write(byId('source'), `No host has answered since ${clock(overview.time)}`);
+  write(byId('source'), `${overview.refusal ? 'No overview' : 'No host has answered'} since ${clock(overview.time)}`);
   draw();
+}
+
+/** A host would not even read a request with a far longer one. */
+function signIn(token) {
+  if (token.length > LONGEST_TOKEN) signOut(NO_TOKEN);
+  else setToken(token);
 }
 
 function signOut(problem) {
@@ -65,14 +77,18 @@ function signOut(problem) {
 
 async function refresh() {
   if (!hasToken()) return;
+  askingSince ??= Date.now();
   try {
     const answer = await fetchOverview();
+    askingSince = undefined;
     if (!hasToken()) return;
     overview = { ...answer, time: Date.now() };
   } catch (error) {
     if (!hasToken()) return;
     if (!overview) byId('source').textContent = `No overview yet: ${error.message}`;
-    if (error.status === 401) signOut("That is not one of this plant's tokens, or it has been revoked.");
+    else overview.refusal = error.status && { host: error.host, message: error.message };
+    if (error.status === 401) signOut(NO_TOKEN);
+    drawFreshness();
     return;
   }
   write(byId('plant-name'), overview.plant);
@@ -95,7 +111,7 @@ byId('theme').addEventListener('click', () => {
 
 byId('sign-in').addEventListener('submit', (event) => {
   event.preventDefault();
-  setToken(byId('token').value);
+  signIn(byId('token').value);
   byId('sign-in').reset();
   draw();
 });

@@ -52,7 +52,7 @@ function headline(lines, controllers, hosts) {
 function drawVerdict(lines, controllers, hosts) {
   if (latest.stale) {
     set(byId('verdict'), { class: 'panel alarm' });
-    write(byId('headline'), 'No host answers, so the state of the plant is unknown');
+    write(byId('headline'), `${latest.refusal ? 'The hosts refuse this page' : 'No host answers'}, so the state of the plant is unknown`);
     show(byId('counts'), []);
     return;
   }

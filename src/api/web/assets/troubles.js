@@ -14,7 +14,11 @@ export const couplersAre = (items, list) => are(total(items, list), 'coupler');
 
 const silentNames = (each) => each.silent_couplers?.join(', ');
 const senders = (each) => `no signals from ${each.silent_links.join(', ')}`;
-const waitsForInputs = (each) => each.lacks_inputs && each.state === 'stopped';
+const isStopped = (each) => each.state === 'stopped' && (each.halts?.includes('operator') ?? !each.lacks_inputs);
+/** Nobody holds it, so it goes on by itself. */
+const waits = (each) => each.state === 'stopped' && !isStopped(each);
+const waitsForInputs = (each) => each.lacks_inputs && waits(each);
+const lacksStandby = (each) => each.halts?.includes('standby');
 const waitsForCouplers = (each) => waitsForInputs(each) && (each.silent_couplers || !each.silent_links);
 
 const WAITS = 'The program does not run, and all its outputs are safe. It goes on by itself when the inputs return, so keep clear of the machine.';
@@ -25,7 +29,7 @@ const HEAR_SENDERS = [
 const HEAR_COUPLERS = [
   ['Check the power and the network cable of each coupler that is named.'],
   ['If the field is not running, start it on its machine:', (each) => `field ${each.field ?? 'FIELD'}`],
-  ['If a simulated coupler was switched off:', (each) => each.model && `coupler ${each.name} on`],
+  ['If a simulated coupler was switched off:', (each) => `coupler ${each.name} on`],
 ];
 const hostsInTrouble = (_, plant) => plant.hosts.some((host) => !host.up || host.draining);
 const FIND_STANDBYS = [
@@ -97,6 +101,14 @@ export const CONTROLLER_TROUBLES = [
   },
   {
     tone: 'alarm',
+    applies: (each) => waits(each) && lacksStandby(each),
+    label: () => 'waits for a standby',
+    title: (all) => `${are(all.length, 'controller')} waiting for a standby`,
+    effect: 'It may not run without one, so its outputs are safe. It goes on by itself when it has one, so keep clear of the machine.',
+    steps: [['To keep it from moving:', (each) => `stop ${each.name}`], ...FIND_STANDBYS],
+  },
+  {
+    tone: 'alarm',
     applies: (each) => each.silent_couplers && !waitsForInputs(each) && !each.outputs_unknown,
     label: (each) => count(each.silent_couplers.length, 'silent coupler'),
     title: (all) => `${couplersAre(all, 'silent_couplers')} silent`,
@@ -110,23 +122,27 @@ export const CONTROLLER_TROUBLES = [
     label: (each) => `${count(each.locked_couplers.length, 'coupler')} locked safe`,
     title: (all) => `${couplersAre(all, 'locked_couplers')} locked safe`,
     detail: (each) => each.locked_couplers.join(', '),
-    effect: 'After a trip they keep their outputs safe, whatever the program says. The history says when they tripped.',
+    effect: 'After a trip or a restart they keep their outputs safe, whatever the program says, until they are reset.',
     steps: [["Make sure that the machine may move. Then, on the field's machine:", (each) => `coupler ${each.name} reset`]],
   },
   {
     tone: 'warning',
-    applies: (each) => each.state === 'stopped' && !each.lacks_inputs,
+    applies: isStopped,
     label: () => 'stopped',
     title: (all) => `${are(all.length, 'controller')} stopped`,
     effect: 'Somebody has stopped the program, and its outputs are safe. The history says who.',
-    steps: [['Make sure that nobody is working on the machine, and let it go on:', (each) => `start ${each.name}`]],
+    steps: [
+      ['One that lacks inputs or a standby runs only once it has them, and then with no further warning.', undefined,
+        (all) => all.some((each) => each.lacks_inputs || lacksStandby(each))],
+      ['Make sure that nobody is working on the machine, and let it go on:', (each) => `start ${each.name}`],
+    ],
   },
   {
     tone: 'warning',
     applies: (each) => each.state === 'starting',
     label: () => 'starting',
     title: (all) => `${are(all.length, 'controller')} starting`,
-    effect: 'The outputs are safe until most of its hosts, and its couplers, have answered. It then starts by itself.',
+    effect: 'The outputs are safe until its hosts and its couplers have answered. It then starts by itself.',
     steps: [
       ['Start the hosts that are down.', undefined, hostsInTrouble],
       HEAR_COUPLERS[1],
@@ -146,7 +162,7 @@ export const CONTROLLER_TROUBLES = [
     label: () => 'links not valid',
     title: (all) => `${have(all.length, 'controller')} links that are not valid`,
     detail: senders,
-    effect: 'It has no fresh signals from the controllers that are named. Its program runs on, and may hold the machine by an interlock.',
+    effect: 'It has no fresh signals from the controllers that are named. A program that runs may hold the machine by an interlock.',
     steps: HEAR_SENDERS,
   },
   {
@@ -240,6 +256,14 @@ export const HOST_TROUBLES = [
     steps: [['When the work on it is done, put it back into service:', (each) => `drain ${each.name} --undo`]],
   },
 ];
+
+export const REFUSING_PLANT = {
+  tone: 'alarm',
+  title: () => 'The hosts refuse this page',
+  effect: 'The state of the lines is unknown, and all else on this page is out of date.',
+  detail: (each) => each.refusal,
+  steps: [['Put right what the host names, or sign in with read.token. To see the plant from its folder:', () => 'status']],
+};
 
 export const SILENT_PLANT = {
   tone: 'alarm',
