@@ -5,5 +5,6 @@
 - **Cause:** The old field wrote `safe` for 8 more scans, while the new one drove it. Fields do not hear of each other.
 - **Fix:** A deploy refuses the move, and asks for two steps. A field lets go at once of a removed coupler's device that another
   field is to have.
-- **Tests:** `DeviceMoves.AreThoseToAnotherControllerAtAnotherField` and `Departure.DoesNotKeepADeviceFromAnotherField`.
+- **Tests:** `test_a_deploy_does_not_give_a_device_two_fields`,
+  `DeviceMoves.AreThoseToAnotherControllerAtAnotherField` and `Departure.DoesNotKeepADeviceFromAnotherField`.
 - **Cost:** Two deploys for such a move.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "deploy/device_moves.hpp"
 #include "deploy/overload.hpp"
 #include "plant/placement.hpp"
 
@@ -126,6 +127,7 @@ std::vector<std::string> objections_to(const Reshaping& change, const plant::Pla
   }
   if (!change.text.empty()) {
     for (const std::string& line : new_overloads(from, to)) objections.lines.insert(line);
+    for (const std::string& line : device_moves(from, to)) objections.lines.insert(line);
   }
   return {objections.lines.begin(), objections.lines.end()};
 }

@@ -161,6 +161,14 @@ class RightMachineTest(FieldCase):
             self.start_field()
             self.assert_locked("punch", self.two)
 
+    def test_a_deploy_does_not_give_a_device_two_fields(self):
+        self.hosts += '[[field]]\nname = "field"\n[[field]]\nname = "east"\n'
+        lamp = self.coupler("lamp", self.one, 0)
+        self.start_all(lamp, self.coupler("pump", self.two, 2))
+        self.describe(lamp, self.controller("extra"), 'field = "east"\n', self.segment(4201),
+                      self.coupler("pump", self.two, 0))
+        self.assertIn("two masters", self.run_vplc("deploy", self.plant, statuses=(1,)).stderr)
+
     def test_a_field_that_was_paused_sends_no_old_output(self):
         self.start_all(self.coupler("drive", self.one, 0, LOCKING, count=2))
         paused = threading.Event()
