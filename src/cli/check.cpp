@@ -27,7 +27,8 @@ std::string plant_file;
 bool measure_all = false;
 
 /// Compiles the programs, and measures what the description does not say. Returns warnings.
-std::vector<std::string> try_programs(plant::Plant& plant) {
+/// `longest` gets each controller's longest scan, if it was measured.
+std::vector<std::string> try_programs(plant::Plant& plant, std::span<Duration> longest) {
   const auto programs = plant::check_programs(plant);
   std::vector<std::string> faults(programs.size());
   std::vector<std::string> warnings(programs.size());
@@ -42,6 +43,7 @@ std::vector<std::string> try_programs(plant::Plant& plant) {
       const plant::ScanProfile profile = plant::profile(
           controller, program, plant::initial_image(plant, controller, program), kTrialScans);
       if (needs_cost) controller.scan_cost = profile.cost;
+      if (needs_cost) longest[index] = profile.longest;
       if (needs_bytes) controller.scan_bytes = profile.changed_bytes;
       if (needs_bytes) sent[index] = profile.sent;
       if (profile.fault) {
@@ -73,15 +75,18 @@ std::vector<std::string> try_programs(plant::Plant& plant) {
   return warnings;
 }
 
-void print_periods(const plant::Plant& plant) {
+void print_periods(const plant::Plant& plant, std::span<const Duration> longest) {
   struct Row {
     std::size_t couplers = 0;
     std::vector<double> costs_us;
+    Duration longest{};
     std::vector<std::uint32_t> bytes;
   };
   std::map<Duration, Row> rows;
-  for (const plant::Controller& controller : plant.controllers) {
+  for (std::size_t index = 0; index < longest.size(); ++index) {
+    const plant::Controller& controller = plant.controllers[index];
     Row& row = rows[controller.period];
+    row.longest = std::max({row.longest, controller.scan_cost, longest[index]});
     row.couplers += controller.io.couplers.size();
     row.costs_us.push_back(1000 * to_ms(controller.scan_cost));
     row.bytes.push_back(controller.scan_bytes);
@@ -93,7 +98,7 @@ void print_periods(const plant::Plant& plant) {
     fmt::print("{:>6}  {:11}  {:8}  {:7.1f}us  {:10.1f}us  {:11} B  {:5} B\n",
                format_duration(period), count, row.couplers,
                std::reduce(row.costs_us.begin(), row.costs_us.end()) / static_cast<double>(count),
-               std::ranges::max(row.costs_us), row.bytes[count / 2], row.bytes.back());
+               1000 * to_ms(row.longest), row.bytes[count / 2], row.bytes.back());
   }
 }
 
@@ -136,14 +141,15 @@ std::vector<std::string> warn_of_names(const plant::Plant& plant) {
 
 int run() {
   plant::Plant plant = plant::load(plant_file);
-  const std::vector<std::string> warnings = try_programs(plant);
+  std::vector<Duration> longest(plant.controllers.size());
+  const std::vector<std::string> warnings = try_programs(plant, longest);
   plant::create_keys(plant);
   if (!plant::is_clients_machine(plant)) plant::check_host_keys(plant);
   deploy::take_deployed_seats(plant);
   const std::vector<plant::HostForecast> hosts = plant::forecast(plant);
-  const plant::Assessment assessment = plant::assess(plant, hosts);
+  const plant::Assessment assessment = plant::assess(plant, hosts, longest);
 
-  print_periods(plant);
+  print_periods(plant, longest);
   print_hosts(plant, hosts);
   fmt::print("\n");
   const std::vector<std::string> shared = plant::warn_of_shared_machines(plant);

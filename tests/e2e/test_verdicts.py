@@ -79,3 +79,12 @@ class VerdictTest(PlantCase):
         self.interrupt(plant)
         self.assertEqual(self.applied("heater")[-1], "22")
         self.assertEqual(self.applied("pump")[-1], "00")
+
+    def test_check_goes_by_the_longest_scan(self):
+        self.plant.write_text(self.plant.read_text().replace("100ms", "2ms"))
+        (self.folder / "line.st").write_text(
+            "PROGRAM P VAR N, I : DINT; X : LREAL; END_VAR N := N + 1; IF N MOD 8 = 0 THEN"
+            " FOR I := 1 TO 500000 DO X := SIN(X + 1.0) + COS(X); END_FOR; END_IF; END_PROGRAM"
+        )
+        said = self.run_vplc("check", self.plant, statuses=(1,)).stdout
+        self.assertIn("cannot keep its periods: a scan of line takes", said)
