@@ -1,5 +1,5 @@
 /* How a resume replaces a run whose copies may still be alive: src/replica/roles/starter.cpp,
- * roles/tenure.cpp and seat.cpp. ../ownership.pml shows that a run has one history, so here any of
+ * roles/tenure.cpp, roles/recall.cpp and seat.cpp. ../ownership.pml shows that a run has one history, so here any of
  * its copies may act for it. A message that is late or lost is a step that comes late or never.
  *
  * Each NO_... setting takes one rule out. */
@@ -18,6 +18,9 @@
 #endif
 #ifndef WRITES
 #define WRITES 1
+#endif
+#ifndef FORGETS
+#define FORGETS 0 /* Disks that are emptied. */
 #endif
 
 #define NONE 0
@@ -49,6 +52,7 @@ typedef Run {
   byte roster[COUPLERS];
   byte met[COUPLERS];  /* The lives that it had seen when it asked the seats. */
   byte vouchers;       /* The seats that have answered since. Empty if it is not asking. */
+  byte doubted;        /* Those of them whose memories were not whole. */
   byte began_in        /* For the promises: the latest run when it asked. */
 }
 typedef Coupler {
@@ -60,7 +64,8 @@ typedef Coupler {
 Seat seat[SEATS];
 Run term[RUNS];
 Coupler coupler[COUPLERS];
-byte reboots, writes;
+byte reboots, writes, forgets;
+byte partial;  /* The seats whose memories are not whole. */
 
 /* The resume that is under way. */
 byte next = FIRST, reported, agreed, taken;
@@ -106,7 +111,12 @@ inline serve(s, r, then) {
 }
 
 #define R (seat[s].copy)
-#define PROVEN (LEAVES_NO_MAJORITY(term[R].vouchers))
+#define PROVEN (LEAVES_NO_MAJORITY(term[R].vouchers & ~term[R].doubted) || EVERYONE(term[R].vouchers))
+#ifdef NO_DOUBT
+#define DOUBT(t) 0
+#else
+#define DOUBT(t) (partial & BIT(t))
+#endif
 #ifdef NO_PROOF
 #define TRUSTS(c) true
 #define LIFE(c) coupler[c].life
@@ -139,7 +149,8 @@ proctype Pair(byte s, t) {
   do
   :: d_step { R != NONE && seat[t].known > R -> hear_of(s, seat[t].known) }
   :: d_step { R != NONE && HAS(term[R].vouchers, s) && seat[t].known <= R ->
-       term[R].vouchers = term[R].vouchers | BIT(t) }
+       term[R].vouchers = term[R].vouchers | BIT(t);
+       term[R].doubted = term[R].doubted | DOUBT(t) }
   :: d_step { R != NONE && !REFUSES(t) && seat[t].copy < R ->
        keeps_newer_state = RUN_OF(seat[t].stored) <= R;
        assert(keeps_newer_state);
@@ -170,10 +181,23 @@ proctype Host(byte s) {
   :: d_step { R != NONE -> seat[s].copy = NONE }
   :: d_step { R != NONE && seat[s].known == R ->
        term[R].vouchers = BIT(s);
+       term[R].doubted = DOUBT(s);
        term[R].began_in = latest;
        for (i : 0 .. COUPLERS - 1) { term[R].met[i] = coupler[i].life }
        i = 0 }
   :: atomic { R != NONE && PROVEN -> serve(s, R, term[R].began_in) }
+
+  /* It comes back with an empty disk, and later learns from the other seats what it forgot. */
+  :: d_step { forgets < FORGETS && !resuming ->
+       forgets++;
+       partial = partial | BIT(s);
+       seat[s].copy = NONE;
+       seat[s].known = NONE;
+       seat[s].stored = 0 }
+  :: d_step { HAS(partial, s) ->
+       for (i : 0 .. SEATS - 1) { hear_of(s, seat[i].known) }
+       i = 0;
+       partial = partial & ~BIT(s) }
 
   /* Its part in a resume. */
   :: d_step { resuming && agreed == 0 ->

@@ -131,6 +131,7 @@ void Seat::on(const wire::Vote& vote, Instant arrived) {
 }
 
 void Seat::on(const wire::Sync& sync, Instant arrived) {
+  if (!wire::may_pair_with(sync.owner_life)) return;
   context_.note_heard(wire::seat_of(sync.epoch), arrived);
   if (turns_away(sync.epoch)) return;
   hear_of(sync.epoch);
@@ -167,6 +168,7 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
 }
 
 void Seat::on(const wire::Ack& ack, Instant arrived) {
+  if (!wire::may_pair_with(ack.life)) return;
   context_.note_heard(ack.seat, arrived);
   if (auto* owner = std::get_if<Owner>(&role_)) take(owner->on_ack(ack, arrived));
 }

@@ -34,7 +34,7 @@ struct Services {
   /// Never 0 either.
   std::uint32_t draw_even() { return (draw() | 2) - 1; }
 
-  /// See wire::understands_groups.
+  /// See wire::may_pair_with.
   wire::Life draw_life() { return draw_even(); }
 
   /// From half to one and a half times as long. Controllers that one stall has moved would

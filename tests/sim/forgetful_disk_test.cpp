@@ -1,6 +1,7 @@
 // Disks that are empty, damaged or from another first run, and what a write needs of disks.
 #include <gtest/gtest-spi.h>
 
+#include "net/wire/patch.hpp"
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -225,6 +226,28 @@ TEST(TwoDisks, TheSurvivorOfTwoHostsConfirmsUntilItIsStopping) {
   EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
   plant.host(0).set_presence(Presence::shutting_down);
   EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::no_standby);
+}
+
+TEST(KnownBugSupersededPair, ItDrivesTheCouplersThatItKeptThoughItConfirmsNoWrite) {
+  Scenario plant({.hosts = 5, .clients = 0});
+  plant.judged = false;
+  for (const std::uint32_t other : {2, 3, 4}) {
+    plant.world.cut(plant.world.between_host_and_field(other), 10s);
+    for (const std::uint32_t copy : {0, 1}) {
+      plant.world.cut(plant.world.between_hosts(copy, other), 10s);
+    }
+  }
+  ASSERT_TRUE(plant.world.resume(0, true));
+  const Call write{0,
+                   [](replica::Request& request) {
+                     request.kind = replica::Request::Kind::write;
+                     request.id = 7;
+                     wire::append_patch(request.bytes, {.offset = 64, .bytes = Bytes(1)});
+                   },
+                   1s};
+  EXPECT_EQ(plant.world.call(0, write), Outcome::not_saved);
+  // journal/bugs/kb2-old-run-after-forced-resume.md
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.machine().safe()), "safe()");
 }
 
 TEST(ThawedOwner, ItOverwritesNoLaterState) {

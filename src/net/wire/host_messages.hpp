@@ -31,9 +31,9 @@ enum class Duty : std::uint8_t {
   last = reserve,
 };
 
-/// A copy with an even life can be one of two members. Hosts before release 0.4.0 draw odd ones,
-/// and are sent no Place, no Word and no Duty::reserve.
-constexpr bool understands_groups(Life life) {
+/// Hosts before release 0.4.0 draw odd lives. They lack a rule that keeps two owners apart, so no
+/// copy follows or pairs one of theirs.
+constexpr bool may_pair_with(Life life) {
   return life % 2 == 0;
 }
 

@@ -79,7 +79,6 @@ void Claimant::ask_for_time() {
   const Duration needs = copy_.courtesy.wait(context.now(), context.services.paths);
   if (needs < context.timing.suspicion) return;
   for (const Rival rival : copy_.rivals.all()) {
-    if (!wire::understands_groups(rival.life)) continue;
     context.to_seat(rival.seat, wire::Word{.seat = context.spec.seat,
                                            .sender_life = copy_.life,
                                            .life = rival.life,

@@ -34,13 +34,6 @@ Cycle Copy::saved_cycle() const {
   return lineage.holds(storage.confirmed()) ? storage.confirmed().cycle : 0;
 }
 
-bool Copy::is_current(std::size_t copies) {
-  if (samples.member_heard_at(held.cycle, roster())) return true;
-  std::uint64_t members = 0;
-  for (const Rival rival : rivals.all()) members |= bit(rival.seat);
-  return tenure.vouches_for(held, copies, members, ledger());
-}
-
 bool Copy::may_scan_alone() {
   if (!precedes_first_scan(image, held) || context.other_seats() == 0) return true;
   if (storage.offered().scan != held) storage.save(image, {held, highest, false, true});
@@ -110,8 +103,7 @@ wire::Sync Copy::announcement(Rival to, wire::Standing standing, Instant now) co
 }
 
 void Copy::ask_to_give_up(Rival rival, Epoch asking_epoch) {
-  const bool tell =
-      wire::seat_of(epoch) == context.spec.seat && wire::understands_groups(rival.life);
+  const bool tell = wire::seat_of(epoch) == context.spec.seat;
   context.to_seat(rival.seat,
                   wire::Dismiss{base, asking_epoch, life, rival.life, tell ? epoch : Epoch::none});
 }

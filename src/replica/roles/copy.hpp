@@ -68,6 +68,11 @@ class Rivals {
   [[nodiscard]] bool has_one_besides(Life life) const {
     return count_ == 2 && (rivals_[0].life == life || rivals_[1].life == life);
   }
+  [[nodiscard]] std::uint64_t seats() const {
+    std::uint64_t seats = 0;
+    for (const Rival rival : all()) seats |= bit(rival.seat);
+    return seats;
+  }
   [[nodiscard]] Rival first() const { return empty() ? Rival{} : rivals_[0]; }
   [[nodiscard]] std::span<const Rival> all() const { return {rivals_.data(), count_}; }
 
@@ -107,7 +112,10 @@ struct Copy {
 
   /// No resume had replaced the run when the held scan, which so many `copies` have, was computed.
   /// If that is not known yet, it asks.
-  bool is_current(std::size_t copies);
+  bool is_current(std::size_t copies) {
+    return samples.member_heard_at(held.cycle, roster()) ||
+           tenure.vouches_for(held, copies, rivals.seats(), ledger());
+  }
   /// Whether some disk will show that the run has scanned, though no other seat holds the scan.
   /// If not yet, it sees to that.
   bool may_scan_alone();

@@ -91,10 +91,8 @@ Group::Saved Group::saved() const {
 
 void Group::put_best_member_first() {
   if (members_ < kMostMembers) return;
-  // A copy that cannot have a sibling is waited for in any case, and cannot be in reserve.
   const auto drawbacks = [&](const Link& link) {
-    return std::tuple(link.understands_groups(), link.peer().seat == dismissed_, !link.in_step(),
-                      link.late(), link.leaving());
+    return std::tuple(link.peer().seat == dismissed_, !link.in_step(), link.late(), link.leaving());
   };
   const auto rank = [&](std::size_t place) {
     return copy_.context.spec.seats[seat_at(place)].rank;
@@ -302,8 +300,7 @@ void Group::choose_heir(SeatIndex fencer) {
   const Link& heir = member(best);
   copy_.rivals.put_first(seat_at(best));
   copy_.fellow = seat_at(1 - best);
-  if (heir.vouches() && heir.understands_groups() && seat_at(best) != fencer &&
-      seat_at(best) != dismissed_) {
+  if (heir.vouches() && seat_at(best) != fencer && seat_at(best) != dismissed_) {
     copy_.ready_heir = heir.peer().life;
   }
 }

@@ -32,7 +32,6 @@ void Link::pair(Instant now) {
 }
 
 void Link::set_place(wire::Place place, bool newcomer) {
-  if (!understands_groups()) return;
   place_ = place;
   informed_ = newcomer;
 }

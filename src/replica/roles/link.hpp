@@ -52,7 +52,6 @@ class Link {
   [[nodiscard]] bool in_step() const {
     return confirmed_ && (level() || (holds_ && holds_ == copy_->fallback));
   }
-  [[nodiscard]] bool understands_groups() const { return wire::understands_groups(peer_.life); }
   /// It cannot take over as if it held every released scan.
   [[nodiscard]] bool informed() const { return informed_; }
   /// It has yet to acknowledge its newest place.

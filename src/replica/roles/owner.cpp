@@ -367,7 +367,11 @@ std::uint8_t Owner::disks_needed() const {
 void Owner::confirm_writes() {
   if (clients_.empty()) return;
   const Group::Saved saved = group_.saved();
-  clients_.saved(saved.cycle, saved.copies, disks_needed());
+  const Cycle vouched = copy_.tenure.vouched_writes(copy_.held, 1 + group_.holders(),
+                                                    copy_.rivals.seats(), copy_.ledger());
+  clients_.saved(std::min(saved.cycle, vouched), saved.copies, disks_needed());
+  // Commands do not wait for the seats.
+  if (vouched < saved.cycle) clients_.saved(saved.cycle, saved.copies, UINT8_MAX);
 }
 
 Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
@@ -471,6 +475,7 @@ Turn Owner::on_dismissed(Life life) {
 Turn Owner::on_report(const wire::Report& report, Instant arrived) {
   copy_.learn_of(report.started);
   recruiter_.on_report(report, arrived);
+  if (secure_) confirm_writes();
   return secure_ || clients_.empty() ? Turn::stay : check_secure();
 }
 

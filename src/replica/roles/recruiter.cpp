@@ -44,12 +44,9 @@ Planner::Others Recruiter::others() const {
 }
 
 std::size_t Recruiter::wanted() const {
-  // A copy that cannot have a sibling is always waited for, so a second member would only delay.
-  const bool all_understand = std::ranges::all_of(
-      group_.links(), [](const Link& link) { return !link.paired() || link.understands_groups(); });
   // With no couplers and three seats, a second member would have to go whenever a witness is late.
   if (copy_.roster().has_several_witnesses()) return 1;
-  return all_understand ? copy_.context.standbys() : 1;
+  return copy_.context.standbys();
 }
 
 SeatIndex Recruiter::successor() const {
@@ -195,13 +192,8 @@ void Recruiter::improve(Instant now) {
   const Planner::Others known = others();
   const std::uint64_t best =
       copy_.ledger().final != 0 ? known.members : copy_.planner.best_members(known, wanted());
-  // A copy that cannot have a sibling fills no vacancy, and must not hold up one that can.
-  std::uint64_t joiners = known.learners;
-  for (const SeatIndex seat : Bits(known.learners)) {
-    if (wanted() > 1 && !group_.find(seat)->understands_groups()) joiners &= ~bit(seat);
-  }
   // A copy that is at hand fills a vacancy, and a better one can replace it later.
-  const std::uint64_t at_hand = joiners & ~known.witnesses & ~best;
+  const std::uint64_t at_hand = known.learners & ~known.witnesses & ~best;
   if (group_.size() < wanted() && at_hand != 0 && (best & known.learners) == 0 &&
       !copy_.planner.distrusts(*Bits(at_hand))) {
     return try_out(*Bits(at_hand), false, 0, now);
@@ -224,9 +216,9 @@ void Recruiter::improve(Instant now) {
   if (missing == 0) return;
   // One at a time: the one that is being filled already, or else the better.
   const std::uint64_t first = copy_.planner.best_members(known, 1);
-  const std::uint64_t next = (missing & joiners) != 0 ? missing & joiners
-                             : (missing & first) != 0 ? first
-                                                      : missing;
+  const std::uint64_t next = (missing & known.learners) != 0 ? missing & known.learners
+                             : (missing & first) != 0        ? first
+                                                             : missing;
   try_out(*Bits(next), (known.leaving & known.members) != 0 || copy_.planner.leaving(), surplus,
           now);
 }
@@ -264,11 +256,7 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
     if (surplus != 0) make_room(surplus, now);
     return;
   }
-  const bool cannot_wait =
-      has_vacancy && learner->understands_groups() && group_.member(0).understands_groups();
-  // Such a copy is worth having only in place of another.
-  if (!learner->understands_groups() && surplus == 0) return;
-  if (!group_.may_pair(*learner) || !(cannot_wait || outputs_have_left(now))) return;
+  if (!group_.may_pair(*learner) || !(has_vacancy || outputs_have_left(now))) return;
   group_.pair(seat, now);
   trusted_ = wire::kNoSeat;
 }

@@ -43,7 +43,6 @@ class Resignation {
   [[nodiscard]] std::optional<wire::Dismissed> for_asker(Life life, Life asker) const {
     if (life != life_ || !tells(asker)) return std::nullopt;
     if (asker == told_[0]) return wire::Dismissed{life};
-    if (!wire::understands_groups(asker)) return std::nullopt;
     return wire::Dismissed{life, {askers_seat_, told_[0], became_}};
   }
 

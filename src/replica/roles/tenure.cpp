@@ -22,16 +22,35 @@ bool Tenure::trusts(std::size_t coupler, Life life, const Ledger& ledger) {
   return former_[coupler] == life || prove(met_at_, ledger);
 }
 
-bool Tenure::vouches_for(ScanId scan, std::size_t copies, std::uint64_t members,
-                         const Ledger& ledger) {
+bool Tenure::copies_vouch(ScanId scan, std::size_t copies, std::uint64_t members) {
   // Within an epoch, a seat that has restarted reports before it becomes a member again.
   if (std::exchange(whole_in_, scan.epoch) != scan.epoch) whole_ = 0;
   const std::uint64_t seats = members | bit(context_.spec.seat);
   const std::size_t doubtful = std::popcount(seats & ~whole_among(seats));
   // A seat that knows of a later run acknowledges nothing of this one.
-  if (leaves_no_majority(copies - std::min(copies, doubtful))) return true;
+  return leaves_no_majority(copies - std::min(copies, doubtful));
+}
+
+bool Tenure::vouches_for(ScanId scan, std::size_t copies, std::uint64_t members,
+                         const Ledger& ledger) {
+  if (copies_vouch(scan, copies, members)) return true;
   if (std::exchange(scan_, scan) != scan) scan_at_ = context_.now();
   return prove(scan_at_, ledger);
+}
+
+Cycle Tenure::vouched_writes(ScanId scan, std::size_t copies, std::uint64_t members,
+                             const Ledger& ledger) {
+  if (awaited_.scan.epoch != scan.epoch) vouched_ = awaited_ = {};
+  if (awaited_.count != vouched_.count && proven_at_ >= awaited_.seen_at) vouched_ = awaited_;
+  if (ledger.write_count == vouched_.count) return scan.cycle;
+  // A proof may take longer than a scan, so later writes wait for the next.
+  if (awaited_.count == vouched_.count) awaited_ = {scan, ledger.write_count, context_.now()};
+  if (copies_vouch(scan, copies, members)) {
+    vouched_ = awaited_ = {scan, ledger.write_count};
+  } else if (prove(awaited_.seen_at, ledger)) {
+    vouched_ = awaited_;
+  }
+  return vouched_.scan.cycle;
 }
 
 bool Tenure::prove(Instant since, const Ledger& ledger) {

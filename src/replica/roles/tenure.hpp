@@ -3,7 +3,9 @@
 // majority over, and their memories are whole. It keeps these invariants:
 //  - A coupler's life is trusted only if it was seen before such a proof. It therefore remembers
 //    every later run that has spoken to it.
-//  - A scan is vouched for only by such a proof, or by a trusted life.
+//  - A scan is vouched for only by such a proof, or by a trusted life. A write is so only by the
+//  proof,
+//    since a resume may have been unable to reach any coupler.
 #pragma once
 
 #include "replica/roles/census.hpp"
@@ -26,6 +28,9 @@ class Tenure {
   /// Whether the seats vouch for this scan, which `copies` of them hold. Those are this seat and
   /// some of `members`. If not, it asks them.
   bool vouches_for(ScanId scan, std::size_t copies, std::uint64_t members, const Ledger& ledger);
+  /// The seats have vouched for the writes up to this cycle. If there are later ones, it asks them.
+  Cycle vouched_writes(ScanId scan, std::size_t copies, std::uint64_t members,
+                       const Ledger& ledger);
 
   /// Only for a report that knows of no later run.
   void on_report(const wire::Report& report);
@@ -33,6 +38,14 @@ class Tenure {
   [[nodiscard]] Instant deadline() const { return ask_again_at_; }
 
  private:
+  struct Writes {
+    ScanId scan;
+    std::uint64_t count = 0;
+    Instant seen_at;
+  };
+
+  /// Whether the copies that hold the scan are proof enough.
+  bool copies_vouch(ScanId scan, std::size_t copies, std::uint64_t members);
   [[nodiscard]] bool leaves_no_majority(std::size_t seats) const;
   /// Those of `seats` that are known to have forgotten no resume.
   [[nodiscard]] std::uint64_t whole_among(std::uint64_t seats) const;
@@ -48,6 +61,8 @@ class Tenure {
   /// The scan that clients last waited for, and since when.
   ScanId scan_;
   Instant scan_at_;
+  Writes vouched_;
+  Writes awaited_;
   Instant proven_at_ = Instant::min();
   Instant wanted_at_ = Instant::min();
   Instant asked_at_;
