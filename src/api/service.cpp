@@ -19,8 +19,10 @@
 #include "client/json.hpp"
 #include "deploy/base64.hpp"
 #include "deploy/drain.hpp"
+#include "deploy/installer.hpp"
 #include "history/calls.hpp"
 #include "plant/signature.hpp"
+#include "stream/write.hpp"
 
 namespace vplc::api {
 namespace {
@@ -65,8 +67,31 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
     call.anchor = parse_number<std::uint64_t>(anchor);
     if (!call.anchor) throw InputError("an anchor is the number that an earlier answer gave");
   }
+  const bool is_write =
+      call.verb == client::Verb::write || call.verb == client::Verb::write_several;
+  // Only hosts write for others, and nobody else may shed their name so.
+  if (const std::string via = request.header(client::kViaHeader);
+      is_write && !via.empty() && !relayed && call.holder == "operate.token") {
+    const std::size_t space = via.find(' ');
+    call.via = via.substr(0, space);
+    call.revision = parse_number<std::uint64_t>(via.substr(space + 1)).value_or(0);
+    call.holder = "no token";
+  }
   client::take_anchor_from_id(call);
   if (takes_value(call.verb)) call.value = request.read_body();
+}
+
+/// For a write from a panel or from MQTT. Gives the refusal, or makes the call ready for the seat.
+std::optional<client::Reply> vet_exposed(const Backend& backend,
+                                         const plant::Controller& controller, client::Call& call) {
+  if (const std::shared_ptr<const plant::Loaded> loaded = backend.loaded(controller.id)) {
+    stream::round_values(call, *loaded->program);
+  }
+  const deploy::Installer* const installer = backend.installer();
+  if (installer == nullptr) return std::nullopt;
+  const std::uint64_t own = installer->number();
+  return stream::judge_write(call, controller.name, own, installer->missed_revision(),
+                             *installer->plant());
 }
 
 }  // namespace
@@ -189,7 +214,10 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   check(call);
   client::Reply reply;
   try {
-    reply = answer_here(call, grant);
+    const std::optional<client::Reply> refusal =
+        call.via.empty() ? std::nullopt
+                         : vet_exposed(backend_, plant_.controllers[call.subject], call);
+    reply = refusal ? *refusal : answer_here(call, grant);
   } catch (const InputError& error) {
     reply = {.result = client::Result::bad_input, .message = error.what()};
   }

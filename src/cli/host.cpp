@@ -154,8 +154,14 @@ int run() {
                      std::bind_front(&history::Recorder::alarm, &recorder));
   if (accept_loss) accept_every_loss(host);
   const std::jthread follower = installer.follow(host);
-  const stream::ModbusServer modbus([&] { return installer.plant(); }, host_name);
-  const mqtt::Publisher publisher([&] { return installer.plant(); }, host_name,
+  const auto description = [&] {
+    // In this order, the plant is no older than the number.
+    return stream::Description{.outdated = installer.missed_revision() != 0,
+                               .revision = installer.number(),
+                               .plant = installer.plant()};
+  };
+  const stream::ModbusServer modbus(description, host_name);
+  const mqtt::Publisher publisher(description, host_name,
                                   [&](const std::string& pairs) { log.write("mqtt", pairs); });
   std::array alarms{ServerAlarm{"modbus", [&] { return modbus.alarm(); }},
                     ServerAlarm{"mqtt", [&] { return publisher.alarm(); }}};

@@ -19,6 +19,8 @@ inline constexpr const char* kDirectHeader = "Vplc-Direct";
 inline constexpr const char* kExpiresHeader = "Vplc-Expires";
 /// Call::anchor.
 inline constexpr const char* kAnchorHeader = "Vplc-Anchor";
+/// Call::via, a space and Call::revision.
+inline constexpr const char* kViaHeader = "Vplc-Via";
 
 enum class Verb : std::uint8_t {
   status,
@@ -82,6 +84,10 @@ struct Call {
   /// Of a `force_restart`: it is not to become a `resume` if the controller turns out not to be
   /// lost.
   bool only_if_lost = false;
+  /// Of a write that a host makes for a client with no token: that client's protocol, and the
+  /// revision by whose description the host has allowed it.
+  std::string via;
+  std::uint64_t revision = 0;
 };
 
 struct Assignment {

@@ -30,6 +30,9 @@ void Transport::send(std::uint32_t host, const Call& call) {
     if (call.expires) {
       fetch.headers.emplace_back(kExpiresHeader, std::to_string(call.expires->count()));
     }
+    if (!call.via.empty()) {
+      fetch.headers.emplace_back(kViaHeader, fmt::format("{} {}", call.via, call.revision));
+    }
     if (call.anchor) fetch.headers.emplace_back(kAnchorHeader, std::to_string(*call.anchor));
   }
   fetcher_.start(host, std::move(fetch));

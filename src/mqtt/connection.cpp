@@ -1,10 +1,14 @@
 #include "mqtt/connection.hpp"
 
 #include <mosquitto.h>
+#include <mqtt_protocol.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <algorithm>
 #include <span>
+#include <thread>
 #include <utility>
 
 #include "os/clock.hpp"
@@ -21,7 +25,13 @@ constexpr int kKeepAliveSeconds = 5;
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kLeaveTimeout = 500ms;
 constexpr int kMostPacketsAtOnce = 1000;
+/// This code and all above it.
 constexpr int kRefusedSubscription = 0x80;
+/// So often the broker is asked whether it keeps up, and so long it may take to answer.
+constexpr Duration kProbeEvery = 250ms;
+/// The library may ask to write all through a handshake, and must not be let spin.
+constexpr int kMostTurnsOfHandshake = 10;
+constexpr Duration kHandshakePause = 5ms;
 
 mosquitto* new_client(const std::string& id, void* owner) {
   static const int started = mosquitto_lib_init();
@@ -36,25 +46,57 @@ std::string without_full_stop(std::string text) {
   return text;
 }
 
+/// A silent name server holds up a look-up for many seconds, and nothing can end that. So it has a
+/// thread that nobody waits for, and the library is given only a name that has just been found.
+std::future<std::string> look_up(std::string name) {
+  std::packaged_task<std::string()> task([name = std::move(name)] {
+    const addrinfo wanted{.ai_socktype = SOCK_STREAM};
+    addrinfo* found = nullptr;
+    const int error = getaddrinfo(name.c_str(), nullptr, &wanted, &found);
+    if (error != 0) return std::string("its name has no address: ") + gai_strerror(error);
+    freeaddrinfo(found);
+    return std::string();
+  });
+  std::future<std::string> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result;
+}
+
 }  // namespace
 
-Connection::Connection(const plant::Mqtt& broker, const fs::path& keys_folder, Terms terms)
-    : terms_(std::move(terms)),
+Connection::Connection(plant::Mqtt broker, fs::path keys_folder, Terms terms)
+    : broker_(std::move(broker)),
+      keys_folder_(std::move(keys_folder)),
+      terms_(std::move(terms)),
       connect_by_(os::now() + kConnectTimeout),
-      client_(new_client(terms_.client_id, this), mosquitto_destroy) {
-  set_callbacks();
+      look_up_(look_up(broker_.machine)),
+      client_(nullptr, mosquitto_destroy) {}
+
+Connection::~Connection() = default;
+
+void Connection::await_name(Duration wait) {
+  if (look_up_.wait_for(wait) != std::future_status::ready) return;
+  fail(look_up_.get());
+  if (failure_.empty()) open(MQTT_PROTOCOL_V5);
+}
+
+void Connection::open(int version) {
+  version_ = version;
+  failure_.clear();
   try {
-    open(broker, keys_folder);
+    client_.reset(new_client(terms_.client_id, this));
+    set_callbacks();
+    connect();
   } catch (const std::runtime_error& error) {
     fail(error.what());
   }
 }
 
-Connection::~Connection() = default;
-
-void Connection::open(const plant::Mqtt& broker, const fs::path& keys_folder) {
+void Connection::connect() {
+  const plant::Mqtt& broker = broker_;
+  const fs::path& keys_folder = keys_folder_;
   mosquitto* const client = client_.get();
-  note(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V311));
+  note(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, version_));
   note(mosquitto_int_option(client, MOSQ_OPT_TCP_NODELAY, 1));
   if (!broker.user.empty()) {
     const fs::path file = keys_folder / "mqtt.password";
@@ -81,27 +123,44 @@ void Connection::open(const plant::Mqtt& broker, const fs::path& keys_folder) {
   }
   if (!failure_.empty()) return;
   note(mosquitto_connect_async(client, broker.machine.c_str(), broker.port, kKeepAliveSeconds));
+  // So that `stalled` can tell, even when there is nothing to publish.
+  const int one = 1;
+  setsockopt(mosquitto_socket(client), SOL_SOCKET, SO_KEEPALIVE, &one, sizeof one);
+  for (const int seconds : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    setsockopt(mosquitto_socket(client), IPPROTO_TCP, seconds, &one, sizeof one);
+  }
 }
 
 void Connection::set_callbacks() {
   mosquitto_connect_callback_set(client_.get(), [](mosquitto* client, void* owner, int result) {
     auto& self = *static_cast<Connection*>(owner);
     if (result != 0) return self.fail(without_full_stop(mosquitto_connack_string(result)));
+    self.accepted_ = true;
+    const bool keeps_flag = self.terms_.as_published && self.version_ == MQTT_PROTOCOL_V5;
     std::vector<char*> topics;
     for (std::string& topic : self.terms_.subscriptions) topics.push_back(topic.data());
-    self.note(mosquitto_subscribe_multiple(client, nullptr, static_cast<int>(topics.size()),
-                                           topics.data(), 1, 0, nullptr));
+    self.note(mosquitto_subscribe_multiple(
+        client, nullptr, static_cast<int>(topics.size()), topics.data(), 1,
+        keeps_flag ? MQTT_SUB_OPT_RETAIN_AS_PUBLISHED : 0, nullptr));
   });
   mosquitto_subscribe_callback_set(
       client_.get(), [](mosquitto* /*client*/, void* owner, int /*id*/, int count, const int* qos) {
         auto& self = *static_cast<Connection*>(owner);
         for (int at = 0;
              at < std::min<std::ptrdiff_t>(count, std::ssize(self.terms_.subscriptions)); ++at) {
-          if (qos[at] != kRefusedSubscription) continue;
+          if (qos[at] < kRefusedSubscription) continue;
           self.fail("it refuses a subscription to " + self.terms_.subscriptions[at]);
         }
         self.ready_ = self.failure_.empty();
       });
+  mosquitto_unsubscribe_callback_set(client_.get(),
+                                     [](mosquitto* /*client*/, void* owner, int /*id*/) {
+                                       auto& self = *static_cast<Connection*>(owner);
+                                       if (!self.probe_) return;
+                                       self.confirmed_ = self.probe_->published;
+                                       self.slow_ = os::now() > self.probe_->sent + kProbeEvery;
+                                       self.probe_.reset();
+                                     });
   mosquitto_publish_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner, int id) {
     auto& self = *static_cast<Connection*>(owner);
     self.acknowledged_ |= id == self.leave_id_;
@@ -119,6 +178,8 @@ void Connection::note(int result) {
     fail(
         "TLS failed. Its certificate must have that name, and be from mqtt-ca.crt if there is one");
   }
+  if (result == MOSQ_ERR_OVERSIZE_PACKET) fail("a message is larger than it takes");
+  if (result == MOSQ_ERR_KEEPALIVE) fail("it has stopped answering");
   if (result != MOSQ_ERR_SUCCESS) fail(without_full_stop(mosquitto_strerror(result)));
 }
 
@@ -127,11 +188,25 @@ void Connection::fail(std::string cause) {
 }
 
 std::vector<Message> Connection::pump(Duration wait) {
+  if (look_up_.valid()) await_name(wait);
+  if (client_) exchange(wait);
+  // An older broker refuses version 5, or just closes the connection.
+  if (!failure_.empty() && !accepted_ && version_ == MQTT_PROTOCOL_V5 && os::now() < connect_by_) {
+    open(MQTT_PROTOCOL_V311);
+  }
+  if (!ready_ && os::now() > connect_by_) fail(client_ ? "no answer" : "no name server answers");
+  return std::exchange(inbox_, {});
+}
+
+void Connection::exchange(Duration wait) {
   mosquitto* const client = client_.get();
+  probe();
   // Not mosquitto_loop, whose select() cannot take a descriptor above 1,023.
   for (int turn = 0; turn < kMostPacketsAtOnce && failure_.empty(); ++turn) {
+    if (!ready_ && turn == kMostTurnsOfHandshake)
+      return os::sleep_until(os::now() + kHandshakePause);
     pollfd socket{mosquitto_socket(client),
-                  static_cast<short>(POLLIN | (congested() ? POLLOUT : 0))};
+                  static_cast<short>(POLLIN | (mosquitto_want_write(client) ? POLLOUT : 0))};
     if (socket.fd < 0) fail("the connection was lost");
     if (socket.fd < 0 || poll(&socket, 1, turn == 0 ? static_cast<int>(wait / 1ms) : 0) <= 0) break;
     // TLS may hold packets that it has read already, so reading goes on while there are results.
@@ -140,14 +215,24 @@ std::vector<Message> Connection::pump(Duration wait) {
       note(mosquitto_loop_read(client, 1));
     }
     if (failure_.empty() && (socket.revents & POLLOUT) != 0) note(mosquitto_loop_write(client, 1));
+    // With TLS, the library takes a dead socket for a handshake that is still under way.
+    if (!accepted_ && (socket.revents & POLLHUP) != 0) fail("it refuses or closes the connection");
   }
   if (failure_.empty()) note(mosquitto_loop_misc(client));
-  if (!ready_ && os::now() > connect_by_) fail("no answer");
-  return std::exchange(inbox_, {});
+}
+
+/// Sparkplug's data has QoS 0, and so no answer. Leaving a topic has one, and no other effect.
+void Connection::probe() {
+  if (!ready() || !terms_.will || probe_ || confirmed_ == published_ || os::now() < probe_at_)
+    return;
+  probe_ = {os::now(), published_};
+  probe_at_ = os::now() + kProbeEvery;
+  note(mosquitto_unsubscribe(client_.get(), nullptr, terms_.will->topic.c_str()));
 }
 
 void Connection::publish(const Message& message) {
   if (!ready()) return;
+  ++published_;
   note(mosquitto_publish(client_.get(), nullptr, message.topic.c_str(),
                          static_cast<int>(message.payload.size()), message.payload.data(), 0,
                          message.retained));
@@ -164,7 +249,20 @@ void Connection::take_leave() {
 }
 
 bool Connection::congested() const {
-  return mosquitto_want_write(client_.get());
+  if (!ready()) return false;
+  return mosquitto_want_write(client_.get()) ||
+         (probe_ && (slow_ || os::now() > probe_->sent + kProbeEvery));
+}
+
+bool Connection::stalled() const {
+  constexpr std::uint32_t kLateKeepAliveMs = 1300;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (!ready() ||
+      getsockopt(mosquitto_socket(client_.get()), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+    return false;
+  return info.tcpi_retransmits > 0 ||
+         (info.tcpi_probes > 0 && info.tcpi_last_ack_recv > kLateKeepAliveMs);
 }
 
 }  // namespace vplc::mqtt

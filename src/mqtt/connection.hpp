@@ -1,8 +1,10 @@
-// One MQTT 3.1.1 connection with a clean session. It never connects again by itself, since that
-// would take the edge node from another host. Only connection.cpp includes libmosquitto.
+// One MQTT connection with a clean session: version 5, or else 3.1.1. Once it is accepted it never
+// connects again by itself, since that would take the edge node from another host. Only
+// connection.cpp includes libmosquitto.
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -16,11 +18,12 @@ namespace vplc::mqtt {
 struct Message {
   std::string topic;
   std::string payload;
-  /// The broker had kept it from before the subscription.
+  /// Its sender asked the broker to keep it. MQTT 3.1.1 tells that only of an older message than
+  /// the subscription.
   bool retained = false;
 };
 
-/// For one thread. Only looking up the broker's name may wait.
+/// For one thread.
 class Connection {
  public:
   struct Terms {
@@ -29,9 +32,11 @@ class Connection {
     std::vector<std::string> subscriptions;
     /// With QoS 1, and not retained.
     std::optional<Message> will;
+    /// False: `retained` is only for a message from before the subscription.
+    bool as_published = false;
   };
 
-  Connection(const plant::Mqtt& broker, const std::filesystem::path& keys_folder, Terms terms);
+  Connection(plant::Mqtt broker, std::filesystem::path keys_folder, Terms terms);
   /// Closes the socket with no farewell, so that the broker publishes the will.
   ~Connection();
 
@@ -45,19 +50,46 @@ class Connection {
   /// It is connected and subscribed.
   [[nodiscard]] bool ready() const { return ready_ && failure_.empty(); }
   [[nodiscard]] bool was_ready() const { return ready_; }
-  /// The broker has yet to take some of what was published.
+  /// The broker is behind with what was published, so more would only grow old on the way.
   [[nodiscard]] bool congested() const;
+  /// The broker's machine does not acknowledge what is sent to it.
+  [[nodiscard]] bool stalled() const;
+  /// How many messages have been published, and how many of them the broker is known to have read.
+  [[nodiscard]] std::uint64_t published() const { return published_; }
+  [[nodiscard]] std::uint64_t confirmed() const { return confirmed_; }
   /// Once this is not empty, the connection is over.
   [[nodiscard]] const std::string& failure() const { return failure_; }
 
  private:
-  void open(const plant::Mqtt& broker, const std::filesystem::path& keys_folder);
+  /// A question that the broker answers once it has read all that came before.
+  struct Probe {
+    Instant sent;
+    std::uint64_t published = 0;
+  };
+
+  void await_name(Duration wait);
+  void open(int version);
+  void connect();
+  void exchange(Duration wait);
+  void probe();
   void set_callbacks();
   void note(int result);
   void fail(std::string cause);
 
+  plant::Mqtt broker_;
+  std::filesystem::path keys_folder_;
   Terms terms_;
   Instant connect_by_;
+  /// Why the broker's name has no address, or nothing.
+  std::future<std::string> look_up_;
+  int version_ = 0;
+  bool accepted_ = false;
+  std::uint64_t published_ = 0;
+  std::uint64_t confirmed_ = 0;
+  std::optional<Probe> probe_;
+  Instant probe_at_;
+  /// The last probe was answered late.
+  bool slow_ = false;
   bool ready_ = false;
   bool acknowledged_ = false;
   int leave_id_ = -1;

@@ -59,8 +59,10 @@ bool Devices::in_sight(const Device& device) const {
 }
 
 bool Devices::has_new_type(std::uint32_t tag) const {
-  const DataType type = metrics_[tag].type;
-  return type != DataType::unknown && type != data_type_of(readings_(tag).elementary);
+  const Metric& metric = metrics_[tag];
+  const stream::Reading& reading = readings_(tag);
+  return metric.type != DataType::unknown &&
+         (metric.declared != reading.type || metric.elementary != reading.elementary);
 }
 
 Message Devices::node_birth(Duration time) {
@@ -78,6 +80,8 @@ Message Devices::birth(Device& device, Duration time) {
     const stream::Reading& reading = readings_(tag);
     Metric& metric = metrics_[tag];
     metric.type = data_type_of(reading.elementary);
+    metric.declared = reading.type;
+    metric.elementary = reading.elementary;
     metric.quality = reading.quality;
     // The value holds now, and SCADA may have marked it stale since it last changed.
     metric.time = std::max({metric.time, reading.time, time});
@@ -105,8 +109,9 @@ std::optional<std::uint32_t> Devices::find(const plant::TagName& name) const {
   return found != by_name_.end() ? std::optional(found->second) : std::nullopt;
 }
 
-DataType Devices::born_as(std::uint32_t tag) const {
-  return devices_[metrics_[tag].device].alive ? metrics_[tag].type : DataType::unknown;
+std::optional<std::string_view> Devices::born_as(std::uint32_t tag) const {
+  if (!devices_[metrics_[tag].device].alive) return std::nullopt;
+  return metrics_[tag].elementary;
 }
 
 bool Devices::any_dead() const {

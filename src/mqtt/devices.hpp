@@ -24,8 +24,8 @@ class Devices {
   std::vector<Message> take_messages(Duration time);
 
   [[nodiscard]] std::optional<std::uint32_t> find(const plant::TagName& name) const;
-  /// DataType::unknown while its device is dead.
-  [[nodiscard]] DataType born_as(std::uint32_t tag) const;
+  /// The Reading::elementary that SCADA goes by. Nothing while its device is dead.
+  [[nodiscard]] std::optional<std::string_view> born_as(std::uint32_t tag) const;
   [[nodiscard]] bool any_dead() const;
   [[nodiscard]] const plant::Scada& scada() const { return scada_; }
 
@@ -33,6 +33,9 @@ class Devices {
   struct Metric {
     std::uint32_t device = 0;
     DataType type = DataType::unknown;
+    /// As in its birth. Types that Sparkplug does not tell apart may differ in their unit.
+    std::string declared;
+    std::string elementary;
     /// As last published.
     stream::Quality quality = stream::Quality::stale;
     Duration time{};

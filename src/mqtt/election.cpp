@@ -14,8 +14,6 @@ using Json = nlohmann::json;
 constexpr Duration kFirstListening = 3 * Election::kBeatEvery;
 /// Longer than two counts of one death can be apart, so that only a real cut moves the node.
 constexpr Duration kBetterFor = 5s;
-/// After its own failure, so that any other host goes first.
-constexpr Duration kStandBack = 1s;
 constexpr Duration kUnheardAfter = 5s;
 
 }  // namespace
@@ -60,13 +58,17 @@ void Election::hear(const Word& word, bool retained, Instant now) {
       number_ = word.number;
       beat_at_ = now;
       claim_.reset();
+      echoed_.reset();
     }
-    echoed_ = std::min(word.sent, now);
+    if (!word.claim && word.number == number_) echoed_ = std::min(word.sent, now);
     return;
   }
+  if (!word.claim && !(elected_ && echoed_)) others_lease_end_ = now + kLease;
   if (elected_) {
-    // A claim of its own number came second, and has lost.
-    if (word.number != static_cast<std::uint8_t>(number() + 1)) return;
+    // A claim may come late, from a host that was cut off and has heard better since. One that wins
+    // says so at once.
+    if (word.claim || word.number != static_cast<std::uint8_t>(number() + 1)) return;
+    others_lease_end_ = now + kLease;
     elected_ = false;
   }
   if (claim_ && (word.claim || !claim_->challenge)) claim_.reset();
@@ -76,18 +78,22 @@ void Election::hear(const Word& word, bool retained, Instant now) {
 }
 
 void Election::hear_death(std::uint8_t number, Instant now) {
-  if (!elected_ && !claim_ && number == number_ && now >= beat_at_ + kStandBack) claim_at_ = now;
+  if (!elected_ && !claim_ && number == number_ && now >= rest_until_) claim_at_ = now;
 }
 
-void Election::resign(Instant now) {
+void Election::resign(Instant now, Duration rest) {
   if (!elected_) return;
   elected_ = false;
-  beat_at_ = now;
-  claim_at_ = now + kStandBack;
+  claim_at_ = rest_until_ = now + rest;
+}
+
+Instant Election::lease_end(Instant now) const {
+  return elected_ && echoed_ && now >= others_lease_end_ ? *echoed_ + kLease : Instant::min();
 }
 
 bool Election::wants_to_claim(Instant now, std::uint32_t reach) {
   better_since_ = node_reach_ != 0 && reach > node_reach_ ? std::min(better_since_, now) : kNever;
+  if (now < rest_until_) return false;
   return now >= claim_at_ ||
          (!claim_ && better_since_ != kNever && now >= better_since_ + kBetterFor);
 }

@@ -36,6 +36,8 @@ class Election {
   static constexpr Duration kSilence = std::chrono::seconds(2);
   /// A node acts on commands only so long after a word of its own that has come back.
   static constexpr Duration kLease = std::chrono::seconds(1);
+  /// After its own failure, so that any other host goes first.
+  static constexpr Duration kStandBack = std::chrono::seconds(1);
 
   explicit Election(std::string host) : host_(std::move(host)) {}
 
@@ -46,7 +48,8 @@ class Election {
   /// An NDEATH.
   void hear_death(std::uint8_t number, Instant now);
   /// Its own session is over.
-  void resign(Instant now);
+  /// For `rest` it does not ask to be the node, whoever dies.
+  void resign(Instant now, Duration rest = kStandBack);
 
   /// What to say now, if anything. `reach` is as in Word, but a host that is not the node gives it
   /// while `node_reach` is not 0.
@@ -54,7 +57,8 @@ class Election {
 
   [[nodiscard]] bool elected() const { return elected_; }
   [[nodiscard]] std::uint8_t number() const { return number_.value_or(0); }
-  [[nodiscard]] Instant lease_end() const { return elected_ ? echoed_ + kLease : Instant::min(); }
+  /// Instant::min() unless it is the node, and any earlier node's lease has run out.
+  [[nodiscard]] Instant lease_end(Instant now) const;
   [[nodiscard]] std::uint32_t node_reach() const { return node_reach_; }
   /// Its words do not come back.
   [[nodiscard]] bool unheard(Instant now) const;
@@ -70,7 +74,11 @@ class Election {
   /// Its claim that has yet to come back, and that nobody has got in before.
   std::optional<Word> claim_;
   Instant beat_at_;
-  Instant echoed_;
+  /// Of its last word as the node that has come back. Whoever hears that word is no longer the
+  /// node.
+  std::optional<Instant> echoed_;
+  Instant others_lease_end_;
+  Instant rest_until_;
   Instant unheard_since_ = kNever;
   std::uint32_t node_reach_ = 0;
   Instant better_since_ = kNever;

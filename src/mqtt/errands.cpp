@@ -8,7 +8,6 @@
 #include "base/error.hpp"
 #include "os/clock.hpp"
 #include "stream/background.hpp"
-#include "stream/write.hpp"
 
 namespace vplc::mqtt {
 namespace {
@@ -16,11 +15,13 @@ namespace {
 constexpr std::size_t kMostWorkers = 8;
 
 /// Why it failed, if it did.
-std::string perform(const Errands::Errand& errand, const client::Caller::Lease& lease) {
-  if (os::now() > errand.taken_at + Errands::kMaxAge) return "it has waited too long";
+std::string perform(const Errands::Errand& errand, const client::Caller::Wanted& wanted,
+                    const client::Caller::Lease& lease) {
+  const Instant until = errand.taken_at + Errands::kMaxAge;
+  if (os::now() > until) return "it has waited too long";
   try {
     const client::Reply reply =
-        stream::write_exposed(*errand.plant, errand.name, errand.literal, "mqtt", lease);
+        stream::write_exposed(errand.write, wanted, [&] { return std::min(lease(), until); });
     if (reply.result == client::Result::unknown) return "the outcome is unknown: " + reply.message;
     return reply.done() ? "" : reply.message;
   } catch (const std::exception& error) {
@@ -30,12 +31,14 @@ std::string perform(const Errands::Errand& errand, const client::Caller::Lease& 
 
 }  // namespace
 
-void Errands::add(Errand errand) {
+void Errands::add(std::vector<stream::ExposedWrite> writes) {
   const std::scoped_lock lock(mutex_);
-  if (waiting_.size() >= kMaxWaiting) {
+  std::size_t values = 0;
+  for (const Errand& errand : waiting_) values += errand.write.assignments.size();
+  if (values >= kMaxWaiting) {
     throw InputError(fmt::format("{} writes are waiting already", kMaxWaiting));
   }
-  waiting_.push_back(std::move(errand));
+  for (stream::ExposedWrite& write : writes) waiting_.push_back({std::move(write), os::now()});
   if (workers_.size() < std::min(kMostWorkers, busy_.size() + waiting_.size())) {
     workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
   }
@@ -52,7 +55,7 @@ void Errands::cancel() {
   allowed_until_ = Instant::min();
   ++cancellations_;
   for (const Errand& errand : std::exchange(waiting_, {})) {
-    failures_.push_back({errand.name, "this host is no longer the edge node"});
+    failures_.push_back({errand.write, "this host is no longer the edge node"});
   }
 }
 
@@ -64,7 +67,7 @@ std::vector<Errands::Failure> Errands::take_failures() {
 std::deque<Errands::Errand>::iterator Errands::next() {
   if (os::now() > allowed_until_) return waiting_.end();
   return std::ranges::find_if(
-      waiting_, [&](const Errand& errand) { return !busy_.contains(errand.name.controller); });
+      waiting_, [&](const Errand& errand) { return !busy_.contains(errand.write.controller); });
 }
 
 void Errands::work(const std::stop_token& stop) {
@@ -74,16 +77,20 @@ void Errands::work(const std::stop_token& stop) {
   while (changed_.wait(lock, stop, [&] { return (found = next()) != waiting_.end(); })) {
     const Errand errand = std::move(*found);
     waiting_.erase(found);
-    busy_.insert(errand.name.controller);
+    busy_.insert(errand.write.controller);
+    const auto wanted = [this, before = cancellations_] {
+      const std::scoped_lock again(mutex_);
+      return cancellations_ == before;
+    };
     const auto lease = [this, before = cancellations_] {
       const std::scoped_lock again(mutex_);
       return cancellations_ == before ? allowed_until_ : Instant::min();
     };
     lock.unlock();
-    std::string cause = perform(errand, lease);
+    std::string cause = perform(errand, wanted, lease);
     lock.lock();
-    if (!cause.empty()) failures_.push_back({errand.name, std::move(cause)});
-    busy_.erase(errand.name.controller);
+    if (!cause.empty()) failures_.push_back({errand.write, std::move(cause)});
+    busy_.erase(errand.write.controller);
     changed_.notify_all();
   }
 }

@@ -8,31 +8,29 @@
 #include <set>
 #include <thread>
 
-#include "client/reply.hpp"
-#include "plant/plant.hpp"
+#include "stream/write.hpp"
 
 namespace vplc::mqtt {
 
 /// Thread-safe.
 class Errands {
  public:
+  /// Values. A command that finds fewer waiting is taken whole.
   static constexpr std::size_t kMaxWaiting = 1000;
   /// A command that could not be begun by then is no longer what its sender wants.
   static constexpr Duration kMaxAge = std::chrono::seconds(10);
 
   struct Errand {
-    std::shared_ptr<const plant::Plant> plant;
-    plant::TagName name;
-    std::string literal;
+    stream::ExposedWrite write;
     Instant taken_at;
   };
   struct Failure {
-    plant::TagName name;
+    stream::ExposedWrite write;
     std::string cause;
   };
 
   /// Throws InputError if too many wait.
-  void add(Errand errand);
+  void add(std::vector<stream::ExposedWrite> writes);
   /// None is begun after this time.
   void allow_until(Instant time);
   /// Those that wait fail, and so do those that have yet to reach a primary.

@@ -194,6 +194,12 @@ stream::Value Command::value_for(DataType born) const {
   const bool numeric = born != DataType::boolean && born != DataType::string;
   if (const auto* bits = std::get_if<std::uint64_t>(&value); bits != nullptr && numeric) {
     if (is_whole(type) ? !is_signed(type) : is_whole(born) && !is_signed(born)) return *bits;
+    // A sign is only known to be one in the field that the type has for it.
+    const DataType meant = is_whole(type) ? type : born;
+    const bool top_bit = *bits > (narrow ? INT32_MAX : INT64_MAX);
+    if (top_bit && (!is_whole(meant) || (narrow && meant == DataType::int64))) {
+      throw InputError("the value's sign is unclear. Send it in the field of the metric's type");
+    }
     if (!narrow) return static_cast<std::int64_t>(*bits);
     // Some senders extend the sign of a small number to 32 bits, and some do not.
     if (type == DataType::int8 && *bits <= UINT8_MAX)

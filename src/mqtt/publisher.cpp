@@ -19,7 +19,11 @@ using namespace std::chrono_literals;
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kConnectEvery = 500ms;
 constexpr Duration kListenFor = 100ms;
-constexpr Duration kRejectionShown = 10s;
+/// A node that has lived so long shows that the broker's rejection of an earlier one is over.
+constexpr Duration kSteadyAfter = 15s;
+/// Such a life counts as a rejection, whatever the broker has taken.
+constexpr Duration kShortLife = 3s;
+constexpr Duration kLongestRest = 16s;
 /// More than this are counted, and not logged.
 constexpr std::uint32_t kRefusalsPerSecond = 20;
 constexpr std::size_t kLoggedBytes = 200;
@@ -67,12 +71,13 @@ class Publisher::Term {
       : owner_(owner), mqtt_(std::move(mqtt)), election_(owner.host_) {}
 
   void run(const std::stop_token& stop) {
-    while (!stop.stop_requested() && (plant_ = owner_.source_())->scada.mqtt == mqtt_) {
+    while (!stop.stop_requested() && is_in_effect()) {
       if (!listener_) listen();
       take_part();
       if (!listener_->failure().empty()) {
         owner_.set_alarm(broker_trouble(listener_->failure()));
         listener_.reset();
+        forget_rejection();
         end_session("the broker is out of reach");
         stream::rest_until(os::now() + kConnectEvery, stop);
         continue;
@@ -83,6 +88,12 @@ class Publisher::Term {
   }
 
  private:
+  bool is_in_effect() {
+    const stream::Description description = owner_.source_();
+    plant_ = description.plant;
+    return plant_->scada.mqtt == mqtt_ && !lateness_.is_lasting(description, os::now());
+  }
+
   void listen() {
     listening_ = false;
     listener_.emplace(mqtt_, plant_->keys_folder,
@@ -96,6 +107,8 @@ class Publisher::Term {
     if (!std::exchange(listening_, true)) election_.listen(os::now());
     for (const Message& message : messages) hear(message);
     if (const std::optional<Word> word = election_.speak(os::now(), reach())) {
+      // A node that cannot publish falls silent, so that it is replaced.
+      if (session_ && session_->stalled()) return;
       // The broker keeps the last claim, so bdSeq goes on when all hosts have restarted.
       listener_->publish({node_name(mqtt_), encode(*word), word->claim});
     }
@@ -105,6 +118,8 @@ class Publisher::Term {
     if (message.topic == node_name(mqtt_)) {
       if (const auto word = decode_word(message.payload)) {
         election_.hear(*word, message.retained, os::now());
+        if (word->claim) claimed_at_ = os::now();
+        if (!word->claim && os::now() > claimed_at_ + kSteadyAfter) forget_rejection();
       }
       return;
     }
@@ -132,22 +147,39 @@ class Publisher::Term {
     if (election_.elected() && !session_) {
       session_.emplace(owner_.source_, election_.number(), errands_,
                        [this](const auto& what, const auto& cause) { refuse(what, cause); });
+      session_began_ = os::now();
       owner_.log_(fmt::format("node=true bdSeq={}", election_.number()));
     }
-    for (const auto& [name, cause] : errands_.take_failures()) {
-      refuse(name.full(), cause);
-      if (session_) session_->repeat(name);
+    for (const auto& [write, cause] : errands_.take_failures()) {
+      refuse(plant::TagName{write.controller, write.assignments.front().tag}.full(), cause);
+      if (session_) session_->repeat(write);
     }
     if (!session_) return;
-    errands_.allow_until(election_.lease_end());
-    session_->step();
-    if (session_->dismissed()) return end_session(mqtt_.primary_host + " is offline");
-    if (session_->failure().empty()) return;
-    if (!session_->was_accepted()) {
-      rejection_ = session_->failure();
-      rejected_at_ = os::now();
+    errands_.allow_until(election_.lease_end(os::now()));
+    try {
+      session_->step();
+    } catch (const InputError& error) {
+      return reject(fmt::format("it cannot publish with MQTT: {}", error.what()), error.what());
     }
-    end_session(session_->failure());
+    if (session_->dismissed()) return end_session(mqtt_.primary_host + " is offline");
+    const std::string failure = session_->failure();
+    if (failure.empty()) return;
+    if (session_->was_accepted() && os::now() > session_began_ + kShortLife)
+      return end_session(failure);
+    reject(broker_trouble("it does not keep the edge node: " + failure), failure);
+  }
+
+  /// The next try is likely to end alike, and each costs SCADA a death and a birth.
+  void reject(std::string alarm, const std::string& cause) {
+    rejection_ = std::move(alarm);
+    election_.resign(os::now(), rest_);
+    rest_ = std::min(2 * rest_, kLongestRest);
+    end_session(cause);
+  }
+
+  void forget_rejection() {
+    rejection_.clear();
+    rest_ = Election::kStandBack;
   }
 
   void end_session(const std::string& cause) {
@@ -175,8 +207,7 @@ class Publisher::Term {
   }
 
   [[nodiscard]] std::string trouble() const {
-    if (!rejection_.empty() && os::now() < rejected_at_ + kRejectionShown)
-      return broker_trouble(rejection_);
+    if (!rejection_.empty()) return rejection_;
     if (!election_.unheard(os::now())) return "";
     return broker_trouble("it must be allowed to read and write the topic " + node_name(mqtt_));
   }
@@ -184,21 +215,25 @@ class Publisher::Term {
   Publisher& owner_;
   const plant::Mqtt mqtt_;
   std::shared_ptr<const plant::Plant> plant_;
+  stream::Lateness lateness_;
   Election election_;
   /// For the election, under a client id of this host's own.
   std::optional<Connection> listener_;
   bool listening_ = false;
   Reach reach_;
-  /// Why the broker last turned the node away.
+  /// The alarm for this host's last failure as the node.
   std::string rejection_;
-  Instant rejected_at_;
+  Duration rest_ = Election::kStandBack;
+  /// By any host.
+  Instant claimed_at_;
+  Instant session_began_;
   Instant refusals_since_;
   std::uint32_t refusals_ = 0;
   Errands errands_;
   std::optional<Session> session_;
 };
 
-Publisher::Publisher(stream::PlantSource source, std::string host, Log log)
+Publisher::Publisher(stream::DescriptionSource source, std::string host, Log log)
     : source_(std::move(source)),
       host_(std::move(host)),
       log_(std::move(log)),
@@ -208,8 +243,10 @@ void Publisher::run(const std::stop_token& stop) {
   stream::enter_background("mqtt");
   do {
     try {
-      if (const plant::Mqtt mqtt = source_()->scada.mqtt; mqtt.port != 0)
-        Term(*this, mqtt).run(stop);
+      if (const stream::Description description = source_();
+          description.plant->scada.mqtt.port != 0 && !description.outdated) {
+        Term(*this, description.plant->scada.mqtt).run(stop);
+      }
       set_alarm("");
     } catch (const std::exception& error) {
       set_alarm(fmt::format("it cannot publish with MQTT: {}", error.what()));

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <thread>
 
-#include "stream/subscription.hpp"
+#include "stream/description.hpp"
 
 namespace vplc::mqtt {
 
@@ -14,7 +14,7 @@ class Publisher {
   /// Takes a line for the host's log, as pairs of key=value. It must be thread-safe.
   using Log = std::function<void(const std::string& pairs)>;
 
-  Publisher(stream::PlantSource source, std::string host, Log log);
+  Publisher(stream::DescriptionSource source, std::string host, Log log);
 
   /// Empty if there is none.
   [[nodiscard]] std::string alarm() const;
@@ -25,7 +25,7 @@ class Publisher {
   void run(const std::stop_token& stop);
   void set_alarm(const std::string& text);
 
-  stream::PlantSource source_;
+  stream::DescriptionSource source_;
   std::string host_;
   Log log_;
   mutable std::mutex mutex_;

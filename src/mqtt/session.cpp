@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/json_number.hpp"
+#include "client/limits.hpp"
 #include "mqtt/topics.hpp"
 #include "os/clock.hpp"
-#include "stream/write.hpp"
+#include "st/syntax/source.hpp"
 
 namespace vplc::mqtt {
 namespace {
@@ -15,6 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStep = 20ms;
+/// So that the births come together, as a rule. A slow or lost controller delays them no longer.
+constexpr Duration kWaitForDevices = 500ms;
 constexpr std::size_t kMaxCommandBytes = 1U << 20;
 
 std::string state_topic(const plant::Mqtt& mqtt) {
@@ -26,7 +30,8 @@ Connection::Terms terms_of(const plant::Mqtt& mqtt, std::uint8_t number) {
   death.add(kBirthNumber, DataType::int64, std::int64_t{number});
   Connection::Terms terms{node_name(mqtt),
                           {topic_of(mqtt, "NCMD"), topic_of(mqtt, "DCMD", "+")},
-                          Message{topic_of(mqtt, "NDEATH"), death.finish(std::nullopt)}};
+                          Message{topic_of(mqtt, "NDEATH"), death.finish(std::nullopt)},
+                          true};
   if (!mqtt.primary_host.empty()) terms.subscriptions.push_back(state_topic(mqtt));
   return terms;
 }
@@ -39,14 +44,15 @@ bool same_tags(const plant::Scada& one, const plant::Scada& other) {
 
 }  // namespace
 
-Session::Session(stream::PlantSource source, std::uint8_t number, Errands& errands, Refused refused)
+Session::Session(stream::DescriptionSource source, std::uint8_t number, Errands& errands,
+                 Refused refused)
     : source_(std::move(source)),
-      plant_(source_()),
-      mqtt_(plant_->scada.mqtt),
+      description_(source_()),
+      mqtt_(description_.plant->scada.mqtt),
       number_(number),
       errands_(errands),
       refused_(std::move(refused)),
-      connection_(mqtt_, plant_->keys_folder, terms_of(mqtt_, number)),
+      connection_(mqtt_, description_.plant->keys_folder, terms_of(mqtt_, number)),
       wanted_(mqtt_.primary_host.empty()) {}
 
 Session::~Session() {
@@ -64,25 +70,31 @@ void Session::step() {
     devices_->note_change(tag);
   }
   // While the broker is behind, changes replace each other here, and no queue grows.
-  if (!subscription_->complete() || connection_.congested()) return;
+  if (connection_.congested() || (os::now() < born_by_ && !subscription_->complete())) return;
   for (const Message& message : devices_->take_messages(os::calendar_now())) {
     connection_.publish(message);
+    if (message.topic.find("BIRTH/") != std::string::npos) last_birth_ = connection_.published();
   }
 }
 
 void Session::follow_plant() {
-  const std::shared_ptr<const plant::Plant> before = std::exchange(plant_, source_());
-  if (plant_->scada.mqtt != mqtt_) return;
-  if (devices_ && (before == plant_ || same_tags(devices_->scada(), plant_->scada))) return;
+  stream::Description next = source_();
+  if (next.plant->scada.mqtt != mqtt_) return;
+  const stream::Description before = std::exchange(description_, std::move(next));
+  const plant::Scada& scada = description_.plant->scada;
+  if (devices_ && (before.plant == description_.plant || same_tags(devices_->scada(), scada)))
+    return;
   std::vector<plant::TagName> names;
-  for (const plant::Exposed& exposed : plant_->scada.tags) names.push_back(exposed.name);
+  names.reserve(scada.tags.size());
+  for (const plant::Exposed& exposed : scada.tags) names.push_back(exposed.name);
   // Only now, when the broker has dropped any earlier node, so that every value is newer than all
   // which that one has published.
   const stream::Subscription& readings =
-      subscription_.emplace(source_, std::move(names), mqtt_.interval);
+      subscription_.emplace([this] { return source_().plant; }, std::move(names), mqtt_.interval);
   devices_.emplace(
-      plant_->scada,
+      scada,
       number_, [&readings](std::uint32_t tag) -> const auto& { return readings.reading(tag); });
+  born_by_ = os::now() + kWaitForDevices;
 }
 
 void Session::receive(const Message& message) {
@@ -92,11 +104,12 @@ void Session::receive(const Message& message) {
     if (message.payload.size() > kMaxCommandBytes) {
       throw InputError(fmt::format("a command may be at most {} bytes", kMaxCommandBytes));
     }
-    const bool for_node = message.topic == topic_of(mqtt_, "NCMD");
-    for (const Command& command : decode_commands(message.payload)) {
-      if (!for_node) {
-        obey(message.topic.substr(message.topic.rfind('/') + 1), command);
-      } else if (command.name != kRebirth) {
+    const std::vector<Command> commands = decode_commands(message.payload);
+    if (message.topic != topic_of(mqtt_, "NCMD")) {
+      return obey(message.topic.substr(message.topic.rfind('/') + 1), commands);
+    }
+    for (const Command& command : commands) {
+      if (command.name != kRebirth) {
         refused_(command.name, "the node has no such command");
       } else if (devices_ && command.value == stream::Value(true)) {
         devices_->ask_rebirth();
@@ -121,22 +134,45 @@ void Session::hear_state(std::string_view payload) {
   }
 }
 
-void Session::obey(const std::string& device, const Command& command) {
-  const plant::TagName name{device, command.name};
+void Session::obey(const std::string& device, const std::vector<Command>& commands) {
+  if (commands.empty()) return;
+  plant::TagName name{device, commands.front().name};
   try {
-    if (!devices_ || !subscription_) throw InputError("the node is not born yet");
-    const std::optional<std::uint32_t> tag = devices_->find(name);
-    if (!tag) throw InputError("it is not exposed");
-    if (!devices_->scada().tags[*tag].writable) throw InputError("it is not exposed as writable");
-    const DataType type = devices_->born_as(*tag);
-    if (type == DataType::unknown) throw InputError("its controller is out of sight");
-    errands_.add(
-        {plant_, name,
-         stream::literal_of(command.value_for(type), subscription_->reading(*tag).elementary),
-         os::now()});
+    if (commands.size() > client::kMaxTagsPerWrite) {
+      throw InputError(fmt::format("a command may have {} metrics", client::kMaxTagsPerWrite));
+    }
+    std::vector<stream::ExposedWrite> writes;
+    std::set<std::string> named;
+    for (const Command& command : commands) {
+      name.tag = command.name;
+      // The program is to see each value of a metric that is named again, as in a pulse.
+      if (!named.insert(st::upper(name.tag)).second || writes.empty()) {
+        writes.push_back({description_, stream::kViaMqtt, "mqtt", device});
+        named = {st::upper(name.tag)};
+      }
+      writes.back().assignments.push_back(assignment_for(name, command));
+    }
+    errands_.add(std::move(writes));
   } catch (const InputError& error) {
     refused_(name.full(), error.what());
-    repeat(name);
+    for (const Command& command : commands) repeat(plant::TagName{device, command.name});
+  }
+}
+
+client::Assignment Session::assignment_for(const plant::TagName& name,
+                                           const Command& command) const {
+  if (!devices_ || !subscription_) throw InputError("the node is not born yet");
+  const std::optional<std::uint32_t> tag = devices_->find(name);
+  if (!tag) throw InputError("it is not exposed");
+  if (!devices_->scada().tags[*tag].writable) throw InputError("it is not exposed as writable");
+  const std::optional<std::string_view> type = devices_->born_as(*tag);
+  if (!type) throw InputError("its controller is out of sight");
+  return {name.tag, stream::literal_of(command.value_for(data_type_of(*type)), *type)};
+}
+
+void Session::repeat(const stream::ExposedWrite& write) {
+  for (const client::Assignment& each : write.assignments) {
+    repeat(plant::TagName{write.controller, each.tag});
   }
 }
 

@@ -13,18 +13,22 @@ class Session {
   using Refused = std::function<void(const std::string& what, const std::string& cause)>;
 
   /// `number` is its bdSeq. `errands` must outlive it.
-  Session(stream::PlantSource source, std::uint8_t number, Errands& errands, Refused refused);
+  Session(stream::DescriptionSource source, std::uint8_t number, Errands& errands, Refused refused);
   ~Session();
 
   /// Does what there is to do, and waits 20 ms at the most.
   void step();
-  /// Publishes a tag again, so that SCADA does not go on showing what it failed to write.
-  void repeat(const plant::TagName& name);
+  /// Publishes its tags again, so that SCADA does not go on showing what it failed to write.
+  void repeat(const stream::ExposedWrite& write);
 
   [[nodiscard]] std::uint8_t number() const { return number_; }
   /// Once this is not empty, it is over.
   [[nodiscard]] const std::string& failure() const { return connection_.failure(); }
-  [[nodiscard]] bool was_accepted() const { return connection_.was_ready(); }
+  /// The broker has accepted the node, and has read every birth.
+  [[nodiscard]] bool was_accepted() const {
+    return connection_.was_ready() && connection_.confirmed() >= last_birth_;
+  }
+  [[nodiscard]] bool stalled() const { return connection_.stalled(); }
   /// The SCADA system that it serves has gone, so it is to end.
   [[nodiscard]] bool dismissed() const { return dismissed_; }
   [[nodiscard]] bool lacks_devices() const;
@@ -33,10 +37,15 @@ class Session {
   void follow_plant();
   void receive(const Message& message);
   void hear_state(std::string_view payload);
-  void obey(const std::string& device, const Command& command);
+  void obey(const std::string& device, const std::vector<Command>& commands);
+  /// Throws InputError.
+  [[nodiscard]] client::Assignment assignment_for(const plant::TagName& name,
+                                                  const Command& command) const;
+  void repeat(const plant::TagName& name);
 
-  stream::PlantSource source_;
-  std::shared_ptr<const plant::Plant> plant_;
+  stream::DescriptionSource source_;
+  /// That which `devices_` was last compared with.
+  stream::Description description_;
   const plant::Mqtt mqtt_;
   std::uint8_t number_;
   Errands& errands_;
@@ -47,6 +56,10 @@ class Session {
   std::uint64_t state_time_ = 0;
   std::optional<stream::Subscription> subscription_;
   std::optional<Devices> devices_;
+  /// By then, whichever controllers have answered.
+  Instant born_by_;
+  /// As Connection::published counts.
+  std::uint64_t last_birth_ = 0;
 };
 
 }  // namespace vplc::mqtt

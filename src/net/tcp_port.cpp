@@ -17,6 +17,9 @@ os::Descriptor listen_on(Address& address, bool shared) {
   set(SOL_SOCKET, SO_REUSEADDR, 1);
   set(SOL_SOCKET, SO_REUSEPORT, shared ? 1 : 0);
   set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // A stream skips values only once its socket is full, so that must not take megabytes.
+  constexpr int kMostUnsentBytes = 16 << 10;
+  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentBytes);
   sockaddr_in local = to_sockaddr(address);
   socklen_t size = sizeof local;
   os::checked(bind(port.get(), reinterpret_cast<const sockaddr*>(&local), size), what);

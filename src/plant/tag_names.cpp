@@ -10,8 +10,7 @@
 namespace vplc::plant {
 namespace {
 
-void check_use(const Exposed& exposed, const st::Program& program) {
-  const st::Tag tag = program.find_tag(exposed.name.tag);
+void check_use(const Exposed& exposed, const st::Program& program, const st::Tag& tag) {
   const st::Type& type = *tag.type;
   if (exposed.writable && !tag.writable) {
     throw InputError("it cannot be written: it is an input, a constant or a reference");
@@ -28,6 +27,36 @@ void check_use(const Exposed& exposed, const st::Program& program) {
     throw InputError(fmt::format("registers hold a number, and this is {}", tag.type_name));
   }
 }
+
+/// Adds up what the tags that are served ask of each controller and host.
+class Demand {
+ public:
+  explicit Demand(const Plant& plant)
+      : plant_(plant), bytes_(plant.controllers.size()), names_(plant.hosts.size(), kFraming) {}
+
+  void add(std::uint32_t index, const std::string& name, const st::Tag& tag) {
+    const Controller& controller = plant_.controllers[index];
+    const std::size_t heading = bytes_[index] == 0 ? controller.name.size() + kFraming : 0;
+    if ((bytes_[index] += tag.region.size) > kMaxExposedBytes) {
+      throw InputError(
+          fmt::format("the exposed tags of one controller may take {} KB", kMaxExposedBytes >> 10));
+    }
+    for (const std::uint32_t host : controller.seats) {
+      if ((names_[host] += heading + name.size() + kBetweenNames) <= kMaxExposedNameBytes) continue;
+      throw InputError(fmt::format("the exposed names of {}'s controllers may take {} MB",
+                                   plant_.hosts[host].name, kMaxExposedNameBytes >> 20));
+    }
+  }
+
+ private:
+  /// What surrounds the names when a host is asked for them.
+  static constexpr std::size_t kFraming = 40;
+  static constexpr std::size_t kBetweenNames = 3;
+
+  const Plant& plant_;
+  std::vector<std::size_t> bytes_;
+  std::vector<std::size_t> names_;
+};
 
 }  // namespace
 
@@ -61,9 +90,14 @@ std::vector<TagName> TagNames::expand(std::string_view pattern) const {
 
 void check_exposed(const Plant& plant,
                    const std::vector<std::shared_ptr<const st::Program>>& programs) {
+  Demand demand(plant);
   for (const Exposed& exposed : plant.scada.tags) {
     try {
-      check_use(exposed, *programs[plant.controller_index(exposed.name.controller)]);
+      const std::uint32_t index = plant.controller_index(exposed.name.controller);
+      const st::Tag tag = programs[index]->find_tag(exposed.name.tag);
+      check_use(exposed, *programs[index], tag);
+      if (plant.scada.mqtt.port != 0 || exposed.modbus != ModbusPlace{})
+        demand.add(index, exposed.name.tag, tag);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: cannot expose {}: {}", plant.file.string(),
                                    exposed.source_line, exposed.name.full(), error.what()));

@@ -7,6 +7,10 @@
 
 namespace vplc::plant {
 
+/// These follow from the limits of a subscription, through which exposed tags are served.
+inline constexpr std::size_t kMaxExposedBytes = 256U << 10;
+inline constexpr std::size_t kMaxExposedNameBytes = 2U << 20;
+
 /// `plant` must outlive it.
 class TagNames {
  public:

@@ -84,6 +84,12 @@ class CompiledProgram final : public Program {
                        causes_.contains(fault.site) ? causes_.at(fault.site) : cause(fault.kind));
   }
 
+  [[nodiscard]] Tag find_tag_quickly(std::string_view path) const override {
+    Tag tag = st::find_tag(tags_, path, false);
+    complete(tag);
+    return tag;
+  }
+
   [[nodiscard]] Tag find_tag(std::string_view path) const override {
     Tag tag = st::find_tag(tags_, path);
     complete(tag);

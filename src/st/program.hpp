@@ -150,6 +150,8 @@ class Program {
   [[nodiscard]] virtual std::vector<Tag> tags() const = 0;
   /// Any letter case. Throws InputError, which suggests a near name.
   [[nodiscard]] virtual Tag find_tag(std::string_view path) const = 0;
+  /// The same with no suggestion, for which every name must be looked at.
+  [[nodiscard]] virtual Tag find_tag_quickly(std::string_view path) const { return find_tag(path); }
   /// `value` is the tag's region. Arrays and structures print as initial values do.
   [[nodiscard]] virtual std::string format(const Tag& tag, ByteView value) const = 0;
   /// The inverse of `format`: the tag's whole region, or 0 or 1 for a bit. Throws InputError.

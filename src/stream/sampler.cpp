@@ -18,6 +18,8 @@ constexpr Duration kLongestNap = 25ms;
 constexpr Duration kLookForRole = 100ms;
 /// More reads than these wait for the next step, so that no lane gets a burst of them.
 constexpr std::size_t kReadsAtOnce = 32;
+/// Names are looked up for so long in a step, so that heartbeats go on and the thread can end.
+constexpr Duration kLookUpFor = 30ms;
 /// A large selection is sampled less often than asked: 256 KB ten times a second.
 constexpr Duration kTimePerByte = 380ns;
 
@@ -74,6 +76,7 @@ void Sampler::ask_for_those_due(Instant now) {
     if (seat.role == replica::Role::owner) editions[seat.controller] = seat.edition;
   }
   std::size_t asked = 0;
+  const Instant look_up_until = os::now() + kLookUpFor;
   for (const std::uint32_t item : items) {
     Watch& watch = watches_[item];
     const auto owned = editions.find(watch.controller);
@@ -82,8 +85,8 @@ void Sampler::ask_for_those_due(Instant now) {
       watch.due = std::min(tick_after(now), now + kLookForRole);
       continue;
     }
-    if (++asked > kReadsAtOnce) continue;
-    const Selection& selection = watch.selection.value();
+    Selection& selection = watch.selection.value();
+    if (!selection.look_up(look_up_until) || ++asked > kReadsAtOnce) continue;
     watch.call = std::make_shared<host::Call>();
     selection.prepare(*watch.call);
     watch.asked = os::now();

@@ -8,6 +8,7 @@
 #include "client/call.hpp"
 #include "client/limits.hpp"
 #include "host/spec.hpp"
+#include "os/clock.hpp"
 #include "stream/values.hpp"
 
 namespace vplc::stream {
@@ -15,41 +16,70 @@ namespace {
 
 /// Tags that are no further apart are copied in one piece, so many tags cost a lane few copies.
 constexpr std::uint32_t kBridgedBytes = st::kLineBytes;
+/// Each takes a search through all variables.
+constexpr std::size_t kMostSuggestions = 3;
 
 bool overlap(Region one, Region other) {
   return std::max(one.offset, other.offset) < std::min(one.end(), other.end());
 }
 
-std::uint8_t mask_of(const st::Tag& tag) {
-  return tag.bit ? static_cast<std::uint8_t>(1U << *tag.bit) : 0xff;
+std::uint8_t mask_of(std::optional<std::uint8_t> bit) {
+  return bit ? static_cast<std::uint8_t>(1U << *bit) : 0xff;
 }
 
 }  // namespace
 
-Selection::Selection(plant::Loaded loaded, const IoMap& io, const std::vector<std::string>& names)
-    : loaded_(std::move(loaded)), edition_(host::edition_of(loaded_).id) {
-  const Region inputs = loaded_.program->inputs();
-  std::size_t total = 0;
-  for (const std::string& name : names) {
-    Chosen& chosen = chosen_.emplace_back();
-    try {
-      chosen.tag = loaded_.program->find_tag(name);
-      total += chosen.tag.region.size;
-      client::check_tag_bytes(total);
-    } catch (const InputError& error) {
-      total -= chosen.tag.region.size;
-      chosen = {.problem = error.what()};
-    }
-    if (!overlap(chosen.tag.region, inputs)) continue;
-    for (const std::size_t number : Bits(io.driven_by(loaded_.rewired))) {
-      const Region own = io.couplers[number].inputs;
-      if (overlap(chosen.tag.region, {inputs.offset + own.offset, own.size})) {
-        chosen.couplers |= only(number);
-      }
-    }
-    sampling_.silent_couplers |= chosen.couplers;
+Selection::Selection(plant::Loaded loaded, const IoMap& io, std::span<const std::string> names)
+    : loaded_(std::move(loaded)), edition_(host::edition_of(loaded_).id), names_(names) {
+  for (const std::size_t number : Bits(io.driven_by(loaded_.rewired))) {
+    const Region own = io.couplers[number].inputs;
+    const Region all = loaded_.program->inputs();
+    if (own.offset >= all.size) continue;
+    inputs_.emplace_back(
+        number, Region{all.offset + own.offset, std::min(own.size, all.size - own.offset)});
   }
-  lay_out();
+}
+
+bool Selection::look_up(Instant until) {
+  while (chosen_.size() < names_.size()) {
+    if (os::now() > until) return false;
+    choose(names_[chosen_.size()]);
+    if (chosen_.size() == names_.size()) lay_out();
+  }
+  return true;
+}
+
+void Selection::choose(const std::string& name) {
+  const st::Program& program = *loaded_.program;
+  Chosen& chosen = chosen_.emplace_back();
+  try {
+    chosen.tag =
+        problems_ < kMostSuggestions ? program.find_tag(name) : program.find_tag_quickly(name);
+    client::check_tag_bytes(tag_bytes_ + chosen.tag.region.size);
+  } catch (const InputError& error) {
+    chosen = {.problem = error.what()};
+    ++problems_;
+    return;
+  }
+  tag_bytes_ += chosen.tag.region.size;
+  chosen.places = places_of(chosen.tag);
+  for (const Place& place : chosen.places) {
+    for (const auto& [number, region] : inputs_) {
+      if (overlap(place.region, region)) chosen.couplers |= only(number);
+    }
+  }
+  sampling_.silent_couplers |= chosen.couplers;
+}
+
+std::vector<Selection::Place> Selection::places_of(const st::Tag& tag) {
+  const st::Tag wired = st::at_address(tag);
+  std::vector<Place> places{{wired.region, mask_of(wired.bit)}};
+  if (wired.region.offset != tag.region.offset) return places;
+  for (const st::Twin& twin : tag.twins) {
+    if (!overlap(twin.member, tag.region)) continue;
+    places.push_back({{twin.address, twin.member.size}, mask_of(twin.bit), false});
+  }
+  return places;
 }
 
 void Selection::lay_out() {
@@ -84,14 +114,15 @@ Quality Selection::quality_of(const Chosen& chosen, const replica::Request& requ
   const replica::Sampling& sampling = request.sampling.value();
   if (!chosen.problem.empty()) return Quality::bad_tag;
   if (sampling.halted) return sampling.faulted ? Quality::faulted : Quality::stopped;
-  const Region region = chosen.tag.region;
-  const std::uint8_t mask = mask_of(chosen.tag);
   bool partly_forced = false;
   for (const replica::Force& force : request.forces) {
-    if (!overlap({force.offset, force.size}, region) || (force.mask & mask) == 0) continue;
-    const bool covers = force.offset <= region.offset && force.offset + force.size >= region.end();
-    if (covers && (force.mask & mask) == mask) return Quality::forced;
-    partly_forced = true;
+    for (const auto& [region, mask, whole] : chosen.places) {
+      if (!overlap({force.offset, force.size}, region) || (force.mask & mask) == 0) continue;
+      const bool covers =
+          force.offset <= region.offset && force.offset + force.size >= region.end();
+      if (whole && covers && (force.mask & mask) == mask) return Quality::forced;
+      partly_forced = true;
+    }
   }
   if ((chosen.couplers & sampling.silent_couplers) != 0) return Quality::silent_coupler;
   return partly_forced ? Quality::forced : Quality::good;
@@ -103,7 +134,7 @@ Sample Selection::compare(replica::Request& request) {
     if (!chosen.problem.empty()) return false;
     const std::uint8_t* now = request.bytes.data() + chosen.at;
     const std::uint8_t* then = last_.data() + chosen.at;
-    if (chosen.tag.bit) return ((*now ^ *then) & mask_of(chosen.tag)) != 0;
+    if (chosen.tag.bit) return ((*now ^ *then) & mask_of(chosen.tag.bit)) != 0;
     return std::memcmp(now, then, chosen.tag.region.size) != 0;
   };
   for (std::uint32_t index = 0; index < chosen_.size(); ++index) {

@@ -9,8 +9,11 @@ namespace vplc::stream {
 
 class Selection {
  public:
-  /// A name that the program lacks becomes a `bad_tag`.
-  Selection(plant::Loaded loaded, const IoMap& io, const std::vector<std::string>& names);
+  /// `names` must outlive it. One that the program lacks becomes a `bad_tag`.
+  Selection(plant::Loaded loaded, const IoMap& io, std::span<const std::string> names);
+
+  /// Looks up names until that time. True once it has them all, and only then is it of use.
+  bool look_up(Instant until);
 
   [[nodiscard]] std::uint64_t edition() const { return edition_; }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
@@ -22,23 +25,38 @@ class Selection {
   Sample compare(replica::Request& request);
 
  private:
+  struct Place {
+    Region region;
+    std::uint8_t mask = 0xff;
+    /// It holds all of the tag.
+    bool whole = true;
+  };
   struct Chosen {
     st::Tag tag;
     /// If not empty, there is no tag.
     std::string problem;
     /// Where its bytes are in a copy.
     std::uint32_t at = 0;
+    /// Where forces and couplers act on it: in place, and at the addresses of wired members.
+    std::vector<Place> places;
     /// Those that its value comes from.
     CouplerSet couplers = 0;
     Quality quality = Quality::stale;
   };
 
+  void choose(const std::string& name);
+  static std::vector<Place> places_of(const st::Tag& tag);
   void lay_out();
   static Quality quality_of(const Chosen& chosen, const replica::Request& request);
 
   /// Keeps the tags' types alive.
   plant::Loaded loaded_;
   std::uint64_t edition_;
+  std::span<const std::string> names_;
+  /// By number, where each coupler that the program drives has its inputs in the image.
+  std::vector<std::pair<std::size_t, Region>> inputs_;
+  std::size_t tag_bytes_ = 0;
+  std::size_t problems_ = 0;
   std::vector<Chosen> chosen_;
   replica::Sampling sampling_;
   std::size_t bytes_ = 0;

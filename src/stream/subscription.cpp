@@ -12,6 +12,7 @@
 #include "client/json.hpp"
 #include "client/limits.hpp"
 #include "os/clock.hpp"
+#include "plant/tag_names.hpp"
 #include "stream/board.hpp"
 
 namespace vplc::stream {
@@ -29,6 +30,8 @@ constexpr Duration kLongestSilence = 6 * kHeartbeat;
 /// has queued up behind a stall, and keeps two clocks from drifting apart.
 constexpr Duration kLongestLag = 300ms;
 constexpr Duration kShortestLife = 3s;
+static_assert(plant::kMaxExposedBytes == client::kMaxTagBytes &&
+              plant::kMaxExposedNameBytes == client::kMaxValueBytes);
 constexpr int kOk = 200;
 constexpr int kUnauthorized = 401;
 

@@ -56,10 +56,15 @@ Value value_of(const st::Type& type, ByteView bytes) {
   if (type.is(Kind::boolean)) return value.integer != 0;
   if (type.is_real()) {
     if (type.size == sizeof(double) || !std::isfinite(value.real)) return value.real;
-    // So that a REAL of 0.1 does not show as 0.10000000149011612.
-    return parse_number<double>(fmt::to_string(static_cast<float>(value.real))).value_or(0);
+    // So that a REAL of 0.1 does not show as 0.10000000149011612. It must round back to itself.
+    const auto single = static_cast<float>(value.real);
+    const double brief = parse_number<double>(fmt::to_string(single)).value_or(0);
+    return static_cast<float>(brief) == single ? brief : value.real;
   }
-  if (type.is(Kind::duration)) return static_cast<std::int64_t>(value.integer / type.unit);
+  if (type.is(Kind::duration)) {
+    const auto half = value.integer < 0 ? -(type.unit / 2) : type.unit / 2;
+    return static_cast<std::int64_t>((value.integer + half) / type.unit);
+  }
   if (type.is_time()) return st::format_value(type, bytes);
   if (value.integer > INT64_MAX) return static_cast<std::uint64_t>(value.integer);
   return static_cast<std::int64_t>(value.integer);

@@ -3,12 +3,16 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <locale>
+#include <set>
 
 #include "base/error.hpp"
+#include "base/number.hpp"
 #include "client/client.hpp"
 #include "client/limits.hpp"
 #include "st/syntax/source.hpp"
+#include "st/types/type.hpp"
 
 namespace vplc::stream {
 namespace {
@@ -40,11 +44,21 @@ std::string narrow_literal(const std::string& text) {
   return literal + '\'';
 }
 
+std::vector<client::Assignment> assignments_of(const client::Call& write) {
+  if (write.verb == client::Verb::write_several) return client::assignments_in(write.value);
+  return {{write.tags.front(), write.value}};
+}
+
 }  // namespace
 
 std::string literal_of(const Value& value, std::string_view elementary) {
   if (const auto* flag = std::get_if<bool>(&value)) return *flag ? "TRUE" : "FALSE";
-  if (const auto* whole = std::get_if<std::int64_t>(&value)) return std::to_string(*whole);
+  if (const auto* whole = std::get_if<std::int64_t>(&value)) {
+    // With its unit, since a deploy may change the type before it is written.
+    if (elementary == "TIME") return fmt::format("T#{}ms", *whole);
+    if (elementary == "LTIME") return fmt::format("LT#{}ns", *whole);
+    return std::to_string(*whole);
+  }
   if (const auto* large = std::get_if<std::uint64_t>(&value)) return std::to_string(*large);
   if (const auto* real = std::get_if<double>(&value)) return fmt::to_string(*real);
   const auto* text = std::get_if<std::string>(&value);
@@ -53,27 +67,69 @@ std::string literal_of(const Value& value, std::string_view elementary) {
   return elementary == "STRING" ? narrow_literal(*text) : *text;
 }
 
-client::Reply write_exposed(const plant::Plant& plant, const plant::TagName& name,
-                            const std::string& literal, const std::string& user,
+void round_values(client::Call& call, const st::Program& program) {
+  if (call.via != kViaModbus) return;
+  std::vector<client::Assignment> assignments = assignments_of(call);
+  for (auto& [name, value] : assignments) {
+    const std::optional<double> real = parse_number<double>(value);
+    if (!real || parse_number<std::int64_t>(value)) continue;
+    try {
+      // The sum turns -0 into 0.
+      if (!program.find_tag(name).type->is_real())
+        value = fmt::format("{:.0f}", std::round(*real) + 0.0);
+    } catch (const InputError&) {
+      return;  // The seat says so, if it is the primary's.
+    }
+  }
+  call.value =
+      call.verb == client::Verb::write ? assignments[0].value : client::text_of(assignments);
+}
+
+client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wanted& wanted,
                             const client::Caller::Lease& lease) {
-  const std::string wanted = st::upper(name.tag);
-  const auto allows = [&](const plant::Exposed& each) {
-    return each.writable && each.name.controller == name.controller &&
-           st::upper(each.name.tag) == wanted;
-  };
-  if (std::ranges::none_of(plant.scada.tags, allows)) {
-    return {.result = client::Result::denied,
-            .message = name.full() + " is not exposed as writable"};
+  const plant::Plant& plant = *write.description.plant;
+  client::Call call{.verb = client::Verb::write_several,
+                    .subject = plant.controller_index(write.controller),
+                    .id = client::new_id(),
+                    .user = write.user,
+                    .via = write.via,
+                    .revision = write.description.revision};
+  if (write.assignments.size() == 1) {
+    call.verb = client::Verb::write;
+    call.tags = {write.assignments.front().tag};
+    call.value = write.assignments.front().value;
+  } else {
+    call.value = client::text_of(write.assignments);
   }
   return client::Caller(plant, plant::Access::operate)
-      .call(
-          {.verb = client::Verb::write,
-           .subject = plant.controller_index(name.controller),
-           .tags = {name.tag},
-           .value = literal,
-           .id = client::new_id(),
-           .user = user},
-          client::kRelayTimeout, [] { return true; }, lease);
+      .call(std::move(call), client::kRelayTimeout, wanted, lease);
+}
+
+std::optional<client::Reply> judge_write(const client::Call& call, const std::string& controller,
+                                         std::uint64_t own, std::uint64_t missed,
+                                         const plant::Plant& plant) {
+  const std::uint64_t running = std::max(own, missed);
+  if (call.revision >= running) return std::nullopt;
+  // An address may have gone to another tag since. A name means what it meant.
+  if (call.via == kViaModbus || missed != 0) {
+    return client::Reply{
+        .result = call.via == kViaModbus ? client::Result::refused : client::Result::unavailable,
+        .message = fmt::format("it was allowed by revision {}, and the plant runs {}",
+                               call.revision, running)};
+  }
+  const std::vector<client::Assignment> assignments = assignments_of(call);
+  std::set<std::string> unlisted;
+  for (const client::Assignment& each : assignments) unlisted.insert(st::upper(each.tag));
+  for (const plant::Exposed& each : plant.scada.tags) {
+    if (each.writable && each.name.controller == controller)
+      unlisted.erase(st::upper(each.name.tag));
+  }
+  for (const client::Assignment& each : assignments) {
+    if (!unlisted.contains(st::upper(each.tag))) continue;
+    return client::Reply{.result = client::Result::refused,
+                         .message = each.tag + " is no longer exposed as writable"};
+  }
+  return std::nullopt;
 }
 
 }  // namespace vplc::stream

@@ -2,20 +2,43 @@
 #pragma once
 
 #include "client/caller.hpp"
-#include "plant/plant.hpp"
+#include "st/program.hpp"
+#include "stream/description.hpp"
 #include "stream/reading.hpp"
 
 namespace vplc::stream {
+
+/// For client::Call::via.
+inline constexpr const char* kViaModbus = "modbus";
+inline constexpr const char* kViaMqtt = "mqtt";
+
+/// Values for one controller. All enter one scan, or none does.
+struct ExposedWrite {
+  /// By which the tags were found writable.
+  Description description;
+  std::string via;
+  /// For the audit log.
+  std::string user;
+  std::string controller;
+  std::vector<client::Assignment> assignments;
+};
 
 /// The value as a literal for a tag of that Reading::elementary type. Throws InputError for
 /// nothing, and for a Compound.
 std::string literal_of(const Value& value, std::string_view elementary);
 
-/// Returns once it is saved, which may take seconds, so keep it off a Subscription's thread. It is
-/// `denied` unless the description lets that tag be written. `user` is for the audit log. Such a
-/// client cannot recall a write, so none is begun after its `lease`.
-client::Reply write_exposed(const plant::Plant& plant, const plant::TagName& name,
-                            const std::string& literal, const std::string& user,
+/// Rounds the numbers of a panel's write, for the variables that hold no fraction.
+void round_values(client::Call& call, const st::Program& program);
+
+/// Returns once it is saved, which may take seconds, so keep it off a Subscription's thread. Such a
+/// client cannot recall a write, so none is begun after its `lease`, or once it is not `wanted`.
+client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wanted& wanted,
                             const client::Caller::Lease& lease);
+
+/// Why the primary does not make such a write, if it does not. Its host has `plant`, from the
+/// revision `own`. `missed` is a later one that the plant runs, or 0.
+std::optional<client::Reply> judge_write(const client::Call& call, const std::string& controller,
+                                         std::uint64_t own, std::uint64_t missed,
+                                         const plant::Plant& plant);
 
 }  // namespace vplc::stream

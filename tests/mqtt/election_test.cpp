@@ -62,7 +62,7 @@ TEST_F(ElectionTest, AFrozenNodeIsReplacedAndNeverActsAgain) {
   hosts_[0].frozen = true;
   run(Election::kSilence - Election::kBeatEvery - 20ms);
   EXPECT_THAT(nodes(), ElementsAre());
-  EXPECT_LT(hosts_[0].election.lease_end(), now_);
+  EXPECT_LT(hosts_[0].election.lease_end(now_), now_);
   run(Election::kBeatEvery + 50ms);
   EXPECT_THAT(nodes(), ElementsAre(std::pair(1, 1)));
   hosts_[0].frozen = false;

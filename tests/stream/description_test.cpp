@@ -62,8 +62,12 @@ TEST_F(Exposing, NamesSurviveTheCacheAndNothingIsWritableUnasked) {
   EXPECT_EQ(plant.scada.tags[1].name, (plant::TagName{"p.2", "On"}));
   EXPECT_EQ(plant.scada.tags[1].modbus.coil, 7);
   EXPECT_TRUE(plant.scada.tags[1].writable);
-  EXPECT_EQ(write_exposed(plant, {"p", "N"}, "1", "test", {}).result, client::Result::denied);
-  EXPECT_EQ(write_exposed(plant, {"p", "On"}, "1", "test", {}).result, client::Result::denied);
+  const auto refused = [&](const char* tag) {
+    const client::Call call{.verb = client::Verb::write, .tags = {tag}, .via = kViaMqtt};
+    return judge_write(call, "p", 1, 0, plant).has_value();
+  };
+  EXPECT_TRUE(refused("N"));
+  EXPECT_TRUE(refused("On"));
   EXPECT_THAT(plant::TagNames(plant).expand("*.N"),
               ElementsAre(plant::TagName{"p", "N"}, plant::TagName{"p.2", "N"}));
 }
@@ -74,13 +78,13 @@ TEST_F(Exposing, RegistersTakeOnlyWhatFitsInTheStatedOrder) {
   const ModbusMap low(with("word_order = 'low_first'\n" + tables).scada);
   const Slot slot = high.slots(false, 4, 2).at(0);
   std::array<Word, 2> words{};
-  ASSERT_TRUE(high.put(slot, std::int64_t{-65535}, words));
+  ASSERT_TRUE(high.put(slot, {std::int64_t{-65535}}, words));
   EXPECT_THAT(words, ElementsAre(0xffff, 1));
   EXPECT_EQ(high.get(slot, words), Value(std::int64_t{-65535}));
-  ASSERT_TRUE(low.put(slot, 65537.6, words));
+  ASSERT_TRUE(low.put(slot, {65537.6}, words));
   EXPECT_THAT(words, ElementsAre(2, 1));
   for (const Value& misfit : {Value(std::int64_t{1} << 31), Value(std::nan("")), Value("text")}) {
-    EXPECT_FALSE(high.put(slot, misfit, words));
+    EXPECT_FALSE(high.put(slot, {misfit}, words));
   }
   for (const auto& [first, count] : {std::pair{4, 1}, {5, 1}, {3, 3}, {4, 3}}) {
     EXPECT_TRUE(high.slots(false, first, count).empty()) << first << " " << count;

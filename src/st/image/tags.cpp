@@ -58,8 +58,8 @@ auto with_parsed(std::string_view text, std::string_view subject, const Use& use
 
 class PathFinder {
  public:
-  PathFinder(const TagIndex& roots, Diagnostics& diagnostics)
-      : roots_(roots), checker_(no_names_, diagnostics) {}
+  PathFinder(const TagIndex& roots, Diagnostics& diagnostics, bool suggests)
+      : roots_(roots), suggests_(suggests), checker_(no_names_, diagnostics) {}
 
   Tag find(const syntax::Expression& path) {
     if (path.form == Form::name || path.form == Form::address) return root(std::string(path.text));
@@ -96,6 +96,7 @@ class PathFinder {
     if (found.size() == 1) return *found[0];
     if (!found.empty())
       fail({}, "there is no variable '{}', but {} and {}", name, found[0]->name, found[1]->name);
+    if (!suggests_) fail({}, "there is no variable '{}'", name);
     std::vector<std::string> names;
     names.reserve(roots_.all().size());
     for (const Tag& tag : roots_.all()) names.push_back(tag.name);
@@ -115,7 +116,9 @@ class PathFinder {
     const Variable* field = fields == nullptr ? nullptr : fields->find(path.text);
     if (field == nullptr || field->storage != Storage::member) {
       fail({}, "{} has no member '{}'{}", owner.name, path.text,
-           fields == nullptr || field != nullptr ? "" : suggestion(path.text, fields->names()));
+           !suggests_ || fields == nullptr || field != nullptr
+               ? ""
+               : suggestion(path.text, fields->names()));
     }
     return make_tag(*field, owner, owner.name + "." + field->name);
   }
@@ -132,6 +135,7 @@ class PathFinder {
   }
 
   const TagIndex& roots_;
+  bool suggests_;
   Module no_names_;
   Checker checker_;
 };
@@ -213,10 +217,10 @@ std::vector<const Tag*> TagIndex::find(std::string_view name) const {
   return found;
 }
 
-Tag find_tag(const TagIndex& roots, std::string_view path) {
+Tag find_tag(const TagIndex& roots, std::string_view path, bool suggests) {
   return with_parsed(path, fmt::format("{:.100}", path),
                      [&](const syntax::Expression& parsed, Diagnostics& diagnostics) {
-                       return PathFinder(roots, diagnostics).find(parsed);
+                       return PathFinder(roots, diagnostics, suggests).find(parsed);
                      });
 }
 

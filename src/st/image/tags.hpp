@@ -24,7 +24,7 @@ class TagIndex {
 };
 
 /// Follows members, indexes and bit numbers from one of `roots`. Throws InputError.
-Tag find_tag(const TagIndex& roots, std::string_view path);
+Tag find_tag(const TagIndex& roots, std::string_view path, bool suggests = true);
 
 std::string format_tag(const Tag& tag, ByteView value);
 /// Throws InputError.

@@ -11,7 +11,9 @@ using namespace std::chrono_literals;
 
 /// The first request of a panel's round waits for the next sample, so this is short.
 constexpr Duration kInterval = 50ms;
+/// Besides the wait for the next scan.
 constexpr Duration kLongestWait = 3s;
+constexpr Duration kLookEvery = 50ms;
 
 }  // namespace
 
@@ -24,7 +26,8 @@ ModbusFeed::ModbusFeed(std::shared_ptr<const plant::Plant> plant)
     const std::string& name = map_.tags()[tag].controller;
     const auto [place, fresh] = places.try_emplace(name, sources_.size());
     source_of_.push_back(place->second);
-    if (fresh) sources_.push_back({tag});
+    if (fresh)
+      sources_.push_back({tag, plant_->controllers[plant_->controller_index(name)].period});
   }
   publish({});
   thread_ = std::jthread([this](const std::stop_token& stop) {
@@ -46,17 +49,20 @@ void ModbusFeed::publish(const std::vector<std::uint32_t>& changed) {
   has_news_.notify_all();
 }
 
-std::vector<Reading> ModbusFeed::read(const std::vector<Slot>& slots, Instant since) {
+std::vector<Reading> ModbusFeed::read(const std::vector<Slot>& slots, Instant since,
+                                      const client::Caller::Wanted& wanted) {
   const auto source_of = [&](const Slot& slot) -> Source& {
     return sources_[source_of_[slot.tag]];
   };
   const auto is_current = [&](const Source& source) { return source.current_at >= since; };
+  const Instant began = os::now();
   const auto is_settled = [&](const Slot& slot) {
     const Source& source = source_of(slot);
-    return is_current(source) || os::now() >= source.expires_at;
+    return is_current(source) ||
+           os::now() >= std::min(source.expires_at, began + source.period + kLongestWait);
   };
   std::unique_lock lock(mutex_);
-  has_news_.wait_for(lock, kLongestWait, [&] { return std::ranges::all_of(slots, is_settled); });
+  while (!std::ranges::all_of(slots, is_settled) && wanted()) has_news_.wait_for(lock, kLookEvery);
   std::vector<Reading> readings;
   for (const Slot& slot : slots) {
     const Source& source = source_of(slot);

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/caller.hpp"
 #include "stream/modbus/map.hpp"
 #include "stream/subscription.hpp"
 
@@ -20,13 +21,15 @@ class ModbusFeed {
   [[nodiscard]] const ModbusMap& map() const { return map_; }
 
   /// A reading for each slot. It waits until each is as new as whatever any host has told anybody
-  /// before `since`, or is stale.
-  std::vector<Reading> read(const std::vector<Slot>& slots, Instant since);
+  /// before `since`, or is stale, or the answer is no longer wanted.
+  std::vector<Reading> read(const std::vector<Slot>& slots, Instant since,
+                            const client::Caller::Wanted& wanted);
 
  private:
   struct Source {
     /// Any of its tags.
     std::uint32_t tag = 0;
+    Duration period{};
     Instant current_at = Instant::min();
     Instant expires_at;
   };

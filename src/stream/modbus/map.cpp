@@ -94,9 +94,12 @@ std::vector<Slot> ModbusMap::slots(bool bits, std::uint32_t first, std::uint32_t
   return found;
 }
 
-bool ModbusMap::put(const Slot& slot, const Value& value, std::span<Word> words) const {
+bool ModbusMap::put(const Slot& slot, const Reading& reading, std::span<Word> words) const {
+  const Value& value = reading.value;
   if (slot.holds == Slot::Holds::bit && !std::holds_alternative<bool>(value)) return false;
-  const std::optional<Number> number = number_in(value);
+  std::optional<Number> number = number_in(value);
+  // A REAL comes as the shortest decimal that names it, which is not quite its value.
+  if (number && reading.elementary == "REAL") number = static_cast<float>(*number);
   const std::optional<std::uint64_t> bits = number ? bits_of(*number, slot.type) : std::nullopt;
   if (!bits) return false;
   for (std::uint32_t word = 0; word < slot.size(); ++word) {

@@ -36,7 +36,7 @@ class ModbusMap {
   [[nodiscard]] std::vector<Slot> slots(bool bits, std::uint32_t first, std::uint32_t count) const;
 
   /// False if the slot cannot hold that value.
-  [[nodiscard]] bool put(const Slot& slot, const Value& value, std::span<Word> words) const;
+  [[nodiscard]] bool put(const Slot& slot, const Reading& reading, std::span<Word> words) const;
   [[nodiscard]] Value get(const Slot& slot, std::span<const Word> words) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "stream/modbus/server.hpp"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <utility>
@@ -18,10 +19,24 @@ constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookWhileOff = 500ms;
 constexpr Duration kKeepFeedFor = 90s;
 
+/// A panel's TCP sends a request again for minutes, and it would pass for new. So a connection does
+/// not outlast two seconds of silence, nor a handshake three. Accepted sockets inherit this.
+void end_connections_when_cut(const os::Descriptor& port) {
+  constexpr int kSilenceMs = 1900;
+  const auto set = [&](int level, int option, int value) {
+    os::checked(setsockopt(port.get(), level, option, &value, sizeof value), "its keep-alive");
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceMs);
+  set(IPPROTO_TCP, TCP_SYNCNT, 1);
+}
+
 }  // namespace
 
-ModbusServer::ModbusServer(PlantSource plant, std::string host_name)
-    : plant_(std::move(plant)),
+ModbusServer::ModbusServer(DescriptionSource description, std::string host_name)
+    : description_(std::move(description)),
       host_name_(std::move(host_name)),
       thread_([this](const std::stop_token& stop) {
         enter_background("modbus");
@@ -41,7 +56,7 @@ void ModbusServer::attend(const std::stop_token& stop) {
     admit();
   }
   sessions_.remove_if([](const ModbusSession& session) { return session.ended(); });
-  follow(*plant_());
+  follow(description_());
   if (!port_) rest_until(os::now() + kLookWhileOff, stop);
 
   std::shared_ptr<ModbusFeed> unused;
@@ -49,9 +64,12 @@ void ModbusServer::attend(const std::stop_token& stop) {
   if (os::now() - feed_used_at_ > kKeepFeedFor) unused.swap(feed_);
 }
 
-void ModbusServer::follow(const plant::Plant& plant) {
+void ModbusServer::follow(const Description& description) {
+  const plant::Plant& plant = *description.plant;
   const auto own = std::ranges::find(plant.hosts, host_name_, &plant::Host::name);
-  const bool serves = own != plant.hosts.end() && plant.scada.modbus.port != 0;
+  // A closed port sends panels and balancers to a host that has the right map.
+  const bool serves = !lateness_.is_lasting(description, os::now()) && own != plant.hosts.end() &&
+                      plant.scada.modbus.port != 0;
   const Address wanted = serves ? Address{own->address.ip, plant.scada.modbus.port} : Address{};
   if (wanted == address_ && (port_ || !serves)) return;
   address_ = wanted;
@@ -61,7 +79,12 @@ void ModbusServer::follow(const plant::Plant& plant) {
   try {
     const auto is_here = [&](const plant::Host& each) { return each.address.ip == wanted.ip; };
     empty_at_ = os::now();
-    if (serves) port_ = net::listen_on(address_, std::ranges::count_if(plant.hosts, is_here) > 1);
+    if (serves) {
+      os::Descriptor port =
+          net::listen_on(address_, std::ranges::count_if(plant.hosts, is_here) > 1);
+      end_connections_when_cut(port);
+      port_ = std::move(port);
+    }
   } catch (const std::system_error& error) {
     alarm = std::string("its Modbus server cannot listen: ") + error.what();
   }
@@ -92,13 +115,12 @@ void ModbusServer::admit() {
     sessions_.emplace_back(
         std::move(socket),
         format_address(Address{ntohl(peer.sin_addr.s_addr), ntohs(peer.sin_port)}), empty_at_,
-        [this] { return feed(); });
+        description_, std::bind_front(&ModbusServer::feed, this));
   }
   os::sleep_until(os::now() + kLookEvery / 10);
 }
 
-std::shared_ptr<ModbusFeed> ModbusServer::feed() {
-  std::shared_ptr<const plant::Plant> plant = plant_();
+std::shared_ptr<ModbusFeed> ModbusServer::feed(std::shared_ptr<const plant::Plant> plant) {
   std::shared_ptr<ModbusFeed> outdated;
   const std::scoped_lock lock(mutex_);
   if (!feed_ || &feed_->plant() != plant.get()) {

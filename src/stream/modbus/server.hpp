@@ -10,18 +10,18 @@ namespace vplc::stream {
 /// Serves for as long as it lives, at the port of the plant that is in effect, if that has one.
 class ModbusServer {
  public:
-  ModbusServer(PlantSource plant, std::string host_name);
+  ModbusServer(DescriptionSource description, std::string host_name);
 
   /// Why it cannot listen. Empty if it can, or need not. Thread-safe.
   [[nodiscard]] std::string alarm() const;
 
  private:
   void attend(const std::stop_token& stop);
-  void follow(const plant::Plant& plant);
+  void follow(const Description& description);
   void admit();
-  std::shared_ptr<ModbusFeed> feed();
+  std::shared_ptr<ModbusFeed> feed(std::shared_ptr<const plant::Plant> plant);
 
-  PlantSource plant_;
+  DescriptionSource description_;
   std::string host_name_;
 
   mutable std::mutex mutex_;
@@ -31,6 +31,7 @@ class ModbusServer {
   Instant feed_used_at_;
 
   // The thread's own.
+  Lateness lateness_;
   Address address_;
   os::Descriptor port_;
   /// No connection was waiting then.

@@ -1,10 +1,12 @@
 #include "stream/modbus/session.hpp"
 
 #include <modbus.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 
 #include "base/handle.hpp"
 #include "stream/background.hpp"
@@ -24,17 +26,45 @@ constexpr timeval kSendTimeout{.tv_sec = 2};
 constexpr Duration kPause = 250ms;
 /// A write that has waited longer, as in a stalled host, may have been given up and overtaken.
 constexpr Duration kOldestWrite = 1s;
+/// A request that the network has held up comes just ahead of its connection's end.
+constexpr Duration kWaitForClose = 5ms;
+/// For the host to take up a revision that it has just heard of.
+constexpr Duration kWaitForRevision = 700ms;
+constexpr std::size_t kMostWritesAtOnce = 32;
 constexpr Word kCoilOn = 0xff00;
 
 Word word_at(ByteView bytes, std::size_t at) {
   return static_cast<Word>(bytes[at] << 8 | bytes[at + 1]);
 }
 
-int exception_for(client::Result result) {
-  if (result == client::Result::done) return 0;
-  if (result == client::Result::bad_input) return MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE;
-  if (result == client::Result::busy) return MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY;
+int exception_for(const std::vector<client::Result>& results) {
+  using enum client::Result;
+  const auto any = [&](client::Result wanted) { return std::ranges::count(results, wanted) > 0; };
+  if (std::ranges::count(results, done) == std::ssize(results)) return 0;
+  if (any(done) || any(unknown)) return MODBUS_EXCEPTION_GATEWAY_TARGET;
+  if (any(bad_input)) return MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE;
+  if (any(busy) || any(refused)) return MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY;
   return MODBUS_EXCEPTION_GATEWAY_TARGET;
+}
+
+/// Side by side, since all have one deadline. `meanwhile` runs on the calling thread.
+std::vector<client::Result> write_all(const std::vector<ExposedWrite>& writes,
+                                      const client::Caller::Wanted& wanted, Instant until,
+                                      const std::function<void()>& meanwhile) {
+  std::vector<client::Result> results(writes.size());
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t at = next++; at < writes.size(); at = next++) {
+      results[at] = write_exposed(writes[at], wanted, [until] { return until; }).result;
+    }
+  };
+  std::vector<std::future<void>> workers(std::min(writes.size(), kMostWritesAtOnce));
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, work);
+  for (std::future<void>& worker : workers) {
+    while (worker.wait_for(20ms) != std::future_status::ready) meanwhile();
+    worker.get();
+  }
+  return results;
 }
 
 }  // namespace
@@ -43,6 +73,7 @@ struct ModbusSession::Request {
   bool bits = false;
   bool writes = false;
   std::uint32_t first = 0;
+  Instant came_after;
   /// What is written, or what was read.
   std::vector<Word> words;
 
@@ -106,11 +137,12 @@ struct ModbusSession::Request {
 };
 
 ModbusSession::ModbusSession(os::Descriptor socket, std::string peer, Instant empty_at,
-                             FeedSource feed)
+                             DescriptionSource description, FeedSource feed)
     : socket_(std::move(socket)),
       peer_(std::move(peer)),
+      description_(std::move(description)),
       feed_(std::move(feed)),
-      empty_at_(empty_at),
+      arrivals_(empty_at),
       used_at_(os::now()),
       thread_([this] {
         enter_background("modbus");
@@ -130,13 +162,14 @@ void ModbusSession::serve() {
   modbus_set_socket(context.get(), socket_.get());
   setsockopt(socket_.get(), SOL_SOCKET, SO_SNDTIMEO, &kSendTimeout, sizeof kSendTimeout);
   std::array<std::uint8_t, MODBUS_TCP_MAX_ADU_LENGTH> room{};
-  for (bool first = true; receive(ByteSpan(room).first(kHeaderBytes), kNever); first = false) {
+  for (bool first = true; await_request(); first = false) {
+    Request request{.came_after = arrivals_.next_came_after()};
+    if (!receive(ByteSpan(room).first(kHeaderBytes), os::now() + kRestOfRequest)) return;
     const std::size_t size = kHeaderBytes - 1 + word_at(room, 4);
     if (word_at(room, 2) != 0 || size <= kHeaderBytes || size > room.size()) return;
     const ByteSpan frame = ByteSpan(room).first(size);
     if (!receive(frame.subspan(kHeaderBytes), os::now() + kRestOfRequest)) return;
     if (first || os::now() - used_at_.load() > kPause) since_ = os::now();
-    Request request;
     int code = request.parse(frame.subspan(kHeaderBytes));
     if (code == 0) code = perform(request);
     used_at_ = os::now();
@@ -146,72 +179,97 @@ void ModbusSession::serve() {
   }
 }
 
+bool ModbusSession::await_request() {
+  pollfd watched{socket_.get(), POLLIN};
+  do {
+    note_arrivals();
+  } while (!closed_ && poll(&watched, 1, kLookEveryMs) <= 0);
+  return !closed_;
+}
+
 bool ModbusSession::receive(ByteSpan into, Instant deadline) {
   while (!into.empty() && !closed_) {
     const Instant now = os::now();
     const ssize_t count = recv(socket_.get(), into.data(), into.size(), MSG_DONTWAIT);
     if (count > 0) {
+      arrivals_.take(count);
       into = into.subspan(count);
       continue;
     }
     if (count == 0 || errno != EAGAIN || now > deadline) return false;
-    empty_at_ = now;
     pollfd watched{socket_.get(), POLLIN};
     poll(&watched, 1, kLookEveryMs);
   }
   return !closed_;
 }
 
+void ModbusSession::note_arrivals() {
+  const Instant now = os::now();
+  int unread = 0;
+  if (ioctl(socket_.get(), FIONREAD, &unread) == 0) arrivals_.note(unread, now);
+}
+
+bool ModbusSession::is_awaited(Duration after) const {
+  pollfd hang_up{socket_.get(), POLLRDHUP};
+  return poll(&hang_up, 1, static_cast<int>(after / 1ms)) <= 0 && !closed_;
+}
+
 int ModbusSession::perform(Request& request) {
-  const std::shared_ptr<ModbusFeed> feed = feed_();
+  Description description = description_();
+  for (const Instant until = os::now() + kWaitForRevision; description.outdated;
+       description = description_()) {
+    if (os::now() < until && is_awaited(10ms)) continue;
+    return request.writes ? MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY : MODBUS_EXCEPTION_GATEWAY_TARGET;
+  }
+  const std::shared_ptr<ModbusFeed> feed = feed_(description.plant);
   const std::vector<Slot> slots =
       feed->map().slots(request.bits, request.first, request.words.size());
   if (slots.empty()) return MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS;
-  return request.writes ? write(*feed, slots, request) : read(*feed, slots, request);
+  return request.writes ? write(description, feed->map(), slots, request)
+                        : read(*feed, slots, request);
 }
 
 int ModbusSession::read(ModbusFeed& feed, const std::vector<Slot>& slots, Request& request) {
-  const std::vector<Reading> readings = feed.read(slots, since_);
+  const std::vector<Reading> readings = feed.read(slots, since_, [this] {
+    note_arrivals();
+    return !closed_;
+  });
   for (std::size_t at = 0; at < slots.size(); ++at) {
     const std::span<Word> words = std::span(request.words).subspan(slots[at].first - request.first);
     if (slots[at].holds == Slot::Holds::quality) {
       words[0] = static_cast<Word>(readings[at].quality);
     } else if (!is_good(readings[at].quality)) {
       return MODBUS_EXCEPTION_GATEWAY_TARGET;
-    } else if (!feed.map().put(slots[at], readings[at].value, words)) {
+    } else if (!feed.map().put(slots[at], readings[at], words)) {
       return MODBUS_EXCEPTION_SLAVE_OR_SERVER_FAILURE;
     }
   }
   return 0;
 }
 
-int ModbusSession::write(const ModbusFeed& feed, const std::vector<Slot>& slots,
-                         const Request& request) {
+int ModbusSession::write(const Description& description, const ModbusMap& map,
+                         const std::vector<Slot>& slots, const Request& request) {
   std::size_t writable = 0;
   for (const Slot& slot : slots) writable += slot.writable ? slot.size() : 0;
   if (writable != request.words.size()) return MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS;
-  std::vector<std::string> literals;
+  std::vector<ExposedWrite> writes;
   for (const Slot& slot : slots) {
-    const Value value =
-        feed.map().get(slot, std::span(request.words).subspan(slot.first - request.first));
+    const Value value = map.get(slot, std::span(request.words).subspan(slot.first - request.first));
     const auto* real = std::get_if<double>(&value);
     if (real != nullptr && !std::isfinite(*real)) return MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE;
-    literals.push_back(literal_of(value, {}));
+    const plant::TagName& name = map.tags()[slot.tag];
+    auto write = std::ranges::find(writes, name.controller, &ExposedWrite::controller);
+    if (write == writes.end()) {
+      write = writes.insert(write, {description, kViaModbus, "modbus " + peer_, name.controller});
+    }
+    write->assignments.push_back({name.tag, literal_of(value, {})});
   }
-  const plant::Plant& plant = feed.plant();
-  Instant until = empty_at_ + kOldestWrite;
-  int code = 0;
-  for (std::size_t at = 0; at < slots.size() && code == 0 && !closed_; ++at) {
-    if (os::now() > until) return MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY;
-    const plant::TagName& name = feed.map().tags()[slots[at].tag];
-    code = exception_for(
-        write_exposed(plant, name, literals[at], "modbus " + peer_, [&] { return until; }).result);
-    since_ = os::now();
-    // The next value is allowed what this one took, unless that was a stall.
-    const Duration period = plant.controllers[plant.controller_index(name.controller)].period;
-    until = std::min(since_, until + 2 * period) + kOldestWrite;
-  }
-  return code;
+  const Instant until = request.came_after + kOldestWrite;
+  if (!is_awaited(kWaitForClose) || os::now() > until) return MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY;
+  const std::vector<client::Result> results = write_all(
+      writes, [this] { return is_awaited(); }, until, [this] { note_arrivals(); });
+  since_ = os::now();
+  return exception_for(results);
 }
 
 }  // namespace vplc::stream

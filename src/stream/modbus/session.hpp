@@ -5,16 +5,20 @@
 #include <atomic>
 
 #include "os/descriptor.hpp"
+#include "stream/description.hpp"
+#include "stream/modbus/arrivals.hpp"
 #include "stream/modbus/feed.hpp"
 
 namespace vplc::stream {
 
 class ModbusSession {
  public:
-  using FeedSource = std::function<std::shared_ptr<ModbusFeed>()>;
+  using FeedSource =
+      std::function<std::shared_ptr<ModbusFeed>(std::shared_ptr<const plant::Plant>)>;
 
   /// Nothing had arrived on `socket` by `empty_at`. It is served on a thread of its own.
-  ModbusSession(os::Descriptor socket, std::string peer, Instant empty_at, FeedSource feed);
+  ModbusSession(os::Descriptor socket, std::string peer, Instant empty_at,
+                DescriptionSource description, FeedSource feed);
   ModbusSession(const ModbusSession&) = delete;
   ~ModbusSession() { close(); }
 
@@ -28,18 +32,23 @@ class ModbusSession {
   struct Request;
 
   void serve();
-  /// False once the connection is over.
+  /// Each is false once the connection is over.
+  bool await_request();
   bool receive(ByteSpan into, Instant deadline);
+  void note_arrivals();
+  /// Whether the panel still waits for an answer, after that long. Thread-safe.
+  [[nodiscard]] bool is_awaited(Duration after = {}) const;
   /// Each gives an exception code, or 0 when it is done.
   int perform(Request& request);
   int read(ModbusFeed& feed, const std::vector<Slot>& slots, Request& request);
-  int write(const ModbusFeed& feed, const std::vector<Slot>& slots, const Request& request);
+  int write(const Description& description, const ModbusMap& map, const std::vector<Slot>& slots,
+            const Request& request);
 
   os::Descriptor socket_;
   std::string peer_;
+  DescriptionSource description_;
   FeedSource feed_;
-  /// Whatever is unread came after this.
-  Instant empty_at_;
+  Arrivals arrivals_;
   /// The panel may have heard another host until then, or has written something.
   Instant since_;
   std::atomic<Instant> used_at_;

@@ -1,0 +1,153 @@
+"""A panel's request is one write, by the revision that runs, and ends with its connection."""
+
+import json
+import pathlib
+import socket
+import struct
+import urllib.error
+import urllib.request
+
+from deaf_socket import deafen, let_hear
+from plant_case import PATIENCE_SECONDS, PlantCase, own_network
+from scada_case import addresses_of, panel_at
+
+PORT = 5020
+BAD_VALUE, BUSY, NOT_GOOD = 3, 6, 11
+STEPS = 60
+PROGRAM = f"""PROGRAM Line
+VAR Lamp AT %QX0.0 : BOOL; Torn : DINT; Litres : REAL := 1234567936.0; Lead : TIME := T#1.9ms; END_VAR
+VAR RETAIN Recipe : ARRAY[1..{STEPS}] OF SINT; Speed : INT; Dwell : TIME; END_VAR
+IF Recipe[1] <> Recipe[{STEPS}] THEN Torn := Torn + 1; END_IF;
+END_PROGRAM
+"""
+PLACES = [(f"Recipe[{step + 1}]", step, "INT") for step in range(STEPS)] + [
+    ("Speed", 100, "REAL"), ("Dwell", 102, "REAL"), ("Litres", 104, "DINT"), ("Lead", 106, "INT")]
+TABLES = """period = "{period}"
+[[controller.segment]]
+address = "{network}20:4200"
+couplers = [{{ name = "io", outputs = 1 }}]
+[modbus_server]
+port = {port}
+"""
+
+
+def words_of(form, value):
+    return list(struct.unpack(">HH", struct.pack(form, value)))
+
+
+class PanelCase(PlantCase):
+    period = "50ms"
+
+    def write_plant(self):
+        text = TABLES.format(period=self.period, network=own_network(self.folder), port=PORT)
+        for tag, register, kind in PLACES:
+            text += f'[[expose]]\ntag = "line.{tag}"\nregister = {register}\nas = "{kind}"\n'
+            text += "writable = true\n"
+        self.write_small_plant(PROGRAM, text)
+
+    def setUp(self):
+        super().setUp()
+        self.up()
+        self.hosts = addresses_of(self.plant)
+        self.ip = self.hosts["host1"].split(":")[0]
+
+
+class PanelWritesTest(PanelCase):
+    def answer(self, request):
+        """A stalled machine may make any value stale, or any write too old, for a while."""
+        answers = []
+
+        def settled():
+            with panel_at(self.ip, PORT) as panel:
+                answers.append(request(panel))
+            return getattr(answers[-1], "exception_code", None) not in (BUSY, NOT_GOOD)
+
+        self.wait_for(settled, "an answer")
+        return answers[-1]
+
+    def link(self):
+        link = self.enterContext(socket.create_connection((self.ip, PORT), PATIENCE_SECONDS))
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return link
+
+    @staticmethod
+    def send(link, value, flags=0):
+        link.sendall(struct.pack(">HHHBBHH", 1, 0, 6, 1, 6, 1, value), flags)
+
+    def test_a_block_enters_one_scan_or_none_and_numbers_are_rounded(self):
+        self.assertFalse(self.answer(lambda it: it.write_registers(0, [5] * STEPS)).isError())
+        refusal = self.answer(lambda it: it.write_registers(0, [6] * (STEPS - 1) + [999]))
+        self.assertEqual(refusal.exception_code, BAD_VALUE)
+        self.assertEqual((self.read("line", "Recipe[1]"), self.read("line", "Torn")), (5, 0))
+        lines = [json.loads(line) for log in self.folder.glob("data/*/audit.log")
+                 for line in log.read_text().splitlines()]
+        self.assertEqual({it["holder"] for it in lines if "modbus" in it["user"]}, {"no token"})
+
+        both = words_of(">f", -12.6) + words_of(">f", 12.4)
+        self.assertFalse(self.answer(lambda it: it.write_registers(100, both)).isError())
+        self.assertEqual(self.read("line", "Speed"), -13)
+        self.assertEqual(self.run_vplc("read", self.plant, "line", "Dwell").stdout, "T#12ms\n")
+        self.assertEqual(self.answer(lambda it: it.read_holding_registers(104, 3)).registers,
+                         words_of(">i", 1234567936) + [2])
+
+    def test_a_write_ends_with_its_connection_and_that_with_a_cut(self):
+        link = self.link()
+        # In one packet with the connection's end, as when it is sent again after a cut.
+        self.send(link, 5, socket.MSG_MORE)
+        link.shutdown(socket.SHUT_WR)
+        self.assertEqual(link.recv(100)[7:], bytes([0x86, BUSY]))
+
+        link = self.link()
+        deafen(link)
+        ends = f":{PORT:04X} {socket.inet_aton(link.getsockname()[0])[::-1].hex().upper()}"
+        ends += f":{link.getsockname()[1]:04X} "
+        self.wait_for(lambda: ends not in pathlib.Path("/proc/net/tcp").read_text(), "its reset")
+        let_hear(link)
+        self.send(link, 6)
+        self.assertRaises(ConnectionError, link.recv, 100)
+        self.assertEqual(self.read("line", "Recipe[2]"), 0)
+
+    def test_a_panel_may_always_have_a_request_waiting(self):
+        def all_are_made():
+            link = self.link()
+            replies = link.makefile("rb")
+            self.send(link, 0)
+            for value in range(1, 50):
+                self.send(link, value)
+                if replies.read(struct.unpack(">HHH", replies.read(6))[2])[1] != 6:
+                    link.shutdown(socket.SHUT_RDWR)
+                    return False
+            return True
+
+        self.wait_for(all_are_made, "fifty writes with no exception")
+
+    def test_the_primary_refuses_what_only_an_older_revision_allowed(self):
+        def write_as_host(via, tag):
+            token = (self.folder / "keys" / "operate.token").read_text().strip()
+            headers = {"Authorization": f"Bearer {token}", "Vplc-Direct": "1", "Vplc-Via": via}
+            address = self.hosts[self.primary_of("line")]
+            url = f"http://{address}/v1/controllers/line/tags/{tag}"
+            try:
+                answer = urllib.request.urlopen(urllib.request.Request(url, b"9", headers, method="PUT"))
+            except urllib.error.HTTPError as error:
+                answer = error
+            with answer:
+                return answer.read().decode()
+
+        self.run_vplc("deploy", self.plant)
+        self.rewrite_plant(self.plant.read_text().replace("line.Speed", "line.Torn"))
+        self.run_vplc("deploy", self.plant)
+        self.assertIn("the plant runs 2", write_as_host("modbus 1", "Speed"))
+        self.assertIn("no longer exposed", write_as_host("mqtt 1", "Speed"))
+        self.assertEqual(self.read("line", "Speed"), 0)
+        self.wait_for(lambda: '"done"' in write_as_host("mqtt 1", "Dwell"), "a write that is allowed")
+
+
+class SlowControllerTest(PanelCase):
+    period = "4500ms"
+
+    def test_the_first_read_waits_for_the_next_scan(self):
+        # This ends just after a scan, so the next is further off than any fixed wait.
+        self.read("line", "Speed")
+        with panel_at(self.ip, PORT, timeout=PATIENCE_SECONDS) as panel:
+            self.assertFalse(panel.read_holding_registers(0, 1).isError())

@@ -1,0 +1,91 @@
+"""Subscriptions at their stated limits, and the quality of inputs that VAR_CONFIG wires."""
+
+import json
+import pathlib
+import socket
+import struct
+
+from plant_case import PlantCase, own_network
+from scada_case import Subscriber, addresses_of, open_stream
+
+PROGRAM = """FUNCTION_BLOCK Vessel
+VAR Level AT %I* : INT; High : BOOL; END_VAR
+High := Level > 100;
+END_FUNCTION_BLOCK
+VAR_GLOBAL {variables} END_VAR
+PROGRAM Line
+VAR Tank : Vessel; Status AT %IB2 : BYTE; Lamp AT %QX0.0 : BOOL; Count : DINT; END_VAR
+Tank(); Count := Count + 1;
+END_PROGRAM
+VAR_CONFIG Line.Tank.Level AT %IW0 : INT; END_VAR
+"""
+TABLES = """period = "{period}"
+[[controller.segment]]
+address = "{network}20:4200"
+couplers = [{{ name = "io", inputs = 2, outputs = 1, status_at = "%IB2" }}]
+"""
+
+
+class StreamCase(PlantCase):
+    period, variables = "50ms", 1
+
+    def write_plant(self):
+        declared = "".join(f"Filler{number} : INT;\n" for number in range(self.variables))
+        self.write_small_plant(PROGRAM.format(variables=declared),
+                               TABLES.format(period=self.period, network=own_network(self.folder)))
+
+    def setUp(self):
+        super().setUp()
+        self.up()
+        self.hosts = list(addresses_of(self.plant).values())
+        self.token = (self.folder / "keys" / "read.token").read_text().strip()
+
+
+class QualityTest(StreamCase):
+    def test_a_wired_input_has_the_quality_of_its_address(self):
+        names = ["line.Tank.Level", "line.Tank", "line.Tank.High"]
+        subscriber = self.enterContext(Subscriber(self.hosts, self.token, names))
+
+        def expect(*wanted):
+            self.wait_for(
+                lambda: tuple(subscriber.latest(name).get("quality") for name in names) == wanted,
+                wanted)
+
+        expect("good", "good", "good")
+        self.run_vplc("coupler", self.plant, "line", "off")
+        expect("silent_coupler", "silent_coupler", "good")
+        self.run_vplc("force", self.plant, "line", "Tank.Level", "3")
+        expect("forced", "silent_coupler", "good")
+
+    def test_little_waits_in_the_kernel_for_a_reader_that_is_behind(self):
+        ip, port = self.hosts[0].split(":")
+        link = self.enterContext(socket.socket())
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        link.connect((ip, int(port)))
+        body = "line.Count;" * 300
+        link.sendall(f"POST /v1/changes?interval=10ms HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}"
+                     f"\r\nAuthorization: Bearer {self.token}\r\n\r\n{body}".encode())
+        goal = self.read("line", "Count") + 60
+        self.wait_for(lambda: self.read("line", "Count") > goal, "a megabyte of changes")
+        own_ip, own_port = link.getsockname()
+        own = f"{struct.unpack('I', socket.inet_aton(own_ip))[0]:08X}:{own_port:04X}"
+        rows = map(str.split, pathlib.Path("/proc/net/tcp").read_text().splitlines())
+        (unsent,) = [int(row[4].split(":")[0], 16) for row in rows
+                     if row[2] == own and row[3] == "01"]
+        self.assertLess(unsent, 200_000)
+
+
+class ManyNamesTest(StreamCase):
+    variables = 5000
+
+    def test_names_that_are_missing_hold_up_no_others(self):
+        names = ["line.Count"] + [f"line.Capper{number}" for number in range(50_000)]
+        with open_stream(self.hosts[0], self.token, "\n".join(names)) as answer:
+            qualities = {}
+
+            def answered():
+                changes = json.loads(answer.readline())["changes"]
+                qualities.update((each["tag"], each["quality"]) for each in changes)
+                return (qualities.get("Count"), qualities.get("Capper49999")) == ("good", "bad_tag")
+
+            self.wait_for(answered, "every tag")

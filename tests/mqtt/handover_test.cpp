@@ -1,0 +1,66 @@
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "mqtt/election.hpp"
+#include "mqtt/payload.hpp"
+
+namespace vplc::mqtt {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Says its word, and hears it come back.
+void say(Election& election, Instant now) {
+  election.hear(election.speak(now, 0).value(), false, now);
+}
+
+class Handover : public testing::Test {
+ protected:
+  Handover() { election_.listen(start_ - 1s); }
+
+  const Instant start_ = Instant(1h);
+  Election election_{"a"};
+};
+
+TEST_F(Handover, ANodeGivesWayToASuccessorAndNotToALateClaim) {
+  say(election_, start_);
+  election_.hear({.claim = true, .host = "b", .number = 1}, false, start_);
+  EXPECT_TRUE(election_.elected());
+  election_.hear({.host = "b", .number = 1}, false, start_);
+  EXPECT_FALSE(election_.elected());
+}
+
+TEST_F(Handover, ANewNodeWritesOnlyOnceTheOldOnesLeaseIsOver) {
+  election_.hear({.host = "b", .number = 4}, false, start_);
+  election_.hear_death(4, start_ + 100ms);
+  say(election_, start_ + 100ms);
+  // The old node has spoken once more before it hears of the new one.
+  election_.hear({.host = "b", .number = 4}, false, start_ + 200ms);
+  say(election_, start_ + 500ms);
+  ASSERT_TRUE(election_.elected());
+  EXPECT_EQ(election_.lease_end(start_ + 199ms + Election::kLease), Instant::min());
+  EXPECT_EQ(election_.lease_end(start_ + 200ms + Election::kLease),
+            start_ + 500ms + Election::kLease);
+}
+
+TEST_F(Handover, AHostThatWasRejectedRestsWhoeverDies) {
+  say(election_, start_);
+  election_.resign(start_, 8s);
+  election_.hear({.claim = true, .host = "b", .number = 1}, false, start_);
+  election_.hear_death(1, start_ + 2s);
+  EXPECT_FALSE(election_.speak(start_ + 7s, 0));
+  EXPECT_TRUE(election_.speak(start_ + 8s, 0));
+}
+
+TEST(CommandValue, ASignIsNeverGuessed) {
+  const Command large{.value = std::uint64_t{3'000'000'000}, .narrow = true};
+  EXPECT_EQ(large.value_for(DataType::int32), stream::Value(std::int64_t{-1'294'967'296}));
+  EXPECT_EQ(large.value_for(DataType::uint64), large.value);
+  EXPECT_THROW(std::ignore = large.value_for(DataType::int64), InputError);
+  EXPECT_THROW(std::ignore = large.value_for(DataType::real64), InputError);
+  const Command small{.value = std::uint64_t{7}, .narrow = true};
+  EXPECT_EQ(small.value_for(DataType::real64), stream::Value(std::int64_t{7}));
+}
+
+}  // namespace
+}  // namespace vplc::mqtt

@@ -1,0 +1,71 @@
+#include <fmt/core.h>
+
+#include "plant/scratch.hpp"
+#include "stream/modbus/arrivals.hpp"
+#include "stream/write.hpp"
+
+namespace vplc::stream {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Instant kStart(1h);
+
+TEST(Arrivals, EachRequestIsDatedByTheLastLookThatDidNotFindIt) {
+  Arrivals arrivals(kStart);
+  arrivals.note(0, kStart + 1s);
+  arrivals.note(12, kStart + 2s);
+  arrivals.note(12, kStart + 3s);
+  arrivals.note(36, kStart + 4s);
+  EXPECT_EQ(arrivals.next_came_after(), kStart + 1s);
+  arrivals.take(12);
+  EXPECT_EQ(arrivals.next_came_after(), kStart + 3s);
+  arrivals.take(12);
+  EXPECT_EQ(arrivals.next_came_after(), kStart + 3s);
+  arrivals.take(12);
+  EXPECT_EQ(arrivals.next_came_after(), kStart + 4s);
+}
+
+TEST(Lateness, AShortSpellIsBorneButNotAtTheStart) {
+  const Description outdated{.outdated = true};
+  Lateness lateness;
+  EXPECT_TRUE(lateness.is_lasting(outdated, kStart));
+  EXPECT_FALSE(lateness.is_lasting({}, kStart));
+  EXPECT_FALSE(lateness.is_lasting(outdated, kStart + 1s));
+  EXPECT_TRUE(lateness.is_lasting(outdated, kStart + 4s));
+}
+
+TEST(JudgeWrite, APrimaryThatIsBehindTakesOnlyTheRunningRevisionsWord) {
+  const plant::Plant plant;
+  client::Call call{.verb = client::Verb::write, .tags = {"N"}, .via = kViaMqtt, .revision = 4};
+  EXPECT_TRUE(judge_write(call, "p", 4, 5, plant));
+  call.revision = 5;
+  EXPECT_FALSE(judge_write(call, "p", 4, 5, plant));
+}
+
+class ExposedLimits : public plant::Scratch {
+ protected:
+  void check(const std::string& declaration, const std::string& tags) {
+    write_file(folder_ / "p.st", fmt::format("PROGRAM P VAR {}; END_VAR END_PROGRAM", declaration));
+    check_programs(
+        described("host = {name = 'a', address = '127.0.0.1:4000'}\nmqtt = {broker = 'mqtt://b', "
+                  "group = 'g'}\n"
+                  "[[expose]]\ntag = [" +
+                  tags +
+                  "]\n[[controller]]\nname = 'p'\nperiod = '50ms'\nprogram = 'p.st'\n"
+                  "[[controller.segment]]\naddress = '127.0.0.1:5000'\ncouplers = [{inputs = 2, "
+                  "outputs = 2}]\n"));
+  }
+};
+
+TEST_F(ExposedLimits, WhatNoSubscriptionCanServeIsRefused) {
+  check("A : ARRAY[1..65536] OF DINT", "'p.A'");
+  EXPECT_THAT([&] { check("A : ARRAY[0..65536] OF DINT", "'p.A'"); }, plant::refuses("256 KB"));
+  const std::string name(100, 'A');
+  std::string tags;
+  for (int at = 0; at < 20'000; ++at) tags += fmt::format("'p.{}[{}]',\n", name, at);
+  EXPECT_THAT([&] { check(name + " : ARRAY[0..20000] OF SINT", tags); }, plant::refuses("2 MB"));
+}
+
+}  // namespace
+}  // namespace vplc::stream
