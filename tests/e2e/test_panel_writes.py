@@ -15,7 +15,8 @@ PORT = 5020
 BAD_VALUE, BUSY, NOT_GOOD = 3, 6, 11
 STEPS = 60
 PROGRAM = f"""PROGRAM Line
-VAR Lamp AT %QX0.0 : BOOL; Torn : DINT; Litres : REAL := 1234567936.0; Lead : TIME := T#1.9ms; END_VAR
+VAR Lamp AT %QX0.0 : BOOL; Torn : DINT;
+    Litres : REAL := 1234567936.0; Lead : TIME := T#1.9ms; END_VAR
 VAR RETAIN Recipe : ARRAY[1..{STEPS}] OF SINT; Speed : INT; Dwell : TIME; END_VAR
 IF Recipe[1] <> Recipe[{STEPS}] THEN Torn := Torn + 1; END_IF;
 END_PROGRAM
@@ -127,8 +128,9 @@ class PanelWritesTest(PanelCase):
             headers = {"Authorization": f"Bearer {token}", "Vplc-Direct": "1", "Vplc-Via": via}
             address = self.hosts[self.primary_of("line")]
             url = f"http://{address}/v1/controllers/line/tags/{tag}"
+            request = urllib.request.Request(url, b"9", headers, method="PUT")
             try:
-                answer = urllib.request.urlopen(urllib.request.Request(url, b"9", headers, method="PUT"))
+                answer = urllib.request.urlopen(request)
             except urllib.error.HTTPError as error:
                 answer = error
             with answer:
@@ -140,7 +142,7 @@ class PanelWritesTest(PanelCase):
         self.assertIn("the plant runs 2", write_as_host("modbus 1", "Speed"))
         self.assertIn("no longer exposed", write_as_host("mqtt 1", "Speed"))
         self.assertEqual(self.read("line", "Speed"), 0)
-        self.wait_for(lambda: '"done"' in write_as_host("mqtt 1", "Dwell"), "a write that is allowed")
+        self.wait_for(lambda: '"done"' in write_as_host("mqtt 1", "Dwell"), "an allowed write")
 
 
 class SlowControllerTest(PanelCase):

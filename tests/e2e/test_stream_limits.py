@@ -63,8 +63,9 @@ class QualityTest(StreamCase):
         link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
         link.connect((ip, int(port)))
         body = "line.Count;" * 300
-        link.sendall(f"POST /v1/changes?interval=10ms HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}"
-                     f"\r\nAuthorization: Bearer {self.token}\r\n\r\n{body}".encode())
+        link.sendall("POST /v1/changes?interval=10ms HTTP/1.1\r\nHost: a\r\n"
+                     f"Content-Length: {len(body)}\r\n"
+                     f"Authorization: Bearer {self.token}\r\n\r\n{body}".encode())
         goal = self.read("line", "Count") + 60
         self.wait_for(lambda: self.read("line", "Count") > goal, "a megabyte of changes")
         own_ip, own_port = link.getsockname()

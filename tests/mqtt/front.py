@@ -38,7 +38,8 @@ class Front:
                 self.node = client
             with socket.create_connection(self.broker) as broker:
                 broker.sendall(hello)
-                back = threading.Thread(target=self.carry, args=(broker, client, False), daemon=True)
+                back = threading.Thread(target=self.carry, args=(broker, client, False))
+                back.daemon = True
                 back.start()
                 self.carry(client, broker, True)
                 back.join()

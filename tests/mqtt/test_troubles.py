@@ -14,7 +14,8 @@ from test_sparkplug import COMMANDS, PROGRAM
 
 class FrontCase(test_sparkplug.SparkplugCase):
     def start_behind_front(self, knows_version_5=True):
-        self.plant.write_text(self.plant.read_text().replace(f"{self.network}8:", f"{self.network}7:"))
+        text = self.plant.read_text()
+        self.plant.write_text(text.replace(f"{self.network}8:", f"{self.network}7:"))
         self.attach()
         self.front = Front(self.network + "7", self.network + "8")
         self.addCleanup(self.front.close)
@@ -28,7 +29,7 @@ class BrokerTest(FrontCase):
         self.start_behind_front()
         self.front.rate = 700
         first = self.read("line", "Count")
-        self.wait_for(lambda: (self.scada.tag("line.Count").value or 0) > first + 100, "later scans")
+        self.wait_for(lambda: (self.scada.tag("line.Count").value or 0) > first + 100, "more scans")
         seen = [count for count in self.scada.history["line.Count"] if first < count <= first + 100]
         self.assertLess(len(seen), 70)
 
@@ -85,7 +86,8 @@ class CommandTest(test_sparkplug.SparkplugCase):
         self.up()
         self.wait_for_data()
         send = self.scada.send
-        self.refused("it is retained", lambda: send(COMMANDS, {"name": "Total", "int_value": 1}, retain=True))
+        self.refused("it is retained",
+                     lambda: send(COMMANDS, {"name": "Total", "int_value": 1}, retain=True))
         self.refused("999", lambda: send(COMMANDS, {"name": "Total", "int_value": 2},
                                          {"name": "Small", "int_value": 999}))
         self.command("Delay", -750, long_value=2**64 - 750)
@@ -131,7 +133,7 @@ couplers = [{{ name = "lamp", outputs = 1 }}]
         self.wait_for(lambda: len(self.scada.devices) == 2, "both births")
         self.signal_host("host4", signal.SIGKILL)
         self.broker.stop()
-        self.wait_for(lambda: "MQTT broker" in self.alarms(), "an alarm")
+        self.wait_for(lambda: "cannot use the MQTT broker" in self.logs(), "an alarm")
         births = self.scada.kinds.count("DBIRTH")
         self.broker.start()
         self.wait_for(lambda: self.scada.kinds.count("DBIRTH") > births, "a birth")
