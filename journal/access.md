@@ -35,7 +35,8 @@ machine, with host2 down, it matches its old mark, and it and host3 take the rev
 a host catches up after every start. `test_too_few_hosts_confirm_nothing_until_they_are_trusted` fails with such a mark.
 Voting the dead host out was not built: it needs steady polling, and blocks a revocation when another host dies and the first returns.
 
-Comparing is lazy. It happens when a named token is shown and half the lease is gone, and sends only a digest if the lists agree. A plant with no named tokens makes no call.
+A host compares when a named token is shown and half the lease is gone, and sends only a digest if the lists agree. At first that was the only time, which lost
+revocations with disks: registrars now also compare at their start and every 2 s (bugs/n16-revoked-token-works-again.md).
 
 Measured with 30 hosts on loopback, on 16 CPUs of a busy machine, one run each:
 
@@ -67,7 +68,7 @@ A relayed call carries the caller's token, and the host that makes the change ch
 
 A field has no API, so nothing can ask which keys it has. It therefore goes over *before* the hosts do, and its own answers are the proof: step 2 ends when no host
 has had a datagram with the old key for a second and three periods. Silence proves nothing, which the first version missed: it went through all four steps beside a field that was not running. It now waits for
-every coupler to be heard. Nothing proves that a field has dropped the old key at step 4.
+every coupler to be heard, and for the old key to be unheard for the watchdog time (bugs/n18-rekey-goes-on-without-proof.md). Nothing proves that a field has dropped the old key at step 4.
 
 Outside a replacement a lane pays one test of a null pointer for each datagram, and a field nothing unless a tag is wrong. During one, a lane computes each incoming tag twice.
 Three replacements in a row, on three hosts with six controllers at 2 ms and three at 10 ms, took 12.2 s. Of 161,478 outputs none went safe, and no host dropped a datagram.

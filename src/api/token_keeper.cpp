@@ -24,6 +24,9 @@ using os::now;
 /// The least time from the end of one comparison to the next, whoever asks.
 constexpr Duration kPause = 250ms;
 constexpr Duration kLongestPause = 5s;
+/// Between the comparisons of a registrar that has caught up, with named tokens and with none.
+constexpr Duration kRoutinePause = 2s;
+constexpr Duration kIdlePause = 10s;
 /// Hosts that start together are not yet an alarm.
 constexpr Duration kTimeToCatchUp = 10s;
 
@@ -33,29 +36,40 @@ struct TokenKeeper::Memory {
   /// A file that is missing or damaged is as an empty disk.
   explicit Memory(std::filesystem::path list_file) : file(std::move(list_file)) {
     try {
-      const auto news = client::decode_token_news(read_file(file, client::kMaxValueBytes));
-      if (news) list = news->entries;
+      if (auto news = client::decode_token_news(read_file(file, client::kMaxValueBytes))) {
+        list = std::move(news->entries);
+        own.blank = news->blank;
+        own.keepers = std::move(news->keepers);
+      }
     } catch (const InputError&) {
       list.clear();
     }
-    summary = client::summary_of(list);
+    own.summary = client::summary_of(list);
+  }
+
+  /// Needs `mutex`.
+  void count_as_complete() {
+    own.complete = true;
+    own.former.clear();
+    if (std::exchange(own.blank, false)) marks_changed = true;
   }
 
   const std::filesystem::path file;
-  const Instant started = now();
-  /// Held for a whole comparison, and guards `next_comparison`.
+  /// Held for a whole comparison that a caller waits for, and guards `next_comparison`.
   std::mutex comparing;
   Instant next_comparison;
   /// Held from a change of the list until it is on disk.
   std::mutex saving;
-  std::atomic<bool> saved = true;
-  std::atomic<bool> complete = false;
-  std::atomic<Instant> lease_end = Instant::min();
   /// Guards the rest.
   mutable std::mutex mutex;
   client::TokenList list;
-  std::string summary;
+  /// What it says of itself, without the entries.
+  TokenNews own{.saved = true, .blank = true};
+  /// The file lacks a change of `own.blank` or `own.keepers`.
+  bool marks_changed = false;
   std::set<std::string> registrars;
+  Instant behind_since;
+  Instant lease_end = Instant::min();
 };
 
 TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog& audit,
@@ -67,12 +81,21 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
       credentials_(client::credentials_of(plant, plant::Access::operate)),
       memory_(memory ? std::move(memory)
                      : std::make_shared<Memory>(plant.hosts[host].data_folder / "tokens.json")) {
-  std::set<std::string> names;
-  for (const std::uint32_t each : registrars_.hosts) names.insert(plant.hosts[each].name);
   const std::scoped_lock lock(memory_->mutex);
+  TokenNews& own = memory_->own;
   // Most of the old registrars need not be most of the new.
-  if (std::exchange(memory_->registrars, names) != names) memory_->complete = false;
-  if (!memory_->list.empty()) catch_up();
+  if (memory_->registrars != registrars_.names) {
+    own.former = std::exchange(memory_->registrars, registrars_.names);
+    if (!std::exchange(own.complete, false)) own.former.clear();
+    memory_->behind_since = now();
+  }
+  const auto has_left = [&](const std::string& name) {
+    return std::ranges::count(plant.hosts, name, &plant::Host::name) == 0;
+  };
+  if (std::erase_if(own.keepers, has_left) > 0) memory_->marks_changed = true;
+  if (registrars_.include(host)) {
+    background_ = std::jthread([this](const std::stop_token& stop) { keep_up(stop); });
+  }
 }
 
 TokenKeeper::Verdict TokenKeeper::look_up(std::string_view token) {
@@ -99,8 +122,9 @@ TokenKeeper::Verdict TokenKeeper::look_up(std::string_view token) {
 }
 
 Duration TokenKeeper::lease_left() const {
+  const std::scoped_lock lock(memory_->mutex);
   const Instant time = now();
-  return std::max(memory_->lease_end.load(), time) - time;
+  return std::max(memory_->lease_end, time) - time;
 }
 
 void TokenKeeper::renew_if_due() {
@@ -108,59 +132,70 @@ void TokenKeeper::renew_if_due() {
   std::unique_lock lock(memory_->comparing, std::try_to_lock);
   if (!lock && lease_left() > kPause) return;
   if (!lock) lock.lock();
-  if (lease_left() <= client::kTokenLease / 2 && now() >= memory_->next_comparison) compare();
+  if (lease_left() > client::kTokenLease / 2 || now() < memory_->next_comparison) return;
+  compare(false);
+  memory_->next_comparison = now() + kPause;
 }
 
-void TokenKeeper::compare(const std::stop_token& stop) {
+void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
   Memory& memory = *memory_;
-  std::vector<std::uint32_t> others = registrars_.hosts;
-  const std::size_t own = std::erase(others, host_);
-  const std::size_t quorum = registrars_.to_ask();
-  // A host that has not caught up may have lost what it once confirmed, so one more is needed.
-  const auto suffices = [&](const client::TokenRound& round) {
-    return round.answers.size() + own >= std::min(quorum + 1, registrars_.hosts.size()) ||
-           round.count(registrars_, &TokenNews::complete) + (memory.complete ? own : 0) >= quorum;
-  };
   const Instant began = now();
-  TokenNews news;
-  {
-    const std::scoped_lock lock(memory.mutex);
-    news.summary = memory.summary;
-  }
+  std::unique_lock lock(memory.mutex);
+  const TokenNews own = memory.own;
+  lock.unlock();
+  std::set<std::uint32_t> others(registrars_.hosts.begin(), registrars_.hosts.end());
+  for (const std::uint32_t each : client::Registrars(plant_, own.former).hosts) others.insert(each);
+  others.erase(host_);
+  const auto suffices = [&](client::TokenRound round) {
+    round.answers[host_] = own;
+    return round.is_conclusive(plant_, registrars_);
+  };
   // To catch up it hears all who answer, since some may be as new to the plant as itself.
   const client::TokenRound round = client::tell_hosts(
-      plant_, credentials_, others, news, client::kStatusTimeout, [&](const auto& so_far) {
-        return stop.stop_requested() || (memory.complete && suffices(so_far));
+      plant_, credentials_, {others.begin(), others.end()}, {.summary = own.summary},
+      client::kStatusTimeout, [&](const auto& so_far) {
+        return stop.stop_requested() || (!hear_all && own.complete && suffices(so_far));
       });
-  for (const auto& [host, answer] : round.answers) take(answer.entries);
-  if (suffices(round)) {
-    memory.complete = true;
-    memory.lease_end = began + client::kTokenLease;
+  for (const auto& [host, answer] : round.answers) {
+    if (!answer.entries.empty()) take(answer.entries);
   }
-  memory.next_comparison = now() + kPause;
+  const std::string of_no_tokens = client::summary_of({});
+  lock.lock();
+  // The plant has changed meanwhile, and another keeper has taken over.
+  if (memory.registrars != registrars_.names) return;
+  for (const auto& [host, answer] : round.answers) {
+    if (answer.blank || !answer.saved || answer.summary == of_no_tokens) continue;
+    if (memory.own.keepers.insert(plant_.hosts[host].name).second) memory.marks_changed = true;
+  }
+  if (!suffices(round)) return;
+  memory.count_as_complete();
+  memory.lease_end = std::max(memory.lease_end, began + client::kTokenLease);
 }
 
 void TokenKeeper::take(const client::TokenList& entries) {
   Memory& memory = *memory_;
-  if (entries.empty()) return;
   const std::scoped_lock saving(memory.saving);
-  client::TokenList changes;
-  std::string text;
-  {
-    const std::scoped_lock lock(memory.mutex);
-    changes = client::merge(memory.list, entries);
-    if (changes.empty() && memory.saved) return;
-    memory.saved = false;
-    memory.summary = client::summary_of(memory.list);
-    text = encode(TokenNews{.entries = memory.list});
+  std::unique_lock lock(memory.mutex);
+  const client::TokenList changes = client::merge(memory.list, entries);
+  if (memory.list.empty() || (changes.empty() && memory.own.saved && !memory.marks_changed)) return;
+  if (!changes.empty()) {
+    memory.own.saved = false;
+    memory.own.summary = client::summary_of(memory.list);
   }
+  memory.marks_changed = false;
+  const std::string text = encode(
+      TokenNews{.entries = memory.list, .blank = memory.own.blank, .keepers = memory.own.keepers});
+  lock.unlock();
+  bool saved = true;
   try {
     replace_file(memory.file, text, os::sync_file);
     os::sync_folder(memory.file.parent_path());
-    memory.saved = true;
   } catch (const std::system_error&) {
-    memory.saved = false;
+    saved = false;
   }
+  lock.lock();
+  memory.own.saved = saved;
+  lock.unlock();
   record(changes);
 }
 
@@ -180,51 +215,53 @@ void TokenKeeper::record(const client::TokenList& changes) {
   audit_.record_done(calls);
 }
 
-client::Reply TokenKeeper::exchange(std::string_view body) {
+client::Reply TokenKeeper::exchange(std::string_view body, bool may_change) {
   const std::optional<TokenNews> news = client::decode_token_news(body);
   if (!news) throw InputError("the body is not a list of tokens");
-  take(news->entries);
-  if (news->complete) memory_->complete = true;
+  if (!may_change && (news->complete || !news->entries.empty())) {
+    return {.result = client::Result::denied, .message = "that token has been replaced"};
+  }
+  if (!news->entries.empty()) take(news->entries);
   const std::scoped_lock lock(memory_->mutex);
-  TokenNews own{
-      .summary = memory_->summary, .complete = memory_->complete, .saved = memory_->saved};
+  if (news->complete) memory_->count_as_complete();
+  TokenNews own = memory_->own;
   if (news->summary != own.summary) own.entries = memory_->list;
-  if (!memory_->list.empty() || news->summary != own.summary) catch_up();
   return {.result = client::Result::done, .values = {encode(own)}};
 }
 
-void TokenKeeper::catch_up() {
-  if (memory_->complete || !registrars_.include(host_)) return;
-  std::call_once(started_, [this] {
-    catcher_ = std::jthread([this](const std::stop_token& stop) {
-      std::mutex mutex;
-      std::condition_variable_any never;
-      for (Duration pause = kPause; !stop.stop_requested();) {
-        {
-          const std::scoped_lock lock(memory_->comparing);
-          if (!memory_->complete) compare(stop);
-        }
-        if (memory_->complete) return;
-        std::unique_lock lock(mutex);
-        never.wait_for(lock, stop, pause, [] { return false; });
-        pause = std::min(pause + kPause, kLongestPause);
-      }
-    });
-  });
+void TokenKeeper::keep_up(const std::stop_token& stop) {
+  std::condition_variable_any never;
+  for (Duration retry = kPause; !stop.stop_requested();) {
+    try {
+      compare(true, stop);
+      // Saves what is left to save.
+      if (!stop.stop_requested()) take({});
+    } catch (const std::runtime_error&) {
+      // Such as for want of descriptors. The next turn tries again.
+    }
+    const Instant ended = now();
+    std::unique_lock lock(memory_->mutex);
+    const auto pause = [&] {
+      if (!memory_->own.complete) return retry;
+      return memory_->list.empty() ? kIdlePause : kRoutinePause;
+    };
+    while (!stop.stop_requested() && now() < ended + pause()) {
+      never.wait_for(lock, stop, kPause, [] { return false; });
+    }
+    retry = std::min(retry + kPause, kLongestPause);
+  }
 }
 
 std::string TokenKeeper::alarm() const {
-  if (!memory_->saved && memory_->saving.try_lock()) {
-    const std::scoped_lock saving(std::adopt_lock, memory_->saving);
-    if (!memory_->saved) return "its list of tokens cannot be written";
-  }
+  const std::unique_lock saving(memory_->saving, std::try_to_lock);
   const std::scoped_lock lock(memory_->mutex);
-  if (memory_->complete || memory_->list.empty() || !registrars_.include(host_) ||
-      now() < memory_->started + kTimeToCatchUp) {
+  if (saving && !memory_->own.saved) return "its list of tokens cannot be written";
+  if (memory_->own.complete || memory_->list.empty() || !registrars_.include(host_) ||
+      now() < memory_->behind_since + kTimeToCatchUp) {
     return "";
   }
-  return "it takes no named token, since too few hosts have answered since it started. Start "
-         "them, or see `vplc token PLANT trust`";
+  return "it takes no named token, since too few hosts that are sure of the list have answered. "
+         "Start those that are down, or see `vplc token PLANT trust`";
 }
 
 }  // namespace vplc::api

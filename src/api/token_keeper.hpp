@@ -10,7 +10,7 @@
 
 namespace vplc::api {
 
-/// Thread-safe. A plant with no named tokens costs it no thread, file or call.
+/// Thread-safe. A plant with no named tokens costs it no file.
 class TokenKeeper {
  public:
   /// What outlasts a change of the plant.
@@ -29,8 +29,8 @@ class TokenKeeper {
 
   /// May wait for other hosts, for less than a second.
   Verdict look_up(std::string_view token);
-  /// The answer to Verb::tokens. Throws InputError.
-  client::Reply exchange(std::string_view body);
+  /// The answer to Verb::tokens. Unless `may_change`, it only compares. Throws InputError.
+  client::Reply exchange(std::string_view body, bool may_change = true);
 
   [[nodiscard]] const std::shared_ptr<Memory>& memory() const { return memory_; }
   /// Empty if there is none.
@@ -39,11 +39,12 @@ class TokenKeeper {
  private:
   [[nodiscard]] Duration lease_left() const;
   void renew_if_due();
-  void compare(const std::stop_token& stop = {});
+  /// With `hear_all`, it goes on listening once it has heard enough.
+  void compare(bool hear_all, const std::stop_token& stop = {});
   void take(const client::TokenList& entries);
   void record(const client::TokenList& changes);
-  /// In the background, so that a registrar counts for others by the time that one of them fails.
-  void catch_up();
+  /// In the background, so that a registrar has the list by the time that another loses its own.
+  void keep_up(const std::stop_token& stop);
 
   const plant::Plant& plant_;
   std::uint32_t host_;
@@ -52,8 +53,7 @@ class TokenKeeper {
   client::Credentials credentials_;
   std::shared_ptr<Memory> memory_;
   std::atomic<std::ptrdiff_t> waiting_ = 0;
-  std::once_flag started_;
-  std::jthread catcher_;
+  std::jthread background_;
 };
 
 }  // namespace vplc::api

@@ -4,7 +4,11 @@
 #include <set>
 #include <thread>
 
+#include "base/error.hpp"
 #include "cli/session.hpp"
+#include "deploy/archive.hpp"
+#include "deploy/layout.hpp"
+#include "deploy/rollout.hpp"
 #include "plant/host_keys.hpp"
 
 namespace vplc::cli {
@@ -16,7 +20,7 @@ using plant::KeyStep;
 constexpr Duration kLookEvery = 250ms;
 /// Processes that share this keys folder have taken up a step by then.
 constexpr Duration kExplainAfter = 3s;
-/// With three periods more, couplers that have not used the old key for so long have the new one.
+/// With three periods more, couplers that have not used the old key for so long have ceased to.
 constexpr Duration kQuiet = 1s;
 
 std::string plant_file;
@@ -30,62 +34,114 @@ bool has_step(const client::HostReport& report, const plant::HostKeys& keys) {
          (keys.step == KeyStep::settled || report.spare_key_id == plant::key_id(keys.spare.hosts));
 }
 
-/// Couplers that say nothing have shown no key.
-std::string unheard(const plant::Plant& plant, const client::PlantStatus& status) {
-  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
-    const client::ControllerStatus& seen = status.controllers[index];
-    const plant::Controller& controller = plant.controllers[index];
-    if (controller.io.couplers.empty() || (seen.primary && seen.silent_couplers.empty())) continue;
-    return fmt::format(
-        "not all couplers of {} are heard. If they will have their new key, give --force",
-        controller.name);
-  }
-  return "";
+/// Until the first deploy only the hosts know what runs, since the file may have been edited.
+plant::Plant plant_of_hosts() {
+  plant::Plant own = deploy::read_own(plant_file, plant::every_controller).plant;
+  if (deploy::archive_of(own)->newest() > 0) return deploy::in_effect(own, plant::every_controller);
+  const auto text = deploy::running_description(own, plant::Access::read_only);
+  return text ? deploy::read_beside(own, *text, plant::every_controller) : own;
 }
 
-/// What is still to be done before the next step. Empty if nothing is.
-std::string awaited(const plant::Plant& plant, const plant::HostKeys& keys) {
-  const client::PlantStatus status = client::Client(plant, plant::Access::read_only).status();
+/// Nothing would watch the couplers of any other.
+bool has_only_known_controllers(const plant::Plant& plant, const client::HostReport& report) {
+  return std::ranges::all_of(report.seats, [&](const client::SeatReport& seat) {
+    return std::ranges::count(plant.controllers, seat.status.controller, &plant::Controller::id) >
+           0;
+  });
+}
+
+/// Nothing if no host knows.
+std::optional<Duration> old_key_age(const client::PlantStatus& status, std::uint32_t controller) {
+  std::optional<Duration> least;
+  for (const std::optional<client::HostReport>& report : status.hosts) {
+    if (!report || !report->old_key_ms.contains(controller)) continue;
+    least = std::min<Duration>(least.value_or(Duration::max()),
+                               report->old_key_ms.at(controller) * 1ms);
+  }
+  return least;
+}
+
+/// Silence proves nothing. But a coupler that is not silent was heard within its watchdog time, so
+/// if the old key was not heard for longer, it has sent with the new one. `before` is an earlier
+/// look, which shows that scans have judged the couplers since.
+std::string awaited_of_couplers(const plant::Plant& plant, const client::PlantStatus& status,
+                                const client::PlantStatus* before) {
+  std::set<std::string> fields;
+  std::string unheard;
+  std::string unproven;
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    const plant::Controller& controller = plant.controllers[index];
+    if (controller.io.couplers.empty()) continue;
+    const client::ControllerStatus& seen = status.controllers[index];
+    const std::optional<Duration> age = old_key_age(status, controller.id);
+    const Duration quiet = kQuiet + 3 * controller.period;
+    const Duration watchdog =
+        std::ranges::max_element(controller.io.couplers, {}, &CouplerMap::watchdog)->watchdog;
+    const bool scans = before == nullptr || seen.cycle != before->controllers[index].cycle;
+    if (age && *age < quiet) {
+      fields.insert(plant::field_key_file("", plant.fields[controller.field].name));
+    } else if (!force && (!age || !seen.primary || !seen.silent_couplers.empty() || !scans)) {
+      unheard = controller.name;
+    } else if (age && *age < quiet + watchdog) {
+      unproven = controller.name;
+    }
+  }
+  if (!fields.empty()) {
+    return fmt::format("couplers still use the old key. Copy each to its field: {}",
+                       fmt::join(fields, ", "));
+  }
+  if (!unheard.empty()) {
+    return fmt::format(
+        "not all couplers of {} are heard. If they will have their new key, give --force", unheard);
+  }
+  if (unproven.empty()) return "";
+  return fmt::format("the couplers of {} must be heard without the old key for their watchdog time",
+                     unproven);
+}
+
+std::string awaited_of_hosts(const plant::Plant& plant, const plant::HostKeys& keys,
+                             const client::PlantStatus& status) {
   std::vector<std::string> silent;
   std::vector<std::string> behind;
-  std::set<std::string> fields;
   for (std::size_t host = 0; host < plant.hosts.size(); ++host) {
     const std::optional<client::HostReport>& report = status.hosts[host];
-    if (!report || !has_step(*report, keys)) {
-      (report ? behind : silent).push_back(plant.hosts[host].name);
-      continue;
+    if (report && !has_only_known_controllers(plant, *report)) {
+      return plant.hosts[host].name +
+             " runs a controller that the description lacks. Finish the deploy, or give all hosts "
+             "the same description";
     }
-    for (const plant::Controller& controller : plant.controllers) {
-      const auto age = report->old_key_ms.find(controller.id);
-      if (age != report->old_key_ms.end() && age->second * 1ms < kQuiet + 3 * controller.period) {
-        fields.insert(plant::field_key_file("", plant.fields[controller.field].name));
-      }
-    }
+    if (report && has_step(*report, keys)) continue;
+    (report ? behind : silent).push_back(plant.hosts[host].name);
   }
   if (!silent.empty() && (!force || silent.size() == plant.hosts.size())) {
     return fmt::format("no answer from {}", fmt::join(silent, ", "));
   }
-  if (!behind.empty()) return fmt::format("copy host.key to {}", fmt::join(behind, ", "));
-  if (fields.empty()) {
-    const bool fields_change =
-        keys.step == KeyStep::fields && keys.own.couplers != keys.spare.couplers;
-    return fields_change && !force ? unheard(plant, status) : "";
-  }
-  return fmt::format("couplers still use the old key. Copy each to its field: {}",
-                     fmt::join(fields, ", "));
+  return behind.empty() ? "" : fmt::format("copy host.key to {}", fmt::join(behind, ", "));
+}
+
+/// What is still to be done before the next step. Empty if nothing is.
+std::string awaited(const plant::Plant& plant, const plant::HostKeys& keys) {
+  const client::Client client(plant, plant::Access::read_only);
+  const client::PlantStatus first = client.status();
+  std::string lacking = awaited_of_hosts(plant, keys, first);
+  const bool couplers_change =
+      keys.step == KeyStep::fields && keys.own.couplers != keys.spare.couplers;
+  if (!lacking.empty() || !couplers_change) return lacking;
+  lacking = awaited_of_couplers(plant, first, nullptr);
+  if (!lacking.empty()) return lacking;
+  // Just after a stall of their machines, hosts have not heard the old key for a while either.
+  const Duration longest_period =
+      std::ranges::max_element(plant.controllers, {}, &plant::Controller::period)->period;
+  std::this_thread::sleep_for(kQuiet + longest_period);
+  const client::PlantStatus second = client.status();
+  lacking = awaited_of_hosts(plant, keys, second);
+  return lacking.empty() ? awaited_of_couplers(plant, second, &first) : lacking;
 }
 
 void await(const plant::Plant& plant, const plant::HostKeys& keys) {
   const Instant began = Instant::clock::now();
   std::string said;
-  const auto look = [&] {
-    std::string lacking = awaited(plant, keys);
-    if (!lacking.empty() || keys.step != KeyStep::fields) return lacking;
-    // Just after a stall of their machines, hosts have not heard the old key for a while either.
-    std::this_thread::sleep_for(kQuiet);
-    return awaited(plant, keys);
-  };
-  for (std::string lacking; !(lacking = look()).empty();) {
+  for (std::string lacking; !(lacking = awaited(plant, keys)).empty();) {
     const Duration waited = Instant::clock::now() - began;
     if (waited > timeout) {
       throw std::runtime_error(lacking + ". The plant runs on as it is. Repeat this to go on");
@@ -97,27 +153,64 @@ void await(const plant::Plant& plant, const plant::HostKeys& keys) {
   }
 }
 
-int run() {
+/// The last step's host.key is like any other, so a file beside it says that the step is not done.
+std::filesystem::path unfinished_mark(const std::filesystem::path& folder) {
+  return folder / "rekey.unfinished";
+}
+
+bool is_under_way(const std::filesystem::path& folder, const plant::HostKeys& keys) {
+  return keys.step != KeyStep::settled ||
+         (exists(unfinished_mark(folder)) &&
+          plant::read_secret(unfinished_mark(folder)) == plant::key_id(keys.own.hosts));
+}
+
+/// From the step of `keys` to the end. Returns the keys that are then in use.
+plant::HostKeys go_through(const std::filesystem::path& folder, plant::HostKeys keys) {
   // In the order of KeyStep.
   constexpr std::array kDoing{"4 of 4: hosts and fields drop the old key",
                               "1 of 4: hosts learn the new key", "2 of 4: fields go over to it",
                               "3 of 4: hosts go over to it"};
-  const plant::Plant first = running_plant(plant_file, plant::every_controller);
-  const std::filesystem::path& folder = first.keys_folder;
-  plant::HostKeys keys = plant::read_host_keys(folder);
-  if (keys.step == KeyStep::settled) {
-    await(first, keys);
-    keys = keys.begun(hosts_only);
-  }
   for (;; keys = keys.next()) {
     fmt::print("Step {}\n", kDoing[static_cast<std::size_t>(keys.step)]);
     std::fflush(stdout);
     // A step may take long enough for a deploy to add controllers.
-    const plant::Plant plant = running_plant(plant_file, plant::every_controller);
+    const plant::Plant plant = plant_of_hosts();
+    const bool is_last = keys.step == KeyStep::settled;
+    if (is_last) plant::write_secret(unfinished_mark(folder), plant::key_id(keys.own.hosts));
     plant::write_host_keys(folder, keys);
     plant::create_keys(plant);
     await(plant, keys);
-    if (keys.step == KeyStep::settled) break;
+    if (is_last) break;
+  }
+  std::filesystem::remove(unfinished_mark(folder));
+  return keys;
+}
+
+int run() {
+  const plant::Plant first = plant_of_hosts();
+  const std::filesystem::path& folder = first.keys_folder;
+  plant::HostKeys keys = plant::read_host_keys(folder);
+  const bool resumed = is_under_way(folder, keys);
+  if (resumed && hosts_only && keys.own.couplers != keys.spare.couplers) {
+    if (keys.step != KeyStep::announced) {
+      throw InputError(
+          "the couplers' keys are being replaced, and a field may have its new one. Finish that "
+          "without --hosts-only");
+    }
+    // No field has been given a new key yet.
+    keys.spare.couplers = keys.own.couplers;
+  }
+  if (resumed) {
+    keys = go_through(folder, keys);
+  } else {
+    await(first, keys);
+  }
+  const bool couplers_left = !hosts_only && keys.own.couplers != keys.own.hosts;
+  if (resumed && couplers_left) fmt::print("That kept the couplers' keys, so it begins again\n");
+  if (!resumed || couplers_left) {
+    keys = go_through(folder, keys.begun(hosts_only));
+  } else {
+    fmt::print("That ended a replacement that was begun earlier. For a newer key, repeat this\n");
   }
   fmt::print("Hosts have the key {}\n", plant::key_id(keys.own.hosts));
   if (keys.own.couplers == keys.own.hosts) {

@@ -54,6 +54,9 @@ class Register {
     return round_.count(registrars_) >= registrars_.to_save();
   }
 
+  /// Whether any round so far has shown that `list` lacks no token that the plant has.
+  [[nodiscard]] bool is_whole() const { return is_whole_; }
+
   [[nodiscard]] std::string failures() const {
     std::vector<std::string> each;
     for (const auto& [host, why] : round_.failures) {
@@ -87,21 +90,33 @@ class Register {
     round_ =
         client::tell_hosts(plant_, credentials_, all, news, kRoundTimeout, [&](const auto& so_far) {
           const Instant now = Instant::clock::now();
-          if (so_far.count(registrars_) >= registrars_.to_save())
+          if (so_far.count(registrars_) >= registrars_.to_save() &&
+              (is_whole_ || shows_all(so_far)))
             give_up_at = std::min(give_up_at, now + kTimeForTheRest);
           return now >= give_up_at;
         });
     for (const auto& [host, answer] : round_.answers) merge(list, answer.entries);
+    is_whole_ = is_whole_ || shows_all(round_);
+  }
+
+  [[nodiscard]] bool shows_all(const client::TokenRound& round) const {
+    return round.count(registrars_) == registrars_.hosts.size() ||
+           round.is_conclusive(plant_, registrars_);
   }
 
   const plant::Plant& plant_;
   client::Registrars registrars_;
   client::Credentials credentials_;
   client::TokenRound round_;
+  bool is_whole_ = false;
 };
 
 bool is_held(const client::TokenList::value_type& each) {
   return each.second.grant.holder == holder;
+}
+
+bool is_held_and_good(const client::TokenList::value_type& each) {
+  return is_held(each) && !each.second.revoked;
 }
 
 client::TokenList held_in(client::TokenList list) {
@@ -141,8 +156,7 @@ void issue(const plant::Plant& plant) {
   if (!hosts.most_answered()) {
     throw std::runtime_error("most hosts must answer, and these do not: " + hosts.failures());
   }
-  if (std::ranges::any_of(hosts.list,
-                          [](const auto& each) { return is_held(each) && !each.second.revoked; })) {
+  if (std::ranges::any_of(hosts.list, is_held_and_good)) {
     throw std::runtime_error(holder + " has a token. Revoke that first");
   }
   const std::string token = client::new_token();
@@ -163,18 +177,27 @@ void issue(const plant::Plant& plant) {
 void revoke(const plant::Plant& plant) {
   Register hosts(plant);
   if (std::ranges::none_of(hosts.list, is_held)) {
-    if (hosts.most_answered()) throw InputError(holder + " has no token");
+    if (hosts.is_whole()) throw InputError(holder + " has no token");
     throw std::runtime_error(
         fmt::format("no host that answers knows {}. Not asked: {}", holder, hosts.failures()));
   }
-  for (auto& each : hosts.list) {
-    if (is_held(each) && !each.second.revoked) each.second.revoked = signed_now();
+  // A host that answers only now may know of a token that the others did not.
+  for (bool more = true; more; more = std::ranges::any_of(hosts.list, is_held_and_good)) {
+    for (auto& each : hosts.list) {
+      if (is_held_and_good(each)) each.second.revoked = signed_now();
+    }
+    if (!hosts.spread(held_in(hosts.list))) {
+      throw std::runtime_error(fmt::format(
+          "the hosts that answered refuse the token from now on, but they are too few to speak "
+          "for the plant. Repeat this when more are back: {}",
+          hosts.failures()));
+    }
   }
-  if (!hosts.spread(held_in(hosts.list))) {
+  if (!hosts.is_whole()) {
     throw std::runtime_error(fmt::format(
-        "the hosts that answered refuse the token from now on, but they are too few to speak for "
-        "the plant. Repeat this when more are back: {}",
-        hosts.failures()));
+        "every token of {} that the answering hosts know is revoked. But they have not caught up, "
+        "so there may be another. Repeat this when more are back: {}",
+        holder, hosts.failures()));
   }
   fmt::print("No host takes the token of {} any more\n", holder);
 }
@@ -190,7 +213,7 @@ void list(const plant::Plant& plant) {
   std::ranges::sort(rows);
   rows.insert(rows.begin(), {"HOLDER", "ISSUED", "REVOKED", "MAY"});
   print_table(rows);
-  if (!hosts.most_answered()) {
+  if (!hosts.is_whole()) {
     throw std::runtime_error("the list may be incomplete without " + hosts.failures());
   }
 }

@@ -151,10 +151,9 @@ std::string encode(const TokenNews& news) {
                                    {"issued", describe(entry.issued)}};
     if (entry.revoked) json["revoked"] = describe(*entry.revoked);
   }
-  return Json{{"summary", news.summary},
-              {"tokens", std::move(tokens)},
-              {"complete", news.complete},
-              {"saved", news.saved}}
+  return Json{{"summary", news.summary}, {"tokens", std::move(tokens)}, {"complete", news.complete},
+              {"saved", news.saved},     {"blank", news.blank},         {"keepers", news.keepers},
+              {"former", news.former}}
       .dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -163,7 +162,10 @@ std::optional<TokenNews> decode_token_news(std::string_view text) {
     const Json json = Json::parse(text);
     TokenNews news{.summary = json.value("summary", ""),
                    .complete = json.value("complete", false),
-                   .saved = json.value("saved", false)};
+                   .saved = json.value("saved", false),
+                   .blank = json.value("blank", false),
+                   .keepers = json.value("keepers", std::set<std::string>()),
+                   .former = json.value("former", std::set<std::string>())};
     for (const auto& [digest, each] : json.at("tokens").items()) {
       TokenEntry& entry = news.entries[digest];
       entry.grant = {each.at("holder"), each.at("writes"), each.at("operates"), each.at("deploys")};

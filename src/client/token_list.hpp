@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -70,6 +71,12 @@ struct TokenNews {
   bool complete = false;
   /// From a host: its disk has the list.
   bool saved = false;
+  /// From a host: it has found no list on its disk, and has not caught up since.
+  bool blank = false;
+  /// From a host: those that it has seen with a list on their disks. If one is blank, it lost that.
+  std::set<std::string> keepers;
+  /// From a host that had caught up when the registrars changed, and has not since: the old ones.
+  std::set<std::string> former;
 };
 
 std::string encode(const TokenNews& news);

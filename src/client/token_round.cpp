@@ -26,6 +26,32 @@ void take(TokenRound& round, const Answer& answer) {
   }
 }
 
+/// Registrars that have had the list, and have lost it with their disks.
+std::size_t count_emptied(const TokenRound& round, const plant::Plant& plant,
+                          const Registrars& registrars) {
+  std::set<std::string> keepers;
+  for (const auto& [host, news] : round.answers) {
+    keepers.insert(news.keepers.begin(), news.keepers.end());
+  }
+  return std::ranges::count_if(round.answers, [&](const auto& each) {
+    return registrars.include(each.first) && each.second.blank &&
+           keepers.contains(plant.hosts[each.first].name);
+  });
+}
+
+/// Whether enough hosts have run since they caught up with these `former` registrars. They must
+/// speak for those as well as for the present ones.
+bool spans_change(const TokenRound& round, const Registrars& former, const Registrars& present) {
+  const auto speaks_for = [&](const Registrars& among) {
+    const std::size_t unbroken = std::ranges::count_if(round.answers, [&](const auto& each) {
+      return among.include(each.first) &&
+             (each.second.complete || each.second.former == former.names);
+    });
+    return unbroken >= among.to_ask();
+  };
+  return speaks_for(former) && speaks_for(present);
+}
+
 }  // namespace
 
 Registrars::Registrars(const plant::Plant& plant) {
@@ -38,7 +64,16 @@ Registrars::Registrars(const plant::Plant& plant) {
   for (const auto& [name, host] : by_name)
     by_turn.emplace(seen_in_rack[plant.hosts[host].rack]++, host);
   for (const auto& [turn, host] : by_turn) {
-    if (hosts.size() < kMostRegistrars) hosts.push_back(host);
+    if (hosts.size() == kMostRegistrars) break;
+    hosts.push_back(host);
+    names.insert(plant.hosts[host].name);
+  }
+}
+
+Registrars::Registrars(const plant::Plant& plant, std::set<std::string> earlier)
+    : names(std::move(earlier)) {
+  for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
+    if (names.contains(plant.hosts[host].name)) hosts.push_back(host);
   }
 }
 
@@ -50,6 +85,18 @@ std::size_t TokenRound::count(const Registrars& among, bool TokenNews::*flag) co
   return std::ranges::count_if(answers, [&](const auto& each) {
     return among.include(each.first) && (flag == nullptr || each.second.*flag);
   });
+}
+
+bool TokenRound::is_conclusive(const plant::Plant& plant, const Registrars& registrars) const {
+  const std::size_t quorum = registrars.to_ask();
+  if (count(registrars, &TokenNews::complete) >= quorum) return true;
+  for (const auto& [host, news] : answers) {
+    if (!news.former.empty() && spans_change(*this, {plant, news.former}, registrars)) return true;
+  }
+  // A host that has not caught up may have lost what it once confirmed, so one more is needed.
+  const std::size_t heard = count(registrars);
+  return heard >= std::min(quorum + 1, registrars.hosts.size()) &&
+         heard - count_emptied(*this, plant, registrars) >= quorum;
 }
 
 TokenRound tell_hosts(const plant::Plant& plant, const Credentials& credentials,

@@ -16,14 +16,17 @@ inline constexpr Duration kTokenLease = std::chrono::seconds(2);
 /// the same in a plant of any size.
 struct Registrars {
   explicit Registrars(const plant::Plant& plant);
+  /// Those of an earlier description. Only the ones that `plant` still has are among `hosts`.
+  Registrars(const plant::Plant& plant, std::set<std::string> earlier);
 
   [[nodiscard]] bool include(std::uint32_t host) const;
   /// A change counts once so many have saved it.
-  [[nodiscard]] std::size_t to_save() const { return hosts.size() / 2 + 1; }
+  [[nodiscard]] std::size_t to_save() const { return names.size() / 2 + 1; }
   /// Any so many include one of those.
-  [[nodiscard]] std::size_t to_ask() const { return hosts.size() - to_save() + 1; }
+  [[nodiscard]] std::size_t to_ask() const { return names.size() - to_save() + 1; }
 
   std::vector<std::uint32_t> hosts;
+  std::set<std::string> names;
 };
 
 struct TokenRound {
@@ -34,6 +37,8 @@ struct TokenRound {
 
   /// With no `flag`, all of them that answered.
   [[nodiscard]] std::size_t count(const Registrars& among, bool TokenNews::*flag = nullptr) const;
+  /// Whether the answers between them hold every change that has counted.
+  [[nodiscard]] bool is_conclusive(const plant::Plant& plant, const Registrars& registrars) const;
 };
 
 /// Tells those hosts, and waits until all have answered, `enough` says so, or `timeout`.

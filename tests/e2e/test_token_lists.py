@@ -1,0 +1,94 @@
+"""The hosts' lists of named tokens, through new disks, replaced hosts and hosts that are behind."""
+
+import shutil
+import signal
+
+from test_access import HOSTS, TokenCase
+
+
+class ListCase(TokenCase):
+    def setUp(self):
+        super().setUp()
+        self.up()
+
+    def list_of(self, host):
+        file = self.folder / "data" / host / "tokens.json"
+        return file.read_text() if file.exists() else ""
+
+    def kill(self, *hosts):
+        for host in hosts:
+            self.signal_host(host, signal.SIGKILL)
+        self.wait_for(lambda: not any(self.call(host, "") for host in hosts), "their end")
+
+    def bring_back(self, *hosts, empty=False):
+        for host in hosts:
+            if empty:
+                shutil.rmtree(self.folder / "data" / host)
+            self.start("host", self.plant, host)
+        for host in hosts:
+            self.wait_for_answer(host, "", 401)
+
+    def revoke(self, holder, statuses=(0,)):
+        return self.run_vplc("token", self.plant, "revoke", holder, statuses=statuses)
+
+
+class NewDisksTest(ListCase):
+    def test_disks_are_replaced_in_turn_while_no_token_is_used(self):
+        leaver, stayer = self.issue("leaver"), self.issue("stayer")
+        self.signal_host("host3", signal.SIGSTOP)
+        self.revoke("leaver")
+        self.signal_host("host3", signal.SIGCONT)
+        for host in HOSTS:
+            self.kill(host)
+            self.bring_back(host, empty=True)
+            self.wait_for(lambda: '"blank":false' in self.list_of(host), "it to fetch the list")
+        for host in HOSTS:
+            self.refuses(host, leaver)
+            self.wait_for_answer(host, stayer, 200)
+
+    def test_a_host_that_missed_it_does_not_teach_two_empty_ones(self):
+        leaver = self.issue("leaver")
+        self.wait_for(lambda: '["host1","host2"]' in self.list_of("host3"), "a comparison")
+        self.kill("host3")
+        self.revoke("leaver")
+        self.kill("host1", "host2")
+        self.bring_back("host1", "host2", empty=True)
+        self.bring_back("host3")
+        for host in HOSTS:
+            self.wait_for(lambda: "leaver" in self.list_of(host), "the old list")
+            self.refuses(host, leaver, 503)
+        self.revoke("leaver")
+        self.run_vplc("token", self.plant, "trust")
+        self.wait_for_answer("host1", self.issue("stayer"), 200)
+        self.refuses("host1", leaver)
+
+    def test_revoke_fails_while_the_holder_may_have_an_unseen_token(self):
+        self.issue("anna")
+        self.revoke("anna")
+        self.kill("host3")
+        (self.folder / "anna").unlink()
+        second = self.issue("anna")
+        self.kill("host1", "host2")
+        self.bring_back("host1", empty=True)
+        self.bring_back("host3")
+        self.assertIn("there may be another", self.revoke("anna", statuses=(1,)).stderr)
+        self.bring_back("host2")
+        self.revoke("anna")
+        for host in HOSTS:
+            self.refuses(host, second)
+
+
+class ReplacedHostTest(ListCase):
+    def test_tokens_work_before_the_new_host_is_up(self):
+        token = self.issue("anna")
+        for host in HOSTS:
+            self.wait_for_answer(host, token, 200)
+        self.run_vplc("drain", self.plant, "host3")
+        self.rewrite_plant(
+            self.plant.read_text().replace("host3", "host4").replace(".3:4100", ".4:4100")
+        )
+        self.run_vplc("deploy", self.plant)
+        # It ends only if the hosts that are left vouch for their lists again.
+        later = self.issue("bert")
+        for host in ("host1", "host2"):
+            self.wait_for_answer(host, later, 200)
