@@ -172,10 +172,7 @@ TEST_F(ClientTest, AHostThatIsFrozenBeforehandIsSentNoChange) {
   freeze(0);
   EXPECT_EQ(client_.write(kMixer, "Target", "9", "mine", 500ms).result,
             client::Result::unavailable);
-  const os::Descriptor waiting(accept(frozen_.front().get(), nullptr, nullptr));
-  std::string received(4096, 0);
-  received.resize(os::checked(recv(waiting.get(), received.data(), received.size(), 0), "recv"));
-  EXPECT_THAT(received,
+  EXPECT_THAT(next_call_to_frozen().second,
               testing::AllOf(testing::StartsWith("GET "), testing::Not(HasSubstr("PUT"))));
 }
 

@@ -31,6 +31,19 @@ class ServedPlant : public SmallPlant {
     os::checked(listen(port, SOMAXCONN), "listen");
   }
 
+  /// The next connection to the first frozen host, and what came on it. The other hosts' routine
+  /// comparisons of their lists of tokens are passed over.
+  std::pair<os::Descriptor, std::string> next_call_to_frozen() {
+    for (;;) {
+      os::Descriptor waiting(accept(frozen_.front().get(), nullptr, nullptr));
+      std::string text(4096, 0);
+      const ssize_t size = recv(waiting.get(), text.data(), text.size(), 0);
+      if (size <= 0) continue;
+      text.resize(size);
+      if (!text.starts_with("PUT /v1/hosts/a/tokens ")) return {std::move(waiting), text};
+    }
+  }
+
   /// Runs `action` with the controller to itself.
   auto with_mixer(auto&& action) {
     const std::lock_guard lock(mixer_.mutex);

@@ -111,7 +111,7 @@ class RolesTest(TokenCase):
 
         for words in (["a b"], ["x", "--write", "Speed"], ["x", "--write", "pump.Speed"]):
             self.run_vplc("token", self.plant, "issue", *words, statuses=(2,))
-        for wrong in ("line.Sped", "l*.Sped", "line.Recipe[4]", "line.Speed.Low", "*.line.Speed"):
+        for wrong in ("line.Sped", "l*.Sped", "line.Recipe[4]", "line.Speed.Low", "*.lane.Speed"):
             words = ["x", "--file", self.folder / "x", "--write", "line.*", "--write", wrong]
             done = self.run_vplc("token", self.plant, "issue", *words, statuses=(2,))
             self.assertIn(f"'{wrong}' names no tag", done.stderr)

@@ -9,7 +9,10 @@ from test_access import HOSTS, TokenCase
 class ListCase(TokenCase):
     def setUp(self):
         super().setUp()
-        self.up()
+        # Not with `vplc up`, which would start a host that a deploy adds.
+        self.start("field", self.plant, "field")
+        self.bring_back(*HOSTS)
+        self.wait_until_whole()
 
     def list_of(self, host):
         file = self.folder / "data" / host / "tokens.json"
@@ -88,7 +91,7 @@ class ReplacedHostTest(ListCase):
             self.plant.read_text().replace("host3", "host4").replace(".3:4100", ".4:4100")
         )
         self.run_vplc("deploy", self.plant)
-        # It ends only if the hosts that are left vouch for their lists again.
+        # A lease from before the deploy does not cover this one.
         later = self.issue("bert")
         for host in ("host1", "host2"):
             self.wait_for_answer(host, later, 200)
