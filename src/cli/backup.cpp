@@ -11,6 +11,7 @@
 #include "base/parallel.hpp"
 #include "cli/session.hpp"
 #include "client/limits.hpp"
+#include "deploy/archive.hpp"
 #include "deploy/plant_copy.hpp"
 #include "os/synced_file.hpp"
 #include "st/runtime/temporary_folder.hpp"
@@ -36,9 +37,11 @@ bool partial = false;
 /// A backup's name ends as a program's does, so one slip could otherwise destroy a program.
 void require_no_other_file() {
   std::string line;
-  if (std::filesystem::is_regular_file(file) && std::getline(std::ifstream(file), line) &&
-      line.find(api::kBackupHeading) == std::string::npos) {
-    throw InputError(file + " exists, and is not a backup: choose another name");
+  if (!std::filesystem::is_regular_file(file) || !std::getline(std::ifstream(file), line)) return;
+  const std::optional<std::string> owner = api::other_owner(line, "");
+  if (!owner) throw InputError(file + " exists, and is not a backup: choose another name");
+  if (*owner != controller_name) {
+    throw InputError(fmt::format("{} is a backup of {}: choose another name", file, *owner));
   }
 }
 
@@ -105,17 +108,57 @@ std::size_t for_each_controller(const Session& session, const std::vector<std::u
   return done;
 }
 
-/// It gets its name only once it is whole and on the disk, and never replaces anything.
+/// Throws unless the draft then has what the hosts run.
+deploy::PlantCopy copy_running_plant(const fs::path& draft) {
+  const plant::Plant own = deploy::read_own(plant_file, plant::seated_on({})).plant;
+  deploy::PlantCopy copy = deploy::copy_plant(plant_file, draft);
+  const client::PlantStatus status = client::Client(copy.plant, plant::Access::read_only).status();
+  const std::uint64_t newest = deploy::archive_of(own)->newest();
+  for (const std::optional<client::HostReport>& report : status.hosts) {
+    if (!report || report->revision <= newest) continue;
+    throw std::runtime_error(fmt::format(
+        "the hosts run revision {}, which is not among the revisions here", report->revision));
+  }
+  return copy;
+}
+
+/// The values come last, since a folder without them is not taken for a backup.
+void move_contents(const fs::path& draft, const fs::path& target) {
+  for (const fs::path& each : std::vector<fs::path>{fs::directory_iterator(draft), {}}) {
+    if (each.filename() != kValuesFolder) fs::rename(each, target / each.filename());
+  }
+  os::sync_folder(target);
+  fs::rename(draft / kValuesFolder, target / kValuesFolder);
+}
+
+/// It is a backup only once it is whole and on the disk, and never replaces anything.
 int back_up_all() {
   const fs::path target = fs::weakly_canonical(fs::absolute(folder) / "x").parent_path();
   if (exists(target) && !(is_directory(target) && is_empty(target))) {
     throw InputError(folder + " exists, and is not an empty folder: choose another name");
   }
-  fs::create_directories(target.parent_path());
-  const st::TemporaryFolder beside(target.parent_path());
-  const fs::path draft = beside.path() / "draft";
+  // A folder that exists may be a mount point, or the only place where this user may write.
+  const fs::path place = exists(target) ? target : target.parent_path();
+  fs::create_directories(place);
+  const st::TemporaryFolder temporary(place);
+  const fs::path draft = temporary.path() / "draft";
+  fs::create_directory(draft);
+  deploy::PlantCopy copy;
+  bool has_plant = true;
+  try {
+    copy = copy_running_plant(draft);
+  } catch (const InputError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    // The values cannot be had from anywhere else, so they are saved all the same.
+    has_plant = false;
+    fs::remove_all(draft);
+    copy = {running_plant(plant_file, plant::every_controller),
+            fmt::format("It lacks the description, the programs, and any controller that is not "
+                        "known here, because {}",
+                        error.what())};
+  }
   fs::create_directories(draft / kValuesFolder);
-  deploy::PlantCopy copy = deploy::copy_plant(plant_file, draft);
   const Session session(std::move(copy.plant), plant::Access::read_only);
   const std::vector<std::uint32_t> all = session.plant.all_controllers();
   const std::size_t saved = for_each_controller(session, all, [&](std::uint32_t controller) {
@@ -128,11 +171,11 @@ int back_up_all() {
     (is_directory(each) ? os::sync_folder : os::sync_file)(each);
   }
   os::sync_folder(draft);
-  fs::rename(draft, target);
-  os::sync_folder(target.parent_path());
+  place == target ? move_contents(draft, target) : fs::rename(draft, target);
+  os::sync_folder(place);
   fmt::print("Saved {} of {} controllers in {}\n{}\nIt has no keys, so keep a copy of those too.\n",
              saved, all.size(), folder, copy.contents);
-  return saved == all.size() ? kDone : kFailed;
+  return has_plant && saved == all.size() ? kDone : kFailed;
 }
 
 int back_up() {

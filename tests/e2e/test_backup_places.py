@@ -1,0 +1,51 @@
+"""Where `vplc backup` may write, and what it does in a folder that is behind the plant."""
+
+import shutil
+
+from plant_case import PlantCase
+
+PROGRAM = "PROGRAM Line VAR RETAIN Speed : DINT := 1; END_VAR Speed := Speed; END_PROGRAM"
+
+
+class BackupPlacesTest(PlantCase):
+    def write_plant(self):
+        self.write_small_plant(PROGRAM, 'period = "100ms"\n')
+
+    def setUp(self):
+        super().setUp()
+        self.up()
+
+    def test_it_replaces_only_a_backup_of_the_same_controller(self):
+        file = self.folder / "values.st"
+        for _ in range(2):
+            self.run_vplc("backup", self.plant, "line", file)
+        for text in (
+            file.read_text().replace("of line,", "of oven,"),
+            "// Retained values of line\nVAR_GLOBAL RETAIN Recipe : INT; END_VAR\n",
+        ):
+            file.write_text(text)
+            self.run_vplc("backup", self.plant, "line", file, statuses=(2,))
+            self.assertEqual(file.read_text(), text)
+
+    def test_an_empty_folder_is_filled_and_its_parent_left_alone(self):
+        target = self.folder / "mounts/stick"
+        target.mkdir(parents=True)
+        before = (target.stat().st_ino, target.parent.stat().st_mtime_ns)
+        self.run_vplc("backup", self.plant, "--all", target)
+        self.assertEqual((target.stat().st_ino, target.parent.stat().st_mtime_ns), before)
+        self.assertEqual(list(target.glob("vplc-*")), [])
+        self.run_vplc("restore", self.plant, "--all", target)
+
+    def test_a_folder_that_is_behind_saves_the_values_and_fails(self):
+        self.run_vplc("deploy", self.plant)
+        old = self.folder / "old"
+        for name in ("keys", "revisions"):
+            shutil.copytree(self.folder / name, old / name)
+        for name in ("plant.toml", "line.st"):
+            shutil.copy(self.folder / name, old)
+        (self.folder / "line.st").write_text(PROGRAM.replace("Speed;", "Speed + 1;"))
+        self.run_vplc("deploy", self.plant)
+        target = self.folder / "backup"
+        done = self.run_vplc("backup", old / "plant.toml", "--all", target, statuses=(1,))
+        self.assertIn("the hosts run revision", done.stdout)
+        self.assertEqual([each.name for each in target.rglob("*")], ["retained-values", "line.st"])
