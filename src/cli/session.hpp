@@ -5,6 +5,7 @@
 #include "client/client.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/watch.hpp"
+#include "plant/hasty_lookups.hpp"
 
 namespace vplc::cli {
 
@@ -15,7 +16,9 @@ inline plant::Plant running_plant(const std::string& plant_file, const plant::Wa
 
 struct Session {
   Session(const std::string& plant_file, plant::Access access)
-      : Session(running_plant(plant_file, plant::seated_on({})), access) {}
+      : Session(plant::with_hasty_lookups(
+                    [&] { return running_plant(plant_file, plant::seated_on({})); }),
+                access) {}
   Session(plant::Plant described, plant::Access access)
       : plant(std::move(described)), client(plant, access) {}
 

@@ -5,13 +5,50 @@
 #include <netdb.h>
 
 #include <cstring>
+#include <future>
 #include <mutex>
 #include <set>
 
 #include "base/number.hpp"
+#include "base/parallel.hpp"
+#include "plant/hasty_lookups.hpp"
 
 namespace vplc::plant {
 namespace {
+
+constexpr Duration kHastyPatience = std::chrono::milliseconds(500);
+constexpr std::size_t kMostLookupsAtOnce = 64;
+
+enum class Haste : std::uint8_t { none, hasty, given_up };
+thread_local Haste haste = Haste::none;
+
+struct Lookup {
+  /// Of getaddrinfo.
+  int error = 0;
+  std::uint32_t ip = 0;
+};
+
+Lookup ask_system(const std::string& name) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(name.c_str(), nullptr, &hints, &found)) return {error};
+  sockaddr_in address{};
+  std::memcpy(&address, found->ai_addr, sizeof address);
+  freeaddrinfo(found);
+  return {.ip = ntohl(address.sin_addr.s_addr)};
+}
+
+Lookup ask_hastily(const std::string& name) {
+  if (haste == Haste::hasty) {
+    std::packaged_task<Lookup()> task([name] { return ask_system(name); });
+    std::future<Lookup> answer = task.get_future();
+    // The call cannot be interrupted, and touches nothing of ours.
+    std::thread(std::move(task)).detach();
+    if (answer.wait_for(kHastyPatience) == std::future_status::ready) return answer.get();
+    haste = Haste::given_up;
+  }
+  return {EAI_AGAIN};
+}
 
 bool is_numeric(const std::string& machine) {
   return machine.find_first_not_of("0123456789.") == std::string::npos;
@@ -34,9 +71,7 @@ std::pair<std::string, std::uint16_t> machine_and_port(const Value& value) {
 }  // namespace
 
 std::optional<std::uint32_t> resolve_by_system(const std::string& name) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
-  addrinfo* found = nullptr;
-  const int error = getaddrinfo(name.c_str(), nullptr, &hints, &found);
+  const auto [error, ip] = haste == Haste::none ? ask_system(name) : ask_hastily(name);
   // A running host must not drop a live partner because a name server has failed.
   static std::mutex mutex;
   static std::map<std::string, std::uint32_t> last_known;
@@ -47,10 +82,26 @@ std::optional<std::uint32_t> resolve_by_system(const std::string& name) {
     throw std::runtime_error(fmt::format("cannot look up '{}': {}", name, gai_strerror(error)));
   }
   if (error != 0) return std::nullopt;
-  sockaddr_in address{};
-  std::memcpy(&address, found->ai_addr, sizeof address);
-  freeaddrinfo(found);
-  return last_known[name] = ntohl(address.sin_addr.s_addr);
+  return last_known[name] = ip;
+}
+
+Plant with_hasty_lookups(const std::function<Plant()>& load) {
+  struct Scope {
+    Scope() { haste = Haste::hasty; }
+    ~Scope() { haste = Haste::none; }
+  } const scope;
+  Plant plant = load();
+  if (haste != Haste::given_up) return plant;
+  std::vector<Host*> unresolved;
+  for (Host& host : plant.hosts) {
+    if (host.is_unresolved()) unresolved.push_back(&host);
+  }
+  const auto resolve = [&](std::size_t at) {
+    const auto ip = try_to_resolve(resolve_by_system, unresolved[at]->machine);
+    if (ip && is_of_one_machine(*ip)) unresolved[at]->address.ip = *ip;
+  };
+  in_parallel(unresolved.size(), resolve, kMostLookupsAtOnce);
+  return plant;
 }
 
 std::optional<std::uint32_t> try_to_resolve(const Resolver& resolve, const std::string& name) {
