@@ -10,6 +10,7 @@
 #include "base/file.hpp"
 #include "client/credentials.hpp"
 #include "client/limits.hpp"
+#include "client/revocations.hpp"
 #include "client/status.hpp"
 #include "os/clock.hpp"
 #include "os/synced_file.hpp"
@@ -51,7 +52,7 @@ struct TokenKeeper::Memory {
   void count_as_complete() {
     own.complete = true;
     own.former.clear();
-    if (std::exchange(own.blank, false)) marks_changed = true;
+    if (std::exchange(own.blank, false)) file_is_behind = true;
   }
 
   const std::filesystem::path file;
@@ -65,8 +66,8 @@ struct TokenKeeper::Memory {
   client::TokenList list;
   /// What it says of itself, without the entries.
   TokenNews own{.saved = true, .blank = true};
-  /// The file lacks a change of `own.blank` or `own.keepers`.
-  bool marks_changed = false;
+  /// The file lacks a change that no caller waits for, such as one of `own.keepers`.
+  bool file_is_behind = false;
   std::set<std::string> registrars;
   Instant behind_since;
   Instant lease_end = Instant::min();
@@ -83,6 +84,11 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
                      : std::make_shared<Memory>(plant.hosts[host].data_folder / "tokens.json")) {
   const std::scoped_lock lock(memory_->mutex);
   TokenNews& own = memory_->own;
+  // No other host could tell it that its disk is an old one.
+  if (plant.hosts.size() == 1 && !merge(memory_->list, client::read_revocations(plant)).empty()) {
+    own.summary = client::summary_of(memory_->list);
+    memory_->file_is_behind = true;
+  }
   // Most of the old registrars need not be most of the new.
   if (memory_->registrars != registrars_.names) {
     own.former = std::exchange(memory_->registrars, registrars_.names);
@@ -92,7 +98,7 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
   const auto has_left = [&](const std::string& name) {
     return std::ranges::count(plant.hosts, name, &plant::Host::name) == 0;
   };
-  if (std::erase_if(own.keepers, has_left) > 0) memory_->marks_changed = true;
+  if (std::erase_if(own.keepers, has_left) > 0) memory_->file_is_behind = true;
   if (registrars_.include(host)) {
     background_ = std::jthread([this](const std::stop_token& stop) { keep_up(stop); });
   }
@@ -165,7 +171,7 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
   if (memory.registrars != registrars_.names) return;
   for (const auto& [host, answer] : round.answers) {
     if (answer.blank || !answer.saved || answer.summary == of_no_tokens) continue;
-    if (memory.own.keepers.insert(plant_.hosts[host].name).second) memory.marks_changed = true;
+    if (memory.own.keepers.insert(plant_.hosts[host].name).second) memory.file_is_behind = true;
   }
   if (!suffices(round)) return;
   memory.count_as_complete();
@@ -177,12 +183,13 @@ void TokenKeeper::take(const client::TokenList& entries) {
   const std::scoped_lock saving(memory.saving);
   std::unique_lock lock(memory.mutex);
   const client::TokenList changes = client::merge(memory.list, entries);
-  if (memory.list.empty() || (changes.empty() && memory.own.saved && !memory.marks_changed)) return;
+  if (memory.list.empty() || (changes.empty() && memory.own.saved && !memory.file_is_behind))
+    return;
   if (!changes.empty()) {
     memory.own.saved = false;
     memory.own.summary = client::summary_of(memory.list);
   }
-  memory.marks_changed = false;
+  memory.file_is_behind = false;
   const std::string text = encode(
       TokenNews{.entries = memory.list, .blank = memory.own.blank, .keepers = memory.own.keepers});
   lock.unlock();

@@ -10,6 +10,7 @@
 #include "cli/table.hpp"
 #include "client/credentials.hpp"
 #include "client/limits.hpp"
+#include "client/revocations.hpp"
 #include "client/token_round.hpp"
 #include "os/clock.hpp"
 
@@ -186,7 +187,13 @@ void revoke(const plant::Plant& plant) {
     for (auto& each : hosts.list) {
       if (is_held_and_good(each)) each.second.revoked = signed_now();
     }
-    if (!hosts.spread(held_in(hosts.list))) {
+    const bool holds = hosts.spread(held_in(hosts.list));
+    try {
+      client::keep_revocations(plant, hosts.list);
+    } catch (const std::system_error& error) {
+      fmt::print(stderr, "warning: only the hosts will remember this: {}\n", error.what());
+    }
+    if (!holds) {
       throw std::runtime_error(fmt::format(
           "the hosts that answered refuse the token from now on, but they are too few to speak "
           "for the plant. Repeat this when more are back: {}",
@@ -220,6 +227,7 @@ void list(const plant::Plant& plant) {
 
 void trust(const plant::Plant& plant) {
   Register hosts(plant);
+  merge(hosts.list, client::read_revocations(plant));
   if (!hosts.spread(hosts.list, true)) {
     throw std::runtime_error("most hosts must answer, and these do not: " + hosts.failures());
   }

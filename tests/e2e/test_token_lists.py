@@ -3,6 +3,7 @@
 import shutil
 import signal
 
+from known_bug import known_bug
 from test_access import HOSTS, TokenCase
 
 
@@ -79,6 +80,62 @@ class NewDisksTest(ListCase):
         self.revoke("anna")
         for host in HOSTS:
             self.refuses(host, second)
+
+
+class TrustTest(ListCase):
+    def lose_revocation(self):
+        """Afterwards only host2 has it, and that is down."""
+        leaver = self.issue("leaver")
+        old = self.list_of("host1")
+        self.kill("host3")
+        self.revoke("leaver")
+        self.kill("host1", "host2")
+        (self.folder / "data/host1/tokens.json").write_text(old)
+        self.bring_back("host1", "host3")
+        return leaver
+
+    def test_it_keeps_what_was_revoked_from_this_machine(self):
+        leaver = self.lose_revocation()
+        self.run_vplc("token", self.plant, "trust")
+        for host in ("host1", "host3"):
+            self.refuses(host, leaver)
+
+    def test_it_keeps_what_was_revoked_from_another_machine(self):
+        leaver = self.lose_revocation()
+        (self.folder / "keys/revoked.json").unlink()
+        self.run_vplc("token", self.plant, "trust")
+        self.wait_for(lambda: self.call("host1", leaver) in (200, 401), "a verdict")
+        with known_bug("kb35-trust-revives-a-token", "200 == 200"):
+            self.refuses("host1", leaver)
+
+    def test_it_is_not_needed_after_a_restart_beside_a_dead_host(self):
+        token = self.issue("anna")
+        self.kill("host3", "host2")
+        self.bring_back("host2")
+        with known_bug("kb23-restart-beside-dead-host-stops-tokens", "200 not found in .503"):
+            self.assertIn(200, [self.call("host2", token) for _ in range(20)])
+
+
+class LoneHostTest(TokenCase):
+    def write_plant(self):
+        super().write_plant()
+        text = self.plant.read_text()
+        others = text[text.index('[[host]]\nname = "host2"') : text.index("[[controller]]")]
+        self.plant.write_text(text.replace(others, "").replace("period =", "standbys = 0\nperiod ="))
+
+    def test_an_old_disk_does_not_bring_a_token_back(self):
+        self.start("host", self.plant, "host1")
+        self.wait_for_answer("host1", "", 401)
+        leaver, stayer = self.issue("leaver"), self.issue("stayer")
+        file = self.folder / "data/host1/tokens.json"
+        old = file.read_text()
+        self.run_vplc("token", self.plant, "revoke", "leaver")
+        self.signal_host("host1", signal.SIGKILL)
+        self.wait_for(lambda: not self.processes(), "its end")
+        file.write_text(old)
+        self.start("host", self.plant, "host1")
+        self.refuses("host1", leaver)
+        self.wait_for_answer("host1", stayer, 200)
 
 
 class ReplacedHostTest(ListCase):
