@@ -30,6 +30,7 @@ class OnceTest : public ServedPlant {
     servers_[host].reset();
     others_.push_back(std::make_unique<Listener>(
         plant_, plant_.hosts[host], [this, reply](const HttpRequest& request) {
+          if (request.path.ends_with("/tokens")) return HttpResponse{.body = encode(reply)};
           ++(request.method == "GET" ? questions_elsewhere_ : changes_elsewhere_);
           return HttpResponse{.body = encode(reply)};
         }));
@@ -222,7 +223,7 @@ TEST_F(OnceTest, AServerThatClosesGivesUpTheCallsThatItRelays) {
   waiting.send(
       fmt::format("POST /v1/controllers/mixer/stop HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n",
                   caller_.token()));
-  const os::Descriptor relayed(accept(frozen_.front().get(), nullptr, nullptr));
+  const auto relayed = next_call_to_frozen();
   const Instant began = Instant::clock::now();
   servers_[3].reset();
   EXPECT_LT(Instant::clock::now() - began, client::kRelayTimeout * 3 / 4);
