@@ -67,7 +67,7 @@ class MachinesCase(PlantCase):
         return self.run_vplc("rekey", self.plant, "--timeout", "1ms", *options, statuses=statuses)
 
     def rekey_until(self, words, *options, copying=("host", "field")):
-        """Repeats it, with copies in between, until it says those words. Returns all that it said."""
+        """Repeats it, with copies in between, until it says those words. Returns all it said."""
         said = []
 
         def says_them():

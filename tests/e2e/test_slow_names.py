@@ -1,4 +1,4 @@
-"""A name server that never answers. /etc/hosts is a private one, where a FIFO makes lookups hang."""
+"""A name server that never answers: a FIFO in place of a private /etc/hosts makes lookups hang."""
 
 import os
 import subprocess

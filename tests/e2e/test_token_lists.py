@@ -120,8 +120,9 @@ class LoneHostTest(TokenCase):
     def write_plant(self):
         super().write_plant()
         text = self.plant.read_text()
-        others = text[text.index('[[host]]\nname = "host2"') : text.index("[[controller]]")]
-        self.plant.write_text(text.replace(others, "").replace("period =", "standbys = 0\nperiod ="))
+        others, controller = text.index('[[host]]\nname = "host2"'), text.index("[[controller]]")
+        text = text[:others] + text[controller:]
+        self.plant.write_text(text.replace("period =", "standbys = 0\nperiod ="))
 
     def test_an_old_disk_does_not_bring_a_token_back(self):
         self.start("host", self.plant, "host1")
