@@ -19,26 +19,35 @@ plant::Plant without(plant::Plant plant, const std::vector<bool>& out) {
   return plant;
 }
 
-std::optional<std::string> lack_of_hosts(const plant::Plant& plant, const std::vector<bool>& out,
-                                         std::uint32_t host) {
-  for (const plant::Controller& controller : plant.controllers) {
+std::optional<std::string> lack_of_hosts(const plant::Plant& plant,
+                                         const client::PlantStatus& status,
+                                         const std::vector<bool>& out, std::uint32_t host) {
+  for (const std::uint32_t index : plant.all_controllers()) {
+    const plant::Controller& controller = plant.controllers[index];
     if (std::ranges::count(controller.seats, host) == 0) continue;
     std::vector<std::string_view> absent;
     std::vector<std::string_view> closed;
+    std::vector<std::string_view> cut_off;
     for (const std::uint32_t other : controller.seats) {
       if (other == host) continue;
       if (out[other]) {
         absent.emplace_back(plant.hosts[other].name);
       } else if (has_bit(controller.closed_seats, *controller.seat_of(other))) {
         closed.emplace_back(plant.hosts[other].name);
+      } else if (has_bit(status.controllers[index].cut_off_seats, *controller.seat_of(other))) {
+        cut_off.emplace_back(plant.hosts[other].name);
       }
     }
-    const std::size_t left = controller.seats.size() - absent.size() - closed.size() - 1;
+    const std::size_t left =
+        controller.seats.size() - absent.size() - closed.size() - cut_off.size() - 1;
     // It may step down from two standbys to one.
     if (left > std::min(controller.standbys, 1U)) continue;
     return fmt::format(
-        "{} would have no {}{}{}", controller.name, left == 0 ? "host" : "standby",
+        "{} would have no {}{}{}{}", controller.name, left == 0 ? "host" : "standby",
         absent.empty() ? "" : fmt::format(", with {} down or draining", fmt::join(absent, ", ")),
+        cut_off.empty()
+            ? ""
+            : fmt::format(", with {} cut off from its couplers", fmt::join(cut_off, ", ")),
         closed.empty() ? ""
                        : fmt::format(", since an interrupted deploy has closed its seat on {}",
                                      fmt::join(closed, ", ")));
@@ -54,7 +63,7 @@ std::optional<std::string> objection_to_draining(const plant::Plant& plant,
   std::vector<bool> out;
   out.reserve(status.hosts.size());
   for (const auto& report : status.hosts) out.push_back(!report || report->draining);
-  if (auto objection = lack_of_hosts(plant, out, host)) return objection;
+  if (auto objection = lack_of_hosts(plant, status, out, host)) return objection;
 
   out[host] = false;
   const plant::Plant before = without(plant, out);

@@ -196,6 +196,15 @@ TEST_F(StatusTest, ADrainNeedsTwoOtherHostsInService) {
   EXPECT_EQ(deploy::objection_to_draining(plant_, seen_as({{}}), 3), std::nullopt);
 }
 
+TEST_F(StatusTest, AHostThatCannotReachTheCouplersHasAnAlarmAndAllowsNoDrain) {
+  const client::PlantStatus status = seen_as({{.role = Role::owner, .cut_off = 0b10}, {}, {}});
+  EXPECT_THAT(status.hosts[1].value().alarms,
+              testing::Contains(HasSubstr("cannot reach the couplers of mixer")));
+  EXPECT_THAT(deploy::objection_to_draining(plant_, status, 0),
+              Optional(HasSubstr("no standby, with b cut off from its couplers")));
+  EXPECT_EQ(deploy::objection_to_draining(plant_, status, 1), std::nullopt);
+}
+
 TEST_F(StatusTest, ADrainMustNotOverloadAnotherHost) {
   plant_.controllers[kMixer].scan_cost = std::chrono::milliseconds(12);
   plant::Controller other = plant_.controllers[kMixer];
