@@ -59,6 +59,15 @@ bool shut_down(host::Host& host) {
   return host.vacated();
 }
 
+void require_ends_stored(const host::Snapshot& last) {
+  constexpr auto kEnds = static_cast<std::size_t>(replica::Milestone::stopped_cleanly);
+  if (!last.alarms.full || last.counters.milestones[kEnds] == 0) return;
+  throw std::runtime_error(fmt::format(
+      "{} could not store the last states of the controllers that ended here: {}. Unless a standby "
+      "has them, those will need `vplc resume`, and go back to older ones",
+      host_name, last.disk_error.message()));
+}
+
 /// Only for the programs that the host has started with.
 void accept_every_loss(host::Host& host) {
   for (const replica::SeatStatus& seat : host.snapshot().seats) {
@@ -70,14 +79,22 @@ void accept_every_loss(host::Host& host) {
 std::unique_ptr<deploy::Installer> await_revision(const os::Descriptor& stop) {
   const os::BackgroundLog writer;
   std::string said;
+  const auto complain = [&](const std::exception& error) {
+    if (std::exchange(said, error.what()) == error.what()) return;
+    os::log(fmt::format("vplc: {} cannot start yet, and keeps trying: {}", host_name, said));
+  };
   do {
     try {
       return std::make_unique<deploy::Installer>(
           deploy::read_own(plant_file, plant::seated_on(host_name)), host_name, data_folder,
           revisions_folder, accept_loss);
     } catch (const deploy::ArchiveDown& error) {
-      if (std::exchange(said, error.what()) == error.what()) continue;
-      os::log(fmt::format("vplc: {} cannot start yet, and keeps trying: {}", host_name, said));
+      complain(error);
+    } catch (const std::system_error& error) {
+      // The revision's sources need room on the disk.
+      const int code = error.code().value();
+      if (code != ENOSPC && code != EDQUOT && code != EFBIG) throw;
+      complain(error);
     }
   } while (!os::asked_to_stop(stop, kTryEvery));
   return nullptr;
@@ -178,6 +195,7 @@ int run() {
   history.close(installer.dismissed() ? "was removed from the plant"
                 : vacated             ? "stopped"
                                       : "stopped while a controller still needed it");
+  require_ends_stored(host.snapshot());
   return kDone;
 }
 

@@ -42,6 +42,8 @@ class RollFromRelease(PlantCase):
         self.run_vplc("drain", self.plant, name)
         process.terminate()
         self.assertEqual(process.wait(PATIENCE_SECONDS), 0)
+        if start != self.start:  # The release cannot read this build's log.
+            (self.folder / "data" / name / "retained.log").unlink()
         process = start("host", self.plant, name, *options)
         self.upgraded = self.upgraded | {name} if start == self.start else self.upgraded - {name}
         self.wait_until_whole()

@@ -1,27 +1,13 @@
-// Disks that are empty, damaged or from another first run, and what a write needs of disks.
+// Disks that are empty, damaged or from another first run, and runs that others have replaced.
 #include <gtest/gtest-spi.h>
 
 #include "net/wire/patch.hpp"
-#include "sim/scenario.hpp"
+#include "sim/outage.hpp"
 
 namespace vplc::sim {
 namespace {
 
-using replica::Presence;
 using replica::Role;
-using replica::RunCommand;
-
-/// The power fails at the couplers too, so that they can contradict nothing.
-void cut_power(Scenario& plant) {
-  for (std::uint32_t i = 0; i < plant.shape.hosts; ++i) plant.host(i).crash();
-  plant.machine().reboot();
-}
-
-void stop_plant(Scenario& plant) {
-  plant.world.excuse_deadlines();
-  ASSERT_TRUE(plant.world.stop_cleanly());
-  plant.machine().reboot();
-}
 
 /// Hosts 1 and 2 run the controller without host 0, confirm 222, and lose power.
 void miss_a_run(Scenario& plant) {
@@ -29,7 +15,7 @@ void miss_a_run(Scenario& plant) {
   plant.host(2).start();
   ASSERT_TRUE(plant.becomes_healthy());
   ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
-  cut_power(plant);
+  black_out(plant);
 }
 
 TEST(ForgetfulDisk, ItDoesNotVouchForAnOldRunWhileAHostIsLate) {
@@ -157,7 +143,7 @@ TEST(KnownBugDiskPutBack, ItVouchesForAnOldRunWhileAHostIsLate) {
 Disk::Contents disk_of_another_plant() {
   Scenario other({.hosts = 3, .standbys = 2, .clients = 0}, 7);
   other.world.excuse_deadlines();
-  cut_power(other);
+  black_out(other);
   other.world.start_hosts();
   EXPECT_TRUE(other.world.resume(0));
   EXPECT_EQ(write_tag(other.world, 0, "BatchTarget", 111), Outcome::done);
@@ -193,39 +179,6 @@ TEST(ForeignDisk, AtAColdStartItNeedsAResume) {
   plant.world.run_for(2s);
   EXPECT_TRUE(plant.world.all_complete());
   EXPECT_EQ(plant.host(1).disk().states_set_aside() + plant.host(2).disk().states_set_aside(), 1);
-}
-
-TEST(TwoDisks, AWriteWaitsForASpareAndIsNotAppliedWithoutOne) {
-  Scenario plant({.hosts = 3, .clients = 0});
-  plant.world.excuse_deadlines();
-  plant.host(1).crash();
-  plant.run_periods(3);
-  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
-  plant.host(2).crash();
-  plant.run_periods(10);
-  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::no_standby);
-  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 1U);
-  EXPECT_EQ(write_tag(plant.world, 0, "Churn", 1, RunCommand::stop), Outcome::done);
-  plant.world.timeline().after(300ms, [&] { plant.host(1).start(); });
-  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 3), Outcome::done);
-}
-
-TEST(TwoDisks, AWriteWhoseStandbyHasJustDiedIsNotConfirmedByOne) {
-  Scenario plant({.hosts = 3, .clients = 0});
-  plant.world.excuse_deadlines();
-  plant.host(1).crash();
-  plant.host(2).crash();
-  EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
-}
-
-TEST(TwoDisks, TheSurvivorOfTwoHostsConfirmsUntilItIsStopping) {
-  Scenario plant({.hosts = 2, .clients = 0});
-  plant.world.excuse_deadlines();
-  plant.host(1).crash();
-  plant.run_periods(10);
-  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
-  plant.host(0).set_presence(Presence::shutting_down);
-  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::no_standby);
 }
 
 TEST(KnownBugSupersededPair, ItDrivesTheCouplersThatItKeptThoughItConfirmsNoWrite) {
@@ -274,28 +227,19 @@ TEST(ThawedOwner, ItOverwritesNoLaterState) {
   }
 }
 
-TEST(InterruptedStart, SlowDisksOnlyDelayIt) {
+// journal/bugs/kb2-old-run-after-forced-resume.md
+TEST(KnownBugFailedResume, ItEndsTheRunThatItWouldHaveReplaced) {
   Scenario plant({.hosts = 3, .clients = 0});
-  stop_plant(plant);
-  for (std::uint32_t host = 0; host < 3; ++host) plant.host(host).disk().set_delay(12s);
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.host(2).crash();
+  plant.world.run_for(1s);
+  plant.world.cut(plant.world.around(bit(0)), 8s);
+  plant.host(2).disk().fill();
   plant.world.start_hosts();
-  bool said_lost = false;
-  const auto runs = [&] {
-    for (std::uint32_t i = 0; i < 3; ++i) said_lost |= plant.host(i).status(0).role == Role::lost;
-    return plant.world.all_healthy();
-  };
-  EXPECT_TRUE(plant.world.run_until(runs, 25s));
-  EXPECT_FALSE(said_lost);
-}
-
-TEST(InterruptedStart, ALateHostDoesNotSayLostOfARunThatIsSlowToAnswer) {
-  Scenario plant({.hosts = 5, .clients = 0});
-  plant.host(4).crash();
-  for (const std::uint32_t copy : {0, 1}) plant.world.cut(plant.world.from_to(copy, 4), 8s);
-  plant.host(4).start();
-  EXPECT_FALSE(
-      plant.world.run_until([&] { return plant.host(4).status(0).role == Role::lost; }, 10s));
-  EXPECT_EQ(plant.host(4).status(0).role, Role::vacant);
+  ASSERT_FALSE(plant.world.resume(0, true, {}));
+  plant.world.run_for(8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.world.owner(0).has_value()), "owner(0)");
 }
 
 TEST(PassedOverState, AForcedResumeSetsItAside) {
@@ -310,51 +254,6 @@ TEST(PassedOverState, AForcedResumeSetsItAside) {
   plant.world.run_for(1s);
   EXPECT_EQ(plant.host(0).disk().states_set_aside(), 1);
   EXPECT_EQ(plant.host(2).disk().states_set_aside(), 0);
-}
-
-TEST(InterruptedStart, AStopAtAnyMomentNeedsNoResume) {
-  for (Duration after = 0ms; after < 40ms; after += 1ms) {
-    Scenario plant({.hosts = 3, .clients = 0});
-    stop_plant(plant);
-    plant.world.start_hosts();
-    plant.world.run_for(after);
-    stop_plant(plant);
-    plant.world.start_hosts();
-    EXPECT_TRUE(plant.becomes_healthy()) << to_ms(after);
-  }
-}
-
-TEST(InterruptedStart, TheDeathOfItsHostAtAnyMomentNeedsNoResume) {
-  for (Duration after = 0ms; after < 60ms; after += 1ms) {
-    Scenario plant({.hosts = 3, .period = 10ms, .clients = 0});
-    stop_plant(plant);
-    plant.world.start_hosts();
-    plant.world.run_for(after);
-    plant.host(0).stop();
-    plant.world.run_for(2s);
-    plant.host(0).start();
-    EXPECT_TRUE(plant.becomes_healthy()) << to_ms(after);
-  }
-}
-
-TEST(InterruptedStart, SeatsThatWaitAskLessAndLessAndTakeLateAnswers) {
-  Scenario plant({.hosts = 3, .clients = 0});
-  stop_plant(plant);
-  plant.host(0).start();
-  plant.world.run_for(10s);
-  const std::uint64_t before = plant.host(0).datagrams_sent();
-  int surveys = 0;
-  plant.world.network().watch([&, is_survey = carrying(wire::Kind::survey)](
-                                  const Packet& packet) { surveys += is_survey(packet) ? 1 : 0; },
-                              plant.world.now() + 10s);
-  plant.world.run_for(10s);
-  EXPECT_GT(plant.host(0).datagrams_sent(), before);
-  EXPECT_LE(surveys, 3 * 10);
-  plant.world.network().impair({.affects = carrying(wire::Kind::report),
-                                .until = plant.world.now() + 20s,
-                                .most_delay = 3s});
-  plant.world.start_hosts();
-  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.owner(0).has_value(); }, 15s));
 }
 
 }  // namespace

@@ -11,7 +11,6 @@ namespace vplc::replica {
 inline void ask_to_wait(Copy& copy, Duration needs) {
   Context& context = copy.context;
   for (const Rival rival : copy.rivals.all()) {
-    if (!wire::understands_groups(rival.life)) continue;
     context.to_seat(rival.seat, wire::Word{.seat = context.spec.seat,
                                            .sender_life = copy.life,
                                            .life = rival.life,

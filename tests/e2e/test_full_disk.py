@@ -1,0 +1,57 @@
+"""A host whose disk refuses writes as it stops or starts. A limit on the size of files fills it."""
+
+import resource
+import subprocess
+import unittest
+
+from plant_case import PATIENCE_SECONDS, VPLC, PlantCase, own_network
+
+HOSTS = ("host1", "host2", "host3")
+
+
+class FullDiskTest(PlantCase):
+    def write_plant(self):
+        self.write_small_plant(
+            "PROGRAM Line VAR RETAIN Scans : DINT; END_VAR Scans := Scans + 1; END_PROGRAM",
+            'period = "100ms"\nhosts = ["host1", "host2", "host3"]\n[[controller.segment]]\n'
+            f'address = "{own_network(self.folder)}9:4200"\ncouplers = "1/1"\n',
+        )
+
+    def setUp(self):
+        super().setUp()
+        self.start("field", self.plant, "field")
+        self.hosts = {name: self.start("host", self.plant, name) for name in HOSTS}
+        self.wait_until_whole()
+
+    def test_only_a_host_that_cannot_store_the_end_of_a_run_fails(self):
+        for name in ("host1", "host3"):
+            resource.prlimit(self.hosts[name].pid, resource.RLIMIT_FSIZE, (0, 0))
+            self.wait_for(
+                lambda name=name: "refuses writes" in str(self.status()["hosts"][name]), "an alarm"
+            )
+        self.assertEqual(self.interrupt(self.hosts["host1"]), 0)
+        self.wait_for_state("protected")
+        self.assertEqual(self.interrupt(self.hosts["host2"]), 0)
+        self.assertEqual(self.interrupt(self.hosts["host3"]), 1)
+
+    def test_a_host_with_no_room_for_a_revision_waits_for_it(self):
+        self.run_vplc("deploy", self.plant)
+        self.interrupt(self.hosts["host3"])
+        program = self.folder / "line.st"
+        # The revision's file is compressed, so it fits. The source does not.
+        program.write_text(program.read_text().replace("+ 1", "+ 2") + "(* more *)\n" * 50_000)
+        self.run_vplc("deploy", self.plant)
+        log = self.folder / "waiting.log"
+        with log.open("w") as errors:
+            words = ["prlimit", "--fsize=200000:unlimited", VPLC, "host", self.plant, "host3"]
+            host = subprocess.Popen(words, stderr=errors)
+        self.addCleanup(host.wait, PATIENCE_SECONDS)
+        self.addCleanup(host.kill)
+        self.wait_for(lambda: "File too large" in log.read_text(), "its complaint")
+        self.assertIn("keeps trying", log.read_text())
+        resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        self.wait_until_whole()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,96 @@
+// Starts that are slow or interrupted, and what a start keeps.
+#include "sim/outage.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using replica::Role;
+using replica::RunCommand;
+
+TEST(Fault, ItOutlastsACleanStartAndAResumeOfTheLostController) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.world.excuse_deadlines();
+  ASSERT_EQ(write_tag(plant.world, 0, "Divisor", 0), Outcome::done);
+  stop_plant(plant);
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_EQ(plant.world.status(0).state, RunState::faulted);
+  black_out(plant);
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_EQ(write_tag(plant.world, 0, "Divisor", 1, RunCommand::run), Outcome::done);
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(InterruptedStart, SlowDisksOnlyDelayIt) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  stop_plant(plant);
+  for (std::uint32_t host = 0; host < 3; ++host) plant.host(host).disk().set_delay(12s);
+  plant.world.start_hosts();
+  bool said_lost = false;
+  const auto runs = [&] {
+    for (std::uint32_t i = 0; i < 3; ++i) said_lost |= plant.host(i).status(0).role == Role::lost;
+    return plant.world.all_healthy();
+  };
+  EXPECT_TRUE(plant.world.run_until(runs, 25s));
+  EXPECT_FALSE(said_lost);
+}
+
+TEST(InterruptedStart, ALateHostDoesNotSayLostOfARunThatIsSlowToAnswer) {
+  Scenario plant({.hosts = 5, .clients = 0});
+  plant.host(4).crash();
+  for (const std::uint32_t copy : {0, 1}) plant.world.cut(plant.world.from_to(copy, 4), 8s);
+  plant.host(4).start();
+  EXPECT_FALSE(
+      plant.world.run_until([&] { return plant.host(4).status(0).role == Role::lost; }, 10s));
+  EXPECT_EQ(plant.host(4).status(0).role, Role::vacant);
+}
+
+TEST(InterruptedStart, AStopAtAnyMomentNeedsNoResume) {
+  for (Duration after = 0ms; after < 40ms; after += 1ms) {
+    Scenario plant({.hosts = 3, .clients = 0});
+    stop_plant(plant);
+    plant.world.start_hosts();
+    plant.world.run_for(after);
+    stop_plant(plant);
+    plant.world.start_hosts();
+    EXPECT_TRUE(plant.becomes_healthy()) << to_ms(after);
+  }
+}
+
+TEST(InterruptedStart, TheDeathOfItsHostAtAnyMomentNeedsNoResume) {
+  for (Duration after = 0ms; after < 60ms; after += 1ms) {
+    Scenario plant({.hosts = 3, .period = 10ms, .clients = 0});
+    stop_plant(plant);
+    plant.world.start_hosts();
+    plant.world.run_for(after);
+    plant.host(0).stop();
+    plant.world.run_for(2s);
+    plant.host(0).start();
+    EXPECT_TRUE(plant.becomes_healthy()) << to_ms(after);
+  }
+}
+
+TEST(InterruptedStart, SeatsThatWaitAskLessAndLessAndTakeLateAnswers) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  stop_plant(plant);
+  plant.host(0).start();
+  plant.world.run_for(10s);
+  const std::uint64_t before = plant.host(0).datagrams_sent();
+  int surveys = 0;
+  plant.world.network().watch([&, is_survey = carrying(wire::Kind::survey)](
+                                  const Packet& packet) { surveys += is_survey(packet) ? 1 : 0; },
+                              plant.world.now() + 10s);
+  plant.world.run_for(10s);
+  EXPECT_GT(plant.host(0).datagrams_sent(), before);
+  EXPECT_LE(surveys, 3 * 10);
+  plant.world.network().impair({.affects = carrying(wire::Kind::report),
+                                .until = plant.world.now() + 20s,
+                                .most_delay = 3s});
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.owner(0).has_value(); }, 15s));
+}
+
+}  // namespace
+}  // namespace vplc::sim

@@ -1,0 +1,44 @@
+// What a write needs of disks.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using replica::Presence;
+using replica::RunCommand;
+
+TEST(TwoDisks, AWriteWaitsForASpareAndIsNotAppliedWithoutOne) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.run_periods(3);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
+  plant.host(2).crash();
+  plant.run_periods(10);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::no_standby);
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 1U);
+  EXPECT_EQ(write_tag(plant.world, 0, "Churn", 1, RunCommand::stop), Outcome::done);
+  plant.world.timeline().after(300ms, [&] { plant.host(1).start(); });
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 3), Outcome::done);
+}
+
+TEST(TwoDisks, AWriteWhoseStandbyHasJustDiedIsNotConfirmedByOne) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.host(2).crash();
+  EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
+}
+
+TEST(TwoDisks, TheSurvivorOfTwoHostsConfirmsUntilItIsStopping) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.run_periods(10);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 1), Outcome::done);
+  plant.host(0).set_presence(Presence::shutting_down);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 2), Outcome::no_standby);
+}
+
+}  // namespace
+}  // namespace vplc::sim
