@@ -6,4 +6,5 @@
 - **Fix.** The owner knows the size of the calls that wait. If they will make the scan or its record late, it first asks its members to wait, with a `Word` that release 0.4.0 ignores.
   If the record is slow too, it is the owner that claims, so the scan stays.
 - **Test.** `LongScan.OfALargeWriteIsLeftToTheOwner`.
+- **What failed.** At first it warned of 88 KB at 2 ms, which fits. A death in such a scan then tripped, in `crowd` 9100088. It now warns from 350 KB there: `LongScan.IsNotAnnouncedForWritesThatFitSoADeathInItKeepsTheBound`.
 - **Cost.** If the owner dies in that scan, the takeover waits for 3 periods and 25 ms a megabyte. Its lane's other controllers may still be taken over, once.

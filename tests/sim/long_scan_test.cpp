@@ -31,5 +31,26 @@ TEST(LongScan, OfALargeWriteIsLeftToTheOwner) {
   }
 }
 
+TEST(LongScan, IsNotAnnouncedForWritesThatFitSoADeathInItKeepsTheBound) {
+  for (std::uint32_t datagrams = 1; datagrams <= 4; ++datagrams) {
+    Scenario plant({.clients = 0, .large = true});
+    ASSERT_TRUE(plant.world.run_until_sent(carrying(wire::Kind::answer), 1s));
+    plant.run_periods(0.2);
+    const Region recipe = plant.world.setup().programs[0].program->find_tag("Recipe").region;
+    for (std::uint8_t id = 1; id <= 3; ++id) {
+      const auto prepare = [=](replica::Request& request) {
+        request.kind = replica::Request::Kind::write;
+        request.id = id;
+        wire::append_patch(request.bytes,
+                           {.offset = recipe.offset, .bytes = Bytes(recipe.size, id)});
+      };
+      plant.host(0).submit({0, prepare, 1s, [](Outcome, const replica::Request&) {}});
+    }
+    plant.host(0).crash_after(datagrams);
+    plant.run_periods(10);
+    EXPECT_LT(plant.longest_gap(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace vplc::sim

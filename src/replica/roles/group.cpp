@@ -135,13 +135,16 @@ void Group::announce(SeatIndex probing, Instant now) {
 
 void Group::warn_of_work(std::size_t bytes) {
   // To write, compare, hash and encode a byte: as a rule, and on a busy host with cold memory.
-  constexpr Duration kUsualCost = 4ns;
+  constexpr Duration kUsualCost = 2ns;
   constexpr Duration kWorstCost = 25ns;
   Context& context = copy_.context;
   const Timing& timing = context.timing;
   const auto count = static_cast<std::int64_t>(bytes);
-  if (kUsualCost * count <= timing.suspicion / 2 &&
-      context.services.record_pacer.time_for(bytes) <= timing.longest_record / 2) {
+  const Duration sending =
+      context.services.record_pacer.time_for(std::min(bytes, copy_.image.most_delta_bytes()));
+  // A needless warning would make a death in this scan cost the deadline.
+  if (kUsualCost * count <= timing.suspicion &&
+      sending <= std::max(timing.longest_record, timing.period * 3 / 4)) {
     return;
   }
   // If the record is slow to send too, this copy claims meanwhile, and goes on with the scan.
