@@ -28,7 +28,7 @@ namespace vplc::api {
 namespace {
 
 constexpr std::size_t kMaxUserBytes = 64;
-constexpr Duration kReadTokensEvery = std::chrono::seconds(1);
+constexpr std::string_view kWithdrawnHolder = "the replaced operate.token";
 constexpr int kUnauthorized = 401;
 constexpr int kForbidden = 403;
 constexpr int kInternalError = 500;
@@ -139,16 +139,9 @@ HttpResponse Service::note_if_denied(const HttpRequest& request, const std::stri
   return response;
 }
 
-bool Service::tokens_replaced() {
-  const Instant now = Instant::clock::now();
-  if (now < tokens_read_at_.load() + kReadTokensEvery) return false;
-  tokens_read_at_ = now;
-  return plant::read_token(plant_, plant::Access::operate) != operate_.token() ||
-         plant::read_token(plant_, plant::Access::read_only) != read_only_.token();
-}
-
 TokenKeeper::Verdict Service::identify(const std::string& token) {
   if (same(token, operate_.token())) {
+    if (own_tokens_.operate_withdrawn()) return {client::Grant{std::string(kWithdrawnHolder)}};
     return {client::Grant{
         .holder = "operate.token", .operates = true, .deploys = true, .administers = true}};
   }
@@ -169,7 +162,10 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   }
   client::Call call = client::parse_call(plant_, request.method, request.path);
   const client::Role role = role_of(call.verb);
-  if (!grant.has(role)) return deny(grant, name_of(role));
+  // Until the new one can be used, lines must be stoppable, and named tokens must go on working.
+  const bool spared = grant.holder == kWithdrawnHolder &&
+                      (call.verb == client::Verb::stop || call.verb == client::Verb::tokens);
+  if (!grant.has(role) && !spared) return deny(grant, name_of(role));
   for (const std::string& tag : role == client::Role::write ? call.tags : decltype(call.tags){}) {
     const std::string& controller = plant_.controllers[call.subject].name;
     if (!grant.may_write(controller, tag)) {
@@ -179,7 +175,7 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   call.holder = grant.holder;
   // Never refused for load, since other hosts' named tokens depend on it.
   if (call.verb == client::Verb::tokens && call.subject == host_) {
-    return respond(tokens_.exchange(request.read_body()));
+    return respond(tokens_.exchange(request.read_body(), grant.administers));
   }
   // Never refused, since every status is made of reports.
   if (call.verb == client::Verb::report) return {.body = encode(report())};
@@ -306,8 +302,9 @@ client::Reply Service::drain(const client::Call& call) {
 client::HostReport Service::report() const {
   client::HostReport report = backend_.report();
   if (audit_.failing()) report.alarms.emplace_back("its audit log cannot be written");
-  if (std::string alarm = tokens_.alarm(); !alarm.empty())
-    report.alarms.push_back(std::move(alarm));
+  for (const std::string& alarm : {tokens_.alarm(), own_tokens_.alarm()}) {
+    if (!alarm.empty()) report.alarms.push_back(alarm);
+  }
   if (lasting_.history != nullptr && lasting_.history->log().failing()) {
     report.alarms.emplace_back("its copy of the history cannot be written");
   }

@@ -7,6 +7,7 @@
 #include "api/drain_book.hpp"
 #include "api/events.hpp"
 #include "api/http.hpp"
+#include "api/own_tokens.hpp"
 #include "api/rate_limit.hpp"
 #include "api/token_keeper.hpp"
 #include "api/web/monitor.hpp"
@@ -36,8 +37,8 @@ class Service {
           const Service* earlier = nullptr, Lasting lasting = {});
 
   HttpResponse answer(const HttpRequest& request);
-  /// Whether the plant's own two tokens have changed on disk. Throws if they cannot be read.
-  bool tokens_replaced();
+  /// Whether the plant's own two tokens have changed on disk, and can be taken up.
+  bool tokens_replaced() { return own_tokens_.replaced(); }
   TokenKeeper::Verdict identify(const std::string& token);
 
  private:
@@ -78,7 +79,7 @@ class Service {
   client::Caller read_only_;
   client::Caller operate_;
   TokenKeeper tokens_;
-  std::atomic<Instant> tokens_read_at_ = Instant::clock::now();
+  OwnTokens own_tokens_{plant_, read_only_.token(), operate_.token()};
   Shares shares_;
   /// By controller.
   std::vector<std::mutex> run_state_locks_;
