@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/parallel.hpp"
@@ -14,6 +15,8 @@ using Action = client::Reply (client::Client::*)(std::uint32_t, Duration) const;
 
 /// Each mostly waits for its controller's scans, so the number of CPUs has no bearing.
 constexpr std::size_t kResumesAtOnce = 24;
+/// Hosts that have just booted wait some seconds for a silent one before they call anything lost.
+constexpr Duration kLongestStart = std::chrono::seconds(15);
 
 std::string plant_file;
 std::string controller_name;
@@ -30,43 +33,57 @@ int ask_one(Action action) {
   return kDone;
 }
 
-/// One that is refused holds up no other.
-int resume_lost(Action action) {
-  const Session session(plant_file, plant::Access::operate);
+client::PlantStatus survey(const Session& session) {
   client::PlantStatus status = session.client.status();
   if (!status.refusals.empty()) throw std::runtime_error(status.refusals.front());
   if (std::ranges::none_of(status.hosts, &std::optional<client::HostReport>::has_value)) {
     throw std::runtime_error("no host answers. Start the hosts first");
   }
   client::mark_undeployed(session.plant, status);
-  std::vector<std::uint32_t> lost;
-  std::size_t starting = 0;
-  for (const std::uint32_t controller : session.plant.all_controllers()) {
-    const client::State state = status.controllers[controller].state;
-    if (state == client::State::lost) lost.push_back(controller);
-    if (state == client::State::starting) ++starting;
-  }
-  // Hosts that were only slow to answer make a controller seem lost. A restart leaves it as it is.
-  std::atomic<std::size_t> not_lost = 0;
+  return status;
+}
+
+/// One that is refused holds up no other.
+int resume_lost(Action action) {
+  const Session session(plant_file, plant::Access::operate);
   std::atomic<std::size_t> resumed = 0;
-  const auto resume_one = [&](std::size_t at) {
-    const std::string& name = session.plant.controllers[lost[at]].name;
+  std::atomic<std::size_t> failed = 0;
+  const auto resume_one = [&](std::uint32_t controller) {
+    const std::string& name = session.plant.controllers[controller].name;
     try {
-      const client::Reply reply = ask(session, action, lost[at]);
+      const client::Reply reply = ask(session, action, controller);
       fmt::print("{}: {}\n", name, reply.message);
-      ++(reply.not_lost ? not_lost : resumed);
+      // Hosts that were only slow to answer make a controller seem lost.
+      if (!reply.not_lost) ++resumed;
     } catch (const std::runtime_error& error) {
       fmt::print(stderr, "vplc: {}: {}\n", name, error.what());
+      ++failed;
     }
   };
-  in_parallel(lost.size(), resume_one, kResumesAtOnce);
-  fmt::print("Lost controllers resumed: {} of {}\n", resumed.load(), lost.size() - not_lost);
-  if (starting > 0) {
+  const Instant give_up_at = Instant::clock::now() + kLongestStart;
+  std::vector<std::uint32_t> undecided = session.plant.all_controllers();
+  while (true) {
+    const client::PlantStatus status = survey(session);
+    std::vector<std::uint32_t> lost;
+    std::vector<std::uint32_t> starting;
+    for (const std::uint32_t controller : undecided) {
+      const client::State state = status.controllers[controller].state;
+      if (state == client::State::lost) lost.push_back(controller);
+      if (state == client::State::starting) starting.push_back(controller);
+    }
+    in_parallel(
+        lost.size(), [&](std::size_t at) { resume_one(lost[at]); }, kResumesAtOnce);
+    undecided = std::move(starting);
+    if (undecided.empty() || Instant::clock::now() >= give_up_at) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+  fmt::print("Lost controllers resumed: {} of {}\n", resumed.load(), resumed + failed);
+  if (!undecided.empty()) {
     throw std::runtime_error(fmt::format(
         "controllers that are still starting, and may turn out lost: {}. Run this again",
-        starting));
+        undecided.size()));
   }
-  return resumed + not_lost == lost.size() ? kDone : kFailed;
+  return failed == 0 ? kDone : kFailed;
 }
 
 int resume() {

@@ -89,6 +89,27 @@ class CommandsTest(CallsCase):
         self.assertRegex(self.run_vplc("status", self.plant).stdout, r"host03 +\S+ +unknown")
 
 
+class PowerCutTest(CallsCase):
+    def test_resume_lost_waits_for_hosts_that_have_yet_to_call_it_lost(self):
+        hosts = {name: self.start("host", self.plant, name) for name in self.status()["hosts"]}
+        self.start("field", self.plant, tomllib.loads(self.plant.read_text())["field"][0]["name"])
+        self.wait_until_whole()
+        self.insist("stop", self.plant, self.name)
+        for name in hosts:
+            self.signal_host(name, signal.SIGKILL)
+        back = list(hosts)[:2]
+        for name in back:
+            self.start("host", self.plant, name)
+        self.wait_for(lambda: all(self.status()["hosts"][name]["up"] for name in back), "hosts")
+        began = time.monotonic()
+        done = self.run_vplc("resume", self.plant, "--lost", "--force", statuses=(0, 1))
+        # Only a very slow machine makes it give up.
+        if "still starting" in done.stderr:
+            self.assertGreater(time.monotonic() - began, 15)
+        self.insist("resume", self.plant, "--lost", "--force")
+        self.wait_for_state("stopped")
+
+
 class LinkTest(CallsCase):
     size = ["--hosts", "3", "--controllers", "100ms=2", "--couplers", "2"]
 
