@@ -267,6 +267,24 @@ std::size_t finish_base(deploy::Rollout& rollout, const deploy::Archive& archive
   }
 }
 
+/// A host cannot say why a change has timed out.
+std::size_t finish(deploy::Rollout& rollout, std::uint64_t number, const deploy::Reshaping& change,
+                   const plant::Plant& before) {
+  try {
+    return rollout.finish(number);
+  } catch (const std::runtime_error& error) {
+    const auto gains = [&](const plant::Controller& each) {
+      return change.new_couplers.contains(each.name);
+    };
+    if (std::ranges::none_of(before.controllers, gains)) throw;
+    throw std::runtime_error(
+        fmt::format("{}\nA controller keeps its old program until each new coupler answers that "
+                    "has inputs, and "
+                    "neither `status_at` nor `substitute`. See the log of its field",
+                    error.what()));
+  }
+}
+
 deploy::Takers takers() {
   if (rebalance && (keep_seats || rollback || stopped)) {
     throw InputError("--rebalance does not go with --keep-seats, --rollback or --stopped");
@@ -493,7 +511,7 @@ int run() {
     record(*archive, wanted, ++number);
     shipment.discard_the_rest();
     deploy::Rollout next(after, rollout);
-    changed = next.finish(number);
+    changed = finish(next, number, change, before);
     absent = next.absent();
     out_of_reach = next.out_of_reach();
     plant::remove_other_keys(after, [&] { return archive->newest() == number; });

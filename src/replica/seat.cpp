@@ -147,6 +147,10 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   const bool is_paired =
       copy_ && sync.life == copy_->life && sync.standing == wire::Standing::paired;
   if (context_.closed() && !(copy_ && copy_->has_base()) && !is_paired) return;
+  // And this. An owner may remember this seat from before a revision rebuilt it.
+  if (!copy_ && has_bit(built_otherwise_, wire::seat_of(sync.epoch))) {
+    return context_.to_seat(wire::seat_of(sync.epoch), wire::Survey{context_.spec.seat});
+  }
   if (!copy_) {
     copy_ = std::make_unique<Copy>(context_, storage_);
     take(Turn::give_up);
@@ -283,6 +287,11 @@ void Seat::on(const wire::Report& report, Instant arrived) {
   const bool is_kin = report.disk.birth == storage_.birth();
   if (is_kin) hear_of(std::max(report.started, report.stored.epoch));
   if (is_other_seat(report.seat)) context_.services.paths.host_heard = arrived;
+  built_otherwise_ &= ~bit(report.seat);
+  if (report.live && report.program != context_.fingerprint) {
+    built_otherwise_ |= bit(report.seat);
+    if (copy_ && wire::seat_of(copy_->epoch) == report.seat && !copy_->has_base()) drop_copy();
+  }
   starter_.on_report(report);
   if (const std::optional<wire::Birth> birth = recall_.on_report(report, live())) {
     drop_copy();

@@ -92,6 +92,8 @@ class Seat {
   Resignation resignation_;
   /// Other seats may have stopped their surveys on this copy's word that the controller runs.
   bool in_run_ = false;
+  /// The seats whose last report was of a live copy with another fingerprint.
+  std::uint64_t built_otherwise_ = 0;
   /// See SeatStatus::started.
   Epoch started_{};
   Cycle restored_ = 0;

@@ -96,7 +96,8 @@ class EtcdTest(AlarmCase):
         # It may end before it answers.
         self.run_vplc("stop", self.plant, "steady", statuses=(0, 1))
         self.wait_for(lambda: not any(map(self.alarms, self.hosts)), "the revision")
-        self.assertGreater(scans, 0)
+        self.revive("steady")
+        self.assertGreater(self.read("steady", "Scans"), scans)
 
 
 class FolderTest(AlarmCase):

@@ -373,9 +373,11 @@ class ApartTest(ReshapeCase):
 
         self.interrupt(self.field)
         self.lines["steady"]["couplers"] = 2
-        said = self.deploy()
-        self.assertIn("These couplers of steady have not answered: c1. ", said)
-        self.assertEqual(said.count("have not answered"), 1)
+        said = self.deploy(status=1)
+        self.assertRegex(said, "steady: .*\nA controller keeps its old program until")
+        self.start("field", self.plant, "field")
+        self.wait_until_whole()
+        self.assertIn("is in effect", self.deploy())
 
     def test_only_a_stopped_controller_has_its_couplers_moved(self):
         self.lines["other"] = {"port": 2}

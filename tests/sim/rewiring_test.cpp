@@ -99,7 +99,7 @@ TEST(Rewiring, TakesEffectAtOneScanAndCanBeUndone) {
   EXPECT_LT(plant.longest_gap(), 1.1);
 }
 
-TEST(Rewiring, WaitsForAnAddedCouplersInputsOnlyOnceItHasGivenSome) {
+TEST(Rewiring, WaitsForAnAddedCouplerThatTheProgramCannotDoWithout) {
   const Shape shape = shape_for(plant::Release::by_standby);
   sim::Setup setup = setup_for(shape, kBefore | only(4));
   CouplerMap& added = setup.plant.controllers[0].io.couplers[4];
@@ -109,10 +109,11 @@ TEST(Rewiring, WaitsForAnAddedCouplersInputsOnlyOnceItHasGivenSome) {
   Rewired plant(shape, std::move(setup));
   plant.tell_hosts();
   plant.ask();
-  ASSERT_TRUE(plant.changes_within(40));
-  plant.run_periods(30);
+  ASSERT_FALSE(plant.changes_within(70));
   EXPECT_TRUE(plant.machine().driven(kBefore));
   plant.tell_field();
+  plant.ask();
+  ASSERT_TRUE(plant.changes_within(5));
   plant.run_periods(30);
   EXPECT_TRUE(plant.machine().driven());
   plant.world.excuse_deadlines();

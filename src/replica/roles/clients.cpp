@@ -92,7 +92,7 @@ void Clients::submit(Request& request) {
   entries_[count_++] = {&request};
 }
 
-bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, bool hold, Instant now) {
+bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, Hold hold, Instant now) {
   bool any = false;
   for (Entry& entry : entries()) {
     if (entry.stage > Stage::waiting) continue;
@@ -100,7 +100,8 @@ bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, bool hol
     if (!can_change(*entry.request, ledger, newest)) continue;
     any = true;
     entry.held_until = std::min(entry.held_until, now + (entry.request->deadline - now) / 2);
-    if (hold && now < entry.held_until) entry.stage = Stage::held;
+    if (hold == Hold::to_its_end || (hold != Hold::no && now < entry.held_until))
+      entry.stage = Stage::held;
   }
   return any;
 }

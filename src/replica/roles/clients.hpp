@@ -17,9 +17,9 @@ class Clients {
 
   void submit(Request& request);
 
-  /// Whether a change to `newest` waits. If told to `hold` it, keeps it out of the next scan, until
-  /// it has used up half of its time.
-  bool hold_changes(const Ledger& ledger, const Edition& newest, bool hold, Instant now);
+  enum class Hold : std::uint8_t { no, for_half_its_time, to_its_end };
+  /// Whether a change to `newest` waits. If it is held, it is kept out of the next scan.
+  bool hold_changes(const Ledger& ledger, const Edition& newest, Hold hold, Instant now);
   /// Keeps new writes of values out of the next scan, since no second disk would get them. Must
   /// follow `hold_changes`.
   void hold_values(const Ledger& ledger);

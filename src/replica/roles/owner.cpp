@@ -124,7 +124,13 @@ CouplerSet Owner::await_couplers(const Edition& running, Instant now) {
   const CouplerSet joining = newest.couplers & ~running.couplers;
   const CouplerSet ready =
       copy_.agreed.members() & copy_.roster().members() & copy_.samples.heard_at(copy_.held.cycle);
-  return clients_.hold_changes(copy_.ledger(), newest, (joining & ~ready) != 0, now) ? joining : 0;
+  Clients::Hold hold = Clients::Hold::no;
+  for (const std::size_t coupler : Bits(joining & ~ready)) {
+    // The new program could not tell its inputs from zeros, so the old one goes on.
+    const bool needed = copy_.context.spec.io.couplers[coupler].is_needed_to_start();
+    hold = std::max(hold, needed ? Clients::Hold::to_its_end : Clients::Hold::for_half_its_time);
+  }
+  return clients_.hold_changes(copy_.ledger(), newest, hold, now) ? joining : 0;
 }
 
 /// Couplers that are about to be added, or have just been removed, get no frame to answer.
