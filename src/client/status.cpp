@@ -277,6 +277,10 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
   for (const plant::Controller& controller : plant.controllers) {
     status.controllers.push_back(judge(controller, by_controller[controller.id], status));
     drop_departed_standbys(by_controller[controller.id], status, status.controllers.back());
+    const auto answers = [&](std::uint32_t host) { return status.hosts[host].has_value(); };
+    status.controllers.back().lacks_witness =
+        controller.io.segments.empty() && status.controllers.back().state == State::protected_ &&
+        std::ranges::count_if(controller.seats, answers) < 3;
   }
   note_missing_programs(plant, status);
   note_cut_off_hosts(plant, status);

@@ -128,6 +128,8 @@ struct ControllerStatus {
   /// For `unknown`, the hosts that could not be asked.
   std::vector<std::uint32_t> unasked;
   replica::Halts halts;
+  /// It has a standby but no couplers, and no third host answers to let that take over.
+  bool lacks_witness = false;
   std::uint8_t cut_off_seats = 0;
 
   [[nodiscard]] std::optional<std::uint32_t> standby() const {

@@ -1,5 +1,7 @@
 """`vplc drill`, `replay`, `trace` and `check` say what happened, or refuse."""
 
+import signal
+
 from plant_case import PlantCase, own_network
 
 PROGRAM = """PROGRAM P
@@ -47,6 +49,15 @@ class VerdictTest(PlantCase):
         self.assertIn("Got := 7;", self.replay("co"))
         again = self.run_vplc("drill", self.plant, *words, statuses=(2,))
         self.assertIn("holds a recording", again.stderr)
+
+    def test_status_says_when_a_standby_has_no_third_host_to_let_it_take_over(self):
+        self.write_small_plant(PROGRAM, 'period = "100ms"\n')
+        self.up()
+        self.wait_for(lambda: "lacks_witness" not in self.status_of("line"), "three hosts")
+        self.run_vplc("drain", self.plant, "host1")
+        self.signal_host("host1", signal.SIGTERM)
+        note, words = "it stops if its primary fails", ("status", self.plant)
+        self.wait_for(lambda: note in self.run_vplc(*words, statuses=(0, 1)).stdout, "the note")
 
     def test_a_replay_follows_other_wiring(self):
         plant = self.up("--record", self.record)

@@ -446,6 +446,7 @@ components:
           description: Every reason why the program does not run. The last three end by themselves
           items: {type: string, enum: [operator, fault, inputs, link, standby]}
         lacks_inputs: {type: boolean, description: The program waits for a silent coupler or link}
+        lacks_witness: {type: boolean, description: "It has no couplers and no third host, so it stops with its primary"}
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
         unasked: {type: array, items: {type: string}, description: "If unknown, the hosts that may run it"}

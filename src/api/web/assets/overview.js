@@ -43,7 +43,7 @@ function headline(lines, controllers, hosts) {
   if (parts.length > 0) return parts.join('. ');
   const headless = controllers.filter((each) => each.primary === null).length;
   if (headless > 0) return `Waiting for a primary on ${count(headless, 'controller')}`;
-  const alone = controllers.filter((each) => each.state === 'degraded').length;
+  const alone = controllers.filter((each) => each.state === 'degraded' || each.lacks_witness).length;
   if (alone > 0) return `Every line is running, with ${count(alone, 'controller')} unprotected`;
   const down = hosts.filter((host) => !host.up).length;
   return `Every line is running and protected${down > 0 ? `, with ${count(down, 'host')} down` : ''}`;

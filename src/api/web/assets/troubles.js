@@ -185,6 +185,15 @@ export const CONTROLLER_TROUBLES = [
   },
   {
     tone: 'warning',
+    applies: (each) => each.lacks_witness,
+    label: () => 'no third host',
+    title: (all) => `${have(all.length, 'controller')} no third host`,
+    effect: "With no couplers, its standby needs a third host's word to take over. It stops if the host of its primary fails, so do not patch or restart that now.",
+    detail: (each) => `on ${each.primary}`,
+    steps: [FIND_STANDBYS[0], ['A controller with no couplers needs three hosts.']],
+  },
+  {
+    tone: 'warning',
     applies: (each) => each.state === 'protected' && each.standbys.length < each.standbys_wanted,
     label: () => 'protected, one standby of two',
     title: (all) => `${have(all.length, 'controller')} one standby of two`,
