@@ -47,7 +47,7 @@ enum class Outcome : std::uint8_t {
 /// `start` ends an operator's stop. `run` clears a fault too.
 enum class RunCommand : std::uint8_t { none, run, stop, start };
 
-/// Makes a read one of a subscription's, which gives way to all other calls.
+/// Makes a read one of a subscription's, which takes no other call's place.
 struct Sampling {
   /// In place of `Request::region`. They are copied one after another.
   std::vector<Region> regions;

@@ -1,6 +1,7 @@
 #include "replica/roles/clients.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "net/wire/patch.hpp"
 #include "replica/state/anchor.hpp"
@@ -85,10 +86,14 @@ Clients::~Clients() {
 }
 
 void Clients::submit(Request& request) {
-  const std::size_t room = request.command == RunCommand::stop ? entries_.size()
-                           : request.sampling                  ? kMostWaiting / 2
-                                                               : kMostWaiting;
-  if (count_ >= room) return request.finish(Outcome::busy);
+  const auto is_alike = [&](const Entry& entry) {
+    return entry.request->sampling.has_value() == request.sampling.has_value();
+  };
+  const std::size_t room = request.sampling                      ? kRoomForSamples
+                           : request.command == RunCommand::stop ? kMostWaiting + kRoomForStops
+                                                                 : kMostWaiting;
+  if (std::cmp_greater_equal(std::ranges::count_if(entries(), is_alike), room))
+    return request.finish(Outcome::busy);
   entries_[count_++] = {&request};
 }
 

@@ -44,6 +44,8 @@ class Clients {
   static constexpr std::size_t kMostWaiting = 64;
   /// Besides those, so that no number of other calls keeps a stop out.
   static constexpr std::size_t kRoomForStops = 4;
+  /// Besides those too: one for each subscription that a host serves.
+  static constexpr std::size_t kRoomForSamples = 64;
 
   enum class Stage : std::uint8_t { lacks_standby, held, waiting, in_scan, secure };
   struct Entry {
@@ -60,7 +62,7 @@ class Clients {
   void finish_where(auto&& outcome_of);
 
   std::size_t count_ = 0;
-  std::array<Entry, kMostWaiting + kRoomForStops> entries_{};
+  std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples> entries_{};
   std::array<ByteView, kMostWaiting + kRoomForStops> applied_{};
 };
 
