@@ -1,0 +1,9 @@
+# Two families had been narrowed to pass (KB39)
+
+- **Found by** a review of the simulator's limits.
+- **How it showed.** `revenant` let only the old owner's disk forget, and `reshape` none.
+- **Cause.** They failed otherwise, by KB2 and KB4.
+- **Fix.** Both let any one disk be emptied or damaged again, and `reshape` lets it come back old. The new `boot` family has late hosts and interrupted starts.
+- **Test.** 1,500 histories of each of the three pass. Four new mutants are caught.
+- **Cost.** None.
+- **Open.** In `revenant` and `boot` a disk of the bare majority is not put back to an older state. That is [KB2](kb2-old-run-after-forced-resume.md) and [N1](n1-bad-disk-restarts-old-run.md), whose expected failures show it.

@@ -1,0 +1,9 @@
+# A start on few CPUs never ended, and said lost (KB15)
+
+- **Found by** a run of 300 hosts, and a model tester of stress: `stress/kb15_start_collapses_on_few_cpus`.
+- **How it showed.** 80 hosts on two CPUs stayed at 550 to 940 runs of 1,599.
+- **Cause.** Surveys had no back-off and dropped late reports. Seats said `lost` of runs that were slow to answer. Each such seat, and each timeout of the history, made a host ask all others.
+- **Fix.** Surveys slow down to one a second, or in four for a seat that only waits, and a late report counts. A seat says `lost` only on a second look, and not within 5 s of a sign that silent seats are alive. The history waits longer for its sources while several are silent, and rests after a survey that most hosts were too slow for.
+- **Test.** `InterruptedStart.SeatsThatWaitAskLessAndLessAndTakeLateAnswers`, `InterruptedStart.ALateHostDoesNotSayLostOfARunThatIsSlowToAnswer`. The history's part has only the script.
+- **Cost.** With a host dead after a power cut, `lost` shows 4 s later.
+- **What failed.** The back-off alone was not enough: on two CPUs that others used too, 725 were protected after 92 s. With the history's part all runs had begun after 47 s, with 610 false `lost`. With the second look there were 47, by the 44th second.
