@@ -109,7 +109,8 @@ Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend
       operate_(plant, plant::Access::operate),
       tokens_(plant, host, audit_, earlier != nullptr ? earlier->tokens_.memory() : nullptr),
       run_state_locks_(plant.controllers.size()),
-      monitor_({plant, host, backend, read_only_, [this] { return report(); }}, demo) {}
+      monitor_({plant, host, backend, read_only_, [this] { return report(); }, lasting_.history},
+               demo) {}
 
 HttpResponse Service::answer(const HttpRequest& request) {
   if (std::optional<HttpResponse> file = web::serve_page(request)) return std::move(*file);

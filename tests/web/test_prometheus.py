@@ -67,6 +67,9 @@ class PrometheusTest(WebCase):
             self.signal_host(host, signal.SIGCONT)
         self.wait_until('ALERTS{alertname="VplcCouplersTripped"}')
         self.wait_until('ALERTS{alertname="VplcDeadlineMissed"}')
+        # Hosts that did not count a trip have it too.
+        last_trip = "vplc_controller_last_trip_timestamp_seconds"
+        self.wait_until(f"min by (controller) ({last_trip}) > 0")
 
         # One host alone cannot know that its state is the newest.
         for host in self.addresses:
