@@ -55,17 +55,19 @@ TEST(KnownBugTwoFaults, ThePrimaryAndTheFirstStandbyStallWithNoLead) {
 }
 
 TEST(KnownBugTwoFaults, TheThirdCopyLacksAScanThatWasReleased) {
-  expect_a_miss({.hosts = 3, .standbys = 2, .period = 10ms, .clients = 0}, [](Trial& plant) {
-    World& world = plant.world;
-    // To the others, this is a stall between its two records.
-    world.cut(world.from_to(0, 2), plant.periods(10));
-    world.run_until([&] { return world.host(1).status(0).cycle > world.host(2).status(0).cycle; },
-                    plant.periods(2));
-    stall(plant, 0);
-    const wire::Cycle newest = world.auditor().last_scanned(0);
-    world.run_until([&] { return world.auditor().last_applied(0) >= newest; }, plant.periods(1));
-    stall(plant, 1);
-  });
+  expect_a_miss(
+      {.hosts = 3, .standbys = 2, .couplers = 1, .period = 10ms, .clients = 0}, [](Trial& plant) {
+        World& world = plant.world;
+        // The primary is late, so that its scan is released before the third copy misses it.
+        world.host(0).freeze(plant.draw_length(1));
+        const wire::Cycle before = world.auditor().last_scanned(0);
+        // To the others, this is a stall between its two records.
+        world.cut(world.from_to(0, 2), plant.periods(10));
+        world.run_until([&] { return world.host(1).status(0).cycle > before; }, plant.periods(2));
+        stall(plant, 0);
+        world.run_until([&] { return world.auditor().last_applied(0) > before; }, plant.periods(1));
+        stall(plant, 1);
+      });
 }
 
 TEST(KnownBugTwoFaults, ThePrimaryStallsAndTheFirstStandbyIsCutOff) {
