@@ -161,8 +161,8 @@ Replayed run_chain(const History& history, const Subject& subject,
          ++frame) {
       const ByteView area =
           ByteView(image).subspan(program.outputs().offset, program.outputs().size);
-      std::erase_if(wirings,
-                    [&](const IoMap& io) { return !has_outputs_of(frame->second, io, area); });
+      const record::Applied& applied = frame->second;
+      std::erase_if(wirings, [&](const IoMap& io) { return !has_outputs_of(applied, io, area); });
       same = !wirings.empty();
     }
     if (same) continue;
