@@ -202,6 +202,7 @@ def between(history, kind, before, after):
 
 def check_succession(history, sights):
     """Each scan that anybody saw must follow from the one before, unless an operator resumed."""
+    driven = {event.cycle for event in applied(history)}
     for before, after in itertools.pairwise(sights):
         pair = Pair(before, after)
         if before.cycle == after.cycle:
@@ -221,7 +222,9 @@ def check_succession(history, sights):
             if scans > cycles:
                 yield pair.found("repeated_scan")
             elif not between(history, record.RESTART, before, after):
-                if scans == 0 and not between(history, record.PAUSING, before, after):
+                # While it waits for its standby, scans serve clients, and run and drive nothing.
+                idle = history.controller.needs_standby and after.cycle not in driven
+                if scans == 0 and not idle and not between(history, record.PAUSING, before, after):
                     yield pair.found("lost_count")
                 elif after.shown.since_start - before.shown.since_start != scans:
                     yield pair.found("cold_takeover")

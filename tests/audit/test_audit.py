@@ -319,6 +319,11 @@ class Ledgers(Audited, unittest.TestCase):
                 self.append_scan(**changes)
                 self.assert_found(kind)
 
+    def test_outputs_of_a_scan_that_did_not_run_are_found_even_if_it_may_wait(self) -> None:
+        self.history.controller = self.history.controller._replace(needs_standby=True)
+        self.append_scan(scans=0, since_start=0, age=0)
+        self.assert_found("lost_count")
+
     def test_a_confirmed_write_that_never_entered_is_found(self):
         write = next(each for each in self.history.writes if each.cycle)
         self.history.writes.insert(0, write)
