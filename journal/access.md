@@ -68,7 +68,7 @@ A relayed call carries the caller's token, and the host that makes the change ch
 
 A field has no API, so nothing can ask which keys it has. It therefore goes over *before* the hosts do, and its own answers are the proof: step 2 ends when no host
 has had a datagram with the old key for a second and three periods. Silence proves nothing, which the first version missed: it went through all four steps beside a field that was not running. It now waits for
-every coupler to be heard, and for the old key to be unheard for the watchdog time (bugs/n18-rekey-goes-on-without-proof.md). Nothing proves that a field has dropped the old key at step 4.
+every coupler to be heard, and for the old key to be unheard for the watchdog time (bugs/n18-rekey-goes-on-without-proof.md). At step 4, each answer says whether its field still takes the old key (bugs/kb36-old-key-drives-outputs-after-rekey.md).
 
 Outside a replacement a lane pays one test of a null pointer for each datagram, and a field nothing unless a tag is wrong. During one, a lane computes each incoming tag twice.
 Three replacements in a row, on three hosts with six controllers at 2 ms and three at 10 ms, took 12.2 s. Of 161,478 outputs none went safe, and no host dropped a datagram.

@@ -36,10 +36,18 @@ client::Totals totals_of(const replica::Activity& activity) {
   return {activity.scan_ns, activity.late_gaps(), activity.trips, activity.changes};
 }
 
-void add_keys(const host::Host& host, client::HostReport& report) {
+void add_keys(const host::Host& host, const std::vector<SeatStatus>& seats,
+              client::HostReport& report) {
   const plant::HostKeys keys = host.keys();
   report.key_id = plant::key_id(keys.own.hosts);
-  if (keys.step == plant::KeyStep::settled) return;
+  if (keys.step == plant::KeyStep::settled) {
+    // For as long as a field takes the old key, that is in use.
+    for (const SeatStatus& seat : seats) {
+      const CouplerSet others = seat.valid_couplers & ~seat.activity.single_key_couplers;
+      if (seat.role == replica::Role::owner && others != 0) report.old_key_ms[seat.controller] = 0;
+    }
+    return;
+  }
   report.key_step = static_cast<std::uint8_t>(keys.step);
   report.spare_key_id = plant::key_id(keys.spare.hosts);
   for (const auto& [controller, age] : host.old_key_ages()) {
@@ -65,7 +73,7 @@ class HostBackend final : public Backend {
                               .counters = snapshot.counters,
                               .alarms = describe(snapshot.alarms),
                               .editions = host_.editions()};
-    add_keys(host_, report);
+    add_keys(host_, snapshot.seats, report);
     report.disk_damaged = snapshot.alarms.damaged;
     if (snapshot.new_disk_at) {
       report.disk_new_ms =

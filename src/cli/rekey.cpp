@@ -34,6 +34,17 @@ bool has_step(const client::HostReport& report, const plant::HostKeys& keys) {
          (keys.step == KeyStep::settled || report.spare_key_id == plant::key_id(keys.spare.hosts));
 }
 
+/// The last step's host.key is like any other, so a file beside it says that the step is not done.
+std::filesystem::path unfinished_mark(const std::filesystem::path& folder) {
+  return folder / "rekey.unfinished";
+}
+
+bool is_under_way(const std::filesystem::path& folder, const plant::HostKeys& keys) {
+  return keys.step != KeyStep::settled ||
+         (exists(unfinished_mark(folder)) &&
+          plant::read_secret(unfinished_mark(folder)) == plant::key_id(keys.own.hosts));
+}
+
 /// Until the first deploy only the hosts know what runs, since the file may have been edited.
 plant::Plant plant_of_hosts() {
   plant::Plant own = deploy::read_own(plant_file, plant::every_controller).plant;
@@ -61,6 +72,33 @@ std::optional<Duration> old_key_age(const client::PlantStatus& status, std::uint
   return least;
 }
 
+std::string key_file_of(const plant::Plant& plant, const plant::Controller& controller) {
+  return plant::field_key_file("", plant.fields[controller.field].name);
+}
+
+std::string not_heard(const std::string& controller) {
+  return fmt::format(
+      "not all couplers of {} are heard. If they will have their new key, give --force",
+      controller);
+}
+
+/// At the last step. Hosts then give an age only for couplers whose answers say that they take the
+/// old key.
+std::string awaited_of_fields(const plant::Plant& plant, const client::PlantStatus& status) {
+  std::set<std::string> fields;
+  std::string unheard;
+  for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
+    const plant::Controller& controller = plant.controllers[index];
+    const client::ControllerStatus& seen = status.controllers[index];
+    if (controller.io.couplers.empty()) continue;
+    if (!seen.primary || !seen.silent_couplers.empty()) unheard = controller.name;
+    if (old_key_age(status, controller.id)) fields.insert(key_file_of(plant, controller));
+  }
+  if (fields.empty()) return force || unheard.empty() ? "" : not_heard(unheard);
+  return fmt::format("couplers still take the old key. Copy each to its field again: {}",
+                     fmt::join(fields, ", "));
+}
+
 /// Silence proves nothing. But a coupler that is not silent was heard within its watchdog time, so
 /// if the old key was not heard for longer, it has sent with the new one. `before` is an earlier
 /// look, which shows that scans have judged the couplers since.
@@ -79,7 +117,7 @@ std::string awaited_of_couplers(const plant::Plant& plant, const client::PlantSt
         std::ranges::max_element(controller.io.couplers, {}, &CouplerMap::watchdog)->watchdog;
     const bool scans = before == nullptr || seen.cycle != before->controllers[index].cycle;
     if (age && *age < quiet) {
-      fields.insert(plant::field_key_file("", plant.fields[controller.field].name));
+      fields.insert(key_file_of(plant, controller));
     } else if (!force && (!age || !seen.primary || !seen.silent_couplers.empty() || !scans)) {
       unheard = controller.name;
     } else if (age && *age < quiet + watchdog) {
@@ -90,10 +128,7 @@ std::string awaited_of_couplers(const plant::Plant& plant, const client::PlantSt
     return fmt::format("couplers still use the old key. Copy each to its field: {}",
                        fmt::join(fields, ", "));
   }
-  if (!unheard.empty()) {
-    return fmt::format(
-        "not all couplers of {} are heard. If they will have their new key, give --force", unheard);
-  }
+  if (!unheard.empty()) return not_heard(unheard);
   if (unproven.empty()) return "";
   return fmt::format("the couplers of {} must be heard without the old key for their watchdog time",
                      unproven);
@@ -126,7 +161,12 @@ std::string awaited(const plant::Plant& plant, const plant::HostKeys& keys) {
   std::string lacking = awaited_of_hosts(plant, keys, first);
   const bool couplers_change =
       keys.step == KeyStep::fields && keys.own.couplers != keys.spare.couplers;
-  if (!lacking.empty() || !couplers_change) return lacking;
+  if (!lacking.empty()) return lacking;
+  if (keys.step == KeyStep::settled && is_under_way(plant.keys_folder, keys) &&
+      keys.own.couplers == keys.own.hosts) {
+    return awaited_of_fields(plant, first);
+  }
+  if (!couplers_change) return "";
   lacking = awaited_of_couplers(plant, first, nullptr);
   if (!lacking.empty()) return lacking;
   // Just after a stall of their machines, hosts have not heard the old key for a while either.
@@ -151,17 +191,6 @@ void await(const plant::Plant& plant, const plant::HostKeys& keys) {
     }
     std::this_thread::sleep_for(kLookEvery);
   }
-}
-
-/// The last step's host.key is like any other, so a file beside it says that the step is not done.
-std::filesystem::path unfinished_mark(const std::filesystem::path& folder) {
-  return folder / "rekey.unfinished";
-}
-
-bool is_under_way(const std::filesystem::path& folder, const plant::HostKeys& keys) {
-  return keys.step != KeyStep::settled ||
-         (exists(unfinished_mark(folder)) &&
-          plant::read_secret(unfinished_mark(folder)) == plant::key_id(keys.own.hosts));
 }
 
 /// From the step of `keys` to the end. Returns the keys that are then in use.
@@ -213,9 +242,6 @@ int run() {
     fmt::print("That ended a replacement that was begun earlier. For a newer key, repeat this\n");
   }
   fmt::print("Hosts have the key {}\n", plant::key_id(keys.own.hosts));
-  if (keys.own.couplers == keys.own.hosts) {
-    fmt::print("A field on another machine takes the old key too, until it gets its file again\n");
-  }
   return kDone;
 }
 

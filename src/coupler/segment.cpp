@@ -253,6 +253,7 @@ wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant no
   answer.present = powered_;
   answer.entries = writer.written();
   answer.identities = wiring.identities;
+  answer.takes_old_key = wiring.spare_key && !wiring.identities.empty();
   return answer;
 }
 

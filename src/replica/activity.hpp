@@ -53,6 +53,8 @@ struct Activity {
   std::array<std::uint8_t, kMaxCouplersPerController> safe_samples{};
   /// Not a total: the couplers that their field last took for others than this host does.
   CouplerSet mismatched_couplers = 0;
+  /// Not a total: the couplers whose last answer said that they take one key alone.
+  CouplerSet single_key_couplers = 0;
 
   void note_trip(std::size_t coupler) {
     ++trips;

@@ -58,6 +58,8 @@ wire::Answer Context::understood(wire::Answer answer) {
   const CouplerSet couplers = voters_at(answer.post);
   const wire::CouplerMask mismatches = coupler::mismatches_of(
       answer, couplers, [this](std::size_t number) -> const auto& { return identities_[number]; });
+  activity.single_key_couplers &= ~couplers;
+  if (!answer.takes_old_key) activity.single_key_couplers |= couplers;
   activity.mismatched_couplers &= ~couplers;
   if (mismatches == 0) [[likely]]
     return answer;

@@ -374,7 +374,8 @@ TEST(FullSegment, ItsAnswerHasRoomForTheIdentities) {
   for (std::size_t couplers = 1; couplers <= kMaxCouplersPerSegment; ++couplers) {
     const Longest full{couplers};
     const std::size_t length_and_count = 2;
-    EXPECT_LE(full.answer() + length_and_count + couplers * CouplerIdentity::kBytes,
+    const std::size_t takes_old_key = 1;
+    EXPECT_LE(full.answer() + length_and_count + takes_old_key + couplers * CouplerIdentity::kBytes,
               wire::kMaxPayloadBytes);
   }
 }

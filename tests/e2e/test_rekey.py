@@ -59,8 +59,7 @@ class RekeyTest(PlantCase):
         self.wait_until_whole()
 
         def stops_at(cause):
-            done = self.run_vplc("rekey", self.plant, "--timeout", "4s", statuses=(1,))
-            return cause in done.stderr.splitlines()[-1]
+            return cause in self.rekey_briefly().stderr.splitlines()[-1]
 
         self.wait_for(lambda: stops_at(file.name), "the field's step")
         self.wait_until_whole()
@@ -68,8 +67,14 @@ class RekeyTest(PlantCase):
         self.wait_for(lambda: stops_at("are heard"), "a field that says nothing to be waited for")
         field.send_signal(signal.SIGCONT)
         shutil.copy(file, remote / "keys")
-        self.assertIn("Step 2", self.run_vplc("rekey", self.plant).stdout.splitlines()[0])
+        self.assertIn("Step 2", self.rekey_briefly().stdout.splitlines()[0])
+        self.wait_for(lambda: stops_at("still take the old key"), "the field's last step")
+        shutil.copy(file, remote / "keys")
+        self.assertIn("Step 4", self.run_vplc("rekey", self.plant).stdout.splitlines()[0])
         self.require_couplers()
+
+    def rekey_briefly(self):
+        return self.run_vplc("rekey", self.plant, "--timeout", "4s", statuses=(1,))
 
     def require_couplers(self):
         name = self.controllers[0]

@@ -90,16 +90,23 @@ class RepeatTest(MachinesCase):
         self.assertNotIn("Step 1", self.rekey_until("Step "))
         self.assertEqual(self.host_key.read_text(), key)
 
+    def test_it_does_not_end_while_a_field_takes_the_old_key(self):
+        self.rekey_until("Step 2", copying=("host",))
+        self.copy("field")
+        said = self.rekey_until("couplers still take the old key", copying=("host",))
+        self.assertNotIn("Hosts have the key", said)
+        self.assertNotIn("Step 1", self.finish())
+
     def test_couplers_get_new_keys_though_it_began_with_hosts_only(self):
         old_host_key, old = self.host_key.read_text().strip(), self.field_key.read_text()
-        self.rekey("--hosts-only", statuses=(1,))
+        self.rekey_until("Step 1", "--hosts-only")
         self.finish()
         self.assertNotEqual(self.field_key.read_text(), old)
         self.assertNotIn(old_host_key, self.host_key.read_text())
 
     def test_hosts_only_keeps_their_keys_or_is_refused(self):
         old = self.field_key.read_text()
-        self.rekey(statuses=(1,))
+        self.rekey_until("Step 1")
         self.finish("--hosts-only")
         self.assertEqual(self.field_key.read_text(), old)
         self.rekey_until("Step 2")
@@ -109,7 +116,7 @@ class RepeatTest(MachinesCase):
         self.describe("line")
         self.field_key.unlink()
         self.run_vplc("check", self.plant)
-        self.rekey(statuses=(1,))
+        self.rekey_until("Step 1")
         self.assertIn("oven", self.field_key.read_text())
         self.finish()
         self.describe("line", "oven")

@@ -70,11 +70,14 @@ struct Answer {
   /// Says which coupler is meant by each place: see coupler/identities.hpp. Without it, the host
   /// takes the segment to be wired as described.
   ByteView identities{};
+  /// It also takes the key that is being replaced. This needs `identities` before it.
+  bool takes_old_key = false;
 
   static void fields(auto& m, auto& io) {
     io(m.post, m.clock, m.sampled, m.asked, m.promised, m.committed, m.applied, m.needed_repeat,
        m.present, m.entries);
     io.trailer(m.identities);
+    io.trailer(m.takes_old_key);
   }
 };
 
