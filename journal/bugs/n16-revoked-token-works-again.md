@@ -16,6 +16,8 @@ that comes back blank does not count until it has caught up, so named tokens get
 
 **What failed on paper.** Distrusting every blank host locks out a new plant, and one that grows from one host to three. Remembering who had caught up, with or without a list, races with the first `issue`.
 
+**A flaw of the first fix.** Hosts that had started a moment apart waited for their next try, so a `revoke` beside a host that failed just then exited with 1. A host now also catches up when it is given an entry.
+
 **Tests.** `NewDisksTest` in tests/e2e/test_token_lists.py.
 
 **Cost.** At most 42 small calls in 2 s for a whole plant, and a thread on each registrar. `tokens.json` has two more keys, which 0.4.0 ignores. `revoke` and `list` exit with 1 after a restart beside a dead host.

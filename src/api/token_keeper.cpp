@@ -229,8 +229,14 @@ client::Reply TokenKeeper::exchange(std::string_view body, bool may_change) {
     return {.result = client::Result::denied, .message = "that token has been replaced"};
   }
   if (!news->entries.empty()) take(news->entries);
-  const std::scoped_lock lock(memory_->mutex);
+  std::unique_lock lock(memory_->mutex);
   if (news->complete) memory_->count_as_complete();
+  // Its next try may be seconds away, and a new token must outlast a host that fails before then.
+  if (!news->entries.empty() && !memory_->own.complete && registrars_.include(host_)) {
+    lock.unlock();
+    compare(true);
+    lock.lock();
+  }
   TokenNews own = memory_->own;
   if (news->summary != own.summary) own.entries = memory_->list;
   return {.result = client::Result::done, .values = {encode(own)}};

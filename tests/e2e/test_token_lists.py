@@ -14,6 +14,9 @@ class ListCase(TokenCase):
         self.start("field", self.plant, "field")
         self.bring_back(*HOSTS)
         self.wait_until_whole()
+        # A host says that it does not know a token only once it has caught up.
+        for host in HOSTS:
+            self.wait_for_answer(host, "vplc_" + "0" * 64, 401)
 
     def list_of(self, host):
         file = self.folder / "data" / host / "tokens.json"
