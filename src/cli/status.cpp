@@ -73,6 +73,10 @@ void print_controllers(const plant::Plant& plant, const client::PlantStatus& sta
     if (!now.unasked.empty()) {
       notes.push_back("it may be running on " + host_names(now.unasked, " or "));
     }
+    if (!now.stranded.empty()) {
+      notes.push_back(fmt::format("it may go on by itself once {} reaches the couplers",
+                                  host_names(now.stranded, " or ")));
+    }
     if (now.lacks_second_standby()) notes.emplace_back("one standby of two");
     if (now.lacks_witness) notes.emplace_back("with no third host, it stops if its primary fails");
     if (now.lacks_inputs) notes.emplace_back("the program waits for inputs");

@@ -106,6 +106,7 @@ void to_json(Json& json, const SeatReport& seat) {
   if (seat.status.second_standby != wire::kNoSeat)
     json["second_standby"] = seat.status.second_standby;
   if (seat.status.members != 0) json["members"] = seat.status.members;
+  if (seat.status.stranded) json["stranded"] = true;
   if (seat.status.cut_off != 0) json["cut_off"] = seat.status.cut_off;
   if (seat.status.witnesses != 0) json["witnesses"] = seat.status.witnesses;
   if (seat.status.writes_unsaved) json["writes_unsaved"] = true;
@@ -116,6 +117,7 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "edition", seat.status.edition);
   take_if_present(json, "second_standby", seat.status.second_standby);
   take_if_present(json, "members", seat.status.members);
+  take_if_present(json, "stranded", seat.status.stranded);
   take_if_present(json, "cut_off", seat.status.cut_off);
   take_if_present(json, "witnesses", seat.status.witnesses);
   take_if_present(json, "writes_unsaved", seat.status.writes_unsaved);
@@ -285,6 +287,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   if (status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", status.locked_couplers);
   for (const std::uint32_t host : status.unasked) json["unasked"].push_back(host_name(host));
+  for (const std::uint32_t host : status.stranded) json["stranded"].push_back(host_name(host));
   return json;
 }
 

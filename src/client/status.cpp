@@ -117,6 +117,7 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
   for (const Witness& each : witnesses) {
     status.epoch = std::max(status.epoch, each.seat->status.epoch);
     status.cycle = std::max(status.cycle, each.seat->status.cycle);
+    if (each.seat->status.stranded) status.stranded.push_back(each.host);
   }
   if (newest(Role::claimant) != nullptr || newest(Role::standby) != nullptr ||
       has_moved(controller, witnesses, plant)) {
@@ -299,7 +300,8 @@ void mark_unknown(const plant::Plant& plant, PlantStatus& status) {
         controller.unasked.push_back(host);
       }
     }
-    if (!controller.unasked.empty()) controller.state = State::unknown;
+    if (!controller.unasked.empty() || !controller.stranded.empty())
+      controller.state = State::unknown;
   }
 }
 

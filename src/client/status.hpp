@@ -88,7 +88,7 @@ enum class State : std::uint8_t {
   stopped,
   lost,
   undeployed,
-  /// No host that answered runs it, and one that could not be asked may.
+  /// No host that answered runs it, but one that could not be asked may, or one that is stranded.
   unknown
 };
 
@@ -127,6 +127,8 @@ struct ControllerStatus {
   std::vector<std::string> locked_couplers;
   /// For `unknown`, the hosts that could not be asked.
   std::vector<std::uint32_t> unasked;
+  /// With no primary, the hosts whose copies may go on by themselves once they hear the couplers.
+  std::vector<std::uint32_t> stranded;
   replica::Halts halts;
   /// It has a standby but no couplers, and no third host answers to let that take over.
   bool lacks_witness = false;

@@ -493,7 +493,9 @@ SeatStatus Seat::status() const {
     status.anchor = anchor_of(copy_->ledger());
     status.unrun = copy_->ledger().unrun != 0;
   } else if (!live()) {
-    const bool stuck = starter_.lost() || std::holds_alternative<Claimant>(role_);
+    const auto* claimant = std::get_if<Claimant>(&role_);
+    const bool stuck = starter_.lost() || claimant != nullptr;
+    status.stranded = claimant != nullptr && claimant->is_stranded();
     status.role = stuck ? Role::lost : starter_.starting() ? Role::starting : Role::vacant;
     status.awaited = starter_.awaited();
   } else if (const auto* follower = std::get_if<Follower>(&role_)) {

@@ -61,6 +61,8 @@ struct SeatStatus {
   Cycle restored = 0;
   /// Silent seats that a start has been waiting for.
   std::uint8_t awaited = 0;
+  /// For Role::lost: its copy hears no coupler, and may go on by itself when it does.
+  bool stranded = false;
 
   // The rest is for the owner only.
   RunState state = RunState::starting;

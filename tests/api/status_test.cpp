@@ -137,6 +137,13 @@ TEST_F(StatusTest, AControllerIsNotLostWhileOneOfItsHostsCouldNotBeAsked) {
   EXPECT_THAT(marked({1, 2}, {}), HasSubstr(R"("state":"lost")"));
 }
 
+TEST_F(StatusTest, AControllerIsNotLostWhileACopyMayGoOnOnceItHearsTheCouplers) {
+  client::PlantStatus status =
+      seen_as({{.role = Role::lost}, {.role = Role::lost, .stranded = true}, {.role = Role::lost}});
+  mark_unknown(plant_, status);
+  EXPECT_THAT(to_json(plant_, status), HasSubstr(R"("state":"unknown","stranded":["b"])"));
+}
+
 TEST_F(StatusTest, AHostKeyThatMostHostsDoNotShareIsAnAlarm) {
   const auto alarms_with = [&](const std::vector<std::string>& keys) {
     std::vector<std::optional<client::HostReport>> reports(kHosts);

@@ -39,7 +39,11 @@ class TwoHostsTest(OutOfReachCase):
         (field,) = [pid for pid, words in self.processes().items() if words[1] == "field"]
         os.kill(field, signal.SIGSTOP)
         self.signal_host(primary, signal.SIGKILL)
-        self.wait_for_state("lost")
+        self.wait_for(
+            lambda: self.status()["controllers"][self.name].get("stranded") == [standby],
+            "the claim to be stuck",
+        )
+        self.wait_for_state("unknown")
         self.edit(2)
         self.assertIn(f"{self.name}: {standby} has a copy", self.deploy(status=1))
         os.kill(field, signal.SIGCONT)

@@ -24,10 +24,13 @@ bool runs_on(Scenario& plant) {
 TEST(KnownBugStatus, ALostControllerDoesNotGoOnByItself) {
   Scenario plant({.hosts = 2, .clients = 0});
   plant.world.excuse_deadlines();
-  plant.world.cut(plant.world.between_host_and_field(1), 3s);
+  // One coupler of three still answers.
+  for (const std::size_t segment : {1, 2}) plant.machine().set_lag(segment, 3s, 3s);
   plant.host(0).crash();
   plant.world.run_for(2s);
-  const bool said_lost = plant.host(1).status(0).role == replica::Role::lost;
+  const replica::SeatStatus status = plant.host(1).status(0);
+  const bool said_lost = status.role == replica::Role::lost && !status.stranded;
+  plant.world.run_for(5s);
   const bool went_on = runs_on(plant);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(said_lost && went_on), "said_lost && went_on");
 }

@@ -64,6 +64,20 @@ TEST(Reach, HostsAreDrainedInTurnWhileAllCouplersAreOff) {
   }
 }
 
+TEST(Reach, AClaimantWithoutItSaysThatItMayYetGoOn) {
+  for (const bool reboots : {false, true}) {
+    Scenario plant({.hosts = 2, .clients = 0});
+    plant.world.excuse_deadlines();
+    plant.host(0).crash();
+    cut_from_field(plant, 1, 3s);
+    EXPECT_TRUE(plant.host(1).status(0).stranded);
+    if (reboots) plant.machine().reboot();
+    plant.world.run_for(2s);
+    EXPECT_FALSE(plant.host(1).status(0).stranded);
+    EXPECT_EQ(plant.host(1).status(0).role, reboots ? replica::Role::lost : replica::Role::owner);
+  }
+}
+
 TEST(Reach, NobodyIsBlamedForAFieldThatIsDown) {
   Scenario plant({.hosts = 4, .standbys = 2, .period = 10ms});
   plant.world.excuse_deadlines();

@@ -29,6 +29,11 @@ class Claimant {
   [[nodiscard]] Instant deadline() const { return std::min({retry_at_, rebid_at_, win_at_}); }
   /// When it began, or last won the promises.
   [[nodiscard]] Instant progressed_at() const { return progressed_at_; }
+  /// Its couplers have long been silent. It may yet win, when they answer.
+  [[nodiscard]] bool is_stranded() const {
+    return (copy_.roster().members() & kCouplerVoters) != 0 &&
+           !copy_.samples.heard_since(copy_.context.now() - copy_.context.timing.abandonment);
+  }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// The record is the one that it claimed for want of, and it can still take it into its claim.
   [[nodiscard]] bool can_adopt(const wire::Sync& sync) const {

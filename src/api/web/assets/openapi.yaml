@@ -450,6 +450,7 @@ components:
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
         unasked: {type: array, items: {type: string}, description: "If unknown, the hosts that may run it"}
+        stranded: {type: array, items: {type: string}, description: "The hosts that may go on with it by themselves once they reach its couplers"}
         forces: *count
         field: {type: string, description: Overview only}
         model: {type: string, description: Overview only}

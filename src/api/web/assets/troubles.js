@@ -74,7 +74,16 @@ export const CONTROLLER_TROUBLES = [
   },
   {
     tone: 'alarm',
-    applies: (each) => each.state === 'unknown',
+    applies: (each) => each.state === 'unknown' && !each.unasked,
+    label: () => 'cut off from its couplers',
+    title: (all) => `${are(all.length, 'controller')} cut off from all couplers`,
+    detail: (each) => `no coupler answers ${each.stranded.join(', ')}`,
+    effect: 'The program does not run. It may go on by itself when the couplers answer, so keep clear of the machine.',
+    steps: [["Check the field and the hosts' paths to it. Then see whether it needs a resume:", () => 'status']],
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => each.state === 'unknown' && each.unasked,
     label: (each) => `unknown: could not ask ${each.unasked.join(', ')}`,
     title: (all) => `The state of ${count(all.length, 'controller')} is unknown`,
     detail: (each) => `could not ask ${each.unasked.join(', ')}`,
