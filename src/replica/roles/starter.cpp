@@ -212,7 +212,6 @@ void Starter::judge(SeatIndex newest, Instant now) {
   rests_on_everyone_ = verdict.rests_on_everyone;
   awaited_ = refuted ? 0 : verdict.unproven ? census_.silent() : verdict.starters;
   const Instant long_ago = now - kPatience;
-  // Reports are of different moments, so one survey can catch a start halfway.
   const bool is_early = !was_lost || rival_heard_at_ > long_ago ||
                         (census_.silent() != 0 && life_seen_at_ > long_ago);
   const bool waits_for_hosts = awaited_ != 0 && verdict.starters == 0;
@@ -240,7 +239,10 @@ void Starter::conclude(Instant now) {
   const SeatIndex newest = census_.newest(
       request_ != nullptr ? bit(own)
                           : census_.where([](const wire::Report& each) { return each.starting; }));
+  const bool was_lost = lost_;
   judge(newest, now);
+  // Reports are of different moments, so one survey can catch a start halfway.
+  if (lost_ && !was_lost && request_ == nullptr) return pause(now, Outcome::busy);
   if (lost_ && needs_every_seat() && missed_ != 0) {
     return pause(now + kLostPause, Outcome::state_on_silent_host);
   }
