@@ -7,4 +7,5 @@
 - **Test.** `Ageing.ProgramTimeKeepsToTheClockThroughDuels`.
 - **What failed.** We first demanded that time keeps within two periods either way. With two standbys it lost up to 6 periods in 100 duels. A new owner keeps the beat at which records came, up to a quarter of a period
   after the scan, which probably explains that, and the test allows that much for each takeover.
+- **The script** passed with this fix: 9,360 ms counted in at most 10,059. It can no longer set its case up, since `vplc check` now refuses a scan that is longer than its period.
 - **Cost.** None.

@@ -491,7 +491,7 @@ components:
         spare_key_id: {type: string, description: The other key that it takes meanwhile}
         old_key_ms:
           type: array
-          description: Pairs of a controller's id and the age of its couplers' last use of the old key
+          description: Pairs of a controller's id and the age of its couplers' last use of the old key. After step 3 it is 0 while they take that key
         vacant:
           type: array
           description: The seats that hold no copy
