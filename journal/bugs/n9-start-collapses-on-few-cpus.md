@@ -7,3 +7,4 @@
 - **Test.** `InterruptedStart.SeatsThatWaitAskLessAndLessAndTakeLateAnswers`, `InterruptedStart.ALateHostDoesNotSayLostOfARunThatIsSlowToAnswer`. The history's part has only the script.
 - **Cost.** With a host dead after a power cut, `lost` shows 4 s later.
 - **What failed.** The back-off alone was not enough: on two CPUs that others used too, 725 were protected after 92 s. With the history's part all runs had begun after 47 s, with 610 false `lost`. With the second look there were 47, by the 44th second.
+- **Result.** The script passes, in 87 s on a loaded machine. The status still says `lost` while none of a controller's hosts has opened its port, which looks the same as all of them being dead.

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
+#include <span>
 #include <utility>
 
 #include "lab/sim/describe.hpp"
@@ -90,14 +90,14 @@ void Auditor::read(const verify::ClientRead& answer, wire::Cycle released_before
 }
 
 void Auditor::confirmed(std::uint32_t controller, wire::Cycle cycle, std::uint8_t copies) {
-  for (wire::Cycle& last : confirmed_[controller] | std::views::take(copies)) {
+  for (wire::Cycle& last : std::span(confirmed_[controller]).first(std::min<int>(copies, 2))) {
     last = std::max(last, cycle);
   }
 }
 
 void Auditor::resumed(std::uint32_t controller, wire::Cycle cycle, bool forced) {
   ++resumes_;
-  for (wire::Cycle& last : confirmed_[controller] | std::views::drop(forced ? 0 : failed_disks_)) {
+  for (wire::Cycle& last : std::span(confirmed_[controller]).subspan(forced ? 0 : failed_disks_)) {
     require(forced || cycle >= last, "a resume lost a confirmed write");
     last = std::min(last, cycle);
   }
