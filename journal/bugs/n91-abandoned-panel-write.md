@@ -7,4 +7,4 @@ Found by a model tester of SCADA: `scada/write_delayed_by_cut_undoes_later_write
 - **Fix:** one write for each controller, with one deadline, begun only while the connection is open. A connection is reset after 2 s of silence.
 - **Test:** `tests/e2e/test_panel_writes.py`, the block and the connection tests.
 - **Cost:** a keep-alive each second, and one that is lost makes an idle panel reconnect. A write waits 5 ms for a close. A 0.4.0 primary refuses a request of several values.
-- **Besides:** falling back on single writes for a 0.4.0 primary was left out, since it would half-write a block. See `../late-writes-and-old-values.md`.
+- **Besides:** falling back on single writes for a 0.4.0 primary was left out, since it would half-write a block. See `journal/late-writes-and-old-values.md`.

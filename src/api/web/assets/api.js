@@ -61,9 +61,13 @@ export async function fetchOverview() {
   }
   answer ??= await Promise.any(asked).catch(({ errors }) => ({ error: errors.find(({ status }) => status) ?? errors[0] }));
   if (answer.error) throw answer.error;
-  current = answer.address;
-  ({ hosts, controllers } = answer.overview);
-  return answer.overview;
+  return remember(answer);
+}
+
+function remember({ address, overview }) {
+  current = address;
+  ({ hosts, controllers } = overview);
+  return overview;
 }
 
 /** The newest events of the plant, or of one controller, oldest first. */

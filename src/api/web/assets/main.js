@@ -75,12 +75,16 @@ function signOut(problem) {
   draw();
 }
 
+function stopAsking() {
+  askingSince = undefined;
+}
+
 async function refresh() {
   if (!hasToken()) return;
   askingSince ??= Date.now();
   try {
     const answer = await fetchOverview();
-    askingSince = undefined;
+    stopAsking();
     if (!hasToken()) return;
     overview = { ...answer, time: Date.now() };
   } catch (error) {
