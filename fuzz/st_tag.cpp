@@ -2,6 +2,7 @@
 // Either is refused with a message, or the value survives being printed and read back.
 #include "base/error.hpp"
 #include "st/image/tags.hpp"
+#include "st/image/variables.hpp"
 #include "st/offline/csv.hpp"
 #include "st/translate.hpp"
 
@@ -17,7 +18,7 @@ constexpr std::string_view kSource = R"(
 
 void read_tag(std::string_view text) {
   static const Translation translation = translate({{"main.st", std::string(kSource)}}, {});
-  static const std::vector<Tag> roots = list_tags(*translation.module);
+  static const TagIndex roots(list_tags(*translation.module));
   const std::size_t line_end = text.find('\n');
   std::string printed;
   Tag tag;

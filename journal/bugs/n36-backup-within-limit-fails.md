@@ -5,5 +5,5 @@
 - **Cause.** Each element repeated its members' names. `read` printed a number that `write` refuses on purpose.
 - **Fix.** An array of structures is saved member by member, so a name stands once. A number with no name is printed as `INT#7`, which is taken back. A restore also takes the plain number of an older backup.
 - **Test.** `ChangedProgram.IsSavedAndRestoredAtTheLimitOfSizeWhateverItsNames`, `Backup.AnEnumerationWithNoName*`.
-- **Cost.** Over 100,000 enumerations with long names can still pass 2 MB.
+- **Cost.** Where the names of enumerations would pass 2 MB, as a later tester showed (`enum_backup_of_64_kb_fails`), their arrays are saved as numbers, which do not follow a renumbering.
 - **What failed.** Taking any plain number for an enumeration passed the script, but broke a test that rightly refuses a panel's stray 3.

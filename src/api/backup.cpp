@@ -6,16 +6,23 @@
 
 #include "api/retained_columns.hpp"
 #include "client/call.hpp"
+#include "client/limits.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::api {
 
-std::string format_backup(const st::Program& program, ByteView image) {
+namespace {
+
+std::string format_columns(const st::Program& program, ByteView image, bool lists_numbers) {
   std::string text;
   std::string owner;
   std::size_t bytes = 0;
   for (const Column& column : retained_columns(program, Structures::whole_if_plain)) {
-    const st::Tag tag{.region = {0, column.type->size}, .bit = column.bit, .type = column.type};
+    const bool as_number =
+        lists_numbers && column.is_list && column.type->is(st::Kind::enumeration);
+    const st::Tag tag{.region = {0, column.type->size},
+                      .bit = column.bit,
+                      .type = as_number ? column.type->element : column.type};
     client::check_tag_bytes(bytes += column.offsets.size() * tag.region.size);
     if (std::exchange(owner, column.program) != column.program) {
       text += fmt::format("{}{}\n", owner.empty() ? kOthersHeading : kProgramHeading, owner);
@@ -27,6 +34,15 @@ std::string format_backup(const st::Program& program, ByteView image) {
     text += column.is_list ? fmt::format("{} := [{}];\n", column.name, fmt::join(values, ", "))
                            : fmt::format("{} := {};\n", column.name, values.front());
   }
+  return text;
+}
+
+}  // namespace
+
+std::string format_backup(const st::Program& program, ByteView image) {
+  std::string text = format_columns(program, image, false);
+  // Only the names of an enumeration's values can make it so long.
+  if (text.size() > client::kMaxValueBytes) text = format_columns(program, image, true);
   client::check_value_size(text.size());
   return text;
 }

@@ -180,6 +180,14 @@ TEST_F(ChangedProgram, SavesTheLocatedVariablesOfBlocks) {
   EXPECT_EQ(after_restoring("F.n := 3;"), "F.n := 3;\n");
 }
 
+TEST_F(ChangedProgram, ListsEnumerationsAsNumbersOnlyIfTheirNamesWouldNotFit) {
+  const std::string type = "TYPE V : BYTE (RejectedAtTheFillLevelInspection, Good); END_TYPE";
+  retain("x : ARRAY[1..2] OF V;", type);
+  EXPECT_THAT(after_restoring("x[1] := Good;"), HasSubstr("[Good, Rejected"));
+  retain("x : ARRAY[1..65000] OF V;", type);
+  EXPECT_THAT(after_restoring(after_restoring("x[1] := Good;")), HasSubstr(":= [1, 0, 0,"));
+}
+
 TEST_F(ChangedProgram, IsSavedAndRestoredAtTheLimitOfSizeWhateverItsNames) {
   retain("Records : ARRAY[1..65536] OF S;",
          "TYPE S : STRUCT TheBottleWasRejectedAtTheInspection : BOOL; Trim : SINT := -100; "

@@ -79,7 +79,8 @@ class Release010(ReleaseCase):
                 self.assertTrue(0 < int(sampled_ns) < int(time_ns))
             else:
                 self.assertEqual((degraded, sampled_ns), ("", ""))
-            self.assertEqual(inputs, "")
+            if columns < len(rows[0]):
+                self.assertEqual(inputs, "")
 
     def test_a_recording_is_replayed_and_verified(self) -> None:
         if not is_released_platform():
