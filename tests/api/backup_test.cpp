@@ -66,6 +66,15 @@ TEST_F(Backup, AnEnumerationWithNoNameComesBackAlsoFromAnOlderBackup) {
   EXPECT_THAT(after_restoring(after_restoring("State := 7;")), HasSubstr("State := INT#7;"));
 }
 
+TEST_F(Backup, OneOfAnEarlierReleaseComesBackWhole) {
+  const std::string text =
+      "Motors[1][0].Hours := 1;\nMotors[2][0].Hours := -2;\n"
+      "Steps := [(Volume := nan, Hold := T#1s), (Volume := -inf, Hold := T#0ms)];\n";
+  EXPECT_THAT(after_restoring(text),
+              testing::AllOf(HasSubstr("Hours := [1, -2];"), HasSubstr("Volume := [nan, -inf];"),
+                             HasSubstr("Hold := [T#1s, T#0ms];")));
+}
+
 TEST_F(Backup, AnEditedFileMeansTheSame) {
   EXPECT_EQ(
       after_restoring("\xEF\xBB\xBF(* F\xFCller; *)\r\n\r\n\tsmall:=\r\n 5 ; first := true; // x"),
