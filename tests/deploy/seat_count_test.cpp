@@ -65,7 +65,8 @@ TEST(SeatCount, HostsThatKnowNoRunAreNoMajorityAndTheOthersKeepTheirNumbers) {
 
 TEST(SeatCount, ADrainDoesNotCountOnAClosedSeat) {
   plant::Plant plant = plant_on("abc");
-  const client::PlantStatus status{.hosts = {3, client::HostReport{}}};
+  client::PlantStatus status{.hosts = {3, client::HostReport{}}};
+  status.controllers.resize(plant.controllers.size());
   plant::Controller& line = plant.controllers[0];
   EXPECT_EQ(objection_to_draining(plant, status, line.seats[0]), std::nullopt);
   line.closed_seats = 0b100;
