@@ -61,6 +61,15 @@ Bytes warm_restart_patches(const plant::Loaded& loaded, const Bytes& image) {
   return patches;
 }
 
+/// A tag as it was `given`, in capitals, and with the subscripts that the program has `spelt` out.
+std::string folded(std::string_view given, std::string_view spelt) {
+  std::string text(given.substr(0, given.find('[')));
+  text += spelt.substr(std::min(spelt.find('['), spelt.size()));
+  std::erase(text, ' ');
+  std::ranges::transform(text, text.begin(), [](unsigned char each) { return std::toupper(each); });
+  return text;
+}
+
 std::string describe_restart(const replica::Request& request) {
   if (!request.scan) {
     return "No host that is up has a saved state. All retained values are lost, and it starts "
@@ -274,6 +283,7 @@ class SeatCall {
     const client::Reply reply =
         change({}, before.halts.need_operator() ? RunCommand::start : RunCommand::none);
     if (repeated_) return saying(reply, describe_repeat());
+    if (overtaken_) return saying(reply, describe_later_stop());
     if (before.lacks_inputs && before.silent_feeds != 0) {
       return saying(
           reply, fmt::format("Not running yet. It waits for inputs, and has no valid links from {}",
@@ -319,6 +329,10 @@ class SeatCall {
                                         : "Stopped, but OUTPUTS MAY STILL BE ON. These couplers "
                                           "have not confirmed their safe values: " +
                                               unknown);
+  }
+
+  std::string describe_later_stop() {
+    return "A LATER STOP has overtaken this call. " + describe_state();
   }
 
   std::string describe_repeat() { return fmt::format("{} {}", kRepeat, describe_state()); }
@@ -370,8 +384,8 @@ class SeatCall {
     if (repeated_) return saying(reply, describe_repeat());
     return saying(reply,
                   fmt::format("Restarted after the fault at {}. Retained variables are as before "
-                              "the scan that faulted. All others have their initial values.",
-                              fault));
+                              "the scan that faulted. All others have their initial values.{}",
+                              fault, overtaken_ ? " " + describe_later_stop() : ""));
   }
 
   [[nodiscard]] bool is_restart() const { return client::is_restart(call_.verb); }
@@ -388,7 +402,7 @@ class SeatCall {
                       fmt::format("{} {} has been lost again since.", kRepeat, controller_.name));
       }
       // Or the caller's next call could still be told that it is lost.
-      await_seat([&] { return seat_.role == Role::owner; });
+      if (await_seat([&] { return seat_.role == Role::owner; })) reply.anchor = seat_.anchor;
       reply.age = request->age;
       return saying(std::move(reply), describe_restart(*request) + describe_displaced(*request));
     });
@@ -455,13 +469,8 @@ class SeatCall {
   /// Every change goes through here. `make` is to perform the request.
   client::Reply submit(const std::shared_ptr<host::Call>& request,
                        const std::function<client::Reply()>& make) {
-    // A repeat may spell its tag in another way. Or it may be the program that does, since a
-    // deploy.
-    const std::string spelt = call_.tags.empty() ? "" : program_.find_tag(call_.tags.front()).name;
-    request->id = client::fingerprint(call_, spelt);
-    if (!spelt.empty() && spelt != call_.tags.front()) {
-      request->alias = client::fingerprint(call_, call_.tags.front());
-    }
+    identify(*request);
+    request->asked = call_.asked.value_or(os::now());
     request->anchor = call_.anchor;
     if (is_expired(call_)) return expired();
     if (call_.expires) {
@@ -472,6 +481,22 @@ class SeatCall {
     }
     // The audit log's disk may have taken long.
     return audit_.record(call_, [&] { return is_expired(call_) ? expired() : make(); });
+  }
+
+  /// A repeat may spell its tag in another way, and a deploy may change how the program does. So a
+  /// change is remembered by the client's own words: as they are if they are the program's too, and
+  /// else in a form that their variants share.
+  void identify(replica::Request& request) const {
+    if (call_.tags.empty()) {
+      request.id = client::fingerprint(call_);
+      return;
+    }
+    const std::string& given = call_.tags.front();
+    const std::string spelt = program_.find_tag(given).name;
+    request.aliases = {client::fingerprint(call_, given), client::fingerprint(call_, spelt),
+                       client::fingerprint(call_, folded(given, spelt))};
+    request.id = given == spelt ? request.aliases.front() : request.aliases.back();
+    std::ranges::replace(request.aliases, std::uint64_t(request.id), 0);
   }
 
   [[nodiscard]] std::shared_ptr<host::Call> new_request(Kind kind) const {
@@ -496,6 +521,7 @@ class SeatCall {
       case Outcome::done:
         if (request->kind != Kind::read) {
           repeated_ = request->repeated;
+          overtaken_ = request->overtaken;
           entered_ = request->scan.cycle;
         }
         if (request->repeated && !request->change) {
@@ -597,6 +623,7 @@ class SeatCall {
   /// Once the change is done: an earlier attempt had made it, and the scan that this one entered.
   bool repeated_ = false;
   wire::Cycle entered_ = 0;
+  bool overtaken_ = false;
 };
 
 }  // namespace

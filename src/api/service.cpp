@@ -63,6 +63,12 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
   if (const std::string expires = request.header(client::kExpiresHeader); !expires.empty()) {
     call.expires = Duration(parse_number<Duration::rep>(expires).value_or(0));
   }
+  // A stop is as late as it comes, so that in doubt it outranks a start.
+  const Duration age(parse_number<Duration::rep>(request.header(client::kAgeHeader)).value_or(0));
+  call.asked = Instant::clock::now();
+  if (call.verb != client::Verb::stop) {
+    *call.asked -= std::clamp<Duration>(age, Duration(), std::chrono::hours(1));
+  }
   if (const std::string anchor = request.header(client::kAnchorHeader); !anchor.empty()) {
     call.anchor = parse_number<std::uint64_t>(anchor);
     if (!call.anchor) throw InputError("an anchor is the number that an earlier answer gave");

@@ -17,6 +17,8 @@ inline constexpr const char* kUserHeader = "Vplc-User";
 inline constexpr const char* kDirectHeader = "Vplc-Direct";
 /// Call::expires, in ns.
 inline constexpr const char* kExpiresHeader = "Vplc-Expires";
+/// The time since Call::asked, in ns.
+inline constexpr const char* kAgeHeader = "Vplc-Age";
 /// Call::anchor.
 inline constexpr const char* kAnchorHeader = "Vplc-Anchor";
 /// Call::via, a space and Call::revision.
@@ -79,6 +81,8 @@ struct Call {
   /// Of a change: unless it reaches the host's lane by this time, by that host's own calendar, and
   /// enters a scan within a period after it, it is not made.
   std::optional<Duration> expires;
+  /// Of a change: when its caller began with it, by this machine's clock.
+  std::optional<Instant> asked;
   /// Of a change. See change_id.hpp.
   std::optional<std::uint64_t> anchor;
   /// Of a `force_restart`: it is not to become a `resume` if the controller turns out not to be

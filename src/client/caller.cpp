@@ -131,7 +131,10 @@ Reply Caller::call_controller(Call& call, Instant deadline, const Wanted& wanted
     Reply reply = each.run(wanted);
     if (reply.scan) owners_[call.subject] = static_cast<wire::SeatIndex>(each.answered());
     // If nothing was changed, a repeat is as good as a first attempt.
-    if (reply.done() || reply.result == Result::unknown) call.anchor = each.call().anchor;
+    if (reply.done() || reply.result == Result::unknown) {
+      // A lost controller has no anchor to give until it has been restarted.
+      call.anchor = each.call().anchor ? each.call().anchor : reply.anchor;
+    }
     return reply;
   };
   if (!resumes) return search();
@@ -151,6 +154,7 @@ Reply Caller::call_controller(Call& call, Instant deadline, const Wanted& wanted
 
 Reply Caller::call(Call call, Duration timeout, const Wanted& wanted, const Lease& lease) {
   const Instant deadline = Instant::clock::now() + timeout;
+  if (!call.asked) call.asked = Instant::clock::now();
   take_anchor_from_id(call);
   Reply reply;
   try {

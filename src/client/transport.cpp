@@ -30,6 +30,10 @@ void Transport::send(std::uint32_t host, const Call& call) {
     if (call.expires) {
       fetch.headers.emplace_back(kExpiresHeader, std::to_string(call.expires->count()));
     }
+    if (call.asked) {
+      const Duration age = Instant::clock::now() - *call.asked;
+      fetch.headers.emplace_back(kAgeHeader, std::to_string(age.count()));
+    }
     if (!call.via.empty()) {
       fetch.headers.emplace_back(kViaHeader, fmt::format("{} {}", call.via, call.revision));
     }

@@ -93,13 +93,15 @@ class Request {
   Bytes bytes;
   /// Write and restart: chosen at random by the client, and not 0.
   std::uint64_t id = 0;
-  /// Write: another id that an earlier attempt may have had, or 0.
-  std::uint64_t alias = 0;
+  /// Write: other ids that an earlier attempt may have had, or 0.
+  std::array<std::uint64_t, 3> aliases{};
   /// Write: a SeatStatus::anchor from before the first attempt with this id.
   std::optional<std::uint64_t> anchor;
   /// Write and restart: it is not made unless it has entered a scan, or been begun, by then.
   Instant enter_by = kNever;
   RunCommand command = RunCommand::none;
+  /// Write: when it was asked for. A `command` ends no stop that was asked for later.
+  Instant asked;
   /// Write: what to do with `force_entry`.
   ForceCommand force_command = ForceCommand::none;
   Force force_entry;
@@ -124,6 +126,8 @@ class Request {
   /// Result of a write: an earlier scan had taken it. `first_entered` is that scan, if known.
   bool repeated = false;
   ScanId first_entered;
+  /// Result of a `command`: a later stop had got ahead of it, and stands.
+  bool overtaken = false;
   /// Result of a read: the time that the timers saw in that scan.
   Duration time{};
   /// Result: how many copies hold that scan.

@@ -140,6 +140,22 @@ TEST_F(OnceTest, ARepeatMaySpellItsTagInAnotherWay) {
   EXPECT_EQ(writes_applied(), 1);
 }
 
+TEST_F(OnceTest, ARepeatIsKnownAfterTheProgramHasRespeltItsTag) {
+  const auto write_both = [&] {
+    EXPECT_TRUE(client_.write(kMixer, "target", "9", "one", kPatient).done());
+    EXPECT_TRUE(client_.write(kMixer, "Target", "9", "two", kPatient).done());
+  };
+  write_both();
+  std::string source = read_file(folder_ / "mixer.st", 4096);
+  write_file(folder_ / "mixer.st", source.replace(source.find("Target"), 6, "TarGet"));
+  for (auto& server : servers_) server.reset();
+  mixer_.loaded = plant::load_programs(plant_, {kMixer}).front();
+  ASSERT_EQ(mixer_.loaded.program->find_tag("target").name, "TarGet");
+  start_all();
+  write_both();
+  EXPECT_EQ(writes_applied(), 2);
+}
+
 TEST_F(OnceTest, AReadCopiesNothingBetweenItsTags) {
   std::size_t copied = 0;
   with_mixer([&](FakeController& mixer) {

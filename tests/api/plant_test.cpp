@@ -173,6 +173,44 @@ TEST_F(RunningPlant, ARepeatSaysWhatHasBecomeOfItsChange) {
   EXPECT_THAT(call(client::Verb::force, {"Target"}), HasSubstr("undone since"));
 }
 
+TEST_F(RunningPlant, AStartOrResumeThatALaterStopHasOvertakenLeavesItStopped) {
+  client::Caller caller(plant_, plant::Access::operate);
+  const auto overtake = [&](client::Verb verb) {
+    const client::Call slow{.verb = verb, .id = client::new_id(), .asked = Instant::clock::now()};
+    // Its age takes time to travel, so it seems that much younger.
+    std::this_thread::sleep_for(1s);
+    ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+    EXPECT_THAT(caller.call(slow, kPatient).message,
+                HasSubstr("STOP has overtaken this call. mixer is stopped"));
+    EXPECT_THAT(caller.call({.verb = verb, .id = slow.id}, kPatient).message,
+                HasSubstr("mixer is stopped"));
+  };
+  overtake(client::Verb::start);
+  ASSERT_THAT(client_.start(kMixer, kPatient).message, HasSubstr("Started"));
+  ASSERT_TRUE(write("Divisor", "0").done());
+  ASSERT_TRUE(becomes(client::State::faulted));
+  overtake(client::Verb::resume);
+  EXPECT_THAT(read({"Scans", "Divisor"}), ElementsAre("0", "1"));
+}
+
+TEST_F(RunningPlant, ARepeatIsKnownWhicheverOfTheTwoSpellsItsTagAsTheProgramDoes) {
+  for (const char* tag : {"order", "Order", "ORDER"}) ASSERT_TRUE(write(tag, "5", "one").done());
+  for (const char* tag : {"Order", "order", "ORDER"}) ASSERT_TRUE(write(tag, "7", "two").done());
+  EXPECT_THAT(read({"Delivered"}), ElementsAre("12"));
+}
+
+TEST_F(RunningPlant, TheResumeOfALostControllerGivesOutAnAnchor) {
+  for (std::uint32_t host = 0; host < 3; ++host) kill(host);
+  for (std::uint32_t host = 0; host < 3; ++host) start(host);
+  ASSERT_TRUE(becomes(client::State::lost));
+  client::Caller caller(plant_, plant::Access::operate);
+  client::Reply reply;
+  ASSERT_TRUE(eventually([&] {
+    return (reply = caller.call({.verb = client::Verb::resume, .id = "mine"}, kPatient)).done();
+  }));
+  EXPECT_TRUE(reply.anchor) << reply.message;
+}
+
 TEST_F(RunningPlant, ADrainedHostHoldsNoCopyUntilItIsBackInService) {
   ASSERT_TRUE(client_.drain(0, kPatient).done());
   ASSERT_TRUE(eventually([&] { return client_.report(0, kPatient)->vacated; }));

@@ -32,14 +32,28 @@ bool writes_values(const Request& request) {
          !request.bytes.empty();
 }
 
+bool is_in_ledger(const Request& request, const Ledger& ledger) {
+  const auto has = [&](std::uint64_t id) {
+    return id != 0 && std::ranges::find(ledger.writes, id) != ledger.writes.end();
+  };
+  return has(request.id) || std::ranges::any_of(request.aliases, has);
+}
+
 Past past_of(const Request& request, Image& image) {
-  const Ledger& ledger = image.ledger();
-  if (std::ranges::find(ledger.writes, request.id) != ledger.writes.end()) return Past::made;
-  const Past past = image.write_dates().past_of(request.id);
-  if (past != Past::unseen || request.alias == 0) return past;
-  return std::ranges::count(ledger.writes, request.alias) > 0
-             ? Past::made
-             : image.write_dates().past_of(request.alias);
+  if (is_in_ledger(request, image.ledger())) return Past::made;
+  Past past = image.write_dates().past_of(request.id);
+  for (const std::uint64_t alias : request.aliases) {
+    if (past == Past::unseen && alias != 0) past = image.write_dates().past_of(alias);
+  }
+  return past;
+}
+
+ScanId first_entry_of(const Request& request, Image& image) {
+  ScanId scan = image.write_dates().of(request.id);
+  for (const std::uint64_t alias : request.aliases) {
+    if (!scan && alias != 0) scan = image.write_dates().of(alias);
+  }
+  return scan;
 }
 
 /// For a write whose id the ledger lacks.
@@ -115,8 +129,8 @@ void Clients::hold_values(const Ledger& ledger) {
   std::size_t count = 0;
   finish_where([&](Entry& entry) -> MaybeOutcome {
     const Request& request = *entry.request;
-    if (entry.stage != Stage::waiting || !writes_values(request) ||
-        std::ranges::count(ledger.writes, request.id) > 0 || refusal_of(request, ledger)) {
+    if (entry.stage != Stage::waiting || !writes_values(request) || is_in_ledger(request, ledger) ||
+        refusal_of(request, ledger)) {
       return std::nullopt;
     }
     entry.stage = Stage::lacks_standby;
@@ -164,12 +178,21 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
     image.set(ledger.writes[ledger.write_count % ledger.writes.size()], request.id);
     wire::apply_patches(request.bytes, image.program(), [&](Region region) { image.mark(region); });
     applied_[applied++] = request.bytes;
-    if (request.command == RunCommand::none) continue;
-    image.set(ledger.stopped,
-              with_flag(ledger.stopped, kStoppedByOperator, request.command == RunCommand::stop));
-    if (request.command == RunCommand::run) image.set(ledger.fault_kind, st::FaultKind::none);
+    if (request.command != RunCommand::none) obey(request, image);
   }
   return {applied_.data(), applied};
+}
+
+void Clients::obey(Request& request, Image& image) {
+  const Ledger& ledger = image.ledger();
+  const bool stops = request.command == RunCommand::stop;
+  if (stops) last_stop_asked_ = std::max(last_stop_asked_, request.asked);
+  // A stop waits for no other call. The two must end as if they had come in their order.
+  request.overtaken = !stops && request.asked < last_stop_asked_;
+  if (!request.overtaken) {
+    image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedByOperator, stops));
+  }
+  if (request.command == RunCommand::run) image.set(ledger.fault_kind, st::FaultKind::none);
 }
 
 void Clients::joined(ScanId scan, Instant next_due) {
@@ -187,7 +210,7 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
     if (entry.refusal) return entry.refusal;
     entry.stage = Stage::secure;
     Request& request = *entry.request;
-    if (request.repeated) request.first_entered = image.write_dates().of(request.id);
+    if (request.repeated) request.first_entered = first_entry_of(request, image);
     if (request.kind != Request::Kind::read) return std::nullopt;
     if (!fits(request, image.ledger())) return Outcome::not_owner;
     request.scan = scan;

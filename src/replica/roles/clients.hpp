@@ -60,7 +60,9 @@ class Clients {
   [[nodiscard]] std::span<const Entry> entries() const { return {entries_.data(), count_}; }
   /// Finishes each request for which `outcome_of` gives an outcome.
   void finish_where(auto&& outcome_of);
+  void obey(Request& request, Image& image);
 
+  Instant last_stop_asked_ = Instant::min();
   std::size_t count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples> entries_{};
   std::array<ByteView, kMostWaiting + kRoomForStops> applied_{};

@@ -1,0 +1,8 @@
+# The very same write counted twice across a deploy that respelt its tag
+
+- **Found by** a model tester of the fixes to calls: `repeat_across_deploy_counts_twice`. No release had it.
+- **How it showed.** A write to `deposit`, a deploy that made `Deposit` into `DEPOSIT` or `Ledger.Deposit`, and the same request again.
+- **Cause.** The fix for [repeats in another case](repeat-in-other-letter-case.md) remembered a change by the program's spelling of that time, which the repeat could not know.
+- **Fix.** It is remembered by the client's own words: as typed if they are the program's, as 0.4.0 does, and else in capitals. Capitals for all were rejected, since a 0.4.0 primary would then know no repeat during an upgrade.
+- **Test.** `OnceTest.ARepeatIsKnownAfterTheProgramHasRespeltItsTag`, `RunningPlant.ARepeatIsKnownWhicheverOfTheTwoSpellsItsTagAsTheProgramDoes`.
+- **Cost.** A scan looks up to three ids up for each write, and not two.
