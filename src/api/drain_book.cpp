@@ -33,12 +33,20 @@ bool DrainBook::has(std::uint64_t call) const {
   return std::ranges::count(calls_, call) > 0;
 }
 
-std::string DrainBook::enter(std::uint64_t call, bool draining, Backend& backend) {
+bool DrainBook::draining() const {
+  const std::lock_guard lock(mutex_);
+  return draining_;
+}
+
+std::string DrainBook::enter(std::uint64_t call, Instant asked, bool draining, Backend& backend) {
   std::unique_lock lock(mutex_);
   if (std::ranges::count(calls_, call) > 0) return "";
   calls_.push_back(call);
   if (calls_.size() > kRememberedCalls) calls_.pop_front();
-  backend.set_draining(draining_ = draining);
+  if (asked >= last_asked_) {
+    last_asked_ = asked;
+    backend.set_draining(draining_ = draining);
+  }
   lock.unlock();
   if (!saver_.run()) return "its disk does not answer";
   lock.lock();

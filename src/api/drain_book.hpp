@@ -16,8 +16,11 @@ class DrainBook {
   explicit DrainBook(plant::Host host);
 
   [[nodiscard]] bool has(std::uint64_t call) const;
-  /// Tells the backend, unless the call is a repeat. Returns why it is not saved, or nothing.
-  std::string enter(std::uint64_t call, bool draining, Backend& backend);
+  /// What the latest call that has been entered asked for.
+  [[nodiscard]] bool draining() const;
+  /// Tells the backend, unless the call is a repeat, or one that was `asked` for later has
+  /// overtaken it. Returns why it is not saved, or nothing.
+  std::string enter(std::uint64_t call, Instant asked, bool draining, Backend& backend);
 
  private:
   void save();
@@ -25,6 +28,7 @@ class DrainBook {
   const plant::Host host_;
   mutable std::mutex mutex_;
   std::deque<std::uint64_t> calls_;
+  Instant last_asked_ = Instant::min();
   bool draining_ = false;
   std::string trouble_;
   os::Chore saver_;

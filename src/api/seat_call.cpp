@@ -527,7 +527,8 @@ class SeatCall {
         if (request->repeated && !request->change) {
           return {.result = client::Result::done,
                   .scan = request->first_entered,
-                  .copies = request->copies};
+                  .copies = request->copies,
+                  .anchor = request->first_anchor};
         }
         return {.result = client::Result::done, .scan = request->scan, .copies = request->copies};
       case Outcome::not_owner:

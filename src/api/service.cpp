@@ -299,7 +299,12 @@ client::Reply Service::drain(const client::Call& call) {
     if (is_expired(call)) return expired();
     client::Reply reply{.result = client::Result::done};
     // A failing disk is a good reason to drain a host, so it must not stand in the way.
-    if (const std::string trouble = drains_->enter(id, draining, backend_); !trouble.empty()) {
+    const std::string trouble = drains_->enter(id, *call.asked, draining, backend_);
+    if (draining != drains_->draining()) {
+      reply.result = client::Result::refused;
+      reply.message = fmt::format("a later call has overtaken this one. {} is {}", name,
+                                  draining ? "in service" : "out of service");
+    } else if (!trouble.empty()) {
       reply.message = fmt::format("{} may forget this when it restarts: {}", name, trouble);
     }
     return reply;

@@ -132,8 +132,9 @@ Reply Caller::call_controller(Call& call, Instant deadline, const Wanted& wanted
     if (reply.scan) owners_[call.subject] = static_cast<wire::SeatIndex>(each.answered());
     // If nothing was changed, a repeat is as good as a first attempt.
     if (reply.done() || reply.result == Result::unknown) {
-      // A lost controller has no anchor to give until it has been restarted.
-      call.anchor = each.call().anchor ? each.call().anchor : reply.anchor;
+      // The answer has one for a restart, before which there is none, and for a repeat, for which
+      // this search's is too late.
+      if (!call.anchor) call.anchor = reply.anchor ? reply.anchor : each.call().anchor;
     }
     return reply;
   };

@@ -126,6 +126,8 @@ class Request {
   /// Result of a write: an earlier scan had taken it. `first_entered` is that scan, if known.
   bool repeated = false;
   ScanId first_entered;
+  /// Result of a repeat: an anchor that lasts no longer than the ledger has its id.
+  std::optional<std::uint64_t> first_anchor;
   /// Result of a `command`: a later stop had got ahead of it, and stands.
   bool overtaken = false;
   /// Result of a read: the time that the timers saw in that scan.

@@ -197,6 +197,15 @@ TEST_F(OnceTest, ARepeatedUndrainDoesNotUndoALaterDrainEvenAfterARestart) {
   EXPECT_TRUE(exists(plant_.hosts[0].data_folder / "drained"));
 }
 
+TEST_F(OnceTest, AnEarlierDrainDoesNotUndoALaterUndrain) {
+  const client::Call slow{
+      .verb = Verb::drain, .subject = 0, .id = "d1", .asked = Instant::clock::now() - 5min};
+  ASSERT_TRUE(call(Verb::undrain, "u1", 0).done());
+  EXPECT_THAT(caller_.call(slow, kPatient).message,
+              HasSubstr("overtaken this one. a is in service"));
+  EXPECT_FALSE(client_.report(0, kPatient)->draining);
+}
+
 TEST_F(OnceTest, AStopAndADrainGetPastAnAuditLogThatHangs) {
   // To open it hangs until somebody reads.
   ASSERT_EQ(mkfifo(audit_log().c_str(), 0600), 0);

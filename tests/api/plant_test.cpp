@@ -199,6 +199,14 @@ TEST_F(RunningPlant, ARepeatIsKnownWhicheverOfTheTwoSpellsItsTagAsTheProgramDoes
   EXPECT_THAT(read({"Delivered"}), ElementsAre("12"));
 }
 
+TEST_F(RunningPlant, TheAnchorThatARepeatIsGivenDoesNotMoveOnWithLaterChanges) {
+  ASSERT_TRUE(write("Order", "5", "mine").done());
+  const std::optional<std::uint64_t> anchor = write("Order", "5", "mine").anchor;
+  ASSERT_TRUE(anchor);
+  for (const char* value : {"1", "2", "3"}) ASSERT_TRUE(write("Target", value).done());
+  EXPECT_EQ(write("Order", "5", "mine").anchor, anchor);
+}
+
 TEST_F(RunningPlant, TheResumeOfALostControllerGivesOutAnAnchor) {
   for (std::uint32_t host = 0; host < 3; ++host) kill(host);
   for (std::uint32_t host = 0; host < 3; ++host) start(host);

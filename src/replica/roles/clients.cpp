@@ -32,15 +32,19 @@ bool writes_values(const Request& request) {
          !request.bytes.empty();
 }
 
-bool is_in_ledger(const Request& request, const Ledger& ledger) {
-  const auto has = [&](std::uint64_t id) {
-    return id != 0 && std::ranges::find(ledger.writes, id) != ledger.writes.end();
-  };
-  return has(request.id) || std::ranges::any_of(request.aliases, has);
+/// Where the ledger's ring has an earlier attempt.
+std::optional<std::size_t> slot_of(const Request& request, const Ledger& ledger) {
+  for (const std::uint64_t id :
+       {request.id, request.aliases[0], request.aliases[1], request.aliases[2]}) {
+    if (id == 0) continue;
+    const auto* const found = std::ranges::find(ledger.writes, id);
+    if (found != ledger.writes.end()) return found - ledger.writes.begin();
+  }
+  return std::nullopt;
 }
 
 Past past_of(const Request& request, Image& image) {
-  if (is_in_ledger(request, image.ledger())) return Past::made;
+  if (slot_of(request, image.ledger())) return Past::made;
   Past past = image.write_dates().past_of(request.id);
   for (const std::uint64_t alias : request.aliases) {
     if (past == Past::unseen && alias != 0) past = image.write_dates().past_of(alias);
@@ -129,7 +133,7 @@ void Clients::hold_values(const Ledger& ledger) {
   std::size_t count = 0;
   finish_where([&](Entry& entry) -> MaybeOutcome {
     const Request& request = *entry.request;
-    if (entry.stage != Stage::waiting || !writes_values(request) || is_in_ledger(request, ledger) ||
+    if (entry.stage != Stage::waiting || !writes_values(request) || slot_of(request, ledger) ||
         refusal_of(request, ledger)) {
       return std::nullopt;
     }
@@ -210,7 +214,12 @@ void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
     if (entry.refusal) return entry.refusal;
     entry.stage = Stage::secure;
     Request& request = *entry.request;
-    if (request.repeated) request.first_entered = first_entry_of(request, image);
+    if (request.repeated) {
+      request.first_entered = first_entry_of(request, image);
+      // An id that has left the ring names no entry of it, and so is an anchor that is gone.
+      const std::optional<std::size_t> slot = slot_of(request, image.ledger());
+      request.first_anchor = slot ? anchor_at(image.ledger(), *slot) : request.id;
+    }
     if (request.kind != Request::Kind::read) return std::nullopt;
     if (!fits(request, image.ledger())) return Outcome::not_owner;
     request.scan = scan;
