@@ -188,6 +188,9 @@ inline send_records(c) {
   }
 }
 
+/* It goes on scanning and sends no frame, so its heir can rescue however far it falls behind. */
+#define IS_IDLE(c) (WAITS && copy[c].paired == 0)
+
 inline send_as_owner(c) {
   send_records(c);
   if
@@ -195,17 +198,18 @@ inline send_as_owner(c) {
   :: else
   fi;
   if
-  :: MAY_RELEASE(c) || !KEEPS(wait_for_ack) ->
+  :: IS_IDLE(c) -> protected = protected && copy[c].heir != NO_SEAT
+  :: !IS_IDLE(c) && (MAY_RELEASE(c) || !KEEPS(wait_for_ack)) ->
      SEND(FRAME_OF(copy[c].base, copy[c].held, KNOWN_VOTERS(c), copy[c].heir));
      if
      :: copy[c].paired != 0 -> check_unflagged(copy[c].held)
      :: else ->
         protected = protected && copy[c].heir != NO_SEAT &&
-                    INCLUDES(copy[copy[c].heir].held, copy[c].held)
+                    (INCLUDES(copy[copy[c].heir].held, copy[c].held) || !KEEPS(heir_keeps_up))
      fi
   :: else
   fi;
-  /* Clients may read a secure scan. */
+  /* Clients may read a secure scan. For one that a voter has applied, see tell_applied. */
   if
   :: IS_SEALED(c) || IS_IN_STEP(c) ||
      (copy[c].paired != 0 && MAY_RELEASE(c) && !KEEPS(secure_for_all)) ->

@@ -89,12 +89,16 @@ proctype coupler(byte v) {
        RECEIVE_ANY(MATTERS_TO_VOTER, v)
           d_step { take(v) }
        :: d_step { MAY_PROMISE(v, 0) -> promise(v, 0) }
+       :: d_step { MAY_TELL_APPLIED(v, 0) -> tell_applied(v, 0) }
        :: d_step { MAY_PROMISE(v, 1) -> promise(v, 1) }
+       :: d_step { MAY_TELL_APPLIED(v, 1) -> tell_applied(v, 1) }
 #if SEATS > 2
        :: d_step { MAY_PROMISE(v, 2) -> promise(v, 2) }
+       :: d_step { MAY_TELL_APPLIED(v, 2) -> tell_applied(v, 2) }
 #endif
 #if SEATS > 3
        :: d_step { MAY_PROMISE(v, 3) -> promise(v, 3) }
+       :: d_step { MAY_TELL_APPLIED(v, 3) -> tell_applied(v, 3) }
 #endif
        :: d_step { MAY_REBOOT(v) -> reboot(v) }
        fi;

@@ -104,6 +104,11 @@
 #define ABSTENTIONS 0
 #endif
 
+/* Whether an owner with no member waits for one: `on_standby_loss = "stop"`. */
+#ifndef WAITS
+#define WAITS 0
+#endif
+
 /* With 0 a broken variant has to do worse than leave no copy able to win. */
 #ifndef CHECKS_WINNERS
 #define CHECKS_WINNERS 1
@@ -119,6 +124,7 @@ mtype = {
   keep_with_base,
   joint_quorum, joint_frames, joint_seal, one_change_at_a_time, abstainers_in_rescue,
   owner_releases_for_two, wait_after_swap,
+  answer_if_applied, applied_by_owner, heir_keeps_up, member_majority,
   wait_for_uninformed, duty_if_informed, informed_by_version, informed_if_new, rising_versions,
   sibling_with_scan, secure_for_all, wait_for_stayer, grow_after_roster,
   roster_if_informed, roster_for_both, member_joint_quorum, joint_through_repeats,

@@ -8,9 +8,9 @@ byte released;
 byte released_in;
 
 /* Set when a standby is paired. It lasts through claims and planned moves, until an owner seals or
- * holds a scan that its heir lacks, a copy gives up to a claimant, or a host or coupler restarts.
- * Without GROUPS it also ends when a copy with two rivals claims. With them, see note_heir and
- * retire_standby. */
+ * may release a scan that its heir lacks, a copy gives up to a claimant, or a host or coupler
+ * restarts. Without GROUPS it also ends when a copy with two rivals claims. With them, see
+ * note_heir and retire_standby. */
 bool protected;
 
 /* The seats that have begun to commit since the last pairing, and their heirs. */
@@ -53,10 +53,13 @@ inline check_unflagged(s) {
   (voter[v].committed > copy[c].base && \
    ((KEEPS(heir_check) && voter[v].heir != c) || (KEEPS(newest_scan) && !MAY_HOLD_APPLIED(v, c))))
 
-/* The two ways through the promise step. Each must hold in the old roster too, if there is one. */
+/* The two ways through the promise step. Each must hold in the old roster too, if there is one.
+ * Without member_majority only the last claim is let off, so that the trace is of one takeover. */
 #define OLD_ROSTER(c) \
   (copy[c].old_roster != 0 && KEEPS(joint_quorum) -> copy[c].old_roster : ROSTER(c))
-#define MAJORITY_IN_BOTH(c, set) (MAJORITY(set, ROSTER(c)) && MAJORITY(set, OLD_ROSTER(c)))
+#define MAJORITY_IN_BOTH(c, set) \
+  ((MAJORITY(set, ROSTER(c)) && MAJORITY(set, OLD_ROSTER(c))) || \
+   (!KEEPS(member_majority) && (c) != 0 && copy[c].epoch == LAST_EPOCH && (set) != 0))
 #define EVERY_VOTER(c) \
   (KEEPS(abstainers_in_rescue) -> MEMBERS(ROSTER(c) | OLD_ROSTER(c)) : \
                                   COUNTED(ROSTER(c)) | COUNTED(OLD_ROSTER(c)))

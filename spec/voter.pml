@@ -42,6 +42,20 @@ inline promise(v, c) {
   copy[c].unmatched = copy[c].unmatched | (!INCLUDES(copy[c].held, voter[v].applied)) << v
 }
 
+/* Owner::check_secure. An answer makes the owner's scan secure, with no seal, if it shows that
+ * cycle or a later one as applied. It names no scan, and may come from outside the roster. One that
+ * lets clients read only what is released already changes nothing, and is left out. */
+#define MAY_TELL_APPLIED(v, c) \
+  (copy[c].role == OWNING && HAS(powered, v) && MAY_RELEASE(c) && \
+   (voter[v].committed <= copy[c].base || !KEEPS(applied_by_owner)) && \
+   (scan[voter[v].applied].cycle >= CYCLE(c) || !KEEPS(answer_if_applied)) && \
+   !INCLUDES(released, copy[c].held))
+
+inline tell_applied(v, c) {
+  printf("voter %d answers seat %d, whose clients read scan %d\n", v, c, copy[c].held);
+  reveal(copy[c].held, copy[c].base)
+}
+
 #define MAY_REBOOT(v) (used.reboots < REBOOTS && HAS(powered, v))
 
 inline reboot(v) {

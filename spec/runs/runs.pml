@@ -19,6 +19,9 @@
 #ifndef WRITES
 #define WRITES 1
 #endif
+#ifndef FORCES
+#define FORCES 1 /* Whether a resume may be forced. */
+#endif
 #ifndef FORGETS
 #define FORGETS 0 /* Disks that are emptied. */
 #endif
@@ -261,7 +264,7 @@ init {
        forget_resume();
        resuming = true;
        if
-       :: forced = true
+       :: FORCES -> forced = true
        :: forced = false
        fi }
   :: atomic { reboots < REBOOTS ->
