@@ -2,6 +2,10 @@
 
 - **Found by** design ([runs.md](../runs.md)), and a model tester: `history/kb21_last_host_refuses_rebooted_coupler`. KB21, N90.
 - **Cause.** A new life is admitted only once half of the seats know of no later run.
-- **Open.** Nothing was changed. To that host, two dead hosts equal two that were cut off from it and resumed by force. A rebooted coupler remembers neither, so admitting it would let two runs drive it in turn. No model or second reader has checked this argument.
+- **Open.** Nothing was changed. To that host, two dead hosts equal two that were cut off from it and resumed by force. A rebooted coupler remembers neither, so admitting it would let two runs drive it in turn.
+- **Checked** by a second model, which did not write the argument. **It holds,** for as long as two hosts of three may resume by force and a coupler forgets all when it boots.
+  - In one history b and c die and the coupler reboots. In the other, a is cut off, b and c resume by force and drive the coupler, it reboots, and now only a reaches it. Host a hears silence and then a new life in both.
+  - `resume-no-proof` in `spec/runs` lets a admit that life, and the old run drives a coupler after the new one began. `resume-unforced` drops the same rule and forbids `--force`, and finds no violation. So the rule is there for `--force` alone.
+  - Another coupler that has kept its life is no witness, since the resume may not have reached it. Hosts that die one at a time could hand the last one a veto on forced resumes, but its loss would then be beyond repair.
 - **To try next.** An operator's word that the others are down, or couplers that store their epoch.
 - **Test.** `KnownBugTakeover.TheLastHostOfThreeTakesBackARebootedCoupler`.
