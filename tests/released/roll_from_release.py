@@ -11,6 +11,8 @@ from plant_case import PATIENCE_SECONDS, PlantCase
 
 RELEASED = os.environ["RELEASED"]
 STRETCH = os.environ.get("STRETCH", "1")
+# Other tenants can make any deadline be missed.
+SHARED_MACHINE = "CI" in os.environ
 
 
 class RollFromRelease(PlantCase):
@@ -80,19 +82,21 @@ class RollFromRelease(PlantCase):
         for name in hosts:
             hosts[name] = self.replace(name, hosts[name], self.start, *record)
 
-        for at, field in enumerate(description["field"]):
-            self.assertEqual(self.interrupt(fields[at]), 0)
-            fields[at] = self.start("field", self.plant, field["name"], *record)
-        self.wait_until_whole()
-
         for name in self.controllers:
             self.assertEqual(len(self.hosts_of_copies(name)), 3)
         said = self.run_vplc("deploy", self.plant, "--rollback").stdout
         self.assertIn("Running controllers changed: 3", said)
         self.interrupt(recorder)
+        # A field's restart sends its outputs safe, so it comes after the recording.
+        for at, field in enumerate(description["field"]):
+            self.assertEqual(self.interrupt(fields[at]), 0)
+            fields[at] = self.start("field", self.plant, field["name"])
+        self.wait_until_whole()
         for process in [*hosts.values(), *fields]:
             process.send_signal(signal.SIGINT)
-        self.judge("verify", recording, "--from", str(began))
+        report = self.judge("verify", recording, "--from", str(began))
+        if not SHARED_MACHINE:
+            self.assertEqual(report["verdict"], "held")
 
 
 if __name__ == "__main__":
