@@ -6,3 +6,4 @@
 - **Fix.** `pack_mode` before a structure's type limits its members' alignment.
 - **Test.** `Pragmas.PackAStructure`, with the sizes that Beckhoff's manual gives.
 - **Cost.** A stored revision keeps the old meaning until the next deploy ([why](../language-rules.md#the-third-rules)). A located packed structure then has other bytes.
+- **What a tester of the fix found.** An extension with another packing than its base moved the base's members, and a `VAR_IN_OUT` of the base overwrote its neighbours. The base now keeps its layout (`Pragmas.LeaveTheBaseOfAStructureAsItIs`).

@@ -7,3 +7,4 @@
 - **Test.** `Identity.*`, `ChangedProgram.GivesANewGlobalNothingOfItsNamesake`.
 - **Cost.** A state that 0.4.0 stored has no paths. If an edit makes one of its plain names ambiguous, the start asks for consent and drops that value.
 - **What failed.** Full names in backups would have stopped a backup from serving a renamed PROGRAM. Dropping an unknown prefix at a restore could put a removed structure's member into a variable of that name.
+- **What a tester of the fix found.** Answering to the last word went too far. A write to a removed name reached a block's output, a restore filled another PROGRAM's namesake, and a state of 0.4.0 was ambiguous beside one. A unit's own variables now have no short name, and a restore takes none (`LocatedInBlock.NeverStandsForAPlainName`, `ChangedProgram.GivesAnotherProgramsVariableNothingOfOneThatIsGone`).

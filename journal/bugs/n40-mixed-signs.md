@@ -6,3 +6,4 @@
 - **Fix.** Choices use the working type, a carried value knows whether it can be negative, and MIN and MAX with a ULINT clamp first. A choice that no type holds is refused.
 - **Test.** `MixedSigns.*`, which compares every pair of integer types with whole numbers.
 - **Cost.** A stored revision keeps the old meaning until the next deploy ([why](../language-rules.md#the-third-rules)).
+- **What a tester of the fix found.** `LIMIT` lost the sign between its two steps. Each step of it, and of `ADD` and its like, now notes the sign.

@@ -7,7 +7,7 @@
 #include "api/retained_columns.hpp"
 #include "client/call.hpp"
 #include "client/limits.hpp"
-#include "st/types/type.hpp"
+#include "st/types/value.hpp"
 
 namespace vplc::api {
 
@@ -29,8 +29,13 @@ std::string format_columns(const st::Program& program, ByteView image, bool list
     }
     std::vector<std::string> values;
     values.reserve(column.offsets.size());
-    for (const std::uint32_t offset : column.offsets)
-      values.push_back(program.format(tag, image.subspan(offset, tag.region.size)));
+    for (const std::uint32_t offset : column.offsets) {
+      const ByteView value = image.subspan(offset, tag.region.size);
+      // A FOR leaves its counter past the range. With its type in front, a restore takes that back.
+      const bool is_past =
+          tag.type->is_subrange() && !tag.type->holds(st::load(*tag.type, value).integer);
+      values.push_back((is_past ? tag.type->root().name + '#' : "") + program.format(tag, value));
+    }
     text += column.is_list ? fmt::format("{} := [{}];\n", column.name, fmt::join(values, ", "))
                            : fmt::format("{} := {};\n", column.name, values.front());
   }

@@ -123,16 +123,26 @@ Target find_target(const st::Program& program, std::string name) {
   return target;
 }
 
-/// A global may have taken the plain name since.
+std::optional<st::Tag> try_to_find(const st::Program& program, const std::string& name) {
+  try {
+    return program.find_tag(name);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+/// A global may have taken the plain name since. And another PROGRAM's variable may answer to it,
+/// but is not the one that was saved.
 std::string name_within(const st::Program& program, const std::string& owner,
                         const std::string& name) {
-  if (owner.empty()) return name;
-  try {
-    (void)program.find_tag(owner + "." + name.substr(0, name.find_first_of(".[")));
-    return owner + "." + name;
-  } catch (const InputError&) {
-    return name;
+  const std::string root = name.substr(0, name.find_first_of(".["));
+  if (!owner.empty() && try_to_find(program, owner + "." + root)) return owner + "." + name;
+  const std::optional<st::Tag> plain = try_to_find(program, root);
+  if (plain && !root.starts_with('%') && st::upper(plain->name) != st::upper(root)) {
+    throw InputError(
+        fmt::format("there is no variable '{}'. If it is now {}, write that", root, plain->name));
   }
+  return name;
 }
 
 /// The bits of an image that have been given a value, and those values.

@@ -13,7 +13,7 @@ bool is_plain(const st::Type& type) {
   if (type.is(st::Kind::array) || type.holds_pointers || type.holds_non_retain) return false;
   return type.fields == nullptr || std::ranges::all_of(*type.fields, [](const st::Variable& field) {
            return field.storage != st::Storage::member ||
-                  (!field.constant && is_plain(*field.type));
+                  (!field.constant && !field.type->is_subrange() && is_plain(*field.type));
          });
 }
 

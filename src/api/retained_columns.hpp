@@ -21,8 +21,8 @@ struct Column {
 
 enum class Structures : std::uint8_t { whole_if_plain, by_member };
 
-/// Constants and references are left out. A structure is plain if it holds neither, nor an array
-/// or anything that is not retained.
+/// Constants and references are left out. A structure is plain if it holds neither, nor an array,
+/// a subrange or anything that is not retained.
 std::vector<Column> retained_columns(const st::Program& program, Structures structures);
 
 /// The comments that say whose the variables after them are.

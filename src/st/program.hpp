@@ -63,7 +63,7 @@ struct Tag {
   const Type* type = nullptr;
   bool constant = false;
   /// Of a whole variable: where it is declared, which no other declaration changes. That is
-  /// `Instance.Name` for a PROGRAM's, and `List/Name` for a global.
+  /// `Instance.Name` for a PROGRAM's, `List/Name` for a global, and `:Unit.Name` for a unit's own.
   std::string path;
   /// A located variable of a block or function, which all its instances share.
   bool of_block = false;

@@ -167,6 +167,25 @@ TEST_F(ChangedProgram, GivesANewGlobalNothingOfItsNamesake) {
   EXPECT_EQ(after_restoring(saved), "Count := 0;\nP.Count := 4711;\n");
 }
 
+TEST_F(ChangedProgram, GivesAnotherProgramsVariableNothingOfOneThatIsGone) {
+  retain("Count : INT;");
+  const std::string saved = after_restoring("Count := 4711;");
+  change_to(
+      "PROGRAM P Alarms(); END_PROGRAM PROGRAM Alarms VAR RETAIN Count : INT; END_VAR END_PROGRAM");
+  EXPECT_THAT(read_backup(*program_, saved).misfits, ElementsAre(HasSubstr("no variable 'Count'")));
+}
+
+TEST_F(ChangedProgram, TakesBackACounterThatALoopLeftPastItsRange) {
+  change_to(
+      "PROGRAM P VAR RETAIN i : INT(1..9); END_VAR FOR i := 1 TO 9 DO ; END_FOR; END_PROGRAM");
+  Bytes image(program_->initial_image().begin(), program_->initial_image().end());
+  Bytes marks(image.size());
+  program_->scan(image.data(), {}, marks.data());
+  const std::string saved = format_backup(*program_, image);
+  EXPECT_EQ(after_restoring(saved), saved);
+  EXPECT_THAT(read_backup(*program_, "i := 10;").misfits, ElementsAre(HasSubstr("outside")));
+}
+
 TEST_F(ChangedProgram, HasATimerGoOnFromItsElapsedTime) {
   change_to(
       "PROGRAM P VAR RETAIN t : ARRAY[1..1] OF TON; END_VAR t[1](IN := TRUE, PT := T#4s); "

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.hpp"
 #include "base/file.hpp"
 #include "st/carry_plan.hpp"
 #include "st/machine.hpp"
@@ -173,6 +174,16 @@ TEST(LocatedInBlock, OutlastsARestartIfItOrItsInstanceIsRetained) {
       EXPECT_EQ(after.get("Counter.Bottles"), expected) << source;
     }
   }
+}
+
+TEST(LocatedInBlock, NeverStandsForAPlainName) {
+  Machine alone(counter("VAR", "VAR"));
+  EXPECT_THROW((void)alone.program().find_tag("Bottles"), InputError);
+  Machine before(counter("VAR", "VAR RETAIN Bottles : INT; END_VAR VAR"));
+  before.set("Bottles", "7");
+  Machine after(counter("VAR", "VAR RETAIN More, Bottles : INT; END_VAR VAR"));
+  EXPECT_THAT(restart(before, after, as_released(before)), IsEmpty());
+  EXPECT_EQ(after.get("Bottles"), "7");
 }
 
 TEST(LocatedInBlock, OutlastsADeploy) {

@@ -42,6 +42,7 @@ TEST(MixedSigns, GoByValueInChoicesAndDifferences) {
                                        {"r := MUX(1, ten, trim);", "-20 FALSE"},
                                        {"b := three - five < ten;", "0 TRUE"},
                                        {"r := (three - five) * 10 / ten;", "-2 FALSE"},
+                                       {"r := LIMIT(-100, three - five, ten);", "-2 FALSE"},
                                        {"r := MIN(ULINT#100, trim);", "-20 FALSE"},
                                        {"b := MAX(huge, trim + 10) = huge;", "0 TRUE"}}) {
     expect_mended(program_of(variables, body), "r b", expected);
@@ -158,6 +159,20 @@ TEST(Pragmas, PackAStructure) {
   }
 }
 
+TEST(Pragmas, LeaveTheBaseOfAStructureAsItIs) {
+  const std::string packed = "{attribute 'pack_mode' := '1'} ";
+  for (const bool base_is_packed : {false, true}) {
+    const std::string source =
+        (base_is_packed ? packed : "") +
+        "TYPE B : STRUCT a : BYTE; b : DINT; END_STRUCT END_TYPE " +
+        (base_is_packed ? "" : packed) +
+        "TYPE E EXTENDS B : STRUCT c : DINT; END_STRUCT END_TYPE " +
+        "FUNCTION Set : BOOL VAR_IN_OUT x : B; END_VAR x.b := -1; END_FUNCTION " +
+        program_of("y : E;", "Set(y);");
+    EXPECT_EQ(after_scans(source, "y"), "(a := 0, b := -1, c := 0)");
+  }
+}
+
 constexpr std::string_view kOrdered =
     "VAR_GLOBAL n : DINT; END_VAR PROGRAM A n := n * 10 + 1; END_PROGRAM "
     "PROGRAM B n := n * 10 + 2; END_PROGRAM CONFIGURATION C {} END_CONFIGURATION";
@@ -244,7 +259,8 @@ TEST(ForLoop, KeepsItsCounterInItsSubrange) {
     return program_of(fmt::format("head : INT(1..9); last : INT := {}; sum : INT;", last),
                       "FOR head := 1 TO last DO sum := sum + head; END_FOR;");
   };
-  expect_mended(up_to(9), "head sum", "9 45");
+  EXPECT_EQ(after_scans(up_to(9), "head sum"), "10 45")
+      << "a search tests for a counter past the end";
   EXPECT_THAT(after_scans(up_to(10), "sum"), HasSubstr("value out of range"));
 }
 

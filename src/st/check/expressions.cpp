@@ -129,8 +129,7 @@ Expression make_member(Expression whole, const Variable& field) {
 
 Expression Checker::expression(const syntax::Expression& source, const Type* hint) {
   Expression value = follow(bare(source, hint));
-  if (dialect_.is_present() && value.narrow_type != nullptr && value.narrow_type->low == 0)
-    value.goes_negative = carries_negative(value);
+  if (dialect_.is_present()) note_sign(value);
   return value;
 }
 

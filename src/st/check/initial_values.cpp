@@ -109,6 +109,8 @@ Constant Checker::given_value(const Type& type, const syntax::Expression& value)
   }
   const Expression source = expression(value, &type);
   if (source.is_constant() && source.type->is_integer()) {
+    const bool is_restored = given_ == OtherConstants::pass_over;
+    if (type.is_subrange() && is_restored && source.type == &type.root()) return source.value;
     const Type& number = type.is(Kind::enumeration) ? *type.element : type;
     if (number.is_integer() && !number.holds(source.value.integer)) {
       fail(value.position, "{} is outside the range of {}, {}..{}", source.value.integer, type.name,
@@ -116,8 +118,7 @@ Constant Checker::given_value(const Type& type, const syntax::Expression& value)
     }
     // A program can give an enumeration a number that has no name. Backups up to 0.4.0 have it
     // plain.
-    if (type.is(Kind::enumeration) &&
-        (!source.type->is_untyped() || given_ == OtherConstants::pass_over))
+    if (type.is(Kind::enumeration) && (!source.type->is_untyped() || is_restored))
       return source.value;
   }
   Constant result = constant_of(value, type);

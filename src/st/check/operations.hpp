@@ -54,8 +54,8 @@ Expression to_interface(Expression value, const Type& to);
 
 // operators.cpp. A `sign` is in capitals.
 bool may_be_negative(const Expression& value);
-/// Whether a value that is carried wider than its type may be less than zero.
-bool carries_negative(const Expression& value);
+/// Sets `goes_negative`.
+void note_sign(Expression& value);
 bool is_comparison(std::string_view sign);
 Expression apply_unary(std::string_view sign, Expression operand, const Type* hint);
 Expression apply_binary(std::string_view sign, Position position, Expression left, Expression right,

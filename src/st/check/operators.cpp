@@ -13,6 +13,17 @@ const std::map<std::string_view, std::string_view> kLogic{{"AND", "AND"},      {
                                                           {"AND_THEN", "AND"}, {"OR", "OR"},
                                                           {"OR_ELSE", "OR"},   {"XOR", "XOR"}};
 
+/// Whether a value that is carried wider than its type may be less than zero.
+bool carries_negative(const Expression& value) {
+  if (value.is_constant() || value.type->root().low == 0) return may_be_negative(value);
+  if (value.op == Op::select)
+    return std::ranges::any_of(std::span(value.operands).subspan(1), carries_negative);
+  static const std::set<std::string_view> keep_sign{"CAST", "ADD", "MUL",      "DIV",      "MOD",
+                                                    "MIN",  "MAX", "QUOTIENT", "REMAINDER"};
+  return value.name != "ABS" &&
+         (!keep_sign.contains(value.name) || std::ranges::any_of(value.operands, carries_negative));
+}
+
 void convert_all(std::vector<Expression>& operands, const Type& type) {
   if (type.is_untyped() && type.is_integer()) return;
   for (Expression& operand : operands) {
@@ -163,14 +174,9 @@ bool may_be_negative(const Expression& value) {
   return value.goes_negative || value.declared_type().root().low < 0;
 }
 
-bool carries_negative(const Expression& value) {
-  if (value.is_constant() || value.type->root().low == 0) return may_be_negative(value);
-  if (value.op == Op::select)
-    return std::ranges::any_of(std::span(value.operands).subspan(1), carries_negative);
-  static const std::set<std::string_view> keep_sign{"CAST", "ADD", "MUL",      "DIV",      "MOD",
-                                                    "MIN",  "MAX", "QUOTIENT", "REMAINDER"};
-  return value.name != "ABS" &&
-         (!keep_sign.contains(value.name) || std::ranges::any_of(value.operands, carries_negative));
+void note_sign(Expression& value) {
+  if (value.narrow_type != nullptr && value.narrow_type->low == 0)
+    value.goes_negative = carries_negative(value);
 }
 
 const Type& working_type(const Type& common, const std::vector<Expression>& operands) {

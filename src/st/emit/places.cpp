@@ -97,7 +97,8 @@ Emitter::Place Emitter::variable_place(const Variable& variable) {
 
 Emitter::Place Emitter::member_place(Place owner, const Variable& member) {
   owner.lvalue = types_.member(owner.lvalue, *owner.type, member);
-  owner.aligned = owner.aligned && owner.type->alignment >= member.type->alignment;
+  owner.aligned = owner.aligned && owner.type->alignment >= member.type->alignment &&
+                  member.offset % member.type->alignment == 0;
   owner.type = member.type;
   if (owner.exact) owner.extent = {owner.extent.offset + member.offset, member.type->size};
   return owner;

@@ -256,20 +256,14 @@ void Emitter::for_loop(const Statement& source) {
   }
   line("for (; {}; {} += {}) {{", heading.goes_on, count, heading.step);
   if (!runs_to_end) line("CHARGE({}, {});", site(source.position), steps);
-  const Type& range = *counter.type;
-  const bool is_ranged = range.is_subrange() && options_.dialect.is_present();
-  const std::string limits = is_ranged ? fmt::format("{}, {}", c_constant(type, {range.low}),
-                                                     c_constant(type, {range.high}))
-                                       : "";
-  if (is_ranged) line("IN_RANGE(i128, {}, {}, {});", site(source.position), count, limits);
+  if (const Type& range = *counter.type; range.is_subrange() && options_.dialect.is_present()) {
+    line("IN_RANGE(i128, {}, {}, {}, {});", site(source.position), count,
+         c_constant(type, {range.low}), c_constant(type, {range.high}));
+  }
   write(variable, current);
   code_ += round;
   if (!is_private) line("{} = {};", count, read(variable));
   line("}}");
-  if (is_ranged) {
-    line("{0} = MAX(i128, MIN(i128, {0}, {1}), {2});", count, c_constant(type, {range.high}),
-         c_constant(type, {range.low}));
-  }
   write(variable, current);
   line("{}_exit:;", label);
 }

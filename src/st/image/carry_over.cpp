@@ -28,7 +28,8 @@ json unfold(json layout) {
   json& variables = layout.at("variables");
   for (std::size_t at = 0; at < variables.size(); ++at)
     variables[at]["path"] = declared.at("paths").at(at);
-  for (json& variable : declared.at("located")) variable["path"] = variable.at("name");
+  for (json& variable : declared.at("located"))
+    variable["path"] = ':' + variable.at("name").get<std::string>();
   variables.insert(variables.begin(), declared["located"].begin(), declared["located"].end());
   for (const json& type : declared.at("types")) layout.at("types").push_back(type);
   return layout;

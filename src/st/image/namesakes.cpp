@@ -61,7 +61,7 @@ std::string full_name(const Naming& variable) {
 }
 
 std::string own_word(const Naming& variable) {
-  return last_word(variable.name);
+  return variable.path.starts_with(':') ? "" : last_word(variable.name);
 }
 
 std::string word_of_global(const Naming& variable) {

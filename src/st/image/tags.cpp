@@ -199,7 +199,7 @@ TagIndex::TagIndex(std::vector<Tag> tags) : tags_(std::move(tags)) {
   for (std::size_t at = 0; at < tags_.size(); ++at) {
     const std::string name = upper(tags_[at].name);
     by_name_.emplace(name, at);
-    if (name.starts_with('%')) continue;
+    if (name.starts_with('%') || tags_[at].path.starts_with(':')) continue;
     std::string full = upper(tags_[at].path);
     std::ranges::replace(full, '/', '.');
     for (const std::string& other : {full, last_word(name)}) {

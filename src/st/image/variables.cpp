@@ -13,7 +13,8 @@ Tag declared_at(std::string path, Tag tag) {
 Tag global_tag(const Module& module, const Variable& global) {
   const auto list = module.lists.find(&global);
   if (list == module.lists.end())
-    return declared_at(global.name, make_tag(global, {}, global.name));
+    return declared_at((global.name.starts_with('%') ? "" : ":") + global.name,
+                       make_tag(global, {}, global.name));
   return declared_at(list->second + '/' + global.name.substr(global.name.rfind('.') + 1),
                      make_tag(global, {}, global.name));
 }
@@ -97,7 +98,7 @@ std::vector<Tag> list_located_in_blocks(const Module& module) {
       if (variable.storage != Storage::located || variable.offset == 0) continue;
       const std::string name = fmt::format(
           "{}{}.{}", pou.owner != nullptr ? pou.owner->name + "." : "", pou.name, variable.name);
-      tags.push_back(declared_at(name, make_tag(variable, owner, name)));
+      tags.push_back(declared_at(':' + name, make_tag(variable, owner, name)));
       tags.back().of_block = true;
     }
   }

@@ -174,15 +174,22 @@ Type make_array(const Type& element, Integer low, Integer high, Position positio
 
 void lay_out(Type& type, Variables& fields, Position position, std::uint32_t packing) {
   std::uint32_t end = 0;
-  for (Variable& field : fields) {
+  // A structure's base keeps its own packing, since a reference to that may lead here.
+  const std::uint32_t of_base = type.extends != nullptr ? type.extends->alignment : 1;
+  const std::size_t inherited = type.extends != nullptr ? type.extends->fields->size() : 0;
+  for (std::size_t at = 0; at < fields.size(); ++at) {
+    Variable& field = fields[at];
+    const bool is_inherited = at < inherited;
     if (field.begins_extension) end = align_up(end, type.alignment);
     if (field.storage != Storage::member || field.type == nullptr) continue;
     type.needs_start |= field.starts_late;
-    field.offset =
-        checked_size(align_up(end, std::min(field.type->alignment, packing)), field.position);
+    if (!is_inherited) {
+      field.offset =
+          checked_size(align_up(end, std::min(field.type->alignment, packing)), field.position);
+    }
     end = checked_size(field.offset + field.type->size, field.position);
     include_part(type, *field.type, field.position);
-    type.alignment = std::min(type.alignment, packing);
+    type.alignment = std::min(type.alignment, is_inherited ? of_base : std::max(packing, of_base));
     type.holds_retained |= field.retained;
     type.holds_non_retain |= field.non_retain;
     type.holds_partly_retained |= field.retained && field.type->holds_non_retain;

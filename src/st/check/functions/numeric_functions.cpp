@@ -19,6 +19,7 @@ Expression check_operator(StandardCall& call) {
   for (std::size_t at = 1; at < call.operands.size(); ++at) {
     result = apply_binary(sign_of(call.name), call.position, std::move(result),
                           std::move(call.operands[at]), call.hint);
+    if (call.by_present_rules) note_sign(result);
   }
   return result;
 }
@@ -109,6 +110,7 @@ Expression extreme(std::string_view name, std::vector<Expression> operands,
     result = make_intrinsic(name, result_type, list_of(std::move(result), std::move(operands[at])));
   }
   if (widens) result.narrow_type = &common;
+  if (call.by_present_rules) note_sign(result);
   return result;
 }
 
