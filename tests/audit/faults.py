@@ -23,8 +23,8 @@ SINGLE_NETWORK = ("isolate", "one_way", "split")
 SEVERE_NETWORK = ("lossy", "shatter")
 MAY_LOSE = ("both", "power_loss", "flurry", "alone", "shatter", "blackout", "deploy_both")
 # One thing fails, and no machine is too slow to outlive that.
-SINGLE = ("kill", "freeze", "old_disk", "empty_disk", "damaged_disk", "full_disk", "terminate",
-          "drain", "reboot", "pause", "force", "deploy", "rollback", "rewire", "replace_host")
+NEVER_LOSE = ("kill", "freeze", "old_disk", "empty_disk", "damaged_disk", "full_disk", "terminate",
+              "drain", "reboot", "pause", "force", "deploy", "rollback", "rewire", "replace_host")
 
 # Damage there would make another format, which a host refuses to start from.
 PREAMBLE_BYTES = 16
@@ -145,7 +145,7 @@ class Faults:
         print(f"  {name}: {(done.stdout + done.stderr).strip()}", flush=True)
         # A stalled partner, or a stop that takes over 3 s, loses a controller on a slow machine.
         if after not in MAY_LOSE:
-            late = after not in SINGLE
+            late = after not in NEVER_LOSE
             self.findings.append(Finding("needed_resume", f"{name} after {after}", late=late))
 
     @contextlib.contextmanager

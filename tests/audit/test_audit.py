@@ -178,6 +178,11 @@ class Deadlines(unittest.TestCase):
         self.assertEqual(self.judged([50, 51], ("both", 45, 55)).found, {})
         self.assertEqual(self.judged([50, 51], ("both", 10, 20)).found, {"gap": 1})
 
+    def test_an_operators_stop_and_couplers_that_are_off_excuse_a_gap(self):
+        for kind in ("pause", "reboot"):
+            self.assertEqual(self.judged([50, 51], (kind, 45, 55)).found, {})
+        self.assertEqual(self.judged([50, 51], ("rack", 45, 55)).found, {"gap": 1})
+
     def test_an_excuse_runs_out(self):
         both = [record.Window("both", 0, 10)]
         self.assertEqual(judge.kind_of_time(both, 5, 10 + judge.RECOVERY), "both")
