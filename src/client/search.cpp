@@ -17,6 +17,9 @@ using namespace std::chrono_literals;
 constexpr Duration kHedgeDelay = 50ms;
 /// The least time between two calls to one host.
 constexpr Duration kRetryDelay = 20ms;
+/// A host that has held a change for this long, and not made it, may hold the next attempt until it
+/// expires. That is then this long before the deadline, so that its refusal still comes in time.
+constexpr Duration kLongHold = 1s;
 
 bool is_refusal(Result result) {
   return result == Result::bad_input || result == Result::denied || result == Result::refused;
@@ -118,6 +121,11 @@ std::optional<Reply> Search::take(const Answer& answer) {
   if (reply.done() || (reply.forgotten && !is_attempting()) ||
       (is_refusal(reply.result) && is_clean())) {
     return reply;
+  }
+  if (of_attempt && answer.body && reply.result == Result::unavailable &&
+      Instant::clock::now() > place.not_before + kLongHold) {
+    terms_.expires = std::min(terms_.expires, terms_.deadline - kLongHold);
+    lapsed_ = lapsed_ || Instant::clock::now() >= terms_.expires;
   }
   remember(std::move(reply), answer.body || answer.untrusted);
   return std::nullopt;

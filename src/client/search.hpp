@@ -70,7 +70,7 @@ class Search {
   const Call question_;
   /// The caller has made attempts of its own since that anchor.
   const bool anchor_is_given_;
-  const Terms terms_;
+  Terms terms_;
   bool lapsed_ = false;
   const std::vector<std::uint32_t>& hosts_;
   Transport transport_;

@@ -81,7 +81,9 @@ TEST_F(RunningPlant, AWriteNeedsTwoDisksAndSaysHowManyHoldIt) {
   ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
   EXPECT_EQ(client_.start(kMixer, kPatient).copies, 1);
   const std::vector<std::string> before = read({"Recipe[1]"});
-  EXPECT_FALSE(client_.write(kMixer, "Recipe[1]", "55", client::new_id(), 4s).done());
+  const client::Reply refusal = client_.write(kMixer, "Recipe[1]", "55", client::new_id(), 4s);
+  EXPECT_EQ(refusal.result, client::Result::unavailable);
+  EXPECT_THAT(refusal.message, HasSubstr("has no standby"));
   EXPECT_EQ(read({"Recipe[1]"}), before);
   start(1);
   const client::Reply reply = write("Recipe", "[16384(77)]");
