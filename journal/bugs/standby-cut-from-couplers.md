@@ -7,4 +7,4 @@
   It is kept if it is the only copy, since it still has the state.
 - **Test.** The suite `Reach`.
 - **What failed.** Probes that named cycle 0 passed for the echo of a test from the run's start, and takeovers then waited 1.5 periods. Trying such a seat again only after 2 s brought protection back too late.
-- **Cost.** Four datagrams a second for each standby. A cut shows after about a second. A host that reaches some segments and not others is not found out, nor is one of release 0.4.0.
+- **Cost.** Four datagrams a second for each standby. A cut shows after about a second. A host of release 0.4.0 is not found out. At first, nor was [one that reaches a minority](standby-that-reaches-a-minority.md).

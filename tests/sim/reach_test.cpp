@@ -26,6 +26,33 @@ TEST(Reach, AStandbyWithoutItIsReplacedForAsLongAsItLacksIt) {
   EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 5s));
 }
 
+/// Cuts host 1 from the segments of the couplers from `first` on.
+void cut_from_couplers(Scenario& plant, std::uint32_t first, Duration length) {
+  plant.world.cut(
+      [first, path = plant.world.between_host_and_field(1)](const Packet& packet) {
+        const Address to = packet.datagram.destination;
+        return path(packet) && to.ip == 0x0a010000 && to.port >= 5000 + first;
+      },
+      length);
+}
+
+TEST(Reach, AStandbyWithItToAMinorityIsReplacedForAsLongAsThatLasts) {
+  for (const std::uint32_t couplers : {2, 3, 20}) {
+    Scenario plant({.couplers = couplers, .period = 10ms, .clients = 0});
+    cut_from_couplers(plant, couplers / 2, 25s);
+    const auto is_replaced = [&] { return plant.world.status(0).members == bit(2); };
+    EXPECT_TRUE(plant.world.run_until(is_replaced, 9s)) << couplers;
+    EXPECT_FALSE(plant.world.run_until([&] { return !is_replaced(); }, 15s)) << couplers;
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 20s)) << couplers;
+  }
+}
+
+TEST(Reach, AStandbyWithItToAMajorityStays) {
+  Scenario plant({.period = 10ms, .clients = 0});
+  cut_from_couplers(plant, 2, 1h);
+  EXPECT_FALSE(plant.world.run_until([&] { return plant.world.status(0).cut_off != 0; }, 5s));
+}
+
 TEST(Reach, ADrainGoesPastAHostWithoutIt) {
   for (const std::uint32_t standbys : {1, 2}) {
     Scenario plant({.standbys = standbys, .period = 10ms});

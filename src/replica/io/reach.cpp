@@ -9,23 +9,56 @@ constexpr int kPostsPerRetry = 4;
 
 }  // namespace
 
+Reach::Reach(bool presumed)
+    : silent_(presumed ? 0 : UINT64_MAX), lacks_majority_(!presumed), had_majority_(presumed) {}
+
+void Reach::judge(const Context& context, RosterView roster) {
+  CouplerSet unreached;
+  for (const wire::PostIndex post : Bits(silent_ & context.segment_posts())) {
+    unreached |= context.voters_at(post);
+  }
+  lacks_majority_ = (unreached & roster.members()) != 0 && !roster.is_majority(~unreached);
+  had_majority_ = had_majority_ || !lacks_majority_;
+}
+
 void Reach::poll(Context& context, RosterView roster, Instant now) {
   if (now < ask_at_) return;
+  asked_at_ = now;
   const std::uint64_t posts = context.posts_of(roster.members() & kCouplerVoters);
+  awaited_ &= posts;
   if (posts == 0) {
-    on_answer(now);
+    *this = Reach(true);
+    ask_at_ = now + kInterval;
     return;
   }
-  context.probe(next_in_turn(posts, last_post_, unanswered_ > 0 ? kPostsPerRetry : 1), kCycle);
-  if (!is_lacking()) ++unanswered_;
+  const bool is_in_doubt = unanswered_ > 0 || awaited_ != 0 || lacks_majority_;
+  const std::uint64_t chosen = next_in_turn(posts, last_post_, is_in_doubt ? kPostsPerRetry : 1);
+  context.probe(chosen, kCycle);
+  for (const wire::PostIndex post : Bits(chosen & ~silent_)) {
+    if (++misses_[post] > kMostUnanswered) silent_ |= bit(post);
+  }
+  awaited_ = (awaited_ | chosen) & ~silent_;
+  if (!is_deaf()) ++unanswered_;
+  judge(context, roster);
   ask_at_ = now + kRetry;
 }
 
-bool Reach::on_answer(Instant now) {
+bool Reach::on_answer(const Context& context, RosterView roster, wire::PostIndex post) {
   const bool was_lacking = is_lacking();
-  unanswered_ = 0;
-  ask_at_ = now + kInterval;
-  return was_lacking;
+  const bool is_back = has_bit(silent_, post);
+  // Segments that went together come back together, and it would take long to ask them all.
+  if (is_back && had_majority_) {
+    silent_ = 0;
+    misses_ = {};
+  }
+  unanswered_ = misses_[post] = 0;
+  silent_ &= ~bit(post);
+  awaited_ &= ~bit(post);
+  if (lacks_majority_) judge(context, roster);
+  // Pairing waits for the other segments.
+  if (lacks_majority_ && is_back) ask_at_ = context.now();
+  if (!lacks_majority_ && awaited_ == 0) ask_at_ = asked_at_ + kInterval;
+  return was_lacking && !is_lacking();
 }
 
 }  // namespace vplc::replica

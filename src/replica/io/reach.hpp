@@ -16,8 +16,9 @@ inline std::uint64_t next_in_turn(std::uint64_t posts, wire::PostIndex& last, in
   return chosen;
 }
 
-/// Whether a follower can reach the couplers, without which it could not take over. Their answers
-/// go to the owner, so it has to ask for itself: one segment in turn, and more if that is silent.
+/// Whether a follower can reach a majority of the voters, without which it could not take over.
+/// Their answers go to the owner, so it has to ask for itself: one segment in turn, and more while
+/// it is in doubt.
 class Reach {
  public:
   /// What an Ack then has as `couplers_heard`, unless it answers a probe.
@@ -26,23 +27,34 @@ class Reach {
   /// What its probes name. A test that is timed must name another.
   static constexpr Cycle kCycle = 1;
 
-  /// Unless it is `presumed`, it lacks reach until its first answer.
-  explicit Reach(bool presumed) : unanswered_(presumed ? 0 : kMostUnanswered + 1) {}
+  /// Unless it is `presumed`, it lacks reach until a majority has answered.
+  explicit Reach(bool presumed);
 
   /// Call while the copy holds a scan of a running controller.
   void poll(Context& context, RosterView roster, Instant now);
-  /// True if that ends a lack of reach.
-  bool on_answer(Instant now);
+  /// For a segment's answer. True if that ends a lack of reach.
+  bool on_answer(const Context& context, RosterView roster, wire::PostIndex post);
 
-  [[nodiscard]] bool is_lacking() const { return unanswered_ > kMostUnanswered; }
+  [[nodiscard]] bool is_lacking() const { return is_deaf() || lacks_majority_; }
   [[nodiscard]] Instant deadline() const { return ask_at_; }
 
  private:
   static constexpr std::uint8_t kMostUnanswered = 4;
 
+  [[nodiscard]] bool is_deaf() const { return unanswered_ > kMostUnanswered; }
+  void judge(const Context& context, RosterView roster);
+
   Instant ask_at_ = Instant::min();
-  std::uint8_t unanswered_;
+  Instant asked_at_ = Instant::min();
+  /// Segments that have yet to answer a probe, and those that it has given up on.
+  std::uint64_t awaited_ = 0;
+  std::uint64_t silent_;
+  /// Rounds of probes since any answer, and probes of each segment since its own.
+  std::uint8_t unanswered_ = 0;
+  std::array<std::uint8_t, wire::kFirstWitness> misses_{};
   wire::PostIndex last_post_ = 0;
+  bool lacks_majority_;
+  bool had_majority_;
 };
 
 }  // namespace vplc::replica

@@ -279,8 +279,8 @@ void Follower::acknowledge(Progress progress, Cycle asked, std::uint32_t version
 
 Turn Follower::on_answer(const wire::Answer& answer) {
   copy_.note_echo(detector_, answer);
-  const bool has_gained_reach =
-      answer.post < wire::kFirstWitness && reach_.on_answer(copy_.context.now());
+  const bool has_gained_reach = answer.post < wire::kFirstWitness && copy_.held &&
+                                reach_.on_answer(copy_.context, copy_.roster(), answer.post);
   if (has_gained_reach) tell_reach();
   // Its owner has fenced the scan that this copy passed on, and may be unable to hear the votes.
   const bool owner_claims =

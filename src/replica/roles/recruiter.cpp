@@ -262,9 +262,13 @@ void Recruiter::try_out(SeatIndex seat, bool urgent, std::uint64_t surplus, Inst
 }
 
 bool Recruiter::hears_couplers() const {
-  const Cycle cycle = copy_.held.cycle;
-  return copy_.samples.member_heard_at(cycle, copy_.roster()) ||
-         copy_.samples.member_heard_at(cycle - 1, copy_.roster());
+  const RosterView roster = copy_.roster();
+  // No other copy is to blame for lacking a majority that this one lacks too.
+  const auto heard_at = [&](Cycle cycle) {
+    return copy_.samples.member_heard_at(cycle, roster) &&
+           roster.is_majority(copy_.samples.voters_heard_at(cycle, roster));
+  };
+  return heard_at(copy_.held.cycle) || heard_at(copy_.held.cycle - 1);
 }
 
 void Recruiter::judge_reach(Instant now) {
