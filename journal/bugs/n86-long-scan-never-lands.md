@@ -7,4 +7,5 @@
   If the record is slow too, it is the owner that claims, so the scan stays.
 - **Test.** `LongScan.OfALargeWriteIsLeftToTheOwner`.
 - **What failed.** At first it warned of 88 KB at 2 ms, which fits. A death in such a scan then tripped, in `crowd` 9100088. It now warns from 350 KB there: `LongScan.IsNotAnnouncedForWritesThatFitSoADeathInItKeepsTheBound`.
+  A change that waited for a coupler also warned in every scan of the wait. A model tester read that in the code: `Rewiring.ALargeChangeThatWaitsForACouplerDelaysNoTakeover`.
 - **Cost.** If the owner dies in that scan, the takeover waits for 3 periods and 25 ms a megabyte. Its lane's other controllers may still be taken over, once.

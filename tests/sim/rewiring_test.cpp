@@ -122,6 +122,21 @@ TEST(Rewiring, WaitsForAnAddedCouplerThatTheProgramCannotDoWithout) {
   EXPECT_TRUE(plant.stays_safe());
 }
 
+TEST(Rewiring, ALargeChangeThatWaitsForACouplerDelaysNoTakeover) {
+  // With so short a suspicion, a change of this program is announced as a long scan.
+  const Shape shape{.segment = 2, .clients = 0, .large = true, .tuning = {.suspicion = 0.06}};
+  Rewired plant(shape, setup_for(shape, kAfter));
+  plant.tell_hosts();
+  plant.ask();
+  ASSERT_FALSE(plant.changes_within(3));
+  ASSERT_TRUE(plant.world.run_until_sent(carrying(wire::Kind::sync), 1s));
+  plant.run_periods(0.95);
+  plant.host(0).crash_after(1);
+  plant.run_periods(10);
+  EXPECT_EQ(plant.count(Milestone::took_over), 1);
+  EXPECT_LT(plant.longest_gap(), 2);
+}
+
 TEST(Rewiring, SendsRemovedCouplersSafeInTheScanOfTheChange) {
   for (const auto release : {plant::Release::by_standby, plant::Release::by_primary}) {
     Rewired plant(release);

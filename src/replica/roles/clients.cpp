@@ -254,6 +254,10 @@ void Clients::expire(Instant now) {
   });
 }
 
+bool Clients::holds_a_change() const {
+  return std::ranges::count(entries(), Stage::held, &Entry::stage) > 0;
+}
+
 bool Clients::want_secure_scan() const {
   return std::ranges::any_of(entries(), [](const Entry& entry) {
     return entry.stage != Stage::secure && entry.stage != Stage::lacks_standby;

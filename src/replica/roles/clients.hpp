@@ -37,6 +37,7 @@ class Clients {
   void expire(Instant now);
 
   [[nodiscard]] bool empty() const { return count_ == 0; }
+  [[nodiscard]] bool holds_a_change() const;
   [[nodiscard]] bool want_secure_scan() const;
   [[nodiscard]] Instant deadline() const;
 

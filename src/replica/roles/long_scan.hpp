@@ -27,13 +27,16 @@ class LongScan final : public Overrun {
   LongScan(Copy& copy, Instant due, Instant began)
       : copy_(copy),
         began_(began),
+        hopeless_at_(due + copy.context.timing.lead + copy.context.timing.period -
+                     copy.context.timing.suspicion),
         due_(std::max(began, due + copy.scan_allowance) + copy.context.timing.suspicion / 3) {}
 
   [[nodiscard]] Instant due() const override { return due_; }
   void announce(Instant now) override {
     const Timing& timing = copy_.context.timing;
-    // The later its outputs already are, the less a quick takeover can save.
-    const Duration needs = std::min(timing.suspicion + (now - began_), timing.abandonment);
+    // While a quick takeover can save the outputs, a death must show as soon as ever.
+    const Duration more = now < hopeless_at_ ? Duration() : now - began_;
+    const Duration needs = std::min(timing.suspicion + more, timing.abandonment);
     ask_to_wait(copy_, needs);
     due_ = now + needs / 4;
   }
@@ -41,6 +44,8 @@ class LongScan final : public Overrun {
  private:
   Copy& copy_;
   Instant began_;
+  /// After a death from then on, no takeover could keep the outputs within two periods.
+  Instant hopeless_at_;
   Instant due_;
 };
 

@@ -64,8 +64,8 @@ Owner::Owner(Copy& copy, Turn turn)
 void Owner::submit(Request& request) {
   if (request.kind == Request::Kind::write) work_bytes_ += request.bytes.size();
   if (request.change) {
-    work_bytes_ += std::max<std::size_t>(copy_.ledger().program_bytes,
-                                         copy_.context.editions.newest().initial_image->size());
+    change_bytes_ = std::max<std::size_t>(copy_.ledger().program_bytes,
+                                          copy_.context.editions.newest().initial_image->size());
   }
   clients_.submit(request);
 }
@@ -189,9 +189,9 @@ Turn Owner::scan() {
   const CouplerSet joining = clients_.empty() ? 0 : await_couplers(edition, began);
   if (!clients_.empty() && group_.size() + 1 < disks_needed()) clients_.hold_values(copy_.ledger());
   const Roster roster = next_roster(edition.couplers | joining, began);
-  if (work_bytes_ != 0) group_.warn_of_work(work_bytes_);
   // A change that waits for its couplers has its work yet to come.
-  if (joining == 0) work_bytes_ = 0;
+  if (joining == 0 || !clients_.holds_a_change()) work_bytes_ += std::exchange(change_bytes_, 0);
+  if (work_bytes_ != 0) group_.warn_of_work(std::exchange(work_bytes_, 0));
   unsent_ = run_scan(copy_, clients_, {roster, final, is_idle}, began);
   if (!unsent_) return Turn::give_up;
   // A rival that has no voters yet can win none, so only the first roster counts.

@@ -101,8 +101,9 @@ class Owner {
   /// After a gap, the scan has asked for new inputs, and waits for them until then.
   Instant inputs_by_ = Instant::min();
   Instant postpone_at_ = kNever;
-  /// How much of the image the calls that wait for a scan may change.
+  /// How much of the image the writes that wait for a scan may change, and a change of program.
   std::size_t work_bytes_ = 0;
+  std::size_t change_bytes_ = 0;
   /// The newest cycle that a voter has applied.
   Cycle applied_ = 0;
 };

@@ -1,0 +1,11 @@
+# A death in a scan that was longer than usual missed the deadline
+
+- **Found by** a model tester of the core's fixes: `death_in_a_longer_scan_misses_deadline`. Release 0.4.0 kept the deadline, since its standby threw every such scan away.
+- **How it showed.** A scan took 0.9 periods, and the primary was killed 0.78 periods into it. The gap was 2.33 periods, and couplers tripped.
+- **Cause.** [The owner asks its members to wait](n30-endless-loop-stalls-every-host.md) for the `suspicion` and for as long again as the scan has taken. That doubled the wait while a takeover could still be in time.
+- **Fix.** It asks for the `suspicion` alone, until no takeover could keep the outputs within two periods.
+- **Test.** `Overrun.ADeathInAScanThatIsLongerThanUsualKeepsTheBound`.
+- **Cost.** Until then, a stall of three quarters of the `suspicion` in such a scan causes a takeover, as in any other.
+- **Open.** The takeover begins a `suspicion` after the death. So a death still misses if it comes later in the scan than a period and the `lead`, less the `suspicion` and the heir's scan.
+  That is so with `lead = 0` near the end of a scan that fills its period, or if the heir's scan is as long. `KnownBugOverrun.ADeathAtTheEndOfAScanThatFillsItsPeriodKeepsTheBound`.
+- **To try next.** Ask for less than the `suspicion`. That only narrows the case, and lets shorter stalls throw the scan away.
