@@ -160,8 +160,8 @@ struct Host::Parts {
   /// `setup` has at least one seat, since a lane prepares its memory by their periods.
   LaneThread& add_lane(const plant::Plant& plant, std::uint32_t host_index, std::uint32_t lane,
                        LaneSetup setup);
-  void start_flusher();
-  void start();
+  void start_flusher(const plant::Plant& plant);
+  void start(const plant::Plant& plant);
   /// Gives the running lanes `keys`.
   void hand_out_keys();
   /// Those that any copy here would have to reach at once, if it took over.
@@ -239,7 +239,12 @@ LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_
   return thread;
 }
 
-void Host::Parts::start_flusher() {
+void Host::Parts::start_flusher(const plant::Plant& plant) {
+  // A controller that the plant lacks runs nowhere, so this disk misses none of its starts.
+  log.doubt_all_but([&](std::uint32_t id) {
+    return slots.contains(id) ||
+           std::ranges::count(plant.controllers, id, &plant::Controller::id) == 0;
+  });
   std::vector<store::Slot*> all_slots;
   all_slots.reserve(slots.size());
   for (auto& [id, slot] : slots) all_slots.push_back(&slot);
@@ -251,8 +256,8 @@ void Host::Parts::start_flusher() {
   });
 }
 
-void Host::Parts::start() {
-  start_flusher();
+void Host::Parts::start(const plant::Plant& plant) {
+  start_flusher(plant);
   std::vector<std::future<os::Shortfalls>> started;
   started.reserve(lanes.size());
   for (auto& [number, lane] : lanes) started.push_back(lane.start(*flusher));
@@ -306,7 +311,7 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
     parts_->xdp = net::xdp::Device::open({host.address.ip, lanes, lanes}, parts_->shortfalls);
   }
   for (auto& [lane, setup] : setups) parts_->add_lane(plant, host_index, lane, std::move(setup));
-  parts_->start();
+  parts_->start(plant);
   parts_->hand_out_keys();
   if (const Address own = plant.hosts[host_index].address; !is_loopback(own)) {
     parts_->neighbour_keeper.emplace(own.ip, [&parts = *parts_] { return parts.neighbours(); });
@@ -386,7 +391,7 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
       parts.slots.erase(id);
     }
   }
-  parts.start_flusher();
+  parts.start_flusher(plant);
   for (LaneThread* lane : new_lanes) lane->start(*parts.flusher).get();
   for (auto& [number, lane] : parts.lanes) {
     changes[number].flusher = &*parts.flusher;

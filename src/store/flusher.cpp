@@ -46,9 +46,6 @@ Alarms Flusher::alarms() const {
 void Flusher::run() {
   os::set_up_thread({.name = "store", .nice = kNice});
   Random random(std::random_device{}());
-  log_.doubt_all_but([&](std::uint32_t controller) {
-    return std::ranges::count(slots_, controller, &Slot::controller) > 0;
-  });
   while (!stopping_) {
     flush();
     const Instant next =

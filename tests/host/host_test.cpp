@@ -12,6 +12,8 @@
 #include "lab/faults/faulty_transport.hpp"
 #include "net/wire/patch.hpp"
 #include "plant/scratch.hpp"
+#include "store/folder_disk.hpp"
+#include "store/log.hpp"
 
 namespace vplc::host {
 namespace {
@@ -124,6 +126,33 @@ TEST_F(HostTest, ACleanStopAndStartLosesNothing) {
   start_all();
   EXPECT_EQ(read_target(), target_);
   EXPECT_GT(seat_on(protected_owner())->cycle, before);
+}
+
+TEST_F(HostTest, ADiskIsInDoubtOnlyIfItsControllerMayHaveRunElsewhere) {
+  write_target(target_);
+  for (const auto& host : hosts_) host->set_presence(replica::Presence::shutting_down);
+  for (auto& host : hosts_) ASSERT_TRUE(eventually([&] { return host->vacated(); }));
+  hosts_ = {};
+  const auto memory_after_running = [&](const plant::Plant& plant, std::uint32_t index) {
+    { const Host host(plant, index, {}); }
+    store::FolderDisk disk(plant.hosts[index].data_folder);
+    const store::Log log(disk);
+    const store::Entry* const entry = log.find(id_);
+    return entry != nullptr ? entry->on_disk.start.memory : wire::Memory::damaged;
+  };
+  plant::Plant without = plant_;
+  without.controllers.clear();
+  for (std::uint32_t index = 0; index < kHosts; ++index) {
+    EXPECT_EQ(memory_after_running(without, index), wire::Memory::whole);
+  }
+  start_all();
+  EXPECT_EQ(read_target(), target_);
+
+  hosts_ = {};
+  plant::Plant elsewhere = plant_;
+  const std::uint32_t left = elsewhere.controllers[0].seats.back();
+  elsewhere.controllers[0].seats.pop_back();
+  EXPECT_EQ(memory_after_running(elsewhere, left), wire::Memory::partial);
 }
 
 TEST_F(HostTest, ASnapshotLeavesOutOnlyASeatThatHasStayedVacant) {

@@ -41,7 +41,9 @@ std::error_code Disk::write() {
   VPLC_INVARIANT(log_);
   wanted_ = false;
   for (auto& [controller, slot] : slots_) slot.collect(*log_);
-  log_->doubt_all_but([&](std::uint32_t controller) { return slots_.contains(controller); });
+  log_->doubt_all_but([&](std::uint32_t controller) {
+    return slots_.contains(controller) || !is_in_plant_(controller);
+  });
   return log_->flush();
 }
 

@@ -15,9 +15,14 @@ class Disk {
  public:
   using Contents = std::optional<Bytes>;
 
-  /// `on_confirmed` is called when a slot has something for its lane to take.
-  Disk(Timeline& timeline, std::uint64_t seed, std::function<void()> on_confirmed)
-      : timeline_(timeline), random_(seed), on_confirmed_(std::move(on_confirmed)) {}
+  /// `on_confirmed` is called when a slot has something for its lane to take. `is_in_plant` says
+  /// whether any host has a seat of that controller, as far as this one knows.
+  Disk(Timeline& timeline, std::uint64_t seed, std::function<void()> on_confirmed,
+       std::function<bool(std::uint32_t)> is_in_plant)
+      : timeline_(timeline),
+        random_(seed),
+        on_confirmed_(std::move(on_confirmed)),
+        is_in_plant_(std::move(is_in_plant)) {}
 
   void mount() { log_.emplace(medium_, kSlackBytes); }
   const replica::OnDisk& open(std::uint32_t controller, const plant::Loaded& loaded);
@@ -61,6 +66,7 @@ class Disk {
   Timeline& timeline_;
   Random random_;
   std::function<void()> on_confirmed_;
+  std::function<bool(std::uint32_t)> is_in_plant_;
   Medium medium_;
   std::optional<store::Log> log_;
   std::map<std::uint32_t, store::Slot> slots_;

@@ -14,9 +14,16 @@ Host::Host(const Surroundings& surroundings, std::uint32_t index, Layout layout,
       layout_(std::move(layout)),
       random_(seed),
       clock_(random_, surroundings.setup.drift),
-      disk_(surroundings.timeline, random_.next(), [this] {
-        for (const auto& [lane, worker] : workers_) worker->take_confirmations();
-      }) {
+      disk_(
+          surroundings.timeline, random_.next(),
+          [this] {
+            for (const auto& [lane, worker] : workers_) worker->take_confirmations();
+          },
+          [this](std::uint32_t id) {
+            return std::ranges::any_of(layout_->controllers, [id](const plant::Controller& each) {
+              return each.id == id && !each.seats.empty();
+            });
+          }) {
   const plant::Plant& plant = around_.setup.plant;
   const plant::Host& host = plant.hosts[index];
   node_ = {host.name, host.link_bits_per_second};

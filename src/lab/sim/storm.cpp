@@ -109,8 +109,7 @@ void Storm::revive(std::uint32_t host) {
     }
     ++losses_;
     disks_sound_ = false;
-    // A seat that gets another host loses its disk too.
-    world_.auditor().excuse_lost_writes(trial_.shape.reshapes == Deploys::none ? 1 : 2);
+    world_.auditor().excuse_lost_writes(1);
   }
   target.start();
 }
