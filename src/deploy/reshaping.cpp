@@ -138,19 +138,25 @@ class Planner {
       // A placement may have had its reasons to do without a third rack.
       if (controller.standbys > 1 && *seats != placement.seats) part_racks(next, 2);
     }
-    if (!is_new && may_resize(controller)) resize(controller.name, placement, fresh, next);
+    if (!is_new && may_resize(controller, next)) resize(controller.name, placement, fresh, next);
     if (!is_new) note_preference(controller.name, placement, next);
     placement = std::move(next);
     put(placement, to_, controller);
     return true;
   }
 
-  [[nodiscard]] bool may_resize(const plant::Controller& controller) const {
-    const bool hosts_change = !plan_.added_hosts.empty() || !plan_.removed_hosts.empty();
-    return resizing_.stopped.contains(controller.name) &&
-           (resizing_.always || hosts_change ||
-            plant::lasting_build_of(from_, *old_controllers_.at(controller.name)) !=
-                plant::lasting_build_of(to_, controller));
+  /// A resize ends a run that `vplc start` would go on with, so it needs a reason.
+  [[nodiscard]] bool may_resize(const plant::Controller& controller, const Placement& next) const {
+    if (!resizing_.stopped.contains(controller.name)) return false;
+    const plant::Controller& old = *old_controllers_.at(controller.name);
+    if (resizing_.always ||
+        plant::lasting_build_of(from_, old) != plant::lasting_build_of(to_, controller)) {
+      return true;
+    }
+    plant::Controller unresized = controller;
+    put(next, to_, unresized);
+    return plant::is_unseated_by_one_death(to_, unresized) &&
+           !plant::is_unseated_by_one_death(from_, old);
   }
 
   /// Drops the empty seats and adds others, as far as the hosts that know of its runs stay at least
@@ -303,6 +309,9 @@ class Planner {
     plan_.rebuilt.push_back(controller.name);
     plan_.text +=
         fmt::format("~ controller {}: its {}\n", controller.name, fmt::join(aspects, ", "));
+    if (has(plan_.resized, controller.name))
+      plan_.text +=
+          "  That ends its run: it keeps its retained values, but no others, and no forces\n";
     if (only_couplers)
       plan_.text += fmt::format("  It has to stop, because {}\n", rewiring.obstacle);
   }

@@ -44,7 +44,7 @@ struct Reshaping {
 /// Which controllers may get the number of seats that is due, which ends their run.
 struct Resizing {
   std::set<std::string> stopped;
-  /// Otherwise only where hosts come or go, or the run ends in any case.
+  /// Otherwise only where it would cease to outlive a host's death, or the run ends in any case.
   bool always = false;
 };
 

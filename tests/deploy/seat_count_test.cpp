@@ -56,6 +56,19 @@ TEST(SeatCount, ChangesOnlyForAStoppedController) {
   }
 }
 
+TEST(SeatCount, AStoppedControllerKeepsItsRunUnlessItNeedsOtherSeatsOrIsToGetThem) {
+  for (const auto& [from, to] :
+       {std::pair("abc", "abcd"), {"abcd", "abcdef"}, {"abcdef", "abcde"}}) {
+    const Change unasked(from, to, {{"line"}});
+    EXPECT_EQ(unasked.seats().size(), unasked.old.seats.size());
+    EXPECT_THAT(unasked.plan.rebuilt, IsEmpty());
+
+    const Change asked(from, to, {{"line"}, true});
+    EXPECT_EQ(asked.seats().size(), asked.after.hosts.size());
+    EXPECT_THAT(asked.plan.text, HasSubstr("ends its run"));
+  }
+}
+
 TEST(SeatCount, HostsThatKnowNoRunAreNoMajorityAndTheOthersKeepTheirNumbers) {
   const Change change("ab", "abcdef", {{"line"}});
   ASSERT_EQ(change.seats().size(), 4);

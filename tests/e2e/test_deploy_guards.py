@@ -167,6 +167,15 @@ class SeatCountTest(GuardCase):
         self.wait_for_couplers("steady")
         self.assertEqual(self.read("steady", "Setpoint"), 4711)
 
+    def test_a_stopped_controller_loses_nothing_when_a_host_is_added(self):
+        self.begin()
+        self.run_vplc("stop", self.plant, "steady")
+        self.wait_for_state("stopped")
+        self.hosts["d"] = 4
+        self.assertNotIn("number of seats", self.deploy())
+        self.run_vplc("start", self.plant, "steady")
+        self.assert_steady_never_restarted()
+
     def test_a_plant_that_grows_is_told_how_to_get_its_spare(self):
         self.begin()
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
