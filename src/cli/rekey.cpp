@@ -6,9 +6,9 @@
 
 #include "base/error.hpp"
 #include "cli/session.hpp"
-#include "deploy/archive.hpp"
 #include "deploy/layout.hpp"
 #include "deploy/rollout.hpp"
+#include "deploy/watch.hpp"
 #include "plant/host_keys.hpp"
 
 namespace vplc::cli {
@@ -48,9 +48,11 @@ bool is_under_way(const std::filesystem::path& folder, const plant::HostKeys& ke
 /// Until the first deploy only the hosts know what runs, since the file may have been edited.
 plant::Plant plant_of_hosts() {
   plant::Plant own = deploy::read_own(plant_file, plant::every_controller).plant;
-  if (deploy::archive_of(own)->newest() > 0) return deploy::in_effect(own, plant::every_controller);
+  const deploy::Revision newest = deploy::newest_known(own);
+  if (!newest.description.empty()) return deploy::plant_of(newest, own, plant::every_controller);
   const auto text = deploy::running_description(own, plant::Access::read_only);
-  return text ? deploy::read_beside(own, *text, plant::every_controller) : own;
+  // Hosts that run a revision give an empty one.
+  return text && !text->empty() ? deploy::read_beside(own, *text, plant::every_controller) : own;
 }
 
 /// Nothing would watch the couplers of any other.
@@ -242,6 +244,12 @@ int run() {
     fmt::print("That ended a replacement that was begun earlier. For a newer key, repeat this\n");
   }
   fmt::print("Hosts have the key {}\n", plant::key_id(keys.own.hosts));
+  if (keys.own.couplers == keys.own.hosts) {
+    fmt::print(
+        "If a field on another machine is of release 0.4.0{}, it takes the old key too, until it "
+        "gets its file again\n",
+        force ? " or was silent" : "");
+  }
   return kDone;
 }
 

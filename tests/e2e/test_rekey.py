@@ -1,10 +1,13 @@
 """`vplc rekey` on a running plant."""
 
+import json
 import shutil
 import signal
 import time
 
-from plant_case import PlantCase
+import test_deploy
+import test_reshape
+from plant_case import PlantCase, own_network
 
 
 class RekeyTest(PlantCase):
@@ -70,7 +73,9 @@ class RekeyTest(PlantCase):
         self.assertIn("Step 2", self.rekey_briefly().stdout.splitlines()[0])
         self.wait_for(lambda: stops_at("still take the old key"), "the field's last step")
         shutil.copy(file, remote / "keys")
-        self.assertIn("Step 4", self.run_vplc("rekey", self.plant).stdout.splitlines()[0])
+        said = self.run_vplc("rekey", self.plant).stdout.splitlines()
+        self.assertIn("Step 4", said[0])
+        self.assertIn("of release 0.4.0, it takes the old key too", said[-1])
         self.require_couplers()
 
     def rekey_briefly(self):
@@ -95,3 +100,28 @@ class RekeyTest(PlantCase):
         done = self.run_vplc("rekey", self.plant, "--timeout", "2s", statuses=(1,))
         self.assertIn("copy host.key to host01, host02, host03", done.stderr)
         self.require_couplers()
+
+
+class EtcdDownTest(test_reshape.ReshapeCase):
+    start_etcd = test_deploy.EtcdCase.start_etcd
+    healthy = test_deploy.EtcdCase.healthy
+
+    def test_keys_are_replaced_with_or_without_a_copy_of_the_revision(self):
+        net = own_network(self.folder)
+        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
+        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.describe()
+        (etcd,) = self.start_etcd()
+        self.start_apart()
+        self.deploy()
+        etcd.kill()
+        etcd.wait()
+        key = self.folder / "keys/host.key"
+        keys = {key.read_text()}
+        self.run_vplc("rekey", self.plant)
+        keys.add(key.read_text())
+        (copy,) = self.folder.rglob("revision.json")
+        copy.unlink()
+        self.run_vplc("rekey", self.plant, "--hosts-only")
+        self.assertEqual(len(keys | {key.read_text()}), 3)
+        self.assert_steady_never_restarted()
