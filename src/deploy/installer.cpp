@@ -9,6 +9,7 @@
 #include "deploy/last_start.hpp"
 #include "deploy/packing.hpp"
 #include "deploy/peers.hpp"
+#include "deploy/rollout.hpp"
 #include "deploy/shapes.hpp"
 #include "deploy/watch.hpp"
 #include "host/spec.hpp"
@@ -79,7 +80,10 @@ Installer::Installer(OwnDescription own, std::string host_name,
   }
   if (revision.description.empty()) {
     join_running_plant();
-    if (borrowed_) plant_ = plant_for(revision);
+    if (borrowed_) {
+      borrow_programs(revision);
+      plant_ = plant_for(revision);
+    }
   } else {
     own_description_ = {};
   }
@@ -90,7 +94,8 @@ Installer::Installer(OwnDescription own, std::string host_name,
   const plant::Plant& plant = *plant_;
   std::vector<std::uint32_t> from_files = seated_in(plant);
   std::erase_if(from_files, [&](std::uint32_t index) {
-    return revision.controllers.contains(plant.controllers[index].name);
+    const std::string& name = plant.controllers[index].name;
+    return revision.controllers.contains(name) || unrecorded_.controllers.contains(name);
   });
   try {
     unrecorded_.take_files(plant, from_files);
@@ -117,6 +122,35 @@ void Installer::join_running_plant() {
   local_ = std::move(theirs);
   own_description_ = *running;
   borrowed_ = true;
+}
+
+void Installer::borrow_programs(const Revision& revision) {
+  Revision running;
+  try {
+    running = Rollout(local_).running(revision);
+  } catch (const std::runtime_error&) {
+    // A host has refused. This machine's files may do.
+  }
+  for (const std::uint32_t index : seated_in(local_)) {
+    plant::Controller& controller = local_.controllers[index];
+    const std::string& name = controller.name;
+    if (revision.controllers.contains(name)) continue;
+    const bool is_offered = running.controllers.contains(name);
+    try {
+      Revision own;
+      own.take_files(local_, {index});
+      if (!is_offered || own.controllers.at(name) == running.controllers.at(name)) continue;
+    } catch (const InputError& error) {
+      if (!is_offered) {
+        throw ArchiveDown(fmt::format(
+            "the running hosts' description has {}, and none of them gives its program. Put the "
+            "file back until the edit is deployed: {}",
+            name, error.what()));
+      }
+    }
+    apply(running, folder_, {&controller, 1});
+    unrecorded_.take(running, name);
+  }
 }
 
 void Installer::require_values_kept(const Revision& revision, const plant::Plant& next) const {

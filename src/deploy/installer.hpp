@@ -106,6 +106,9 @@ class Installer {
   Revision kept_copy(std::uint64_t number);
   /// Before the first deploy, takes the description that running hosts go by.
   void join_running_plant();
+  /// Takes their programs too, where the files differ or have gone with the edit. Throws
+  /// ArchiveDown if one is to be had from neither.
+  void borrow_programs(const Revision& revision);
   /// Throws InputError if stored values would be left behind with nobody's consent.
   void require_values_kept(const Revision& revision, const plant::Plant& next) const;
   /// Catches up, or else finds out whether other hosts are ahead.

@@ -83,3 +83,42 @@ class EditedFileTest(AlarmCase):
         self.kill("a")
         self.wait_for(lambda: self.primary_of("steady") == "b", "the takeover")
         self.assert_steady_never_restarted()
+
+
+class RemovedProgramTest(AlarmCase):
+    def restart_without(self, hosts):
+        """Host a, once a controller on those hosts and its program are gone from the files."""
+        self.lines["other"] = {"port": 2, "hosts": hosts}
+        self.describe()
+        self.program = self.folder / "other.st"
+        shutil.copy(self.folder / "counter.st", self.program)
+        self.rewrite_plant("other.st".join(self.plant.read_text().rsplit("counter.st", 1)))
+        self.run_vplc("check", self.plant)
+        self.start_apart()
+        self.wait_until_whole()
+        self.run_vplc("stop", self.plant, "other")
+        self.wait_for_state("stopped", ["other"])
+        self.interrupt(self.servers["a"])
+        self.program.unlink()
+        del self.lines["other"]
+        self.describe()
+
+    def test_a_host_gets_the_program_from_those_that_run_it(self):
+        self.restart_without(["a", "b", "c"])
+        self.start("host", self.plant, "a")
+        self.wait_for_alarm("a", "its description differs")
+        self.wait_for_copy("steady", "a")
+        self.interrupt(self.servers["b"])
+        self.start("host", self.plant, "b")
+        self.wait_for_alarm("b", "its description differs")
+        self.wait_for_copy("steady", "b")
+        self.assertIn("- controller other", self.deploy())
+        self.assert_steady_never_restarted()
+
+    def test_a_host_waits_for_a_program_that_nobody_has(self):
+        self.restart_without(["a", "b"])
+        self.interrupt(self.servers["b"])
+        self.start("host", self.plant, "a", log_name="a.log")
+        self.wait_for(lambda: "Put the file back" in (self.folder / "a.log").read_text(), "advice")
+        shutil.copy(self.folder / "counter.st", self.program)
+        self.wait_for_alarm("a", "its description differs")
