@@ -133,6 +133,36 @@ class DeployTest(LineCase):
         self.assertEqual(report["link_lapses"], 0)
         self.assertEqual(report["controllers_lost"], 0)
 
+    def test_a_stopped_receiver_gains_a_vital_link_from_a_new_sender(self) -> None:
+        running = self.up()
+        text = self.plant.read_text()
+        self.deploy(text)
+        text += '[[controller]]\nname = "tally"\nperiod = "300ms"\n'
+        text += 'program = ["line.st", "signals.st"]\n'
+        text += '[[link]]\nfrom = "tally.Volume"\nto = "tank.Setpoint"\n'
+        self.rewrite_plant(text)
+        refusal = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
+        self.assertIn("tank would run on an old value", refusal)
+        self.run_vplc("stop", self.plant, "tank")
+        self.wait_for_state("stopped", ["tank"])
+        self.deploy(text)
+        self.controllers.append("tally")
+        self.run_vplc("start", self.plant, "tank")
+        self.wait_until_whole()
+        self.run_vplc("write", self.plant, "tally", "Volume", "15000")
+        self.wait_until("tank", "Setpoint", "15000")
+
+        # The link is vital, so the receiver halts for as long as its sender does.
+        self.run_vplc("stop", self.plant, "tally")
+        self.wait_for_state("stopped", ["tank"])
+        self.run_vplc("start", self.plant, "tally")
+        self.wait_until_whole()
+        self.interrupt(running)
+        running = self.up()
+        self.run_vplc("write", self.plant, "tally", "Volume", "16000")
+        self.wait_until("tank", "Setpoint", "16000")
+        self.interrupt(running)
+
     def test_a_coordinator_is_added_to_a_running_plant_and_survives_a_restart(self) -> None:
         running = self.up()
         text = self.plant.read_text()
