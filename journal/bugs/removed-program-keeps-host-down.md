@@ -6,4 +6,5 @@
 - **Fix.** It takes their programs too, wherever its own differ or are missing. If no running host has one that it lacks, it says which file to put back, and keeps trying.
 - **Test.** `test_edited_file.RemovedProgramTest`.
 - **Cost.** Such a start asks every host for its programs.
+- **Open.** While it waits so, its other controllers lack its seats. Next, try keeping the sources beside `started-from.toml`.
 - **Rejected.** Starting without that seat: the first deploy refuses a host whose seats are not those of the running description.

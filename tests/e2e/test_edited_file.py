@@ -2,6 +2,7 @@
 
 import shutil
 
+from known_bug import known_bug
 from test_behind import AlarmCase
 
 STRANDED = "steady loses its seat on a"
@@ -119,6 +120,13 @@ class RemovedProgramTest(AlarmCase):
         self.restart_without(["a", "b"])
         self.interrupt(self.servers["b"])
         self.start("host", self.plant, "a", log_name="a.log")
-        self.wait_for(lambda: "Put the file back" in (self.folder / "a.log").read_text(), "advice")
+
+        def is_up():
+            return self.status()["hosts"]["a"]["up"]
+
+        log = self.folder / "a.log"
+        self.wait_for(lambda: "Put the file back" in log.read_text() or is_up(), "its verdict")
+        with known_bug("removed-program-keeps-host-down", "it waits"):
+            self.assertTrue(is_up(), "it waits")
         shutil.copy(self.folder / "counter.st", self.program)
         self.wait_for_alarm("a", "its description differs")
