@@ -159,7 +159,7 @@ void note_missing_programs(const plant::Plant& plant, PlantStatus& status) {
   for (const auto& [host, names] : missing) {
     status.hosts[host]->alarms.push_back(fmt::format(
         "it lacks the running program of {}{}, so it takes no copy. If the files were edited, run "
-        "`vplc deploy`",
+        "`vplc deploy`. Amid an upgrade, run that of the earlier release",
         names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : ""));
   }
 }
