@@ -89,9 +89,13 @@ bool DeviceThread::make_safe(const std::stop_token& stop) {
     if (os::now() > give_up_at) throw modbus::Failure("the field is letting go of it", false);
     return connect();
   };
+  std::size_t probe = 0;
   for (bool has_answered = false;;) {
+    // The last attempt leaves nothing out.
     const modbus::SafeAttempt attempt =
-        modbus::make_safe(device_, coupler_.safe_outputs, connect_in_time);
+        modbus::make_safe(device_, coupler_.safe_outputs, connect_in_time,
+                          stop.stop_requested() ? std::nullopt : std::optional(probe));
+    if (attempt.cut_short) ++probe;
     if (attempt.failure.empty()) return true;
     has_answered = has_answered || attempt.answered;
     report(
@@ -103,7 +107,7 @@ bool DeviceThread::make_safe(const std::stop_token& stop) {
     // Any request may feed that watchdog, whose time is not known. So each pause is longer.
     pause(attempt.answered ? quiet : kReconnectAfter, stop);
     if (attempt.answered) quiet = std::max(std::min(2 * quiet, kLongestQuiet), shortest_quiet);
-    if (stop.stop_requested()) return false;
+    if (stop.stop_requested() && !attempt.cut_short) return false;
   }
 }
 

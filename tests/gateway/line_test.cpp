@@ -57,9 +57,9 @@ class Gateway : public testing::Test {
     });
   }
 
-  SafeAttempt try_safe(Duration timeout) {
-    return make_safe(units_[1], Bytes{0},
-                     [&] { return std::make_unique<Client>(units_[1], timeout); });
+  SafeAttempt try_safe(Duration timeout, std::optional<std::size_t> probe = std::nullopt) {
+    return make_safe(
+        units_[1], Bytes{0}, [&] { return std::make_unique<Client>(units_[1], timeout); }, probe);
   }
 
   os::Descriptor listener_;
@@ -69,6 +69,25 @@ class Gateway : public testing::Test {
   std::array<std::atomic<bool>, 4> asked_for_{};
   std::jthread thread_;
 };
+
+TEST_F(Gateway, ADeadUnitGetsOneRequestOfAnAttemptAndOneThatAnswersGetsAll) {
+  serve([this](Bytes& answer) {
+    const std::size_t coil = answer[kAddress + 1];
+    asked_for_.at(coil) = true;
+    if (coil >= 2) return;
+    answer[5] = 3;
+    answer[kFunction] |= 0x80;
+    answer[kAddress] = 11;
+    answer.resize(kAddress + 1);
+  });
+  for (const std::size_t probe : {0, 5}) EXPECT_TRUE(try_safe(kLong, probe).cut_short);
+  EXPECT_EQ(requests_, 2);
+  EXPECT_TRUE(asked_for_[0] && asked_for_[1]);
+  const SafeAttempt attempt = try_safe(kLong, 2);
+  EXPECT_TRUE(attempt.answered && !attempt.cut_short);
+  EXPECT_THAT(attempt.failure, HasSubstr("coils 0 to 0"));
+  EXPECT_EQ(requests_, 7);
+}
 
 void silence_unit_1(Bytes& answer) {
   if (answer[kUnit] == 1) answer.clear();

@@ -5,7 +5,8 @@
 namespace vplc::modbus {
 
 SafeAttempt make_safe(const ModbusDevice& device, ByteView safe,
-                      const std::function<std::unique_ptr<Client>()>& make_client) {
+                      const std::function<std::unique_ptr<Client>()>& make_client,
+                      std::optional<std::size_t> probe) {
   SafeAttempt attempt;
   std::unique_ptr<Client> client;
   // Gives the cause of a failure, and leaves a client only if it can still be used.
@@ -21,8 +22,22 @@ SafeAttempt make_safe(const ModbusDevice& device, ByteView safe,
     return failure ? failure->what() : "";
   };
   const auto connect = [&] { return client ? "" : perform([&] { client = make_client(); }); };
+  const auto requests = write_requests(device, safe);
   bool set_up = device.setup.empty();
-  for (const Request& request : write_requests(device, safe)) {
+  const std::size_t first_request = set_up ? 0 : 1;
+  if (const std::size_t steps = first_request + requests.size(); probe && steps > 1) {
+    const std::size_t step = *probe % steps;
+    set_up = set_up || step < first_request;
+    std::string failure = connect();
+    if (client) {
+      failure = perform([&] {
+        if (step < first_request) return client->set_up();
+        client->perform(requests[step - first_request]);
+      });
+    }
+    if (!attempt.answered && !failure.empty()) return {.failure = failure, .cut_short = true};
+  }
+  for (const Request& request : requests) {
     std::string failure = connect();
     if (client && !std::exchange(set_up, true)) {
       perform([&] { client->set_up(); });

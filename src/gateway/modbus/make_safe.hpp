@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "gateway/modbus/client.hpp"
@@ -13,11 +14,18 @@ struct SafeAttempt {
   std::string failure;
   /// The device answered some request, which may have fed its watchdog.
   bool answered = false;
+  /// It ended at its probe, which the device did not answer.
+  bool cut_short = false;
 };
 
-/// Writes the setup and makes every request for `safe`, whichever of them fail. It ends early only
+/// Writes the setup and makes every request for `safe`, whichever of them fail. It ends early
 /// if `make_client` throws Failure.
+///
+/// Each request to a dead unit holds up its gateway's line. So with `probe`, the step of that
+/// number among the setup and the requests, counted round, goes first, and the rest follow only if
+/// it is answered.
 SafeAttempt make_safe(const ModbusDevice& device, ByteView safe,
-                      const std::function<std::unique_ptr<Client>()>& make_client);
+                      const std::function<std::unique_ptr<Client>()>& make_client,
+                      std::optional<std::size_t> probe = std::nullopt);
 
 }  // namespace vplc::modbus
