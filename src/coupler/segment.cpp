@@ -46,6 +46,7 @@ void Segment::copy_from(const Segment& other) {
   seed_ = other.seed_;
   clock_ = other.clock_;
   powered_ = other.powered_;
+  on_probation_ = other.on_probation_;
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
   newest_frame_ = other.newest_frame_;
@@ -149,6 +150,8 @@ bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arriv
     expected_bytes += sizeof(wire::Life) + wiring.couplers[i].outputs.size;
   }
   if (frame.entries.size() != expected_bytes) return false;
+  if (frame.epoch != wire::Epoch::none && frame.halted == wire::kHaltedOnPurpose)
+    on_probation_ &= ~powered_;
 
   wire::Reader entries(frame.entries);
   for (const std::size_t i : Bits(frame.named)) {
@@ -174,6 +177,7 @@ void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
   coupler.halted = frame.halted;
   coupler.followed_at = arrived;
   if (wiring.couplers[index].stay_safe) {
+    if (has_bit(on_probation_, index)) coupler.locked = true;
     const bool waits = frame.halted == wire::kHaltedForInputs;
     if (waits && coupler.locks_at == Instant())
       coupler.locks_at = arrived + (coupler.driving ? Duration() : kLongestHarmlessWait);
@@ -273,7 +277,13 @@ void Segment::drop_stale_edges(const Wiring& wiring, std::size_t coupler, Instan
 
 void Segment::reset(std::size_t coupler) {
   couplers_[coupler].locked = false;
+  on_probation_ &= ~bit(coupler);
   if (couplers_[coupler].locks_at != Instant()) couplers_[coupler].locks_at = kNever;
+}
+
+void Segment::permit(std::size_t coupler) {
+  reset(coupler);
+  on_probation_ |= bit(coupler);
 }
 
 void Segment::power_off(const Wiring& wiring, std::size_t coupler, Instant now,

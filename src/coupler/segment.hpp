@@ -90,6 +90,9 @@ class Segment {
   void lock(std::size_t coupler) { use(coupler).locked = true; }
   /// Lets a coupler that is set to stay safe follow frames again.
   void reset(std::size_t coupler);
+  /// The same, if it is on while the program is still stopped. Otherwise the program may have
+  /// waited for it, or run without it, for any time, so its first frame locks it again.
+  void permit(std::size_t coupler);
 
   [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
   /// It is driven, and its watchdog has not expired by then.
@@ -161,6 +164,8 @@ class Segment {
   std::uint64_t seed_;
   wire::Life clock_;
   wire::CouplerMask powered_ = 0;
+  /// Those with a permit that have yet to be on while the program is stopped.
+  wire::CouplerMask on_probation_ = 0;
   Instant last_sample_;
   Question last_question_;
   Heard newest_frame_;

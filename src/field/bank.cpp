@@ -104,8 +104,10 @@ void Bank::put_into_service(std::size_t rig, std::size_t number, const DeviceTes
   }
   crews_.open(rig, controller.io.segment_of(number));
   const CouplerMap& coupler = controller.io.couplers[number];
-  const bool locked = !permits_.use_up(services_[rig].machines[number]) && coupler.stay_safe;
-  if (coupler.stay_safe) set_switches(rig, only(number), locked ? Switch::lock : Switch::reset);
+  const std::string& machine = services_[rig].machines[number];
+  const bool locked = !permits_.use_up(machine) && coupler.stay_safe;
+  const Switch release = permits_.is_inherited(machine) ? Switch::permit : Switch::reset;
+  if (coupler.stay_safe) set_switches(rig, only(number), locked ? Switch::lock : release);
   if (device != nullptr) start_device(rig, *device);
   if (locked) {
     os::log(

@@ -19,7 +19,14 @@ class Permits {
   /// Takes those that the folder has out of it.
   explicit Permits(const std::filesystem::path& folder);
 
-  void grant(const std::string& machine) { machines_.insert(machine); }
+  void grant(const std::string& machine) {
+    machines_.insert(machine);
+    inherited_.erase(machine);
+  }
+  /// Its permit is from before the field's start, so the field has not seen what happened since.
+  [[nodiscard]] bool is_inherited(const std::string& machine) const {
+    return inherited_.contains(machine);
+  }
   /// Whether it had one.
   bool use_up(const std::string& machine) { return machines_.erase(machine) > 0; }
   /// For a field that will drive nothing any more.
@@ -28,6 +35,7 @@ class Permits {
  private:
   std::filesystem::path file_;
   std::set<std::string> machines_;
+  std::set<std::string> inherited_;
 };
 
 }  // namespace vplc::field

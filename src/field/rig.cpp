@@ -216,6 +216,8 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
         segment_->reset(i);
       } else if (position == Switch::lock) {
         segment_->lock(i);
+      } else if (position == Switch::permit) {
+        segment_->permit(i);
       } else if (has_bit(state.off, i) == (position == Switch::on)) {
         state.off ^= bit(i);
         if (has_bit(state.absent, i)) continue;

@@ -172,6 +172,25 @@ TEST_F(OneCoupler, StaysSafeThroughARebootWhileItWasHalted) {
   EXPECT_TRUE(segment.is_locked(0));
 }
 
+TEST_F(OneCoupler, KeepsItsPermitOnlyIfItIsOnWhileTheProgramIsStopped) {
+  map.stay_safe = true;
+  wire::Cycle cycle = 0;
+  const auto is_safe_after = [&](wire::Halt first) {
+    segment.permit(0);
+    release(++cycle, first);
+    release(++cycle);
+    const bool safe = segment.is_safe(0);
+    release(++cycle, wire::kHaltedOnPurpose);
+    return safe;
+  };
+  EXPECT_FALSE(is_safe_after(wire::kHaltedOnPurpose));
+  EXPECT_TRUE(is_safe_after(wire::kHaltedForInputs));
+  EXPECT_TRUE(is_safe_after(wire::kNotHalted));
+  segment.reset(0);
+  release(++cycle);
+  EXPECT_FALSE(segment.is_safe(0));
+}
+
 TEST_F(OneCoupler, StaysSafeAfterALongWaitForInputsThatBeganWhileItWasHalted) {
   map.stay_safe = true;
   wire::Cycle cycle = 0;

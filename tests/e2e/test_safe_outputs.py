@@ -48,6 +48,7 @@ class Device:
     def __init__(self, listener: socket.socket) -> None:
         self.blocks, self.fed, self.watchdog_seconds = list(OFF), 0.0, 1000.0
         self.second_block = "works"
+        self.first_block_hangs = False
         self.lock = threading.Lock()
         threading.Thread(target=self.accept, args=(listener,), daemon=True).start()
 
@@ -74,6 +75,8 @@ class Device:
         with self.lock:
             self.fed = time.monotonic()
             block = struct.unpack(">H", request[1:3])[0] // 8
+            if block == 0 and self.first_block_hangs:
+                return b""
             if block == 1 and self.second_block != "works":
                 return bytes([request[0] | 128, 4]) if self.second_block == "refuses" else b""
             self.blocks[block] = request[6]
@@ -120,6 +123,10 @@ class SafeOutputsTest(SafeOutputsCase):
             self.device.second_block = "works"
             self.wait_for_outputs(ON)
 
+    def test_nor_does_a_first_block_that_hangs(self) -> None:
+        self.device.first_block_hangs = True
+        self.wait_for_outputs([255, 0, 0])
+
     def test_a_stop_calls_outputs_safe_only_when_the_device_has_taken_them(self) -> None:
         self.assertIn("are at their safe values", self.run_vplc("stop", self.plant, "line").stdout)
         self.assertEqual(self.device.outputs(), OFF)
@@ -165,9 +172,23 @@ class StaySafeTest(SafeOutputsCase):
             self.switch("valves", "reset")
             self.wait_for_outputs(ON)
 
+        self.stop_program_and_field()
+        self.field = self.start_field()
+        self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "the couplers")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for_outputs(ON)
+
+    def test_a_start_while_its_field_is_away_locks_it(self) -> None:
+        self.stop_program_and_field()
+        self.run_vplc("start", self.plant, "line")
+        self.field = self.start_field()
+        self.assert_needs_a_reset()
+        self.switch("valves", "reset")
+        self.wait_for_outputs(ON)
+
+    def stop_program_and_field(self) -> None:
         self.run_vplc("stop", self.plant, "line")
         self.wait_for_outputs(OFF)
         self.assertEqual(self.interrupt(self.field), 0)
-        self.field = self.start_field()
-        self.run_vplc("start", self.plant, "line")
-        self.wait_for_outputs(ON)
+        self.wait_for(lambda: len(self.status_of("line").get("silent_couplers", [])) == 2,
+                      "both couplers to fall silent")

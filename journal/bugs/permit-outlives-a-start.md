@@ -1,0 +1,10 @@
+# A `stay_safe` machine started when its field came back
+
+- **Found by:** A model tester of the devices' fixes: `stay_safe_starts_when_field_returns`, also with `--device`. It is a rest of N52.
+- **Showed as:** After `vplc stop`, a clean stop of the field and `vplc start`, the motor started with no reset when the field, or its device, returned.
+- **Cause:** A permit from before the field's start unlocked the coupler, whatever had happened since. A wait was timed only from frames that it took.
+- **Fix:** Such a permit holds only if the coupler is on while a frame says that the program is stopped. Otherwise its first frame locks it.
+- **Tests:** `OneCoupler.KeepsItsPermitOnlyIfItIsOnWhileTheProgramIsStopped`, `test_a_start_while_its_field_is_away_locks_it`.
+- **Cost:** A reset if `vplc start` comes before the coupler is back, or if the whole plant restarts with its programs running.
+- **Notes:** A grace of 2 s cannot be given, since no frame says how long the program has waited. So
+  `test_only_a_reset_releases_it_unless_it_was_halted_before_its_field_ended`, which started the program and the field at once, now waits for the couplers.
