@@ -7,4 +7,11 @@ Found by a model tester of SCADA: `scada/retained_command_is_carried_out`.
 - **Fix:** hosts speak MQTT 5, with "retain as published", and fall back on 3.1.1 if the broker refuses.
 - **Test:** `CommandTest`, and `test_one_that_lacks_version_5_serves_and_a_dark_node_falls_silent`.
 - **Cost:** a failed connection is tried twice.
-- **Besides:** a broker with only 3.1.1 sends the same bytes for both kinds of command, so there it is still carried out once. It is never repeated.
+- **With 3.1.1:** the broker sends the same bytes for both kinds of command, but it sends what it keeps to whoever subscribes again. So `RetainCheck` holds
+  each `DCMD` until the node has done that and a further request has been answered. This was first given up because a second command overwrites the
+  evidence. But the node has that second command too, so it refuses both. Tests: `RetainCheck.*` and `tests/mqtt/test_versions.py`. It costs two round trips
+  for each command, and a plain command with the very bytes of a retained one is refused.
+- **Open:** a 3.1.1 broker that sends its retained messages after that answer, or drops them, has the command carried out once, while it is new. It is
+  never repeated. `test_with_3_so_is_one_that_the_broker_is_late_to_show_as_retained` shows it.
+- **Why no fix is possible:** nothing marks the last retained message, and a broker may discard one of QoS 0 at any time (MQTT-3.3.1-7). So however long the
+  node waits, a retained command can look like a plain one.

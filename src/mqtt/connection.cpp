@@ -144,8 +144,16 @@ void Connection::set_callbacks() {
         keeps_flag ? MQTT_SUB_OPT_RETAIN_AS_PUBLISHED : 0, nullptr));
   });
   mosquitto_subscribe_callback_set(
-      client_.get(), [](mosquitto* /*client*/, void* owner, int /*id*/, int count, const int* qos) {
+      client_.get(), [](mosquitto* /*client*/, void* owner, int id, int count, const int* qos) {
         auto& self = *static_cast<Connection*>(owner);
+        if (id == self.question_id_) {
+          if (count < 1 || qos[0] >= kRefusedSubscription) {
+            return self.fail("it refuses to repeat a subscription");
+          }
+          // Retained messages may follow this answer, and nothing marks the last of them.
+          self.question_id_ = self.ask_for_echo();
+          return;
+        }
         for (int at = 0;
              at < std::min<std::ptrdiff_t>(count, std::ssize(self.terms_.subscriptions)); ++at) {
           if (qos[at] < kRefusedSubscription) continue;
@@ -153,14 +161,9 @@ void Connection::set_callbacks() {
         }
         self.ready_ = self.failure_.empty();
       });
-  mosquitto_unsubscribe_callback_set(client_.get(),
-                                     [](mosquitto* /*client*/, void* owner, int /*id*/) {
-                                       auto& self = *static_cast<Connection*>(owner);
-                                       if (!self.probe_) return;
-                                       self.confirmed_ = self.probe_->published;
-                                       self.slow_ = os::now() > self.probe_->sent + kProbeEvery;
-                                       self.probe_.reset();
-                                     });
+  mosquitto_unsubscribe_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner, int id) {
+    static_cast<Connection*>(owner)->hear_echo(id);
+  });
   mosquitto_publish_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner, int id) {
     auto& self = *static_cast<Connection*>(owner);
     self.acknowledged_ |= id == self.leave_id_;
@@ -221,13 +224,35 @@ void Connection::exchange(Duration wait) {
   if (failure_.empty()) note(mosquitto_loop_misc(client));
 }
 
-/// Sparkplug's data has QoS 0, and so no answer. Leaving a topic has one, and no other effect.
+/// Sparkplug's data has QoS 0, and so no answer.
 void Connection::probe() {
   if (!ready() || !terms_.will || probe_ || confirmed_ == published_ || os::now() < probe_at_)
     return;
-  probe_ = {os::now(), published_};
+  probe_ = {os::now(), published_, ask_for_echo()};
   probe_at_ = os::now() + kProbeEvery;
-  note(mosquitto_unsubscribe(client_.get(), nullptr, terms_.will->topic.c_str()));
+}
+
+/// A broker must answer even when it is told to end a subscription that does not exist.
+int Connection::ask_for_echo() {
+  int id = 0;
+  if (terms_.will) note(mosquitto_unsubscribe(client_.get(), &id, terms_.will->topic.c_str()));
+  return id;
+}
+
+void Connection::hear_echo(int id) {
+  if (id == question_id_) question_id_ = 0;
+  if (!probe_ || id != probe_->id) return;
+  confirmed_ = probe_->published;
+  slow_ = os::now() > probe_->sent + kProbeEvery;
+  probe_.reset();
+}
+
+void Connection::ask_for_retained(const std::string& subscription) {
+  if (ready()) note(mosquitto_subscribe(client_.get(), &question_id_, subscription.c_str(), 1));
+}
+
+bool Connection::hides_retain_flag() const {
+  return version_ != MQTT_PROTOCOL_V5;
 }
 
 void Connection::publish(const Message& message) {
@@ -245,7 +270,13 @@ void Connection::take_leave() {
                          static_cast<int>(will.payload.size()), will.payload.data(), 1, false));
   const Instant deadline = os::now() + kLeaveTimeout;
   while (ready() && !acknowledged_ && os::now() < deadline) pump(10ms);
-  if (ready() && acknowledged_) mosquitto_disconnect(client_.get());
+  if (!ready() || !acknowledged_) return;
+  if (version_ == MQTT_PROTOCOL_V5) {
+    // Sparkplug demands this reason, although the broker then publishes the death once more.
+    mosquitto_disconnect_v5(client_.get(), MQTT_RC_DISCONNECT_WITH_WILL_MSG, nullptr);
+  } else {
+    mosquitto_disconnect(client_.get());
+  }
 }
 
 bool Connection::congested() const {

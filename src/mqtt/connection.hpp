@@ -46,10 +46,17 @@ class Connection {
   void publish(const Message& message);
   /// Publishes the will itself, and disconnects. It waits a moment for the broker to take it.
   void take_leave();
+  /// Repeats one of its subscriptions, so that the broker sends what it keeps for it. It must have
+  /// a will.
+  void ask_for_retained(const std::string& subscription);
 
   /// It is connected and subscribed.
   [[nodiscard]] bool ready() const { return ready_ && failure_.empty(); }
   [[nodiscard]] bool was_ready() const { return ready_; }
+  /// Once it is ready: `Message::retained` cannot be as it was published.
+  [[nodiscard]] bool hides_retain_flag() const;
+  /// The answer to `ask_for_retained` is not whole yet.
+  [[nodiscard]] bool awaits_retained() const { return question_id_ != 0; }
   /// The broker is behind with what was published, so more would only grow old on the way.
   [[nodiscard]] bool congested() const;
   /// The broker's machine does not acknowledge what is sent to it.
@@ -65,6 +72,7 @@ class Connection {
   struct Probe {
     Instant sent;
     std::uint64_t published = 0;
+    int id = 0;
   };
 
   void await_name(Duration wait);
@@ -72,6 +80,9 @@ class Connection {
   void connect();
   void exchange(Duration wait);
   void probe();
+  /// Gives the id of a request that has an answer, and no other effect.
+  int ask_for_echo();
+  void hear_echo(int id);
   void set_callbacks();
   void note(int result);
   void fail(std::string cause);
@@ -88,6 +99,8 @@ class Connection {
   std::uint64_t confirmed_ = 0;
   std::optional<Probe> probe_;
   Instant probe_at_;
+  /// Of the repeated subscription, and then of the echo behind it. No packet has the id 0.
+  int question_id_ = 0;
   /// The last probe was answered late.
   bool slow_ = false;
   bool ready_ = false;

@@ -31,14 +31,14 @@ std::string perform(const Errands::Errand& errand, const client::Caller::Wanted&
 
 }  // namespace
 
-void Errands::add(std::vector<stream::ExposedWrite> writes) {
+void Errands::add(std::vector<stream::ExposedWrite> writes, Instant taken_at) {
   const std::scoped_lock lock(mutex_);
   std::size_t values = 0;
   for (const Errand& errand : waiting_) values += errand.write.assignments.size();
   if (values >= kMaxWaiting) {
     throw InputError(fmt::format("{} writes are waiting already", kMaxWaiting));
   }
-  for (stream::ExposedWrite& write : writes) waiting_.push_back({std::move(write), os::now()});
+  for (stream::ExposedWrite& write : writes) waiting_.push_back({std::move(write), taken_at});
   if (workers_.size() < std::min(kMostWorkers, busy_.size() + waiting_.size())) {
     workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
   }

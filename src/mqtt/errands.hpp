@@ -30,7 +30,7 @@ class Errands {
   };
 
   /// Throws InputError if too many wait.
-  void add(std::vector<stream::ExposedWrite> writes);
+  void add(std::vector<stream::ExposedWrite> writes, Instant taken_at);
   /// None is begun after this time.
   void allow_until(Instant time);
   /// Those that wait fail, and so do those that have yet to reach a primary.

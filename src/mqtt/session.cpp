@@ -61,9 +61,12 @@ Session::~Session() {
 }
 
 void Session::step() {
-  const bool waits_for_broker = !subscription_ || connection_.congested();
+  const bool waits_for_broker =
+      !subscription_ || connection_.congested() || retain_check_.under_way();
   for (const Message& message : connection_.pump(waits_for_broker ? kStep : 0s)) receive(message);
-  if (!connection_.ready() || !wanted_) return;
+  if (!connection_.ready()) return;
+  check_commands();
+  if (!wanted_) return;
   follow_plant();
   if (!subscription_ || !devices_) return;
   for (const std::uint32_t tag : subscription_->next(os::now() + (waits_for_broker ? 0s : kStep))) {
@@ -99,6 +102,25 @@ void Session::follow_plant() {
 
 void Session::receive(const Message& message) {
   if (message.topic == state_topic(mqtt_)) return hear_state(message.payload);
+  if (connection_.hides_retain_flag() && message.topic != topic_of(mqtt_, "NCMD")) {
+    if (message.retained && retain_check_.under_way()) return retain_check_.hear_kept(message);
+    try {
+      if (!message.retained) return retain_check_.hold(message, os::now());
+    } catch (const InputError& error) {
+      return refused_(message.topic, error.what());
+    }
+  }
+  take_command(message, os::now());
+}
+
+void Session::check_commands() {
+  if (retain_check_.under_way() && !connection_.awaits_retained()) {
+    for (const auto& [message, came_at] : retain_check_.finish()) take_command(message, came_at);
+  }
+  if (retain_check_.begin()) connection_.ask_for_retained(topic_of(mqtt_, "DCMD", "+"));
+}
+
+void Session::take_command(const Message& message, Instant came_at) {
   try {
     if (message.retained) throw InputError("it is retained, so it may be of any age");
     if (message.payload.size() > kMaxCommandBytes) {
@@ -106,7 +128,7 @@ void Session::receive(const Message& message) {
     }
     const std::vector<Command> commands = decode_commands(message.payload);
     if (message.topic != topic_of(mqtt_, "NCMD")) {
-      return obey(message.topic.substr(message.topic.rfind('/') + 1), commands);
+      return obey(message.topic.substr(message.topic.rfind('/') + 1), commands, came_at);
     }
     for (const Command& command : commands) {
       if (command.name != kRebirth) {
@@ -134,7 +156,8 @@ void Session::hear_state(std::string_view payload) {
   }
 }
 
-void Session::obey(const std::string& device, const std::vector<Command>& commands) {
+void Session::obey(const std::string& device, const std::vector<Command>& commands,
+                   Instant came_at) {
   if (commands.empty()) return;
   plant::TagName name{device, commands.front().name};
   try {
@@ -152,7 +175,7 @@ void Session::obey(const std::string& device, const std::vector<Command>& comman
       }
       writes.back().assignments.push_back(assignment_for(name, command));
     }
-    errands_.add(std::move(writes));
+    errands_.add(std::move(writes), came_at);
   } catch (const InputError& error) {
     refused_(name.full(), error.what());
     for (const Command& command : commands) repeat(plant::TagName{device, command.name});

@@ -3,6 +3,7 @@
 
 #include "mqtt/devices.hpp"
 #include "mqtt/errands.hpp"
+#include "mqtt/retain_check.hpp"
 #include "stream/subscription.hpp"
 
 namespace vplc::mqtt {
@@ -36,8 +37,10 @@ class Session {
  private:
   void follow_plant();
   void receive(const Message& message);
+  void check_commands();
+  void take_command(const Message& message, Instant came_at);
   void hear_state(std::string_view payload);
-  void obey(const std::string& device, const std::vector<Command>& commands);
+  void obey(const std::string& device, const std::vector<Command>& commands, Instant came_at);
   /// Throws InputError.
   [[nodiscard]] client::Assignment assignment_for(const plant::TagName& name,
                                                   const Command& command) const;
@@ -51,6 +54,7 @@ class Session {
   Errands& errands_;
   Refused refused_;
   Connection connection_;
+  RetainCheck retain_check_;
   bool wanted_;
   bool dismissed_ = false;
   std::uint64_t state_time_ = 0;

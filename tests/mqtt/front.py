@@ -4,8 +4,18 @@ import contextlib
 import socket
 import threading
 import time
+import typing
 
 UNACCEPTABLE_VERSION = bytes([0x20, 2, 0, 1])
+RETAINED_AT_QOS_0 = 0x31
+
+
+def read_packet(source: typing.BinaryIO) -> bytes:
+    """Empty at the connection's end."""
+    head = source.read(2)
+    while len(head) > 1 and head[-1] & 0x80 and (more := source.read(1)):
+        head += more
+    return head + source.read(sum((byte & 0x7F) << 7 * at for at, byte in enumerate(head[1:])))
 
 
 class Front:
@@ -15,6 +25,10 @@ class Front:
         # Bytes a second from each client. Its kernel takes far more than that.
         self.rate = 1e9
         self.knows_version_5 = True
+        # If it is a list, retained messages of QoS 0 are put there, and not passed on.
+        self.withheld: list[bytes] | None = None
+        # The last four bytes that each connection of a node has sent.
+        self.farewells: list[bytes] = []
         # Of the edge node's latest connection.
         self.node: socket.socket | None = None
         threading.Thread(target=self.accept, daemon=True).start()
@@ -38,16 +52,31 @@ class Front:
                 self.node = client
             with socket.create_connection(self.broker) as broker:
                 broker.sendall(hello)
-                back = threading.Thread(target=self.carry, args=(broker, client, False))
+                back = threading.Thread(target=self.answer, args=(broker, client))
                 back.daemon = True
                 back.start()
-                self.carry(client, broker, True)
+                last = self.carry(client, broker)
+                if b"NDEATH" in hello:
+                    self.farewells.append(last)
                 back.join()
 
-    def carry(self, source: socket.socket, sink: socket.socket, paced: bool) -> None:
+    def carry(self, client: socket.socket, broker: socket.socket) -> bytes:
+        last = b""
         with contextlib.suppress(OSError):
-            while data := source.recv(1024):
-                sink.sendall(data)
-                time.sleep(paced * len(data) / self.rate)
+            while data := client.recv(1024):
+                last = (last + data)[-4:]
+                broker.sendall(data)
+                time.sleep(len(data) / self.rate)
         with contextlib.suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
+            broker.shutdown(socket.SHUT_RDWR)
+        return last
+
+    def answer(self, broker: socket.socket, client: socket.socket) -> None:
+        with contextlib.suppress(OSError), broker.makefile("rb") as source:
+            while packet := read_packet(source):
+                if self.withheld is not None and packet[0] == RETAINED_AT_QOS_0:
+                    self.withheld.append(packet)
+                else:
+                    client.sendall(packet)
+        with contextlib.suppress(OSError):
+            client.shutdown(socket.SHUT_RDWR)
