@@ -49,6 +49,21 @@ std::vector<client::Assignment> assignments_of(const client::Call& write) {
   return {{write.tags.front(), write.value}};
 }
 
+/// The first of the tags that SCADA may not write.
+std::optional<std::string> unwritable(const std::vector<client::Assignment>& assignments,
+                                      const std::string& controller, const plant::Plant& plant) {
+  std::set<std::string> unlisted;
+  for (const client::Assignment& each : assignments) unlisted.insert(st::upper(each.tag));
+  for (const plant::Exposed& each : plant.scada.tags) {
+    if (each.writable && each.name.controller == controller)
+      unlisted.erase(st::upper(each.name.tag));
+  }
+  for (const client::Assignment& each : assignments) {
+    if (unlisted.contains(st::upper(each.tag))) return each.tag;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string literal_of(const Value& value, std::string_view elementary) {
@@ -88,6 +103,9 @@ void round_values(client::Call& call, const st::Program& program) {
 client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wanted& wanted,
                             const client::Caller::Lease& lease) {
   const plant::Plant& plant = *write.description.plant;
+  if (const auto tag = unwritable(write.assignments, write.controller, plant)) {
+    return {.result = client::Result::denied, .message = *tag + " is not exposed as writable"};
+  }
   client::Call call{.verb = client::Verb::write_several,
                     .subject = plant.controller_index(write.controller),
                     .id = client::new_id(),
@@ -117,17 +135,9 @@ std::optional<client::Reply> judge_write(const client::Call& call, const std::st
         .message = fmt::format("it was allowed by revision {}, and the plant runs {}",
                                call.revision, running)};
   }
-  const std::vector<client::Assignment> assignments = assignments_of(call);
-  std::set<std::string> unlisted;
-  for (const client::Assignment& each : assignments) unlisted.insert(st::upper(each.tag));
-  for (const plant::Exposed& each : plant.scada.tags) {
-    if (each.writable && each.name.controller == controller)
-      unlisted.erase(st::upper(each.name.tag));
-  }
-  for (const client::Assignment& each : assignments) {
-    if (!unlisted.contains(st::upper(each.tag))) continue;
+  if (const auto tag = unwritable(assignments_of(call), controller, plant)) {
     return client::Reply{.result = client::Result::refused,
-                         .message = each.tag + " is no longer exposed as writable"};
+                         .message = *tag + " is no longer exposed as writable"};
   }
   return std::nullopt;
 }

@@ -8,6 +8,7 @@ import urllib.error
 import urllib.request
 
 from deaf_socket import deafen, let_hear
+from known_bug import known_bug
 from plant_case import PATIENCE_SECONDS, PlantCase, own_network
 from scada_case import addresses_of, panel_at
 
@@ -107,6 +108,25 @@ class PanelWritesTest(PanelCase):
         self.send(link, 6)
         self.assertRaises(ConnectionError, link.recv, 100)
         self.assertEqual(self.read("line", "Recipe[2]"), 0)
+
+    def test_a_request_that_is_held_up_on_an_open_connection_undoes_no_later_write(self):
+        def overtaken():
+            with socket.create_server((self.ip, 0)) as relay, \
+                    socket.create_connection(relay.getsockname()) as panel, \
+                    relay.accept()[0] as network, \
+                    socket.create_connection((self.ip, PORT), PATIENCE_SECONDS) as onward, \
+                    panel_at(self.hosts["host2"], PORT) as elsewhere:
+                self.send(panel, 1)
+                if elsewhere.write_register(1, 2).isError():
+                    return False
+                onward.sendall(network.recv(100))
+                answer = onward.recv(100)
+            return answer and answer[7:] not in (bytes([0x86, BUSY]), bytes([0x86, NOT_GOOD]))
+
+        self.wait_for(overtaken, "an answer to both")
+        value = self.read("line", "Recipe[2]")
+        with known_bug("n91-abandoned-panel-write", "1 != 2"):
+            self.assertEqual(value, 2)
 
     def test_a_panel_may_always_have_a_request_waiting(self):
         def all_are_made():

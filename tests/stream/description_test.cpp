@@ -62,12 +62,14 @@ TEST_F(Exposing, NamesSurviveTheCacheAndNothingIsWritableUnasked) {
   EXPECT_EQ(plant.scada.tags[1].name, (plant::TagName{"p.2", "On"}));
   EXPECT_EQ(plant.scada.tags[1].modbus.coil, 7);
   EXPECT_TRUE(plant.scada.tags[1].writable);
-  const auto refused = [&](const char* tag) {
+  const Description description{.plant = std::make_shared<const plant::Plant>(with(tables))};
+  for (const char* const tag : {"N", "On"}) {
+    const ExposedWrite write{description, kViaMqtt, "test", "p", {{tag, "1"}}};
+    EXPECT_EQ(write_exposed(write, {}, {}).result, client::Result::denied);
     const client::Call call{.verb = client::Verb::write, .tags = {tag}, .via = kViaMqtt};
-    return judge_write(call, "p", 1, 0, plant).has_value();
-  };
-  EXPECT_TRUE(refused("N"));
-  EXPECT_TRUE(refused("On"));
+    EXPECT_THAT(judge_write(call, "p", 1, 0, plant).value_or(client::Reply{}).message,
+                testing::HasSubstr("no longer exposed"));
+  }
   EXPECT_THAT(plant::TagNames(plant).expand("*.N"),
               ElementsAre(plant::TagName{"p", "N"}, plant::TagName{"p.2", "N"}));
 }
