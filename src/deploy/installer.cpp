@@ -13,6 +13,7 @@
 #include "deploy/shapes.hpp"
 #include "deploy/watch.hpp"
 #include "host/spec.hpp"
+#include "os/log.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -88,6 +89,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
     own_description_ = {};
   }
   require_values_kept(revision, *plant_);
+  if (borrowed_ || !revision.description.empty()) untaken_seats_ = leave_seats(revision, plant_);
   local_.controllers = std::vector<plant::Controller>();
   // What was freed is more than what is left, and a host goes on to lock its memory.
   malloc_trim(0);
@@ -141,6 +143,7 @@ void Installer::borrow_programs(const Revision& revision) {
       own.take_files(local_, {index});
       if (!is_offered || own.controllers.at(name) == running.controllers.at(name)) continue;
     } catch (const InputError& error) {
+      if (!is_offered && controller.seats.size() > 1) continue;
       if (!is_offered) {
         throw ArchiveDown(fmt::format(
             "the running hosts' description has {}, and none of them gives its program. Put the "
@@ -151,6 +154,32 @@ void Installer::borrow_programs(const Revision& revision) {
     apply(running, folder_, {&controller, 1});
     unrecorded_.take(running, name);
   }
+}
+
+std::map<std::string, plant::Build> Installer::leave_seats(
+    const Revision& revision, std::shared_ptr<const plant::Plant>& plant) const {
+  std::map<std::string, plant::Build> shapes;
+  for (const std::uint32_t index : seated_in(*plant)) {
+    const plant::Controller& controller = plant->controllers[index];
+    if (revision.controllers.contains(controller.name) ||
+        unrecorded_.controllers.contains(controller.name) || controller.seats.size() == 1) {
+      continue;
+    }
+    try {
+      Revision().take_files(*plant, {index});
+    } catch (const InputError& error) {
+      os::log(
+          fmt::format("vplc: {} takes no seat of {}, since no running host gives its program: {}",
+                      host_name_, controller.name, error.what()));
+      shapes[controller.name] = shape_of(*plant, controller);
+      Placement placement = placement_of(*plant, controller);
+      std::ranges::replace(placement.seats, host_name_, std::string());
+      auto next = std::make_shared<plant::Plant>(*plant);
+      put(placement, *next, next->controllers[index]);
+      plant = std::move(next);
+    }
+  }
+  return shapes;
 }
 
 void Installer::require_values_kept(const Revision& revision, const plant::Plant& next) const {
@@ -266,8 +295,8 @@ std::vector<std::uint32_t> Installer::seated_in(const plant::Plant& plant) const
 
 void Installer::reshape(const Revision& revision) {
   const std::string layout = layout_digest(revision);
-  if (revision.description.empty() || layout == layout_) return;
-  const std::shared_ptr<const plant::Plant> next = plant_for(revision);
+  if (revision.description.empty() || (layout == layout_ && untaken_seats_.empty())) return;
+  std::shared_ptr<const plant::Plant> next = plant_for(revision);
   if (!next) {
     dismissed_ = true;
     throw std::runtime_error(fmt::format("revision {} removes this host", revision.number));
@@ -279,6 +308,7 @@ void Installer::reshape(const Revision& revision) {
     throw std::runtime_error(fmt::format("revision {} needs it to restart", revision.number));
   }
   require_values_kept(revision, *next);
+  std::map<std::string, plant::Build> untaken = leave_seats(revision, next);
   try {
     host_->reshape(*next, next->host_index(host_name_));
   } catch (const host::InService& obstacle) {
@@ -289,6 +319,7 @@ void Installer::reshape(const Revision& revision) {
   const std::scoped_lock lock(mutex_);
   plant_ = next;
   own_description_ = {};
+  untaken_seats_ = std::move(untaken);
 }
 
 std::shared_ptr<const plant::Plant> Installer::plant() const {
@@ -580,6 +611,7 @@ Holdings Installer::holdings() const {
   }
   const std::vector<replica::SeatStatus> seats = host_->snapshot().seats;
   const std::scoped_lock lock(mutex_);
+  holdings.shapes.insert(untaken_seats_.begin(), untaken_seats_.end());
   for (const std::uint32_t index : seated_in(*plant_)) {
     const plant::Controller& controller = plant_->controllers[index];
     holdings.shapes[controller.name] = shape_of(*plant_, controller);

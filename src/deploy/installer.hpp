@@ -107,8 +107,12 @@ class Installer {
   /// Before the first deploy, takes the description that running hosts go by.
   void join_running_plant();
   /// Takes their programs too, where the files differ or have gone with the edit. Throws
-  /// ArchiveDown if one is to be had from neither.
+  /// ArchiveDown if one is to be had from neither, and this host has its only seat.
   void borrow_programs(const Revision& revision);
+  /// Takes this host out of the seats whose programs are to be had nowhere, which must not cost the
+  /// other controllers their copies here. Returns the shapes that those seats had.
+  [[nodiscard]] std::map<std::string, plant::Build> leave_seats(
+      const Revision& revision, std::shared_ptr<const plant::Plant>& plant) const;
   /// Throws InputError if stored values would be left behind with nobody's consent.
   void require_values_kept(const Revision& revision, const plant::Plant& next) const;
   /// Catches up, or else finds out whether other hosts are ahead.
@@ -143,6 +147,9 @@ class Installer {
   std::string host_name_;
   /// Guarded by `mutex_`, and emptied by the first revision that has a description.
   std::string own_description_;
+  /// From `leave_seats`, and changed under both mutexes. They are reported, or
+  /// it would seem that this host has another description.
+  std::map<std::string, plant::Build> untaken_seats_;
   plant::Plant local_;
   std::filesystem::path data_folder_;
   std::filesystem::path folder_;

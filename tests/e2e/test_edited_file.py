@@ -93,8 +93,11 @@ class RemovedProgramTest(AlarmCase):
         self.describe()
         self.program = self.folder / "other.st"
         shutil.copy(self.folder / "counter.st", self.program)
-        self.rewrite_plant("other.st".join(self.plant.read_text().rsplit("counter.st", 1)))
+        program = '"other.st"' + ("\nstandbys = 0" if len(hosts) == 1 else "")
+        self.rewrite_plant(program.join(self.plant.read_text().rsplit('"counter.st"', 1)))
         self.run_vplc("check", self.plant)
+        if len(hosts) == 1:
+            self.controllers.remove("other")  # It is never protected.
         self.start_apart()
         self.wait_until_whole()
         self.run_vplc("stop", self.plant, "other")
@@ -116,9 +119,20 @@ class RemovedProgramTest(AlarmCase):
         self.assertIn("- controller other", self.deploy())
         self.assert_steady_never_restarted()
 
-    def test_a_host_waits_for_a_program_that_nobody_has(self):
+    def test_a_program_that_nobody_has_costs_the_other_controllers_no_copy(self):
         self.restart_without(["a", "b"])
         self.interrupt(self.servers["b"])
+        for host in "ab":
+            self.start("host", self.plant, host)
+            self.wait_for_alarm(host, "its description differs")
+            self.wait_for_copy("steady", host)
+        self.assertIn("- controller other", self.deploy())
+        self.wait_for(lambda: not self.alarms("a"), "the alarm's end")
+        self.wait_until_whole()
+        self.assert_steady_never_restarted()
+
+    def test_the_only_host_of_a_controller_waits_for_its_program(self):
+        self.restart_without(["a"])
         self.start("host", self.plant, "a", log_name="a.log")
 
         def is_up():
