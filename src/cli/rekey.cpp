@@ -45,11 +45,29 @@ bool is_under_way(const std::filesystem::path& folder, const plant::HostKeys& ke
           plant::read_secret(unfinished_mark(folder)) == plant::key_id(keys.own.hosts));
 }
 
+/// While etcd is down, this machine may know only an older revision, which lacks a host or a field.
+void require_newest(const plant::Plant& own, const plant::Plant& plant, std::uint64_t known) {
+  const client::PlantStatus status = client::Client(plant, plant::Access::read_only).status();
+  for (const std::optional<client::HostReport>& report : status.hosts) {
+    if (!report || report->revision <= known) continue;
+    // A deploy may have come between.
+    if ((known = deploy::newest_known(own).number) >= report->revision) continue;
+    throw std::runtime_error(fmt::format(
+        "the hosts run revision {}, which this machine cannot get. The plant runs on as it is. "
+        "Repeat this once it can",
+        report->revision));
+  }
+}
+
 /// Until the first deploy only the hosts know what runs, since the file may have been edited.
 plant::Plant plant_of_hosts() {
   plant::Plant own = deploy::read_own(plant_file, plant::every_controller).plant;
   const deploy::Revision newest = deploy::newest_known(own);
-  if (!newest.description.empty()) return deploy::plant_of(newest, own, plant::every_controller);
+  if (!newest.description.empty()) {
+    plant::Plant plant = deploy::plant_of(newest, own, plant::every_controller);
+    require_newest(own, plant, newest.number);
+    return plant;
+  }
   const auto text = deploy::running_description(own, plant::Access::read_only);
   // Hosts that run a revision give an empty one.
   return text && !text->empty() ? deploy::read_beside(own, *text, plant::every_controller) : own;

@@ -82,6 +82,16 @@ class EtcdTest(AlarmCase):
         self.wait_for(lambda: not self.alarms("a"), "the end of the alarm")
         self.assertEqual(self.read("steady", "Setpoint"), 4711)
 
+    def test_keys_are_not_replaced_by_an_outdated_copy_of_the_revision(self):
+        copy = self.folder / "cache" / "revision.json"
+        older = copy.read_bytes()
+        self.heading += "# Edited\n"
+        self.deploy()
+        self.kill_etcd()
+        copy.write_bytes(older)
+        refusal = self.run_vplc("rekey", self.plant, statuses=(1,)).stderr
+        self.assertIn("which this machine cannot get", refusal)
+
     def test_a_revision_that_comes_late_waits_until_the_controller_is_stopped(self):
         self.stop_hosts()
         self.lines["steady"]["period"] = "60ms"
