@@ -71,6 +71,10 @@ void ControllerCheck::follow_secured(std::size_t left) {
     // An owner that has been frozen says so late.
     if (clients().in_history(secured.key())) continue;
     case_.now = secured.mapped();
+    // By the next scan it was secure, whenever its own owner woke to say so.
+    if (case_.run.options.shared_clock && !secured_.empty()) {
+      case_.now = std::min(case_.now, secured_.begin()->second);
+    }
     const PastScan* scan = reference_.reach(secured.key());
     deadlines_.secured(secured.key().cycle, case_.now, scan == nullptr || scan->ran);
     if (scan != nullptr) {
