@@ -34,6 +34,11 @@ The audit does not excuse it, and was left so: it can fail in this way whenever 
 
 `test_whole_plant.py` passed with `VPLC_ROUNDS=3` and seeds 9926 to 9929, the last three with cuts. Links lapsed only when two hosts failed at the same moment.
 
+## Seed 9922 on 0.5.0
+
+It ran twice with `--network`, on the last builds of the protocol, and found nothing. Both runs had the `blackout`, which 0.4.0 failed. The longest unexcused gaps were 1.68 and 1.20 periods.
+A run before those reported gaps, by [a bug in the audit](bugs/audit-mistook-kinds-of-fault.md) that also gave it other faults.
+
 ## Three copies on separate machines
 
 On one machine a round trip is microseconds, so rules about lateness rarely fire. On 30 VMs whose tunnel pauses for 10 to 60 ms they fire all the time, and the first runs found what the drills had not.

@@ -197,6 +197,13 @@ TEST(KnownBugDisks, AWriteOutlivesTheRemovalOfAHostAndOneDamagedDisk) {
                           "a resume lost a confirmed write");
 }
 
+// cycles-repeat-after-all-state-is-lost.md
+TEST(KnownBugDisks, CyclesRiseThroughAResumeThatFindsNoState) {
+  const History history = run_history(family_named("reshape"), 75010874);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.failures, std::vector<std::string>()),
+                          "repeated_cycle");
+}
+
 // kb27-slow-spell.md, kb26-bound-at-2-ms.md
 TEST(KnownBugDeadlines, ASlowSpellTripsNoMoreWithStandbysThanWithout) {
   const auto spell = [](Trial& plant) { slow_all_hosts(plant, 4.5); };
