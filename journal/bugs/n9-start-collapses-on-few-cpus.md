@@ -7,4 +7,4 @@
 - **Test.** `InterruptedStart.SeatsThatWaitAskLessAndLessAndTakeLateAnswers`, `InterruptedStart.ALateHostDoesNotSayLostOfARunThatIsSlowToAnswer`. The history's part has only the script.
 - **Cost.** With a host dead after a power cut, `lost` shows 4 s later.
 - **What failed.** The back-off alone was not enough: on two CPUs that others used too, 725 were protected after 92 s. With the history's part all runs had begun after 47 s, with 610 false `lost`. With the second look there were 47, by the 44th second.
-- **Result.** The script passes, in 87 s on a loaded machine. The status still says `lost` while none of a controller's hosts has opened its port, which looks the same as all of them being dead.
+- **Result.** **Open in part.** The script passed once, in 87 s of its 90, and in one of three later runs on an idle machine. The other two had seen 1,584 and 1,534 of 1,599 controllers protected. 300 hosts started in two runs of three (docs/scale.md). What is left depends on the machine's speed, and has no expected-failure test: the next step is a simulated start with a budget of CPU for each host. The status still says `lost` while none of a controller's hosts has opened its port, which looks the same as all of them being dead.
