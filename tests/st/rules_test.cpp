@@ -254,7 +254,7 @@ TEST(Names, AnInstanceCalledMinLeavesTheTimersAlone) {
       "TRUE");
 }
 
-TEST(ForLoop, KeepsItsCounterInItsSubrange) {
+TEST(ForLoop, FaultsAtARoundOutsideItsSubrange) {
   const auto up_to = [](int last) {
     return program_of(fmt::format("head : INT(1..9); last : INT := {}; sum : INT;", last),
                       "FOR head := 1 TO last DO sum := sum + head; END_FOR;");
