@@ -59,6 +59,19 @@ void require_newest(const plant::Plant& own, const plant::Plant& plant, std::uin
   }
 }
 
+/// For hosts that run a revision, of which this machine has none. The file may lack one of them.
+void require_file_matches(const plant::Plant& own) {
+  const deploy::Rollout hosts(own, plant::Access::read_only);
+  try {
+    hosts.require_agreement({});
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "the hosts run a revision that this machine cannot get, and {}. Repeat this once it can, "
+        "or with the description that was deployed",
+        error.what()));
+  }
+}
+
 /// Until the first deploy only the hosts know what runs, since the file may have been edited.
 plant::Plant plant_of_hosts() {
   plant::Plant own = deploy::read_own(plant_file, plant::every_controller).plant;
@@ -69,8 +82,10 @@ plant::Plant plant_of_hosts() {
     return plant;
   }
   const auto text = deploy::running_description(own, plant::Access::read_only);
-  // Hosts that run a revision give an empty one.
-  return text && !text->empty() ? deploy::read_beside(own, *text, plant::every_controller) : own;
+  if (!text) return own;
+  if (!text->empty()) return deploy::read_beside(own, *text, plant::every_controller);
+  require_file_matches(own);
+  return own;
 }
 
 /// Nothing would watch the couplers of any other.
