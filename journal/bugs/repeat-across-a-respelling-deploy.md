@@ -6,3 +6,11 @@
 - **Fix.** It is remembered by the client's own words: as typed if they are the program's, as 0.4.0 does, and else in capitals. Capitals for all were rejected, since a 0.4.0 primary would then know no repeat during an upgrade.
 - **Test.** `OnceTest.ARepeatIsKnownAfterTheProgramHasRespeltItsTag`, `RunningPlant.ARepeatIsKnownWhicheverOfTheTwoSpellsItsTagAsTheProgramDoes`.
 - **Cost.** A scan looks up to three ids up for each write, and not two.
+
+## With and without the PROGRAM's name
+
+- **Found by** a model tester of that fix: `repeat_with_program_name_counts_twice`. `Ledger.Deposit` and then `Deposit` counted twice.
+- **Cause.** The client's own words keep the prefix, and a repeat did not look for the other form.
+- **Fix.** It does, if that form names the same variable. It takes the alias that was unused.
+- **Test.** `RunningPlant.ARepeatMayAddOrDropTheNameOfTheProgram`.
+- **Cost.** A few more look-ups of a name for each write, outside the scan.

@@ -70,6 +70,35 @@ std::string folded(std::string_view given, std::string_view spelt) {
   return text;
 }
 
+std::optional<st::Tag> tag_named(const st::Program& program, std::string_view name) {
+  try {
+    return program.find_tag_quickly(name);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+/// The tag, folded, without the name of its PROGRAM or list if it was `given` with it, and else
+/// with it. Empty if that would not name the same variable.
+std::string other_form(const st::Program& program, std::string_view given, std::string_view spelt) {
+  std::size_t end = spelt.find_first_of(".[");
+  std::optional<st::Tag> root = tag_named(program, spelt.substr(0, end));
+  if (!root && end != std::string_view::npos) {
+    end = spelt.find_first_of(".[", end + 1);
+    root = tag_named(program, spelt.substr(0, end));
+  }
+  if (!root) return "";
+  std::string full = root->path;
+  std::ranges::replace(full, '/', '.');
+  for (std::string name : {full.substr(full.rfind('.') + 1), full}) {
+    name += spelt.substr(std::min(end, spelt.size()));
+    if (folded(name, spelt) == folded(given, spelt)) continue;
+    const std::optional<st::Tag> tag = tag_named(program, name);
+    if (tag && tag->name == spelt) return folded(name, spelt);
+  }
+  return "";
+}
+
 std::string describe_restart(const replica::Request& request) {
   if (!request.scan) {
     return "No host that is up has a saved state. All retained values are lost, and it starts "
@@ -332,7 +361,8 @@ class SeatCall {
   }
 
   std::string describe_later_stop() {
-    return "A LATER STOP has overtaken this call. " + describe_state();
+    return "Its primary has changed, or A LATER STOP has overtaken this call. " + describe_state() +
+           " If it is to run, give a new start.";
   }
 
   std::string describe_repeat() { return fmt::format("{} {}", kRepeat, describe_state()); }
@@ -497,6 +527,9 @@ class SeatCall {
                        client::fingerprint(call_, folded(given, spelt))};
     request.id = given == spelt ? request.aliases.front() : request.aliases.back();
     std::ranges::replace(request.aliases, std::uint64_t(request.id), 0);
+    if (const std::string other = other_form(program_, given, spelt); !other.empty()) {
+      *std::ranges::find(request.aliases, 0) = client::fingerprint(call_, other);
+    }
   }
 
   [[nodiscard]] std::shared_ptr<host::Call> new_request(Kind kind) const {

@@ -115,6 +115,7 @@ std::optional<Reply> Search::take(const Answer& answer) {
   }
   if (reply.forgotten && is_clean() && !anchor_is_given_) {
     // It was never made, so it can begin anew.
+    call_.anchor.reset();
     reply = {.message = "it did not reach the primary in time"};
   }
   // A refusal says that nothing was changed, which it cannot know of another attempt.
@@ -159,7 +160,10 @@ void Search::attempt(Place& place, const Reply& invitation) {
   // Only the host that makes a restart can say what was lost, so no other may answer before it.
   if (lapsed_ || (is_restart(call_.verb) && is_attempting())) return;
   if (invitation.done() && terms_.may_resume && !attempted_) call_.verb = Verb::resume;
-  if (is_clean() && !anchor_is_given_) call_.anchor = invitation.anchor;
+  // A start's first anchor shows a new primary whether a stop may have come since.
+  const bool keeps_anchor =
+      call_.anchor && (call_.verb == Verb::start || call_.verb == Verb::resume);
+  if (is_clean() && !anchor_is_given_ && !keeps_anchor) call_.anchor = invitation.anchor;
   send_call(place);
 }
 

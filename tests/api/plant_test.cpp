@@ -195,6 +195,45 @@ TEST_F(RunningPlant, AStartOrResumeThatALaterStopHasOvertakenLeavesItStopped) {
   EXPECT_THAT(read({"Scans", "Divisor"}), ElementsAre("0", "1"));
 }
 
+TEST_F(RunningPlant, AStartFromBeforeATakeoverEndsNoStopThatCameAfterIt) {
+  client::Caller caller(plant_, plant::Access::operate);
+  const auto begin_start = [&] {
+    client::Call call{.verb = client::Verb::start, .id = client::new_id()};
+    call.asked = Instant::clock::now();
+    std::this_thread::sleep_for(1s);
+    call.anchor = caller.call({.verb = client::Verb::primary}, kPatient).anchor;
+    EXPECT_TRUE(call.anchor);
+    return call;
+  };
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  const client::Call earlier = begin_start();
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  ASSERT_TRUE(becomes(client::State::stopped));
+  kill(*seen_.primary);
+  EXPECT_THAT(caller.call(earlier, kPatient).message, HasSubstr("mixer is stopped"));
+  EXPECT_THAT(client_.start(kMixer, kPatient).message, HasSubstr("Started"));
+}
+
+TEST_F(RunningPlant, AStartFromBeforeATakeoverWorksIfNothingCameAfterIt) {
+  client::Caller caller(plant_, plant::Access::operate);
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  ASSERT_TRUE(becomes(client::State::stopped));
+  client::Call call{.verb = client::Verb::start, .id = client::new_id()};
+  call.asked = Instant::clock::now();
+  std::this_thread::sleep_for(1s);
+  call.anchor = caller.call({.verb = client::Verb::primary}, kPatient).anchor;
+  ASSERT_TRUE(call.anchor);
+  kill(*seen_.primary);
+  EXPECT_THAT(caller.call(call, kPatient).message, HasSubstr("Started"));
+}
+
+TEST_F(RunningPlant, ARepeatMayAddOrDropTheNameOfTheProgram) {
+  for (const char* tag : {"Mixer.Order", "Order", "order"})
+    ASSERT_TRUE(write(tag, "5", "a").done());
+  for (const char* tag : {"order", "Mixer.Order"}) ASSERT_TRUE(write(tag, "7", "b").done());
+  EXPECT_THAT(read({"Delivered"}), ElementsAre("12"));
+}
+
 TEST_F(RunningPlant, ARepeatIsKnownWhicheverOfTheTwoSpellsItsTagAsTheProgramDoes) {
   for (const char* tag : {"order", "Order", "ORDER"}) ASSERT_TRUE(write(tag, "5", "one").done());
   for (const char* tag : {"Order", "order", "ORDER"}) ASSERT_TRUE(write(tag, "7", "two").done());

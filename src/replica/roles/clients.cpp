@@ -174,6 +174,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
     if (!request.repeated && request.force_command != ForceCommand::none) {
       request.force_refused = !change_forces(image, request.force_command, request.force_entry);
     }
+    request.overtaken = !request.repeated && is_overtaken(request, ledger);
     // Any change of the count makes every copy save this scan at once. A write that has no effect
     // adds a whole turn of the ring, so that it brings no id nearer to being forgotten.
     const bool takes_effect = !request.repeated && !request.force_refused;
@@ -187,12 +188,19 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
   return {applied_.data(), applied};
 }
 
-void Clients::obey(Request& request, Image& image) {
+/// A stop waits for no other call. The two must end as if they had come in their order.
+bool Clients::is_overtaken(const Request& request, const Ledger& ledger) const {
+  if (request.command == RunCommand::none || request.command == RunCommand::stop) return false;
+  if (request.asked < last_stop_asked_) return true;
+  // Only an earlier owner knew which of the changes since the call's anchor were stops.
+  return request.asked < began_ && (ledger.stopped & kStoppedByOperator) != 0 && request.anchor &&
+         *request.anchor != anchor_of(ledger);
+}
+
+void Clients::obey(const Request& request, Image& image) {
   const Ledger& ledger = image.ledger();
   const bool stops = request.command == RunCommand::stop;
   if (stops) last_stop_asked_ = std::max(last_stop_asked_, request.asked);
-  // A stop waits for no other call. The two must end as if they had come in their order.
-  request.overtaken = !stops && request.asked < last_stop_asked_;
   if (!request.overtaken) {
     image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedByOperator, stops));
   }

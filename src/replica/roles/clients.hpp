@@ -9,7 +9,8 @@ namespace vplc::replica {
 /// secure: it cannot be lost, and shows that the owner was current after the request came.
 class Clients {
  public:
-  Clients() = default;
+  /// Of an owner that `began` then.
+  explicit Clients(Instant began = Instant::min()) : began_(began) {}
   Clients(const Clients&) = delete;
   Clients& operator=(const Clients&) = delete;
   /// Tells whoever still waits to ask elsewhere.
@@ -61,8 +62,10 @@ class Clients {
   [[nodiscard]] std::span<const Entry> entries() const { return {entries_.data(), count_}; }
   /// Finishes each request for which `outcome_of` gives an outcome.
   void finish_where(auto&& outcome_of);
-  void obey(Request& request, Image& image);
+  [[nodiscard]] bool is_overtaken(const Request& request, const Ledger& ledger) const;
+  void obey(const Request& request, Image& image);
 
+  Instant began_;
   Instant last_stop_asked_ = Instant::min();
   std::size_t count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples> entries_{};

@@ -45,7 +45,8 @@ Owner::Owner(Copy& copy, Turn turn)
       inherited_(copy.held.cycle),
       group_(copy, std::exchange(copy.ready_heir, 0) != 0 || turn == Turn::inherit, began_),
       recruiter_(copy, group_, turn == Turn::inherit, began_),
-      succession_(copy, group_, recruiter_, began_) {
+      succession_(copy, group_, recruiter_, began_),
+      clients_(began_) {
   if (turn == Turn::stay && copy.context.other_seats() != 0) {
     first_scan_by_ = began_ + kFirstStandbyWait;
   }
