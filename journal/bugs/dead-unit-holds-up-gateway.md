@@ -7,3 +7,11 @@
   request, so a block that hangs still keeps no other on. A field that is stopping tries them all.
 - **Tests:** `Gateway.ADeadUnitGetsOneRequestOfAnAttemptAndOneThatAnswersGetsAll`, `test_nor_does_a_first_block_that_hangs`.
 - **Cost:** `safe` comes 200 ms later for each of the first requests that hangs, and one request of an attempt is sent twice.
+
+A model tester of this fix found two bugs in it. No release had them.
+
+- **`safe_is_written_before_setup`:** A device that came back got whichever request had its turn, before `setup`. Now `setup` leads every attempt,
+  so a dead unit that has one gets two requests of an attempt. Keeping the turn after a failed connect would not have helped behind a gateway.
+  Test: `Gateway.GetsItsSetupFirstWhicheverRequestIsTheProbe`.
+- **`dead_unit_floods_the_log`:** Each failure named another request, so each was logged. Now only the first of a silence is, even if its cause changes.
+  Test: `test_a_dead_unit_is_not_logged_at_every_attempt`.

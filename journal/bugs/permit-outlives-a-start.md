@@ -8,3 +8,6 @@
 - **Cost:** A reset if `vplc start` comes before the coupler is back, or if the whole plant restarts with its programs running.
 - **Notes:** A grace of 2 s cannot be given, since no frame says how long the program has waited. So
   `test_only_a_reset_releases_it_unless_it_was_halted_before_its_field_ended`, which started the program and the field at once, now waits for the couplers.
+- **A rest:** A model tester of this fix (`deploy_releases_stay_safe_motor`) deployed a change of the coupler while its device was still away.
+  Leaving service turned the inherited permit into a full one, and the motor started with no reset. Now a coupler that leaves on probation
+  comes back on probation. Test: `test_a_deploy_does_not_release_a_machine_that_has_not_been_back`.

@@ -9,6 +9,7 @@ struct Standing {
   bool present = false;
   bool driven = false;
   bool locked = false;
+  bool on_probation = false;
   /// The last cycle that it has applied since it came on, and the newest that any segment has heard
   /// of.
   wire::Cycle applied = 0;

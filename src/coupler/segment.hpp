@@ -94,6 +94,9 @@ class Segment {
   /// waited for it, or run without it, for any time, so its first frame locks it again.
   void permit(std::size_t coupler);
 
+  [[nodiscard]] bool is_on_probation(std::size_t coupler) const {
+    return has_bit(on_probation_, coupler);
+  }
   [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
   /// It is driven, and its watchdog has not expired by then.
   [[nodiscard]] bool is_driven_at(std::size_t coupler, Instant time) const {

@@ -154,7 +154,8 @@ void Bank::grant_permits(std::size_t rig, CouplerSet couplers) {
   for (const std::size_t number : Bits(couplers)) {
     if (!io_of(rig).couplers[number].stay_safe) continue;
     const coupler::Standing standing = operator_draft_.standing_of(rig, number);
-    if (!standing.driven && !standing.locked) permits_.grant(services_[rig].machines[number]);
+    if (!standing.driven && !standing.locked)
+      permits_.grant(services_[rig].machines[number], standing.on_probation);
   }
 }
 

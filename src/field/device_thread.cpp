@@ -90,6 +90,7 @@ bool DeviceThread::make_safe(const std::stop_token& stop) {
     return connect();
   };
   std::size_t probe = 0;
+  bool was_silent = false;
   for (bool has_answered = false;;) {
     // The last attempt leaves nothing out.
     const modbus::SafeAttempt attempt =
@@ -98,12 +99,16 @@ bool DeviceThread::make_safe(const std::stop_token& stop) {
     if (attempt.cut_short) ++probe;
     if (attempt.failure.empty()) return true;
     has_answered = has_answered || attempt.answered;
-    report(
-        has_answered
-            ? fmt::format(
-                  "in ALARM: its outputs may be on, so its own watchdog is left to drop them: {}",
-                  attempt.failure)
-            : fmt::format("absent: {}", attempt.failure));
+    // Each probe's failure names another request, but is no news.
+    const bool still_silent = std::exchange(was_silent, attempt.cut_short) && attempt.cut_short;
+    if (!still_silent) {
+      report(
+          has_answered
+              ? fmt::format(
+                    "in ALARM: its outputs may be on, so its own watchdog is left to drop them: {}",
+                    attempt.failure)
+              : fmt::format("absent: {}", attempt.failure));
+    }
     // Any request may feed that watchdog, whose time is not known. So each pause is longer.
     pause(attempt.answered ? quiet : kReconnectAfter, stop);
     if (attempt.answered) quiet = std::max(std::min(2 * quiet, kLongestQuiet), shortest_quiet);

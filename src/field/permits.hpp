@@ -19,9 +19,10 @@ class Permits {
   /// Takes those that the folder has out of it.
   explicit Permits(const std::filesystem::path& folder);
 
-  void grant(const std::string& machine) {
+  /// One that leaves service `on_probation` gets back no more than the permit that it inherited.
+  void grant(const std::string& machine, bool on_probation = false) {
     machines_.insert(machine);
-    inherited_.erase(machine);
+    if (!on_probation) inherited_.erase(machine);
   }
   /// Its permit is from before the field's start, so the field has not seen what happened since.
   [[nodiscard]] bool is_inherited(const std::string& machine) const {

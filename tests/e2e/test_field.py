@@ -161,6 +161,37 @@ class RightMachineTest(FieldCase):
             self.start_field()
             self.assert_locked("punch", self.two)
 
+    def test_a_deploy_does_not_release_a_machine_that_has_not_been_back(self):
+        def hang_up():
+            raise OSError
+
+        def is_left_alone():
+            count = len(self.two.values)
+            time.sleep(1.5)
+            return len(self.two.values) == count
+
+        lamp = self.coupler("lamp", self.one, 0)
+        press = self.coupler("press", self.two, 2, LOCKING)
+        self.start_all(lamp, press)
+        self.assert_locked("press", self.two)
+        self.switch("press", "reset")
+        self.wait_until_sent(self.two, 22)
+        self.run_vplc("stop", self.plant, "line")
+        self.end_field()
+        self.two.on_write = hang_up
+        self.start_field()
+        self.run_vplc("start", self.plant, "line")
+        self.wait_until_sent(self.one, 11)
+        self.deploy(lamp)
+        self.wait_for_log("couplers of revision 2")
+        self.wait_for(is_left_alone, "the field to let go")
+        self.deploy(lamp, press)
+        self.wait_for_log("couplers of revision 3")
+        self.two.on_write = lambda: None
+        self.assert_locked("press", self.two)
+        self.switch("press", "reset")
+        self.wait_until_sent(self.two, 22)
+
     def test_a_deploy_does_not_give_a_device_two_fields(self):
         self.hosts += '[[field]]\nname = "field"\n[[field]]\nname = "east"\n'
         lamp = self.coupler("lamp", self.one, 0)

@@ -49,6 +49,7 @@ class Device:
         self.blocks, self.fed, self.watchdog_seconds = list(OFF), 0.0, 1000.0
         self.second_block = "works"
         self.first_block_hangs = False
+        self.dead, self.requests_while_dead = False, 0
         self.lock = threading.Lock()
         threading.Thread(target=self.accept, args=(listener,), daemon=True).start()
 
@@ -73,6 +74,9 @@ class Device:
     def answer(self, request: bytes) -> bytes:
         self.outputs()
         with self.lock:
+            if self.dead:
+                self.requests_while_dead += 1
+                return bytes([request[0] | 128, 11])  # As its gateway says.
             self.fed = time.monotonic()
             block = struct.unpack(">H", request[1:3])[0] // 8
             if block == 0 and self.first_block_hangs:
@@ -126,6 +130,13 @@ class SafeOutputsTest(SafeOutputsCase):
     def test_nor_does_a_first_block_that_hangs(self) -> None:
         self.device.first_block_hangs = True
         self.wait_for_outputs([255, 0, 0])
+
+    def test_a_dead_unit_is_not_logged_at_every_attempt(self) -> None:
+        log = self.folder / "errors.log"
+        before = log.read_text().count(" is absent")
+        self.device.dead = True
+        self.wait_for(lambda: self.device.requests_while_dead > 8, "several attempts")
+        self.assertIn(log.read_text().count(" is absent") - before, (1, 2))
 
     def test_a_stop_calls_outputs_safe_only_when_the_device_has_taken_them(self) -> None:
         self.assertIn("are at their safe values", self.run_vplc("stop", self.plant, "line").stdout)

@@ -89,6 +89,18 @@ TEST_F(Gateway, ADeadUnitGetsOneRequestOfAnAttemptAndOneThatAnswersGetsAll) {
   EXPECT_EQ(requests_, 7);
 }
 
+TEST_F(Gateway, GetsItsSetupFirstWhicheverRequestIsTheProbe) {
+  units_[1].setup = {{200, 5}};
+  std::atomic<int> first = -1;
+  serve([&](Bytes& answer) {
+    if (first < 0) first = word_at(answer, kAddress);
+  });
+  for (const std::size_t probe : {0, 1, 2}) {
+    EXPECT_EQ(try_safe(kLong, probe).failure, "");
+    EXPECT_EQ(first.exchange(-1), 200);
+  }
+}
+
 void silence_unit_1(Bytes& answer) {
   if (answer[kUnit] == 1) answer.clear();
 }

@@ -24,17 +24,15 @@ SafeAttempt make_safe(const ModbusDevice& device, ByteView safe,
   const auto connect = [&] { return client ? "" : perform([&] { client = make_client(); }); };
   const auto requests = write_requests(device, safe);
   bool set_up = device.setup.empty();
-  const std::size_t first_request = set_up ? 0 : 1;
-  if (const std::size_t steps = first_request + requests.size(); probe && steps > 1) {
-    const std::size_t step = *probe % steps;
-    set_up = set_up || step < first_request;
+  if (probe && requests.size() > 1) {
     std::string failure = connect();
-    if (client) {
-      failure = perform([&] {
-        if (step < first_request) return client->set_up();
-        client->perform(requests[step - first_request]);
-      });
+    if (client && !set_up) {
+      perform([&] { client->set_up(); });
+      set_up = attempt.answered;
+      failure = connect();
     }
+    if (client && !attempt.answered)
+      failure = perform([&] { client->perform(requests[*probe % requests.size()]); });
     if (!attempt.answered && !failure.empty()) return {.failure = failure, .cut_short = true};
   }
   for (const Request& request : requests) {

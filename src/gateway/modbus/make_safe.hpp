@@ -21,9 +21,8 @@ struct SafeAttempt {
 /// Writes the setup and makes every request for `safe`, whichever of them fail. It ends early
 /// if `make_client` throws Failure.
 ///
-/// Each request to a dead unit holds up its gateway's line. So with `probe`, the step of that
-/// number among the setup and the requests, counted round, goes first, and the rest follow only if
-/// it is answered.
+/// Each request to a dead unit holds up its gateway's line. So with `probe`, the setup and the
+/// request of that number, counted round, go first, and the rest follow only if one is answered.
 SafeAttempt make_safe(const ModbusDevice& device, ByteView safe,
                       const std::function<std::unique_ptr<Client>()>& make_client,
                       std::optional<std::size_t> probe = std::nullopt);
