@@ -1,6 +1,6 @@
 # `vplc backup --all` saved an old plant with status 0, and nothing at all without etcd
 
-**Found by** a model tester of the operator's tools: `operator1/backup_all_goes_by_archive_alone`.
+**Found by** a model tester of the operator's tools: `backup_all_goes_by_archive_alone`.
 
 **Cause.** It took the archive's newest revision for what runs, and had no way on without the archive.
 

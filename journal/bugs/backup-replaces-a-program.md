@@ -1,6 +1,6 @@
 # `vplc backup` replaced a source file, or another controller's backup
 
-**Found by** a model tester of the operator's tools: `operator1/backup_replaces_a_program`.
+**Found by** a model tester of the operator's tools: `backup_replaces_a_program`.
 
 **Cause.** Any file whose first line had "// Retained values of " passed for a backup. **Fix.** It must be the whole heading, as a restore reads it, and name the same controller.
 

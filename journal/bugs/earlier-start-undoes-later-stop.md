@@ -14,4 +14,4 @@
 - **Fix.** A new primary lets no call from before its takeover end a stop, unless the call's anchor shows that nothing has changed since. A start keeps its first anchor through its retries.
 - **Test.** `RunningPlant.AStartFromBeforeATakeoverEndsNoStopThatCameAfterIt`, and `...WorksIfNothingCameAfterIt`.
 - **Cost.** Any change between such a start and its scan counts as a stop, and the operator is told to start again.
-- **Left.** A start that got no anchor from the old primary before the stop, as when it could not reach it, still counts as the later one. The ledger would need the stop's time.
+- **Left.** A start that got no anchor from the old primary before the stop, as when it could not reach it, still counts as the later one. The ledger would need the stop's time. Expected failure: `KnownBugRunningPlant.AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop`.

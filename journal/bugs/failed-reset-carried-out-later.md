@@ -1,6 +1,6 @@
 # A reset that had failed was carried out later
 
-- **Found by:** A model tester of the clients: `clients1/failed_reset_starts_machine_later`.
+- **Found by:** A model tester of the clients: `failed_reset_starts_machine_later`.
 - **Showed as:** The command timed out beside a paused or blocked field, and the press started 16 s afterwards.
 - **Cause:** The field obeyed whatever was queued on its socket.
 - **Fix:** An order expires after 1.5 s, before its caller gives up at 2 s.

@@ -1,6 +1,6 @@
 # A host with a full disk started the withdrawn program
 
-- **Found by** a model tester of the core: `core1/full_disk_starts_withdrawn_program`.
+- **Found by** a model tester of the core: `full_disk_starts_withdrawn_program`.
 - **How it showed.** It could read the new revision but not copy it, and ran the old one.
 - **Cause.** It fell back on its copy as if the archive were down.
 - **Fix.** It counts as behind, and leaves the start to others.

@@ -1,6 +1,6 @@
 # A `latch` input replayed old levels after a halt
 
-- **Found by:** A model tester of the clients: `clients1/latch_replays_old_levels_after_stop`.
+- **Found by:** A model tester of the clients: `latch_replays_old_levels_after_stop`.
 - **Showed as:** A door was opened and shut during a stop. After the start the motor was switched on ten times, with the door
   open.
 - **Cause:** Edges were queued for any length of time, and only running scans took them off.

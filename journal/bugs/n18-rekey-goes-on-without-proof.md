@@ -1,7 +1,7 @@
 # N18: `vplc rekey` exited with 0 and stopped lines, or kept the old key
 
 **Found by** model testers of the operator's tools: `operator/rekey_skips_field_in_a_short_outage`, `operator/rekey_on_edited_description_stops_a_line`,
-`operator/rekey_after_hosts_only_keeps_coupler_keys` and `operator1/hosts_only_rekey_changes_coupler_keys`.
+`operator/rekey_after_hosts_only_keeps_coupler_keys` and `hosts_only_rekey_changes_coupler_keys`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -3,7 +3,7 @@
 - **Found by:** A model tester of the devices, and others of deploys, leads and the core:
   `devices/renamed_stay_safe_coupler_loses_lock`, `deploy/rollback_unlocks_tripped_coupler`,
   `devices/rollback_unlocks_tripped_coupler`, `leads/stay_safe_starts_by_itself_after_wait`,
-  `core1/lock_lost_after_field_disk_was_full`.
+  `lock_lost_after_field_disk_was_full`.
 - **Showed as:** It started after a rename and a restart, after a removal and a rollback, after a start on a full disk, and when
   inputs returned to a controller that had been started without them.
 - **Cause:** A lock was a file by name, and no file meant unlocked. Every returning coupler was reset. A wait or a reboot locked

@@ -1,7 +1,7 @@
 # One unanswered coil held the later ones on
 
 - **Found by:** A model tester of the devices, and one of the clients: `devices/unanswered_coil_holds_later_coils_on`,
-  `clients1/vendor_exception_holds_outputs_on`.
+  `vendor_exception_holds_outputs_on`.
 - **Showed as:** With function 5, coils after a dead one stayed on after `vplc stop`, and the retries fed the device's watchdog. A
   maker's own exception code had the same end.
 - **Cause:** An attempt at `safe` left a block at its first silence, and counted neither the earlier answers nor unknown codes as

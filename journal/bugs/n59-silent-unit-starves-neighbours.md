@@ -2,7 +2,7 @@
 
 - **Found by:** A model tester of the devices, and one of the clients: `devices/silent_unit_takes_down_gateway_neighbour`,
   `devices/several_silent_units_trip_neighbours`, `devices/second_unit_trips_first_on_gateway`,
-  `clients1/silent_unit_is_given_neighbours_answer`.
+  `silent_unit_is_given_neighbours_answer`.
 - **Showed as:** A healthy unit got no request at all, tripped again and again, or lost its connection to a newcomer. After 65,536
   requests a silent unit was given another's answer.
 - **Cause:** A unit that timed out closed the shared connection. Each request of an exchange could wait anew. A lone unit had a

@@ -1,6 +1,6 @@
 # Writes landed on a tag that a deploy had withdrawn
 
-Found by model testers of SCADA and of leads, and a model tester of the clients: `scada/outdated_host_serves_old_map`, `leads/queued_commands_outlive_writable`, `clients1/outdated_edge_node_takes_withdrawn_command`.
+Found by model testers of SCADA and of leads, and a model tester of the clients: `scada/outdated_host_serves_old_map`, `leads/queued_commands_outlive_writable`, `outdated_edge_node_takes_withdrawn_command`.
 
 - **Showed:** a host that had missed a deploy served the old map, and queued commands went on after `writable` was gone.
 - **Cause:** only the sender checked, by the description that it had when the request came.

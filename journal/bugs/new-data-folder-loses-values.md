@@ -1,6 +1,6 @@
 # A new `data` folder lost every retained value
 
-- **Found by** a model tester of the operator's tools: `operator1/deploy_of_data_folder_loses_values`.
+- **Found by** a model tester of the operator's tools: `deploy_of_data_folder_loses_values`.
 - **How it showed.** At the next start, controllers ran from initial values.
 - **Cause.** Nothing remembered the old folder.
 - **Fix.** The cache folder does. A host refuses to start while only the old folder has stored values.

@@ -1,6 +1,6 @@
 # A replaced edge node's write undid a later command
 
-Found by a model tester of the clients: `clients1/replaced_node_write_undoes_later_command`.
+Found by a model tester of the clients: `replaced_node_write_undoes_later_command`.
 
 - **Showed:** the old node's delayed write came 0.7 s after the new node's.
 - **Cause:** after an `NDEATH` the new node wrote at once, while the old lease had up to a second left.

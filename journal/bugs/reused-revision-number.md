@@ -1,6 +1,6 @@
 # A revision's number that was given out again ran the old program
 
-- **Found by** a model tester of the operator's tools: `operator1/reused_revision_number_runs_old_program`.
+- **Found by** a model tester of the operator's tools: `reused_revision_number_runs_old_program`.
 - **How it showed.** After the archive was emptied or put back, a `--stopped` deploy was in effect, and hosts ran their own revision of that number.
 - **Cause.** Hosts compared only numbers.
 - **Fix.** A host compares its copy with the archive's when it starts and after an outage, and takes the archive's unless that leaves values behind.

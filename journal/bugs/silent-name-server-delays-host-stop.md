@@ -1,6 +1,6 @@
 # A silent name server delayed a host's stop
 
-Found by a model tester of the clients: `clients1/silent_name_server_delays_host_stop`.
+Found by a model tester of the clients: `silent_name_server_delays_host_stop`.
 
 - **Showed:** the host ended 10 s after SIGTERM.
 - **Cause:** libmosquitto looks up the broker's name on the caller's thread.

@@ -1,6 +1,6 @@
 # A silent name server held up `vplc stop` for 80 s
 
-**Found by** a model tester of the operator's tools: `operator1/silent_name_server_delays_stop`.
+**Found by** a model tester of the operator's tools: `silent_name_server_delays_stop`.
 
 **Cause.** A command looked up every name of the description in turn, with no limit, and again for the revision. It needs only the hosts'.
 

@@ -1,4 +1,6 @@
 // The API in front of real hosts and a real field, all in this process and on wall-clock time.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "api/server.hpp"
@@ -225,6 +227,21 @@ TEST_F(RunningPlant, AStartFromBeforeATakeoverWorksIfNothingCameAfterIt) {
   ASSERT_TRUE(call.anchor);
   kill(*seen_.primary);
   EXPECT_THAT(caller.call(call, kPatient).message, HasSubstr("Started"));
+}
+
+using KnownBugRunningPlant = RunningPlant;
+
+// journal/bugs/earlier-start-undoes-later-stop.md
+TEST_F(KnownBugRunningPlant, AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop) {
+  client::Caller caller(plant_, plant::Access::operate);
+  client::Call earlier{.verb = client::Verb::start, .id = client::new_id()};
+  earlier.asked = Instant::clock::now();
+  std::this_thread::sleep_for(1s);
+  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+  ASSERT_TRUE(becomes(client::State::stopped));
+  kill(*seen_.primary);
+  const std::string answer = caller.call(earlier, kPatient).message;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, HasSubstr("mixer is stopped")), "Started");
 }
 
 TEST_F(RunningPlant, ARepeatMayAddOrDropTheNameOfTheProgram) {
