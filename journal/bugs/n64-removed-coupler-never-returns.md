@@ -1,13 +1,13 @@
 # A coupler that was due for removal never returned
 
 - **Found by:** A model tester who followed up leads: `leads/removed_coupler_never_returns_before_change`.
-- **Showed as:** Under an unfinished deploy it lost power for a second, was switched off for good, and the old program waited.
-- **Cause:** Any removed coupler that lagged 8 scans counted as left behind.
-- **Fix:** `coupler::Departure` wants evidence: the halt that the change sends it, or scans that pass it over while it answers.
-  One that is absent stays while the program waits for inputs, and otherwise for 10 s.
-- **Tests:** `Departure.LeavesOneThatDroppedOutTimeToReturn`.
-- **Open:** The field is still not told of the change. A coupler that the old program runs without for 10 s, or whose field
-  restarts, is off until the deploy is finished or rolled back. `KnownBugDeparture.WaitsHoweverLongTheOldProgramRunsWithoutIt`
-  shows the first. Next, have the hosts say which couplers they drive. A longer frame would be dropped by other makers'
-  couplers, so it may go only to a segment that sends identities.
-- **Notes:** Keeping an absent one for ever would have the field write `safe` to whatever gets that address later.
+- **Showed as:** Under an unfinished deploy it lost power for a second, was switched off for good, and the old program waited. So it was after a restart of its field.
+- **Cause:** The field was not told of the change, and any removed coupler that lagged 8 scans counted as left behind.
+- **Fix:** `coupler::Departure` wants evidence: the halt that the change sends it, or scans that pass it over while it answers. And a primary's host leaves a sign, where the revisions are,
+  for each removed coupler that its program drives. The field keeps those in service, or puts them back. With no sign, an absent one stays while the program waits for inputs, and otherwise for 10 s.
+- **Tests:** `Departure.*`, `test_unfinished_removal`.
+- **Cost:** A field with removed couplers asks etcd once more each second, and at its start.
+- **Open:** While etcd is down there are no signs. A coupler that the old program runs without for 10 s just then, or whose field restarts, is off until etcd is back.
+  If a new coupler has got its Modbus device meanwhile, that lasts until the deploy is finished or rolled back. `KnownBugDeparture.WaitsForTheOldProgramWhileNoHostCanSaySo` shows the first.
+  Next, try a datagram of a new kind from the primary, which other makers' couplers would drop.
+- **Notes:** Keeping an absent one for ever would have the field write `safe` to whatever gets that address later. Keeping the last signs through an outage could hold a device back from its new coupler.

@@ -40,6 +40,11 @@ void add_program_alarms(const deploy::Installer& installer, client::HostReport& 
         "its description differs from that of the running hosts, so it goes by theirs. Deploy the "
         "edit, or undo it");
   }
+  if (const std::vector<std::string> left = installer.left_seats(); !left.empty()) {
+    report.alarms.push_back(fmt::format(
+        "it takes no seat of {}{} until a running host gives it the program. Or run `vplc deploy`",
+        left.front(), and_more(left.size())));
+  }
   for (const auto& [name, losses] : installer.unaccepted_losses()) {
     report.alarms.push_back(fmt::format(
         "{} does not start, since its program would lose stored values ({}{}). Undo the edit, or "

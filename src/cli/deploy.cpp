@@ -20,6 +20,7 @@
 #include "deploy/rollout.hpp"
 #include "deploy/seat_count.hpp"
 #include "deploy/shipping.hpp"
+#include "deploy/silent_hosts.hpp"
 #include "os/clock.hpp"
 #include "os/thread.hpp"
 
@@ -165,7 +166,13 @@ void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
       std::ranges::count(status.hosts, false, &std::optional<client::HostReport>::has_value) ==
       std::ssize(status.hosts);
   if (stopped && !silent) throw std::runtime_error("--stopped was given, but some hosts answer");
-  if (stopped) return;
+  if (stopped) {
+    const std::vector<std::string> signs = deploy::signs_of_running(before, status);
+    if (signs.empty()) return;
+    throw std::runtime_error(
+        fmt::format("--stopped was given, but the plant is not stopped. Nothing was changed:\n  {}",
+                    fmt::join(signs, "\n  ")));
+  }
   const std::vector<std::string> objections = deploy::objections_to(change, before, after, status);
   if (objections.empty()) return;
   std::string advice;
@@ -178,6 +185,24 @@ void require_safety(const deploy::Reshaping& change, const plant::Plant& before,
   }
   throw std::runtime_error(
       fmt::format("nothing was changed:\n  {}{}", fmt::join(objections, "\n  "), advice));
+}
+
+/// A machine that is cut off from everything looks like one that is switched off.
+void say_result(std::uint64_t number, std::size_t changed, const plant::Plant& before,
+                deploy::Rollout& rollout) {
+  std::vector<std::string_view> unreached;
+  for (std::uint32_t host = 0; stopped && host < before.hosts.size(); ++host) {
+    if (!rollout.settled_status().not_running.contains(host))
+      unreached.emplace_back(before.hosts[host].name);
+  }
+  if (unreached.empty()) {
+    fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
+    return;
+  }
+  fmt::print(
+      "Revision {} is recorded. These hosts cannot be reached, and any that is not stopped keeps "
+      "its old programs until it reads that: {}\n",
+      number, fmt::join(unreached, ", "));
 }
 
 void say_what_is_left(const deploy::Reshaping& change, const plant::Plant& after,
@@ -496,6 +521,7 @@ int run() {
   std::size_t changed = number > 0 && !(rollback && changes) && !consents
                             ? finish_base(rollout, *archive, number)
                             : 0;
+  if (!stopped && !changes && !unrecorded) rollout.look_behind_firewalls(number);
   std::vector<std::string> absent = rollout.absent();
   std::map<std::string, std::string> out_of_reach = rollout.out_of_reach();
   if (plant::has_host_key(after)) plant::create_keys(after);
@@ -512,6 +538,7 @@ int run() {
     shipment.discard_the_rest();
     deploy::Rollout next(after, rollout);
     changed = finish(next, number, change, before);
+    if (!stopped) next.look_behind_firewalls(number);
     absent = next.absent();
     out_of_reach = next.out_of_reach();
     plant::remove_other_keys(after, [&] { return archive->newest() == number; });
@@ -521,7 +548,7 @@ int run() {
   // A first revision that only records what runs changes no program.
   if (changes || !unrecorded)
     require_confirmed(unconfirmed(out_of_reach, *archive, number, local), number, changed);
-  fmt::print("Revision {} is in effect. Running controllers changed: {}\n", number, changed);
+  say_result(number, changed, before, rollout);
   say_what_is_left(change, after, absent);
   say_who_is_silent(change, after);
   if (rebalance || change.added_hosts.size() + change.removed_hosts.size() > 0) {

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "cli/session.hpp"
 #include "deploy/archive.hpp"
+#include "deploy/field_signs.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/watch.hpp"
 #include "field/panel.hpp"
@@ -50,7 +51,7 @@ std::string describe(const field::Field& field, std::uint64_t revision) {
 }
 
 void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watch& watch,
-           const os::Descriptor& stop) {
+           deploy::FieldSigns& signs, const os::Descriptor& stop) {
   deploy::Revision newest = watch.first();
   bool pending = false;
   Instant look_up_at = os::now() + kLookUpEvery;
@@ -67,11 +68,14 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
     std::string line;
     try {
       if (sources[1].revents != 0) panel->serve_one();
+      signs.set_driven(field.is_driven());
+      field.keep(signs.still_driven());
       field.sweep();
       if (pending || (!field.awaited().empty() && os::now() >= look_up_at)) {
         look_up_at = os::now() + kLookUpEvery;
         plant::Plant plant = deploy::plant_of(newest, watch.local(), plant::every_controller);
         plant::set_addresses(plant, plant::resolve_again(plant));
+        signs.follow(plant);
         take_up(plant, field, panel);
         pending = false;
       }
@@ -95,17 +99,19 @@ int run_field() {
   const plant::Plant plant =
       deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
   const std::uint32_t index = plant.field_index(name);
+  deploy::FieldSigns signs(plant, name);
   field::Field field(
       plant, index,
       {record_folder, cpus.empty() ? os::CpuList{} : os::parse_cpu_list(cpus), spin,
        data_folder.empty() ? watch.local().file.parent_path() / "data" / ("field-" + name)
                            : std::filesystem::path(data_folder),
-       xdp, loopback_only});
+       xdp, loopback_only},
+      signs.still_driven());
   std::optional<field::Panel> panel(std::in_place, plant, index, field);
   for (const std::string& shortfall : field.shortfalls()) {
     os::log(fmt::format("{} runs without {}", name, shortfall));
   }
-  serve(field, panel, watch, stop);
+  serve(field, panel, watch, signs, stop);
   const field::Counters counters = field.counters();
   if (counters.dropped() > 0) {
     os::log(fmt::format("{} dropped {} malformed, {} forged and {} replayed datagrams", name,

@@ -11,6 +11,7 @@
 #include "client/credentials.hpp"
 #include "deploy/converger.hpp"
 #include "deploy/installer.hpp"
+#include "deploy/signs.hpp"
 #include "history/recorder.hpp"
 #include "host/event_log.hpp"
 #include "host/spec.hpp"
@@ -171,6 +172,8 @@ int run() {
                      std::bind_front(&history::Recorder::alarm, &recorder));
   if (accept_loss) accept_every_loss(host);
   const std::jthread follower = installer.follow(host);
+  const std::jthread signs =
+      deploy::show_signs(plant, deploy::sign_of_host(host_name), [&] { return installer.signs(); });
   const auto description = [&] {
     // In this order, the plant is no older than the number.
     return stream::Description{.outdated = installer.missed_revision() != 0,

@@ -43,11 +43,15 @@ bool Departure::is_due(const Standing& standing, Claim claim, Duration watchdog,
       standing.newest >= standing.applied + scans) {
     return true;
   }
+  if (standing.wanted && !standing.has_followed()) {
+    first_.reset();
+    return false;
+  }
   if (!first_ || first_->present != standing.present || first_->applied != standing.applied) {
     first_ = standing;
     since_ = now;
   }
-  if (standing.present && standing.applied != 0) {
+  if (standing.has_followed()) {
     return standing.newest >=
            std::max(standing.applied + kScansToLeaveTheRoster, first_->newest + kScansToReturn);
   }

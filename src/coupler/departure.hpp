@@ -10,6 +10,8 @@ struct Standing {
   bool driven = false;
   bool locked = false;
   bool on_probation = false;
+  /// A host has lately said that its running program still drives it.
+  bool wanted = false;
   /// The last cycle that it has applied since it came on, and the newest that any segment has heard
   /// of.
   wire::Cycle applied = 0;
@@ -18,6 +20,8 @@ struct Standing {
   wire::Halt applied_halt = wire::kNotHalted;
   wire::Halt newest_halt = wire::kNotHalted;
 
+  /// It answers, so frames that pass it over show that the program has changed.
+  [[nodiscard]] bool has_followed() const { return present && applied != 0; }
   /// Call this for its own segment, and `hear` for each of its controller's.
   void look_at(const Segment& segment, std::size_t place);
   void hear(const Segment& segment);
@@ -26,9 +30,9 @@ struct Standing {
 /// Whether another coupler is to have its device, at this field or at another.
 enum class Claim : std::uint8_t { none, here, elsewhere };
 
-/// Judges when a coupler that a revision removes may be switched off. The field is not told when
-/// its controller changes programs, and until then the coupler is still needed, and may drop out
-/// and return like any other.
+/// Judges when a coupler that a revision removes may be switched off. No frame says when its
+/// controller changes programs, and until then the coupler is still needed, and may drop out and
+/// return like any other.
 class Departure {
  public:
   /// Call now and then.

@@ -19,6 +19,21 @@ plant::Plant without(plant::Plant plant, const std::vector<bool>& out) {
   return plant;
 }
 
+bool lacks_program(const std::optional<client::HostReport>& report,
+                   const plant::Controller& controller, const client::ControllerStatus& seen) {
+  if (!report) return false;
+  const bool lists_every_seat = report->pid != 0 && report->vacant;
+  const auto is_it = [&](const client::SeatReport& each) {
+    return each.status.controller == controller.id;
+  };
+  if (lists_every_seat && std::ranges::none_of(report->seats, is_it) &&
+      std::ranges::count(*report->vacant, controller.id, &client::VacantSeat::controller) == 0) {
+    return true;  // It has left that seat.
+  }
+  return seen.edition != 0 && !report->editions.empty() &&
+         !std::ranges::binary_search(report->editions, seen.edition);
+}
+
 std::optional<std::string> lack_of_hosts(const plant::Plant& plant,
                                          const client::PlantStatus& status,
                                          const std::vector<bool>& out, std::uint32_t host) {
@@ -28,6 +43,7 @@ std::optional<std::string> lack_of_hosts(const plant::Plant& plant,
     std::vector<std::string_view> absent;
     std::vector<std::string_view> closed;
     std::vector<std::string_view> cut_off;
+    std::vector<std::string_view> unable;
     for (const std::uint32_t other : controller.seats) {
       if (other == host) continue;
       if (out[other]) {
@@ -36,18 +52,21 @@ std::optional<std::string> lack_of_hosts(const plant::Plant& plant,
         closed.emplace_back(plant.hosts[other].name);
       } else if (has_bit(status.controllers[index].cut_off_seats, *controller.seat_of(other))) {
         cut_off.emplace_back(plant.hosts[other].name);
+      } else if (lacks_program(status.hosts[other], controller, status.controllers[index])) {
+        unable.emplace_back(plant.hosts[other].name);
       }
     }
-    const std::size_t left =
-        controller.seats.size() - absent.size() - closed.size() - cut_off.size() - 1;
+    const std::size_t left = controller.seats.size() - absent.size() - closed.size() -
+                             cut_off.size() - unable.size() - 1;
     // It may step down from two standbys to one.
     if (left > std::min(controller.standbys, 1U)) continue;
     return fmt::format(
-        "{} would have no {}{}{}{}", controller.name, left == 0 ? "host" : "standby",
+        "{} would have no {}{}{}{}{}", controller.name, left == 0 ? "host" : "standby",
         absent.empty() ? "" : fmt::format(", with {} down or draining", fmt::join(absent, ", ")),
         cut_off.empty()
             ? ""
             : fmt::format(", with {} cut off from its couplers", fmt::join(cut_off, ", ")),
+        unable.empty() ? "" : fmt::format(", with {} lacking its program", fmt::join(unable, ", ")),
         closed.empty() ? ""
                        : fmt::format(", since an interrupted deploy has closed its seat on {}",
                                      fmt::join(closed, ", ")));

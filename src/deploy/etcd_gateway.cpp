@@ -50,7 +50,9 @@ bool says_too_large(const std::string& answer) {
 std::string failure_of(const client::Fetched& ended) {
   if (ended.end != client::Fetched::End::answered) return ended.failure;
   if (ended.status != kHttpOk) return fmt::format("HTTP {}: {:.200}", ended.status, ended.body);
-  const bool known = nlohmann::json::parse(ended.body, nullptr, false).contains("header");
+  const auto answer = nlohmann::json::parse(ended.body, nullptr, false);
+  // The answer of a call that streams is wrapped.
+  const bool known = answer.contains("header") || answer.contains("result");
   return known ? "" : "not an answer of etcd's";
 }
 
@@ -75,6 +77,7 @@ bool EtcdGateway::is_silent_for(Duration time) const try {
 
 std::string EtcdGateway::ask_members(std::string_view call, const std::string& request,
                                      Instant give_up_at) const {
+  const std::string path = fmt::format("/v3/{}{}", call.starts_with("lease/") ? "" : "kv/", call);
   client::Fetcher fetcher;
   std::vector<std::string> failures(members_.size());
   const std::size_t first = first_;
@@ -84,8 +87,7 @@ std::string EtcdGateway::ask_members(std::string_view call, const std::string& r
     if (now >= give_up_at) return {};
     if (asked < members_.size() && now >= ask_at) {
       const std::size_t member = (first + asked++) % members_.size();
-      fetcher.start(member, fetch_of(fmt::format("{}/v3/kv/{}", members_[member], call), request,
-                                     keys_folder_));
+      fetcher.start(member, fetch_of(members_[member] + path, request, keys_folder_));
       ask_at = now + kHedgeDelay;
     }
     std::optional<client::Fetched> ended =

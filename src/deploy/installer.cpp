@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "base/bits.hpp"
 #include "base/error.hpp"
 #include "deploy/last_start.hpp"
 #include "deploy/packing.hpp"
@@ -145,6 +146,10 @@ void Installer::borrow_programs(const Revision& revision) {
     } catch (const InputError& error) {
       if (!is_offered && controller.seats.size() > 1) continue;
       if (!is_offered) {
+        if (const Revision last = last_sole_programs(data_folder_); last.controllers.contains(name))
+          running.take(last, name);
+      }
+      if (!running.controllers.contains(name)) {
         throw ArchiveDown(fmt::format(
             "the running hosts' description has {}, and none of them gives its program. Put the "
             "file back until the edit is deployed: {}",
@@ -156,9 +161,9 @@ void Installer::borrow_programs(const Revision& revision) {
   }
 }
 
-std::map<std::string, plant::Build> Installer::leave_seats(
+std::map<std::string, Installer::LeftSeat> Installer::leave_seats(
     const Revision& revision, std::shared_ptr<const plant::Plant>& plant) const {
-  std::map<std::string, plant::Build> shapes;
+  std::map<std::string, LeftSeat> left;
   for (const std::uint32_t index : seated_in(*plant)) {
     const plant::Controller& controller = plant->controllers[index];
     if (revision.controllers.contains(controller.name) ||
@@ -171,15 +176,51 @@ std::map<std::string, plant::Build> Installer::leave_seats(
       os::log(
           fmt::format("vplc: {} takes no seat of {}, since no running host gives its program: {}",
                       host_name_, controller.name, error.what()));
-      shapes[controller.name] = shape_of(*plant, controller);
       Placement placement = placement_of(*plant, controller);
+      left[controller.name] = {shape_of(*plant, controller), placement};
       std::ranges::replace(placement.seats, host_name_, std::string());
       auto next = std::make_shared<plant::Plant>(*plant);
       put(placement, *next, next->controllers[index]);
       plant = std::move(next);
     }
   }
-  return shapes;
+  return left;
+}
+
+void Installer::return_to_seats() try {
+  if (left_seats().empty()) return;
+  const std::shared_ptr<const plant::Plant> asked = plant();
+  const Revision running = Rollout(*asked, plant::Access::read_only).running({.number = number_});
+  const std::scoped_lock work(work_mutex_);
+  if (plant() != asked) return;
+  const auto next = std::make_shared<plant::Plant>(*asked);
+  std::vector<std::string> names;
+  for (const auto& [name, seat] : untaken_seats_) {
+    if (!running.controllers.contains(name)) continue;
+    plant::Controller& controller = next->controllers[next->controller_index(name)];
+    put(seat.placement, *next, controller);
+    apply(running, folder_, {&controller, 1});
+    names.push_back(name);
+  }
+  if (names.empty()) return;
+  host_->reshape(*next, next->host_index(host_name_));
+  if (starts_released_) host_->release_starts();
+  const std::scoped_lock lock(mutex_);
+  plant_ = next;
+  for (const std::string& name : names) {
+    unrecorded_.take(running, name);
+    untaken_seats_.erase(name);
+  }
+} catch (const std::exception&) {
+  // The alarm stays, and it asks again.
+}
+
+std::vector<std::string> Installer::left_seats() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> names;
+  names.reserve(untaken_seats_.size());
+  for (const auto& [name, seat] : untaken_seats_) names.push_back(name);
+  return names;
 }
 
 void Installer::require_values_kept(const Revision& revision, const plant::Plant& next) const {
@@ -205,7 +246,12 @@ void Installer::require_values_kept(const Revision& revision, const plant::Plant
 
 std::jthread Installer::follow(host::Host& host) {
   host_ = &host;
-  note_start(data_folder_, own_description_);
+  Revision sole;
+  for (const plant::Controller& controller : plant_->controllers) {
+    if (controller.seats.size() == 1 && unrecorded_.controllers.contains(controller.name))
+      sole.take(unrecorded_, controller.name);
+  }
+  note_start(data_folder_, own_description_, sole);
   if (has_described_data_) note_data_folder(local_, host_name_, data_folder_);
   host.standing().take_up(number_);
   if (number_ > 0) {
@@ -215,7 +261,10 @@ std::jthread Installer::follow(host::Host& host) {
   }
   if (began_without_archive_) find_out_if_behind();
   // A thread apart, since a look-up can block for long. It ends with the other.
-  const auto finder = std::make_shared<std::jthread>(repeat(kLookEvery, [this] { find_names(); }));
+  const auto finder = std::make_shared<std::jthread>(repeat(kLookEvery, [this] {
+    find_names();
+    return_to_seats();
+  }));
   return repeat(kLookEvery, [this, finder] {
     look();
     const std::scoped_lock work(work_mutex_);
@@ -308,7 +357,7 @@ void Installer::reshape(const Revision& revision) {
     throw std::runtime_error(fmt::format("revision {} needs it to restart", revision.number));
   }
   require_values_kept(revision, *next);
-  std::map<std::string, plant::Build> untaken = leave_seats(revision, next);
+  std::map<std::string, LeftSeat> untaken = leave_seats(revision, next);
   try {
     host_->reshape(*next, next->host_index(host_name_));
   } catch (const host::InService& obstacle) {
@@ -574,6 +623,21 @@ std::vector<Laggard> Installer::laggards() const {
   return found;
 }
 
+Signs Installer::signs() const {
+  Signs signs{sign_of_host(host_name_)};
+  const std::shared_ptr<const plant::Plant> now = plant();
+  for (const plant::Controller& controller : now->controllers) {
+    const IoMap& io = controller.io;
+    if (io.removed == 0 || host_->seat(controller.id).role != replica::Role::owner) continue;
+    const auto running = host_->loaded(controller.id);
+    if (!running) continue;
+    for (const std::size_t coupler : Bits(io.driven_by(running->rewired) & io.removed)) {
+      signs.insert(sign_of_coupler(controller, coupler));
+    }
+  }
+  return signs;
+}
+
 std::map<std::string, std::vector<std::string>> Installer::unaccepted_losses() const {
   std::map<std::string, std::vector<std::string>> by_name;
   const std::shared_ptr<const plant::Plant> now = plant();
@@ -601,8 +665,7 @@ std::vector<std::string> Installer::unaccepted_risks(const std::string& controll
 }
 
 Holdings Installer::holdings() const {
-  Holdings holdings{
-      .revision = number_, .unrecorded = unrecorded_, .unaccepted_losses = unaccepted_losses()};
+  Holdings holdings{.revision = number_, .unaccepted_losses = unaccepted_losses()};
   holdings.probes = archive_->probes();
   for (const Laggard& each : laggards()) {
     if (auto risks = unaccepted_risks(each.name); !risks.empty()) {
@@ -611,7 +674,8 @@ Holdings Installer::holdings() const {
   }
   const std::vector<replica::SeatStatus> seats = host_->snapshot().seats;
   const std::scoped_lock lock(mutex_);
-  holdings.shapes.insert(untaken_seats_.begin(), untaken_seats_.end());
+  holdings.unrecorded = unrecorded_;
+  for (const auto& [name, seat] : untaken_seats_) holdings.shapes[name] = seat.shape;
   for (const std::uint32_t index : seated_in(*plant_)) {
     const plant::Controller& controller = plant_->controllers[index];
     holdings.shapes[controller.name] = shape_of(*plant_, controller);

@@ -9,6 +9,7 @@
 #include "deploy/archive.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/shipping.hpp"
+#include "deploy/signs.hpp"
 #include "host/host.hpp"
 
 namespace vplc::deploy {
@@ -77,7 +78,11 @@ class Installer {
   [[nodiscard]] std::uint64_t missed_revision() const { return host_->standing().missed(); }
   /// It goes by the description of the running hosts, since this machine's differs from that.
   [[nodiscard]] bool ignores_its_file() const { return borrowed_ && own_description(); }
+  /// The controllers whose seats it has left, since it lacks their programs.
+  [[nodiscard]] std::vector<std::string> left_seats() const;
   [[nodiscard]] std::vector<Laggard> laggards() const;
+  /// Its own, and those of the removed couplers that its primaries still drive.
+  [[nodiscard]] Signs signs() const;
   /// By name, the controllers that do not start for want of consent. See host::Host.
   [[nodiscard]] std::map<std::string, std::vector<std::string>> unaccepted_losses() const;
   /// A deploy is at work, and changes the controllers in an order of its own.
@@ -95,6 +100,12 @@ class Installer {
   [[nodiscard]] std::string trouble() const;
 
  private:
+  /// As it was before this host left it.
+  struct LeftSeat {
+    plant::Build shape;
+    Placement placement;
+  };
+
   /// Copies the archive's two newest revisions to the host's disk. Gives the newest, if that is
   /// new.
   std::optional<Revision> fetch();
@@ -107,12 +118,15 @@ class Installer {
   /// Before the first deploy, takes the description that running hosts go by.
   void join_running_plant();
   /// Takes their programs too, where the files differ or have gone with the edit. Throws
-  /// ArchiveDown if one is to be had from neither, and this host has its only seat.
+  /// ArchiveDown if this host has the only seat of one, and has not even a copy from its last
+  /// start.
   void borrow_programs(const Revision& revision);
   /// Takes this host out of the seats whose programs are to be had nowhere, which must not cost the
-  /// other controllers their copies here. Returns the shapes that those seats had.
-  [[nodiscard]] std::map<std::string, plant::Build> leave_seats(
+  /// other controllers their copies here.
+  [[nodiscard]] std::map<std::string, LeftSeat> leave_seats(
       const Revision& revision, std::shared_ptr<const plant::Plant>& plant) const;
+  /// Takes those seats whose programs a running host gives by now.
+  void return_to_seats();
   /// Throws InputError if stored values would be left behind with nobody's consent.
   void require_values_kept(const Revision& revision, const plant::Plant& next) const;
   /// Catches up, or else finds out whether other hosts are ahead.
@@ -149,13 +163,14 @@ class Installer {
   std::string own_description_;
   /// From `leave_seats`, and changed under both mutexes. They are reported, or
   /// it would seem that this host has another description.
-  std::map<std::string, plant::Build> untaken_seats_;
+  std::map<std::string, LeftSeat> untaken_seats_;
   plant::Plant local_;
   std::filesystem::path data_folder_;
   std::filesystem::path folder_;
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<Archive> kept_;
   CodeReceiver receiver_{local_, *archive_, *kept_};
+  /// Changed under both mutexes.
   Revision unrecorded_;
   host::Host* host_ = nullptr;
   bool accept_loss_;

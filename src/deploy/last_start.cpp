@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "deploy/packing.hpp"
 #include "os/synced_file.hpp"
 
 namespace vplc::deploy {
@@ -16,6 +17,10 @@ namespace fs = std::filesystem;
 
 fs::path copy_in(const fs::path& data_folder) {
   return data_folder / "started-from.toml";
+}
+
+fs::path programs_in(const fs::path& data_folder) {
+  return data_folder / "started-with.json";
 }
 
 fs::path parent_of(const fs::path& folder) {
@@ -61,16 +66,29 @@ std::optional<std::string> newest_under(const plant::Plant& local,
 
 }  // namespace
 
-void note_start(const fs::path& data_folder, const std::string& description) {
+void note_start(const fs::path& data_folder, const std::string& description, const Revision& sole) {
   try {
+    // First, so that a full disk leaves no older programs behind.
+    fs::remove(programs_in(data_folder));
     if (description.empty()) {
       fs::remove(copy_in(data_folder));
       return;
     }
     replace_file(copy_in(data_folder), description, os::sync_file);
     os::sync_folder(data_folder);
+    if (sole.controllers.empty()) return;
+    replace_file(programs_in(data_folder), encode(sole), os::sync_file);
+    os::sync_folder(data_folder);
   } catch (const std::system_error&) {
     // A host must be able to restart on a full disk.
+  }
+}
+
+Revision last_sole_programs(const fs::path& data_folder) {
+  try {
+    return decode_revision(read_file(programs_in(data_folder), kMaxRevisionBytes));
+  } catch (const std::runtime_error&) {
+    return {};
   }
 }
 

@@ -3,12 +3,16 @@
 // from.
 #pragma once
 
-#include "plant/plant.hpp"
+#include "deploy/revision.hpp"
 
 namespace vplc::deploy {
 
-/// An empty text takes the copy away. One that cannot be written is no error.
-void note_start(const std::filesystem::path& data_folder, const std::string& description);
+/// An empty text takes the copy away. One that cannot be written is no error. `sole` has the
+/// programs of which this host has the only seat, so that no other host could give them back.
+void note_start(const std::filesystem::path& data_folder, const std::string& description,
+                const Revision& sole = {});
+/// Those programs. None if their copy is missing or damaged.
+Revision last_sole_programs(const std::filesystem::path& data_folder);
 
 /// The copy in that data folder. For a host that is new or has been renamed, the newest of this
 /// plant's in the folders beside it.

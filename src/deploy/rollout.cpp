@@ -10,6 +10,7 @@
 #include "deploy/rollout_queue.hpp"
 #include "deploy/shapes.hpp"
 #include "deploy/shared_folder.hpp"
+#include "deploy/silent_hosts.hpp"
 #include "deploy/watch.hpp"
 
 namespace vplc::deploy {
@@ -247,6 +248,30 @@ void Rollout::note_out_of_reach() {
     for (const std::uint32_t host : controller.seats) {
       std::string reason = hidden_copy(controller, host);
       if (!reason.empty()) out_of_reach_.try_emplace(controller.name, std::move(reason));
+    }
+  }
+}
+
+void Rollout::look_behind_firewalls(std::uint64_t revision) {
+  const std::set<std::uint32_t> controllers = unseen(false);
+  std::set<std::uint32_t> closed;
+  for (const std::uint32_t index : controllers) {
+    for (const std::uint32_t host : plant_.controllers[index].seats) {
+      if (status_.not_running.contains(host)) closed.insert(host);
+    }
+  }
+  closed = behind_firewalls(plant_, closed, [&](std::uint32_t host) {
+    if (!client_.report(host)) return false;
+    const client::Reply reply = client_.programs(host);
+    if (!reply.done()) return false;
+    const Holdings holdings = decode_holdings(reply.values.at(0));
+    return holdings.revision >= revision && holdings.outdated.empty();
+  });
+  for (const std::uint32_t index : controllers) {
+    for (const std::uint32_t host : plant_.controllers[index].seats) {
+      if (!closed.contains(host)) continue;
+      out_of_reach_.try_emplace(plant_.controllers[index].name,
+                                plant_.hosts[host].name + " runs, but a firewall turns calls away");
     }
   }
 }

@@ -107,8 +107,9 @@ std::optional<Revision> Watch::take() {
   return std::exchange(news_, std::nullopt);
 }
 
-std::jthread repeat(Duration interval, std::function<void()> action) {
-  return std::jthread([interval, action = std::move(action)](const std::stop_token& stop) {
+std::jthread repeat(Duration interval, std::function<void()> action, bool also_at_once) {
+  return std::jthread([=, action = std::move(action)](const std::stop_token& stop) {
+    if (also_at_once) action();
     std::mutex idle;
     std::unique_lock lock(idle);
     std::condition_variable_any never;

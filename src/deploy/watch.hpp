@@ -41,6 +41,6 @@ class Watch {
 };
 
 /// Calls `action` each time that `interval` has passed, until the result ends.
-std::jthread repeat(Duration interval, std::function<void()> action);
+std::jthread repeat(Duration interval, std::function<void()> action, bool also_at_once = false);
 
 }  // namespace vplc::deploy

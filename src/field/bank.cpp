@@ -90,6 +90,25 @@ void Bank::serve(const DeviceTest& held, Troubles& troubles) {
   crews_.settle();
 }
 
+void Bank::keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& troubles) {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    const plant::Controller& controller = rigs_.spec(rig).controller;
+    const IoMap& io = controller.io;
+    Service& service = services_[rig];
+    const auto found = couplers.find(controller.id);
+    service.wanted = found == couplers.end() || service.retired ? 0 : found->second & io.removed;
+    for (const std::size_t number :
+         Bits(service.wanted & ~service.couplers & ~service.passed_over)) {
+      if (io.segments[io.segment_of(number)].address.is_unresolved()) continue;
+      try {
+        put_into_service(rig, number, taken);
+      } catch (const std::exception& error) {
+        troubles.emplace(controller.name, error.what());
+      }
+    }
+  }
+}
+
 void Bank::put_into_service(std::size_t rig, std::size_t number, const DeviceTest& held) {
   const plant::Controller& controller = rigs_.spec(rig).controller;
   const ModbusDevice* device = controller.io.device_of(number);
@@ -99,8 +118,7 @@ void Bank::put_into_service(std::size_t rig, std::size_t number, const DeviceTes
   }
   if (device != nullptr && held(*device)) {
     throw std::runtime_error(
-        fmt::format("the device at {} still has the coupler that is being removed",
-                    format_address(device->address)));
+        fmt::format("the device at {} still has another coupler", format_address(device->address)));
   }
   crews_.open(rig, controller.io.segment_of(number));
   const CouplerMap& coupler = controller.io.couplers[number];
@@ -197,6 +215,7 @@ void Bank::rewire(const plant::Controller& controller) {
   note_machines(controller);
   std::erase_if(services_[rig].departures,
                 [&](const auto& each) { return !has_bit(controller.io.removed, each.first); });
+  services_[rig].passed_over &= controller.io.removed;
   set_switches(rig, controller.io.removed & ~services_[rig].couplers, Switch::withdraw);
 }
 
@@ -206,11 +225,13 @@ void Bank::sweep(const ClaimOn& claim_on) {
     CouplerSet due = 0;
     for (const std::size_t number : Bits(services_[rig].couplers & io.removed)) {
       const ModbusDevice* device = io.device_of(number);
+      coupler::Standing standing = operator_draft_.standing_of(rig, number);
+      standing.wanted = has_bit(services_[rig].wanted, number);
       if (services_[rig].departures[number].is_due(
-              operator_draft_.standing_of(rig, number),
-              device != nullptr ? claim_on(*device) : coupler::Claim::none,
+              standing, device != nullptr ? claim_on(*device) : coupler::Claim::none,
               io.couplers[number].watchdog, os::now())) {
         due |= only(number);
+        if (standing.wanted || standing.has_followed()) services_[rig].passed_over |= only(number);
       }
     }
     if (due != 0) take_out_of_service(rig, due);
@@ -227,6 +248,20 @@ bool Bank::is_leaving(const ModbusDevice& device) const {
     }
   }
   return std::ranges::any_of(releasing_, is_it);
+}
+
+bool Bank::has(const ModbusDevice& device) const {
+  const auto is_it = [&](const auto& other) { return other.second.described.is_same_unit(device); };
+  return is_leaving(device) || std::ranges::any_of(services_, [&](const Service& each) {
+           return std::ranges::any_of(each.devices, is_it);
+         });
+}
+
+bool Bank::is_driven() const {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    if (services_[rig].couplers != 0 && rigs_.watchdog_due(rig) != kNever) return true;
+  }
+  return false;
 }
 
 bool Bank::serves_any() const {

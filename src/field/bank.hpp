@@ -11,6 +11,8 @@ namespace vplc::field {
 /// Whether something holds for a device.
 using DeviceTest = std::function<bool(const ModbusDevice&)>;
 using ClaimOn = std::function<coupler::Claim(const ModbusDevice&)>;
+/// By the controller's id, the removed couplers that its running program still drives.
+using StillDriven = std::map<std::uint32_t, CouplerSet>;
 /// By the controller's name, why some of its couplers are not in service.
 using Troubles = std::map<std::string, std::string>;
 
@@ -40,13 +42,18 @@ class Bank {
   /// Puts into service what it can of the couplers in use, and notes why it cannot do more. A
   /// device for which `held` holds has to wait.
   void serve(const DeviceTest& held, Troubles& troubles);
+  /// Keeps those in service, and puts them back unless `taken` holds for their device.
+  void keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& troubles);
   /// Takes the removed couplers out of service that their controllers have left behind.
   void sweep(const ClaimOn& claim_on);
   /// Whether a coupler that is leaving still has this device's address and unit.
   [[nodiscard]] bool is_leaving(const ModbusDevice& device) const;
+  /// The same for any coupler.
+  [[nodiscard]] bool has(const ModbusDevice& device) const;
   /// Whether a device of a coupler that has left is still being made safe.
   [[nodiscard]] bool is_releasing() const { return !releasing_.empty(); }
   [[nodiscard]] bool serves_any() const;
+  [[nodiscard]] bool is_driven() const;
 
   [[nodiscard]] Counters counters() const { return crews_.counters(); }
   /// The real-time rights that were not granted.
@@ -63,6 +70,10 @@ class Bank {
   struct Service {
     CouplerSet couplers = 0;
     bool retired = false;
+    /// Of the removed ones: those that hosts ask for, and those that frames have shown to be done
+    /// with. The hosts' word is the slower.
+    CouplerSet wanted = 0;
+    CouplerSet passed_over = 0;
     /// All by coupler.
     std::vector<std::string> machines;
     std::map<std::size_t, Device> devices;

@@ -28,12 +28,14 @@ std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& co
 
 }  // namespace
 
-Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options)
+Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
+             StillDriven still_driven)
     : name_(plant.fields[index].name),
       key_file_(plant::field_key_file(plant.keys_folder, name_)),
       later_options_{.record_folder = options.record_folder,
                      .loopback_only = options.loopback_only},
-      permits_(options.data_folder) {
+      permits_(options.data_folder),
+      still_driven_(std::move(still_driven)) {
   try {
     note_devices(plant);
     const std::exception_ptr missing_key = take_up(plant, options);
@@ -127,7 +129,12 @@ void Field::serve() {
   const DeviceTest held = [this](const ModbusDevice& device) {
     return std::ranges::any_of(banks_, [&](const Bank& bank) { return bank.is_leaving(device); });
   };
+  const DeviceTest taken = [this](const ModbusDevice& device) {
+    return std::ranges::any_of(banks_, [&](const Bank& bank) { return bank.has(device); });
+  };
   unserved_.clear();
+  // First, since a coupler that is to succeed one of these must wait for its device.
+  for (Bank& bank : banks_) bank.keep(still_driven_, taken, unserved_);
   for (Bank& bank : banks_) bank.serve(held, unserved_);
 }
 

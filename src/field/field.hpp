@@ -12,7 +12,8 @@ class Field {
  public:
   /// Opens a socket for each segment, and starts serving. Throws only if it can serve nothing of
   /// what it should.
-  Field(const plant::Plant& plant, std::uint32_t index, const Options& options);
+  Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
+        StillDriven still_driven = {});
   /// Sends the real devices safe, all at once.
   ~Field();
 
@@ -23,6 +24,10 @@ class Field {
   /// Call now and then. It switches off the couplers that a running controller has lost, tries
   /// again those that had to wait, and takes up the next step of a replacement from its key file.
   void sweep();
+  /// From the next `sweep` on, those stay in service, or come back.
+  void keep(StillDriven still_driven) { still_driven_ = std::move(still_driven); }
+  /// Some coupler's outputs follow a host's frames.
+  [[nodiscard]] bool is_driven() const { return std::ranges::any_of(banks_, &Bank::is_driven); }
 
   /// As Bank::operate.
   bool operate(std::uint32_t controller_id, std::string_view coupler, Switch position);
@@ -66,6 +71,7 @@ class Field {
   std::map<std::uint32_t, Served> served_;
   /// The devices that are in use, at any field.
   std::vector<std::pair<ModbusDevice, coupler::Claim>> devices_;
+  StillDriven still_driven_;
   Troubles awaited_;
   Troubles unserved_;
 };

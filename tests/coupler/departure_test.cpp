@@ -37,8 +37,16 @@ TEST(Departure, LeavesOneThatDroppedOutTimeToReturn) {
   EXPECT_EQ(time_to_leave({.present = true}), 2s);
 }
 
+TEST(Departure, WaitsHoweverLongAHostStillWantsIt) {
+  EXPECT_EQ(time_to_leave({.wanted = true, .applied = 50}), 1min);
+  EXPECT_EQ(time_to_leave({.wanted = true, .applied = 50}, Claim::here), 1min);
+  EXPECT_EQ(time_to_leave({.present = true, .wanted = true}), 1min);
+  // The host's word may be some seconds old.
+  EXPECT_EQ(time_to_leave({.present = true, .wanted = true, .applied = 100}), 800ms);
+}
+
 // journal/bugs/n64-removed-coupler-never-returns.md
-TEST(KnownBugDeparture, WaitsHoweverLongTheOldProgramRunsWithoutIt) {
+TEST(KnownBugDeparture, WaitsForTheOldProgramWhileNoHostCanSaySo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(time_to_leave({.applied = 50}), 1min) << "switched off early",
                           "switched off early");
 }

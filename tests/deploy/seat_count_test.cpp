@@ -86,6 +86,23 @@ TEST(SeatCount, ADrainDoesNotCountOnAClosedSeat) {
   EXPECT_THAT(objection_to_draining(plant, status, line.seats[0]), Optional(HasSubstr("closed")));
 }
 
+TEST(SeatCount, ADrainDoesNotCountOnAHostThatLacksTheProgram) {
+  const plant::Plant plant = plant_on("abc");
+  const plant::Controller& line = plant.controllers[0];
+  const auto objection_with = [&](const client::HostReport& third) {
+    client::PlantStatus status{.hosts = {3, client::HostReport{}}};
+    status.controllers.resize(plant.controllers.size(), {.edition = 7});
+    status.hosts[line.seats[2]] = third;
+    return objection_to_draining(plant, status, line.seats[0]);
+  };
+  const std::vector<client::VacantSeat> vacant{{line.id}};
+  EXPECT_EQ(objection_with({.pid = 40, .editions = {6, 7}, .vacant = vacant}), std::nullopt);
+  EXPECT_THAT(objection_with({.pid = 40, .editions = {6}, .vacant = vacant}),
+              Optional(HasSubstr("lacking its program")));
+  EXPECT_THAT(objection_with({.pid = 40, .editions = {7}}),
+              Optional(HasSubstr("lacking its program")));
+}
+
 TEST(SeatCount, AnEditStrandsValuesOnlyIfAHostLosesItsSeat) {
   EXPECT_EQ(stranded_values(plant_on("abc"), plant_on("cbad")), std::nullopt);
   EXPECT_THAT(stranded_values(plant_on("abc"), plant_on("abd")), Optional(HasSubstr("seat on c")));

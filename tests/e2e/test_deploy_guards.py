@@ -5,7 +5,6 @@ import signal
 import subprocess
 
 import test_reshape
-from known_bug import known_bug
 from plant_case import VPLC
 from test_behind import AlarmCase
 
@@ -138,9 +137,8 @@ class ProgramTest(GuardCase):
         for process in self.servers.values():
             process.send_signal(signal.SIGSTOP)
         self.edit(PROGRAM.replace("Run + 1", "Run + 2"))
-        done = self.run_vplc("deploy", self.plant, "--stopped", statuses=(0, 1))
-        with known_bug("kb9-deploy-succeeds-with-old-program-alive", "is in effect"):
-            self.assertNotIn("is in effect", done.stdout)
+        self.assertIn("a takes connections", self.deploy("--stopped", status=1))
+        self.assertEqual(len(self.revisions()), 1)
 
 
 class SeatCountTest(GuardCase):

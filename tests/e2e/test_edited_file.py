@@ -2,7 +2,6 @@
 
 import shutil
 
-from known_bug import known_bug
 from test_behind import AlarmCase
 
 STRANDED = "steady loses its seat on a"
@@ -131,16 +130,23 @@ class RemovedProgramTest(AlarmCase):
         self.wait_until_whole()
         self.assert_steady_never_restarted()
 
-    def test_the_only_host_of_a_controller_waits_for_its_program(self):
+    def test_the_only_host_of_a_controller_has_kept_its_program(self):
         self.restart_without(["a"])
+        self.start("host", self.plant, "a")
+        self.wait_for_alarm("a", "its description differs")
+        self.wait_for_copy("steady", "a")
+        self.wait_for(lambda: "- controller other" in self.try_deploy(), "the deploy")
+        self.assert_steady_never_restarted()
+
+    def try_deploy(self):
+        done = self.run_vplc("deploy", self.plant, statuses=(0, 1))
+        return done.stdout if done.returncode == 0 else ""
+
+    def test_it_waits_for_the_file_if_that_copy_is_gone_too(self):
+        self.restart_without(["a"])
+        (self.folder / "data" / "a" / "started-with.json").unlink()
         self.start("host", self.plant, "a", log_name="a.log")
-
-        def is_up():
-            return self.status()["hosts"]["a"]["up"]
-
         log = self.folder / "a.log"
-        self.wait_for(lambda: "Put the file back" in log.read_text() or is_up(), "its verdict")
-        with known_bug("removed-program-keeps-host-down", "it waits"):
-            self.assertTrue(is_up(), "it waits")
+        self.wait_for(lambda: "Put the file back" in log.read_text(), "its verdict")
         shutil.copy(self.folder / "counter.st", self.program)
         self.wait_for_alarm("a", "its description differs")

@@ -2,15 +2,11 @@
 
 import shutil
 import signal
-import time
 
-import test_reshape
-from known_bug import known_bug
-
-SECONDS_TO_ASK_AGAIN = 10
+from test_behind import AlarmCase
 
 
-class LeftSeatTest(test_reshape.ReshapeCase):
+class LeftSeatTest(AlarmCase):
     def test_it_takes_its_seat_once_the_others_answer(self):
         self.hosts["d"] = 4
         self.lines["steady"]["hosts"] = ["a", "d"]
@@ -33,19 +29,14 @@ class LeftSeatTest(test_reshape.ReshapeCase):
             self.start("host", self.plant, "a", log_name="a.log")
             log = self.folder / "a.log"
             self.wait_for(lambda: "takes no seat of other" in log.read_text(), "a to leave it")
+            self.wait_for_alarm("a", "it takes no seat of other")
         finally:
             for host in "bc":
                 self.servers[host].send_signal(signal.SIGCONT)
-        shutil.copy(self.folder / "counter.st", program)
         self.rewrite_plant(whole)
-        self.wait_for(lambda: all(self.status()["hosts"][host]["up"] for host in "abc"), "all up")
-
-        def has_copy():
-            found = self.status()["controllers"]["other"]
-            return "a" in (found.get("primary"), *found.get("standbys", ()))
-
-        give_up = time.monotonic() + SECONDS_TO_ASK_AGAIN
-        while not has_copy() and time.monotonic() < give_up:
-            time.sleep(0.2)
-        with known_bug("left-seat-is-counted-on", "its seat stays empty"):
-            self.assertTrue(has_copy(), "its seat stays empty")
+        self.controllers.append("other")
+        self.wait_for_copy("other", "a")
+        self.assertNotIn("no seat", self.alarms("a"))
+        self.wait_until_whole()
+        self.drain("b")
+        self.run_vplc("write", self.plant, "other", "Setpoint", "7")
