@@ -6,7 +6,19 @@
 - **Fix.** Only whole memories count, or else the answers of all hosts. For the writes, see [N7](n7-old-run-confirms-after-forced-resume.md).
 - **Test.** `ForgetfulDisk.ItDoesNotVouchForASupersededRun`, `revenant` 33 with the rule taken out, and `resume-empty-disk` and `resume-no-doubt` in `spec/runs`.
 - **Cost.** With one host of three dead and another on a new disk, a rebooted coupler stays safe and writes are not confirmed, until the dead host is back or removed.
-- **Open.** Three cases, each after `--force`.
-  - A copy that is cut off together with its couplers goes on driving them, and answers reads and commands. It sees exactly what the last host alive sees, which must keep the line running. Only a lease would stop it, and that stops the line when two hosts of three die. `KnownBugSupersededPair`.
-  - A disk that is put back to before the resume vouches for the old run. Doubting every restarted seat would close it, but then one dead host and a round of patches would leave nobody to vouch. `KnownBugDiskPutBack.ItVouchesForASupersededRun`.
-  - A resume that fails after one seat has recorded it ends the old run. That seat cannot know that no majority followed. Next: let the resume's own seat vouch that it never ran, as it does for other starts. That needs the start below it to be kept too. `KnownBugFailedResume`.
+- **An old log that is put back** no longer vouches either: see [how it is known](n1-bad-disk-restarts-old-run.md#an-old-log-that-is-put-back). The same test has it.
+
+## No fix
+
+Three cases are open, each after `--force`. In each, the node sees the same in two histories that need different answers.
+
+| Case and test | It must go on | It must stop |
+|---|---|---|
+| A copy is cut off together with its couplers, drives them, and answers reads and commands. `KnownBugSupersededPair` | The other hosts have died, and the last copy keeps the line running | They are only cut off, and were resumed by force. Nothing from them reaches the copy or its couplers |
+| A whole disk is rolled back to before the resume, and vouches for the old run. `KnownBugDiskPutBack.ItVouchesForASupersededRun` | Host a owns, c is dead, b restarts. Two sound hosts of three must confirm writes and take back a coupler | While a was cut off, b and c were resumed. Then c died, the couplers rebooted, and b was rolled back |
+| A resume that fails after one seat has recorded it ends the old run. `KnownBugFailedResume` | Seat b recorded c's resume, and c died before its own disk had it | Seat b recorded it, c's disk did too, and c runs it but is cut off from a and b |
+
+A lease would settle the first, by stopping the line whenever two hosts of three die. Doubting every restarted seat would settle the second, and then one dead host and one reboot would refuse all writes.
+
+In the third, b cannot tell, so it ends the old run, which is what the operator asked for. The outputs go safe, and a repeated resume brings them back.
+Only if c lives on could it say that its resume never ran. That was not built: b has by then forgotten the start below, and has turned the old owner away if it asked in between.

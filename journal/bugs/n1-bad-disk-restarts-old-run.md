@@ -6,4 +6,23 @@
 - **Fix.** Each seat stores whether its memory is whole. An unasked start needs half of the seats to be so. See [the design](../whole-disks.md).
 - **Test.** `ForgetfulDisk.ItDoesNotVouchForAnOldRunWhileAHostIsLate`. With the rule taken out, the `boot` family fails in 10 of 600 histories.
 - **Cost.** Such a start waits for the late host. With fewer than half of the disks whole it needs `vplc resume`, even if all answer.
-- **Open.** A disk that is put back, intact, to before the missed run cannot know it, so the same history still starts the old run. Its files equal those of a plant where that run never happened, so only the late host can tell. Waiting for every host at every start would close it, and one dead host would then stop the plant. The late host's state is not overwritten: it stays in its log or is set aside. `KnownBugDiskPutBack.ItVouchesForAnOldRunWhileAHostIsLate`. Next: a counter outside the data folder, such as a coupler that stores its epoch.
+
+## An old log that is put back
+
+- **Cause.** Its bytes equal those of a plant where the missed run never happened, so it vouched for the run before.
+- **Fix.** Each write stores the file system's time. No copying tool can keep a file's `ctime`, so a log whose `ctime` is later was put there by somebody else.
+  Its memory is `copied`: it vouches for nothing while a seat is silent, until it has caught up. Once all answer it counts, so a plant that has moved to new disks starts by itself.
+- **Test.** `CopiedLog.*`, on real files and in the simulator. `boot` and `revenant` now put an old file back on a host of a bare majority.
+- **Cost.** Some 10 bytes and three system calls for each write, on the store's thread. After a `chown` or `chmod` of a stopped host's log, a start may wait for a silent host too.
+- **Not chosen.** The inode, which `cp` over the old file keeps. A second file with the exact `ctime`, which most power cuts would leave behind, so that a host doubted itself for nothing.
+  Couplers already refute an old run while they have power, and forget with it.
+
+## No fix: a whole disk that is rolled back
+
+A snapshot of a volume or a virtual machine brings `ctime` back too. Hosts a and b see the same disks, couplers and messages in these two histories:
+
+1. The plant stops cleanly. Host c dies for good, and the couplers lose power. Hosts a and b boot. They must start, as a clean stop needs no operator and one host's loss stops nothing.
+2. The plant stops cleanly. Hosts b and c run it, and confirm a write. All lose power, and b is rolled back. Hosts a and b boot, and c does later. They must not start.
+
+A longer wait only moves the moment at which c is too late. Host c's state is not overwritten: it stays in its log or is set aside.
+Open, as `KnownBugDiskPutBack.ItVouchesForAnOldRunWhileAHostIsLate`. A log of release 0.4.0 has no time in it, and is taken for whole as well.

@@ -4,6 +4,8 @@
 - **How it showed.** Of three hosts one was drained, and the standby froze. A deploy removed that standby. The primary crashed with a damaged disk before it had another, and a resume went back to the drained host's old state.
   In the second history the seat went to another host, just after its copy had yielded.
 - **Cause.** A deploy that removes a host asks only that the primary has saved the confirmed writes (`require_saved`). The removed disk had the second copy.
-- **Open.** It was found too late to try a fix. The removed host's `retained.log` still has the write.
-- **To try next.** Refuse the removal while a host that stays could be a standby, but is drained or has not saved yet.
-- **Test.** `KnownBugDisks.AWriteOutlivesTheRemovalOfAHostAndOneDamagedDisk`.
+- **Fix.** With three hosts or more, the primary also says `writes_unsaved` until some member's disk has every confirmed write. A member never loses its seat, so two disks that stay have them.
+  Removing a host and sharing out seats both go by that flag, and ask again once the seat is closed.
+- **Test.** `Seats.AHostIsNotRemovedUntilTwoDisksThatStayHaveTheConfirmedWrites`. It replaces the test of one seed, which any change to the protocol gives another history.
+- **Cost.** The removal is refused while the controller has no standby, even if a drained host's disk happens to have the writes. Any other deploy waits a few seconds longer for such a controller to settle.
+  Replacing one of two hosts still rests on the other's disk, as every write does that it confirms alone.

@@ -23,7 +23,7 @@
 #define FORCES 1 /* Whether a resume may be forced. */
 #endif
 #ifndef FORGETS
-#define FORGETS 0 /* Disks that are emptied. */
+#define FORGETS 0 /* Disks that are emptied, or get an old log. */
 #endif
 
 #define NONE 0
@@ -190,13 +190,21 @@ proctype Host(byte s) {
        i = 0 }
   :: atomic { R != NONE && PROVEN -> serve(s, R, term[R].began_in) }
 
-  /* It comes back with an empty disk, and later learns from the other seats what it forgot. */
+  /* It comes back with an empty disk. */
   :: d_step { forgets < FORGETS && !resuming ->
        forgets++;
        partial = partial | BIT(s);
        seat[s].copy = NONE;
        seat[s].known = NONE;
        seat[s].stored = 0 }
+  /* Or with a log from before any resume, which it knows to be a copy. */
+  :: d_step { forgets < FORGETS && !resuming ->
+       forgets++;
+       partial = partial | BIT(s);
+       seat[s].copy = NONE;
+       seat[s].known = FIRST;
+       seat[s].stored = 0 }
+  /* Later it learns from the other seats what it forgot. */
   :: d_step { HAS(partial, s) ->
        for (i : 0 .. SEATS - 1) { hear_of(s, seat[i].known) }
        i = 0;

@@ -64,16 +64,29 @@ class Objections {
     }
   }
 
-  /// A host takes its disk with it, which must not be the last one that has a confirmed write.
+  /// A host takes its disk with it, so those that stay must have the confirmed writes.
   void require_saved(const std::string& name) {
     const std::uint32_t index = plant_.controller_index(name);
     const client::ControllerStatus& seen = status_.controllers[index];
     const auto leaves = [&](std::uint32_t host) { return is_removed(host); };
     if (!seen.primary || !seen.writes_unsaved) return;
     if (std::ranges::none_of(plant_.controllers[index].seats, leaves)) return;
-    lines.insert(
-        fmt::format("{} has not saved the confirmed writes of {}. Check its disk, and try again",
-                    plant_.hosts[*seen.primary].name, name));
+    const std::string& primary = plant_.hosts[*seen.primary].name;
+    const auto stays = [&](std::uint32_t host) { return host != seen.primary && !leaves(host); };
+    if (std::ranges::none_of(plant_.controllers[index].seats, stays)) {
+      lines.insert(
+          fmt::format("{} has not saved the confirmed writes of {}. Check its disk, and try again",
+                      primary, name));
+    } else if (seen.standbys.empty()) {
+      lines.insert(fmt::format(
+          "{} has no standby, so its confirmed writes could be left on one disk. Put another of "
+          "its hosts in service, with `vplc drain --undo`, and try again once it is protected",
+          name));
+    } else {
+      lines.insert(fmt::format(
+          "{} or {} has not saved the confirmed writes of {}. Check their disks, and try again",
+          primary, plant_.hosts[seen.standbys.front()].name, name));
+    }
   }
 
   void require_drained(std::uint32_t host) {

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/bytes.hpp"
+#include "base/time.hpp"
 
 namespace vplc::store {
 
@@ -28,6 +29,10 @@ class Disk {
   virtual std::error_code replace(const Pieces& pieces) = 0;
   /// An error if somebody else has removed, renamed or cut the file.
   virtual std::error_code check() { return {}; }
+  /// The time by the file system's clock, and when anybody last wrote, copied or moved the file by
+  /// that clock. Zero: not known.
+  virtual Duration now() { return {}; }
+  virtual Duration changed_at() { return {}; }
   /// Writes another file beside it, which is never read.
   virtual std::error_code set_aside(const std::string& name, ByteView bytes) = 0;
 };

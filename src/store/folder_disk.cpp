@@ -31,6 +31,13 @@ os::Descriptor open_folder(const std::filesystem::path& path) {
       os::checked(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path.native()));
 }
 
+/// Unlike the time of modification, no tool that copies files can keep this one.
+Duration change_time(const os::Descriptor& file) {
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return {};
+  return std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
+}
+
 /// A new folder survives a power cut only once its parent has been synced.
 void create_durably(const std::filesystem::path& folder) {
   if (std::filesystem::exists(folder)) return;
@@ -89,6 +96,15 @@ std::error_code FolderDisk::check() {
   const bool is_in_place = own.st_dev == named.st_dev && own.st_ino == named.st_ino &&
                            std::cmp_equal(own.st_size, log_bytes_);
   return is_in_place ? std::error_code() : std::error_code(ESTALE, std::generic_category());
+}
+
+/// A file server has a clock of its own.
+Duration FolderDisk::now() {
+  return futimens(folder_.get(), nullptr) == 0 ? change_time(folder_) : Duration();
+}
+
+Duration FolderDisk::changed_at() {
+  return change_time(log_);
 }
 
 std::error_code FolderDisk::set_aside(const std::string& name, ByteView bytes) {

@@ -18,6 +18,8 @@ class FolderDisk final : public Disk {
   std::error_code append(ByteView bytes) override;
   std::error_code replace(const Pieces& pieces) override;
   std::error_code check() override;
+  Duration now() override;
+  Duration changed_at() override;
   std::error_code set_aside(const std::string& name, ByteView bytes) override;
 
  private:

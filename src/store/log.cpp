@@ -14,10 +14,20 @@ namespace {
 constexpr std::size_t kPieceBytes = 16;
 constexpr std::size_t kStretchBytes = 1024;
 constexpr std::size_t kGrowthBeforeRewrite = 3;
+/// A write follows its stamp within this time. If not, the next flush stamps the file again.
+constexpr Duration kStampSlack = std::chrono::milliseconds(250);
 
 struct Record {
   /// The first two are of version 1, and only read.
-  enum class Kind : std::uint8_t { old_start, old_whole, changes, start, whole, last = whole };
+  enum class Kind : std::uint8_t {
+    old_start,
+    old_whole,
+    changes,
+    start,
+    whole,
+    stamp,
+    last = stamp
+  };
 
   Kind kind = Kind::start;
   std::uint32_t controller = 0;
@@ -31,6 +41,7 @@ struct Record {
 
   static void fields(auto& m, auto& io) {
     io(m.kind, m.controller);
+    if (m.kind == Kind::stamp) return io(m.saved_at);
     if (m.kind == Kind::old_start) return io(m.start.started);
     if (m.kind == Kind::start) {
       return io(m.start.started, m.start.abandoned, m.start.birth, m.start.memory, m.start.seats);
@@ -78,16 +89,21 @@ void append(Bytes& batch, const Record& record) {
   batch.resize(start + writer.written().size());
 }
 
+void append_stamp(Bytes& batch, Duration stamp) {
+  append(batch, {.kind = Record::Kind::stamp, .saved_at = stamp});
+}
+
 /// Adds a frame with all of the entry, if there is one, to a piece of a file that begins at
 /// `offset`.
 void append_frame(Bytes& piece, std::uint64_t offset, std::uint32_t generation,
-                  std::uint32_t controller, const Entry* entry) {
+                  std::uint32_t controller, const Entry* entry, Duration stamp = {}) {
   const std::size_t start = piece.size();
   piece.resize(start + kFrameHeaderBytes);
   if (entry != nullptr) {
     append(piece, start_record(controller, *entry));
     append(piece, whole_record(controller, *entry));
   }
+  if (stamp != Duration()) append_stamp(piece, stamp);
   seal_frame(ByteSpan(piece).subspan(start), offset + start, generation);
 }
 
@@ -126,18 +142,27 @@ Log::Log(Disk& disk, std::size_t slack_bytes)
       *file, disk_.name(), [&](ByteView records) { sensible = replay(records) && sensible; });
   generation_ = found.generation;
   condition_ = sensible ? found.condition : Condition::damaged;
-  if (condition_ == Condition::intact) {
+  const bool is_intact = condition_ == Condition::intact;
+  if (is_intact && !is_newer_than_stamp()) {
     if (found.version == kFormatVersion) file_bytes_ = file->size();
     return;
   }
   for (auto& [controller, entry] : entries_) {
     replica::StartRecord& start = entry.on_disk.start;
+    if (is_intact) {
+      if (start.memory == wire::Memory::whole) start.memory = wire::Memory::copied;
+      continue;
+    }
     entry.on_disk.checkpoint.final = false;
-    start.memory = std::max(start.memory, wire::Memory::partial);
+    if (start.memory != wire::Memory::damaged) start.memory = wire::Memory::partial;
     if (condition_ != Condition::damaged) continue;
     start.memory = wire::Memory::damaged;
     start.abandoned = wire::Epoch::none;
   }
+}
+
+bool Log::is_newer_than_stamp() const {
+  return stamp_ != Duration() && disk_.changed_at() > stamp_ + kStampSlack;
 }
 
 bool Log::replay(ByteView records) {
@@ -148,6 +173,10 @@ bool Log::replay(ByteView records) {
     Record record;
     reader(record);
     if (!reader.ok()) return false;
+    if (record.kind == Kind::stamp) {
+      stamp_ = record.saved_at;
+      continue;
+    }
     Entry& entry = entries_[record.controller];
     if (record.kind <= Kind::old_whole) {
       record.start.memory = entry.on_disk.start.memory = wire::Memory::whole;
@@ -224,8 +253,10 @@ void Log::put_start(std::uint32_t controller, const replica::StartRecord& record
 
 void Log::doubt_all_but(const std::function<bool(std::uint32_t)>& is_seated) {
   for (auto& [controller, entry] : entries_) {
-    if (entry.on_disk.start.memory != wire::Memory::whole || is_seated(controller)) continue;
-    entry.on_disk.start.memory = wire::Memory::partial;
+    wire::Memory& memory = entry.on_disk.start.memory;
+    const bool may_vouch = memory == wire::Memory::whole || memory == wire::Memory::copied;
+    if (!may_vouch || is_seated(controller)) continue;
+    memory = wire::Memory::partial;
     append(batch_, start_record(controller, entry));
   }
 }
@@ -240,7 +271,9 @@ std::error_code Log::write_aside() {
 }
 
 std::error_code Log::write_batch() {
-  if (batch_.size() == kFrameHeaderBytes) return disk_.check();
+  if (batch_.size() == kFrameHeaderBytes && !is_newer_than_stamp()) return disk_.check();
+  const Duration before = std::exchange(stamp_, disk_.now());
+  if (stamp_ != before) append_stamp(batch_, stamp_);
   seal_frame(batch_, *file_bytes_, generation_);
   *file_bytes_ += batch_.size();
   return disk_.append(batch_);
@@ -261,15 +294,16 @@ std::error_code Log::flush() {
 
 std::error_code Log::rewrite() {
   ++generation_;
+  stamp_ = disk_.now();
   std::uint64_t offset = 0;
   auto next = entries_.begin();
-  // The preamble and an empty frame, then a frame for each controller, so that damage to one
-  // spares the others.
+  // The preamble and a frame with the stamp, then a frame for each controller, so that damage to
+  // one spares the others.
   const std::error_code error = disk_.replace([&]() -> ByteView {
     if (offset != 0 && next == entries_.end()) return {};
     if (offset == 0) {
       batch_ = preamble();
-      append_frame(batch_, offset, generation_, 0, nullptr);
+      append_frame(batch_, offset, generation_, 0, nullptr, stamp_);
     } else {
       const auto& [controller, entry] = *next++;
       batch_.clear();

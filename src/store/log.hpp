@@ -5,6 +5,7 @@
 // - After a `flush` with no error, a crash loses nothing that was put before it.
 // - If any byte of the file is unaccounted for, no state reads back as final: what is missing may
 //   have been a later start. Nor is any memory whole, until its seat says so again.
+// - Nor is any whole if the file has changed since its last write, as when it is put back.
 // - A state is replaced by one of another birth only once it is in a file of its own.
 #pragma once
 
@@ -63,6 +64,8 @@ class Log {
   bool replay(ByteView records);
   /// The controller's entry, which is a new one if it had another birth.
   Entry& entry_of(std::uint32_t controller, wire::Birth birth);
+  /// Whether the file has changed later than its last frame says that it was written.
+  [[nodiscard]] bool is_newer_than_stamp() const;
   std::error_code write_aside();
   std::error_code write_batch();
   std::error_code rewrite();
@@ -76,6 +79,8 @@ class Log {
   bool is_new_ = false;
   Condition condition_ = Condition::intact;
   std::uint32_t generation_ = 0;
+  /// Disk::now, just before the last write. Zero: not known.
+  Duration stamp_{};
   /// Nothing while the file is absent or its end is in doubt. Then only a rewrite will do.
   std::optional<std::uint64_t> file_bytes_;
   /// Room for a frame's header, then the records put since the last flush.

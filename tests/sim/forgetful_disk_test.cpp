@@ -9,6 +9,13 @@ namespace {
 
 using replica::Role;
 
+enum class Fate : std::uint8_t { emptied, old_file, old_disk };
+
+void befall(Disk& disk, Fate fate, const Disk::Contents& old) {
+  if (fate == Fate::old_file) return disk.copy_in(old);
+  disk.replace(fate == Fate::old_disk ? old : Disk::Contents());
+}
+
 /// Hosts 1 and 2 run the controller without host 0, confirm 222, and lose power.
 void miss_a_run(Scenario& plant) {
   plant.host(1).start();
@@ -87,7 +94,7 @@ TEST(ForgetfulDisk, DamagedOnesBeginNoFirstRun) {
 
 /// Host 0 owns the controller alone, and is hidden while the others resume it. Then they and the
 /// couplers lose power, and host 1 comes back with that disk.
-void forget_a_resume(Scenario& plant, bool is_put_back) {
+void forget_a_resume(Scenario& plant, Fate fate) {
   plant.world.excuse_deadlines();
   plant.host(1).crash();
   plant.host(2).crash();
@@ -103,23 +110,84 @@ void forget_a_resume(Scenario& plant, bool is_put_back) {
   plant.host(1).crash();
   plant.host(2).crash();
   plant.machine().reboot();
-  plant.host(1).disk().replace(is_put_back ? old : Disk::Contents());
+  befall(plant.host(1).disk(), fate, old);
   ASSERT_TRUE(plant.world.run_until([&] { return plant.host(0).responsive(); }, 6s));
   plant.host(1).start();
 }
 
 TEST(ForgetfulDisk, ItDoesNotVouchForASupersededRun) {
-  Scenario plant({.hosts = 3, .clients = 0});
-  forget_a_resume(plant, false);
+  for (const Fate fate : {Fate::emptied, Fate::old_file}) {
+    Scenario plant({.hosts = 3, .clients = 0});
+    forget_a_resume(plant, fate);
+    EXPECT_TRUE(plant.stays_safe());
+    EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 5), Outcome::done);
+  }
+}
+
+TEST(CopiedLog, ItDoesNotVouchForAnOldRunWhileAHostIsLate) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  stop_plant(plant);
+  const Disk::Contents old = plant.host(1).disk().contents();
+  miss_a_run(plant);
+  plant.host(1).disk().copy_in(old);
+  plant.host(0).start();
+  // The second time, the file is one that it has written itself.
+  for (int boots = 0; boots < 2; ++boots) {
+    plant.host(1).stop();
+    plant.host(1).start();
+    EXPECT_TRUE(plant.stays_safe());
+  }
+  plant.host(2).start();
   EXPECT_TRUE(plant.stays_safe());
-  EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 5), Outcome::done);
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+}
+
+TEST(CopiedLog, APlantWhoseLogsHaveAllMovedStartsByItself) {
+  for (const std::uint32_t hosts : {1, 2, 3}) {
+    Scenario plant({.hosts = hosts, .clients = 0});
+    ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+    stop_plant(plant);
+    plant.world.run_for(1s);
+    for (std::uint32_t host = 0; host < hosts; ++host) {
+      plant.host(host).disk().copy_in(plant.host(host).disk().contents());
+    }
+    plant.world.start_hosts();
+    EXPECT_TRUE(plant.becomes_healthy());
+    EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+  }
+}
+
+TEST(ForgetfulDisk, CyclesRiseThroughResumesThatFindNoState) {
+  const Shape shape{.hosts = 3, .clients = 0};
+  Trial plant(shape, small_plant(shape, 1));
+  World& world = plant.world;
+  world.excuse_deadlines();
+  const auto start_hosts = [&] {
+    world.start_hosts();
+    for (const std::uint32_t host : {1, 2})
+      world.host(host).set_presence(replica::Presence::draining);
+  };
+  start_hosts();
+  for (int losses = 0; losses < 3; ++losses) {
+    world.run_for(10s);
+    const wire::Cycle reached = world.status(0).cycle;
+    ASSERT_GT(reached, 1000U);
+    for (std::uint32_t host = 0; host < shape.hosts; ++host) world.host(host).crash();
+    world.host(0).disk().replace({});
+    world.machine(0).reboot();
+    start_hosts();
+    ASSERT_TRUE(world.resume(0));
+    ASSERT_EQ(world.host(0).status(0).restored, 0U);
+    EXPECT_GT(world.status(0).cycle, reached);
+  }
 }
 
 // journal/bugs/kb2-old-run-after-forced-resume.md
 TEST(KnownBugDiskPutBack, ItVouchesForASupersededRun) {
   Scenario plant({.hosts = 3, .clients = 0});
   plant.judged = false;
-  forget_a_resume(plant, true);
+  forget_a_resume(plant, Fate::old_disk);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.stays_safe()), "stays_safe");
 }
 

@@ -1,7 +1,6 @@
 // Open bugs. Each test names its file in journal/bugs, and fails once the bug is gone.
 #include <gtest/gtest-spi.h>
 
-#include "lab/sim/history.hpp"
 #include "schedule/detector.hpp"
 #include "sim/scenario.hpp"
 
@@ -187,21 +186,6 @@ void slow_all_hosts(Trial& plant, double factor) {
     }
     plant.run_periods(20);
   }
-}
-
-// removed-host-leaves-one-disk.md
-TEST(KnownBugDisks, AWriteOutlivesTheRemovalOfAHostAndOneDamagedDisk) {
-  // A change to the protocol gives this seed another history. About one in 10,000 shows it.
-  const History history = run_history(family_named("reshape"), 75004609);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.failures, std::vector<std::string>()),
-                          "a resume lost a confirmed write");
-}
-
-// cycles-repeat-after-all-state-is-lost.md
-TEST(KnownBugDisks, CyclesRiseThroughAResumeThatFindsNoState) {
-  const History history = run_history(family_named("reshape"), 75010874);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.failures, std::vector<std::string>()),
-                          "repeated_cycle");
 }
 
 // kb27-slow-spell.md, kb26-bound-at-2-ms.md

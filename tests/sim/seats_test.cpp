@@ -48,6 +48,26 @@ TEST(Seats, AHostWithTheOnlyDiskThatHasAConfirmedWriteIsNotRemoved) {
   EXPECT_THAT(objections_to_removing(plant, 0), testing::IsEmpty());
 }
 
+TEST(Seats, AHostIsNotRemovedUntilTwoDisksThatStayHaveTheConfirmedWrites) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(2).set_presence(Presence::draining);
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 77), Outcome::done);
+  plant.host(1).crash();
+  plant.world.run_for(2s);
+  EXPECT_THAT(objections_to_removing(plant, 1),
+              testing::ElementsAre(testing::HasSubstr("has no standby")));
+  plant.host(2).disk().fill();
+  plant.host(2).set_presence(Presence::serving);
+  ASSERT_TRUE(plant.becomes_healthy());
+  plant.world.run_for(1s);
+  EXPECT_THAT(objections_to_removing(plant, 1),
+              testing::ElementsAre(testing::HasSubstr("h0 or h2 has not saved")));
+  plant.host(2).mend();
+  plant.world.run_for(1s);
+  EXPECT_THAT(objections_to_removing(plant, 1), testing::IsEmpty());
+}
+
 TEST(Seats, AClosedSeatGetsNoCopyIfOnlyOneSideKnows) {
   for (const std::uint32_t knowing : {0, 2}) {
     Scenario plant;

@@ -42,7 +42,10 @@ class Disk {
 
   // While the host is down.
   [[nodiscard]] const Contents& contents() const { return medium_.file; }
-  void replace(Contents contents) { medium_.file = std::move(contents); }
+  /// As when the whole disk is put back, so that nothing shows it.
+  void replace(Contents contents);
+  /// As when a backup of the file is copied over it.
+  void copy_in(Contents contents);
   void flip_a_bit();
   [[nodiscard]] std::size_t states_set_aside() const { return medium_.aside.size(); }
 
@@ -53,9 +56,16 @@ class Disk {
 
   /// Remembers what a loss of power could undo.
   struct Medium final : store::MemoryDisk {
+    explicit Medium(const Timeline& time) : timeline(time) {}
+
     std::error_code append(ByteView bytes) override;
     std::error_code replace(const Pieces& pieces) override;
+    Duration now() override { return timeline.now(); }
+    Duration changed_at() override { return copied_at; }
 
+    const Timeline& timeline;
+    /// When the file was last changed by anybody but its log.
+    Duration copied_at{};
     std::optional<std::size_t> appended_at;
     std::optional<Contents> replaced;
   };
@@ -67,7 +77,7 @@ class Disk {
   Random random_;
   std::function<void()> on_confirmed_;
   std::function<bool(std::uint32_t)> is_in_plant_;
-  Medium medium_;
+  Medium medium_{timeline_};
   std::optional<store::Log> log_;
   std::map<std::uint32_t, store::Slot> slots_;
   Duration delay_ = kUsualDelay;

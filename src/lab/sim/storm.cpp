@@ -77,8 +77,8 @@ class Storm {
   /// The one host whose disk may forget. If most disks forget, nothing can know of a former run.
   std::uint32_t frail_;
   Disk::Contents backup_;
-  /// A disk that is put back cannot know it. So that must not happen to one of a bare majority.
-  bool may_be_old_ = true;
+  /// A whole disk that is put back cannot know it. One of a bare majority only gets its old file.
+  bool may_roll_back_ = true;
   /// Copies that were destroyed, or that are about to be.
   std::uint32_t losses_ = 0;
   bool disks_sound_ = true;
@@ -99,11 +99,12 @@ void Storm::revive(std::uint32_t host) {
   Host& target = world_.host(host);
   if (target.up()) return;
   if (host == frail_ && world_.host_count() > 2 && random_.chance(0.5)) {
-    std::uint64_t fate = random_.below(3);
-    if (fate == 1 && !may_be_old_) fate = 0;
+    const std::uint64_t fate = random_.below(3);
     trial_.tell(fmt::format("h{}'s disk is {}", host, std::array{"empty", "old", "damaged"}[fate]));
     if (fate == 2) {
       target.disk().flip_a_bit();
+    } else if (fate == 1 && !may_roll_back_) {
+      target.disk().copy_in(backup_);
     } else {
       target.disk().replace(fate == 0 ? Disk::Contents() : backup_);
     }
@@ -220,7 +221,7 @@ Duration Storm::supersede() {
   const std::uint64_t others = (bit(world_.host_count()) - 1) & ~hidden;
   trial_.tell(fmt::format("hide hosts {:#b}", hidden));
   losses_ += 2;
-  may_be_old_ = has_bit(hidden, frail_);
+  may_roll_back_ = has_bit(hidden, frail_);
   backup_ = world_.host(frail_).disk().contents();
   if (std::has_single_bit(hidden)) {
     for (const std::size_t host : Bits(others)) world_.host(host).crash();
@@ -267,7 +268,7 @@ Duration Storm::supersede() {
 
 void Storm::run_without(std::uint32_t absent) {
   if (!world_.stop_cleanly()) losses_ += 2;
-  may_be_old_ = frail_ == absent;
+  may_roll_back_ = frail_ == absent;
   trial_.tell(fmt::format("a run without h{}", absent));
   for (std::uint32_t host = 0; host < world_.host_count(); ++host) {
     if (host != absent) world_.host(host).start();

@@ -201,7 +201,9 @@ enum class Memory : std::uint8_t {
   partial,
   /// It has lost something.
   damaged,
-  last = damaged,
+  /// It was whole, but its file has been copied since, and so may be an older one.
+  copied,
+  last = copied,
 };
 
 /// An even ticket asks for all of Report::Disk. Hosts of release 0.4.0 draw odd ones.

@@ -82,7 +82,10 @@ bool Census::is_vouched_for(const Report& newest) const {
   if (silent() == 0 && newest.disk.seats != 0) {
     seats = std::min<std::size_t>(seats, newest.disk.seats);
   }
-  return meets_every_majority(std::popcount(whole(newest.disk.birth)), seats);
+  // A log may only have been moved. If it is an old one, the seat that can tell has answered.
+  const auto was_copied = [](const Report& report) { return report.disk.memory == Memory::copied; };
+  const int moved = silent() == 0 ? std::popcount(born(newest.disk.birth) & where(was_copied)) : 0;
+  return meets_every_majority(std::popcount(whole(newest.disk.birth)) + moved, seats);
 }
 
 Census::Verdict Census::judge(SeatIndex seat) const {

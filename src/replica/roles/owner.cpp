@@ -374,11 +374,24 @@ std::uint8_t Owner::disks_needed() const {
 void Owner::confirm_writes() {
   if (clients_.empty()) return;
   const Group::Saved saved = group_.saved();
+  confirmed_ = std::max(confirmed_, saved.cycle);
   const Cycle vouched = copy_.tenure.vouched_writes(copy_.held, 1 + group_.holders(),
                                                     copy_.rivals.seats(), copy_.ledger());
   clients_.saved(std::min(saved.cycle, vouched), saved.copies, disks_needed());
   // Commands do not wait for the seats.
   if (vouched < saved.cycle) clients_.saved(saved.cycle, saved.copies, UINT8_MAX);
+}
+
+/// Whether a confirmed write may depend on the disk of a seat that has no copy.
+bool Owner::has_unsaved_writes() const {
+  const Cycle needed = std::min(confirmed_, copy_.storage.writes_kept_from(copy_.image));
+  Cycle second_disk = 0;
+  for (std::size_t place = 0; place < group_.size(); ++place) {
+    second_disk = std::max(second_disk, group_.member(place).saved_cycle());
+  }
+  // Of two hosts, the one that stays must do with its own.
+  const bool needs_two = std::popcount(hosted_seats(copy_.context)) > 2;
+  return copy_.saved_cycle() < needed || (needs_two && second_disk < needed);
 }
 
 Turn Owner::on_ack(const wire::Ack& ack, Instant arrived) {
@@ -589,9 +602,7 @@ void Owner::describe(SeatStatus& status) const {
   status.witnesses = witnesses_among(copy_.roster().members());
   status.fault = ledger.fault();
   status.forces = ledger.force_count;
-  // It confirms no later write that its own disk lacks.
-  status.writes_unsaved =
-      copy_.saved_cycle() < std::min(inherited_, copy_.storage.writes_kept_from(copy_.image));
+  status.writes_unsaved = has_unsaved_writes();
   for (std::size_t coupler = 0; coupler < copy_.context.spec.io.couplers.size(); ++coupler) {
     if (copy_.image.valid_for(coupler) > 0) status.valid_couplers |= only(coupler);
   }

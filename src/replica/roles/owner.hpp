@@ -59,6 +59,7 @@ class Owner {
   void repeat_frames(Instant now);
   void review(Instant now, bool urgent);
   [[nodiscard]] bool may_offer(Instant now) const;
+  [[nodiscard]] bool has_unsaved_writes() const;
   [[nodiscard]] Instant regroup_at() const;
   Turn claim();
 
@@ -66,6 +67,8 @@ class Owner {
   Instant began_;
   /// The cycle that it held then.
   Cycle inherited_;
+  /// No write of a later cycle has been confirmed, by this owner or an earlier one.
+  Cycle confirmed_ = inherited_;
   Group group_;
   Recruiter recruiter_;
   Succession succession_;

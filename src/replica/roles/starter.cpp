@@ -23,6 +23,8 @@ constexpr Duration kPatience = 5s;
 constexpr Duration kRestartMargin = 2s;
 /// An owner's clock may gain on the calendar by one part in this many.
 constexpr std::int64_t kLeastTicksPerGain = 32;
+/// No description allows a shorter one.
+constexpr Duration kShortestPeriod = 1ms;
 
 Ledger ledger_of(const Restored& restored) {
   Ledger ledger;
@@ -30,12 +32,17 @@ Ledger ledger_of(const Restored& restored) {
   return ledger;
 }
 
+/// The most cycles by which a run of that length, and the resume that ends it, move the count on.
+Cycle cycles_in(Duration length, Duration period) {
+  length = std::max(length, Duration());
+  return (length + length / kLeastTicksPerGain + kRestartMargin) / period + 1;
+}
+
 /// The highest cycle that the run of a stored state can have reached. The state's age cannot tell,
 /// since a copy that thaws stores an old scan as new, while another copy has gone far beyond it.
 Cycle reach_of_run(const Ledger& saved, Duration calendar, Duration period) {
   if (saved.run_began == Duration()) return 0;
-  const Duration length = std::max(calendar - saved.run_began, Duration());
-  return saved.run_from + (length + length / kLeastTicksPerGain + kRestartMargin) / period + 1;
+  return saved.run_from + cycles_in(calendar - saved.run_began, period);
 }
 
 }  // namespace
@@ -274,15 +281,28 @@ void Starter::conclude(Instant now) {
   pause(now + std::max(backoff(now), lost() ? kLostPause : 0ms), Outcome::busy);
 }
 
+bool Starter::follows_a_lost_run() const {
+  return lost_ && census_.latest_start(census_.reported()) != Epoch::none;
+}
+
+/// With no state left, the birth still dates the first run, and the epoch counts the resumes since.
+/// Its period may have been any.
+Cycle Starter::reach_since_birth(Duration calendar) const {
+  const std::uint64_t resumes = wire::number(start_) / kResumeEpochs;
+  return context_.spec.first_cycle + cycles_in(calendar - Duration(birth_), kShortestPeriod) +
+         resumes * (cycles_in({}, kShortestPeriod) + 1);
+}
+
 wire::Birth Starter::choose_birth() const {
   const wire::Report& own = census_[context_.spec.seat];
   if (own.stored) return own.disk.birth;
   const wire::Birth latest = census_.latest_birth();
-  // It tries a first run again, or must be able to supersede a copy on a silent host.
-  const bool goes_on =
-      lost_ ? missed_ != 0 && census_.latest_start(census_.reported()) != Epoch::none : latest != 0;
+  // It must be able to supersede a copy on a silent host. A new birth keeps the old one's date.
+  if (follows_a_lost_run()) return missed_ != 0 ? latest : latest + 1;
+  // It tries a first run again.
+  if (!lost_ && latest != 0) return latest;
   const Duration calendar = std::max(context_.services.platform.calendar(), Duration());
-  return goes_on ? latest : std::max<wire::Birth>(latest + 1, calendar.count());
+  return std::max<wire::Birth>(latest + 1, calendar.count());
 }
 
 void Starter::begin_recording(Instant now) {
@@ -367,6 +387,7 @@ std::optional<Launch> Starter::launch() {
               .writes = saved.writes,
               .revision = saved.revision};
   } else {
+    if (follows_a_lost_run()) reach = reach_since_birth(calendar);
     restored.state.resize(kLedgerBytes);
     restored.state.insert(restored.state.end(), edition.initial_image->begin(),
                           edition.initial_image->end());

@@ -56,6 +56,10 @@ class Starter {
   [[nodiscard]] bool needs_every_seat() const;
   [[nodiscard]] bool is_enough(std::uint64_t recorded, std::uint64_t agreed) const;
   [[nodiscard]] Duration backoff(Instant now) const;
+  /// It resumes, and some seat knows of an earlier start.
+  [[nodiscard]] bool follows_a_lost_run() const;
+  /// The highest cycle that any run of its birth can have reached.
+  [[nodiscard]] Cycle reach_since_birth(Duration calendar) const;
   [[nodiscard]] wire::Birth choose_birth() const;
   /// Whether this very request has restarted the controller before.
   [[nodiscard]] bool is_repeat() const;

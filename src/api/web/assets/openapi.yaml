@@ -528,7 +528,7 @@ components:
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
         edition: {type: integer, description: "From the owner: the id of the program that runs"}
-        writes_unsaved: {type: boolean, description: "From the owner: its disk may lack a confirmed write"}
+        writes_unsaved: {type: boolean, description: "From the owner: its disk may lack a confirmed write, or with three hosts or more no standby has saved one"}
         forces: *count
         scan_ns: *total
         late_gaps: *total
