@@ -46,6 +46,7 @@ void Segment::copy_from(const Segment& other) {
   seed_ = other.seed_;
   clock_ = other.clock_;
   powered_ = other.powered_;
+  voting_ = other.voting_;
   on_probation_ = other.on_probation_;
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
@@ -222,13 +223,13 @@ Instant Segment::check_watchdogs(const Wiring& wiring, Instant drained, Terminal
 
 wire::Vote Segment::judge(const Wiring& wiring, const wire::Claim& claim, ByteSpan entries) {
   wire::Writer writer(entries);
-  for (const std::size_t i : Bits(powered_)) {
+  for (const std::size_t i : Bits(voting_)) {
     Arbiter& arbiter = couplers_[i].arbiter;
     const wire::Verdict verdict = arbiter.judge(claim);
     writer(wire::Ballot{couplers_[i].life, verdict, arbiter.promised(), arbiter.committed(),
                         arbiter.applied()});
   }
-  return {wiring.post, claim.ticket, powered_, writer.written()};
+  return {wiring.post, claim.ticket, voting_, writer.written()};
 }
 
 wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant now,
@@ -290,7 +291,9 @@ void Segment::power_off(const Wiring& wiring, std::size_t coupler, Instant now,
                         Terminals& terminals) {
   if (is_powered(coupler) && applied_cycle(coupler) != 0 && wiring.couplers[coupler].stay_safe)
     lock(coupler);
+  const wire::CouplerMask voting = voting_;
   withdraw(wiring, coupler, now, terminals);
+  voting_ = voting;
 }
 
 void Segment::withdraw(const Wiring& wiring, std::size_t coupler, Instant now,
@@ -301,6 +304,7 @@ void Segment::withdraw(const Wiring& wiring, std::size_t coupler, Instant now,
     terminals.go_safe(coupler, SafeCause::power_off, now);
   }
   powered_ &= ~bit(coupler);
+  voting_ &= ~bit(coupler);
 }
 
 void Segment::power_on(std::size_t coupler) {
@@ -308,6 +312,7 @@ void Segment::power_on(std::size_t coupler) {
   use(coupler) = {.life = new_life(), .locked = couplers_[coupler].locked};
   latches_[coupler] = {};
   powered_ |= bit(coupler);
+  voting_ |= bit(coupler);
 }
 
 }  // namespace vplc::coupler

@@ -80,9 +80,11 @@ class Segment {
   void drop_stale_edges(const Wiring& wiring, std::size_t coupler, Instant now);
 
   /// One that is set to stay safe is locked if a controller had it, since it would otherwise start
-  /// whenever it came back.
+  /// whenever it came back. The segment goes on voting for it, so that a host's death just then
+  /// leaves a majority.
   void power_off(const Wiring& wiring, std::size_t coupler, Instant now, Terminals& terminals);
-  /// The same for one that is taken away on purpose. It is locked only if it was being driven.
+  /// The same for one that is taken away on purpose. It is locked only if it was being driven,
+  /// and votes no more.
   void withdraw(const Wiring& wiring, std::size_t coupler, Instant now, Terminals& terminals);
   /// The coupler remembers only that it is locked, and is safe until an owner names its new life.
   void power_on(std::size_t coupler);
@@ -167,6 +169,8 @@ class Segment {
   std::uint64_t seed_;
   wire::Life clock_;
   wire::CouplerMask powered_ = 0;
+  /// Those, and the ones that have lost power. Such a one is a voter that no frame reaches.
+  wire::CouplerMask voting_ = 0;
   /// Those with a permit that have yet to be on while the program is stopped.
   wire::CouplerMask on_probation_ = 0;
   Instant last_sample_;

@@ -157,6 +157,9 @@ Roster Owner::next_roster(CouplerSet couplers, Instant now) {
   if (witness_is_member) recruiter_.narrow_to(group_.seat_at(0), now);
   roster_waits_ = !group_.may_change_roster() && proposed != present;
   if (!roster_waits_) return proposed;
+  if (group_.laggard_silent_since() != kNever && !present.is_majority(voters_heard())) {
+    roll_call_.ask();
+  }
   // With no couplers, nothing is released while a witness waits.
   const CouplerSet needed = couplers != 0 ? kCouplerVoters : ~kCouplerVoters;
   if ((proposed.members() & needed & ~present.shared_with(proposed)) != 0 && group_.size() > 0) {
@@ -481,6 +484,7 @@ Turn Owner::on_answer(const wire::Answer& answer) {
 Turn Owner::on_vote(const wire::Vote& vote, Instant arrived) {
   const bool was_sealed = group_.sealed();
   group_.on_vote(vote);
+  roll_call_.on_vote(vote);
   if (group_.sealed() != was_sealed) recruiter_.reconsider(arrived);
   return proceed(arrived);
 }
@@ -525,6 +529,10 @@ bool Owner::may_offer(Instant now) const {
   return succession_.may_offer(now) && frames_ == Frames::sent;
 }
 
+CouplerSet Owner::voters_heard() const {
+  return copy_.samples.voters_heard_at(copy_.held.cycle, copy_.roster());
+}
+
 /// A silent member is voted out between the answers to one scan and the start of the next.
 Instant Owner::regroup_at() const {
   const Timing& timing = copy_.context.timing;
@@ -532,9 +540,8 @@ Instant Owner::regroup_at() const {
   if (since == kNever || frames_ != Frames::sent || !copy_.releaser.answered()) return kNever;
   const Instant at = since + copy_.context.services.lag.overload() +
                      (roster_waits_ ? timing.suspicion + timing.grace : timing.absence);
-  const RosterView roster = copy_.roster();
   // A claim that cannot win would stop the couplers that are left.
-  const bool can_win = roster.is_majority(copy_.samples.voters_heard_at(copy_.held.cycle, roster));
+  const bool can_win = copy_.roster().is_majority(voters_heard() | roll_call_.voters());
   return at < copy_.due && can_win ? at : kNever;
 }
 

@@ -5,6 +5,7 @@
 //  - Clients see only secure scans.
 #pragma once
 
+#include "replica/roles/roll_call.hpp"
 #include "replica/roles/succession.hpp"
 #include "replica/status.hpp"
 
@@ -60,6 +61,7 @@ class Owner {
   void review(Instant now, bool urgent);
   [[nodiscard]] bool may_offer(Instant now) const;
   [[nodiscard]] bool has_unsaved_writes() const;
+  [[nodiscard]] CouplerSet voters_heard() const;
   [[nodiscard]] Instant regroup_at() const;
   Turn claim();
 
@@ -109,6 +111,7 @@ class Owner {
   std::size_t change_bytes_ = 0;
   /// The newest cycle that a voter has applied.
   Cycle applied_ = 0;
+  RollCall roll_call_{copy_};
 };
 
 }  // namespace vplc::replica
