@@ -1,8 +1,19 @@
 # A controller says `lost`, and then goes on by itself
 
 - **Found by** the simulator (`revenant` 72011770), and a model tester: `history/kb17_kb10_staggered_cut_stops_controller`. KB10.
-- **Cause.** A claimant that has got nowhere for 500 ms reports `lost`, and keeps asking. When the couplers answer, it wins. A host that is cut off also logs as `degraded` what others have taken over.
-- **Fix.** A claimant that has heard no coupler for as long says that it is `stranded`. People then see `unknown`, with a note that it may go on by itself. `vplc resume` still works, since the couplers may never return.
-- **Open.** A claimant that some couplers answer, but too few, or that waits for a witness or a frozen rival, still says `lost`. So does the host's own metric. The log of a host that is cut off is unchanged.
-- **To try next.** Work out from the votes whether the silent voters could still make it win. To stop it from asking would make every cut of 500 ms need an operator.
-- **Test.** `Reach.AClaimantWithoutItSaysThatItMayYetGoOn`, `StatusTest.AControllerIsNotLostWhileACopyMayGoOnOnceItHearsTheCouplers`, and for the rest `KnownBugStatus.ALostControllerDoesNotGoOnByItself`.
+- **Cause.** A claimant that has got nowhere for 500 ms reports `lost`, and keeps asking. When the voters or a rival answer, it wins. A lone owner that is cut off also recorded as `degraded` what its heir had taken over.
+- **Fix.** The claimant works out who could still let it go on, by the rule that decides its claim. If silent couplers could, it is `stranded`. It also names the witnesses and the copies that could,
+  and the status counts those whose hosts are up. People then see `unknown`, with a note. `vplc resume` still works, since the couplers may never return.
+  - A host's log says `role=unknown` unless every seat has told it that nothing runs. No metric says `lost`.
+  - An owner that hears neither a member nor a voter, and has an heir, records no `degraded`.
+- **Test.** The suite `StuckClaim`, `StatusTest.NorIsItWhileTheHostsThatACopyWaitsForAreUp` and `HistoryTest.APrimaryThatIsCutOffDoesNotCallTheControllerDegraded`.
+- **Cost.** A controller whose claim waits for a segment that is off shows `unknown` until that segment is on again, and only then `lost`.
+- **What failed.** A first fix asked only whether any coupler answered. To stop a claimant from asking would make every cut of 500 ms need an operator.
+
+## Open: a host that is down
+
+A controller that is `lost` starts when a host comes back that had stopped it cleanly. `KnownBugStatus.ALostControllerIsNotStartedByAHostThatWasDown` shows it, and `vplc status` names such hosts.
+
+**No fix** by what the other hosts know. Hosts b and c die, and a runs on alone. In one history a then stops cleanly, and in the other it loses power. Then b and c boot.
+Their disks and the couplers can be the same in both, since the last frame may be lost and couplers reboot. When a boots, the first must start, as a clean stop needs no operator, and the second must not.
+To call both `unknown` would leave `lost` only for a controller all of whose hosts are up, and hide the usual case, in which one has died.

@@ -638,7 +638,8 @@ class SeatCall {
   [[nodiscard]] client::Reply elsewhere() const {
     if (seat_.role == Role::lost || seat_.role == Role::vacant) {
       return {.message = controller_.name +
-                         " is lost: no host that answers has a running copy. See `vplc resume`",
+                         " is lost or cut off: no host that answers has a running copy. See `vplc "
+                         "status` before `vplc resume`",
               .settled = true};
     }
     client::Reply reply{.message = controller_.name + " has no primary that answers"};

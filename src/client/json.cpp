@@ -107,6 +107,8 @@ void to_json(Json& json, const SeatReport& seat) {
     json["second_standby"] = seat.status.second_standby;
   if (seat.status.members != 0) json["members"] = seat.status.members;
   if (seat.status.stranded) json["stranded"] = true;
+  if (seat.status.awaited_witnesses != 0) json["awaited_witnesses"] = seat.status.awaited_witnesses;
+  if (seat.status.awaited_copies != 0) json["awaited_copies"] = seat.status.awaited_copies;
   if (seat.status.cut_off != 0) json["cut_off"] = seat.status.cut_off;
   if (seat.status.witnesses != 0) json["witnesses"] = seat.status.witnesses;
   if (seat.status.writes_unsaved) json["writes_unsaved"] = true;
@@ -118,6 +120,8 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "second_standby", seat.status.second_standby);
   take_if_present(json, "members", seat.status.members);
   take_if_present(json, "stranded", seat.status.stranded);
+  take_if_present(json, "awaited_witnesses", seat.status.awaited_witnesses);
+  take_if_present(json, "awaited_copies", seat.status.awaited_copies);
   take_if_present(json, "cut_off", seat.status.cut_off);
   take_if_present(json, "witnesses", seat.status.witnesses);
   take_if_present(json, "writes_unsaved", seat.status.writes_unsaved);

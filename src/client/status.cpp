@@ -92,6 +92,24 @@ bool has_moved(const plant::Controller& controller, const std::vector<Witness>& 
   });
 }
 
+/// A stuck copy cannot tell a host that is gone from one that it cannot reach. Their own answers
+/// can.
+bool may_go_on(const plant::Controller& controller, const replica::SeatStatus& stuck,
+               const std::vector<Witness>& witnesses, const PlantStatus& plant) {
+  std::uint64_t up = 0;
+  std::uint64_t copies = 0;
+  for (const wire::SeatIndex seat : Bits(stuck.awaited_witnesses | stuck.awaited_copies)) {
+    const std::optional<std::uint32_t> host = controller.host_at(seat);
+    if (!host) continue;
+    if (plant.hosts[*host]) up |= bit(seat);
+    const auto said = std::ranges::find(witnesses, *host, &Witness::host);
+    if (said != witnesses.end() && said->seat->status.epoch != wire::Epoch::none)
+      copies |= bit(seat);
+  }
+  return stuck.stranded || (stuck.awaited_witnesses & up) != 0 ||
+         (stuck.awaited_copies != 0 && (stuck.awaited_copies & ~copies) == 0);
+}
+
 ControllerStatus judge(const plant::Controller& controller, const std::vector<Witness>& witnesses,
                        const PlantStatus& plant) {
   const auto newest = [&](Role role) {
@@ -117,7 +135,8 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
   for (const Witness& each : witnesses) {
     status.epoch = std::max(status.epoch, each.seat->status.epoch);
     status.cycle = std::max(status.cycle, each.seat->status.cycle);
-    if (each.seat->status.stranded) status.stranded.push_back(each.host);
+    if (may_go_on(controller, each.seat->status, witnesses, plant))
+      status.stranded.push_back(each.host);
   }
   if (newest(Role::claimant) != nullptr || newest(Role::standby) != nullptr ||
       has_moved(controller, witnesses, plant)) {

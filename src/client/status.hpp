@@ -127,7 +127,8 @@ struct ControllerStatus {
   std::vector<std::string> locked_couplers;
   /// For `unknown`, the hosts that could not be asked.
   std::vector<std::uint32_t> unasked;
-  /// With no primary, the hosts whose copies may go on by themselves once they hear the couplers.
+  /// With no primary, the hosts whose copies may go on by themselves once they reach the couplers
+  /// and the other hosts.
   std::vector<std::uint32_t> stranded;
   replica::Halts halts;
   /// It has a standby but no couplers, and no third host answers to let that take over.

@@ -168,6 +168,10 @@ void SeatWatch::update(History& history, const Look& look) {
   if (const auto time = runs ? states_.locked.update(locked, look, 3 * settling) : std::nullopt) {
     record_couplers(history, look, "couplers_locked", "couplers_unlocked", locked, *time);
   }
+  if (seat.may_be_deposed) {
+    states_.degraded = {};
+    return;
+  }
   const bool alone = runs ? seat.state == RunState::degraded : seat.standby == wire::kNoSeat;
   const bool degraded = alone && plant::usual_standbys(look.controller) > 0;
   if (const std::optional<Time> time = states_.degraded.update(degraded, look, settling)) {

@@ -20,8 +20,15 @@ bool at_rest(const SeatStatus& seat) {
   return seat.role == Role::vacant || seat.role == Role::starting;
 }
 
+/// A host that cannot rule out that the controller runs, or will, must not call it lost.
+std::string_view role_of(const SeatStatus& seat) {
+  const bool is_unsure = seat.role == Role::lost && (seat.stranded || seat.misses_seats);
+  return is_unsure ? "unknown" : kRoles[static_cast<std::size_t>(seat.role)];
+}
+
 auto standing(const SeatStatus& seat) {
-  return std::tie(seat.role, seat.epoch, seat.owner, seat.state, seat.standby, seat.second_standby);
+  return std::tuple(role_of(seat), seat.epoch, seat.owner, seat.state, seat.standby,
+                    seat.second_standby);
 }
 
 }  // namespace
@@ -101,8 +108,7 @@ void EventLog::update_seat(const SeatStatus& before, const SeatStatus& seat) con
   }
   if (standing(seat) != standing(before) && !(at_rest(seat) && at_rest(before))) {
     std::string pairs = fmt::format("controller={:?} role={} epoch={} cycle={}", controller.name,
-                                    kRoles[static_cast<std::size_t>(seat.role)],
-                                    wire::number(seat.epoch), seat.cycle);
+                                    role_of(seat), wire::number(seat.epoch), seat.cycle);
     const bool owns = seat.role == Role::owner;
     if (owns) pairs += fmt::format(" state={}", kStates[static_cast<std::size_t>(seat.state)]);
     const wire::SeatIndex partner = owns ? seat.standby : seat.owner;

@@ -495,7 +495,10 @@ SeatStatus Seat::status() const {
   } else if (!live()) {
     const auto* claimant = std::get_if<Claimant>(&role_);
     const bool stuck = starter_.lost() || claimant != nullptr;
-    status.stranded = claimant != nullptr && claimant->is_stranded();
+    const auto* follower = std::get_if<Follower>(&role_);
+    status.stranded = follower != nullptr && follower->will_claim();
+    if (claimant != nullptr) claimant->describe_hopes(status);
+    status.misses_seats = claimant != nullptr || (stuck && starter_.misses_seats());
     status.role = stuck ? Role::lost : starter_.starting() ? Role::starting : Role::vacant;
     status.awaited = starter_.awaited();
   } else if (const auto* follower = std::get_if<Follower>(&role_)) {

@@ -61,12 +61,20 @@ struct SeatStatus {
   Cycle restored = 0;
   /// Silent seats that a start has been waiting for.
   std::uint8_t awaited = 0;
-  /// For Role::lost: its copy hears no coupler, and may go on by itself when it does.
+  /// For Role::lost: its copy may go on by itself, once couplers answer that are silent now.
   bool stranded = false;
+  /// So it may once it hears the witness at any of these seats, or the copies at all of those. It
+  /// cannot tell whether they are out of reach or gone.
+  std::uint8_t awaited_witnesses = 0;
+  std::uint8_t awaited_copies = 0;
+  /// For Role::lost: it has not had every seat's word that nothing runs there.
+  bool misses_seats = false;
 
   // The rest is for the owner only.
   RunState state = RunState::starting;
   Halts halts;
+  /// It hears neither a member nor a voter, so its heir may have taken over.
+  bool may_be_deposed = false;
   /// The standbys that are in sync, best first.
   SeatIndex standby = wire::kNoSeat;
   SeatIndex second_standby = wire::kNoSeat;

@@ -144,6 +144,30 @@ TEST_F(StatusTest, AControllerIsNotLostWhileACopyMayGoOnOnceItHearsTheCouplers) 
   EXPECT_THAT(to_json(plant_, status), HasSubstr(R"("state":"unknown","stranded":["b"])"));
 }
 
+TEST_F(StatusTest, NorIsItWhileTheHostsThatACopyWaitsForAreUp) {
+  const auto state_with = [&](const std::vector<SeatStatus>& seats) {
+    client::PlantStatus status = seen_as(seats);
+    for (std::uint32_t host = seats.size(); host < kHosts; ++host) status.not_running.insert(host);
+    mark_unknown(plant_, status);
+    return status.controllers[kMixer].state;
+  };
+  const auto seat_on = [&](std::uint32_t host) -> std::uint8_t {
+    const auto& seats = plant_.controllers[kMixer].seats;
+    return bit(std::ranges::find(seats, host) - seats.begin());
+  };
+  const SeatStatus empty{.role = Role::lost};
+  const SeatStatus copy{.role = Role::lost, .epoch = wire::Epoch{8}};
+  SeatStatus stuck = copy;
+  stuck.awaited_witnesses = seat_on(2);
+  EXPECT_EQ(state_with({stuck, empty, empty}), client::State::unknown);
+  EXPECT_EQ(state_with({stuck, empty}), client::State::lost);
+  stuck = copy;
+  stuck.awaited_copies = seat_on(1) | seat_on(2);
+  EXPECT_EQ(state_with({stuck, copy, copy}), client::State::unknown);
+  EXPECT_EQ(state_with({stuck, copy, empty}), client::State::lost);
+  EXPECT_EQ(state_with({stuck, copy}), client::State::lost);
+}
+
 TEST_F(StatusTest, AHostKeyThatMostHostsDoNotShareIsAnAlarm) {
   const auto alarms_with = [&](const std::vector<std::string>& keys) {
     std::vector<std::optional<client::HostReport>> reports(kHosts);

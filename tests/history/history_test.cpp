@@ -168,6 +168,14 @@ TEST_F(HistoryTest, TellsOfCouplersAndStandbysOnlyWhatLasts) {
                   "couplers_unlocked: couplers io1, io2 took outputs again"));
 }
 
+TEST_F(HistoryTest, APrimaryThatIsCutOffDoesNotCallTheControllerDegraded) {
+  look(a_, on_a_);
+  seat_.state = RunState::degraded;
+  seat_.may_be_deposed = true;
+  look(a_, on_a_, 2s);
+  EXPECT_THAT(told(events()), ElementsAre());
+}
+
 TEST_F(HistoryTest, ASilentLinkIsToldByItsSender) {
   look(a_, on_a_);
   silent_links_ = {"capper"};

@@ -21,16 +21,16 @@ bool runs_on(Scenario& plant) {
 }
 
 // kb10-lost-goes-on-by-itself.md
-TEST(KnownBugStatus, ALostControllerDoesNotGoOnByItself) {
-  Scenario plant({.hosts = 2, .clients = 0});
+TEST(KnownBugStatus, ALostControllerIsNotStartedByAHostThatWasDown) {
+  Scenario plant({.clients = 0});
   plant.world.excuse_deadlines();
-  // One coupler of three still answers.
-  for (const std::size_t segment : {1, 2}) plant.machine().set_lag(segment, 3s, 3s);
-  plant.host(0).crash();
+  for (const std::uint32_t host : {1, 2}) plant.host(host).crash();
   plant.world.run_for(2s);
-  const replica::SeatStatus status = plant.host(1).status(0);
-  const bool said_lost = status.role == replica::Role::lost && !status.stranded;
-  plant.world.run_for(5s);
+  ASSERT_TRUE(plant.world.stop_cleanly());
+  for (const std::uint32_t host : {1, 2}) plant.host(host).start();
+  plant.world.run_for(10s);
+  const bool said_lost = plant.host(1).status(0).role == replica::Role::lost;
+  plant.host(0).start();
   const bool went_on = runs_on(plant);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(said_lost && went_on), "said_lost && went_on");
 }
@@ -70,7 +70,7 @@ TEST(KnownBugTakeover, AHostOfTwoThatIsCutOffInTwoStepsStopsNothing) {
 }
 
 // kb18-couplers-off-then-death.md
-TEST(KnownBugTakeover, ADeathJustAfterMostCouplersWentOffLosesNothing) {
+TEST(KnownBugTakeover, ADeathJustAfterMostSegmentsWentOffLosesNothing) {
   Scenario plant({.standbys = 2, .clients = 0});
   plant.world.excuse_deadlines();
   for (const std::size_t coupler : {1, 2}) plant.machine().set_power(coupler, false);

@@ -34,11 +34,6 @@ class Samples {
   /// Asks the witnesses to answer for this cycle, unless they have just been asked.
   void probe_witnesses(Cycle cycle, Instant now);
 
-  /// Some segment has answered since then.
-  [[nodiscard]] bool heard_since(Instant time) const {
-    return std::ranges::any_of(segments_, [&](const Sample& each) { return each.arrived >= time; });
-  }
-
   /// The segments that have said that they applied this cycle.
   [[nodiscard]] std::uint64_t posts_at(Cycle cycle) const;
 

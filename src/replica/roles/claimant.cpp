@@ -117,14 +117,14 @@ Turn Claimant::on_vote(const wire::Vote& vote, Instant arrived) {
   const bool is_first = !has_bit(voted_posts_, vote.post);
   if (is_first) copy_.courtesy.on_vote(copy_.context.now());
   voted_posts_ |= bit(vote.post);
+  // A coupler that its segment has no ballot for comes back only with a new life.
+  for (Tally& tally : tallies_) tally.out |= copy_.context.voters_at(vote.post);
   for_each_ballot(copy_.context, vote, [&](std::size_t voter, const wire::Ballot& ballot) {
     count(voter, ballot, arrived);
   });
   if (outbid_at_ != kNever && (is_first || rebid_at_ == kNever)) stand_back();
   if (step_ == Step::promise) return judge_promises();
-  const bool committed = in_both(
-      [](RosterView voters, const Tally& tally) { return voters.is_majority(tally.granted); });
-  if (!committed) return Turn::stay;
+  if (!would_pass(0, true)) return Turn::stay;
   // With the sibling's word no output need be degraded, which is worth a short wait.
   win_at_ = began_ + copy_.context.timing.siblings_word;
   if (copy_.siblings_cycle == 0) win_at_ = std::min(win_at_, copy_.takeover_due());
@@ -159,6 +159,7 @@ void Claimant::count(std::size_t voter, const wire::Ballot& ballot, Instant arri
   for (std::size_t which = 0; which < tallies_.size(); ++which) {
     if (!roster(which).has(voter, ballot.life)) continue;
     if (ballot.verdict == Verdict::granted) tallies_[which].granted |= only(voter);
+    if (ballot.verdict != Verdict::turned_away) tallies_[which].out &= ~only(voter);
     if (ballot.committed > copy_.base) {
       tallies_[which].ahead |= only(voter);
       if (wire::seat_of(ballot.committed) == sibling_.seat)
@@ -181,24 +182,49 @@ void Claimant::stand_back() {
                         copy_.courtesy.wait(context.now(), context.services.paths)});
 }
 
-Turn Claimant::judge_promises() {
-  const bool current = in_both([](RosterView voters, const Tally& tally) {
-    return voters.is_majority(tally.granted & ~tally.ahead);
+bool Claimant::would_pass(const CouplerSet& hoped, bool has_proof) const {
+  const auto granting = [&](const Tally& tally) { return tally.granted | (hoped & ~tally.out); };
+  const bool commits = step_ == Step::commit;
+  const bool current = in_both([&](RosterView voters, const Tally& tally) {
+    return voters.is_majority(commits ? granting(tally) : granting(tally) & ~tally.ahead);
   });
+  if (commits) return current;
   const bool unanimous = in_both(
-      [](RosterView voters, const Tally& tally) { return voters.is_everyone(tally.granted); });
+      [&](RosterView voters, const Tally& tally) { return voters.is_everyone(granting(tally)); });
   const bool holds_applied = !newest_applied_ || copy_.lineage.holds(newest_applied_);
-  const bool has_proof = !copy_.has_sibling() || pledged_;
-  if ((current && has_proof) || (unanimous && holds_applied)) {
+  return (current && has_proof) || (unanimous && holds_applied);
+}
+
+void Claimant::describe_hopes(SeatStatus& status) const {
+  const CouplerSet voters = roster(0).members() | roster(1).members();
+  status.stranded = would_pass(kCouplerVoters, has_proof());
+  if (would_pass(voters, has_proof())) {
+    for (std::size_t which = 0; which < tallies_.size(); ++which) {
+      const Tally& tally = tallies_[which];
+      status.awaited_witnesses |=
+          witnesses_among(roster(which).members() & ~tally.granted & ~tally.out);
+    }
+  }
+  if (!copy_.has_sibling()) {
+    status.awaited_copies = copy_.rivals.seats();
+  } else if (!pledged_ && would_pass(voters, true)) {
+    status.awaited_copies = bit(copy_.place.sibling);
+  }
+}
+
+Turn Claimant::judge_promises() {
+  if (would_pass(0, has_proof())) {
     start_round(Step::commit);
     // The commit is on its way meanwhile. A damaged copy goes no further.
     copy_.context.services.outbox.flush();
     return copy_.audit(true) ? Turn::stay : Turn::give_up;
   }
   // A scan was released without it, so its sibling will not pledge.
-  if (!has_proof && newest_applied_.cycle > copy_.held.cycle) return Turn::give_up;
+  if (!has_proof() && newest_applied_.cycle > copy_.held.cycle) return Turn::give_up;
   const bool may_be_current = in_both(
       [](RosterView voters, const Tally& tally) { return voters.is_majority(~tally.ahead); });
+  const bool unanimous = in_both(
+      [](RosterView voters, const Tally& tally) { return voters.is_everyone(tally.granted); });
   return !may_be_current && (turned_away_ || unanimous) ? Turn::give_up : Turn::stay;
 }
 

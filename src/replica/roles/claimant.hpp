@@ -29,11 +29,8 @@ class Claimant {
   [[nodiscard]] Instant deadline() const { return std::min({retry_at_, rebid_at_, win_at_}); }
   /// When it began, or last won the promises.
   [[nodiscard]] Instant progressed_at() const { return progressed_at_; }
-  /// Its couplers have long been silent. It may yet win, when they answer.
-  [[nodiscard]] bool is_stranded() const {
-    return (copy_.roster().members() & kCouplerVoters) != 0 &&
-           !copy_.samples.heard_since(copy_.context.now() - copy_.context.timing.abandonment);
-  }
+  /// For one that has long got nowhere: whose answers could still let it go on.
+  void describe_hopes(SeatStatus& status) const;
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// The record is the one that it claimed for want of, and it can still take it into its claim.
   [[nodiscard]] bool can_adopt(const wire::Sync& sync) const {
@@ -53,6 +50,8 @@ class Claimant {
     CouplerSet ahead = 0;
     /// Those of them whose epoch is its sibling's.
     CouplerSet with_sibling = 0;
+    /// Those that have turned it away, or whose life in the roster has ended.
+    CouplerSet out = 0;
   };
 
   [[nodiscard]] RosterView roster(std::size_t which) const;
@@ -65,6 +64,10 @@ class Claimant {
   void count(std::size_t voter, const wire::Ballot& ballot, Instant arrived);
   /// It has been outbid, and works out when to bid again.
   void stand_back();
+  /// Whether this round would succeed if the `hoped` voters granted too, but for those that are
+  /// out.
+  [[nodiscard]] bool would_pass(const CouplerSet& hoped, bool has_proof) const;
+  [[nodiscard]] bool has_proof() const { return !copy_.has_sibling() || pledged_; }
   Turn judge_promises();
   Turn win();
 

@@ -30,6 +30,8 @@ class Follower {
   /// When it last heard from an owner.
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   [[nodiscard]] bool is_standby() const;
+  /// Unless it hears from an owner first.
+  [[nodiscard]] bool will_claim() const { return copy_.has_base() && detector_.waiting(); }
   /// Its owner may have paired it, even if it has not heard so.
   [[nodiscard]] bool caught_up() const { return adopted_; }
   void outline(Outline& lines) const;

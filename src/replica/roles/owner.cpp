@@ -606,6 +606,8 @@ void Owner::describe(SeatStatus& status) const {
   }
   const bool in_sync = status.standby != wire::kNoSeat;
   status.role = Role::owner;
+  status.may_be_deposed = group_.size() == 0 && !group_.sealed() && voters_heard() == 0 &&
+                          copy_.samples.voters_heard_at(copy_.held.cycle - 1, copy_.roster()) == 0;
   status.witnesses = witnesses_among(copy_.roster().members());
   status.fault = ledger.fault();
   status.forces = ledger.force_count;

@@ -44,6 +44,7 @@ class Starter {
   [[nodiscard]] bool starting() const { return active() && !seen_run_; }
   [[nodiscard]] bool recording() const { return phase_ >= Phase::recording; }
   [[nodiscard]] bool lost() const { return active() && says_lost_; }
+  [[nodiscard]] bool misses_seats() const { return missed_ != 0; }
   /// The silent seats that keep it from starting, once they have had time to boot.
   [[nodiscard]] std::uint8_t awaited() const;
 

@@ -450,7 +450,7 @@ components:
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
         unasked: {type: array, items: {type: string}, description: "If unknown, the hosts that may run it"}
-        stranded: {type: array, items: {type: string}, description: "The hosts that may go on with it by themselves once they reach its couplers"}
+        stranded: {type: array, items: {type: string}, description: "The hosts that may go on with it by themselves once they reach its couplers and hosts"}
         forces: *count
         field: {type: string, description: Overview only}
         model: {type: string, description: Overview only}
@@ -508,13 +508,16 @@ components:
       required: [controller, role, epoch, cycle, owner, state, standby]
       properties:
         controller: {type: integer, description: A hash of its name}
-        role: {enum: [starting, lost, learner, standby, claimant, owner]}
+        role: {enum: [starting, lost, learner, standby, claimant, owner], description: "One seat's view. Only the controller's `state` says whether it is lost"}
         epoch: *count
         cycle: *count
         owner: &seat {type: integer, description: "A place among the controller's hosts, or 255"}
         standby: *seat
         second_standby: *seat
         members: {type: integer, description: "From the owner: a bit for each standby's place, in sync or not"}
+        stranded: {type: boolean, description: "If lost: it may go on once silent couplers answer"}
+        awaited_witnesses: {type: integer, description: "If lost: a bit for each place whose vote may let it go on"}
+        awaited_copies: {type: integer, description: "If lost: the places whose copies together may let it go on"}
         witnesses: {type: integer, description: "From the owner: a bit for each place that votes instead of couplers"}
         state: {enum: [starting, protected, degraded, faulted, stopped]}
         fault: {type: string}

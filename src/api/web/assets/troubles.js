@@ -75,11 +75,11 @@ export const CONTROLLER_TROUBLES = [
   {
     tone: 'alarm',
     applies: (each) => each.state === 'unknown' && !each.unasked,
-    label: () => 'cut off from its couplers',
-    title: (all) => `${are(all.length, 'controller')} cut off from all couplers`,
-    detail: (each) => `no coupler answers ${each.stranded.join(', ')}`,
-    effect: 'The program does not run. It may go on by itself when the couplers answer, so keep clear of the machine.',
-    steps: [["Check the field and the hosts' paths to it. Then see whether it needs a resume:", () => 'status']],
+    label: () => 'cut off',
+    title: (all) => `${are(all.length, 'controller')} cut off from couplers or hosts`,
+    detail: (each) => `too few answer ${each.stranded.join(', ')}`,
+    effect: 'The program does not run. It may go on by itself when they answer, so keep clear of the machine.',
+    steps: [['Check the field and the network. Then see whether it needs a resume:', () => 'status']],
   },
   {
     tone: 'alarm',

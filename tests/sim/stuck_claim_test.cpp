@@ -1,0 +1,100 @@
+// What a seat that gets nowhere says of the controller's chances.
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using replica::Role;
+
+bool goes_on(Scenario& plant) {
+  return plant.world.run_until([&] { return plant.machine().driven(); }, 10s);
+}
+
+TEST(StuckClaim, ItIsStrandedWhileSilentCouplersCouldStillElectIt) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  // One coupler of three still answers.
+  for (const std::size_t segment : {1, 2}) plant.machine().set_lag(segment, 3s, 3s);
+  plant.host(0).crash();
+  plant.world.run_for(2s);
+  EXPECT_EQ(plant.host(1).status(0).role, Role::lost);
+  EXPECT_TRUE(plant.host(1).status(0).stranded);
+  EXPECT_TRUE(goes_on(plant));
+}
+
+TEST(StuckClaim, ItIsNotOnceMostOfThemHaveRebooted) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.machine().set_lag(0, 3s, 3s);
+  for (const bool on : {false, true}) {
+    for (const std::size_t coupler : {1, 2}) plant.machine().set_power(coupler, on);
+  }
+  plant.host(0).crash();
+  plant.world.run_for(2s);
+  EXPECT_EQ(plant.host(1).status(0).role, Role::lost);
+  EXPECT_FALSE(plant.host(1).status(0).stranded);
+  EXPECT_FALSE(goes_on(plant));
+}
+
+TEST(StuckClaim, ItNamesTheRivalThatCouldGiveUp) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.cut(plant.world.between_hosts(0, 1), 3s);
+  plant.machine().reboot();
+  plant.world.run_for(2s);
+  for (const std::uint32_t host : {0, 1}) {
+    EXPECT_FALSE(plant.host(host).status(0).stranded);
+    EXPECT_EQ(plant.host(host).status(0).awaited_copies, bit(1 - host));
+  }
+  EXPECT_TRUE(goes_on(plant));
+}
+
+TEST(StuckClaim, ItNamesTheSiblingWhosePledgeItLacks) {
+  Scenario plant({.standbys = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_complete(); }, 3s));
+  plant.world.cut(plant.world.between_hosts(1, 2), 3s);
+  for (const bool on : {false, true}) plant.machine().set_power(2, on);
+  plant.host(0).crash();
+  plant.world.run_for(2s);
+  EXPECT_FALSE(plant.host(1).status(0).stranded);
+  EXPECT_EQ(plant.host(1).status(0).awaited_copies, bit(2));
+  EXPECT_TRUE(goes_on(plant));
+}
+
+TEST(StuckClaim, ItNamesTheWitnessThatCouldElectIt) {
+  Scenario plant({.clients = 0});
+  plant.world.excuse_deadlines();
+  for (const std::size_t coupler : {0, 1, 2}) plant.machine().set_power(coupler, false);
+  plant.world.run_for(1s);
+  plant.world.cut(plant.world.between_hosts(1, 2), 3s);
+  plant.host(0).crash();
+  plant.world.run_for(2s);
+  EXPECT_EQ(plant.host(1).status(0).role, Role::lost);
+  EXPECT_EQ(plant.host(1).status(0).awaited_witnesses, bit(2));
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.world.owner(0).has_value(); }, 3s));
+}
+
+TEST(StuckClaim, ALoneOwnerThatIsCutOffKnowsThatItMayBeDeposed) {
+  Scenario plant({.hosts = 2, .period = 20ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).freeze(300ms);
+  plant.run_periods(5);
+  ASSERT_EQ(plant.host(0).status(0).state, RunState::degraded);
+  EXPECT_FALSE(plant.host(0).status(0).may_be_deposed);
+  plant.world.cut(plant.world.around(bit(0)), 1s);
+  plant.run_periods(4);
+  EXPECT_TRUE(plant.host(0).status(0).may_be_deposed);
+}
+
+TEST(StuckClaim, ASeatThatIsCutOffDoesNotVouchForTheOthers) {
+  Scenario plant({.clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.cut(plant.world.around(bit(1)), 3s);
+  plant.world.run_for(2s);
+  EXPECT_EQ(plant.host(1).status(0).role, Role::lost);
+  EXPECT_TRUE(plant.host(1).status(0).misses_seats);
+}
+
+}  // namespace
+}  // namespace vplc::sim
