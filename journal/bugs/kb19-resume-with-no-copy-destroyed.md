@@ -2,6 +2,19 @@
 
 - **Found by** the simulator: `reshape` 71002309. KB19.
 - **Cause.** A new controller's start is on a majority's disks before it has a standby, so after its host's death nobody can show that it released nothing. And a lone owner whose couplers all reboot before it has sealed cannot rule out an heir that has lost its copy.
-- **Open.** The second case now needs the reboot within 500 ms and three periods of the heir's silence ([N83](n83-field-restart-beside-dead-host.md)). The first was not attempted.
-- **To try next.** Have a first run store a mark before its first release. With no mark on the starter's disk, start again.
+- **Fixed in part.** A starter that dies before its first scan needs no resume if its log is sound and all seats have its start. From that scan on, [a standby takes over](n8-interrupted-start-needs-resume.md#a-death-before-the-first-voters).
+  The second case needs the reboot within 500 ms and three periods of the heir's silence ([N83](n83-field-restart-beside-dead-host.md)).
+- **Open.** Both leave the outputs safe, and a resume loses nothing.
 - **Test.** `KnownBugTakeover.ANewControllerOutlivesItsFirstHost`, `KnownBugTakeover.ALoneOwnerOutlivesARebootJustAfterItsStandbysDeath`.
+
+## No fix
+
+| What the seats see | It may start or go on | It must not |
+|---|---|---|
+| The others have recorded a start, and have held no scan. The starter's log lacks it, or is torn | The starter died before its own disk had the start | It was cut off and ran alone. Then the couplers rebooted, and its log was emptied or lost its end |
+| An owner's heir is silent and comes back with no copy, and every coupler has a new life | The heir had died | It was only mute, took over, and released a scan. Then the couplers rebooted, and it died before its next save |
+
+Having the starter store its start before it asks the others would only move the first window: a start on its disk alone, beside new disks, looks like one whose other records were lost.
+Sealing at once would close the second, but then no stalled standby could rescue a controller, which is far commoner.
+
+A starter that dies between its requests to two seats leaves one of them with no record. Whole memories could show that such a start had no majority. That rule was not built, for a window of microseconds.

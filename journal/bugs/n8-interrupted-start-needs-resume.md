@@ -7,6 +7,14 @@
 - **Test.** `InterruptedStart.*`. With the record taken out, `boot` fails in 124 of 600 histories.
 - **Cost.** A first scan with no standby waits for one sync. A power cut during a start still needs a resume, as any power cut does.
 - **What failed.** A second record, written just before the first scan, would only have moved the window. A resume that went on after its request had timed out failed three histories: it restored an old state when nobody was asking any more. It now ends with its request, which has 6 s.
-- **Open.** A host that dies between the pairing of a standby and the first scan that has voters, which is a period or two, still leaves the controller `lost`. With no voters no copy can win a claim.
-  `host_dies_during_plant_start` shows it in some runs, and `KnownBugFirstScan` always. Tried, and taken out again: probing the couplers at the launch, and letting a starter that is stuck before any scan abandon its start.
-  Three runs of 18 kills each still failed, because a silent member keeps the first scan from admitting voters. Next: put the voters into the state that the run starts from, before any standby is paired.
+
+## A death before the first voters
+
+- **How it showed.** A host died between the pairing of a standby and the first scan that had voters, and the controller was `lost`: `history/host_dies_during_plant_start`, in some runs.
+- **Cause.** With no voters no copy can win a claim. The first scan had none, and a silent member kept the second from admitting any.
+- **Fix.** The starter asks the couplers at its launch, and its first roster waits for no member. So a standby that holds a scan can take over.
+  Until there is a roster, no rival has one either, and none can win. So a starter whose standby falls silent goes on in a new epoch, with no claim.
+- **Test.** `FirstScan.*`, which kills each host after each datagram of a start.
+- **Cost.** One probe for each segment at a start. The program runs a period sooner.
+- **What failed.** Asking the couplers early, with a stuck starter abandoning its start: a silent member still kept the voters out.
+- A starter that dies before its first scan, with a torn log or before every seat has its start, still needs a resume. See [KB19](kb19-resume-with-no-copy-destroyed.md).

@@ -1,5 +1,5 @@
 // Starts that are slow or interrupted, and what a start keeps.
-#include <gtest/gtest-spi.h>
+#include <set>
 
 #include "sim/outage.hpp"
 
@@ -76,8 +76,7 @@ TEST(InterruptedStart, TheDeathOfItsHostBeforeItHasAStandbyNeedsNoResume) {
   }
 }
 
-// journal/bugs/n8-interrupted-start-needs-resume.md
-TEST(KnownBugFirstScan, AStandbyDiesBeforeTheRunHasVoters) {
+TEST(FirstScan, AStandbyDiesBeforeTheRunHasVoters) {
   Scenario plant({.hosts = 3, .period = 100ms, .clients = 0});
   stop_plant(plant);
   plant.world.start_hosts();
@@ -88,7 +87,59 @@ TEST(KnownBugFirstScan, AStandbyDiesBeforeTheRunHasVoters) {
   plant.host(1).crash();
   plant.world.run_for(2s);
   plant.host(1).start();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.becomes_healthy()), "becomes_healthy");
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+/// Whether all logs are sound, and have the same start.
+bool has_start_on_record(World& world) {
+  std::set<wire::Epoch> starts;
+  for (const std::uint32_t host : {0, 1, 2}) {
+    store::MemoryDisk disk;
+    disk.file = world.host(host).disk().contents();
+    const store::Log log(disk);
+    const store::Entry* entry = log.find(world.setup().plant.controllers[0].id);
+    if (entry == nullptr || log.condition() != store::Condition::intact) return false;
+    starts.insert(entry->on_disk.start.started);
+  }
+  return starts.size() == 1;
+}
+
+/// Whether the plant runs once that host is back, which died after sending so many datagrams.
+bool outlives_a_death(const Shape& shape, bool is_new, std::uint32_t host,
+                      std::uint64_t datagrams) {
+  World world(small_plant(shape, datagrams));
+  world.excuse_deadlines();
+  world.start_hosts();
+  if (!is_new) {
+    EXPECT_TRUE(world.run_until([&] { return world.all_healthy(); }, 3s));
+    EXPECT_TRUE(world.stop_cleanly());
+    world.start_hosts();
+  }
+  world.host(host).crash_after(datagrams);
+  world.run_for(2s);
+  // journal/bugs/kb19-resume-with-no-copy-destroyed.md
+  if (host == 0 && !world.owner(0) && !has_start_on_record(world)) return true;
+  world.host(host).mend();
+  world.host(host).start();
+  const bool runs = world.run_until([&] { return world.healthy(0); }, 8s);
+  EXPECT_THAT(world.auditor().failures(), testing::IsEmpty());
+  return runs;
+}
+
+TEST(FirstScan, AnyHostMayDieAfterAnyDatagramOfAStart) {
+  for (const std::uint32_t standbys : {1, 2}) {
+    const Shape shape{.standbys = standbys, .couplers = 1, .period = 50ms, .clients = 0};
+    for (const bool is_new : {false, true}) {
+      for (std::uint32_t host = 0; host < shape.hosts; ++host) {
+        std::vector<std::uint64_t> fatal;
+        for (std::uint64_t datagrams = 1; datagrams < 60; ++datagrams) {
+          if (!outlives_a_death(shape, is_new, host, datagrams)) fatal.push_back(datagrams);
+        }
+        EXPECT_THAT(fatal, testing::IsEmpty())
+            << standbys << " standbys, new " << is_new << ", h" << host;
+      }
+    }
+  }
 }
 
 TEST(InterruptedStart, SeatsThatWaitAskLessAndLessAndTakeLateAnswers) {

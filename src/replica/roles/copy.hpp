@@ -190,6 +190,9 @@ struct Copy {
   bool fellow_is_near = false;
   /// The roster that every rival is known to have reached. It lags the ledger's after a change.
   Roster agreed;
+  /// It began the run and has owned it ever since, and no scan has had a voter. So no rival has
+  /// one.
+  bool lacks_first_voters = false;
 
   /// When the next scan starts, on this host's clock.
   Instant due;

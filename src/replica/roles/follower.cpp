@@ -12,6 +12,7 @@ Follower::Follower(Copy& copy, Turn turn) : copy_(copy), heard_at_(copy.context.
   if (turn != Turn::give_up || copy.ledger().final == 0) copy.releaser.begin(copy.held);
   copy.ready_heir = 0;
   copy.fellow = wire::kNoSeat;
+  copy.lacks_first_voters = false;
   if (turn == Turn::yield) wait_until(heard_at_ + timing.suspicion);
   if (turn == Turn::give_way) wait_until(heard_at_ + timing.suspicion + timing.grace);
   if (turn == Turn::give_up) heard_at_ -= timing.abandonment;

@@ -49,6 +49,11 @@ Owner::Owner(Copy& copy, Turn turn)
       clients_(began_) {
   if (turn == Turn::stay && copy.context.other_seats() != 0) {
     first_scan_by_ = began_ + kFirstStandbyWait;
+    // So that a standby which has any scan can take over.
+    copy.lacks_first_voters = true;
+    const Edition& edition = copy.context.edition_of(copy.ledger());
+    copy.context.probe(edition.posts, copy.held.cycle);
+    if (edition.couplers == 0) copy.samples.probe_witnesses(copy.held.cycle, began_);
   }
   if (std::exchange(copy.fellow_is_near, false)) {
     // If no coupler has the scan that it inherits, it is that scan's outputs that wait.
@@ -155,7 +160,7 @@ Roster Owner::next_roster(CouplerSet couplers, Instant now) {
   const bool witness_is_member =
       group_.size() > 1 && has_bit(lone_witness_among(proposed.members()), group_.seat_at(1));
   if (witness_is_member) recruiter_.narrow_to(group_.seat_at(0), now);
-  roster_waits_ = !group_.may_change_roster() && proposed != present;
+  roster_waits_ = !group_.may_change_roster() && !copy_.lacks_first_voters && proposed != present;
   if (!roster_waits_) return proposed;
   if (group_.laggard_silent_since() != kNever && !present.is_majority(voters_heard())) {
     roll_call_.ask();
@@ -200,6 +205,7 @@ Turn Owner::scan() {
   if (!unsent_) return Turn::give_up;
   // A rival that has no voters yet can win none, so only the first roster counts.
   if (copy_.agreed.members() == 0) copy_.agreed = roster;
+  if (roster.members() != 0) copy_.lacks_first_voters = false;
 
   copy_.samples.count_scan(edition.couplers | roster.members(), copy_.held.cycle, missed, began);
   if (is_idle) context.probe(edition.posts | context.posts_of(roster.members()), copy_.held.cycle);
@@ -547,6 +553,11 @@ Instant Owner::regroup_at() const {
 
 Turn Owner::claim() {
   group_.choose_heir(outbid_by_);
+  // With no voters it could win no claim. Nor can any rival, so it needs none.
+  if (copy_.lacks_first_voters) {
+    copy_.rivals.clear();
+    copy_.ready_heir = 0;
+  }
   return Turn::claim;
 }
 
