@@ -75,7 +75,7 @@ def judge_deadlines(history, windows, verdict):
     # Waits within a period and a twentieth are nearly all, and too many to look at one by one.
     for start, periods in checks.long_gaps(history, 1.05, stop):
         kind = kind_of_time(windows, start, start + round(periods * period))
-        if kind in UNEXCUSED and not history.controller.needs_standby:
+        if kind in ((NO_FAULT,) if history.controller.needs_standby else UNEXCUSED):
             verdict.longest[kind, period] = max(verdict.longest[kind, period], periods)
             if periods > 2:
                 yield Finding("gap", f"{periods:.2f} periods from {start}, in: {kind}", late=True)

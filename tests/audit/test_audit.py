@@ -149,9 +149,9 @@ class Deadlines(unittest.TestCase):
 
     PERIOD = 2_000_000
 
-    def judged(self, lacks, *faults, spare_gets=range(40, 60), more=()):
+    def judged(self, lacks, *faults, spare_gets=range(40, 60), more=(), waits=False):
         coupler = record.Coupler("00", 2 * self.PERIOD)
-        history = record.History(record.Controller(self.PERIOD, {"left": coupler}, True, False))
+        history = record.History(record.Controller(self.PERIOD, {"left": coupler}, True, waits))
         history.spares["near"] = coupler
         history.deploys.append(record.Deploy(0, 0, 1, "near"))
         for name, cycles in (("left", set(range(100)) - set(lacks)), ("near", spare_gets)):
@@ -173,6 +173,10 @@ class Deadlines(unittest.TestCase):
     def test_a_gap_is_found_with_one_fault_or_none(self):
         self.assertEqual(self.judged([50, 51]).longest, {(judge.NO_FAULT, self.PERIOD): 3})
         self.assertEqual(self.judged([50, 51], ("kill", 45, 55)).found, {"gap": 1})
+
+    def test_a_controller_that_waits_for_its_standby_has_no_gap_without_a_fault(self):
+        self.assertEqual(self.judged([50, 51], waits=True).found, {"gap": 1})
+        self.assertEqual(self.judged([50, 51], ("kill", 45, 55), waits=True).found, {})
 
     def test_only_a_fault_that_allows_a_gap_excuses_it(self):
         self.assertEqual(self.judged([50, 51], ("both", 45, 55)).found, {})

@@ -47,7 +47,8 @@ class ReshapeCase(PlantCase):
             text += f'period = "{line.get("period", "50ms")}"\n'
             text += f"hosts = {json.dumps(line['hosts'])}\n" if "hosts" in line else ""
             text += f'[[controller.segment]]\naddress = "{net}100:{4200 + line["port"]}"\n'
-            text += f"couplers = {json.dumps(['2/2'] * line.get('couplers', 1))}\n"
+            couplers = ["2/2"] * line.get("couplers", 1) + line.get("more", [])
+            text += f"couplers = {json.dumps(couplers)}\n"
         self.rewrite_plant(text)
         self.controllers = list(self.lines)
 
@@ -375,9 +376,16 @@ class ApartTest(ReshapeCase):
         self.lines["steady"]["couplers"] = 2
         said = self.deploy(status=1)
         self.assertRegex(said, "steady: .*\nA controller keeps its old program until")
-        self.start("field", self.plant, "field")
+        self.field = self.start("field", self.plant, "field")
         self.wait_until_whole()
         self.assertIn("is in effect", self.deploy())
+
+        # No program waits for a coupler that has no inputs.
+        self.interrupt(self.field)
+        self.lines["steady"]["more"] = ["0/2"]
+        said = self.deploy()
+        self.assertIn("These couplers of steady have not answered: c2. ", said)
+        self.assertEqual(said.count("have not answered"), 1)
 
     def test_only_a_stopped_controller_has_its_couplers_moved(self):
         self.lines["other"] = {"port": 2}

@@ -39,13 +39,23 @@ class RollFromRelease(PlantCase):
         self.assertIn(f"Upgrade them first: {', '.join(sorted(hosts - self.upgraded))}\n", said)
         self.assertEqual(sorted(self.folder.glob("revisions/*.json")), revisions)
 
+    def remove_log_that_the_release_refuses(self, host):
+        log = self.folder / "data" / host / "retained.log"
+        before = log.read_bytes()
+        done = subprocess.run([RELEASED, "host", self.plant, host], capture_output=True, text=True,
+                              timeout=PATIENCE_SECONDS)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn("written in format", done.stderr)
+        self.assertEqual(log.read_bytes(), before)
+        log.unlink()
+
     def replace(self, name, process, start, *options):
         """As docs/operations.md patches a server. Returns the new process."""
         self.run_vplc("drain", self.plant, name)
         process.terminate()
         self.assertEqual(process.wait(PATIENCE_SECONDS), 0)
-        if start != self.start:  # The release cannot read this build's log.
-            (self.folder / "data" / name / "retained.log").unlink()
+        if start != self.start:
+            self.remove_log_that_the_release_refuses(name)
         process = start("host", self.plant, name, *options)
         self.upgraded = self.upgraded | {name} if start == self.start else self.upgraded - {name}
         self.wait_until_whole()
