@@ -7,4 +7,6 @@
 - **Test.** `ListenerTest.AMachineThatFloodsThePortCrowdsOutOnlyItself`, `FreedMemory.IsGivenBack`.
 - **Cost.** Giving pages back interrupts the host's CPUs briefly, after each value of over 16 KB of text.
 - **Rejected.** `malloc_trim`, which would lock the lanes' heaps and drop the pages that they have touched in advance.
-- **What stays.** To refuse a request takes reading it, so a flood still costs time at the API's low priority. The peak during a parse is as before.
+- **Open.** To refuse a request takes reading it, so a flood still costs time at the API's low priority (`KnownBugListener.AMachineThatIsDeniedAgainAndAgainStopsTakingThreads`). Shutting such a machine out was rejected:
+  one stale token behind a shared address would shut out an operator's stop. And each API thread keeps the copies of a large body that it has freed (`test_the_hosts_give_their_memory_back`). The peak during
+  a parse is as before. Next to try: read large bodies on the thread that parses them.

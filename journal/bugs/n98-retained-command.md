@@ -13,5 +13,6 @@ Found by a model tester of SCADA: `scada/retained_command_is_carried_out`.
   for each command, and a plain command with the very bytes of a retained one is refused.
 - **Open:** a 3.1.1 broker that sends its retained messages after that answer, or drops them, has the command carried out once, while it is new. It is
   never repeated. `test_with_3_so_is_one_that_the_broker_is_late_to_show_as_retained` shows it.
-- **Why no fix is possible:** nothing marks the last retained message, and a broker may discard one of QoS 0 at any time (MQTT-3.3.1-7). So however long the
-  node waits, a retained command can look like a plain one.
+- **No fix:** take two runs. In one a client publishes a command with the retain flag at QoS 0, and the broker passes it on and discards its copy, as MQTT-3.3.1-7 allows. In the other the client
+  publishes it with no flag. MQTT-3.3.1-9 has the broker clear the flag for a subscriber that is there, so the node gets the same packets in both, whatever it asks. It must refuse the first and obey
+  the second. A broker that is only late is the same for any wait that the node chooses. To refuse both would end all commands on 3.1.1.

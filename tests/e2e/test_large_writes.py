@@ -1,0 +1,37 @@
+"""What large values leave behind in a host's memory."""
+
+import pathlib
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+from known_bug import known_bug
+from plant_case import PlantCase
+
+ELEMENTS = 250_000
+PROGRAM = f"PROGRAM Line VAR Table : ARRAY[1..{ELEMENTS}] OF USINT; END_VAR END_PROGRAM\n"
+MOST_GROWTH_KIB = 8 << 10
+
+
+class LargeWritesTest(PlantCase):
+    def write_plant(self):
+        self.write_small_plant(PROGRAM, 'period = "100ms"\n')
+
+    def resident_kib(self):
+        hosts = [pid for pid, words in self.processes().items() if "host" in words]
+        texts = [pathlib.Path(f"/proc/{pid}/status").read_text() for pid in hosts]
+        return sum(int(re.search(r"VmRSS:\s*(\d+)", text)[1]) for text in texts)
+
+    def test_the_hosts_give_their_memory_back(self):
+        self.up()
+        value = self.folder / "table.txt"
+        value.write_text(str([100 + at % 100 for at in range(ELEMENTS)]))
+
+        def write(_):
+            self.run_vplc("write", self.plant, "line", "Table", f"@{value}", statuses=(0, 1))
+
+        before = self.resident_kib()
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(write, range(8)))
+        growth = self.resident_kib() - before
+        with known_bug("kb37-flood-and-large-writes", "not less than"):
+            self.assertLess(growth, MOST_GROWTH_KIB)
