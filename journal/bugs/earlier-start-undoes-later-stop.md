@@ -1,17 +1,14 @@
 # An earlier `start` or `resume` undid a later, confirmed `stop`
 
-- **Found by** a model tester of the fixes to calls: `earlier_start_undoes_later_stop`. No release had it.
-- **How it showed.** A stop that came within a period after a start was answered "Stopped", and the machine ran from the next scan on. It took no fault.
-- **Cause.** Since [a stop waits for no other call](n17-hung-disk-blocks-stop.md), it passed a start that was still reading the controller's state.
-- **Fix.** Each command carries the time when it was asked for, and the primary's lane lets none end a stop that was asked for later. A resume still clears its fault, so the two end as if they had come in their order. The overtaken call's id is entered, or its retry would start the machine. Retries and relays send the call's age, so they do not make it younger, except by one message's way.
-- **Test.** `RunningPlant.AStartOrResumeThatALaterStopHasOvertakenLeavesItStopped`.
-- **Cost.** One comparison in a scan that has a command.
-
-## Across a takeover
-
-- **Found by** a model tester of that fix: `takeover_lets_earlier_start_undo_stop`. The stop was confirmed, the primary was killed, and the start's retry ran the machine.
-- **Cause.** The time of the last stop is not replicated.
-- **Fix.** A new primary lets no call from before its takeover end a stop, unless the call's anchor shows that nothing has changed since. A start keeps its first anchor through its retries.
-- **Test.** `RunningPlant.AStartFromBeforeATakeoverEndsNoStopThatCameAfterIt`, and `...WorksIfNothingCameAfterIt`.
-- **Cost.** Any change between such a start and its scan counts as a stop, and the operator is told to start again.
-- **Left.** A start that got no anchor from the old primary before the stop, as when it could not reach it, still counts as the later one. The ledger would need the stop's time. Expected failure: `KnownBugRunningPlant.AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop`.
+- **Found by** model testers of the fixes to calls: `earlier_start_undoes_later_stop`, `takeover_lets_earlier_start_undo_stop` and `repeated_http_start_undoes_later_stop`. No release had it.
+- **How it showed.** A stop that came within a period after a start was answered "Stopped", and the machine ran from the next scan on. Once that was mended, it still ran if the primary died before the start's scan, and the start was tried again. An overtaken `vplc start` exited with 0.
+- **Cause.** Since [a stop waits for no other call](n17-hung-disk-blocks-stop.md), it passes a start that is still on its way.
+- **Fix.** A start ends only a stop that was given before it.
+  - Each command carries its age, through retries and relays. The time that it lay in a frozen host's socket counts too.
+  - The ledger counts how long the stop has stood, through takeovers and starts from disk. From that a new primary works out the latest time at which it can have been given, allowing a sixteenth for clocks and three periods for beats.
+  - An overtaken call is refused and changes nothing. A mark for its id enters the ring, so its repeats are refused too.
+  - A stop enters that mark for the start that is open at its host, since an HTTP client's repeat has no age.
+- **Test.** `OvertakenStart.*` in the simulator, which has kills, freezes, drains and restarts with drifting clocks. `RunningPlant.AStart...`, `OnceTest.AStopNamesTheStartThatIsOpenAtItsHost` and `ListenerTest.ARequestIsKnownToBeAsOldAsItsLastByte`. The Spin model has no time, and no clients' writes.
+- **Cost.** A stopped controller's scan changes one more word. If the primary changes during a start that came just after a stop, the operator is told to start again. The ledger was full, so its revision now has 32 bits.
+- **What failed.** The start's anchor was first taken as proof that no stop had come since. But a start gets its anchor when it reaches a primary, which may be after the stop.
+- **No fix** for a client that repeats a start with no `Vplc-Age`, if its first attempt reached no primary. A client that gave its start only after the stop sends the same bytes, and must be obeyed. The time that the network holds up one attempt is likewise unknown.

@@ -1,4 +1,4 @@
-# A retry after 480 other changes counted twice. Open in one case
+# A retry after 480 other changes counted twice. Open for the oldest ids
 
 - **Found by** the developers (KB5), and shown by a model tester of clients' histories (N19): `history/kb5_retry_after_480_changes_counts_twice`.
 - **How it showed.** A write with an id of the client's own, 490 other changes in about a second, and the same write again. It counted twice. The 504 that asks for such a retry takes 5 s.
@@ -7,12 +7,21 @@
 - **Test.** `Retry.IsKnownLongAfterTheLedgerHasForgottenItEvenByTheStandby`, `Retry.IsNotMadeAgainByAPrimaryThatWasFrozenWhileItWasForgotten`, `OldIds.HasExactlyTheLatest`.
 - **Cost.** 64 KB for each lane, growing to 2.1 MB with its changes. A scan that has changes, on each copy, makes one more pass over the ring.
 
+## Three more holes, found by the developers
+
+| Hole | Fix | Test |
+|---|---|---|
+| A primary whose host had been down knew no id that the ledger forgot meanwhile | It knows that it has a gap, and asks its standbys' hosts over HTTP, which needs no new datagram. A change with a client's own id then takes one more scan, and up to a second if a standby's API is silent | `RunningPlant.APrimaryThatWasDownWhileAnIdWasForgottenAsksItsStandbys`, `Retry.APrimaryThatWasDown...` |
+| A lost controller's resume that ended as `unknown` gave out an id with no anchor. A restart looked at no anchor either | It gets the anchor of a ring that has forgotten nothing, and a restart checks it | `OnceTest.AResumeWhoseOutcomeIsUnknownGivesOutAnIdWithAnAnchor`, `Retry.OfAResumeIsNotMade...` |
+| An id that a primary may have seen was answered "nothing was changed", since the search began anew until its time was up | It begins anew once | `OnceTest.AnIdThatThePrimaryMayHaveSeenIsAnsweredAsUnknown` |
+
 ## Open
 
-An id of the client's own, sent without its anchor, still counts twice after 480 changes if the primary of that moment never saw it leave the ledger:
-its host was down or held no copy, or the controller has been started from disk since. So does one that is older than the lane's memory.
-`KnownBugRetry.IsNotKnownToAPrimaryThatWasDownWhileItWasForgotten` shows the first.
+An id of the client's own, sent without its anchor, still counts twice once no host that is asked remembers it: after 131,072 changes in the lane, after a start from disk,
+or when the primary's host and those of the standbys that answer have all restarted. `KnownBugRetry.IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted` shows the last.
 
-No finite memory tells an old id from a new one, so the second has no cure. Refusing unknown ids while a primary's memory is young was rejected: every
-restart of a host would fail new writes for a while. Next to try: send the old ids along when a copy is filled. That takes a new kind of message, which
-0.4.0 does not tolerate during an upgrade.
+**No fix** for the first. Take two histories that leave a finite memory the same, one with the id and one without. The same request must be dropped in one and made in the other.
+To answer `unknown` in both would refuse every new id of a client's own for good, from the first that is forgotten.
+
+**Tried** for the others: refusing unknown ids while a primary's memory is young. Every restart of a host would fail new writes for a while, and a client that repeats until
+it is confirmed would outwait it. Keeping old ids on disk, and copying them between hosts, would narrow these two to the first.

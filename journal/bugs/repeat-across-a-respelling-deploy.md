@@ -14,3 +14,10 @@
 - **Fix.** It does, if that form names the same variable. It takes the alias that was unused.
 - **Test.** `RunningPlant.ARepeatMayAddOrDropTheNameOfTheProgram`.
 - **Cost.** A few more look-ups of a name for each write, outside the scan.
+
+## With subscripts or a bit in the other form
+
+- **Found by** a model tester of that fix: `repeat_with_other_subscripts_counts_twice`. `Order[1,2]` and then `Order[1][2]` counted twice, and so did `w.03` and `w.3`.
+- **Cause.** A tag's name keeps the form that the client gave those.
+- **Fix.** A change is remembered in one form of each.
+- **Test.** `OnceTest.ARepeatMayWriteSubscriptsAndBitsInTheOtherForm`.

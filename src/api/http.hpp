@@ -19,6 +19,8 @@ class Connection {
   /// The peer has stopped waiting.
   [[nodiscard]] virtual bool abandoned() const = 0;
   [[nodiscard]] virtual std::string peer() const = 0;
+  /// The request has been on this machine for at least so long, as when its host was frozen.
+  [[nodiscard]] virtual Duration waited() const { return {}; }
 };
 
 /// It lasts until the handler returns.

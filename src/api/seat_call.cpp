@@ -9,8 +9,10 @@
 #include "api/expiry.hpp"
 #include "api/forces.hpp"
 #include "api/online_change.hpp"
+#include "api/recall.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
+#include "base/number.hpp"
 #include "client/change_id.hpp"
 #include "host/spec.hpp"
 #include "net/wire/patch.hpp"
@@ -61,13 +63,24 @@ Bytes warm_restart_patches(const plant::Loaded& loaded, const Bytes& image) {
   return patches;
 }
 
+/// With `[1,2]` for `[1][2]`, and bit `.3` for `.03`.
+std::string plain(std::string tag) {
+  for (std::size_t at = 0; (at = tag.find("][", at)) != std::string::npos;) tag.replace(at, 2, ",");
+  if (const std::size_t dot = tag.rfind('.'); dot != std::string::npos) {
+    if (const auto bit = parse_number<std::uint64_t>(tag.substr(dot + 1))) {
+      tag.replace(dot + 1, std::string::npos, std::to_string(*bit));
+    }
+  }
+  return tag;
+}
+
 /// A tag as it was `given`, in capitals, and with the subscripts that the program has `spelt` out.
 std::string folded(std::string_view given, std::string_view spelt) {
   std::string text(given.substr(0, given.find('[')));
   text += spelt.substr(std::min(spelt.find('['), spelt.size()));
   std::erase(text, ' ');
   std::ranges::transform(text, text.begin(), [](unsigned char each) { return std::toupper(each); });
-  return text;
+  return plain(text);
 }
 
 std::optional<st::Tag> tag_named(const st::Program& program, std::string_view name) {
@@ -118,18 +131,22 @@ std::string describe_restart(const replica::Request& request) {
 class SeatCall {
  public:
   SeatCall(Backend& backend, AuditLog& audit, const plant::Plant& plant,
-           const plant::Loaded& loaded, const client::Call& call)
+           const client::Credentials& credentials, const plant::Loaded& loaded,
+           const client::Call& call, std::uint64_t open_start)
       : backend_(backend),
         audit_(audit),
         plant_(plant),
+        credentials_(credentials),
         controller_(plant.controllers[call.subject]),
         loaded_(loaded),
         program_(*loaded.program),
         call_(call),
+        open_start_(open_start),
         seat_(backend.seat(controller_.id)) {}
 
   client::Reply run() {
     if (call_.verb == client::Verb::primary) return say_if_primary();
+    if (call_.verb == client::Verb::recall) return answer_recall(backend_, controller_, call_);
     if (is_restart()) return seat_.role == Role::owner ? not_lost() : restart();
     // Only the primary knows for sure which program the names are to be found in.
     if (seat_.role != Role::owner) {
@@ -312,7 +329,6 @@ class SeatCall {
     const client::Reply reply =
         change({}, before.halts.need_operator() ? RunCommand::start : RunCommand::none);
     if (repeated_) return saying(reply, describe_repeat());
-    if (overtaken_) return saying(reply, describe_later_stop());
     if (before.lacks_inputs && before.silent_feeds != 0) {
       return saying(
           reply, fmt::format("Not running yet. It waits for inputs, and has no valid links from {}",
@@ -360,9 +376,12 @@ class SeatCall {
                                               unknown);
   }
 
-  std::string describe_later_stop() {
-    return "Its primary has changed, or A LATER STOP has overtaken this call. " + describe_state() +
-           " If it is to run, give a new start.";
+  client::Reply overtaken() {
+    return {.result = client::Result::refused,
+            .message = fmt::format("A LATER STOP has overtaken this call, or a new primary cannot "
+                                   "tell which came first. {} If it is to run, give a new {}",
+                                   describe_state(), name_of(call_.verb)),
+            .overtaken = true};
   }
 
   std::string describe_repeat() { return fmt::format("{} {}", kRepeat, describe_state()); }
@@ -414,8 +433,8 @@ class SeatCall {
     if (repeated_) return saying(reply, describe_repeat());
     return saying(reply,
                   fmt::format("Restarted after the fault at {}. Retained variables are as before "
-                              "the scan that faulted. All others have their initial values.{}",
-                              fault, overtaken_ ? " " + describe_later_stop() : ""));
+                              "the scan that faulted. All others have their initial values.",
+                              fault));
   }
 
   [[nodiscard]] bool is_restart() const { return client::is_restart(call_.verb); }
@@ -493,6 +512,7 @@ class SeatCall {
     const auto request = new_request(Kind::write);
     request->bytes = std::move(patches);
     request->command = command;
+    if (command == RunCommand::stop) request->open_start = open_start_;
     return submit(request, [&] { return perform(request); });
   }
 
@@ -502,6 +522,9 @@ class SeatCall {
     identify(*request);
     request->asked = call_.asked.value_or(os::now());
     request->anchor = call_.anchor;
+    // A stop waits for no other host, and a controller's program shows whether a deploy was made.
+    request->can_recall = !client::is_given_out(call_.id) && call_.verb != client::Verb::stop &&
+                          call_.verb != client::Verb::deploy;
     if (is_expired(call_)) return expired();
     if (call_.expires) {
       // In this order, a pause between the two readings can only bring the time nearer.
@@ -523,9 +546,9 @@ class SeatCall {
     }
     const std::string& given = call_.tags.front();
     const std::string spelt = program_.find_tag(given).name;
-    request.aliases = {client::fingerprint(call_, given), client::fingerprint(call_, spelt),
+    request.aliases = {client::fingerprint(call_, given), client::fingerprint(call_, plain(spelt)),
                        client::fingerprint(call_, folded(given, spelt))};
-    request.id = given == spelt ? request.aliases.front() : request.aliases.back();
+    request.id = given == plain(spelt) ? request.aliases.front() : request.aliases.back();
     std::ranges::replace(request.aliases, std::uint64_t(request.id), 0);
     if (const std::string other = other_form(program_, given, spelt); !other.empty()) {
       *std::ranges::find(request.aliases, 0) = client::fingerprint(call_, other);
@@ -550,12 +573,12 @@ class SeatCall {
                            .message = fmt::format("{} {}", controller_.name, why)};
     };
     client::Reply reply;
-    switch (backend_.perform(controller_.id, request)) {
+    switch (perform_recalling(backend_, plant_, credentials_, call_.subject, request)) {
       case Outcome::done:
         if (request->kind != Kind::read) {
           repeated_ = request->repeated;
-          overtaken_ = request->overtaken;
           entered_ = request->scan.cycle;
+          if (request->overtaken) return overtaken();
         }
         if (request->repeated && !request->change) {
           return {.result = client::Result::done,
@@ -650,27 +673,29 @@ class SeatCall {
   Backend& backend_;
   AuditLog& audit_;
   const plant::Plant& plant_;
+  const client::Credentials& credentials_;
   const plant::Controller& controller_;
   const plant::Loaded& loaded_;
   const st::Program& program_;
   const client::Call& call_;
+  const std::uint64_t open_start_;
   replica::SeatStatus seat_;
   /// Once the change is done: an earlier attempt had made it, and the scan that this one entered.
   bool repeated_ = false;
   wire::Cycle entered_ = 0;
-  bool overtaken_ = false;
 };
 
 }  // namespace
 
 client::Reply call_seat(Backend& backend, AuditLog& audit, const plant::Plant& plant,
-                        const client::Call& call) {
+                        const client::Credentials& credentials, const client::Call& call,
+                        std::uint64_t open_start) {
   const plant::Controller& controller = plant.controllers[call.subject];
   const std::shared_ptr<const plant::Loaded> loaded = backend.loaded(controller.id);
   if (loaded == nullptr) {
     return {.message = controller.name + " has no seat on this host", .settled = true};
   }
-  return SeatCall(backend, audit, plant, *loaded, call).run();
+  return SeatCall(backend, audit, plant, credentials, *loaded, call, open_start).run();
 }
 
 }  // namespace vplc::api

@@ -65,9 +65,10 @@ void add_change_details(const HttpRequest& request, bool relayed, client::Call& 
   }
   // A stop is as late as it comes, so that in doubt it outranks a start.
   const Duration age(parse_number<Duration::rep>(request.header(client::kAgeHeader)).value_or(0));
+  const Duration waited = request.connection.waited();
   call.asked = Instant::clock::now();
   if (call.verb != client::Verb::stop) {
-    *call.asked -= std::clamp<Duration>(age, Duration(), std::chrono::hours(1));
+    *call.asked -= waited + std::clamp<Duration>(age, Duration(), std::chrono::hours(1));
   }
   if (const std::string anchor = request.header(client::kAnchorHeader); !anchor.empty()) {
     call.anchor = parse_number<std::uint64_t>(anchor);
@@ -115,6 +116,7 @@ Service::Service(const plant::Plant& plant, std::uint32_t host, Backend& backend
       operate_(plant, plant::Access::operate),
       tokens_(plant, host, audit_, earlier != nullptr ? earlier->tokens_.memory() : nullptr),
       run_state_locks_(plant.controllers.size()),
+      open_starts_(plant.controllers.size()),
       monitor_({plant, host, backend, read_only_, [this] { return report(); }, lasting_.history},
                demo) {}
 
@@ -190,7 +192,7 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   const bool relayed = request.header(client::kDirectHeader).empty();
   // Never refused, since it waits for nothing and every stop begins with it.
   if (call.verb == client::Verb::primary && !relayed) {
-    return respond(call_seat(backend_, audit_, plant_, call));
+    return respond(call_seat(backend_, audit_, plant_, read_only_.credentials(), call));
   }
 
   const std::string& name = plant_.hosts[host_].name;
@@ -217,9 +219,12 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   check(call);
   client::Reply reply;
   try {
-    const std::optional<client::Reply> refusal =
+    std::optional<client::Reply> refusal =
         call.via.empty() ? std::nullopt
                          : vet_exposed(backend_, plant_.controllers[call.subject], call);
+    if (!refusal && call.via == stream::kViaModbus) {
+      refusal = panel_order_.judge(call, Instant::clock::now());
+    }
     reply = refusal ? *refusal : answer_here(call, grant);
   } catch (const InputError& error) {
     reply = {.result = client::Result::bad_input, .message = error.what()};
@@ -259,7 +264,11 @@ client::Reply Service::answer_here(const client::Call& call, const client::Grant
   if (method_of(call.verb) == "POST" && call.verb != client::Verb::stop && !lock.try_lock()) {
     return {.result = client::Result::busy, .message = "it is being started by another call"};
   }
-  client::Reply reply = call_seat(backend_, audit_, plant_, call);
+  std::atomic<std::uint64_t>& open_start = open_starts_[call.subject];
+  if (lock) open_start = client::fingerprint(call);
+  client::Reply reply =
+      call_seat(backend_, audit_, plant_, read_only_.credentials(), call, open_start);
+  if (lock) open_start = 0;
   if (reply.age) {
     reply.message += describe_failed_disks(plant_, read_only_.credentials(),
                                            plant_.controllers[call.subject], *reply.age);

@@ -31,6 +31,7 @@ constexpr std::array kRoutes{
     Route{"status", "GET", "/v1/status", Subject::none, "", Role::read},
     Route{"report", "GET", "/v1/host", Subject::none, "", Role::read},
     Route{"primary", "GET", "/v1/controllers/", Subject::controller, "/primary", Role::read},
+    Route{"recall", "GET", "/v1/controllers/", Subject::controller, "/recall/", Role::read},
     Route{"tags", "GET", "/v1/controllers/", Subject::controller, "/tags", Role::read},
     Route{"read", "GET", "/v1/controllers/", Subject::controller, "/tags/", Role::read},
     Route{"write", "PUT", "/v1/controllers/", Subject::controller, "/tags/", Role::write},

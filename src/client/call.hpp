@@ -30,6 +30,8 @@ enum class Verb : std::uint8_t {
   // On a controller.
   /// Comes before each change, and changes nothing: is this host the primary?
   primary,
+  /// From a primary, with a change's fingerprints: has this host seen it made? See api/recall.hpp.
+  recall,
   tags,
   read,
   write,

@@ -135,6 +135,7 @@ Reply Caller::call_controller(Call& call, Instant deadline, const Wanted& wanted
       // The answer has one for a restart, before which there is none, and for a repeat, for which
       // this search's is too late.
       if (!call.anchor) call.anchor = reply.anchor ? reply.anchor : each.call().anchor;
+      if (!call.anchor && is_restart(call.verb)) call.anchor = kFirstAnchor;
     }
     return reply;
   };

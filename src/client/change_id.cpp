@@ -21,9 +21,13 @@ std::string new_id() {
   return fmt::format("{}{:08x}{:08x}{:08x}", kPrefix, source(), source(), source());
 }
 
+bool is_given_out(std::string_view id) {
+  return id.starts_with(kPrefix) && id.size() == kIdBytes;
+}
+
 std::string id_to_repeat(const Call& call) {
-  const bool is_ours = call.id.starts_with(kPrefix) && call.id.size() == kIdBytes;
-  return is_ours && call.anchor ? fmt::format("{}-{}", call.id, *call.anchor) : call.id;
+  return is_given_out(call.id) && call.anchor ? fmt::format("{}-{}", call.id, *call.anchor)
+                                              : call.id;
 }
 
 void take_anchor_from_id(Call& call) {

@@ -10,6 +10,12 @@ namespace vplc::client {
 /// A fresh random id for a change.
 std::string new_id();
 
+/// Whether it has the form of a `new_id`.
+bool is_given_out(std::string_view id);
+
+/// It lasts until the controller first forgets an id, and so comes before any attempt.
+inline constexpr std::uint64_t kFirstAnchor = 0;
+
 /// What to repeat the call with. An id from `new_id` gets the anchor added, so that no repeat with
 /// it can ever count twice. A client's own stays as it is.
 std::string id_to_repeat(const Call& call);

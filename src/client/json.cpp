@@ -212,6 +212,7 @@ Json describe(const Reply& reply) {
   // As text, since many readers of JSON round so large a number.
   if (reply.anchor) json["anchor"] = std::to_string(*reply.anchor);
   if (reply.forgotten) json["forgotten"] = true;
+  if (reply.overtaken) json["overtaken"] = true;
   if (reply.not_lost) json["not_lost"] = true;
   if (reply.clock) json["clock"] = reply.clock->count();
   return json;
@@ -229,6 +230,7 @@ Reply read_reply(const Json& json) {
   take_if_present(json, "copies", reply.copies);
   take_if_present(json, "settled", reply.settled);
   take_if_present(json, "forgotten", reply.forgotten);
+  take_if_present(json, "overtaken", reply.overtaken);
   take_if_present(json, "not_lost", reply.not_lost);
   reply.anchor = parse_number<std::uint64_t>(json.value("anchor", ""));
   if (json.contains("ask")) json["ask"].get_to(reply.ask.emplace());

@@ -113,13 +113,12 @@ std::optional<Reply> Search::take(const Answer& answer) {
     attempt(place, reply);
     return std::nullopt;
   }
-  if (reply.forgotten && is_clean() && !anchor_is_given_) {
-    // It was never made, so it can begin anew.
-    call_.anchor.reset();
+  if (reply.forgotten && is_clean() && !anchor_is_given_ && !std::exchange(began_anew_, true)) {
+    // This search never made it, so it can begin anew. If that fails too, an earlier one may have.
     reply = {.message = "it did not reach the primary in time"};
   }
   // A refusal says that nothing was changed, which it cannot know of another attempt.
-  if (reply.done() || (reply.forgotten && !is_attempting()) ||
+  if (reply.done() || reply.overtaken || (reply.forgotten && !is_attempting()) ||
       (is_refusal(reply.result) && is_clean())) {
     return reply;
   }
@@ -160,10 +159,7 @@ void Search::attempt(Place& place, const Reply& invitation) {
   // Only the host that makes a restart can say what was lost, so no other may answer before it.
   if (lapsed_ || (is_restart(call_.verb) && is_attempting())) return;
   if (invitation.done() && terms_.may_resume && !attempted_) call_.verb = Verb::resume;
-  // A start's first anchor shows a new primary whether a stop may have come since.
-  const bool keeps_anchor =
-      call_.anchor && (call_.verb == Verb::start || call_.verb == Verb::resume);
-  if (is_clean() && !anchor_is_given_ && !keeps_anchor) call_.anchor = invitation.anchor;
+  if (is_clean() && !anchor_is_given_) call_.anchor = invitation.anchor;
   send_call(place);
 }
 

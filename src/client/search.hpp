@@ -78,6 +78,7 @@ class Search {
   std::size_t next_;
   std::size_t answered_ = 0;
   bool attempted_ = false;
+  bool began_anew_ = false;
   /// Why the change may have been made although no host has confirmed it.
   std::optional<std::string> doubt_;
 };

@@ -73,6 +73,9 @@ class Request {
     withdraw,
     /// After `withdraw`, takes it from the seat's store too, unless the stored state belongs to it.
     forget,
+    /// Whether this lane saw `id` or an alias leave the ledger in `run`. Needs no copy. Ends as
+    /// `forgotten` if it cannot tell whether that write was undone, and else sets `repeated`.
+    recall,
   };
 
   virtual ~Request() = default;
@@ -95,13 +98,22 @@ class Request {
   std::uint64_t id = 0;
   /// Write: other ids that an earlier attempt may have had, or 0.
   std::array<std::uint64_t, 3> aliases{};
-  /// Write: a SeatStatus::anchor from before the first attempt with this id.
+  /// Write and restart: a SeatStatus::anchor from before the first attempt with this id.
   std::optional<std::uint64_t> anchor;
+  /// Write: other hosts can be asked for its id. So if this copy has missed ids that the ledger
+  /// forgot, it ends as `forgotten`, with `run` set.
+  bool can_recall = false;
+  /// Write: another host knows that an earlier attempt was made.
+  bool recalled = false;
+  /// A Ledger::run_began.
+  std::optional<Duration> run;
   /// Write and restart: it is not made unless it has entered a scan, or been begun, by then.
   Instant enter_by = kNever;
   RunCommand command = RunCommand::none;
   /// Write: when it was asked for. A `command` ends no stop that was asked for later.
   Instant asked;
+  /// Stop: the id of a start that its host has taken before it, and not finished. Or 0.
+  std::uint64_t open_start = 0;
   /// Write: what to do with `force_entry`.
   ForceCommand force_command = ForceCommand::none;
   Force force_entry;
@@ -128,7 +140,7 @@ class Request {
   ScanId first_entered;
   /// Result of a repeat: an anchor that lasts no longer than the ledger has its id.
   std::optional<std::uint64_t> first_anchor;
-  /// Result of a `command`: a later stop had got ahead of it, and stands.
+  /// Result of a `command`: it did nothing, since a stop stands that may have been given later.
   bool overtaken = false;
   /// Result of a read: the time that the timers saw in that scan.
   Duration time{};

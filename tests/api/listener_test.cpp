@@ -3,10 +3,12 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include <fstream>
 #include <list>
+#include <thread>
 
 #include "api/raw_client.hpp"
 #include "client/fetch.hpp"
@@ -30,6 +32,10 @@ class ListenerTest : public testing::Test {
  protected:
   HttpResponse answer(const HttpRequest& request) {
     if (request.path == "/echo") return {.body = request.read_body()};
+    if (request.path == "/wait") {
+      std::this_thread::sleep_for(200ms);
+      return {.body = request.connection.waited() > 150ms ? "old" : "new"};
+    }
     if (request.path == "/refuse") return {.status = 403, .body = "no"};
     if (request.path != "/stream") return {.body = request.path + ' ' + request.query("a")};
     const std::lock_guard lock(mutex_);
@@ -109,6 +115,28 @@ TEST_F(ListenerTest, AMachineThatFloodsThePortCrowdsOutOnlyItself) {
   EXPECT_EQ(flood.front().read_answer(), "");
   panel.send("GET /second HTTP/1.1\r\n\r\n");
   EXPECT_THAT(panel.read_answer(), EndsWith("/second "));
+}
+
+TEST_F(ListenerTest, ARequestIsKnownToBeAsOldAsItsLastByte) {
+  RawClient client(address_);
+  client.send("GET /wait HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(client.read_answer(), EndsWith("old"));
+}
+
+// journal/bugs/kb37-flood-and-large-writes.md
+TEST(KnownBugListener, AMachineThatIsDeniedAgainAndAgainStopsTakingThreads) {
+  constexpr int kRequests = 2000;
+  std::atomic<int> handled = 0;
+  const Listener listener(Address{INADDR_LOOPBACK, 0}, [&](const HttpRequest& /*request*/) {
+    ++handled;
+    return HttpResponse{.status = 401, .body = "no"};
+  });
+  for (int count = 0; count < kRequests; ++count) {
+    RawClient client(listener.address());
+    client.send("GET /v1/status HTTP/1.1\r\n\r\n");
+    client.read_answer();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(handled, kRequests / 2) << "each took one", "each took one");
 }
 
 TEST_F(ListenerTest, AFaultyHeadGetsOneAnswer) {

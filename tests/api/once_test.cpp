@@ -103,6 +103,62 @@ TEST_F(OnceTest, AFirstAttemptWhoseAnchorIsGoneBeginsAnew) {
   EXPECT_TRUE(client_.write(kMixer, "Target", "9", client::new_id(), kPatient).done());
 }
 
+TEST_F(OnceTest, AnIdThatThePrimaryMayHaveSeenIsAnsweredAsUnknown) {
+  with_mixer([](FakeController& mixer) { mixer.outcomes.assign(10'000, Outcome::forgotten); });
+  const client::Reply reply = client_.write(kMixer, "Target", "9", "mine", kPatient);
+  EXPECT_EQ(reply.result, Result::unknown);
+  EXPECT_TRUE(reply.forgotten);
+}
+
+TEST_F(OnceTest, AResumeWhoseOutcomeIsUnknownGivesOutAnIdWithAnAnchor) {
+  impersonate(0, {.result = Result::unknown, .clock = Duration(1)});
+  for (const std::uint32_t host : {1, 2}) impersonate(host, {.settled = true});
+  client::Call repeat{.verb = Verb::restart, .id = client::new_id()};
+  client::Reply reply;
+  ASSERT_TRUE(
+      eventually([&] { return (reply = caller_.call(repeat, 1s)).result == Result::unknown; }));
+  repeat.id = reply.id;
+  client::take_anchor_from_id(repeat);
+  EXPECT_EQ(repeat.anchor, client::kFirstAnchor);
+}
+
+TEST_F(OnceTest, AStopNamesTheStartThatIsOpenAtItsHost) {
+  std::atomic<bool> starting = false;
+  std::atomic<std::uint64_t> named = 0;
+  std::atomic<bool> stopped = false;
+  with_mixer([&](FakeController& mixer) {
+    mixer.before_request = [&](const replica::Request& request) {
+      if (request.command == replica::RunCommand::stop) {
+        named = request.open_start;
+        stopped = true;
+      } else {
+        starting = true;
+        eventually([&] { return stopped.load(); });
+      }
+    };
+  });
+  auto start = std::async(std::launch::async, [&] { return call(Verb::start, "earlier"); });
+  ASSERT_TRUE(eventually([&] { return starting.load(); }));
+  EXPECT_TRUE(client_.stop(kMixer, kPatient).done());
+  EXPECT_EQ(named, client::fingerprint({.verb = Verb::start, .id = "earlier"}));
+  start.get();
+  EXPECT_TRUE(client_.stop(kMixer, kPatient).done());
+  EXPECT_EQ(named, 0);
+}
+
+TEST_F(OnceTest, ARepeatMayWriteSubscriptsAndBitsInTheOtherForm) {
+  int made = 0;
+  for (const auto& [first, second] : {std::pair("Grid[1,2]", "Grid[1][2]"),
+                                      {"Grid[2][1]", "Grid[2,1]"},
+                                      {"Target.3", "Target.03"},
+                                      {"Target.04", "Target.4"}}) {
+    for (const char* tag : {first, second}) {
+      ASSERT_TRUE(client_.write(kMixer, tag, "1", "one", kPatient).done()) << tag;
+    }
+    EXPECT_EQ(writes_applied(), ++made) << first;
+  }
+}
+
 TEST_F(OnceTest, TheLaneIsToldWhenAWritesLeaseEnds) {
   Instant enter_by;
   with_mixer([&](FakeController& mixer) {

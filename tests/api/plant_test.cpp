@@ -1,10 +1,9 @@
 // The API in front of real hosts and a real field, all in this process and on wall-clock time.
-#include <gtest/gtest-spi.h>
-
 #include <thread>
 
 #include "api/server.hpp"
 #include "api/small_plant.hpp"
+#include "base/parallel.hpp"
 #include "client/caller.hpp"
 #include "client/client.hpp"
 #include "field/field.hpp"
@@ -184,17 +183,20 @@ TEST_F(RunningPlant, AStartOrResumeThatALaterStopHasOvertakenLeavesItStopped) {
     // Its age takes time to travel, so it seems that much younger.
     std::this_thread::sleep_for(1s);
     ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
-    EXPECT_THAT(caller.call(slow, kPatient).message,
-                HasSubstr("STOP has overtaken this call. mixer is stopped"));
-    EXPECT_THAT(caller.call({.verb = verb, .id = slow.id}, kPatient).message,
-                HasSubstr("mixer is stopped"));
+    for (const client::Call& call : {slow, client::Call{.verb = verb, .id = slow.id}}) {
+      const client::Reply reply = caller.call(call, kPatient);
+      EXPECT_EQ(reply.result, client::Result::refused);
+      EXPECT_THAT(reply.message, HasSubstr("STOP has overtaken this call"));
+    }
   };
   overtake(client::Verb::start);
+  ASSERT_TRUE(becomes(client::State::stopped));
   ASSERT_THAT(client_.start(kMixer, kPatient).message, HasSubstr("Started"));
   ASSERT_TRUE(write("Divisor", "0").done());
   ASSERT_TRUE(becomes(client::State::faulted));
   overtake(client::Verb::resume);
-  EXPECT_THAT(read({"Scans", "Divisor"}), ElementsAre("0", "1"));
+  EXPECT_THAT(read({"Divisor"}), ElementsAre("0"));
+  EXPECT_TRUE(becomes(client::State::faulted));
 }
 
 TEST_F(RunningPlant, AStartFromBeforeATakeoverEndsNoStopThatCameAfterIt) {
@@ -220,6 +222,7 @@ TEST_F(RunningPlant, AStartFromBeforeATakeoverWorksIfNothingCameAfterIt) {
   client::Caller caller(plant_, plant::Access::operate);
   ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
   ASSERT_TRUE(becomes(client::State::stopped));
+  std::this_thread::sleep_for(3s);
   client::Call call{.verb = client::Verb::start, .id = client::new_id()};
   call.asked = Instant::clock::now();
   std::this_thread::sleep_for(1s);
@@ -229,10 +232,7 @@ TEST_F(RunningPlant, AStartFromBeforeATakeoverWorksIfNothingCameAfterIt) {
   EXPECT_THAT(caller.call(call, kPatient).message, HasSubstr("Started"));
 }
 
-using KnownBugRunningPlant = RunningPlant;
-
-// journal/bugs/earlier-start-undoes-later-stop.md
-TEST_F(KnownBugRunningPlant, AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop) {
+TEST_F(RunningPlant, AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop) {
   client::Caller caller(plant_, plant::Access::operate);
   client::Call earlier{.verb = client::Verb::start, .id = client::new_id()};
   earlier.asked = Instant::clock::now();
@@ -240,8 +240,27 @@ TEST_F(KnownBugRunningPlant, AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLate
   ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
   ASSERT_TRUE(becomes(client::State::stopped));
   kill(*seen_.primary);
-  const std::string answer = caller.call(earlier, kPatient).message;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, HasSubstr("mixer is stopped")), "Started");
+  const client::Reply reply = caller.call(earlier, kPatient);
+  EXPECT_EQ(reply.result, client::Result::refused);
+  EXPECT_THAT(reply.message, HasSubstr("mixer is stopped"));
+}
+
+TEST_F(RunningPlant, APrimaryThatWasDownWhileAnIdWasForgottenAsksItsStandbys) {
+  ASSERT_TRUE(write("Order", "5", "mine").done());
+  kill(0);
+  const auto write_other = [&](std::size_t /*number*/) {
+    EXPECT_TRUE(eventually([&] { return write("Target", "1").done(); }));
+  };
+  in_parallel(replica::kRememberedWrites, write_other, 12);
+  start(0);
+  ASSERT_TRUE(eventually([&] {
+    return becomes(client::State::protected_) && seen_.primary == 0 && seen_.standbys.size() == 2;
+  }));
+  // A standby that was stalled meanwhile may not know whether it was made.
+  const client::Reply repeat = write("Order", "5", "mine");
+  EXPECT_TRUE(repeat.done() || repeat.forgotten) << repeat.message;
+  EXPECT_TRUE(write("Order", "7", "new").done());
+  EXPECT_THAT(read({"Delivered"}), ElementsAre("12"));
 }
 
 TEST_F(RunningPlant, ARepeatMayAddOrDropTheNameOfTheProgram) {

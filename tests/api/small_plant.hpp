@@ -25,7 +25,7 @@ VAR
     Lamp AT %QX0.0 : BOOL;
     Horn AT %QX0.3 : BOOL;
     Scans, Order : DINT;
-    Divisor : DINT := 1;
+    Divisor : DINT := 1; Grid : ARRAY[1..2, 1..2] OF INT;
 END_VAR
 VAR RETAIN
     Target : DINT := 7;

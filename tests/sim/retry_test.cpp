@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "replica/state/old_ids.hpp"
-#include "sim/scenario.hpp"
+#include "sim/outage.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -85,16 +85,77 @@ TEST(Retry, IsNotMadeAgainByAPrimaryThatWasFrozenWhileItWasForgotten) {
   EXPECT_EQ(attempt(plant, 2, [](Request&) {}), Outcome::forgotten);
 }
 
-TEST(KnownBugRetry, IsNotKnownToAPrimaryThatWasDownWhileItWasForgotten) {
+TEST(Retry, APrimaryThatWasDownWhileItWasForgottenHasItRecalled) {
   Scenario plant({.clients = 0});
   write(plant, 2);
+  turn_the_ring(plant);
+  std::optional<Duration> run;
+  const auto offer = [&](std::uint64_t id) {
+    const auto prepare = [&](Request& request) {
+      request.kind = Request::Kind::write;
+      request.id = id;
+      request.can_recall = true;
+    };
+    const auto answered = [&](Outcome /*outcome*/, const Request& request) { run = request.run; };
+    return plant.world.call(0, {0, prepare, 1s, answered});
+  };
+  const auto recalls = [&](std::uint32_t host, std::uint64_t id) {
+    const auto prepare = [&](Request& request) {
+      request.kind = Request::Kind::recall;
+      request.id = id;
+      request.run = run;
+    };
+    bool made = false;
+    const auto answered = [&](Outcome /*outcome*/, const Request& each) { made = each.repeated; };
+    EXPECT_EQ(plant.world.call(host, {0, prepare, 1s, answered}), Outcome::done);
+    return made;
+  };
+  EXPECT_EQ(offer(4), Outcome::done) << "a primary that has missed nothing asks nobody";
   plant.host(0).crash();
   ASSERT_TRUE(plant.becomes_healthy());
-  turn_the_ring(plant);
   plant.host(0).start();
   ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
+  EXPECT_EQ(offer(2), Outcome::forgotten);
+  EXPECT_FALSE(recalls(0, 2));
+  EXPECT_TRUE(recalls(1, 2));
+  EXPECT_FALSE(recalls(1, 6));
+}
+
+// journal/bugs/kb5-late-retry-counts-twice.md
+TEST(KnownBugRetry, IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted) {
+  Scenario plant({.clients = 0});
+  write(plant, 2);
+  turn_the_ring(plant);
+  for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) {
+    plant.host(host).crash();
+    ASSERT_TRUE(plant.becomes_healthy());
+    plant.host(host).start();
+    ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
+  }
   const bool repeated = write(plant, 2).repeated;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repeated) << "it counted twice", "it counted twice");
+}
+
+TEST(Retry, OfAResumeIsNotMadeOnceItsIdMayHaveBeenForgotten) {
+  Scenario plant({.clients = 0});
+  plant.judged = false;
+  const std::uint64_t anchor = plant.world.status(0).anchor;
+  turn_the_ring(plant);
+  black_out(plant);
+  for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) plant.host(host).start();
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.world.lost(0); }, 60s));
+  const auto prepare = [&](Request& request) {
+    request.kind = Request::Kind::restart;
+    request.id = 2;
+    request.anchor = anchor;
+  };
+  std::vector<Outcome> outcomes;
+  for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) {
+    outcomes.push_back(plant.world.call(host, {0, prepare, 5s}));
+  }
+  EXPECT_THAT(outcomes, testing::Contains(Outcome::forgotten));
+  EXPECT_TRUE(plant.world.lost(0));
+  EXPECT_TRUE(plant.world.resume(0));
 }
 
 TEST(OldIds, HasExactlyTheLatest) {

@@ -1,5 +1,7 @@
 #include "api/http/exchange.hpp"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <strings.h>
 
@@ -87,6 +89,16 @@ bool Exchange::abandoned() const {
   const std::lock_guard lock(mutex_);
   pollfd hang_up{socket_, POLLRDHUP};
   return socket_ < 0 || Instant::clock::now() >= abandoned_at_ || poll(&hang_up, 1, 0) > 0;
+}
+
+Duration Exchange::waited() const {
+  // The kernel counts in ticks of up to this length.
+  constexpr Duration kTick = std::chrono::milliseconds(10);
+  const std::lock_guard lock(mutex_);
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return std::max<Duration>(std::chrono::milliseconds(info.tcpi_last_data_recv), kTick) - kTick;
 }
 
 void Exchange::abandon_at(Instant time) {

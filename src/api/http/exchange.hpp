@@ -28,6 +28,7 @@ class Exchange final : public Connection {
   void answer(const HttpHandler& handler);
   [[nodiscard]] bool abandoned() const override;
   [[nodiscard]] std::string peer() const override { return peer_; }
+  [[nodiscard]] Duration waited() const override;
 
   /// The body is small enough to be taken before its token has been checked, or is wanted.
   [[nodiscard]] bool awaits_body() const;

@@ -13,6 +13,8 @@ struct Call {
   std::function<void(replica::Request&)> prepare;
   Duration patience{};
   std::function<void(replica::Outcome, const replica::Request&)> answered;
+  /// How long ago its caller gave it.
+  Duration age{};
 };
 
 /// The programs of the two newest revisions, which are the same for all controllers.

@@ -14,6 +14,22 @@ namespace {
 using MaybeOutcome = std::optional<Outcome>;
 using Past = WriteDates::Past;
 
+/// Scans may have been counted faster than this host's clock runs, by one part in so many. And the
+/// two ends of a count may be off their beat by so many periods together.
+constexpr std::int64_t kLeastTicksPerGain = 16;
+constexpr std::int64_t kMostPeriodsOffBeat = 3;
+
+/// Enters the ring in place of its id, so that no repeat succeeds where the first attempt failed.
+std::uint64_t mark_of_overtaken(std::uint64_t id) {
+  return ~id;
+}
+
+void remember(Image& image, std::uint64_t id) {
+  const Ledger& ledger = image.ledger();
+  image.set(ledger.write_count, ledger.write_count + 1);
+  image.set(ledger.writes[ledger.write_count % ledger.writes.size()], id);
+}
+
 bool fits(const Request& request, const Ledger& ledger) {
   if (request.change) return request.change->to == ledger.edition;
   return request.edition == 0 || request.edition == ledger.edition;
@@ -44,12 +60,8 @@ std::optional<std::size_t> slot_of(const Request& request, const Ledger& ledger)
 }
 
 Past past_of(const Request& request, Image& image) {
-  if (slot_of(request, image.ledger())) return Past::made;
-  Past past = image.write_dates().past_of(request.id);
-  for (const std::uint64_t alias : request.aliases) {
-    if (past == Past::unseen && alias != 0) past = image.write_dates().past_of(alias);
-  }
-  return past;
+  if (request.recalled || slot_of(request, image.ledger())) return Past::made;
+  return image.write_dates().past_of(request);
 }
 
 ScanId first_entry_of(const Request& request, Image& image) {
@@ -160,6 +172,19 @@ void Clients::change_program(Image& image, const Editions& editions) {
   });
 }
 
+void Clients::age_stop(Image& image, Duration period, std::uint32_t missed) {
+  const Ledger& ledger = image.ledger();
+  if (last_stop_asked_ == Instant::min()) {
+    // An earlier owner took it, and hosts have no clock in common.
+    const Duration age = ledger.stopped_for * kStopTick;
+    const Duration least = age - age / kLeastTicksPerGain - kMostPeriodsOffBeat * period;
+    last_stop_asked_ = began_ - std::max(least, Duration());
+  }
+  const std::int64_t ticks = ledger.stopped_for + period / kStopTick * (std::int64_t{missed} + 1);
+  image.set(ledger.stopped_for,
+            static_cast<std::uint32_t>(std::min<std::int64_t>(ticks, UINT32_MAX)));
+}
+
 std::span<const ByteView> Clients::apply_writes(Image& image) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
@@ -170,17 +195,26 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
     request.repeated = past == Past::made;
     entry.refusal = past == Past::unseen ? refusal_of(request, ledger) : std::nullopt;
     if (past == Past::perhaps_made) entry.refusal = Outcome::forgotten;
+    if (past == Past::unseen && !entry.refusal && request.can_recall &&
+        image.write_dates().has_gap()) {
+      request.run = ledger.run_began;
+      entry.refusal = Outcome::forgotten;
+    }
     if (entry.refusal) continue;
     if (!request.repeated && request.force_command != ForceCommand::none) {
       request.force_refused = !change_forces(image, request.force_command, request.force_entry);
     }
-    request.overtaken = !request.repeated && is_overtaken(request, ledger);
+    request.overtaken = !request.repeated && is_overtaken(request, image);
     // Any change of the count makes every copy save this scan at once. A write that has no effect
     // adds a whole turn of the ring, so that it brings no id nearer to being forgotten.
-    const bool takes_effect = !request.repeated && !request.force_refused;
-    image.set(ledger.write_count, ledger.write_count + (takes_effect ? 1 : ledger.writes.size()));
-    if (!takes_effect) continue;
-    image.set(ledger.writes[ledger.write_count % ledger.writes.size()], request.id);
+    if (request.repeated || request.force_refused) {
+      image.set(ledger.write_count, ledger.write_count + ledger.writes.size());
+      continue;
+    }
+    // If this host dies before that start's scan, its repeat would pass for a later start.
+    if (request.open_start != 0) remember(image, mark_of_overtaken(request.open_start));
+    remember(image, request.overtaken ? mark_of_overtaken(request.id) : request.id);
+    if (request.overtaken) continue;
     wire::apply_patches(request.bytes, image.program(), [&](Region region) { image.mark(region); });
     applied_[applied++] = request.bytes;
     if (request.command != RunCommand::none) obey(request, image);
@@ -188,22 +222,21 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
   return {applied_.data(), applied};
 }
 
-/// A stop waits for no other call. The two must end as if they had come in their order.
-bool Clients::is_overtaken(const Request& request, const Ledger& ledger) const {
+/// A stop waits for no other call, so it may have got ahead of a start that was given before it.
+bool Clients::is_overtaken(const Request& request, Image& image) const {
   if (request.command == RunCommand::none || request.command == RunCommand::stop) return false;
-  if (request.asked < last_stop_asked_) return true;
-  // Only an earlier owner knew which of the changes since the call's anchor were stops.
-  return request.asked < began_ && (ledger.stopped & kStoppedByOperator) != 0 && request.anchor &&
-         *request.anchor != anchor_of(ledger);
+  const Ledger& ledger = image.ledger();
+  return ((ledger.stopped & kStoppedByOperator) != 0 && request.asked < last_stop_asked_) ||
+         std::ranges::count(ledger.writes, mark_of_overtaken(request.id)) > 0 ||
+         image.write_dates().past_of(mark_of_overtaken(request.id)) != Past::unseen;
 }
 
 void Clients::obey(const Request& request, Image& image) {
   const Ledger& ledger = image.ledger();
   const bool stops = request.command == RunCommand::stop;
   if (stops) last_stop_asked_ = std::max(last_stop_asked_, request.asked);
-  if (!request.overtaken) {
-    image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedByOperator, stops));
-  }
+  image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedByOperator, stops));
+  image.set(ledger.stopped_for, 0);
   if (request.command == RunCommand::run) image.set(ledger.fault_kind, st::FaultKind::none);
 }
 

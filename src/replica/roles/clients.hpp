@@ -27,6 +27,8 @@ class Clients {
   /// Makes the first waiting change of program that fits the settled image, and turns away the
   /// writes that were meant for another program than the image has then.
   void change_program(Image& image, const Editions& editions);
+  /// In each scan that finds an operator's stop, before `apply_writes`.
+  void age_stop(Image& image, Duration period, std::uint32_t missed);
   /// Applies the writes that the image has not had, and returns their patches.
   std::span<const ByteView> apply_writes(Image& image);
   /// Every waiting request has joined `scan`.
@@ -62,10 +64,11 @@ class Clients {
   [[nodiscard]] std::span<const Entry> entries() const { return {entries_.data(), count_}; }
   /// Finishes each request for which `outcome_of` gives an outcome.
   void finish_where(auto&& outcome_of);
-  [[nodiscard]] bool is_overtaken(const Request& request, const Ledger& ledger) const;
+  [[nodiscard]] bool is_overtaken(const Request& request, Image& image) const;
   void obey(const Request& request, Image& image);
 
   Instant began_;
+  /// No stop was asked for later than this.
   Instant last_stop_asked_ = Instant::min();
   std::size_t count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples> entries_{};

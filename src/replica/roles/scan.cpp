@@ -23,7 +23,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   input.edition = ledger.edition;
   if (const Edition& newest = copy.context.editions.newest();
       newest.provenance.revision > ledger.revision && newest.id == ledger.edition) {
-    image.set(ledger.revision, newest.provenance.revision);
+    image.set(ledger.revision, static_cast<std::uint32_t>(newest.provenance.revision));
   }
   image.set_roster(orders.roster);
   image.set(ledger.strikes, copy.planner.strikes());
@@ -32,6 +32,9 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   const Samples::Taken taken = copy.samples.take(image, copy.held.cycle, input.missed, input.began);
   input.refreshed = taken.refreshed;
   input.valid = taken.valid;
+  if ((ledger.stopped & kStoppedByOperator) != 0) {
+    clients.age_stop(image, copy.context.timing.period, input.missed);
+  }
   input.writes = clients.apply_writes(image);
   if (exchange != nullptr) exchange->take(image, input);
   input.forces = force_bytes(ledger);

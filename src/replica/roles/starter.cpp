@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "replica/state/anchor.hpp"
 #include "replica/state/runs.hpp"
 
 namespace vplc::replica {
@@ -36,6 +37,13 @@ Ledger ledger_of(const Restored& restored) {
 Cycle cycles_in(Duration length, Duration period) {
   length = std::max(length, Duration());
   return (length + length / kLeastTicksPerGain + kRestartMargin) / period + 1;
+}
+
+/// The stored state may have forgotten an earlier attempt at this restart.
+bool lacks_anchor_of(const Request& request, Context& context) {
+  if (!request.anchor) return false;
+  const std::optional<Restored> found = context.services.platform.restore(context.spec.id);
+  return found && !has_anchor(ledger_of(*found), *request.anchor);
 }
 
 /// The highest cycle that the run of a stored state can have reached. The state's age cannot tell,
@@ -277,6 +285,9 @@ void Starter::conclude(Instant now) {
     request_->repeated = true;
     return pause(now + kLostPause, Outcome::done);
   }
+  if (request_ != nullptr && census_[own].stored && lacks_anchor_of(*request_, context_)) {
+    return pause(now + kLostPause, Outcome::forgotten);
+  }
   if (request_ != nullptr || (!lost_ && context_.serving())) return begin_recording(now);
   pause(now + std::max(backoff(now), lost() ? kLostPause : 0ms), Outcome::busy);
 }
@@ -385,7 +396,8 @@ std::optional<Launch> Starter::launch() {
               .fault_kind = saved.fault_kind,
               .stopped = with_flag(saved.stopped, kStoppedForLinks, false),
               .writes = saved.writes,
-              .revision = saved.revision};
+              .revision = saved.revision,
+              .stopped_for = saved.stopped_for};
   } else {
     if (follows_a_lost_run()) reach = reach_since_birth(calendar);
     restored.state.resize(kLedgerBytes);
@@ -395,7 +407,7 @@ std::optional<Launch> Starter::launch() {
   ledger.edition = edition.id;
   if (ledger.revision < edition.provenance.stopped_by) ledger.stopped |= kStoppedByOperator;
   // It may go down, since revisions are numbered afresh once they have been deleted.
-  ledger.revision = edition.provenance.revision;
+  ledger.revision = static_cast<std::uint32_t>(edition.provenance.revision);
   ledger.birth = birth_;
   if (request_ != nullptr && request_->id != 0) {
     ledger.writes[++ledger.write_count % ledger.writes.size()] = request_->id;

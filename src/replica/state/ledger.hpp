@@ -20,6 +20,8 @@ inline constexpr std::uint8_t kStoppedForInputs = 2;
 inline constexpr std::uint8_t kStoppedForLinks = 4;
 inline constexpr std::uint8_t kStoppedForStandby = 8;
 
+inline constexpr Duration kStopTick = std::chrono::microseconds(100);
+
 /// The runtime's own replicated state. It lies in front of the program's image, so that it is
 /// compared, shipped, undone and stored with it. It changes only as part of a scan.
 /// Its layout is part of the disk and wire formats.
@@ -60,7 +62,9 @@ struct Ledger {
   /// Names the first run, from initial values, that this state descends from. 0 if not known.
   std::uint64_t birth = 0;
   /// The newest revision of the plant whose program this state has run. 0 if not known.
-  std::uint64_t revision = 0;
+  std::uint32_t revision = 0;
+  /// For how many kStopTicks an operator's latest stop has stood, at least. 0 while there is none.
+  std::uint32_t stopped_for = 0;
 
   [[nodiscard]] Duration clock() const { return time + paused; }
   [[nodiscard]] std::span<const Force> active_forces() const {

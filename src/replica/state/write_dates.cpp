@@ -5,9 +5,38 @@
 #include "replica/state/anchor.hpp"
 
 namespace vplc::replica {
+namespace {
+
+using Past = WriteDates::Past;
+
+/// So many scans cannot turn the ring.
+constexpr Cycle kFewScans = 4;
+
+/// With the run, since the next may begin from a state that lacks the write.
+std::uint64_t key_of(std::uint32_t controller, Duration run_began, std::uint64_t id, Past past) {
+  const std::array<std::uint64_t, 4> parts{id, controller,
+                                           static_cast<std::uint64_t>(run_began.count()),
+                                           static_cast<std::uint64_t>(past)};
+  return XXH3_64bits(parts.data(), sizeof parts);
+}
+
+Past look_up(const OldIds& old_ids, std::uint32_t controller, Duration run_began,
+             std::uint64_t id) {
+  for (const Past past : {Past::made, Past::perhaps_made}) {
+    if (old_ids.has(key_of(controller, run_began, id, past))) return past;
+  }
+  return Past::unseen;
+}
+
+}  // namespace
 
 void WriteDates::take_news(const Ledger& ledger, ScanId scan, bool is_next) {
-  if (ledger.run_began == run_began_) keep_forgotten(ledger, is_next);
+  if (ledger.run_began == run_began_) {
+    keep_forgotten(ledger, is_next);
+  } else {
+    // The first slot is the last to be filled.
+    has_gap_ = ledger.writes.front() != 0 && scan.cycle > ledger.run_from + kFewScans;
+  }
   run_began_ = ledger.run_began;
   write_count_ = ledger.write_count;
   for (std::size_t slot = 0; slot < dates_.size(); ++slot) {
@@ -24,23 +53,16 @@ void WriteDates::keep_forgotten(const Ledger& ledger, bool is_next) {
   const std::size_t newest = write_count_ % kRememberedWrites;
   const std::size_t anchor = (newest + kRememberedWrites - kAnchorDepth) % kRememberedWrites;
   const bool anchor_stands = dates_[anchor].id == ledger.writes[anchor];
+  has_gap_ = has_gap_ || (!is_next && !anchor_stands && ledger.writes.front() != 0);
   for (std::size_t slot = 0; slot < dates_.size(); ++slot) {
     const std::uint64_t id = dates_[slot].id;
     if (id == ledger.writes[slot] || id == 0) continue;
     if (is_next || (newest + kRememberedWrites - slot) % kRememberedWrites >= kAnchorDepth) {
-      old_ids_->add(key_of(id, Past::made));
+      old_ids_->add(key_of(controller_, run_began_, id, Past::made));
     } else if (!anchor_stands) {
-      old_ids_->add(key_of(id, Past::perhaps_made));
+      old_ids_->add(key_of(controller_, run_began_, id, Past::perhaps_made));
     }
   }
-}
-
-/// With the run, since the next may begin from a state that lacks the write.
-std::uint64_t WriteDates::key_of(std::uint64_t id, Past past) const {
-  const std::array<std::uint64_t, 4> parts{id, controller_,
-                                           static_cast<std::uint64_t>(run_began_.count()),
-                                           static_cast<std::uint64_t>(past)};
-  return XXH3_64bits(parts.data(), sizeof parts);
 }
 
 ScanId WriteDates::of(std::uint64_t id) const {
@@ -48,11 +70,17 @@ ScanId WriteDates::of(std::uint64_t id) const {
   return found != dates_.end() ? found->scan : ScanId{};
 }
 
-WriteDates::Past WriteDates::past_of(std::uint64_t id) const {
-  for (const Past past : {Past::made, Past::perhaps_made}) {
-    if (old_ids_->has(key_of(id, past))) return past;
+Past WriteDates::past_of(std::uint64_t id) const {
+  return look_up(*old_ids_, controller_, run_began_, id);
+}
+
+Past WriteDates::recall(const OldIds& old_ids, std::uint32_t controller, Duration run_began,
+                        const Request& request) {
+  Past past = look_up(old_ids, controller, run_began, request.id);
+  for (const std::uint64_t alias : request.aliases) {
+    if (past == Past::unseen && alias != 0) past = look_up(old_ids, controller, run_began, alias);
   }
-  return Past::unseen;
+  return past;
 }
 
 }  // namespace vplc::replica

@@ -26,6 +26,16 @@ class WriteDates {
   [[nodiscard]] ScanId of(std::uint64_t id) const;
   /// For an id that the ledger lacks.
   [[nodiscard]] Past past_of(std::uint64_t id) const;
+  /// The same for any of a write's ids.
+  [[nodiscard]] Past past_of(const Request& request) const {
+    return recall(*old_ids_, controller_, run_began_, request);
+  }
+  /// The ledger may have forgotten ids of this run that this copy never saw.
+  [[nodiscard]] bool has_gap() const { return has_gap_; }
+
+  /// From what any of the lane's copies has seen, even one that is gone.
+  static Past recall(const OldIds& old_ids, std::uint32_t controller, Duration run_began,
+                     const Request& request);
 
  private:
   struct Date {
@@ -35,11 +45,11 @@ class WriteDates {
 
   void take_news(const Ledger& ledger, ScanId scan, bool is_next);
   void keep_forgotten(const Ledger& ledger, bool is_next);
-  [[nodiscard]] std::uint64_t key_of(std::uint64_t id, Past past) const;
 
   std::uint64_t write_count_ = 0;
   OldIds* old_ids_ = nullptr;
   std::uint32_t controller_ = 0;
+  bool has_gap_ = false;
   Duration run_began_{};
   std::array<Date, kRememberedWrites> dates_{};
 };

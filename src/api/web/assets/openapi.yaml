@@ -197,6 +197,12 @@ paths:
           text/plain:
             schema: {type: string}
       responses: *reply
+  /v1/controllers/{controller}/recall/{tag}:
+    parameters: *on_tag
+    get:
+      operationId: recall
+      summary: What a primary asks its standbys about an id that it may have missed. Not for clients
+      responses: *reply
   /v1/controllers/{controller}/stop:
     parameters: *on_controller
     post:
@@ -387,6 +393,7 @@ components:
         copies: {type: integer, description: How many copies hold that scan}
         anchor: {type: string, description: "What to repeat it with besides, if the id is the client's own"}
         forgotten: {type: boolean, description: "The repeat came too late to be told from a new change, and was not made"}
+        overtaken: {type: boolean, description: "A stop may have been given after this start or resume, and stands"}
         not_lost: {type: boolean, description: A restart found nothing to do}
         ask: {type: integer, description: Used between hosts}
         settled: {type: boolean, description: Used between hosts}

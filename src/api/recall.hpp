@@ -1,0 +1,21 @@
+// A primary that was down, or had no copy, has missed the ids that the ledger forgot meanwhile. So
+// before it takes a client's own id for new, it asks its standbys' hosts whether they saw it.
+#pragma once
+
+#include "api/backend.hpp"
+#include "client/reply.hpp"
+#include "client/transport.hpp"
+
+namespace vplc::api {
+
+/// As Backend::perform, but asks where Request::can_recall comes to that. `subject` is an index.
+replica::Outcome perform_recalling(Backend& backend, const plant::Plant& plant,
+                                   const client::Credentials& credentials, std::uint32_t subject,
+                                   const std::shared_ptr<host::Call>& request);
+
+/// The other side. The reply has a value if the change was made, and `forgotten` if it may have
+/// been.
+client::Reply answer_recall(Backend& backend, const plant::Controller& controller,
+                            const client::Call& call);
+
+}  // namespace vplc::api
