@@ -1,13 +1,14 @@
-# KB34: whoever can write to a `revisions` folder chooses the programs
+# KB34: whoever could write to a `revisions` folder chose the programs
 
-**Open.** **Found by** the feature's author, as a stated limit. docs/access.md says so where it gives the roles.
+Fixed for the folder. A signature that a deployer has put by is **Open**.
 
-**Cause.** Only revisions in etcd are signed. There, a holder of `--deploy` can also have a host sign a revision with a later number, and store it after the token is revoked.
-That takes write access to etcd, and the audit log has each signature.
-
-**Why it was not changed.** Nothing was built. Every release has stored unsigned folders, and they must still open, so a forger would just leave the signature out. Refusing
-revisions whose signer has gone would keep hosts from restarting on the newest one.
-
-**Next.** Sign in folders too, and have the first signed deploy leave a mark in the keys folder, after which unsigned revisions are refused. Have a host sign only the number after its newest.
-
-**Test.** `RevisionsFolderTest` in tests/e2e/test_own_tokens.py is expected to fail.
+- **Found by** the feature's author, as a stated limit.
+- **Cause.** Only revisions in etcd were signed.
+- **Fix.** A revision in a folder begins with its signature, as a member of its JSON that earlier releases pass over. So it is stored in one step, and backups and copies keep it.
+  A forger would leave it out, so the first deploy with the hosts' keys leaves a mark among them, after which that is refused. The mark lists the digests of the revisions that were there, and no stored file is rewritten.
+- **Tests.** `test_signed_folder`, and `RevisionsFolderTest` in tests/e2e/test_own_tokens.py.
+- **Cost.** After the mark, a revision that an earlier release's command records needs `vplc deploy --sign`. No mark is made while a host of such a release answers.
+  A backup that is restored beside keys from before the token's replacement needs it too.
+- **Open.** A holder of `--deploy` can have a host sign a later number, and store that revision after the token is revoked. That takes write access to etcd or the folder, and the audit log has each signature.
+  Not tried. Signing only the next number would still leave one. Refusing revisions whose signer has gone would keep hosts from restarting on the newest.
+  Next, have a revocation record the newest number, and the signature name its holder. `test_a_signature_does_not_outlast_the_token_unused` is expected to fail.

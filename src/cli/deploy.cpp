@@ -445,11 +445,19 @@ void sign_all(deploy::Archive& archive, const Revision& newest, bool differs) {
   }
 }
 
+void require_signatures(deploy::Archive& archive) {
+  try {
+    archive.require_signatures();
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "warning: hosts still take revisions that are not signed: {}\n",
+               error.what());
+  }
+}
+
 std::unique_ptr<deploy::Archive> open_archive(const plant::Plant& local) {
   if (keep_revisions == 1) throw InputError("--keep-revisions must be at least 2, for a rollback");
   if (undo && !rollback) throw InputError("--undo needs --rollback");
   if (sign && rollback) throw InputError("--sign goes by the files, so it cannot roll back");
-  if (sign && local.etcd.empty()) throw InputError("--sign is for revisions in etcd");
   return deploy::archive_of(local, sign ? deploy::Unsigned::accept : deploy::Unsigned::refuse);
 }
 
@@ -525,6 +533,8 @@ int run() {
   std::vector<std::string> absent = rollout.absent();
   std::map<std::string, std::string> out_of_reach = rollout.out_of_reach();
   if (plant::has_host_key(after)) plant::create_keys(after);
+  // Amid an upgrade, the earlier release's command may yet be needed, and it signs nothing.
+  if (!rollout.has_earlier_release()) require_signatures(*archive);
   if (changes) {
     // Compiling has taken a while, in which somebody may have started or forced a controller.
     rollout.survey();
@@ -577,7 +587,7 @@ const Registration kDeploy({
         {"--undo", &undo, "With --rollback: go back even if the newest is itself a rollback"},
         {"--keep-revisions", &keep_revisions,
          "Afterwards, delete all but this many of the newest revisions"},
-        {"--sign", &sign, "Sign the revisions in etcd, if the newest is the same as the files"},
+        {"--sign", &sign, "Sign the stored revisions, if the newest is the same as the files"},
     },
     run,
 });

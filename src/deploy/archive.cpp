@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/file.hpp"
+#include "deploy/folder_guard.hpp"
 #include "deploy/packing.hpp"
 #include "deploy/shared_folder.hpp"
 #include "os/synced_file.hpp"
@@ -19,8 +20,27 @@ namespace fs = std::filesystem;
 /// Revision 7 is the file `7.json` in every format, so that a number can be taken only once.
 class FolderArchive final : public Archive {
  public:
-  explicit FolderArchive(fs::path folder, std::optional<plant::Plant> owner = std::nullopt)
-      : folder_(std::move(folder)), owner_(std::move(owner)) {}
+  explicit FolderArchive(fs::path folder) : folder_(std::move(folder)) {}
+  FolderArchive(const plant::Plant& owner, Unsigned policy)
+      : folder_(owner.revisions_folder),
+        owner_({.name = owner.name, .file = owner.file, .hosts = owner.hosts}),
+        guard_(owner),
+        policy_(policy) {}
+
+  void sign(const Revision& revision) override {
+    const std::string text = read(revision.number);
+    if (encode(decode_revision(text)) != encode(revision))
+      throw std::runtime_error(fmt::format("revision {} has just been replaced", revision.number));
+    // Without a mark all are believed, and the mark will list them all.
+    if (guard_ && !guard_->lacks_mark()) guard_->trust({text});
+  }
+
+  void require_signatures() override {
+    if (!guard_ || !guard_->lacks_mark()) return;
+    std::vector<std::string> texts;
+    for (const std::uint64_t number : numbers()) texts.push_back(read(number));
+    guard_->trust(texts);
+  }
 
   [[nodiscard]] std::set<std::string> probes() const override { return probes_in(folder_); }
 
@@ -58,10 +78,16 @@ class FolderArchive final : public Archive {
   }
 
  private:
-  void require_own(const Revision& revision) const override {
-    if (!owner_ || !is_another_plants(revision, *owner_)) return;
-    throw std::runtime_error(
-        "it is another plant's. Give each description a `revisions` folder of its own");
+  void require_own(const Revision& revision, std::string_view text) const override {
+    if (owner_ && is_another_plants(revision, *owner_)) {
+      throw std::runtime_error(
+          "it is another plant's. Give each description a `revisions` folder of its own");
+    }
+    if (guard_ && policy_ == Unsigned::refuse) guard_->require_trusted(revision.number, text);
+  }
+
+  [[nodiscard]] std::string text_of(const Revision& revision) const override {
+    return guard_ ? guard_->sign(revision.number, encode(revision)) : encode(revision);
   }
 
   void erase_code(const std::string& id) override { fs::remove(code_folder() / id); }
@@ -115,6 +141,9 @@ class FolderArchive final : public Archive {
   fs::path folder_;
   /// Its name, file and hosts.
   std::optional<plant::Plant> owner_;
+  /// Nothing for a copy, whose revisions were checked when they were copied.
+  std::optional<FolderGuard> guard_;
+  Unsigned policy_ = Unsigned::refuse;
 };
 
 }  // namespace
@@ -133,7 +162,7 @@ Revision Archive::copy_to(Archive& other, std::uint64_t number) const {
 Revision Archive::decode(std::uint64_t number, std::string_view text) const {
   try {
     Revision revision = decode_revision(text);
-    require_own(revision);
+    require_own(revision, text);
     if (revision.number == number) return revision;
     throw std::runtime_error("it has another number");
   } catch (const std::runtime_error& error) {
@@ -143,7 +172,7 @@ Revision Archive::decode(std::uint64_t number, std::string_view text) const {
 }
 
 bool Archive::put(const Revision& revision) {
-  const std::string text = encode(revision);
+  const std::string text = text_of(revision);
   create(revision.number, text);
   // Reading it back also settles an attempt whose answer was lost.
   return read(revision.number) == text;
@@ -169,9 +198,7 @@ std::unique_ptr<Archive> folder_archive(const fs::path& folder) {
 
 std::unique_ptr<Archive> archive_of(const plant::Plant& plant, Unsigned policy) {
   if (!plant.etcd.empty()) return etcd_archive(plant, policy);
-  return std::make_unique<FolderArchive>(
-      plant.revisions_folder,
-      plant::Plant{.name = plant.name, .file = plant.file, .hosts = plant.hosts});
+  return std::make_unique<FolderArchive>(plant, policy);
 }
 
 plant::Plant with_archive(plant::Plant plant, const fs::path& folder) {

@@ -37,8 +37,10 @@ class Archive {
   /// Deletes all but the newest `count`, which must not be 0. Returns how many it deleted.
   std::uint64_t keep_only(std::uint64_t count);
   /// Stores a revision that was read here again, signed, so that the signature is for what the
-  /// caller has seen. A folder is guarded by its permissions, and needs no signature.
-  virtual void sign(const Revision& /*revision*/) {}
+  /// caller has seen. For a folder it goes on the list of folder_guard.hpp instead.
+  virtual void sign(const Revision& revision) = 0;
+  /// From now on a folder's revisions must be signed, apart from those that it has.
+  virtual void require_signatures() {}
 
   // Machine code is kept beside the revisions, by its id. See shipping.hpp.
 
@@ -55,7 +57,11 @@ class Archive {
 
  private:
   /// Throws if it is another plant's.
-  virtual void require_own(const Revision& /*revision*/) const {}
+  virtual void require_own(const Revision& /*revision*/, std::string_view /*text*/) const {}
+  /// What is stored for it.
+  [[nodiscard]] virtual std::string text_of(const Revision& revision) const {
+    return encode(revision);
+  }
   [[nodiscard]] Revision decode(std::uint64_t number, std::string_view text) const;
   [[nodiscard]] virtual std::string read(std::uint64_t number) const = 0;
   /// Does nothing if the number is taken.
@@ -67,7 +73,7 @@ class Archive {
 /// Within such a folder.
 inline constexpr std::string_view kCodeFolder = "code";
 std::unique_ptr<Archive> folder_archive(const std::filesystem::path& folder);
-/// Whether etcd is believed without a signature that the plant knows.
+/// Whether a revision is believed without a signature that the plant knows.
 enum class Unsigned : std::uint8_t { refuse, accept };
 std::unique_ptr<Archive> etcd_archive(const plant::Plant& plant, Unsigned policy);
 /// The one that the description names.

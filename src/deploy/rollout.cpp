@@ -297,6 +297,11 @@ void Rollout::require_shared_folder(std::uint64_t newest) {
       plant_.revisions_folder.string(), fmt::join(names, ", ")));
 }
 
+bool Rollout::has_earlier_release() const {
+  return std::ranges::any_of(holdings_,
+                             [](const auto& each) { return each.second.earlier_release; });
+}
+
 void Rollout::require_one_release() const {
   std::vector<std::string_view> names;
   for (const auto& [host, holdings] : holdings_) {

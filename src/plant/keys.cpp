@@ -159,7 +159,7 @@ void create_keys(const Plant& plant) {
   create_if_missing(host_key_file(plant.keys_folder));
   create_if_missing(token_file(plant, Access::read_only));
   create_if_missing(token_file(plant, Access::operate));
-  if (!plant.etcd.empty()) list_signer(plant);
+  if (!plant.etcd.empty() || fs::exists(signers_file(plant))) list_signer(plant);
   if (uses_tls(plant) && !fs::exists(certificate_file(plant))) {
     create_if_missing(tls_key_file(plant), make_tls_key);
     create_if_missing(certificate_file(plant), [&] { return make_certificate(plant); });

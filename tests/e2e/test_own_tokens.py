@@ -3,7 +3,6 @@
 import json
 import shutil
 
-from known_bug import known_bug
 from test_access import HOSTS, PROGRAM, SPEED, TokenCase
 
 
@@ -18,8 +17,7 @@ class RevisionsFolderTest(TokenCase):
         shutil.copytree(other / "revisions", self.folder / "revisions", dirs_exist_ok=True)
         self.up()
         self.wait_for(lambda: self.read("line", "Version") > 0, "a scan")
-        with known_bug("kb34-revisions-folder-is-unsigned", "2 != 1"):
-            self.assertEqual(self.read("line", "Version"), 1)
+        self.assertEqual(self.read("line", "Version"), 1)
 
 
 class UnusableTokenTest(TokenCase):

@@ -61,6 +61,11 @@ class ReshapeCase(PlantCase):
         files = sorted((self.folder / "revisions").glob("*.json"), key=lambda file: int(file.stem))
         return [revision_file.decode(file.read_bytes()) for file in files]
 
+    def forget_signatures(self):
+        """As after an earlier release's deploy, so that a test can write revisions."""
+        (mark,) = (self.folder / "keys").glob("revisions-*.known")
+        mark.unlink()
+
     def start_apart(self):
         self.field = self.start("field", self.plant, "field")
         self.servers = {name: self.start("host", self.plant, name) for name in self.hosts}
@@ -488,6 +493,7 @@ class ApartTest(ReshapeCase):
         for server in self.servers.values():
             server.wait()
         self.interrupt(self.field)
+        self.forget_signatures()
         for file in self.folder.rglob("revisions/1.json"):
             revision = revision_file.decode(file.read_bytes())
             del revision["description"], revision["placements"]

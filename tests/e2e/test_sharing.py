@@ -79,6 +79,7 @@ class SharingTest(test_reshape.ReshapeCase):
     def test_a_seat_that_was_left_closed_has_an_alarm_until_the_next_deploy(self):
         self.start_apart()
         self.deploy()
+        self.forget_signatures()
         revisions = self.folder / "revisions"
         revision = revision_file.decode((revisions / "1.json").read_bytes())
         revision["placements"]["steady"]["closed"] = 0b001

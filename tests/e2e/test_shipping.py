@@ -74,7 +74,9 @@ class FolderTest(WithoutCompiler):
             second.write_bytes(bad)
             self.assert_needs_gcc(name)
         second.write_bytes(good)
-        (self.folder / "keys" / "operate.token").unlink()
+        # Without the list of earlier keys, the old one is no longer trusted.
+        for file in (self.folder / "keys" / "operate.token", *self.folder.glob("keys/revisions*")):
+            file.unlink()
         self.run_vplc("check", self.plant)
         self.assert_needs_gcc(name)
 
