@@ -58,6 +58,11 @@ void with_hasty_reshaping(Shape& shape) {
   shape.stop_on_standby_loss = stops;
 }
 
+void with_resizing(Shape& shape) {
+  with_hasty_reshaping(shape);
+  shape.resizes = true;
+}
+
 void with_vital_couplers(Shape& shape) {
   with_standby(shape);
   shape.couplers = std::max(shape.couplers, 2U);
@@ -139,6 +144,7 @@ constexpr std::array kFamilies{
     Family{"links", with_links, run_fault_or_losses},
     Family{"tangle", with_any_links, run_storm_or_restarts},
     Family{"boot", with_spare, run_late_boots},
+    Family{"resize", with_resizing, run_squalls},
 };
 
 Shape draw_shape(Random& random) {

@@ -8,6 +8,7 @@
 #include "deploy/drain.hpp"
 #include "deploy/layout.hpp"
 #include "deploy/objections.hpp"
+#include "deploy/seat_count.hpp"
 #include "lab/sim/client.hpp"
 #include "plant/placement.hpp"
 
@@ -24,8 +25,12 @@ constexpr int kMostTries = 40;
 
 }  // namespace
 
-Reshaper::Reshaper(World& world, bool hasty)
-    : world_(world), whole_(world.setup().plant), hasty_(hasty), random_(world.random().next()) {
+Reshaper::Reshaper(World& world, bool hasty, bool resizes)
+    : world_(world),
+      whole_(world.setup().plant),
+      hasty_(hasty),
+      resizes_(resizes),
+      random_(world.random().next()) {
   const std::uint32_t fewest = hasty && random_.chance(0.1) ? 2 : 3;
   const std::uint32_t later = hasty && random_.chance(0.3) ? 1 : 0;
   const Description first{bit(fewest + random_.below(world.host_count() - fewest)) - 1,
@@ -107,6 +112,7 @@ void Reshaper::intend() {
   } else if (hasty_ && std::popcount(described_.controllers) > 1 && random_.chance(0.1)) {
     remove_controller();
   }
+  if (resizes_ && random_.chance(0.3)) stop(any_of(described_.controllers));
   // A drain is seen to end only some round trips after it began.
   world_.timeline().after(whole_.controllers.front().period,
                           [this] { soon(1, [this] { attempt(); }); });
@@ -126,6 +132,11 @@ void Reshaper::remove_host() {
 
 void Reshaper::remove_controller() {
   const std::uint32_t controller = any_of(described_.controllers);
+  stop(controller);
+  deploy_.wanted.controllers &= ~bit(controller);
+}
+
+void Reshaper::stop(std::uint32_t controller) {
   const auto prepare = [&](Request& request) {
     request.kind = Request::Kind::write;
     request.id = random_.next() | 1;
@@ -134,14 +145,17 @@ void Reshaper::remove_controller() {
   world_.host(world_.owner(controller).value_or(0))
       .submit({controller, prepare, 100ms, [](replica::Outcome, const Request&) {}});
   stopped_ |= bit(controller);
-  deploy_.wanted.controllers &= ~bit(controller);
   deploy_.tries = kMostTries;
 }
 
 bool Reshaper::review() {
   const client::PlantStatus status = survey(deploy_.answering);
   plant::Plant after = read(deploy_.wanted);
-  const deploy::Reshaping change = deploy::reshape(plant_, placements_, after);
+  deploy::Resizing resizing;
+  if (resizes_ && !finished_) {
+    resizing = {deploy::stopped_in(plant_, status), deploy_.takers == deploy::Takers::all_hosts};
+  }
+  const deploy::Reshaping change = deploy::reshape(plant_, placements_, after, resizing);
   if (!deploy::objections_to(change, plant_, after, status).empty()) return false;
   // This operator never accepts a loss, so every controller must be able to come back with none.
   plant::Plant all = read({deploy_.wanted.hosts, bit(world_.controller_count()) - 1});
@@ -188,7 +202,7 @@ void Reshaper::close_seats() {
     deploy::confirm(deploy_.plan, plant_, status);
     if (!all || !deploy::objections_to(change, plant_, deploy_.after, status).empty()) {
       deploy_.plan = {};
-      if (!change.removed_hosts.empty() || !change.removed.empty()) {
+      if (!change.removed_hosts.empty() || !change.removed.empty() || !change.rebuilt.empty()) {
         deploy::close_seats({}, {}, placements_);
         record(described_, placements_);
         return end();
@@ -235,13 +249,36 @@ void Reshaper::record(Description description, Placements placements) {
   }
 }
 
+bool Reshaper::drop_resized(Host& host) {
+  auto between = std::make_shared<plant::Plant>(*host.layout());
+  bool any = false;
+  for (std::uint32_t controller = 0; controller < world_.controller_count(); ++controller) {
+    plant::Controller& had = between->controllers[controller];
+    const plant::Controller& next = world_.layout()->controllers[controller];
+    if (had.seats.empty() || next.seats.empty() ||
+        had.numbered_seats().size() == next.numbered_seats().size()) {
+      continue;
+    }
+    if (host.status(controller).in_service) return false;
+    had.seats.clear();
+    had.seat_numbers.clear();
+    any = true;
+  }
+  if (!any) return true;
+  note(host.node().name + " drops the seats that are resized");
+  destroyed_a_copy_ = true;
+  host.adopt(std::move(between));
+  return true;
+}
+
 void Reshaper::deliver(std::uint32_t index) {
   Host& host = world_.host(index);
   if (host.layout() == world_.layout()) return;
+  if (resizes_ && !drop_resized(host)) return soon(10, [this, index] { deliver(index); });
   for (std::uint32_t controller = 0; controller < world_.controller_count(); ++controller) {
     const bool stays = host.layout()->controllers[controller].seat_of(index) ==
                        world_.layout()->controllers[controller].seat_of(index);
-    if (stays) continue;
+    if (stays || (resizes_ && host.layout()->controllers[controller].seats.empty())) continue;
     const replica::SeatStatus seat = host.status(controller);
     // A learner may be an heir, whose word its owner needs if the voters have gone. So may a stuck
     // claimant, which says that it is lost.

@@ -12,8 +12,8 @@ class Reshaper {
   /// Gives the hosts, which must be down, a part of the plant. The world must not run once the
   /// reshaper is gone. If it is `hasty`, it also removes controllers and hosts that are not
   /// drained, overlooks hosts that are up, and dies at any step, and some hosts get a revision
-  /// late.
-  Reshaper(World& world, bool hasty);
+  /// late. If it `resizes`, it stops controllers so that they get the number of seats that is due.
+  Reshaper(World& world, bool hasty, bool resizes);
   Reshaper(const Reshaper&) = delete;
 
   void begin();
@@ -54,6 +54,7 @@ class Reshaper {
   void intend();
   void remove_host();
   void remove_controller();
+  void stop(std::uint32_t controller);
   /// False if the rules refuse the deploy.
   bool review();
   void attempt();
@@ -65,11 +66,15 @@ class Reshaper {
 
   void record(Description description, Placements placements);
   void deliver(std::uint32_t host);
+  /// Has the host drop its seats of the controllers whose number of seats changes. False if it
+  /// stays at its revision, since one of those copies is in service.
+  bool drop_resized(Host& host);
   void restart(std::uint32_t controller);
 
   World& world_;
   const plant::Plant& whole_;
   bool hasty_;
+  bool resizes_;
   Random random_;
   Deploy deploy_;
   bool finished_ = false;

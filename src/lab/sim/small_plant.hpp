@@ -53,6 +53,8 @@ struct Shape {
   Deploys deploys = Deploys::none;
   /// Host `i` then has `i + 1` cores, so that even a few controllers are shared out unevenly.
   Deploys reshapes = Deploys::none;
+  /// Reshapes stop controllers too, to give them another number of seats.
+  bool resizes = false;
   /// Deploys add and remove couplers too, all but the first.
   bool rewires = false;
   plant::Tuning tuning;
