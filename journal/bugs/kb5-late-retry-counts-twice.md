@@ -11,8 +11,8 @@
 
 | Hole | Fix | Test |
 |---|---|---|
-| A primary whose host had been down knew no id that the ledger forgot meanwhile | It knows that it has a gap, and asks its standbys' hosts over HTTP, which needs no new datagram. A change with a client's own id then takes one more scan, and up to a second if a standby's API is silent | `RunningPlant.APrimaryThatWasDownWhileAnIdWasForgottenAsksItsStandbys`, `Retry.APrimaryThatWasDown...` |
-| A lost controller's resume that ended as `unknown` gave out an id with no anchor. A restart looked at no anchor either | It gets the anchor of a ring that has forgotten nothing, and a restart checks it | `OnceTest.AResumeWhoseOutcomeIsUnknownGivesOutAnIdWithAnAnchor`, `Retry.OfAResumeIsNotMade...` |
+| A primary whose host had been down knew no id that the ledger forgot meanwhile | It knows that it has a gap, and asks its standbys' hosts over HTTP, which needs no new datagram. A change with a client's own id then takes one more scan, and up to a second if a standby's API is silent | `RunningPlant.APrimaryThatWasDownWhileAnIdWasForgottenAsksItsStandbys`, `Retry.APrimaryThatWasDownWhileItWasForgottenHasItRecalled` |
+| A lost controller's resume that ended as `unknown` gave out an id with no anchor. A restart looked at no anchor either | It gets the anchor of a ring that has forgotten nothing, and a restart checks it | `OnceTest.AResumeWhoseOutcomeIsUnknownGivesOutAnIdWithAnAnchor`, `Retry.OfAResumeIsNotMadeOnceItsIdMayHaveBeenForgotten` |
 | An id that a primary may have seen was answered "nothing was changed", since the search began anew until its time was up | It begins anew once | `OnceTest.AnIdThatThePrimaryMayHaveSeenIsAnsweredAsUnknown` |
 
 ## Open
