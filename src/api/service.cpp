@@ -171,14 +171,18 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   }
   client::Call call = client::parse_call(plant_, request.method, request.path);
   const client::Role role = role_of(call.verb);
+  const bool relayed = request.header(client::kDirectHeader).empty();
   // Until the new one can be used, lines must be stoppable, and named tokens must go on working.
   const bool spared = grant.holder == kWithdrawnHolder &&
                       (call.verb == client::Verb::stop || call.verb == client::Verb::tokens);
   if (!grant.has(role) && !spared) return deny(grant, name_of(role));
   for (const std::string& tag : role == client::Role::write ? call.tags : decltype(call.tags){}) {
-    const std::string& controller = plant_.controllers[call.subject].name;
-    if (!grant.may_write(controller, tag)) {
-      return deny(grant, fmt::format("write {}.{}", controller, tag));
+    const plant::Controller& controller = plant_.controllers[call.subject];
+    // The host that makes the write knows which program it is for. A relay may not.
+    const std::shared_ptr<const plant::Loaded> loaded =
+        relayed ? nullptr : backend_.loaded(controller.id);
+    if (!grant.may_write(controller.name, tag, loaded ? loaded->program.get() : nullptr)) {
+      return deny(grant, fmt::format("write {}.{}", controller.name, tag));
     }
   }
   call.holder = grant.holder;
@@ -189,7 +193,6 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   // Never refused, since every status is made of reports.
   if (call.verb == client::Verb::report) return {.body = encode(report())};
   if (call.verb == client::Verb::status) return monitor_.status();
-  const bool relayed = request.header(client::kDirectHeader).empty();
   // Never refused, since it waits for nothing and every stop begins with it.
   if (call.verb == client::Verb::primary && !relayed) {
     return respond(call_seat(backend_, audit_, plant_, read_only_.credentials(), call));

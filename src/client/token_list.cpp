@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
+#include "st/program.hpp"
 
 namespace vplc::client {
 namespace {
@@ -27,6 +28,23 @@ bool is_made_of(std::string_view text, std::string_view signs) {
   return !text.empty() && std::ranges::all_of(text, [&](unsigned char letter) {
     return std::isalnum(letter) != 0 || signs.find(static_cast<char>(letter)) != signs.npos;
   });
+}
+
+std::optional<st::Tag> tag_in(const st::Program& program, std::string_view name) {
+  try {
+    return program.find_tag_quickly(name);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+/// A name that is no tag passes, so that the write's answer says so.
+bool lies_within(const st::Program& program, std::string_view listed, std::string_view name) {
+  const std::optional<st::Tag> tag = tag_in(program, name);
+  if (listed == "*" || !tag) return true;
+  const std::optional<st::Tag> whole = tag_in(program, listed);
+  return whole && whole->region.offset <= tag->region.offset &&
+         tag->region.end() <= whole->region.end() && (!whole->bit || whole->bit == tag->bit);
 }
 
 bool covers_tag(std::string_view listed, std::string_view tag) {
@@ -63,10 +81,13 @@ bool Grant::has(Role role) const {
   return false;
 }
 
-bool Grant::may_write(const std::string& controller, std::string_view tag) const {
+bool Grant::may_write(const std::string& controller, std::string_view tag,
+                      const st::Program* program) const {
+  const auto covers = [&](std::string_view listed) {
+    return covers_tag(listed, tag) && (program == nullptr || lies_within(*program, listed, tag));
+  };
   return operates || std::ranges::any_of(writes, [&](const std::string& pattern) {
-           return std::ranges::any_of(tags_of(pattern, controller),
-                                      [&](auto listed) { return covers_tag(listed, tag); });
+           return std::ranges::any_of(tags_of(pattern, controller), covers);
          });
 }
 

@@ -10,6 +10,10 @@
 
 #include "client/role.hpp"
 
+namespace vplc::st {
+class Program;
+}
+
 namespace vplc::client {
 
 inline constexpr std::size_t kMaxTokenListBytes = 1U << 20;
@@ -27,7 +31,10 @@ struct Grant {
   /// For `write`, whether it may write anything at all.
   [[nodiscard]] bool has(Role role) const;
   /// A listed tag covers its members and elements.
-  [[nodiscard]] bool may_write(const std::string& controller, std::string_view tag) const;
+  /// By the names alone, unless the controller's `program` is given: `Conveyor.Speed` may be no
+  /// part of the variable `Conveyor`, but a variable of that PROGRAM.
+  [[nodiscard]] bool may_write(const std::string& controller, std::string_view tag,
+                               const st::Program* program = nullptr) const;
   /// Such as "read, write filler.Speed, deploy".
   [[nodiscard]] std::string describe() const;
 };

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "client/token_round.hpp"
+#include "plant/scratch.hpp"
 
 namespace vplc::client {
 namespace {
@@ -19,6 +20,21 @@ TEST(Grant, AListedTagCoversItsPartsAndNothingThatOnlyBeginsLikeIt) {
   EXPECT_FALSE(grant.may_write("hall.2", "Recipe"));
   EXPECT_FALSE(grant.may_write("hall.2", "Recipe[10]"));
   EXPECT_FALSE(grant.may_write("oven2", "Anything"));
+}
+
+using GrantInProgram = plant::Scratch;
+
+TEST_F(GrantInProgram, AListedTagCoversNoVariableOfAProgramOfItsName) {
+  write_file(folder_ / "line.st", R"(
+PROGRAM Conveyor
+VAR Conveyor : INT; MaxSpeed : INT; Steps : ARRAY[1..3] OF INT; Delay : TON; END_VAR
+END_PROGRAM)");
+  const auto program = st::compile({folder_ / "line.st"}, {.cache_folder = folder_});
+  const Grant grant{.holder = "panel", .writes = {"line.Conveyor", "line.Steps", "line.Delay"}};
+  EXPECT_FALSE(grant.may_write("line", "Conveyor.MaxSpeed", program.get()));
+  for (const char* tag : {"Conveyor", "Conveyor.3", "Steps[3]", "Delay.PT", "Delay.Missing"}) {
+    EXPECT_TRUE(grant.may_write("line", tag, program.get())) << tag;
+  }
 }
 
 TEST(TokenList, ARevocationWinsInEitherOrder) {
