@@ -59,16 +59,35 @@ void require_newest(const plant::Plant& own, const plant::Plant& plant, std::uin
   }
 }
 
-/// For hosts that run a revision, of which this machine has none. The file may lack one of them.
-void require_file_matches(const plant::Plant& own) {
+/// What the file lacks of the hosts and fields that need the key, by the word of one host. Seats
+/// and the places of couplers depend on earlier revisions, so they may differ from the file's.
+std::string lack_of(const plant::Plant& own, const deploy::Holdings& holdings) {
+  for (const std::string& host : holdings.hosts) {
+    if (std::ranges::count(own.hosts, host, &plant::Host::name) == 0) return "the host " + host;
+  }
+  for (const auto& [name, running] : holdings.shapes) {
+    const auto found = std::ranges::find(own.controllers, name, &plant::Controller::name);
+    if (found == own.controllers.end()) return "the controller " + name;
+    const plant::Build shape = deploy::shape_of(own, *found);
+    const auto differs = [&, &running = running](const std::string& aspect) {
+      return running.contains(aspect) && running.at(aspect) != shape.at(aspect);
+    };
+    if (differs("field")) return "the field of " + name;
+    if (found->io.couplers.empty() && differs("couplers")) return "the couplers of " + name;
+  }
+  return "";
+}
+
+/// For hosts that run a revision, of which this machine has none.
+void require_complete_file(const plant::Plant& own) {
   const deploy::Rollout hosts(own, plant::Access::read_only);
-  try {
-    hosts.require_agreement({});
-  } catch (const std::runtime_error& error) {
+  for (const auto& [host, holdings] : hosts.holdings()) {
+    const std::string lack = lack_of(own, holdings);
+    if (lack.empty()) continue;
     throw std::runtime_error(fmt::format(
-        "the hosts run a revision that this machine cannot get, and {}. Repeat this once it can, "
-        "or with the description that was deployed",
-        error.what()));
+        "the hosts run a revision that this machine cannot get, and its description lacks {}. "
+        "Repeat this once it can, or with the description that was deployed",
+        lack));
   }
 }
 
@@ -84,7 +103,7 @@ plant::Plant plant_of_hosts() {
   const auto text = deploy::running_description(own, plant::Access::read_only);
   if (!text) return own;
   if (!text->empty()) return deploy::read_beside(own, *text, plant::every_controller);
-  require_file_matches(own);
+  require_complete_file(own);
   return own;
 }
 

@@ -675,6 +675,7 @@ Holdings Installer::holdings() const {
   const std::vector<replica::SeatStatus> seats = host_->snapshot().seats;
   const std::scoped_lock lock(mutex_);
   holdings.unrecorded = unrecorded_;
+  for (const plant::Host& host : plant_->hosts) holdings.hosts.insert(host.name);
   for (const auto& [name, seat] : untaken_seats_) holdings.shapes[name] = seat.shape;
   for (const std::uint32_t index : seated_in(*plant_)) {
     const plant::Controller& controller = plant_->controllers[index];

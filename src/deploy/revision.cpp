@@ -219,7 +219,7 @@ void from_json(const Json& json, Revision& revision) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, revision, unrecorded, shapes, outdated, current,
-                                   unaccepted_losses, probes)
+                                   unaccepted_losses, probes, hosts)
 
 std::vector<std::string> Placement::preferred() const {
   std::vector<std::string> hosts;
@@ -378,6 +378,7 @@ Holdings decode_holdings(std::string_view text) {
     json.emplace("unaccepted_losses", Json::object());
     // Nor one of 0.4.0 these.
     const bool earlier = json.emplace("probes", Json::array()).second;
+    json.emplace("hosts", Json::array());
     auto holdings = json.get<Holdings>();
     holdings.earlier_release = earlier;
     return holdings;

@@ -101,6 +101,8 @@ struct Holdings {
   bool earlier_release = false;
   /// Archive::probes. An earlier release names none.
   std::set<std::string> probes;
+  /// The names of all hosts of its plant. Nor does an earlier release give these.
+  std::set<std::string> hosts;
 };
 
 /// A digest of the plant's name, and of that of its description's file.

@@ -28,6 +28,8 @@ class Rollout {
   void survey();
   /// Throws if a host runs another plant, unless it has yet to catch up with `newest`.
   void require_agreement(const Revision& newest) const;
+  /// By host, what those that answer have said.
+  [[nodiscard]] const std::map<std::uint32_t, Holdings>& holdings() const { return holdings_; }
 
   /// `newest`, with the programs that hosts started from files. Leaves out removed controllers.
   /// Throws if a host is past it, since a number must never stand for two revisions.
