@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "gateway/modbus/make_safe.hpp"
+#include "os/clock.hpp"
 
 namespace vplc::modbus {
 namespace {
@@ -99,6 +100,30 @@ TEST_F(Gateway, GetsItsSetupFirstWhicheverRequestIsTheProbe) {
     EXPECT_EQ(try_safe(kLong, probe).failure, "");
     EXPECT_EQ(first.exchange(-1), 200);
   }
+}
+
+TEST_F(Gateway, IsLeftToAHealthyUnitBetweenAnyTwoProbesOfDeadOnes) {
+  std::vector<Instant> asked;
+  serve([&](Bytes& answer) {
+    if (answer[kUnit] == 0) return;
+    asked.push_back(os::now());
+    answer[5] = 3;
+    answer[kFunction] |= 0x80;
+    answer[kAddress] = 11;
+    answer.resize(kAddress + 1);
+  });
+  Client healthy(units_[0], kLong);
+  const auto miss = [this](std::size_t unit) {
+    EXPECT_THROW(Client(units_[unit], kLong, kLong).feed_watchdog(), Failure);
+  };
+  for (const std::size_t unit : {1, 2, 3}) miss(unit);
+  {
+    std::vector<std::jthread> probes;
+    for (const std::size_t unit : {1, 2, 3, 1}) probes.emplace_back(miss, unit);
+    healthy.feed_watchdog();
+  }
+  ASSERT_EQ(requests_, 8);
+  for (std::size_t at = 4; at < asked.size(); ++at) EXPECT_GE(asked[at] - asked[at - 1], 200ms);
 }
 
 void silence_unit_1(Bytes& answer) {

@@ -23,6 +23,8 @@ namespace {
 /// A frame begins with its transaction's number, the protocol's, and the length of the rest, which
 /// is the unit, a function code and its data.
 constexpr std::size_t kHeaderBytes = 6;
+/// The least time that the other units have the line to themselves between two probes.
+constexpr Duration kBetweenProbes = std::chrono::milliseconds(200);
 
 std::string text_of(int error) {
   return std::system_category().message(error);
@@ -103,18 +105,22 @@ Line::User::User(Address address, std::uint8_t unit, Duration timeout)
 Line::User::~User() {
   const Lock lock(line_->mutex_);
   line_->users_.extract(unit_);
+  line_->wake();
 }
 
 std::optional<Bytes> Line::User::ask(ByteView request, Duration& patience, const Wanted& wanted) {
   Lock lock(line_->mutex_);
   Request own{unit_};
+  const bool is_probe = line_->await_probe(lock, own, patience);
   if (!line_->await_turn(lock, own, os::now() + patience)) patience = {};
   if (wanted && !wanted()) {
     line_->wake();
     return std::nullopt;
   }
   line_->send(own, request);
-  line_->await_answer(lock, own, os::now() + timeout_);
+  const Instant sent_at = os::now();
+  line_->await_answer(lock, own, sent_at + timeout_);
+  line_->judge(own, is_probe, os::now() - sent_at);
   if (own.answer) return std::move(own.answer);
   if (line_->socket_ == nullptr) throw Failure(line_->cause_, false);
   line_->give_up(own);
@@ -147,6 +153,39 @@ std::shared_ptr<Line> Line::open(Address address, Duration timeout) {
 bool Line::is_open() {
   const Lock lock(mutex_);
   return socket_ != nullptr;
+}
+
+bool Line::await_probe(Lock& lock, Request& request, Duration patience) {
+  if (!misses_.contains(request.unit)) return false;
+  // One that has missed only once may well be alive, and needs its safe values.
+  const auto place =
+      probes_.insert(misses_[request.unit] == 1 ? probes_.begin() : probes_.end(), &request);
+  const auto has_missed = [this](std::uint8_t unit) { return misses_.contains(unit); };
+  while (socket_ != nullptr && !std::ranges::all_of(users_, has_missed)) {
+    if (probes_.front() != &request) {
+      request.changed.wait(lock);
+    } else if (const Duration left = next_probe_ - os::now(); left > Duration()) {
+      request.changed.wait_for(lock, left);
+    } else {
+      break;
+    }
+  }
+  probes_.erase(place);
+  // If no answer says otherwise, the gateway's timeout is taken to be within the patience.
+  next_probe_ = os::now() + patience + kBetweenProbes;
+  wake();
+  return true;
+}
+
+void Line::judge(const Request& request, bool was_probe, Duration took) {
+  if (request.answer && !is_from_gateway(*request.answer)) {
+    misses_.erase(request.unit);
+    if (was_probe) next_probe_ = {};
+  } else {
+    ++misses_[request.unit];
+    if (request.answer && was_probe) next_probe_ = os::now() + std::max(took, kBetweenProbes);
+  }
+  wake();
 }
 
 bool Line::await_turn(Lock& lock, Request& request, Instant deadline) {
@@ -261,6 +300,7 @@ void Line::close(const std::string& cause) {
 
 void Line::wake() {
   if (!unsent_.empty()) unsent_.front()->changed.notify_one();
+  if (!probes_.empty()) probes_.front()->changed.notify_one();
   for (Request* request : unanswered_) request->changed.notify_one();
 }
 

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -21,7 +22,9 @@ namespace vplc::modbus {
 using Wanted = std::function<bool()>;
 
 /// The one connection that the units at an address share, since many gateways take only one or two.
-/// Their requests take turns, but a silent unit does not hold up the rest. Thread-safe.
+/// Their requests take turns, but a silent unit does not hold up the rest. A request to a unit that
+/// missed its last is a *probe*. Each may hold up a serial line for the gateway's timeout, so
+/// probes are spaced out while any other unit uses the line. Thread-safe.
 class Line {
  public:
   /// One unit's use of the line, for one thread. The connection ends with its last user.
@@ -35,7 +38,7 @@ class Line {
 
     /// Sends a function code with its data, and gives those of the answer, or nothing if the
     /// request was no longer wanted. It waits at most `patience` for its turn, and makes that 0 if
-    /// it does run out. Throws Failure.
+    /// it does run out. A probe waits for the earlier probes first. Throws Failure.
     std::optional<Bytes> ask(ByteView request, Duration& patience, const Wanted& wanted);
 
    private:
@@ -62,6 +65,10 @@ class Line {
 
   static std::shared_ptr<Line> open(Address address, Duration timeout);
   [[nodiscard]] bool is_open();
+  /// False at once if the request would be no probe.
+  bool await_probe(Lock& lock, Request& request, Duration patience);
+  /// Notes whether the unit itself has answered.
+  void judge(const Request& request, bool was_probe, Duration took);
   /// False if its time ran out first.
   bool await_turn(Lock& lock, Request& request, Instant deadline);
   void send(Request& request, ByteView data);
@@ -84,6 +91,11 @@ class Line {
   /// Those that wait for their turn, and for their answers.
   std::list<Request*> unsent_;
   std::list<Request*> unanswered_;
+  /// By unit, how many requests in a row it has missed.
+  std::map<std::uint8_t, std::uint64_t> misses_;
+  /// The probes that wait, and when the first of them may go.
+  std::list<Request*> probes_;
+  Instant next_probe_{};
   bool receiving_ = false;
   Bytes received_;
   std::uint64_t sent_ = 0;

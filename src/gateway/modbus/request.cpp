@@ -80,15 +80,18 @@ void put_word(Bytes& bytes, std::uint16_t word) {
   bytes.push_back(word & 0xFFU);
 }
 
+bool is_from_gateway(ByteView answer) {
+  return answer.size() == 2 && (answer[0] & kExceptionFlag) != 0 &&
+         (answer[1] == MODBUS_EXCEPTION_GATEWAY_PATH ||
+          answer[1] == MODBUS_EXCEPTION_GATEWAY_TARGET);
+}
+
 void Request::check(ByteView answer) const {
   if (answer.size() == 2 && answer[0] == (data[0] | kExceptionFlag)) {
     const int code = answer[1];
-    // These two come from a gateway that cannot reach the device.
-    const bool answered =
-        code != MODBUS_EXCEPTION_GATEWAY_PATH && code != MODBUS_EXCEPTION_GATEWAY_TARGET;
     fail(code > 0 && code < MODBUS_EXCEPTION_MAX ? modbus_strerror(MODBUS_ENOBASE + code)
                                                  : fmt::format("exception {}", code),
-         answered);
+         !is_from_gateway(answer));
   }
   if (!is_read(*this)) {
     if (!std::ranges::equal(answer, ByteView(data).first(kEchoBytes)))

@@ -11,6 +11,10 @@ namespace vplc::modbus {
 std::uint16_t word_at(ByteView bytes, std::size_t at);
 void put_word(Bytes& bytes, std::uint16_t word);
 
+/// Whether it is one of the two exceptions with which a gateway says that it cannot reach the
+/// device.
+bool is_from_gateway(ByteView answer);
+
 struct Request {
   /// What it reads or writes.
   ModbusBlock block;
