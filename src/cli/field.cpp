@@ -137,9 +137,17 @@ int run_coupler() {
   }
   const std::string coupler = words.size() == 1 ? "" : words[0];
   if (words.size() > 1 && coupler.empty()) throw InputError("a coupler's name cannot be empty");
+  field::Operated operated;
   for (const field::Switch position : action->second) {
-    field::operate(plant, controller, coupler, position);
+    operated = field::operate(plant, controller, coupler, position);
   }
+  if (operated.still_locked == 0) return kDone;
+  const std::string left = fmt::format(
+      "still locked: {}. A reset does not count while a coupler is silent or its program waits for "
+      "inputs. Repeat it after that",
+      coupler.empty() ? fmt::format("{} of its couplers", operated.still_locked) : coupler);
+  if (operated.still_locked == operated.named) throw std::runtime_error(left);
+  fmt::print(stderr, "vplc: {}\n", left);
   return kDone;
 }
 

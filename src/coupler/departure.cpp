@@ -16,7 +16,7 @@ constexpr Duration kTimeWithoutIt = 10s;
 }  // namespace
 
 void Standing::look_at(const Segment& segment, std::size_t place) {
-  on_probation = segment.is_on_probation(place);
+  has_permit = segment.has_permit(place);
   present = segment.is_powered(place);
   driven = !segment.is_safe(place);
   locked = segment.is_locked(place);

@@ -9,7 +9,7 @@ struct Standing {
   bool present = false;
   bool driven = false;
   bool locked = false;
-  bool on_probation = false;
+  bool has_permit = false;
   /// A host has lately said that its running program still drives it.
   bool wanted = false;
   /// The last cycle that it has applied since it came on, and the newest that any segment has heard
@@ -22,6 +22,8 @@ struct Standing {
 
   /// It answers, so frames that pass it over show that the program has changed.
   [[nodiscard]] bool has_followed() const { return present && applied != 0; }
+  /// If it leaves service now: it is halted, and needs no reset.
+  [[nodiscard]] bool earns_permit() const { return !driven && (!locked || has_permit); }
   /// Call this for its own segment, and `hear` for each of its controller's.
   void look_at(const Segment& segment, std::size_t place);
   void hear(const Segment& segment);

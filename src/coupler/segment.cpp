@@ -47,7 +47,7 @@ void Segment::copy_from(const Segment& other) {
   clock_ = other.clock_;
   powered_ = other.powered_;
   voting_ = other.voting_;
-  on_probation_ = other.on_probation_;
+  permits_ = other.permits_;
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
   newest_frame_ = other.newest_frame_;
@@ -151,8 +151,7 @@ bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arriv
     expected_bytes += sizeof(wire::Life) + wiring.couplers[i].outputs.size;
   }
   if (frame.entries.size() != expected_bytes) return false;
-  if (frame.epoch != wire::Epoch::none && frame.halted == wire::kHaltedOnPurpose)
-    on_probation_ &= ~powered_;
+  if (permits_ != 0 && frame.epoch != wire::Epoch::none) redeem_permits(frame.halted);
 
   wire::Reader entries(frame.entries);
   for (const std::size_t i : Bits(frame.named)) {
@@ -170,6 +169,11 @@ bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arriv
   return true;
 }
 
+void Segment::redeem_permits(wire::Halt halted) {
+  if (halted != wire::kHaltedOnPurpose) permits_ = 0;
+  for (const std::size_t i : Bits(permits_ & powered_)) reset(i);
+}
+
 void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
                     const wire::Frame& frame, Instant arrived, Terminals& terminals) {
   Coupler& coupler = couplers_[index];
@@ -178,14 +182,10 @@ void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
   coupler.halted = frame.halted;
   coupler.followed_at = arrived;
   if (wiring.couplers[index].stay_safe) {
-    if (has_bit(on_probation_, index)) coupler.locked = true;
     const bool waits = frame.halted == wire::kHaltedForInputs;
     if (waits && coupler.locks_at == Instant())
       coupler.locks_at = arrived + (coupler.driving ? Duration() : kLongestHarmlessWait);
-    if (coupler.locks_at != Instant() && arrived >= coupler.locks_at) {
-      coupler.locked = true;
-      coupler.locks_at = kNever;
-    }
+    if (coupler.locks_at != Instant() && arrived >= coupler.locks_at) coupler.locked = true;
     if (!waits) coupler.locks_at = Instant();
   }
   if (frame.halted != wire::kNotHalted) {
@@ -276,21 +276,27 @@ void Segment::drop_stale_edges(const Wiring& wiring, std::size_t coupler, Instan
   }
 }
 
+void Segment::lock(std::size_t coupler) {
+  use(coupler).locked = true;
+  permits_ &= ~bit(coupler);
+}
+
 void Segment::reset(std::size_t coupler) {
-  couplers_[coupler].locked = false;
-  on_probation_ &= ~bit(coupler);
-  if (couplers_[coupler].locks_at != Instant()) couplers_[coupler].locks_at = kNever;
+  Coupler& state = couplers_[coupler];
+  if (!is_powered(coupler) || (state.locks_at != Instant() && state.followed_at >= state.locks_at))
+    return;
+  state.locked = false;
+  permits_ &= ~bit(coupler);
 }
 
 void Segment::permit(std::size_t coupler) {
-  reset(coupler);
-  on_probation_ |= bit(coupler);
+  lock(coupler);
+  permits_ |= bit(coupler);
 }
 
 void Segment::power_off(const Wiring& wiring, std::size_t coupler, Instant now,
                         Terminals& terminals) {
-  if (is_powered(coupler) && applied_cycle(coupler) != 0 && wiring.couplers[coupler].stay_safe)
-    lock(coupler);
+  if (wiring.couplers[coupler].stay_safe) lock(coupler);
   const wire::CouplerMask voting = voting_;
   withdraw(wiring, coupler, now, terminals);
   voting_ = voting;

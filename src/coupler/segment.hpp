@@ -79,9 +79,7 @@ class Segment {
   /// Drops the queued edges if no program is running that would see them in time.
   void drop_stale_edges(const Wiring& wiring, std::size_t coupler, Instant now);
 
-  /// One that is set to stay safe is locked if a controller had it, since it would otherwise start
-  /// whenever it came back. The segment goes on voting for it, so that a host's death just then
-  /// leaves a majority.
+  /// One that is set to stay safe is locked and loses its permit, even if it was off already.
   void power_off(const Wiring& wiring, std::size_t coupler, Instant now, Terminals& terminals);
   /// The same for one that is taken away on purpose. It is locked only if it was being driven,
   /// and votes no more.
@@ -89,16 +87,15 @@ class Segment {
   /// The coupler remembers only that it is locked, and is safe until an owner names its new life.
   void power_on(std::size_t coupler);
   /// For a coupler that is not driven: it stays safe until `reset`.
-  void lock(std::size_t coupler) { use(coupler).locked = true; }
-  /// Lets a coupler that is set to stay safe follow frames again.
+  void lock(std::size_t coupler);
+  /// Lets a coupler that is set to stay safe follow frames again. It does nothing while the coupler
+  /// is off or the program waits for inputs, since the machine would start whenever that ends.
   void reset(std::size_t coupler);
-  /// The same, if it is on while the program is still stopped. Otherwise the program may have
-  /// waited for it, or run without it, for any time, so its first frame locks it again.
+  /// Locks it, but the next frame that says that the program is stopped resets it, if it is on
+  /// then. The permit is lost to a frame that says anything else, and to `power_off`.
   void permit(std::size_t coupler);
 
-  [[nodiscard]] bool is_on_probation(std::size_t coupler) const {
-    return has_bit(on_probation_, coupler);
-  }
+  [[nodiscard]] bool has_permit(std::size_t coupler) const { return has_bit(permits_, coupler); }
   [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
   /// It is driven, and its watchdog has not expired by then.
   [[nodiscard]] bool is_driven_at(std::size_t coupler, Instant time) const {
@@ -137,8 +134,7 @@ class Segment {
     Instant expires;
     /// When it last applied a frame, or else first looked at its latched inputs.
     Instant followed_at;
-    /// While the program waits for inputs: when that locks it, or kNever once it has. Else
-    /// Instant().
+    /// While the program waits for inputs: from when that locks it. Else Instant().
     Instant locks_at;
     Arbiter arbiter;
   };
@@ -156,6 +152,7 @@ class Segment {
   wire::Life new_life();
   Coupler& use(std::size_t coupler);
   EdgeLatch& use_latch(std::size_t coupler);
+  void redeem_permits(wire::Halt halted);
   void expire(const Wiring& wiring, std::size_t index, Instant time, Terminals& terminals);
   void drive(const Wiring& wiring, std::size_t index, ByteView outputs, const wire::Frame& frame,
              Instant arrived, Terminals& terminals);
@@ -171,8 +168,7 @@ class Segment {
   wire::CouplerMask powered_ = 0;
   /// Those, and the ones that have lost power. Such a one is a voter that no frame reaches.
   wire::CouplerMask voting_ = 0;
-  /// Those with a permit that have yet to be on while the program is stopped.
-  wire::CouplerMask on_probation_ = 0;
+  wire::CouplerMask permits_ = 0;
   Instant last_sample_;
   Question last_question_;
   Heard newest_frame_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <random>
+#include <ranges>
 
 #include "base/bits.hpp"
 #include "os/log.hpp"
@@ -79,6 +80,7 @@ void Bank::note_machines(const plant::Controller& controller) {
 
 void Bank::serve(const DeviceTest& held, Troubles& troubles) {
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    hand_over(rig, io_of(rig).in_use(), held);
     for (const std::size_t number : Bits(unserved(rig))) {
       try {
         put_into_service(rig, number, held);
@@ -97,6 +99,7 @@ void Bank::keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& 
     Service& service = services_[rig];
     const auto found = couplers.find(controller.id);
     service.wanted = found == couplers.end() || service.retired ? 0 : found->second & io.removed;
+    hand_over(rig, service.wanted, taken);
     for (const std::size_t number :
          Bits(service.wanted & ~service.couplers & ~service.passed_over)) {
       if (io.segments[io.segment_of(number)].address.is_unresolved()) continue;
@@ -116,31 +119,56 @@ void Bank::put_into_service(std::size_t rig, std::size_t number, const DeviceTes
     throw std::runtime_error(
         fmt::format("the device at {} is outside 127.0.0.0/8", format_address(device->address)));
   }
-  if (device != nullptr && held(*device)) {
+  const bool is_successor = device != nullptr && held(*device);
+  if (is_successor && !must_read_ahead(rig, number)) {
     throw std::runtime_error(
         fmt::format("the device at {} still has another coupler", format_address(device->address)));
   }
   crews_.open(rig, controller.io.segment_of(number));
-  const CouplerMap& coupler = controller.io.couplers[number];
-  const std::string& machine = services_[rig].machines[number];
-  const bool locked = !permits_.use_up(machine) && coupler.stay_safe;
-  const Switch release = permits_.is_inherited(machine) ? Switch::permit : Switch::reset;
-  if (coupler.stay_safe) set_switches(rig, only(number), locked ? Switch::lock : release);
-  if (device != nullptr) start_device(rig, *device);
-  if (locked) {
-    os::log(
-        fmt::format("{}/{} stays safe until it is reset, since it is not known to have been halted "
-                    "and unlocked",
-                    controller.name, coupler.name));
-  }
+  if (controller.io.couplers[number].stay_safe) set_switches(rig, only(number), Switch::lock);
+  if (!is_successor) take_permit(rig, number);
+  if (device != nullptr) start_device(rig, *device, !is_successor);
+  if (is_successor) services_[rig].successors |= only(number);
   services_[rig].couplers |= only(number);
   if (has_bit(operator_draft_.switched_off(rig), number))
     set_switches(rig, only(number), Switch::on);
 }
 
-void Bank::start_device(std::size_t rig, const ModbusDevice& device) {
+bool Bank::must_read_ahead(std::size_t rig, std::size_t number) const {
+  const IoMap& io = io_of(rig);
+  if (!has_bit(io.in_use(), number) || !io.couplers[number].is_needed_to_start()) return false;
+  return std::ranges::any_of(services_[rig].devices, [&](const auto& other) {
+    return other.second.described.is_same_unit(*io.device_of(number));
+  });
+}
+
+void Bank::hand_over(std::size_t rig, CouplerSet couplers, const DeviceTest& held) {
+  Service& service = services_[rig];
+  for (const std::size_t number : Bits(couplers & service.successors)) {
+    const Device& device = service.devices.at(number);
+    if (held(device.described)) continue;
+    take_permit(rig, number);
+    service.successors &= ~only(number);
+    device.work->let_write();
+  }
+}
+
+void Bank::take_permit(std::size_t rig, std::size_t number) {
+  const plant::Controller& controller = rigs_.spec(rig).controller;
+  const CouplerMap& coupler = controller.io.couplers[number];
+  const bool permitted = permits_.use_up(services_[rig].machines[number]);
+  if (!coupler.stay_safe) return;
+  if (permitted) return set_switches(rig, only(number), Switch::permit);
+  os::log(
+      fmt::format("{}/{} stays safe until it is reset, since it is not known to have been halted "
+                  "and unlocked",
+                  controller.name, coupler.name));
+}
+
+void Bank::start_device(std::size_t rig, const ModbusDevice& device, bool may_write) {
   Rings::Ring ring = rings_.take_small();
   auto work = std::make_unique<DeviceThread>(rigs_, ring.get(), rig, device);
+  if (may_write) work->let_write();
   std::jthread thread =
       start_thread({"device", {}, kDevicePriority}, shortfalls_,
                    [work = work.get()](const std::stop_token& stop) { work->run(stop); });
@@ -156,7 +184,7 @@ void Bank::set_switches(std::size_t rig, CouplerSet couplers, Switch position) {
   }
 }
 
-bool Bank::operate(std::uint32_t controller_id, std::string_view coupler, Switch position) {
+Operated Bank::operate(std::uint32_t controller_id, std::string_view coupler, Switch position) {
   const std::size_t rig = rig_of(controller_id).value();
   const IoMap& io = io_of(rig);
   CouplerSet couplers = services_[rig].couplers;
@@ -164,16 +192,22 @@ bool Bank::operate(std::uint32_t controller_id, std::string_view coupler, Switch
     const bool named = has_bit(io.in_use(), number) && io.couplers[number].name == coupler;
     if (!coupler.empty() && !named) couplers &= ~only(number);
   }
-  set_switches(rig, couplers, position);
-  return couplers != 0;
+  const bool resets = position == Switch::reset;
+  // A successor's machine may yet trip under the other coupler.
+  set_switches(rig, resets ? couplers & ~services_[rig].successors : couplers, position);
+  Operated operated;
+  for (const std::size_t number : Bits(couplers)) {
+    ++operated.named;
+    if (resets && operator_draft_.standing_of(rig, number).locked) ++operated.still_locked;
+  }
+  return operated;
 }
 
 void Bank::grant_permits(std::size_t rig, CouplerSet couplers) {
   for (const std::size_t number : Bits(couplers)) {
     if (!io_of(rig).couplers[number].stay_safe) continue;
-    const coupler::Standing standing = operator_draft_.standing_of(rig, number);
-    if (!standing.driven && !standing.locked)
-      permits_.grant(services_[rig].machines[number], standing.on_probation);
+    if (operator_draft_.standing_of(rig, number).earns_permit())
+      permits_.grant(services_[rig].machines[number]);
   }
 }
 
@@ -182,6 +216,7 @@ void Bank::take_out_of_service(std::size_t rig, CouplerSet couplers) {
   set_switches(rig, couplers, Switch::withdraw);
   grant_permits(rig, couplers);
   service.couplers &= ~couplers;
+  service.successors &= ~couplers;
   for (const std::size_t coupler : Bits(couplers)) {
     service.departures.erase(coupler);
     // A device that hangs must not hold up this thread.
@@ -251,9 +286,12 @@ bool Bank::is_leaving(const ModbusDevice& device) const {
 }
 
 bool Bank::has(const ModbusDevice& device) const {
-  const auto is_it = [&](const auto& other) { return other.second.described.is_same_unit(device); };
-  return is_leaving(device) || std::ranges::any_of(services_, [&](const Service& each) {
-           return std::ranges::any_of(each.devices, is_it);
+  const auto writes = [&](const Device& other) {
+    return other.described.is_same_unit(device) && other.work->may_write();
+  };
+  return std::ranges::any_of(releasing_, writes) ||
+         std::ranges::any_of(services_, [&](const Service& each) {
+           return std::ranges::any_of(each.devices | std::views::values, writes);
          });
 }
 

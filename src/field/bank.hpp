@@ -16,6 +16,13 @@ using StillDriven = std::map<std::uint32_t, CouplerSet>;
 /// By the controller's name, why some of its couplers are not in service.
 using Troubles = std::map<std::string, std::string>;
 
+/// What came of an operator's order.
+struct Operated {
+  /// How many couplers in service it named, and how many of them a reset has left locked.
+  std::uint32_t named = 0;
+  std::uint32_t still_locked = 0;
+};
+
 /// For one thread at a time. A coupler is *in service* if it has a socket, and a thread for its
 /// device if it has one. Any other takes no frame.
 class Bank {
@@ -29,8 +36,8 @@ class Bank {
   /// Has its devices sent safe, all at once. The destructor waits for that.
   void release_devices();
 
-  /// For the coupler of that name, or for all if it is empty. False if none such is in service.
-  bool operate(std::uint32_t controller_id, std::string_view coupler, Switch position);
+  /// For the coupler of that name, or for all if it is empty.
+  Operated operate(std::uint32_t controller_id, std::string_view coupler, Switch position);
 
   /// Switches that controller's couplers off for good, and frees their addresses and devices.
   void retire(std::uint32_t controller_id);
@@ -40,7 +47,7 @@ class Bank {
   /// `keys` is by the controller's name. See Draft::rekey.
   void rekey(const std::map<std::string, plant::CouplerKeys>& keys);
   /// Puts into service what it can of the couplers in use, and notes why it cannot do more. A
-  /// device for which `held` holds has to wait.
+  /// device for which `held` holds has to wait, or is only read.
   void serve(const DeviceTest& held, Troubles& troubles);
   /// Keeps those in service, and puts them back unless `taken` holds for their device.
   void keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& troubles);
@@ -48,7 +55,7 @@ class Bank {
   void sweep(const ClaimOn& claim_on);
   /// Whether a coupler that is leaving still has this device's address and unit.
   [[nodiscard]] bool is_leaving(const ModbusDevice& device) const;
-  /// The same for any coupler.
+  /// Whether any coupler writes to it.
   [[nodiscard]] bool has(const ModbusDevice& device) const;
   /// Whether a device of a coupler that has left is still being made safe.
   [[nodiscard]] bool is_releasing() const { return !releasing_.empty(); }
@@ -74,6 +81,8 @@ class Bank {
     /// with. The hosts' word is the slower.
     CouplerSet wanted = 0;
     CouplerSet passed_over = 0;
+    /// Those that only read their device so far, since the coupler that they replace still has it.
+    CouplerSet successors = 0;
     /// All by coupler.
     std::vector<std::string> machines;
     std::map<std::size_t, Device> devices;
@@ -87,7 +96,13 @@ class Bank {
   void note_machines(const plant::Controller& controller);
   /// Throws if it has to wait.
   void put_into_service(std::size_t rig, std::size_t number, const DeviceTest& held);
-  void start_device(std::size_t rig, const ModbusDevice& device);
+  /// Whether the program needs its inputs before it will let go of the coupler that has its device.
+  [[nodiscard]] bool must_read_ahead(std::size_t rig, std::size_t number) const;
+  /// Lets the successors among `couplers` write to their devices, unless `held` holds for them.
+  void hand_over(std::size_t rig, CouplerSet couplers, const DeviceTest& held);
+  /// Once no other coupler has its machine.
+  void take_permit(std::size_t rig, std::size_t number);
+  void start_device(std::size_t rig, const ModbusDevice& device, bool may_write);
   void set_switches(std::size_t rig, CouplerSet couplers, Switch position);
   /// For couplers that take no more frames.
   void grant_permits(std::size_t rig, CouplerSet couplers);

@@ -51,7 +51,7 @@ void DeviceThread::run(const std::stop_token& stop) {
     } catch (const modbus::Failure& failure) {
       tend(Reading{});
       quick_exchanges_ = 0;
-      if (!make_safe(stop)) break;
+      if (may_write_ && !make_safe(stop)) break;
       report(fmt::format("absent: {}", failure.what()));
       pause(kReconnectAfter, stop);
     }
@@ -71,12 +71,18 @@ void DeviceThread::await_address(const std::stop_token& stop) {
 
 void DeviceThread::serve(const std::stop_token& stop) {
   const std::unique_ptr<modbus::Client> client = connect();
-  client->set_up();
-  while (!stop.stop_requested()) {
-    const Instant next = exchange(*client, stop);
+  for (bool writes = false;;) {
+    if (!writes && may_write_) {
+      client->set_up();
+      writes = true;
+    }
+    if (stop.stop_requested()) {
+      if (writes) client->write(coupler_.safe_outputs);
+      return;
+    }
+    const Instant next = exchange(*client, writes, stop);
     if (!stop.stop_requested()) bell_.wait(next);
   }
-  client->write(coupler_.safe_outputs);
 }
 
 bool DeviceThread::make_safe(const std::stop_token& stop) {
@@ -93,9 +99,10 @@ bool DeviceThread::make_safe(const std::stop_token& stop) {
   bool was_silent = false;
   for (bool has_answered = false;;) {
     // The last attempt leaves nothing out.
+    const bool is_last = stop.stop_requested();
     const modbus::SafeAttempt attempt =
         modbus::make_safe(device_, coupler_.safe_outputs, connect_in_time,
-                          stop.stop_requested() ? std::nullopt : std::optional(probe));
+                          is_last ? std::nullopt : std::optional(probe));
     if (attempt.cut_short) ++probe;
     if (attempt.failure.empty()) return true;
     has_answered = has_answered || attempt.answered;
@@ -109,10 +116,10 @@ bool DeviceThread::make_safe(const std::stop_token& stop) {
                     attempt.failure)
               : fmt::format("absent: {}", attempt.failure));
     }
+    if (is_last) return false;
     // Any request may feed that watchdog, whose time is not known. So each pause is longer.
     pause(attempt.answered ? quiet : kReconnectAfter, stop);
     if (attempt.answered) quiet = std::max(std::min(2 * quiet, kLongestQuiet), shortest_quiet);
-    if (stop.stop_requested() && !attempt.cut_short) return false;
   }
 }
 
@@ -126,7 +133,7 @@ std::unique_ptr<modbus::Client> DeviceThread::connect() {
                                           coupler_.watchdog / kWaitsPerWatchdog);
 }
 
-Instant DeviceThread::exchange(modbus::Client& client, const std::stop_token& stop) {
+Instant DeviceThread::exchange(modbus::Client& client, bool writes, const std::stop_token& stop) {
   const Instant began = os::now();
   const Duty before = tend(std::nullopt);
   Reading reading{.stale_at = began + coupler_.watchdog};
@@ -138,7 +145,7 @@ Instant DeviceThread::exchange(modbus::Client& client, const std::stop_token& st
                     draft_.drives(rig_, device_.coupler, now));
   };
   client.begin_exchange();
-  const bool written = client.write(outputs, wanted);
+  const bool written = writes && client.write(outputs, wanted);
   reading.safe = safe && written;
   // Outputs that took this long are out of date, and must not be kept alive.
   if (os::now() < reading.stale_at) {
@@ -157,7 +164,7 @@ Instant DeviceThread::exchange(modbus::Client& client, const std::stop_token& st
   } else if (reported_ == "in service") {
     report("absent: the field was late in asking it");
   }
-  if (!written || after.outputs != before.outputs) return began;
+  if (writes && (!written || after.outputs != before.outputs)) return began;
   return std::min(began + device_.poll, after.watchdog_due);
 }
 

@@ -13,6 +13,10 @@ class DeviceThread {
   /// `sink` may be null. It makes a draft.
   DeviceThread(Rigs& rigs, record::Sink* sink, std::size_t rig, const ModbusDevice& device);
 
+  /// Until this is called it only reads. These two are safe in any thread.
+  void let_write() { may_write_ = true; }
+  [[nodiscard]] bool may_write() const { return may_write_; }
+
   /// Ends by writing the safe values.
   void run(const std::stop_token& stop);
   /// Whether `run` has. Safe in any thread.
@@ -27,8 +31,9 @@ class DeviceThread {
   /// Returns once its name has an address, or it is to stop.
   void await_address(const std::stop_token& stop);
   std::unique_ptr<modbus::Client> connect();
-  /// Writes the outputs, feeds the watchdog and reads the inputs. Returns when to do so again.
-  Instant exchange(modbus::Client& client, const std::stop_token& stop);
+  /// Reads the inputs. If it `writes`, the outputs and the watchdog come first. Returns when to do
+  /// so again.
+  Instant exchange(modbus::Client& client, bool writes, const std::stop_token& stop);
   Duty tend(const std::optional<Reading>& reading);
   /// Says nothing that it has just said.
   void report(const std::string& state);
@@ -42,6 +47,7 @@ class DeviceThread {
   /// Exchanges in a row that were quick enough, since the device became absent.
   int quick_exchanges_ = 0;
   std::string reported_;
+  std::atomic<bool> may_write_ = false;
   std::atomic<bool> ended_ = false;
 };
 

@@ -178,9 +178,10 @@ std::exception_ptr Field::take_up(const plant::Plant& plant, const Options& opti
   return missing_key;
 }
 
-bool Field::operate(std::uint32_t controller_id, std::string_view coupler, Switch position) {
+Operated Field::operate(std::uint32_t controller_id, std::string_view coupler, Switch position) {
   const auto found = served_.find(controller_id);
-  return found != served_.end() && found->second.bank->operate(controller_id, coupler, position);
+  if (found == served_.end()) return {};
+  return found->second.bank->operate(controller_id, coupler, position);
 }
 
 Troubles Field::troubles() const {

@@ -30,7 +30,7 @@ class Field {
   [[nodiscard]] bool is_driven() const { return std::ranges::any_of(banks_, &Bank::is_driven); }
 
   /// As Bank::operate.
-  bool operate(std::uint32_t controller_id, std::string_view coupler, Switch position);
+  Operated operate(std::uint32_t controller_id, std::string_view coupler, Switch position);
   [[nodiscard]] bool has(std::uint32_t controller_id) const {
     return served_.contains(controller_id);
   }

@@ -32,7 +32,8 @@ struct Order {
 };
 
 struct Outcome {
-  std::uint64_t done = 0;
+  /// For kOnlyAsk, it has named one if the field has the controller.
+  Operated operated;
   Counters counters;
 };
 
@@ -117,13 +118,14 @@ void Panel::serve_one() {
   if (order.position <= static_cast<std::uint32_t>(Switch::last) && os::now() > order.expires)
     return;
   const std::size_t length = size - sizeof order;
-  const bool done = order.position == kOnlyAsk
-                        ? field_.has(order.controller)
-                        : length <= kLongestName &&
-                              order.position <= static_cast<std::uint32_t>(Switch::last) &&
-                              field_.operate(order.controller, {message.name.data(), length},
-                                             static_cast<Switch>(order.position));
-  const Outcome outcome{done, field_.counters()};
+  Operated operated;
+  if (order.position == kOnlyAsk) {
+    operated.named = field_.has(order.controller) ? 1 : 0;
+  } else if (length <= kLongestName && order.position <= static_cast<std::uint32_t>(Switch::last)) {
+    operated = field_.operate(order.controller, {message.name.data(), length},
+                              static_cast<Switch>(order.position));
+  }
+  const Outcome outcome{operated, field_.counters()};
   send(connection.get(), &outcome, sizeof outcome, MSG_NOSIGNAL);
 }
 
@@ -137,13 +139,13 @@ std::size_t coupler_index(const plant::Controller& controller, std::string_view 
                                suggestion_or_list(name, names)));
 }
 
-void operate(const plant::Plant& plant, const plant::Controller& controller,
-             std::string_view coupler, Switch position) {
+Operated operate(const plant::Plant& plant, const plant::Controller& controller,
+                 std::string_view coupler, Switch position) {
   const std::string& field = plant.fields[controller.field].name;
   if (!coupler.empty()) coupler_index(controller, coupler);
   const std::optional<Outcome> outcome =
       call(plant, controller.field, {controller.id, static_cast<std::uint32_t>(position)}, coupler);
-  if (outcome && outcome->done != 0) return;
+  if (outcome && outcome->operated.named != 0) return outcome->operated;
   if (!outcome) {
     throw std::runtime_error(
         fmt::format("the field '{}' is not running on this machine, belongs to another user or "
@@ -157,7 +159,7 @@ void operate(const plant::Plant& plant, const plant::Controller& controller,
 
 bool may_have(const plant::Plant& plant, const plant::Controller& controller) {
   const std::optional<Outcome> outcome = call(plant, controller.field, {controller.id, kOnlyAsk});
-  return !outcome || outcome->done != 0;
+  return !outcome || outcome->operated.named != 0;
 }
 
 bool has_couplers(const plant::Plant& plant, std::uint32_t field) {

@@ -26,8 +26,8 @@ std::size_t coupler_index(const plant::Controller& controller, std::string_view 
 
 /// `coupler` is a name, which the field looks up, or empty for all. Throws if the controller's
 /// field is not running on this machine.
-void operate(const plant::Plant& plant, const plant::Controller& controller,
-             std::string_view coupler, Switch position);
+Operated operate(const plant::Plant& plant, const plant::Controller& controller,
+                 std::string_view coupler, Switch position);
 
 /// False if its field says that it has no coupler of the controller.
 bool may_have(const plant::Plant& plant, const plant::Controller& controller);

@@ -31,7 +31,6 @@ Permits::Permits(const fs::path& folder) : file_(fs::absolute(folder / "permits"
   if (!file) return;
   // A line that was cut short could name another machine.
   for (std::string line; std::getline(file, line) && !file.eof();) machines_.insert(line);
-  inherited_ = machines_;
   try {
     fs::remove(file_);
     os::sync_folder(file_.parent_path());

@@ -211,6 +211,7 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
     const Instant time = state.time = std::max(state.time, now);
     // The workers may be behind, and a watchdog that has expired must not seem to have held.
     segment_->check_watchdogs(wiring, time, *this);
+    follow_devices(wiring, state, time);
     for (const std::size_t i : Bits(couplers)) {
       if (position == Switch::reset) {
         segment_->reset(i);
@@ -220,14 +221,10 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
         segment_->permit(i);
       } else if (has_bit(state.off, i) == (position == Switch::on)) {
         state.off ^= bit(i);
+        if (position == Switch::off) segment_->power_off(wiring, i, time, *this);
+        if (position == Switch::withdraw) segment_->withdraw(wiring, i, time, *this);
         if (has_bit(state.absent, i)) continue;
-        if (position == Switch::on) {
-          segment_->power_on(i);
-        } else if (position == Switch::off) {
-          segment_->power_off(wiring, i, time, *this);
-        } else {
-          segment_->withdraw(wiring, i, time, *this);
-        }
+        if (position == Switch::on) segment_->power_on(i);
         batch_.powered(wiring.numbers[i], position == Switch::on, time);
       }
     }
@@ -315,6 +312,9 @@ Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Readi
       segment_->notice_inputs(wiring, here, reading->inputs);
       segment_->drop_stale_edges(wiring, here, state.time);
     }
+    // One that has not been on yet may have lost its power too.
+    if (reading && reading->stale_at == Instant())
+      segment_->power_off(wiring, here, state.time, *this);
     const Region outputs = io.couplers[coupler].outputs;
     std::copy_n(version_->outputs.begin() + outputs.offset, outputs.size, duty.outputs.begin());
     // From now on the device may have these.

@@ -171,7 +171,8 @@ class Draft final : private coupler::Terminals {
   coupler::Standing standing_of(std::size_t rig, std::size_t coupler);
   CouplerSet switched_off(std::size_t rig);
 
-  /// For the thread of the device behind `coupler`, which counts from the controller's first.
+  /// For the thread of the device behind `coupler`, which counts from the controller's first. An
+  /// empty Reading says that a request has failed.
   Duty tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,
             Instant now);
   /// For that thread too: whether the device may still be sent outputs that are not the safe ones.

@@ -210,6 +210,7 @@ class RightMachineTest(FieldCase):
                 os.waitpid(self.field.pid, os.WUNTRACED)
                 paused.set()
 
+        self.assert_locked("drive", self.one)
         self.one.on_write = pause
         self.switch("reset")
         self.wait_for(paused.is_set, "the pause")

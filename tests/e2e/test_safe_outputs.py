@@ -102,6 +102,7 @@ class SafeOutputsCase(PlantCase):
             self.start("host", self.plant, f"host{number}")
         self.wait_until_whole()
         if self.stay_safe == "true":
+            self.wait_for(lambda: "locked_couplers" in self.status_of("line"), "its lock")
             self.switch("valves", "reset")
         self.wait_for_outputs(ON)
 
@@ -130,6 +131,14 @@ class SafeOutputsTest(SafeOutputsCase):
     def test_nor_does_a_first_block_that_hangs(self) -> None:
         self.device.first_block_hangs = True
         self.wait_for_outputs([255, 0, 0])
+
+    def test_a_field_that_ends_in_a_quiet_pause_tries_once_more(self) -> None:
+        self.device.second_block = "refuses"
+        self.wait_for_outputs([0, 255, 0])
+        self.wait_for(lambda: time.monotonic() > self.device.fed + 2.5, "a long pause")
+        self.device.second_block = "works"
+        self.assertEqual(self.interrupt(self.field), 0)
+        self.assertEqual(self.device.outputs(), OFF)
 
     def test_a_dead_unit_is_not_logged_at_every_attempt(self) -> None:
         log = self.folder / "errors.log"
@@ -188,6 +197,16 @@ class StaySafeTest(SafeOutputsCase):
         self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "the couplers")
         self.run_vplc("start", self.plant, "line")
         self.wait_for_outputs(ON)
+
+    def test_a_reset_does_not_wait_for_a_device_that_is_away(self) -> None:
+        self.device.dead = True
+        self.wait_for(lambda: "silent_couplers" in self.status_of("line"), "its absence")
+        said = self.run_vplc("coupler", self.plant, "line", "valves", "reset", statuses=(1,))
+        self.assertIn("still locked: valves", said.stderr)
+        said = self.run_vplc("coupler", self.plant, "line", "reset")
+        self.assertIn("still locked: 1", said.stderr)
+        self.device.dead = False
+        self.assert_needs_a_reset()
 
     def test_a_start_while_its_field_is_away_locks_it(self) -> None:
         self.stop_program_and_field()

@@ -48,8 +48,8 @@ inline std::vector<Seen> read_answer(ByteView datagram) {
 
 /// Sets each of `couplers` to the cycle's low byte. With none, it only asks for an answer.
 inline wire::Datagram frame_for(Address segment, const std::vector<Seen>& couplers,
-                                wire::Cycle cycle, Instant sampled,
-                                Address owner = {kLoopback, 9}) {
+                                wire::Cycle cycle, Instant sampled, Address owner = {kLoopback, 9},
+                                wire::Halt halted = wire::kNotHalted) {
   static std::atomic<std::uint32_t> sessions;
   std::array<std::uint8_t, 64> room;
   wire::Writer entries(room);
@@ -60,6 +60,7 @@ inline wire::Datagram frame_for(Address segment, const std::vector<Seen>& couple
   wire::write_parcel(writer, 7,
                      wire::Frame{.epoch = epoch,
                                  .scan = {epoch, cycle},
+                                 .halted = halted,
                                  .sampled = sampled,
                                  .owner = owner,
                                  .named = static_cast<wire::CouplerMask>(bit(couplers.size()) - 1),

@@ -91,6 +91,8 @@ TEST(Device, TripsWithNoWorkerRunning) {
 TEST(Device, ThatIsSetToStaySafeDoesSoAfterAnAbsence) {
   Bench bench(true);
   bench.bring_back();
+  bench.worker.operate(0, 1, 0b10, Switch::reset, bench.now);
+  bench.scan();
   EXPECT_EQ(bench.output(), bench.cycle);
   bench.report(0, false, 0s);
   bench.bring_back();

@@ -32,8 +32,8 @@ TEST_F(LoopbackOnly, KeepsADeviceElsewhereOutOfService) {
   Troubles troubles;
   bank.serve([](const ModbusDevice&) { return false; }, troubles);
   EXPECT_THAT(troubles["press"], testing::HasSubstr("outside 127.0.0.0/8"));
-  EXPECT_TRUE(bank.operate(7, "2", Switch::reset));
-  EXPECT_FALSE(bank.operate(7, "3", Switch::reset));
+  EXPECT_EQ(bank.operate(7, "2", Switch::reset).named, 1U);
+  EXPECT_EQ(bank.operate(7, "3", Switch::reset).named, 0U);
 }
 
 }  // namespace
