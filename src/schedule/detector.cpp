@@ -14,8 +14,8 @@ Detector::Orders Detector::look(const Timing& timing, const Sight& sight, Paths&
   const Instant now = sight.now;
   if (now < look_at_) return {};
   const Instant blind_until = terms_.late_at + timing.blind;
-  Instant claim_at =
-      std::max(terms_.late_at, std::min(sight.partner_heard + timing.suspicion, terms_.grace_ends));
+  const Instant silent_at = sight.partner_heard + timing.suspicion + terms_.turn;
+  Instant claim_at = std::max(terms_.late_at, std::min(silent_at, terms_.grace_ends));
   // What held this lane up may have done the same to the partner, which is then about to be heard.
   if (now - look_at_ > timing.after_stall && !std::exchange(held_up_, true)) {
     evidence_from_ = now;

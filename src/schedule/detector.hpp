@@ -39,6 +39,8 @@ class Detector {
     Instant late_at = kNever;
     Instant grace_ends = Instant::min();
     Instant utmost = Instant::min();
+    /// Another copy is to claim first. So the partner's last word counts for this much longer too.
+    Duration turn{};
   };
   struct Sight {
     Instant now;

@@ -149,7 +149,7 @@ void Follower::expect_next_scan(const wire::Sync& sync, Instant arrived) {
   }
   const Duration turn = second ? timing.stagger : Duration();
   late_at = std::max(late_at + copy_.claim_lag() + turn, spared_until_);
-  detector_.expect(timing, {late_at, grace_ends + turn, utmost + turn});
+  detector_.expect(timing, {late_at, grace_ends + turn, utmost + turn, turn});
   doubted_ = doubted_ && detector_.late_at() - timing.doubt <= arrived;
 }
 
