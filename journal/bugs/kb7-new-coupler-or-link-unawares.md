@@ -5,4 +5,5 @@
 - **Cause.** A change went ahead after 1.5 s without the coupler. Neither end of a link waited for the other.
 - **Fix.** A change waits for every new coupler that the program cannot do without, and the old program goes on. A deploy that changes such a link needs its receiver stopped. See [revisions.md](../revisions.md).
 - **Test.** `Rewiring.WaitsForAnAddedCouplerThatTheProgramCannotDoWithout`, `test_line.py`.
-- **Cost.** Such a coupler must be plugged in for the deploy to finish. A receiver that is started between an interrupted deploy and its end can still run on the old value.
+- **Cost.** Such a coupler must be plugged in for the deploy to finish.
+- **Later.** [A link whose sender was never heard](unheard-link-halts-nothing.md) still halted nothing.

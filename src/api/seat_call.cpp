@@ -11,6 +11,7 @@
 #include "api/online_change.hpp"
 #include "api/recall.hpp"
 #include "api/tag_value.hpp"
+#include "api/warm_restart.hpp"
 #include "base/error.hpp"
 #include "base/number.hpp"
 #include "client/change_id.hpp"
@@ -40,27 +41,6 @@ bool still_holds(ForceCommand command, const replica::Force& force,
       forces, [&](const replica::Force& each) { return each.has_place_of(force); });
   if (found == forces.end()) return command == ForceCommand::release;
   return command == ForceCommand::set && found->value == force.value;
-}
-
-/// Sets all that is not retained to its initial value. It touches no retained byte, so it cannot
-/// undo a write that comes between the reading of `image` and this patch.
-Bytes warm_restart_patches(const plant::Loaded& loaded, const Bytes& image) {
-  const st::Program& program = *loaded.program;
-  Bytes warm = *loaded.initial_image;
-  st::warm_restart(program, program).apply(image, warm, nullptr);
-  const Region inputs = program.inputs();
-  std::copy_n(image.begin() + inputs.offset, inputs.size, warm.begin() + inputs.offset);
-
-  Bytes patches;
-  for (std::uint32_t start = 0; start < image.size(); ++start) {
-    std::uint32_t end = start;
-    while (end < image.size() && warm[end] != image[end]) ++end;
-    if (end == start) continue;
-    wire::append_patch(patches,
-                       {.offset = start, .bytes = ByteView(warm).subspan(start, end - start)});
-    start = end;
-  }
-  return patches;
 }
 
 /// With `[1,2]` for `[1][2]`, and bit `.3` for `.03`.

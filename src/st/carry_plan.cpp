@@ -65,6 +65,19 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
   }
 }
 
+Bytes CarryPlan::bits_set(std::size_t image_bytes) const {
+  Bytes bits(image_bytes);
+  for (const Step& step : steps_) std::fill_n(bits.begin() + step.to.offset, step.to.size, 0xff);
+  for (const Twin& twin : mirrors_) {
+    if (twin.bit) {
+      bits[twin.address] |= 1U << *twin.bit;
+    } else {
+      std::fill_n(bits.begin() + twin.address, twin.member.size, 0xff);
+    }
+  }
+  return bits;
+}
+
 WarmRestarts::~WarmRestarts() {
   for (const Known* known = first_; known != nullptr;) delete std::exchange(known, known->next);
 }

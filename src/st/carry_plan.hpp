@@ -31,6 +31,8 @@ class CarryPlan {
   /// `new_image` holds initial values. Allocates only to convert a string of another length, or to
   /// add to `losses`, which may be null.
   void apply(ByteView old_image, ByteSpan new_image, std::vector<std::string>* losses) const;
+  /// For each byte of a new image of that size, the bits that `apply` may set.
+  [[nodiscard]] Bytes bits_set(std::size_t image_bytes) const;
   /// A sentence for each retained value that is, or may be, dropped or narrowed.
   [[nodiscard]] const std::vector<std::string>& risks() const { return risks_; }
 

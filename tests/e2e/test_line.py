@@ -163,6 +163,25 @@ class DeployTest(LineCase):
         self.wait_until("tank", "Setpoint", "16000")
         self.interrupt(running)
 
+    def test_a_new_vital_link_whose_sender_is_never_heard_halts_its_receiver(self) -> None:
+        running = self.up()
+        text = self.plant.read_text()
+        text += '[[controller]]\nname = "tally"\nprogram = ["line.st", "signals.st"]\n'
+        self.deploy(text + 'period = "300ms"\n')
+        for name in ("tally", "tank"):
+            self.run_vplc("stop", self.plant, name)
+        # With another period, the sender has no run until it is resumed.
+        text += 'period = "200ms"\n[[link]]\nfrom = "tally.Volume"\nto = "tank.Setpoint"\n'
+        self.deploy(text)
+        self.run_vplc("start", self.plant, "tank")
+        first = self.status_of("tank")["cycle"]
+        self.wait_for(lambda: self.status_of("tank")["cycle"] > first + 3, "some scans")
+        self.assertEqual(self.status_of("tank")["state"], "stopped")
+        self.run_vplc("resume", self.plant, "tally")
+        self.run_vplc("start", self.plant, "tally")
+        self.wait_for_state("protected", ["tank"])
+        self.interrupt(running)
+
     def test_a_coordinator_is_added_to_a_running_plant_and_survives_a_restart(self) -> None:
         running = self.up()
         text = self.plant.read_text()

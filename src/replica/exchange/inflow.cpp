@@ -140,11 +140,9 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
     }
 
     if (!inlet.vital || state == InletState::current) continue;
-    // A link that a deploy is adding or removing halts nobody.
-    const bool halts = state == InletState::unheard
-                           ? ledger.unrun != 0
-                           : !runs || (ledger.stopped & kStoppedForLinks) != 0 ||
-                                 note.age > inlet.watchdog + kPatienceWithSilence;
+    const bool halts = state == InletState::unheard || !runs ||
+                       (ledger.stopped & kStoppedForLinks) != 0 ||
+                       note.age > inlet.watchdog + kPatienceWithSilence;
     const bool passes_on = feed.ring != 0 && fresh && state == InletState::behind;
     const std::uint64_t halt = passes_on ? note.halt + 1 : 1;
     if (halts) halt_ = halt_ == 0 ? halt : std::min(halt_, halt);

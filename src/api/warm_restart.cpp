@@ -1,0 +1,29 @@
+#include "api/warm_restart.hpp"
+
+#include <algorithm>
+
+#include "net/wire/patch.hpp"
+#include "st/carry_plan.hpp"
+
+namespace vplc::api {
+
+Bytes warm_restart_patches(const plant::Loaded& loaded, ByteView image) {
+  const st::Program& program = *loaded.program;
+  const st::CarryPlan& plan = st::warm_restart(program, program);
+  Bytes warm = *loaded.initial_image;
+  plan.apply(image, warm, nullptr);
+
+  Bytes masks = plan.bits_set(warm.size());
+  for (std::size_t at = 0; at < masks.size(); ++at) masks[at] = ~masks[at] | (warm[at] ^ image[at]);
+  std::fill_n(masks.begin() + program.inputs().offset, program.inputs().size, 0);
+
+  Bytes patches;
+  for (std::uint32_t start = 0, end = 0; start < masks.size(); start = end) {
+    while (end < masks.size() && masks[end] == masks[start]) ++end;
+    if (masks[start] == 0) continue;
+    wire::append_patch(patches, {start, masks[start], ByteView(warm).subspan(start, end - start)});
+  }
+  return patches;
+}
+
+}  // namespace vplc::api
