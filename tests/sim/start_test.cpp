@@ -1,7 +1,9 @@
 // Starts that are slow or interrupted, and what a start keeps.
 #include <set>
 
+#include "base/file.hpp"
 #include "sim/outage.hpp"
+#include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -23,6 +25,31 @@ TEST(Fault, ItOutlastsACleanStartAndAResumeOfTheLostController) {
   EXPECT_TRUE(plant.stays_safe());
   EXPECT_EQ(write_tag(plant.world, 0, "Divisor", 1, RunCommand::run), Outcome::done);
   EXPECT_TRUE(plant.becomes_healthy());
+}
+
+TEST(Fault, ItIsSavedAtOnceWithTheScansBeforeIt) {
+  const st::TemporaryFolder temporary;
+  const std::filesystem::path& folder = temporary.path();
+  write_file(
+      folder / "countdown.st",
+      "PROGRAM Countdown VAR RETAIN Left : DINT := 1000; END_VAR "
+      "VAR Share AT %QD0 : DINT; END_VAR Left := Left - 1; Share := 1000 / Left; END_PROGRAM");
+  const auto program = st::compile({folder / "countdown.st"}, {.cache_folder = folder});
+  const Shape shape{.hosts = 3, .clients = 0};
+  sim::Setup setup = small_plant(shape, 1);
+  const ByteView image = program->initial_image();
+  setup.programs[0] = {program, std::make_shared<Bytes>(image.begin(), image.end())};
+  Scenario plant(shape, std::move(setup));
+  plant.world.excuse_deadlines();
+  const auto is_faulted = [&] { return plant.world.status(0).state == RunState::faulted; };
+  ASSERT_TRUE(plant.world.run_until(is_faulted, 5s));
+  plant.world.run_for(30ms);
+  black_out(plant);
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_TRUE(is_faulted());
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_EQ(plant.count(Milestone::faulted), 1U);
 }
 
 TEST(InterruptedStart, SlowDisksOnlyDelayIt) {

@@ -14,7 +14,8 @@ constexpr Duration kSaveRetry = 5ms;
 void Storage::keep(const Image& image, ScanId scan, Epoch epoch, Instant now) {
   if (precedes_first_scan(image, scan)) return adopt(image.ledger().birth);
   idle_ = false;
-  const bool urgent = image.ledger().write_count != offered_writes_;
+  const bool urgent =
+      image.ledger().write_count != offered_writes_ || (image.ledger().fault() && !offered_fault_);
   if (scan != offered_.scan && (urgent || now + context_.timing.period > next_save_)) {
     save(image, {.scan = scan, .epoch = epoch, .urgent = urgent});
   }
@@ -38,6 +39,7 @@ void Storage::retry(const Image& image) {
   offered_ = waiting_;
   if (offered_writes_ != image.ledger().write_count) writes_offered_in_ = offered_.scan.cycle;
   offered_writes_ = image.ledger().write_count;
+  offered_fault_ = static_cast<bool>(image.ledger().fault());
   retry_at_ = kNever;
   // The spread keeps a host's copies from all saving in one period.
   next_save_ =

@@ -20,7 +20,7 @@ class Storage {
         start_(on_disk.start),
         confirmed_start_(on_disk.start) {}
 
-  /// Saves the image if it has new client writes, or the last save is getting old.
+  /// Saves the image if it has new client writes or a new fault, or the last save is getting old.
   void keep(const Image& image, ScanId scan, Epoch epoch, Instant now);
   /// Saves it at once, unless a later scan is stored. `retry` repeats this until the disk has taken
   /// it.
@@ -72,6 +72,7 @@ class Storage {
   StartRecord start_;
   StartRecord confirmed_start_;
   bool idle_ = false;
+  bool offered_fault_ = false;
   std::uint64_t offered_writes_ = 0;
   /// The first cycle that was offered with that many.
   Cycle writes_offered_in_ = 0;
