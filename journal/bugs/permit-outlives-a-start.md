@@ -10,4 +10,4 @@
   `test_only_a_reset_releases_it_unless_it_was_halted_before_its_field_ended`, which started the program and the field at once, now waits for the couplers.
 - **A rest:** A model tester of this fix (`deploy_releases_stay_safe_motor`) deployed a change of the coupler while its device was still away.
   Leaving service turned the inherited permit into a full one, and the motor started with no reset. Now a coupler that leaves on probation
-  comes back on probation. Test: `test_a_deploy_does_not_release_a_machine_that_has_not_been_back`.
+  comes back on probation, and since [a later fix](stay-safe-released-without-proof.md) any other does too. Test: `test_a_deploy_does_not_release_a_machine_that_has_not_been_back`.

@@ -143,7 +143,8 @@ int run_coupler() {
   }
   if (operated.still_locked == 0) return kDone;
   const std::string left = fmt::format(
-      "still locked: {}. A reset does not count while a coupler is silent or its program waits for "
+      "still locked: {}. A reset does not count while a coupler is silent or gets no frames, or "
+      "its program waits for "
       "inputs. Repeat it after that",
       coupler.empty() ? fmt::format("{} of its couplers", operated.still_locked) : coupler);
   if (operated.still_locked == operated.named) throw std::runtime_error(left);

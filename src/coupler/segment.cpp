@@ -51,6 +51,7 @@ void Segment::copy_from(const Segment& other) {
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
   newest_frame_ = other.newest_frame_;
+  heard_at_ = other.heard_at_;
   copy_used(couplers_, used_, other.couplers_, other.used_);
   copy_used(latches_, used_latches_, other.latches_, other.used_latches_);
 }
@@ -151,7 +152,7 @@ bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arriv
     expected_bytes += sizeof(wire::Life) + wiring.couplers[i].outputs.size;
   }
   if (frame.entries.size() != expected_bytes) return false;
-  if (permits_ != 0 && frame.epoch != wire::Epoch::none) redeem_permits(frame.halted);
+  if (frame.epoch != wire::Epoch::none) hear(wiring, frame.halted, arrived);
 
   wire::Reader entries(frame.entries);
   for (const std::size_t i : Bits(frame.named)) {
@@ -169,9 +170,21 @@ bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arriv
   return true;
 }
 
-void Segment::redeem_permits(wire::Halt halted) {
+void Segment::hear(const Wiring& wiring, wire::Halt halted, Instant arrived) {
+  if (arrived - heard_at_ > kLongestHarmlessWait && heard_at_ != Instant()) {
+    for (const std::size_t i : Bits(powered_)) {
+      const CouplerMap& map = wiring.couplers[i];
+      // A halted coupler has no watchdog.
+      if (map.stay_safe && is_safe(i) && !is_locked(i) && is_out_of_touch(map, arrived)) permit(i);
+    }
+  }
+  heard_at_ = arrived;
   if (halted != wire::kHaltedOnPurpose) permits_ = 0;
-  for (const std::size_t i : Bits(permits_ & powered_)) reset(i);
+  for (const std::size_t i : Bits(permits_ & powered_)) reset(wiring, i, arrived);
+}
+
+bool Segment::is_out_of_touch(const CouplerMap& map, Instant now) const {
+  return heard_at_ == Instant() || now - heard_at_ > map.watchdog + kLongestHarmlessWait;
 }
 
 void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
@@ -281,10 +294,10 @@ void Segment::lock(std::size_t coupler) {
   permits_ &= ~bit(coupler);
 }
 
-void Segment::reset(std::size_t coupler) {
+void Segment::reset(const Wiring& wiring, std::size_t coupler, Instant now) {
   Coupler& state = couplers_[coupler];
-  if (!is_powered(coupler) || (state.locks_at != Instant() && state.followed_at >= state.locks_at))
-    return;
+  const bool waits = state.locks_at != Instant() && state.followed_at >= state.locks_at;
+  if (!is_powered(coupler) || waits || is_out_of_touch(wiring.couplers[coupler], now)) return;
   state.locked = false;
   permits_ &= ~bit(coupler);
 }

@@ -89,8 +89,9 @@ class Segment {
   /// For a coupler that is not driven: it stays safe until `reset`.
   void lock(std::size_t coupler);
   /// Lets a coupler that is set to stay safe follow frames again. It does nothing while the coupler
-  /// is off or the program waits for inputs, since the machine would start whenever that ends.
-  void reset(std::size_t coupler);
+  /// is off, no frames come or the program waits for inputs, since the machine would start whenever
+  /// that ends.
+  void reset(const Wiring& wiring, std::size_t coupler, Instant now);
   /// Locks it, but the next frame that says that the program is stopped resets it, if it is on
   /// then. The permit is lost to a frame that says anything else, and to `power_off`.
   void permit(std::size_t coupler);
@@ -152,7 +153,10 @@ class Segment {
   wire::Life new_life();
   Coupler& use(std::size_t coupler);
   EdgeLatch& use_latch(std::size_t coupler);
-  void redeem_permits(wire::Halt halted);
+  /// For each frame of a scan, before it is applied.
+  void hear(const Wiring& wiring, wire::Halt halted, Instant arrived);
+  /// No frame has come for so long that the program may have been started, and be waiting.
+  [[nodiscard]] bool is_out_of_touch(const CouplerMap& map, Instant now) const;
   void expire(const Wiring& wiring, std::size_t index, Instant time, Terminals& terminals);
   void drive(const Wiring& wiring, std::size_t index, ByteView outputs, const wire::Frame& frame,
              Instant arrived, Terminals& terminals);
@@ -172,6 +176,8 @@ class Segment {
   Instant last_sample_;
   Question last_question_;
   Heard newest_frame_;
+  /// When the last frame of a scan came, or Instant().
+  Instant heard_at_;
   /// Any other coupler or latch is as it was made.
   wire::CouplerMask used_ = 0;
   wire::CouplerMask used_latches_ = 0;

@@ -214,7 +214,7 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
     follow_devices(wiring, state, time);
     for (const std::size_t i : Bits(couplers)) {
       if (position == Switch::reset) {
-        segment_->reset(i);
+        segment_->reset(wiring, i, time);
       } else if (position == Switch::lock) {
         segment_->lock(i);
       } else if (position == Switch::permit) {

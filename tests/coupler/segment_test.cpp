@@ -144,7 +144,7 @@ TEST_F(OneCoupler, CanStaySafeUntilReset) {
   wait(5ms);
   ask();
   release(2);
-  segment.reset(0);
+  segment.reset(wiring, 0, now);
   release(3);
   EXPECT_THAT(applied, ElementsAre(1, 3));
 }
@@ -159,7 +159,7 @@ TEST_F(OneCoupler, StaysSafeThroughARebootWhetherItHadTrippedOrWasDriven) {
     segment.power_on(0);
     ask();
     release(++cycle);
-    segment.reset(0);
+    segment.reset(wiring, 0, now);
   }
   EXPECT_THAT(applied, ElementsAre(1, 3));
 }
@@ -186,7 +186,7 @@ TEST_F(OneCoupler, KeepsItsPermitOnlyIfItIsOnWhileTheProgramIsStopped) {
   EXPECT_FALSE(is_safe_after(wire::kHaltedOnPurpose));
   EXPECT_TRUE(is_safe_after(wire::kHaltedForInputs));
   EXPECT_TRUE(is_safe_after(wire::kNotHalted));
-  segment.reset(0);
+  segment.reset(wiring, 0, now);
   release(++cycle);
   EXPECT_FALSE(segment.is_safe(0));
 }
@@ -204,6 +204,21 @@ TEST_F(OneCoupler, StaysSafeAfterALongWaitForInputsThatBeganWhileItWasHalted) {
   };
   EXPECT_FALSE(after_wait_of(1s));
   EXPECT_TRUE(after_wait_of(3s));
+}
+
+TEST_F(OneCoupler, StaysSafeIfTheProgramWasStartedWhileNoFramesCame) {
+  map.stay_safe = true;
+  wire::Cycle cycle = 0;
+  const auto is_safe_after_silence = [&](wire::Halt first) {
+    release(++cycle, wire::kHaltedOnPurpose);
+    wait(3s);
+    ask();
+    release(++cycle, first);
+    release(++cycle);
+    return segment.is_safe(0);
+  };
+  EXPECT_FALSE(is_safe_after_silence(wire::kHaltedOnPurpose));
+  EXPECT_TRUE(is_safe_after_silence(wire::kNotHalted));
 }
 
 TEST_F(OneCoupler, GoesSafeAtOnceWhenTheProgramHalts) {

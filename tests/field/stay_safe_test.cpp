@@ -70,7 +70,11 @@ struct Rule {
   bool permit = false;
   std::optional<Instant> waits_since;
   bool wait_counts = false;
+  std::optional<Instant> last_frame;
 
+  [[nodiscard]] bool is_in_touch(Instant now) const {
+    return last_frame && now - *last_frame <= kGrace + kWatchdog;
+  }
   void trip() { moves = released = permit = false; }
   void begin_anew() {
     waits_since.reset();
@@ -86,10 +90,12 @@ struct Rule {
     moves = released = false;
     begin_anew();
   }
-  void reset() {
-    if (present && !wait_counts) released = true, permit = false;
+  void reset(Instant now) {
+    if (present && is_in_touch(now) && !wait_counts) released = true, permit = false;
   }
   void scan(wire::Halt halt, Instant now) {
+    if (!is_in_touch(now) && std::exchange(released, false)) permit = true;
+    last_frame = now;
     if (halt != wire::kHaltedOnPurpose) permit = false;
     if (!present) return;
     released = released || std::exchange(permit, false);
@@ -106,7 +112,7 @@ TEST(StaySafe, MovesOnlyAfterAResetOrAStopThatItWasThereFor) {
   plant.controllers[0].io.devices = {{.coupler = kDevice}};
   plant.controllers[0].io.couplers[kDevice].stay_safe = true;
   int moves = 0;
-  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 400; ++seed) {
     Random random(seed);
     Instant now{1s};
     std::optional<FieldRun> field(std::in_place, plant, now, false);
@@ -121,6 +127,7 @@ TEST(StaySafe, MovesOnlyAfterAResetOrAStopThatItWasThereFor) {
     const auto restart = [&](bool has_permit) {
       field.emplace(plant, now, has_permit);
       rule.present = false;
+      rule.last_frame.reset();
     };
     const std::vector<std::pair<const char*, std::function<void()>>> events{
         {"run", [&] { scan(wire::kNotHalted); }},
@@ -128,18 +135,18 @@ TEST(StaySafe, MovesOnlyAfterAResetOrAStopThatItWasThereFor) {
         {"wait", [&] { scan(wire::kHaltedForInputs); }},
         {"on", [&] { field->answer(), rule.present = true; }},
         {"off", [&] { field->fail(), rule.lose_device(); }},
-        {"reset", [&] { field->operate(Switch::reset), rule.reset(); }},
+        {"reset", [&] { field->operate(Switch::reset), rule.reset(now); }},
         {"deploy", [&] { field->enter(field->leave()), rule.leave_and_enter(); }},
         {"restart", [&] { restart(field->leave()), rule.leave_and_enter(); }},
         {"kill", [&] { restart(false), rule.lose_device(); }},
         {"silence",
          [&] {
-           now += 3s;
+           now += 1200ms;
            if (rule.moves) rule.trip();
          }},
     };
     // Events that can release it come more often.
-    constexpr std::array kDraws{0, 0, 0, 1, 1, 1, 2, 3, 3, 3, 4, 5, 5, 5, 6, 6, 7, 8, 9};
+    constexpr std::array kDraws{0, 0, 0, 1, 1, 1, 2, 3, 3, 3, 4, 5, 5, 5, 6, 6, 7, 8, 9, 9, 9};
     for (int step = 0; step < 150; ++step) {
       const auto& [name, event] = events[kDraws[random.next() % kDraws.size()]];
       story += std::string(" ") + name;

@@ -62,7 +62,7 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
 
   void reset_trips(CouplerSet couplers) {
     for (std::size_t i = 0; i < wiring_.couplers.size(); ++i) {
-      if (has_bit(couplers, wiring_.numbers[i])) segment_.reset(i);
+      if (has_bit(couplers, wiring_.numbers[i])) segment_.reset(wiring_, i, now());
     }
   }
 
