@@ -121,9 +121,11 @@ Reply Caller::call_controller(Call& call, Instant deadline, const Wanted& wanted
   const Verb asked = call.verb;
   const bool resumes =
       asked == Verb::resume || (asked == Verb::force_restart && !call.only_if_lost);
+  // The resume of a faulted controller reads two scans first, and no other call more than one.
+  const Instant end = deadline + (resumes ? controller.period : Duration());
   // A change that comes at the last moment still has a period in which to enter a scan.
-  const Search::Terms terms{.deadline = deadline + 2 * controller.period,
-                            .expires = deadline + (is_change(asked) ? 1 : 2) * controller.period,
+  const Search::Terms terms{.deadline = end + 2 * controller.period,
+                            .expires = end + (is_change(asked) ? 1 : 2) * controller.period,
                             .lease = lease,
                             .may_resume = resumes};
   const auto search = [&] {

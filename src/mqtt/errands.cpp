@@ -13,6 +13,7 @@ namespace vplc::mqtt {
 namespace {
 
 constexpr std::size_t kMostWorkers = 8;
+constexpr const char* kUnknown = "the outcome is unknown: ";
 
 /// Why it failed, if it did.
 std::string perform(const Errands::Errand& errand, const client::Caller::Wanted& wanted,
@@ -22,7 +23,7 @@ std::string perform(const Errands::Errand& errand, const client::Caller::Wanted&
   try {
     const client::Reply reply =
         stream::write_exposed(errand.write, wanted, [&] { return std::min(lease(), until); });
-    if (reply.result == client::Result::unknown) return "the outcome is unknown: " + reply.message;
+    if (reply.result == client::Result::unknown) return kUnknown + reply.message;
     return reply.done() ? "" : reply.message;
   } catch (const std::exception& error) {
     return error.what();
@@ -38,7 +39,10 @@ void Errands::add(std::vector<stream::ExposedWrite> writes, Instant taken_at) {
   if (values >= kMaxWaiting) {
     throw InputError(fmt::format("{} writes are waiting already", kMaxWaiting));
   }
-  for (stream::ExposedWrite& write : writes) waiting_.push_back({std::move(write), taken_at});
+  ++commands_;
+  for (stream::ExposedWrite& write : writes) {
+    waiting_.push_back({std::move(write), taken_at, commands_});
+  }
   if (workers_.size() < std::min(kMostWorkers, busy_.size() + waiting_.size())) {
     workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
   }
@@ -62,6 +66,14 @@ void Errands::cancel() {
 std::vector<Errands::Failure> Errands::take_failures() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(failures_, {});
+}
+
+void Errands::refuse_rest_of(std::uint64_t command) {
+  std::erase_if(waiting_, [&](const Errand& errand) {
+    if (errand.command != command) return false;
+    failures_.push_back({errand.write, "an earlier part of its command was refused"});
+    return true;
+  });
 }
 
 std::deque<Errands::Errand>::iterator Errands::next() {
@@ -89,7 +101,10 @@ void Errands::work(const std::stop_token& stop) {
     lock.unlock();
     std::string cause = perform(errand, wanted, lease);
     lock.lock();
+    // A pulse that may have begun must end.
+    const bool refused = !cause.empty() && !cause.starts_with(kUnknown);
     if (!cause.empty()) failures_.push_back({errand.write, std::move(cause)});
+    if (refused) refuse_rest_of(errand.command);
     busy_.erase(errand.write.controller);
     changed_.notify_all();
   }

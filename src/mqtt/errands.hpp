@@ -23,13 +23,16 @@ class Errands {
   struct Errand {
     stream::ExposedWrite write;
     Instant taken_at;
+    /// The same for all writes of one command.
+    std::uint64_t command = 0;
   };
   struct Failure {
     stream::ExposedWrite write;
     std::string cause;
   };
 
-  /// Throws InputError if too many wait.
+  /// Those of one command. Once one is refused, so are the rest. Throws InputError if too many
+  /// wait.
   void add(std::vector<stream::ExposedWrite> writes, Instant taken_at);
   /// None is begun after this time.
   void allow_until(Instant time);
@@ -39,6 +42,7 @@ class Errands {
 
  private:
   void work(const std::stop_token& stop);
+  void refuse_rest_of(std::uint64_t command);
   [[nodiscard]] std::deque<Errand>::iterator next();
 
   std::mutex mutex_;
@@ -47,6 +51,7 @@ class Errands {
   /// The controllers that are being written to.
   std::set<std::string> busy_;
   Instant allowed_until_ = Instant::min();
+  std::uint64_t commands_ = 0;
   std::uint64_t cancellations_ = 0;
   std::vector<Failure> failures_;
   std::list<std::jthread> workers_;

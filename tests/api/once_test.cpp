@@ -159,6 +159,18 @@ TEST_F(OnceTest, ARepeatMayWriteSubscriptsAndBitsInTheOtherForm) {
   }
 }
 
+TEST_F(OnceTest, AResumeMayReadTwoScansBeforeItEntersAThird) {
+  plant::Plant slow = plant_;
+  slow.controllers[kMixer].period = 1h;
+  Instant enter_by;
+  with_mixer([&](FakeController& mixer) {
+    mixer.on_request = [&](const replica::Request& request) { enter_by = request.enter_by; };
+  });
+  client::Caller caller(slow, plant::Access::operate);
+  ASSERT_TRUE(caller.call({.verb = Verb::resume, .id = "x"}, kPatient).done());
+  EXPECT_GT(enter_by, Instant::clock::now() + 100min);
+}
+
 TEST_F(OnceTest, TheLaneIsToldWhenAWritesLeaseEnds) {
   Instant enter_by;
   with_mixer([&](FakeController& mixer) {

@@ -293,7 +293,7 @@ TEST_F(RunningPlant, TheResumeOfALostControllerGivesOutAnAnchor) {
   ASSERT_TRUE(eventually([&] {
     return (reply = caller.call({.verb = client::Verb::resume, .id = "mine"}, kPatient)).done();
   }));
-  EXPECT_TRUE(reply.anchor) << reply.message;
+  EXPECT_NE(reply.anchor.value_or(client::kFirstAnchor), client::kFirstAnchor) << reply.message;
 }
 
 TEST_F(RunningPlant, ADrainedHostHoldsNoCopyUntilItIsBackInService) {
