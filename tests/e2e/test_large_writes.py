@@ -1,7 +1,6 @@
 """What large values leave behind in a host's memory."""
 
 import pathlib
-import re
 from concurrent.futures import ThreadPoolExecutor
 
 from known_bug import known_bug
@@ -19,7 +18,7 @@ class LargeWritesTest(PlantCase):
     def resident_kib(self):
         hosts = [pid for pid, words in self.processes().items() if "host" in words]
         texts = [pathlib.Path(f"/proc/{pid}/status").read_text() for pid in hosts]
-        return sum(int(re.search(r"VmRSS:\s*(\d+)", text)[1]) for text in texts)
+        return sum(int(text.split("VmRSS:")[1].split()[0]) for text in texts)
 
     def test_the_hosts_give_their_memory_back(self):
         self.up()
