@@ -1,7 +1,6 @@
 // Open bugs. Each test names its file in journal/bugs, and fails once the bug is gone.
 #include <gtest/gtest-spi.h>
 
-#include "schedule/detector.hpp"
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -33,29 +32,6 @@ TEST(KnownBugStatus, ALostControllerIsNotStartedByAHostThatWasDown) {
   plant.host(0).start();
   const bool went_on = runs_on(plant);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(said_lost && went_on), "said_lost && went_on");
-}
-
-// kb11-late-answers.md
-TEST(KnownBugDetector, AnEchoOfAnEarlierTestIsNotTakenForThatOfTheNext) {
-  const schedule::Timing timing(10ms, 0.35, 0.5, 1);
-  constexpr Duration kRoundTrip = 4ms;
-  schedule::Paths paths;
-  schedule::Detector detector;
-  const auto next_test = [&] {
-    for (;;) {
-      const Instant now = detector.deadline();
-      if (detector.look(timing, {now}, paths).test_field) return now;
-    }
-  };
-  detector.expect(timing, {Instant() + 1s});
-  const Instant test = next_test();
-  const Instant retest = next_test();
-  detector.on_echo(test + kRoundTrip, true, paths);
-  // Another wait for the same scan, whose test leaves just before the retest's answer comes.
-  detector.expect(timing, {retest + kRoundTrip - 100us + timing.doubt});
-  next_test();
-  detector.on_echo(retest + kRoundTrip, true, paths);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(paths.echo_took, kRoundTrip), "echo_took");
 }
 
 // kb17-staggered-cut.md

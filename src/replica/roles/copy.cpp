@@ -134,10 +134,7 @@ void Copy::test_field(bool again) {
   const std::uint64_t posts = context.posts_of(roster.members() & ~roster.abstaining());
   const std::uint64_t chosen = next_in_turn(posts, tested_post, again ? kPostsPerRetest : 1);
   if (!again) {
-    // A cycle whose answer nothing else waits for, and that no frame in flight has.
-    constexpr Cycle kLongAgo = 4;
-    tested_cycle = held.cycle - std::min(held.cycle, kLongAgo);
-    if (tested_cycle == Reach::kCycle) tested_cycle = 0;
+    tested_cycle = test_names.next(held.cycle);
     first_tested_post = tested_post;
   }
   context.probe(chosen, tested_cycle);

@@ -11,6 +11,7 @@
 #include "base/raw_bytes.hpp"
 #include "replica/io/releaser.hpp"
 #include "replica/io/samples.hpp"
+#include "replica/io/test_names.hpp"
 #include "replica/roles/courtesy.hpp"
 #include "replica/roles/planner.hpp"
 #include "replica/state/lineage.hpp"
@@ -209,6 +210,7 @@ struct Copy {
   /// Its tests of the field go to each post in turn.
   wire::PostIndex tested_post = 0;
   wire::PostIndex first_tested_post = 0;
+  TestNames test_names;
   Cycle tested_cycle = 0;
   /// The scan that it last took into a claim, without a word to its owner.
   Cycle unacknowledged = 0;
