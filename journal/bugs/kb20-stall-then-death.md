@@ -4,5 +4,8 @@
 - **Cause.** A client's call made the lone owner seal, which took from the stalled standby its right to rescue. A seal for a learner does the same, a round trip before that learner is paired.
 - **Fix.** For clients: a scan that a voter has applied is secure with no seal, since a rescue needs every voter and that scan. The model has the rule as `tell_applied`, and `no-answer-if-applied` and `no-applied-by-owner` show that it needs both of its conditions. For short stalls, see [N113](n113-short-stall-then-death.md).
 - **Open.** A death between the seal and the pairing, or within another step of a takeover. A stall of over 500 ms, or one in which the standby's socket overflowed, on two hosts.
-- **To try next.** Let the seal name the learner as heir, and give that learner a base that counts only once a voter confirms it. That is a new rule of safety, for the model first.
+- **Tried,** in a copy of the model that was not kept: pair the learner first, keep the heir as a second rival, and seal afterwards. With one pairing nothing breaks, in four searches of 1.9 to 4.4 million states.
+  With two it breaks `alone_if_sealed`. An owner that was deposed long ago pairs a new life at the seat that the voters know as heir, and that life can rescue beside a sealed owner. The seal had kept it from that.
+  This is the [stale pairing](../../docs/model.md#a-stale-pairing), with no member whose word could rule it out.
+- **To try next.** Pair only once a voter, asked after the learner was found, has promised no higher epoch. That would put a third kind of group on the path of every recovery with one standby, for a window of one round trip in a double fault.
 - **Test.** `LastHost.IsRescuedByAStalledStandbyThoughAClientHasRead`, and for the rest `KnownBugTakeover.ADeathJustAfterASealLosesNothing`.

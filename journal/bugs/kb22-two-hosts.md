@@ -1,7 +1,23 @@
 # Three limits of a plant of two hosts
 
 - **Found by** design, and the simulator: KB22.
-- **Cause.** A controller with no couplers has its only witness beside its primary. A cut between the hosts can leave each with one end of a link. A start needs a majority of the seats, which is both.
-- **Open.** Nothing was changed. With no third party, a death and a cut look alike, so the first and third would allow two owners.
-- **To try next.** A witness in the field. For links, let both ends fail over to the same host. For a resume, an operator's word that a host is gone.
-- **Test.** The suite `KnownBugTwoHosts`.
+- **Test.** The suite `TwoHosts`, and for what is open `KnownBugTwoHosts`.
+
+## A cut between the hosts times links out
+
+- **Cause.** Both copies of each controller claim at once, so each host could be left with one end of a link. That happened in 774 of 800 cuts.
+- **Fix.** For a controller with links, the host with the higher address claims as late as the outputs allow, as a host that is cut off does in a larger plant. The other wins both ends. None of the 800 cuts timed a link out. With the `links` family put on two hosts, 1 of 2,000 histories fails, where 36 did.
+- **Cost.** That host takes over later after a real death. The longest simulated gap rose from 1.20 periods to 1.43, and with `lead = 0` from 1.44 to 1.85.
+- **What failed.** A fixed wait of a quarter of a period more missed the deadline in 2 of 100 deaths, and one of half a period in 19.
+- **Open.** If one direction fails up to a period before the other, one copy is a period ahead, and up to 18% of cuts still part the ends. The wait that would cover that, 1.25 periods, missed the deadline in every death.
+
+## Open: a controller with no couplers dies with its primary
+
+**No fix** among two hosts. In one history the primary dies. In the other the hosts are cut, and it goes on. The standby hears the same silence in both.
+It must take over in the first, and would be a second owner in the second, unless the primary stops whenever it is alone. Then the standby's death would stop the controller instead.
+A witness in the field would be a third party. That is a new kind of voter in every field, and was not built.
+
+## Open: a resume needs both hosts
+
+**No fix** that keeps confirmed writes. In one history the other host is gone for good. In the other it is cut off, runs alone, and confirms writes on its own disk, as the survivor of two must.
+The host that is asked to resume hears the same in both, and in the second would start a second run that neither can learn of. Start a host under the missing one's name, with an empty data folder if need be, and resume then.

@@ -1,8 +1,16 @@
 # A slow spell trips a plant with standbys, and not one without
 
 - **Found by** full-size drills: KB27. See [overload.md](../overload.md) and [lag.md](../lag.md).
-- **How it showed.** In the simulator, 42 controllers on six hosts that are 4.5 times slower for 20 periods trip about 250 couplers with two standbys, and none without. At 3.5 neither trips, and at 5 both do.
-- **Cause.** Records and acknowledgements are work that a plant without standbys does not have, and claims and repeats add to it. Their shares are not measured.
-- **Open.** Only pinned in the simulator.
-- **To try next.** Count claims and repeats in that test. If they are few, only less work for the second standby while a lane lags can help.
-- **Test.** `KnownBugDeadlines.ASlowSpellTripsNoMoreWithStandbysThanWithout`.
+- **How it showed.** In the simulator, 42 controllers on six hosts are slowed for 20 periods. Means of three seeds:
+
+  | Slower by | Trips with one standby | With two | Claims with two | Datagrams with two, against 6,914 in calm |
+  |---|---|---|---|---|
+  | 3.5 | 0 | 0 | 0 | 6,164 |
+  | 4 | 0 | 77 | 0 | 7,763 |
+  | 4.5 | 33 | 317 | 1 | 7,045 |
+  | 5 | 144 | 647 | 3 | 6,369 |
+- **Cause.** Work, and not logic. There are next to no claims, and at most an eighth more datagrams than in calm. Each standby's records and acknowledgements take time that the lanes no longer have.
+- **Tried.** While a lane lags, the second standby got only every fourth record. That gave 92, 298 and 482 trips, since it then needs fills, and 27 to 63 claims. It also takes the second standby away just when hosts are in trouble.
+- **Open. No fix** but cheaper scans, or outputs that leave before a standby holds their scan. Any work that standbys add has a slowdown which a lane bears without it and not with it.
+- **A wrong guess.** The simulator's controllers have a standby even with `standbys = 0`, so the test's plant "without" had one. It now says so.
+- **Test.** `KnownBugDeadlines.ASlowSpellTripsNoMoreWithTwoStandbysThanWithOne`.

@@ -2,6 +2,6 @@
 
 - **Found by** the simulator: `single` 90001212, 90005823 and 72003084, `crowd` 90064001, `deploy` 90078949. KB29.
 - **Cause.** Two such records do not fit in a period, so the second standby is behind when the first fails.
-- **Open.** Only pinned. To wait for the second would miss the deadline.
-- **To try next.** Let the first standby pass the record on, over its own link.
+- **Open.** Nothing was tried. The scan has then no standby that holds it, so it is either flagged or late, and flagged is right. Only more bandwidth would help.
+- **To try next.** Let the first standby pass the record on, over its own link. That covers the owner's death, but not that standby's own.
 - **Test.** `KnownBugDeadlines.OneFaultDegradesNoScanWithLargeRecordsOnAGigabitLink`.

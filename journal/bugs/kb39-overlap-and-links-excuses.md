@@ -3,7 +3,8 @@
 - **Found by** a model's review of the tests: KB39.
 - **It showed** only when the excuses were taken out, one at a time. A second fault during a claim cost a deadline in 11 of 2,500 histories, a pair with a cut in 15 of 2,500, and two faults with no `lead` in 17 of 60,000. Most had no `lead`.
 - **Cause.** The third copy must begin a claim of its own, with no time left, or lacks a scan that was released.
-- **Open.** The protocol was not changed. To try next: let the second standby finish the first one's claim, and hold the outputs until both standbys have the scan while there is time.
-- **Test.** The suite `KnownBugTwoFaults` has each case. Two parted hosts, which `links` leaves out, are in `KnownBugTwoHosts`.
+- **No fix** for a third copy that lacks a released scan while the other two stall: it can only wait, or lose that scan. Holding all outputs for both standbys would make one stall cost the deadline instead.
+- **Open.** For the other cases nothing was tried, and no argument rules a fix out. To try next: let the second standby finish the first one's claim, and hold the outputs until both standbys have the scan while there is time.
+- **Test.** The suite `KnownBugTwoFaults` has each case. Two parted hosts, which `links` leaves out, are in [KB22](kb22-two-hosts.md).
 - **Cost.** None.
 - **What failed.** The excuse for a third copy that lacks a scan was needed by none of 60,000 seeds, and was taken out. Two of the next 40,000 needed it.

@@ -331,6 +331,10 @@ void Seat::take(Turn turn) {
       break;
     case Turn::claim:
       if (!copy_->rivals.empty()) {
+        // It made way for that copy in vain.
+        if (!is_owner() && wire::seat_of(copy_->epoch) == context_.spec.seat) {
+          copy_->planner.strike(copy_->rivals.first().seat);
+        }
         role_.emplace<Claimant>(*copy_);
         return;
       }

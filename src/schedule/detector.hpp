@@ -45,7 +45,8 @@ class Detector {
   struct Sight {
     Instant now;
     Instant partner_heard = Instant::min();
-    /// There are hosts besides the partner that it could hear.
+    /// There are hosts besides the partner that it could hear, or it is to lose a cut from that
+    /// one.
     bool has_neighbours = false;
     /// It would hear some host even if its partners had all died, and one of them can take over.
     bool can_leave_it = false;

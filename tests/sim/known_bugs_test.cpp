@@ -119,12 +119,18 @@ TEST(KnownBugTwoHosts, AControllerWithNoCouplersOutlivesItsPrimary) {
 }
 
 // kb22-two-hosts.md
-TEST(KnownBugTwoHosts, ACutBetweenThemTimesNoLinkOut) {
-  Scenario plant({.hosts = 2, .controllers = 2, .clients = 0, .linking = Linking::flagged});
-  plant.world.excuse_deadlines();
-  plant.world.cut(plant.world.between_hosts(0, 1), 1h);
-  plant.run_periods(50);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.world.status(0).silent_feeds, 0U), "silent_feeds");
+TEST(KnownBugTwoHosts, ACutThatBeginsInOneDirectionTimesNoLinkOut) {
+  const bool timed_out = happens(200, [](std::uint64_t seed) {
+    Scenario plant({.hosts = 2, .controllers = 2, .clients = 0, .linking = Linking::flagged}, seed);
+    plant.world.excuse_deadlines();
+    plant.run_periods(10);
+    plant.world.cut(plant.world.from_to(0, 1), 1h);
+    plant.run_periods(plant.world.random().fraction());
+    plant.world.cut(plant.world.between_hosts(0, 1), 1h);
+    plant.run_periods(50);
+    return plant.world.status(0).silent_feeds != 0;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(timed_out), "timed_out");
 }
 
 // kb22-two-hosts.md
@@ -165,17 +171,17 @@ void slow_all_hosts(Trial& plant, double factor) {
 }
 
 // kb27-slow-spell.md, kb26-bound-at-2-ms.md
-TEST(KnownBugDeadlines, ASlowSpellTripsNoMoreWithStandbysThanWithout) {
+TEST(KnownBugDeadlines, ASlowSpellTripsNoMoreWithTwoStandbysThanWithOne) {
   const auto spell = [](Trial& plant) { slow_all_hosts(plant, 4.5); };
-  const std::uint64_t without = trips_of_busy_plant(0, 1, spell);
+  const std::uint64_t with_one = trips_of_busy_plant(1, 1, spell);
   const std::uint64_t with_two = trips_of_busy_plant(2, 1, spell);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(with_two, without), "with_two");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(with_two, with_one), "with_two");
 }
 
 // kb28-many-couplers.md
-TEST(KnownBugDeadlines, OneFaultCostsAControllerOfManyCouplersNoDeadline) {
-  const Shape shape{.hosts = 4, .couplers = 125, .segment = 5, .tuning = {.lead = 0}};
-  const bool missed = happens(200, [&](std::uint64_t seed) {
+TEST(KnownBugDeadlines, OneFaultCostsAControllerOfTheMostSegmentsNoDeadline) {
+  const Shape shape{.hosts = 4, .couplers = 128, .segment = 4, .tuning = {.lead = 0}};
+  const bool missed = happens(6000, [&](std::uint64_t seed) {
     Trial plant(shape, small_plant(shape, seed));
     plant.start();
     plant.demand_deadlines();
@@ -227,7 +233,7 @@ TEST(KnownBugDeadlines, AKillOnAJitteryNetworkTripsNothing) {
 }
 
 // kb31-lossy-host-returns.md
-TEST(KnownBugPlacement, ALossyHostDoesNotBecomeAStandbyAgain) {
+TEST(KnownBugPlacement, ALossyHostDoesNotBecomeAStandbyAgainEvenOnce) {
   const bool returned = happens(30, [](std::uint64_t seed) {
     Scenario plant({.standbys = 2, .period = 10ms, .clients = 0}, seed);
     World& world = plant.world;

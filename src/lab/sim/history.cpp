@@ -91,7 +91,7 @@ void with_many_couplers_in_haste(Shape& shape) {
 
 /// What was drawn for other purposes decides which has a coordinator, and which vital links.
 void with_links(Shape& shape) {
-  // Two hosts that are parted may each be left with one end of a link.
+  // Two hosts that are parted one way may each be left with one end of a link.
   with_spare(shape);
   shape.linking = shape.substitute ? Linking::flagged : Linking::vital;
   shape.controllers = std::max(shape.controllers, 2U);

@@ -118,8 +118,12 @@ bool Copy::suspects(schedule::Detector& detector, SeatIndex partner, Instant dra
   const Instant heard =
       partner != wire::kNoSeat ? context.heard_from(partner) + claim_lag() : Instant::min();
   const bool can_leave_it = is_covered && std::popcount(neighbours) > 1;
-  const auto orders = detector.look(context.timing, {drained, heard, neighbours != 0, can_leave_it},
-                                    context.services.paths);
+  // When two hosts are parted, both ends of a link must stay with the same one.
+  const bool ranks_second = context.exchange != nullptr && context.spec.seats.size() == 2 &&
+                            context.address() > context.address_of(1 - context.spec.seat);
+  const auto orders =
+      detector.look(context.timing, {drained, heard, neighbours != 0 || ranks_second, can_leave_it},
+                    context.services.paths);
   if (orders.test_field) test_field(orders.is_retest);
   for (const SeatIndex seat : Bits(orders.test_hosts ? neighbours : 0)) {
     context.to_seat(seat, wire::Survey{.seat = context.spec.seat, .edition = {ledger().edition}});

@@ -293,8 +293,10 @@ void Owner::release(Instant now) {
   const bool is_own = paired && copy_.held.cycle != inherited_;
   const bool is_late = is_own && now > copy_.outputs_due() + timing.frame_retry;
   const bool overdue = is_own && now > copy_.due;
-  const bool passed_on =
-      sender != nullptr && sender->level() && (!overdue || copy_.releaser.heard() != 0);
+  // With the next scan so near, a wait for answers and then a repeat would run into it.
+  const bool is_pressed = is_late && now + timing.frame_retry > copy_.due + copy_.context.lag();
+  const bool passed_on = sender != nullptr && sender->level() &&
+                         (!(overdue || is_pressed) || copy_.releaser.heard() != 0);
   answers_by_ = is_late || overdue ? now + timing.frame_retry / 2 : Instant::min();
   own_frames_at_ =
       copy_.outputs_due() + (sender != nullptr && !overdue ? copy_.context.lag() / 2 : Duration());

@@ -34,6 +34,7 @@ Duration Planner::shun_time(std::uint64_t count) const {
 
 void Planner::strike(SeatIndex seat) {
   Strikes& strikes = strikes_[seat];
+  last_blamed_ = seat;
   if (shunned(seat)) return;
   const Duration memory = 2 * shun_time(strikes.count) + context_.timing.period * 30;
   strikes = {time_, time_ - strikes.last <= memory ? strikes.count + 1 : 1};
@@ -57,7 +58,7 @@ bool Planner::late_again(SeatIndex seat) const {
 
 bool Planner::late_lately(SeatIndex seat) const {
   const Duration memory = std::max(kFirstShunTime, context_.timing.period * kTrialScans * 20);
-  if (shunned(context_.spec.seat)) return false;
+  if (shunned(context_.spec.seat)) return seat == last_blamed_;
   return shunned(seat) || (strikes_[seat].count > 0 && time_ - strikes_[seat].last < memory);
 }
 

@@ -34,6 +34,7 @@ class Planner {
   [[nodiscard]] bool shunned(SeatIndex seat) const;
 
   // These three are false while this seat is shunned. Where all are late, any copy is welcome.
+  // Only the last seat that it has blamed is still `late_lately`, which means a trial.
 
   [[nodiscard]] bool distrusts(SeatIndex seat) const;
   /// It has been late in the last few seconds, or few hundred scans.
@@ -85,6 +86,7 @@ class Planner {
   std::uint64_t answered_ = 0;
   std::uint64_t cut_off_ = 0;
   std::array<Instant, kMaxSeats> cut_off_until_{};
+  SeatIndex last_blamed_ = wire::kNoSeat;
 };
 
 }  // namespace vplc::replica

@@ -1,0 +1,72 @@
+// Single faults that strike a plant which has little to spare.
+#include "lab/sim/history.hpp"
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+constexpr Shape kTwoLinked{.hosts = 2, .controllers = 2, .clients = 0, .linking = Linking::flagged};
+
+TEST(TwoHosts, ACutBetweenThemTimesNoLinkOut) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario plant(kTwoLinked, seed);
+    plant.run_periods(10);
+    plant.world.cut(plant.world.between_hosts(0, 1), 1h);
+    plant.run_periods(50);
+    for (const std::uint32_t controller : {0, 1}) {
+      EXPECT_EQ(plant.world.owner(controller), 0U) << "seed " << seed;
+      EXPECT_EQ(plant.world.status(controller).silent_feeds, 0U) << "seed " << seed;
+    }
+  }
+}
+
+TEST(TwoHosts, TheOneThatWouldLoseACutIsInTimeForADeath) {
+  for (const double lead : {0.0, 0.5}) {
+    Shape shape = kTwoLinked;
+    shape.tuning.lead = lead;
+    for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+      Scenario plant(shape, seed);
+      plant.run_periods(10);
+      for (const std::uint32_t controller : {0, 1}) plant.longest_gap(controller);
+      plant.host(0).crash();
+      plant.run_periods(10);
+      for (const std::uint32_t controller : {0, 1}) EXPECT_LT(plant.longest_gap(controller), 2);
+    }
+  }
+}
+
+TEST(ManySegments, AnOwnerThatWasDeafKeepsItsDeadlineWithNoLead) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    const Shape shape{.hosts = 4, .couplers = 125, .segment = 5, .tuning = {.lead = 0}};
+    Trial plant(shape, small_plant(shape, seed));
+    plant.start();
+    plant.demand_deadlines();
+    plant.world.cut(plant.world.to(0), plant.periods(1 + plant.world.random().fraction()));
+    plant.run_periods(12);
+    plant.finish();
+    EXPECT_THAT(plant.world.auditor().failures(), testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+TEST(LossyHost, IsKeptOutThoughTheSoundOnesAreShunned) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    Scenario plant({.standbys = 2, .period = 10ms, .clients = 0}, seed);
+    World& world = plant.world;
+    world.excuse_deadlines();
+    for (int stall = 0; stall < 14; ++stall) {
+      world.host(world.owner(0).value_or(0)).freeze(plant.periods(2.5));
+      plant.run_periods(6);
+    }
+    world.network().impair({.affects = world.around(bit(2)), .loss = 0.4});
+    world.run_for(1s);
+    const auto has_it = [&] { return world.owner(0) == 2U || has_bit(world.status(0).members, 2); };
+    EXPECT_FALSE(world.run_until(has_it, 2s)) << "seed " << seed;
+  }
+}
+
+TEST(LossyHost, IsBlamedIfItsTakeoverComesToNothing) {
+  EXPECT_THAT(run_history(family_named("grey"), 82000408).failures, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace vplc::sim
