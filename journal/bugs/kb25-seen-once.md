@@ -4,5 +4,8 @@
 - **How they showed.** A deploy on 300 hosts recorded no revision. An Ethernet drill did not end. A thawed host did not get its primary back.
 - **Tried.** The deploy's path was read again: it prints "in effect" only after it has read its revision back, and with no change it rightly records none. The third has a likely cause, which is fixed.
   None was reproduced, and no logs were kept.
+- **Read once more.** Every way out of the deploy before its revision is stored throws, and so exits with an error: a refusal, a host that turns calls away, a number that is taken, or a store that does not read back.
+  A first deploy compiles and stores all code before that, at low priority, so one that is cut short on a crowded machine leaves none. That would fit, but was not shown.
+  A thawed host gets its primary back only once it has the program and the lane has datagrams to spare, and neither wait is without end. The drill ran on a busy hypervisor, and was given up after 40 s.
 - **To try next.** Keep the logs and a stack of each process when one recurs.
 - **Test.** None, since nothing is known to make them fail.

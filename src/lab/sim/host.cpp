@@ -49,6 +49,8 @@ void Host::start() {
   up_ = true;
   draining_ = false;
   clock_ = Clock(random_, around_.setup.drift);
+  standing_ = std::make_unique<host::Standing>();
+  if (revisions_) standing_->take_up(revisions_->number);
   disk_.mount();
   for (const auto& [lane, worker] : workers_) worker->start();
 }
@@ -122,6 +124,7 @@ void Host::install(const Revisions& revisions) {
   revisions_ = revisions;
   if (!up_) return;
   note("has a new revision");
+  standing_->take_up(revisions.number);
   for (const auto& [lane, worker] : workers_) worker->offer(revisions);
 }
 

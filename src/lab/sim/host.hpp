@@ -1,6 +1,7 @@
 // A simulated server: a clock, a link, a disk, and a Worker for each lane that it uses.
 #pragma once
 
+#include "host/standing.hpp"
 #include "lab/sim/disk.hpp"
 #include "lab/sim/surroundings.hpp"
 #include "replica/lane.hpp"
@@ -23,6 +24,8 @@ struct Revisions {
   plant::Loaded previous;
   /// How many couplers the newest one's maps have.
   std::size_t couplers = 0;
+  /// The newest one's. With 0, no host can tell that it is behind.
+  std::uint64_t number = 0;
 };
 
 class Worker;
@@ -106,6 +109,8 @@ class Host {
   double slowdown_ = 1;
   std::optional<Strike> strike_;
   std::optional<Revisions> revisions_;
+  /// Made anew at each start. It hears of revisions only from the states of its own copies.
+  std::unique_ptr<host::Standing> standing_;
   /// By lane.
   std::map<std::uint32_t, std::unique_ptr<Worker>> workers_;
 };

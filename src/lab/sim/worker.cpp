@@ -115,6 +115,7 @@ void Worker::take_seats(const plant::Plant& layout) {
                                                             : count_bits(described.io.original()));
     spec.first_cycle = setup.first_cycle;
     lane_->add(std::move(spec), host_.disk_.open(described.id, loaded));
+    host_.standing_->hear_of(host_.disk_.slot(described.id).stored_revision());
   }
 }
 
@@ -155,6 +156,7 @@ void Worker::offer(const Revisions& revisions) {
         request.offered = replica::make_edition(
             std::make_shared<TimedProgram>(loaded->program, described.scan_cost, time_),
             loaded->initial_image, loaded->rewired);
+        request.offered.provenance.revision = revisions.number;
         request.io = io;
       };
       submit({index, prepare, 1s, [](replica::Outcome, const replica::Request&) {}});
@@ -268,7 +270,10 @@ void Worker::send(std::span<const wire::Datagram> datagrams) {
 bool Worker::save(std::uint32_t controller, const replica::Checkpoint& checkpoint, ByteView state) {
   const Running simulator(false);
   affect([this] { host_.disk_.flush_soon(); });
-  return host_.disk_.slot(controller).save(checkpoint, state, time_);
+  store::Slot& slot = host_.disk_.slot(controller);
+  if (!slot.save(checkpoint, state, time_)) return false;
+  host_.standing_->hear_of(slot.stored_revision());
+  return true;
 }
 
 void Worker::save_start(std::uint32_t controller, const replica::StartRecord& record) {
