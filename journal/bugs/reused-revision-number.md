@@ -5,4 +5,6 @@
 - **Cause.** Hosts compared only numbers.
 - **Fix.** A host compares its copy with the archive's when it starts and after an outage, and takes the archive's unless that leaves values behind.
 - **Test.** `test_a_number_that_is_given_out_again_is_another_revision`.
+- **What failed.** The comparison was left out once the archive's number had passed the host's, so enough deploys outran it, and controllers began from initial values: `lost_revisions_guard_is_outrun`, by another model tester.
+  Now the host compares the revision of its own number (`test_no_number_of_deploys_to_a_new_etcd_leaves_values_behind_unasked`). It cannot if `--keep-revisions` has deleted that.
 - **Cost.** One more read of the revision at a start.

@@ -9,6 +9,7 @@
 #include "cli/session.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/difference.hpp"
+#include "deploy/former_hosts.hpp"
 #include "deploy/fresh_faults.hpp"
 #include "deploy/last_start.hpp"
 #include "deploy/objections.hpp"
@@ -394,6 +395,14 @@ void keep_safe(const deploy::Reshaping& change, const Revision& running, std::ui
   }
 }
 
+void note_unseated(const plant::Plant& before, const plant::Plant& after, const Revision& running,
+                   std::uint64_t number, Revision& wanted) {
+  wanted.unseated = running.unseated;
+  if (!stopped) return;
+  for (const std::string& host : deploy::unseated_hosts(before, after))
+    wanted.unseated[host] = number;
+}
+
 /// Prints what would change, and throws if it must not go ahead. False if there is nothing.
 /// `wanted` gets the losses that were agreed to.
 bool review(const deploy::Reshaping& change, const plant::Plant& before, const plant::Plant& after,
@@ -544,6 +553,7 @@ int run() {
     deploy::carry_out(plan.moves, wanted.placements, after);
     if (rollback) wanted.rollback_goal = number + 1;
     keep_safe(change, running, number + 1, wanted);
+    note_unseated(before, after, running, number + 1, wanted);
     record(*archive, wanted, ++number);
     shipment.discard_the_rest();
     deploy::Rollout next(after, rollout);

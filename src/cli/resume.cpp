@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "base/error.hpp"
@@ -17,6 +18,8 @@ using Action = client::Reply (client::Client::*)(std::uint32_t, Duration) const;
 constexpr std::size_t kResumesAtOnce = 24;
 /// Hosts that have just booted wait some seconds for a silent one before they call anything lost.
 constexpr Duration kLongestStart = std::chrono::seconds(15);
+/// A stop that takes longer may be waiting at the wrong hosts.
+constexpr Duration kUsualStop = std::chrono::seconds(1);
 
 std::string plant_file;
 std::string controller_name;
@@ -30,6 +33,32 @@ client::Reply ask(const Session& session, Action action, std::uint32_t controlle
 int ask_one(Action action) {
   const Session session(plant_file, plant::Access::operate);
   fmt::print("{}\n", ask(session, action, session.plant.controller_index(controller_name)).message);
+  return kDone;
+}
+
+/// A host stays at its revision while a controller runs there that the next would take from it. So
+/// the primary may be on a host that has no seat in the plant as it is read here.
+std::optional<client::Reply> stop_outside_seats(const Session& session, std::uint32_t index) {
+  const std::optional<std::uint32_t> primary = session.client.status().controllers[index].primary;
+  plant::Plant plant = session.plant;
+  plant::Controller& controller = plant.controllers[index];
+  if (!primary || std::ranges::count(controller.seats, *primary) > 0) return std::nullopt;
+  controller.seats = {*primary};
+  controller.seat_numbers.clear();
+  controller.empty_seats = 0;
+  return client::Client(plant, plant::Access::operate).stop(index);
+}
+
+int stop() {
+  const Session session(plant_file, plant::Access::operate);
+  const std::uint32_t index = session.plant.controller_index(controller_name);
+  const std::shared_future usual =
+      std::async(std::launch::async, [&] { return session.client.stop(index); }).share();
+  std::optional<client::Reply> outside;
+  if (usual.wait_for(kUsualStop) != std::future_status::ready || !usual.get().done())
+    outside = stop_outside_seats(session, index);
+  fmt::print("{}\n", require_done(outside ? *outside : usual.get()).message);
+  std::fflush(stdout);
   return kDone;
 }
 
@@ -93,17 +122,17 @@ int resume() {
   return ask_one(force ? &Client::force_resume : &Client::resume);
 }
 
-Command command(std::string name, std::string help, Action action) {
+Command command(std::string name, std::string help, int (*run)()) {
   return {std::move(name),
           std::move(help),
           {plant_argument(plant_file), controller_argument(controller_name)},
-          [action] { return ask_one(action); }};
+          run};
 }
 
 const Registration kStop(command("stop", "Pause a controller's program, with its outputs safe",
-                                 &client::Client::stop));
+                                 stop));
 const Registration kStart(command("start", "Let a stopped controller go on",
-                                  &client::Client::start));
+                                  [] { return ask_one(&client::Client::start); }));
 const Registration kResume({
     "resume",
     "Restart a lost or faulted controller, and say what was lost",

@@ -204,7 +204,7 @@ void Installer::return_to_seats() try {
   }
   if (names.empty()) return;
   host_->reshape(*next, next->host_index(host_name_));
-  if (starts_released_) host_->release_starts();
+  release_seats();
   const std::scoped_lock lock(mutex_);
   plant_ = next;
   for (const std::string& name : names) {
@@ -269,15 +269,48 @@ std::jthread Installer::follow(host::Host& host) {
     look();
     const std::scoped_lock work(work_mutex_);
     pass_on_consent();  // A seat's stored state may be another by now.
+    if (!awaited_hosts_.empty()) release_seats();
     let_go_of_older_programs();
   });
 }
 
 void Installer::release_starts() {
   // No line should wait twice for an archive that is down.
-  if (!began_without_archive_) look();
+  // It asks again now that it serves, so that of two hosts that boot at once one hears the other.
+  began_without_archive_ ? find_out_if_behind() : look();
+  const std::scoped_lock work(work_mutex_);
   starts_released_ = true;
-  host_->release_starts();
+  release_seats();
+}
+
+void Installer::release_seats() {
+  if (!starts_released_) return;
+  std::map<std::string, FormerHost> awaited;
+  try {
+    awaited = former_hosts(*plant(), host_name_, unseated_);
+    for (const auto& [name, former] : awaited_hosts_) {
+      if (!former.runs_it) continue;
+      if (awaited.contains(name)) {
+        awaited.at(name).runs_it = true;
+      } else if (targets_.contains(name)) {
+        // Only a stop or a fault ends that run, and the next must not undo it.
+        host_->offer(plant::controller_id(name), targets_.at(name).loaded, true,
+                     {number_, number_});
+      }
+    }
+  } catch (const std::runtime_error&) {
+    awaited = awaited_hosts_;  // The token cannot be read, or a lane is busy.
+  }
+  std::set<std::uint32_t> held;
+  for (const auto& [name, former] : awaited) held.insert(plant::controller_id(name));
+  host_->release_starts(held);
+  const std::scoped_lock lock(mutex_);
+  awaited_hosts_ = std::move(awaited);
+}
+
+std::map<std::string, FormerHost> Installer::awaited_hosts() const {
+  const std::scoped_lock lock(mutex_);
+  return awaited_hosts_;
 }
 
 void Installer::look() {
@@ -416,18 +449,26 @@ std::optional<Revision> Installer::fetch() {
 
 void Installer::drop_copies_if_replaced(std::uint64_t newest) {
   const std::uint64_t had = kept_->newest();
-  // The states of running copies name the higher number, so only a host that starts can go down.
-  if (newest == 0 || newest > had || (newest < had && host_ != nullptr)) return;
+  if (newest == 0 || had == 0 || (newest > had && archive_->oldest() > had)) return;
   Revision own;
   try {
     own = kept_->get(had);
   } catch (const std::runtime_error&) {
     return;  // See `kept_copy`.
   }
-  const Revision archived = archive_->get(newest);
+  Revision archived;
+  try {
+    archived = archive_->get(std::min(newest, had));
+  } catch (const ArchiveDown&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    if (newest <= had) throw;
+    return;  // An older one that cannot be used is no obstacle to the newest.
+  }
   const bool is_same = archived.time == own.time && archived.description == own.description &&
                        archived.controllers == own.controllers;
-  if (newest == had ? is_same : archived.time <= own.time) return;
+  if (newest >= had ? is_same : archived.time <= own.time) return;
+  if (newest > had) archived = archive_->get(newest);
   const auto loss = stranded_values(plant_of(own, local_, plant::seated_on({})),
                                     plant_of(archived, local_, plant::seated_on({})));
   if (loss && !accept_loss_) {
@@ -436,6 +477,8 @@ void Installer::drop_copies_if_replaced(std::uint64_t newest) {
         "back, or start it once with --accept-loss",
         newest, archive_->place(), *loss));
   }
+  // The states of running copies name the higher number, so only a host that starts can go down.
+  if (newest < had && host_ != nullptr) return;
   for (std::uint64_t number = kept_->oldest(); number <= had; ++number) kept_->erase(number);
   supplied_ = host_ == nullptr;
 }
@@ -482,6 +525,7 @@ std::set<std::string> Installer::code_in_use() const {
 
 void Installer::take_up(const Revision& revision, bool with_predecessor) {
   const std::uint64_t number = revision.number;
+  unseated_ = revision.unseated;
   reshape(revision);
   install(revision, true);
   {
@@ -494,8 +538,7 @@ void Installer::take_up(const Revision& revision, bool with_predecessor) {
   // A revision that did not compile here is no obstacle to the one that replaces it.
   if (with_predecessor) attempt([&] { install(kept_copy(number - 1), false); });
   pass_on_consent();
-  // A new seat has waited for its program's provenance.
-  if (starts_released_) host_->release_starts();
+  release_seats();  // A new seat has waited for its program's provenance.
   let_go_of_older_programs();
   // What is left over does no harm, so a failure to delete it is no reason to refuse a revision.
   attempt([&] { discard_older(number); });

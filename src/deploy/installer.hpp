@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "deploy/archive.hpp"
+#include "deploy/former_hosts.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/shipping.hpp"
 #include "deploy/signs.hpp"
@@ -80,6 +81,8 @@ class Installer {
   [[nodiscard]] bool ignores_its_file() const { return borrowed_ && own_description(); }
   /// The controllers whose seats it has left, since it lacks their programs.
   [[nodiscard]] std::vector<std::string> left_seats() const;
+  /// By name, the controllers that do not start here, since they may run on such a host.
+  [[nodiscard]] std::map<std::string, FormerHost> awaited_hosts() const;
   [[nodiscard]] std::vector<Laggard> laggards() const;
   /// Its own, and those of the removed couplers that its primaries still drive.
   [[nodiscard]] Signs signs() const;
@@ -129,6 +132,8 @@ class Installer {
   void return_to_seats();
   /// Throws InputError if stored values would be left behind with nobody's consent.
   void require_values_kept(const Revision& revision, const plant::Plant& next) const;
+  /// Lets the seats start runs, except where a former host may run the controller.
+  void release_seats();
   /// Catches up, or else finds out whether other hosts are ahead.
   void look();
   void find_out_if_behind();
@@ -195,6 +200,8 @@ class Installer {
   std::atomic<bool> dismissed_ = false;
   /// Of the description and placements that the host has been given.
   std::string layout_;
+  /// Revision::unseated of the newest.
+  std::map<std::string, std::uint64_t> unseated_;
   /// For the digest of each source text, the newest revision that has it.
   std::map<std::string, std::uint64_t> last_uses_;
 
@@ -204,6 +211,8 @@ class Installer {
   std::map<std::string, Target> targets_;
   /// The same, for the revision before.
   std::map<std::string, Target> earlier_targets_;
+  /// Changed under both mutexes.
+  std::map<std::string, FormerHost> awaited_hosts_;
   std::string trouble_;
   Stamp stamp_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
@@ -119,10 +120,14 @@ std::optional<fs::path> deserted_data_folder(const plant::Plant& local, const st
   if (!pointer) return std::nullopt;
   std::error_code unknown;
   const fs::path before = fs::weakly_canonical(local.cache_folder / *pointer, unknown);
-  const auto has_values = [&](const fs::path& data) {
-    return exists(data / "retained.log", unknown);
-  };
-  return has_values(before) && !has_values(folder) ? std::optional(before) : std::nullopt;
+  const fs::path left = before / "retained.log";
+  if (!exists(left, unknown) || fs::equivalent(before, folder, unknown)) return std::nullopt;
+  // A copy that was made while the host ran, or before it last ran, lacks confirmed writes.
+  std::ifstream original(left, std::ios::binary);
+  std::ifstream copy(folder / "retained.log", std::ios::binary);
+  using Byte = std::istreambuf_iterator<char>;
+  const bool is_copied = copy && std::equal(Byte(original), Byte(), Byte(copy), Byte());
+  return is_copied ? std::nullopt : std::optional(before);
 }
 
 std::optional<std::string> stranded_values(const plant::Plant& before, const plant::Plant& after) {

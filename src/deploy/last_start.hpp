@@ -24,7 +24,7 @@ std::optional<std::string> last_start(const plant::Plant& local);
 /// Remembers on this machine which data folder the description gave the host.
 void note_data_folder(const plant::Plant& local, const std::string& host,
                       const std::filesystem::path& folder);
-/// The folder that it had before, if that has stored values and this one has none.
+/// The folder that it had before, if that has stored values and this one has no exact copy.
 std::optional<std::filesystem::path> deserted_data_folder(const plant::Plant& local,
                                                           const std::string& host,
                                                           const std::filesystem::path& folder);

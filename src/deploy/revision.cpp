@@ -102,6 +102,7 @@ Json head_of(const Revision& revision, int format) {
   if (!revision.origin.empty()) head["origin"] = revision.origin;
   if (revision.seats_unchecked) head["seats_unchecked"] = true;
   if (!revision.stopped_by.empty()) head["stopped_by"] = revision.stopped_by;
+  if (!revision.unseated.empty()) head["unseated"] = revision.unseated;
   return head;
 }
 
@@ -117,6 +118,7 @@ void read_head(const Json& json, Revision& revision) {
   revision.origin = json.value("origin", "");
   revision.seats_unchecked = json.value("seats_unchecked", false);
   if (json.contains("stopped_by")) json["stopped_by"].get_to(revision.stopped_by);
+  if (json.contains("unseated")) json["unseated"].get_to(revision.unseated);
 }
 
 /// Digests and names become paths, and an order is used as an index.

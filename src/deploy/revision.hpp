@@ -65,6 +65,9 @@ struct Revision {
   /// By the name of a controller that was rebuilt or brought back in a running plant, the revision
   /// that did so. Its next run begins stopped.
   std::map<std::string, std::uint64_t> stopped_by;
+  /// By the name of a host that lost a seat while the plant was stopped, the revision that did so,
+  /// until the host has been seen to have it. See former_hosts.hpp.
+  std::map<std::string, std::uint64_t> unseated;
   /// By the controller's name.
   std::map<std::string, Sources> controllers;
   /// By digest.

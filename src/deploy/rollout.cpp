@@ -172,6 +172,12 @@ Revision Rollout::running(const Revision& newest) const {
   Revision running{
       .number = newest.number, .description = newest.description, .placements = newest.placements};
   running.seats_unchecked = newest.seats_unchecked && holdings_.empty();
+  running.unseated = newest.unseated;
+  for (const auto& [host, holdings] : holdings_) {
+    const auto found = running.unseated.find(plant_.hosts[host].name);
+    if (found != running.unseated.end() && holdings.revision >= found->second)
+      running.unseated.erase(found);
+  }
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
     const plant::Controller& controller = plant_.controllers[index];
     const auto stopped = newest.stopped_by.find(controller.name);

@@ -46,6 +46,13 @@ bool is_outage(const std::exception& error) {
   return dynamic_cast<const ArchiveDown*>(&error) != nullptr;
 }
 
+/// An archive that was emptied or put back gives numbers out again. One that has only lost its
+/// newest revisions is not followed, as the hosts do not.
+bool supersedes(const Revision& archived, std::uint64_t number, const std::string& time) {
+  if (archived.number == number) return archived.time != time;
+  return archived.number > number || archived.time > time;
+}
+
 }  // namespace
 
 Revision newest_or_kept(const plant::Plant& local) {
@@ -85,21 +92,29 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
   if (!local_.etcd.empty()) fs::create_directories(local_.cache_folder, read_only);
   first_ = newest_known(local_);
   const std::shared_ptr<const Archive> archive = archive_of(local_);
-  thread_ =
-      repeat(kLookEvery, [this, archive, number = first_.number, said = std::string()]() mutable {
-        try {
-          const std::uint64_t newest = archive->newest();
-          if (newest <= number) return;
-          Revision revision = archive->get(newest);
-          keep(local_, revision);
-          number = newest;
-          const std::scoped_lock lock(mutex_);
-          news_ = std::move(revision);
-        } catch (const std::exception& error) {
-          if (is_outage(error) || std::exchange(said, error.what()) == error.what()) return;
-          os::log(fmt::format("vplc: staying at revision {}: {}", number, said));
-        }
-      });
+  thread_ = repeat(kLookEvery, [this, archive, number = first_.number, time = first_.time,
+                                seen = std::uint64_t{0}, said = std::string()]() mutable {
+    try {
+      // An archive may have been replaced while it did not answer.
+      const std::uint64_t before = std::exchange(seen, 0);
+      const std::uint64_t newest = archive->newest();
+      if (newest == before || newest == 0) {
+        seen = newest;
+        return;
+      }
+      Revision revision = archive->get(newest);
+      seen = newest;
+      if (!supersedes(revision, number, time)) return;
+      keep(local_, revision);
+      number = newest;
+      time = revision.time;
+      const std::scoped_lock lock(mutex_);
+      news_ = std::move(revision);
+    } catch (const std::exception& error) {
+      if (is_outage(error) || std::exchange(said, error.what()) == error.what()) return;
+      os::log(fmt::format("vplc: staying at revision {}: {}", number, said));
+    }
+  });
 }
 
 std::optional<Revision> Watch::take() {

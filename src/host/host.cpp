@@ -503,9 +503,11 @@ void Host::keep_only(const std::set<std::uint64_t>& editions) {
   }
 }
 
-void Host::release_starts() {
+void Host::release_starts(const std::set<std::uint32_t>& held) {
   const std::shared_lock lock(parts_->mutex);
-  for (auto& [id, slot] : parts_->slots) slot.hold_starts(false);
+  for (auto& [id, slot] : parts_->slots) {
+    if (!held.contains(id)) slot.hold_starts(false);
+  }
 }
 
 Standing& Host::standing() const {

@@ -89,7 +89,8 @@ class Host {
   /// state still needs. A later call gets the rest. Not at the same time as `offer` or itself.
   void keep_only(const std::set<std::uint64_t>& editions);
 
-  void release_starts();
+  /// But for the seats of those controllers. A seat that was released stays so.
+  void release_starts(const std::set<std::uint32_t>& held = {});
   /// Its seats start no run while it has missed a revision.
   [[nodiscard]] Standing& standing() const;
   /// What a run of that program may lose of the state that is stored now.

@@ -56,9 +56,12 @@ class EditedFileTest(AlarmCase):
         self.assert_refuses("c")
 
     def test_a_new_data_folder_needs_the_contents_of_the_old(self):
+        early = shutil.copytree(self.folder / "data" / "a", self.folder / "early")
         self.stop_hosts()
         table = 'name = "a"\n'
         self.rewrite_plant(self.plant.read_text().replace(table, table + 'data = "ssd"\n'))
+        self.assert_refuses("a", "its retained values are in")
+        shutil.copytree(early, self.folder / "ssd", dirs_exist_ok=True)
         self.assert_refuses("a", "its retained values are in")
         shutil.copytree(self.folder / "data" / "a", self.folder / "ssd", dirs_exist_ok=True)
         self.start_hosts()

@@ -1,0 +1,69 @@
+#include "deploy/former_hosts.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "client/client.hpp"
+#include "plant/certificate.hpp"
+
+namespace vplc::deploy {
+
+std::vector<std::string> unseated_hosts(const plant::Plant& before, const plant::Plant& after) {
+  std::map<std::uint32_t, const plant::Controller*> staying;
+  for (const plant::Controller& each : after.controllers) staying[each.id] = &each;
+  std::set<std::string> names;
+  for (const plant::Controller& controller : before.controllers) {
+    const auto next = staying.find(controller.id);
+    if (next == staying.end()) continue;
+    for (const std::uint32_t host : controller.seats) {
+      const std::string& name = before.hosts[host].name;
+      const auto is_it = [&](std::uint32_t other) { return after.hosts[other].name == name; };
+      if (std::ranges::none_of(next->second->seats, is_it)) names.insert(name);
+    }
+  }
+  std::vector<std::string> kept;
+  for (const plant::Host& host : after.hosts) {
+    if (names.contains(host.name)) kept.push_back(host.name);
+  }
+  return kept;
+}
+
+std::map<std::string, FormerHost> former_hosts(
+    const plant::Plant& plant, const std::string& host,
+    const std::map<std::string, std::uint64_t>& unseated) {
+  std::map<std::string, FormerHost> found;
+  if (unseated.empty()) return found;
+  const std::uint32_t self = plant.host_index(host);
+  plant::Plant asked{.name = plant.name, .file = plant.file, .keys_folder = plant.keys_folder};
+  for (const plant::Host& each : plant.hosts) {
+    if (unseated.contains(each.name)) asked.hosts.push_back(each);
+  }
+  // The addresses of all hosts decide whether any uses TLS.
+  if (uses_tls(asked) != uses_tls(plant)) asked.hosts = plant.hosts;
+  const client::PlantStatus status = client::Client(asked, plant::Access::read_only).status();
+  for (std::uint32_t index = 0; index < asked.hosts.size(); ++index) {
+    const std::string& name = asked.hosts[index].name;
+    const std::optional<client::HostReport>& report = status.hosts[index];
+    if (!report || !unseated.contains(name) || report->revision >= unseated.at(name)) continue;
+    std::map<std::uint32_t, bool> seats;
+    for (const client::SeatReport& each : report->seats) {
+      seats[each.status.controller] = each.status.role >= replica::Role::learner;
+    }
+    for (const client::VacantSeat& each :
+         report->vacant.value_or(std::vector<client::VacantSeat>()))
+      seats[each.controller] = false;
+    const std::uint32_t other = plant.host_index(name);
+    for (const plant::Controller& controller : plant.controllers) {
+      const auto seat = seats.find(controller.id);
+      if (seat == seats.end() || std::ranges::count(controller.seats, self) == 0 ||
+          std::ranges::count(controller.seats, other) > 0) {
+        continue;
+      }
+      FormerHost& former = found[controller.name];
+      if (!former.runs_it) former = {name, seat->second};
+    }
+  }
+  return found;
+}
+
+}  // namespace vplc::deploy

@@ -1,0 +1,87 @@
+"""A plant that was changed while it was stopped, and an etcd that is late or begun afresh."""
+
+import json
+import shutil
+
+import test_deploy
+from plant_case import own_network
+from test_behind import AlarmCase
+
+
+class LateEtcdTest(AlarmCase):
+    start_etcd = test_deploy.EtcdCase.start_etcd
+    healthy = test_deploy.EtcdCase.healthy
+
+    def setUp(self):
+        super().setUp()
+        net = own_network(self.folder)
+        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
+        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.hosts["d"] = 4
+        self.lines["steady"]["hosts"] = ["a", "b"]
+        self.describe()
+        (self.etcd,) = self.start_etcd()
+        self.start_apart()
+        self.wait_until_whole()
+        self.deploy()
+
+    def kill_etcd(self):
+        self.etcd.kill()
+        self.etcd.wait()
+
+    def test_new_hosts_wait_until_the_run_on_the_old_ones_is_stopped(self):
+        self.stop_hosts()
+        self.lines["steady"]["hosts"] = ["c", "d"]
+        self.deploy("--stopped", "--accept-loss")
+        self.kill_etcd()
+        self.start_hosts()
+        self.wait_for(lambda: self.status_of("steady")["primary"] in "ab", "the old run")
+        self.start_etcd()
+        for host in "cd":
+            self.wait_for_alarm(host, "steady does not start here")
+        self.assertIn(self.primary_of("steady"), "ab")
+        # It may end before it answers.
+        self.run_vplc("stop", self.plant, "steady", statuses=(0, 1))
+        self.wait_for(lambda: not any(map(self.alarms, self.hosts)), "the revision")
+
+        def resumed():
+            self.run_vplc("resume", self.plant, "--lost", statuses=(0, 1))
+            return self.status()["controllers"]["steady"]["primary"] in ("c", "d")
+
+        self.wait_for(resumed, "the new run")
+        self.wait_for_state("stopped")
+        self.run_vplc("start", self.plant, "steady")
+        self.wait_for_couplers("steady")
+
+    def test_no_number_of_deploys_to_a_new_etcd_leaves_values_behind_unasked(self):
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
+        self.stop_hosts()
+        self.kill_etcd()
+        shutil.rmtree(self.folder / "etcd0")
+        self.start_etcd()
+        self.lines["steady"]["hosts"] = ["c", "d"]
+        for step in range(3):
+            self.heading += f"# Edit {step}\n"
+            self.deploy("--stopped")
+        self.start_hosts()
+        for host in self.hosts:
+            self.wait_for_alarm(host, "does not follow from those that it ran")
+        self.assertIn(self.primary_of("steady"), "ab")
+
+    def test_a_field_follows_revisions_that_are_numbered_afresh(self):
+        for step in (2, 3):
+            self.heading += f"# Edit {step}\n"
+            self.deploy()
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: "couplers of revision 3" in log.read_text(), "the field")
+        self.stop_hosts()
+        self.kill_etcd()
+        shutil.rmtree(self.folder / "etcd0")
+        self.start_etcd()
+        self.deploy("--stopped")
+        self.start_hosts()
+        self.wait_until_whole()
+        self.lines["added"] = {"port": 2}
+        self.assertIn("Revision 2 is in effect", self.deploy())
+        self.wait_for_state("protected")
+        self.wait_for_couplers("added")
