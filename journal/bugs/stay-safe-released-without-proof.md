@@ -15,6 +15,7 @@
   `test_a_running_program_does_not_restart_a_stay_safe_machine_under_a_new_coupler`.
 - **Cost:** A reset after a deploy renames, replaces or adds back such a coupler under a running program. Also when the hosts return with the program running, after a shutdown with no `vplc stop`.
   A reset that comes too early must be repeated. Each frame costs a segment a comparison and a store more.
-- **Notes:** A start's wait of under 2 s still does not lock. The manual of 0.4.0 said that a wait for inputs does, but its program never locked a halted coupler,
+- **Notes:** The simulator's operator reset couplers while they were off, so it now repeats a reset until it counts.
+  A start's wait of under 2 s still does not lock. The manual of 0.4.0 said that a wait for inputs does, but its program never locked a halted coupler,
   and nothing that is locked is released by this. Locking at once would need a reset after most starts of linked controllers, since a frame does not say
   what is awaited. A new value of `halted` could say it, but a field of 0.4.0 would not take that for a trip.

@@ -62,8 +62,9 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
 
   void reset_trips(CouplerSet couplers) {
     for (std::size_t i = 0; i < wiring_.couplers.size(); ++i) {
-      if (has_bit(couplers, wiring_.numbers[i])) segment_.reset(wiring_, i, now());
+      if (has_bit(couplers, wiring_.numbers[i])) resetting_ |= bit(i);
     }
+    repeat_resets();
   }
 
   void notice_switch() {
@@ -100,6 +101,13 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
     timeline_.at(std::min(timeline_.now(), lag_until_) + lag_, [this] { take_oldest(); });
   }
 
+  void repeat_resets() {
+    for (const std::size_t i : Bits(resetting_)) {
+      segment_.reset(wiring_, i, now());
+      if (!segment_.is_locked(i)) resetting_ &= ~bit(i);
+    }
+  }
+
   void take_oldest() {
     if (backlog_.empty()) return;
     const auto [packet, arrived] = backlog_.front();
@@ -114,6 +122,7 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
     machine_.around_.auditor.require(
         receipt == wire::Receipt::accepted || receipt == wire::Receipt::replayed,
         "a segment could not read a datagram");
+    repeat_resets();
     if (replies.count > 0) batch().sampled(replies.answer);
     for (std::size_t i = 0; i < replies.count; ++i) {
       machine_.around_.network.send(node_, replies.datagrams[i],
@@ -177,6 +186,8 @@ class Machine::Cabinet final : Socket, coupler::Terminals {
   Timeline& timeline_;
   coupler::Wiring wiring_;
   coupler::Segment segment_;
+  /// Those whose reset has yet to count.
+  wire::CouplerMask resetting_ = 0;
   Node node_;
   Duration next_check_ = kForever;
   Duration lag_{};

@@ -26,6 +26,7 @@ class Machine {
   /// Every segment forgets everything, its sessions included. All couplers in use are on
   /// afterwards.
   void reboot();
+  /// Like an operator, it repeats each reset until it has counted.
   void reset_trips(CouplerSet couplers = kAllCouplers);
   /// For `length`, one segment takes each datagram `lag` after it arrived, as an overloaded field
   /// process does.
