@@ -7,6 +7,8 @@
 - **Fix.** Such a revision names the hosts that lose a seat. A host starts no controller of which one of those still reports a seat under an earlier revision, and has an alarm. If it saw a run there,
   its own begins stopped. `vplc stop` turns to a primary outside the seats when those have none. A host that boots without etcd asks its peers once more when it serves, so of two that boot at once one hears the other.
 - **Test.** `test_new_hosts_wait_until_the_run_on_the_old_ones_is_stopped`.
+- **A sibling.** After a change of the hosts' ports, the same order of booting left a plant that no command could see or stop: `stopped_deploy_of_addresses_hides_running_plant`.
+  A host now serves at the address of its newest revision too (`test_hosts_that_run_at_their_old_ports_can_be_seen_and_stopped`).
 - **Cost.** Until a later deploy has seen them, each host asks those hosts when it starts. With etcd down a start asks its peers twice.
 - **Rejected.** Having the old hosts end the run stops a machine unasked, and does nothing while they cannot reach etcd.
 - **Limit.** Old hosts that are cut off from etcd and from all new hosts cannot be told from dead ones, as in [KB9](kb9-deploy-succeeds-with-old-program-alive.md). Nor is a host asked that the deploy has removed from the plant.

@@ -1,6 +1,7 @@
 #include "api/server.hpp"
 
 #include "deploy/installer.hpp"
+#include "deploy/watch.hpp"
 
 namespace vplc::api {
 
@@ -32,9 +33,34 @@ Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Ba
         [this](const std::string& token) { return judge(token); });
   }
   term_ = std::make_shared<Term>(plant, host, std::move(backend), demo, lasting_);
-  listener_.emplace(plant, plant.hosts[host], [this](const HttpRequest& request) {
-    return present_term()->service.answer(request);
-  });
+  const deploy::Installer* const installer = term_->backend->installer();
+  listener_.emplace(plant, plant.hosts[host], handler());
+  if (installer == nullptr) return;
+  follower_ =
+      deploy::repeat(std::chrono::seconds(1), [this, installer] { follow_address(*installer); });
+}
+
+HttpHandler Server::handler() {
+  return [this](const HttpRequest& request) { return present_term()->service.answer(request); };
+}
+
+void Server::follow_address(const deploy::Installer& installer) try {
+  if (!next_listener_ && installer.trouble().empty()) return;
+  const std::shared_ptr<const plant::Plant> now = installer.plant();
+  const plant::Host& own = now->hosts[now->host_index(host_name_)];
+  const auto kept = deploy::folder_archive(own.data_folder / "revisions");
+  const std::uint64_t newest = kept->newest();
+  if (newest == followed_) return;
+  const plant::Plant next = deploy::plant_of(kept->get(newest), *now, plant::seated_on({}));
+  const plant::Host& host = next.hosts[next.host_index(host_name_)];
+  if (host.address == own.address || host.is_unresolved()) {
+    next_listener_.reset();
+  } else if (!next_listener_ || next_listener_->address() != host.address) {
+    next_listener_.emplace(next, host, handler());
+  }
+  followed_ = newest;
+} catch (const std::exception&) {
+  // The address is in use, or not this machine's yet. The alarm says that it needs a restart.
 }
 
 client::Result Server::judge(const std::string& token) {

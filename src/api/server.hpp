@@ -1,6 +1,8 @@
 // One host's HTTP API.
 #pragma once
 
+#include <thread>
+
 #include "api/listener.hpp"
 #include "api/service.hpp"
 #include "api/subscriptions.hpp"
@@ -20,6 +22,10 @@ class Server {
 
   std::shared_ptr<Term> present_term();
   client::Result judge(const std::string& token);
+  HttpHandler handler();
+  /// A host that runs keeps its address, but commands go by the newest revision. So if that gives
+  /// it another, it serves there too, or nobody could see or stop what it runs.
+  void follow_address(const deploy::Installer& installer);
 
   std::string host_name_;
   bool demo_;
@@ -28,6 +34,10 @@ class Server {
   std::shared_ptr<Term> term_;
   std::optional<Subscriptions> subscriptions_;
   std::optional<Listener> listener_;
+  /// These two are only for `follow_address`.
+  std::optional<Listener> next_listener_;
+  std::uint64_t followed_ = 0;
+  std::jthread follower_;
 };
 
 }  // namespace vplc::api

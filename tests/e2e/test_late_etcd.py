@@ -53,6 +53,21 @@ class LateEtcdTest(AlarmCase):
         self.run_vplc("start", self.plant, "steady")
         self.wait_for_couplers("steady")
 
+    def test_hosts_that_run_at_their_old_ports_can_be_seen_and_stopped(self):
+        self.stop_hosts()
+        self.rewrite_plant(self.plant.read_text().replace(":4100", ":4150"))
+        self.run_vplc("deploy", self.plant, "--stopped")
+        self.kill_etcd()
+        self.start_hosts()
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: log.read_text().count("event=started") == 8, "their start")
+        self.start_etcd()
+        for host in self.hosts:
+            self.wait_for_alarm(host, "revision 2 needs it to restart")
+        self.wait_for_state("protected")
+        self.run_vplc("stop", self.plant, "steady")
+        self.wait_for_state("stopped")
+
     def test_no_number_of_deploys_to_a_new_etcd_leaves_values_behind_unasked(self):
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
         self.stop_hosts()
