@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/bits.hpp"
+#include "st/input_differences.hpp"
 #include "st/links.hpp"
 
 namespace vplc::st {
@@ -103,8 +104,14 @@ CarryPlan plan_online_change(const Program& from, const Program& to) {
   CarryPlan plan = CarryPlan::between(from.layout(), from.initial_image().size(), to.layout(),
                                       to.initial_image().size(), Carry::everything);
   plan.copy(kScanCount, kScanCount.offset);
-  plan.copy({from.inputs().offset, std::min(from.inputs().size, to.inputs().size)},
-            to.inputs().offset);
+  const Region inputs{to.inputs().offset, std::min(from.inputs().size, to.inputs().size)};
+  plan.copy({from.inputs().offset, inputs.size}, inputs.offset);
+  if (const Region differences = InputDifferences(from).region(); differences.size != 0) {
+    plan.convert({differences.offset, inputs.size}, inputs, [](ByteView old, ByteSpan now) {
+      mix_into(now, old);
+      return true;
+    });
+  }
   if (from.links() == nullptr) return plan;
   end_links(*from.links(), to, plan);
   if (to.links() != nullptr) carry_links(*from.links(), *to.links(), plan);

@@ -9,6 +9,7 @@
 #include "st/image/layout.hpp"
 #include "st/image/tags.hpp"
 #include "st/image/variables.hpp"
+#include "st/input_differences.hpp"
 #include "st/runtime/native_code.hpp"
 #include "st/translate.hpp"
 
@@ -36,6 +37,7 @@ class CompiledProgram final : public Program {
         marks_writes_(options.mark_writes) {
     if (translation.emitted.reads_calendar) image_[kReadsCalendarAt] = 1;
     const OutsideWrites writes = module_->start.body.empty() ? OutsideWrites() : start();
+    if (plan_.assigns_inputs && options.dialect.is_present()) add_input_differences();
     std::vector<Tag> tags = list_tags(*module_);
     const std::vector<Tag> of_blocks = list_located_in_blocks(*module_);
     std::vector<Twin> in_memory = twins_;
@@ -109,6 +111,17 @@ class CompiledProgram final : public Program {
     const std::uint32_t offset = at_address(tag).region.offset;
     const bool is_input = offset >= plan_.inputs.offset && offset < plan_.inputs.end();
     tag.writable = tag.writable && !tag.type->holds_pointers && !is_input;
+  }
+
+  void add_input_differences() {
+    const auto offset = static_cast<std::uint32_t>(image_.size());
+    if (offset + plan_.inputs.size > kMaxImageBytes) {
+      throw InputError(fmt::format(
+          "the variables exceed the limit of {} bytes, since inputs count twice if one is assigned",
+          kMaxImageBytes));
+    }
+    std::memcpy(&image_[kInputDifferencesAt], &offset, sizeof offset);
+    image_.resize(align_up(offset + plan_.inputs.size, kLineBytes));
   }
 
   /// Completes the initial image: see check/start.cpp.

@@ -4,6 +4,7 @@
 
 #include "base/bits.hpp"
 #include "record/same_bytes.hpp"
+#include "st/input_differences.hpp"
 
 namespace vplc::verify {
 namespace {
@@ -53,6 +54,16 @@ void InputCheck::unwire(CouplerSet couplers, ByteSpan area) const {
     const CouplerMap& coupler = case_.coupler(index);
     put(area, coupler.inputs.offset, Bytes(coupler.inputs.size));
     if (coupler.status_offset) put(area, *coupler.status_offset, Bytes(1));
+  }
+}
+
+void InputCheck::note_differences(ByteSpan image) const {
+  const st::InputDifferences differences(case_.edition->program());
+  if (differences.region().size == 0) return;
+  for (const std::size_t index : Bits(case_.couplers())) {
+    const CouplerMap& coupler = case_.coupler(index);
+    differences.note(image, coupler.inputs);
+    if (coupler.status_offset) differences.note(image, {*coupler.status_offset, 1});
   }
 }
 

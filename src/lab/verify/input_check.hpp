@@ -19,6 +19,8 @@ class InputCheck {
   void take(const record::Scanned& scan, ByteSpan area);
   /// These couplers are removed, so their inputs and status bytes become 0.
   void unwire(CouplerSet couplers, ByteSpan area) const;
+  /// st::InputDifferences::note for the couplers in use.
+  void note_differences(ByteSpan image) const;
 
   /// For each segment, when it took the newest sample that the history has used.
   [[nodiscard]] std::span<const Instant> used() const { return used_; }

@@ -12,6 +12,7 @@
 #include "net/wire/patch.hpp"
 #include "record/same_bytes.hpp"
 #include "replica/force.hpp"
+#include "st/input_differences.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::verify {
@@ -356,6 +357,7 @@ void Reference::run_scan(const Reported& reported) {
   const st::Program& program = case_.edition->program();
   const Region inputs = program.inputs();
   const ByteSpan area = ByteSpan(image_).subspan(inputs.offset, inputs.size);
+  st::InputDifferences(program).put_back(image_);
   inputs_.unwire(couplers_before & ~case_.couplers(), area);
   // Links come after clients' writes, but may lead into the inputs that the scan reports.
   wire::apply_patches(scan.linked, image_, [](Region) {});
@@ -367,6 +369,7 @@ void Reference::run_scan(const Reported& reported) {
   wire::apply_patches(scan.linked, image_, [&](Region part) { counts_.written(part, image_); });
   links_.took(scan, image_);
   judge_forces(scan);
+  inputs_.note_differences(image_);
   replica::apply_forces(scan.forces, image_, [](Region) {});
   const st::Fault fault =
       scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
@@ -375,6 +378,7 @@ void Reference::run_scan(const Reported& reported) {
                 describe(scan.scan), program.describe(fault));
   }
   replica::apply_forces(scan.forces, image_, [](Region) {});
+  inputs_.note_differences(image_);
   head_ = scan.scan;
   counts_.scanned(scan, image_, inputs_);
   clients_.scanned(head_, image_);

@@ -1,5 +1,7 @@
 #include "replica/io/samples.hpp"
 
+#include "st/input_differences.hpp"
+
 namespace vplc::replica {
 namespace {
 
@@ -363,6 +365,27 @@ CouplerSet Samples::take_sample(Image& image, const Edition& edition, wire::Post
     image.set(ledger.clocks[post], sample.clock);
   }
   return refreshed;
+}
+
+void Samples::put_back(Image& image) const {
+  const st::Program& program = context_.program_of(image.ledger());
+  const st::InputDifferences differences(program);
+  if (differences.region().size == 0) return;
+  differences.put_back(image.program());
+  image.mark(program.inputs());
+  image.mark(differences.region());
+}
+
+void Samples::note_differences(Image& image) const {
+  const Edition& edition = context_.edition_of(image.ledger());
+  const st::InputDifferences differences(*edition.program);
+  if (differences.region().size == 0) return;
+  for (const std::size_t coupler : Bits(edition.couplers)) {
+    const Wiring& wiring = context_.wiring_of(coupler);
+    differences.note(image.program(), wiring.inputs);
+    if (wiring.status_offset) differences.note(image.program(), {*wiring.status_offset, 1});
+  }
+  image.mark(differences.region());
 }
 
 void Samples::unwire(Image& image, CouplerSet couplers) const {

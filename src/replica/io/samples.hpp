@@ -64,6 +64,9 @@ class Samples {
   /// Whether `take` would end the validity of some coupler's inputs.
   [[nodiscard]] bool would_lapse(const Image& image, Cycle cycle, std::uint32_t missed,
                                  Instant now) const;
+  /// These two are st::InputDifferences' `put_back`, and its `note` for the edition's couplers.
+  void put_back(Image& image) const;
+  void note_differences(Image& image) const;
   /// Makes the inputs and status bytes of these couplers 0, as those of no coupler are.
   void unwire(Image& image, CouplerSet couplers) const;
 

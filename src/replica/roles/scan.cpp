@@ -12,12 +12,15 @@ namespace {
 void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, ScanInput& input) {
   Image& image = copy.image;
   const Ledger& ledger = image.ledger();
+  CouplerSet removed = 0;
   if (!clients.empty()) {
     const Context& context = copy.context;
     const CouplerSet couplers = context.edition_of(ledger).couplers;
     clients.change_program(image, context.editions);
-    copy.samples.unwire(image, couplers & ~context.edition_of(ledger).couplers);
+    removed = couplers & ~context.edition_of(ledger).couplers;
   }
+  copy.samples.put_back(image);
+  if (removed != 0) copy.samples.unwire(image, removed);
   Exchange* const exchange = copy.context.exchange;
   if (exchange != nullptr) exchange->recall(copy);
   input.edition = ledger.edition;
@@ -37,6 +40,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   }
   input.writes = clients.apply_writes(image);
   if (exchange != nullptr) exchange->take(image, input);
+  copy.samples.note_differences(image);
   input.forces = force_bytes(ledger);
   input.ran = !ledger.halted();
 }
@@ -142,6 +146,7 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
   hold_forces(image);
+  copy.samples.note_differences(image);
   if (context.exchange != nullptr) context.exchange->note_differences(image, input);
   input.ended = context.now();
   update_allowance(copy, input.ended - now);

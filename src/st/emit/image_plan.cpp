@@ -27,6 +27,14 @@ void for_each_located(ModuleType& module, const Visit& visit) {
   visit_all(module.start.direct_variables);
 }
 
+/// A call assigns a block's parameters, and an instance assigns its own members.
+bool may_be_assigned(const Variable& variable) {
+  const Type* innermost = variable.type;
+  while (innermost->is(Kind::array)) innermost = innermost->element;
+  return variable.writes > 0 || variable.address_taken || innermost->is(Kind::block) ||
+         variable.section == Section::input;
+}
+
 }  // namespace
 
 ImagePlan plan_image(Module& module) {
@@ -38,6 +46,7 @@ ImagePlan plan_image(Module& module) {
   for_each_located(module, [&](const Variable& variable) {
     Region& area = area_of(variable);
     area.size = std::max(area.size, variable.location.offset + variable.type->size);
+    plan.assigns_inputs |= variable.location.area == Area::input && may_be_assigned(variable);
   });
   std::uint32_t end = kLineBytes;
   for (Region* area : {&plan.inputs, &plan.outputs, &plan.memory}) {

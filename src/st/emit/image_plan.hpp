@@ -19,6 +19,8 @@ struct ImagePlan {
   /// From here to the end lie the variables of calls that need an address. This part is zero
   /// between scans.
   std::uint32_t scratch = 0;
+  /// Some code may write to %I.
+  bool assigns_inputs = false;
 
   [[nodiscard]] Region area(Area which) const {
     return which == Area::input ? inputs : which == Area::output ? outputs : memory;
