@@ -4,6 +4,7 @@
 #include "api/large_value.hpp"
 #include "client/call.hpp"
 #include "net/wire/patch.hpp"
+#include "st/image/wired_members.hpp"
 #include "st/program.hpp"
 
 namespace vplc::api {
@@ -28,6 +29,7 @@ inline void append_pieces(Bytes& patches, const std::vector<st::Piece>& pieces) 
 /// The members and elements that the text leaves out get no patch.
 inline void append_value(Bytes& patches, const st::Tag& tag, std::string_view text) {
   const st::Parts parts = parse_in_turn(text, [&] { return st::parse_parts(tag, text); });
+  st::require_no_input(tag, parts);
   append_pieces(patches, st::pieces_of(tag, parts));
   // Each patch has a header, so many small ones can outgrow the value that they are parts of.
   if (parts.given.size() > 1) client::check_tag_bytes(patches.size());
