@@ -73,8 +73,10 @@ TEST_P(ReleasedProgram, KeepsItsIdAndItsResults) {
   const Released& released = GetParam();
   for (const st::Rules stored : {st::Rules::first, st::Rules::second})
     expect_as_released(released, 0, stored);
-  // These two use what the present rules have mended, which gives them other C.
-  if (!released.file.ends_with("/language.st") && !released.file.ends_with("/conversions.st"))
+  // These use what the present rules have mended, which gives them other C.
+  const auto is_it = [&](std::string_view name) { return released.file.ends_with(name); };
+  if (std::ranges::none_of(std::array{"/language.st", "/conversions.st", "/shift_report.st"},
+                           is_it))
     return expect_as_released(released);
   EXPECT_EQ(results_of(*st::compile({fs::path(VPLC_ROOT) / released.file}, {})), released.results);
 }

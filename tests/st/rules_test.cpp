@@ -4,6 +4,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "st/files/folders.hpp"
+#include "st/input_differences.hpp"
 #include "st/machine.hpp"
 
 namespace vplc::st {
@@ -100,6 +101,36 @@ TEST(Conversions, ATimeFromANumberIsWhatItShows) {
   expect_mended(program_of("b : BOOL;", "b := DWORD_TO_TOD(90000000) = TOD#01:00;"), "b", "TRUE");
 }
 
+TEST(Conversions, ADurationMayHaveBlanksBetweenItsUnits) {
+  expect_mended(program_of("a, b, c, d : TIME;",
+                           "a := STRING_TO_TIME('T#1m 30s'); b := TO_TIME(\" 1h  2m$T3s left\");"
+                           "c := STRING_TO_TIME('T#5s$N7s'); d := STRING_TO_TIME('T#1m 30 s');"),
+                "a b c d", "T#1m30s T#1h2m3s T#5s T#0ms");
+}
+
+TEST(Selections, AChoiceWrapsOnlyWhenItIsStored) {
+  expect_mended(
+      program_of("i : INT := -32768; u : USINT := 200; w : UINT := 1; v : UDINT;"
+                 "a, b, c : DINT; d : LINT; e : INT;",
+                 "a := SEL(TRUE, i, u - i); b := MUX(1, 0, i * 2); c := SEL(TRUE, w, w - 2);"
+                 "d := SEL(TRUE, v, v + i); e := SEL(TRUE, i, u - i);"),
+      "a b c d e", "32968 -65536 -1 -32768 -32568");
+}
+
+TEST(Inputs, OnlyAProgramThatMayAssignOneKeepsItsDifferences) {
+  const auto keeps = [](std::string_view body, const CompileOptions& options = {}) {
+    const std::string source =
+        "FUNCTION F : INT VAR_IN_OUT x : INT; END_VAR x := 1; END_FUNCTION " +
+        program_of("n AT %IW0 : INT; m : INT; p : POINTER TO INT; c : CTU;", body);
+    return InputDifferences(*compile_text(source, options)).region().size != 0;
+  };
+  EXPECT_FALSE(keeps("m := n + %IW0;"));
+  EXPECT_FALSE(keeps("n := 1;", kReleased));
+  for (const char* body : {"n := 1;", "n.3 := TRUE;", "%IB1 := 1;", "F(n);", "p := ADR(n);",
+                           "c(CV => n);", "FOR n := 1 TO 2 DO END_FOR;", "%IX0.0 S= TRUE;"})
+    EXPECT_TRUE(keeps(body)) << body;
+}
+
 TEST(Conversions, ATextMayGoOnAfterItsValue) {
   expect_mended(program_of("t : TIME; b : BOOL;",
                            "t := STRING_TO_TIME(' T#5s$R$N'); b := STRING_TO_BOOL('TRUE ');"),
@@ -157,6 +188,30 @@ TEST(Pragmas, PackAStructure) {
                    "n := SIZEOF(S); FOR i := 1 TO 20 DO all[i].b := -i; END_FOR;"));
     EXPECT_EQ(after_scans(source, "n all[7].b"), fmt::format("{} -7", size));
   }
+}
+
+TEST(Pragmas, PackEveryStructureInWhatFollows) {
+  for (const char* types :
+       {"TYPE S : {0} {1} END_TYPE", "TYPE {0} S : {1} END_TYPE",
+        "{0} TYPE N : INT; S : {1} END_TYPE", "{0} TYPE S : ARRAY[1..1] OF {1}; END_TYPE",
+        "{0} TYPE S : STRUCT inner : {1}; END_STRUCT END_TYPE"}) {
+    const std::string_view structure = "STRUCT a : BYTE; b : DINT; END_STRUCT";
+    const std::string source =
+        fmt::format(fmt::runtime(types), "{attribute 'pack_mode' := '1'}", structure) +
+        fmt::format(" TYPE Next : {} END_TYPE ", structure) +
+        program_of("n, m : INT;", "n := SIZEOF(S); m := SIZEOF(Next);");
+    expect_mended(source, "n m", "5 8");
+    EXPECT_THAT(compile_text(source)->warnings(), testing::IsEmpty());
+  }
+}
+
+TEST(Pragmas, APackingThatHasNoEffectIsNamed) {
+  const std::string rest = " FUNCTION_BLOCK B END_FUNCTION_BLOCK " + program_of("x : B;", "x();");
+  EXPECT_THAT(compile_text("{attribute 'pack_mode' := '1'}" + rest)->warnings(),
+              ElementsAre(HasSubstr("pack_mode before this has no effect")));
+  for (const char* pragma : {"{attribute 'pack_mode' := 1}", "{attribute 'pack_mode'}",
+                             R"({attribute "pack_mode" := "1"})"})
+    expect_refused(pragma + rest, "write {attribute 'pack_mode' := '1'}");
 }
 
 TEST(Pragmas, LeaveTheBaseOfAStructureAsItIs) {

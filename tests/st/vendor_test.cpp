@@ -302,6 +302,16 @@ TEST(VendorFiles, PlcOpenXmlRunsWithItsMethodsPropertiesAndInterfaces) {
       "26");
 }
 
+TEST(VendorFiles, AnExportedStructureKeepsItsPacking) {
+  EXPECT_EQ(outcome_of({{"export.xml", plcopen(R"(<dataTypes><dataType name="S"><baseType><struct>
+<variable name="a"><type><BYTE/></type></variable><variable name="b"><type><DINT/></type></variable>
+</struct></baseType><addData><data><Attributes><Attribute Name="pack_mode" Value="1"/></Attributes>
+</data></addData></dataType></dataTypes><pous><pou name="P" pouType="program"><interface><localVars>
+<variable name="n" address="%QW0"><type><INT/></type></variable></localVars></interface>
+<body><ST>n := SIZEOF(S);</ST></body></pou></pous>)")}}),
+            "5");
+}
+
 TEST(VendorFiles, OpenPlcMayLeaveOutTheQuotesOfAString) {
   EXPECT_EQ(outcome_of({{"plc.xml", plcopen(R"(<pous><pou name="P" pouType="program"><interface>
 <localVars><variable name="s"><type><string/></type><initialValue><simpleValue value="two words"/>

@@ -190,7 +190,12 @@ class Reader {
 
   void add_data_type(Node type) {
     begin(type);
-    add(type, "TYPE");
+    const Node packing = addition(type, "Attributes").find_child_by_attribute("Name", "pack_mode");
+    if (packing) {
+      add(type, "{{attribute 'pack_mode' := '{}'}} TYPE", get(packing, "Value"));
+    } else {
+      add(type, "TYPE");
+    }
     add_declaration(type, "baseType");
     add(type, "END_TYPE");
   }

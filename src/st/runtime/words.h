@@ -14,4 +14,19 @@ static inline text first_word(text from) {
   return view(from.start + first * from.width, end - first, from.width);
 }
 
+// The same, but a duration goes on while the next word begins with a digit: T#1m 30s.
+static inline text duration_words(text room, text from) {
+  int length = 0;
+  int at = 0;
+  do {
+    while (at < from.length && character(from, at) <= ' ') ++at;
+    for (; at < from.length && !ends_word(character(from, at)); ++at) {
+      if (length < room.length) set_character(room, length++, character(from, at));
+    }
+    while (at < from.length && (character(from, at) == ' ' || character(from, at) == '\t')) ++at;
+  } while (at < from.length && character(from, at) >= '0' && character(from, at) <= '9');
+  return view(room.start, length, room.width);
+}
+
 #define FIRST_WORD(T, a) first_word(a)
+#define DURATION_WORDS(T, room, a) duration_words(room, a)

@@ -175,10 +175,13 @@ class Lexer {
     std::erase_if(signs, [](char letter) { return letter <= ' '; });
     if (signs == "{ELSE" || signs == "{END_IF") fail_unsupported(start, "{IF");
     constexpr std::string_view kPacking = "{ATTRIBUTE'PACK_MODE':='";
-    if (!signs.starts_with(kPacking)) return;
-    const std::size_t mode = std::string_view("01248").find(signs[kPacking.size()]);
-    if (mode == std::string_view::npos || signs.size() != kPacking.size() + 2)
-      fail(start, "pack_mode is '0', '1', '2', '4' or '8'");
+    if (!signs.starts_with("{ATTRIBUTE'PACK_MODE'") &&
+        !signs.starts_with("{ATTRIBUTE\"PACK_MODE\""))
+      return;
+    if (!signs.starts_with(kPacking) || signs.size() != kPacking.size() + 2 ||
+        std::string_view("01248").find(signs[kPacking.size()]) == std::string_view::npos) {
+      fail(start, "write {{attribute 'pack_mode' := '1'}}, with '0', '1', '2', '4' or '8'");
+    }
     packing_ = std::max(signs[kPacking.size()] - '0', 1);
   }
 

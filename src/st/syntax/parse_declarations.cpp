@@ -26,11 +26,10 @@ void Parser::parse_top_level(Tree& tree) {
   } else if (at("VAR_CONFIG")) {
     parse_wires(tree);
   } else if (at("TYPE")) {
-    const std::uint8_t packing = take().packing;
-    const std::size_t first = tree.types.size();
+    const PackingScope scope(*this);
+    take();
     parse_modifiers();
     parse_declarations({}, "END_TYPE", tree.types);
-    if (packing != 0 && first < tree.types.size()) tree.types[first].type.packing = packing;
   } else if (accept("CONFIGURATION")) {
     parse_configuration(tree);
   } else if (at("VAR_GLOBAL")) {
@@ -128,9 +127,8 @@ void Parser::parse_declarations(const Declaration& qualifiers, std::string_view 
     if (!named || at(":=", 1) || at_top_level()) fail_expecting(closing);
     const std::size_t start = next_;
     const bool parsed = diagnostics_.attempt([&] {
-      const std::uint8_t packing = peek().packing;
+      const PackingScope scope(*this);
       into.push_back(parse_declaration(qualifiers));
-      into.back().type.packing = packing;
       if (into.back().type.form != TypeForm::structure && !at("END_TYPE")) expect(";");
     });
     if (parsed) continue;
@@ -188,6 +186,7 @@ Declaration Parser::parse_declaration(Declaration declaration) {
 
 TypeSpec Parser::parse_type() {
   const NestingGuard guard(block_depth_, kMaxNesting, peek().position);
+  const PackingScope scope(*this);
   TypeSpec type{.name = {"", peek().position}};
   refuse_unsupported();
   if (accept("ARRAY")) {
@@ -199,6 +198,10 @@ TypeSpec Parser::parse_type() {
     type.element = std::make_shared<TypeSpec>(parse_type());
   } else if (accept("STRUCT")) {
     type.form = TypeForm::structure;
+    if (packed_by_) {
+      type.packing = tokens_[*packed_by_].packing;
+      used_packings_.insert(*packed_by_);
+    }
     parse_declarations({}, "END_STRUCT", type.fields);
   } else if (at("REF_TO") || (at_any({"POINTER", "REFERENCE"}) && at("TO", 1))) {
     type.form = at("REFERENCE") ? TypeForm::reference : TypeForm::pointer;

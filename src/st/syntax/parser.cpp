@@ -115,6 +115,12 @@ void Parser::parse_file(Tree& tree) {
     if (next_ == start) take();
     while (!at_top_level()) take();
   }
+  for (std::size_t index = 0; index < tokens_.size(); ++index) {
+    if (tokens_[index].packing == 0 || used_packings_.contains(index)) continue;
+    diagnostics_.warn(
+        tokens_[index].position,
+        "the pack_mode before this has no effect; put it before the TYPE of a STRUCT");
+  }
 }
 
 Expression Parser::parse_value() {

@@ -1,6 +1,8 @@
 // A recursive-descent parser. After an error it resumes at the next statement or declaration.
 #pragma once
 
+#include <set>
+
 #include "st/syntax/lexer.hpp"
 #include "st/syntax/tree.hpp"
 
@@ -21,6 +23,20 @@ class Parser {
   Expression parse_value();
 
  private:
+  /// While it lasts, a pack_mode before the next token holds for every STRUCT.
+  class PackingScope {
+   public:
+    explicit PackingScope(Parser& parser) : parser_(parser), outer_(parser.packed_by_) {
+      if (parser.peek().packing != 0) parser.packed_by_ = parser.next_;
+    }
+    PackingScope(const PackingScope&) = delete;
+    ~PackingScope() { parser_.packed_by_ = outer_; }
+
+   private:
+    Parser& parser_;
+    std::optional<std::size_t> outer_;
+  };
+
   // parser.cpp
   [[nodiscard]] const Token& peek(std::size_t ahead = 0) const;
   [[nodiscard]] bool at(std::string_view word, std::size_t ahead = 0) const;
@@ -105,6 +121,9 @@ class Parser {
   Diagnostics& diagnostics_;
   std::string_view list_;
   std::size_t next_ = 0;
+  /// The token whose pack_mode is in force, and those whose pack_mode has met a STRUCT.
+  std::optional<std::size_t> packed_by_;
+  std::set<std::size_t> used_packings_;
   int bracket_depth_ = 0;
   int block_depth_ = 0;
   bool saw_eno_ = false;

@@ -61,8 +61,11 @@ Expression check_conversion(StandardCall& call) {
   if (method == Method::value && call.by_present_rules) {
     const Type& given = *value.type;
     if (given.is_number() && to->is_time()) return number_to_time(std::move(value), *to);
-    if (given.is(Kind::string) && (to->is_time() || to->is(Kind::boolean)))
+    if (given.is(Kind::string) && to->is(Kind::duration)) {
+      value = make_intrinsic("DURATION_WORDS", given, list_of(std::move(value)), Op::buffered);
+    } else if (given.is(Kind::string) && (to->is_time() || to->is(Kind::boolean))) {
       value = make_intrinsic("FIRST_WORD", given, list_of(std::move(value)));
+    }
   }
   if (method == Method::value) return convert_explicitly(std::move(value), *to);
   if (method != Method::truncate) {

@@ -125,21 +125,29 @@ Expression check_limit(StandardCall& call) {
                  call);
 }
 
+/// Some choice is worked out in more bits than that type has, and wraps only when it is stored.
+bool carries_more(const Type& common, const std::vector<Expression>& choices) {
+  return common.is_integer() && std::ranges::any_of(choices, [&](const Expression& choice) {
+           return choice.narrow_type != nullptr && choice.type->size > common.size;
+         });
+}
+
 Expression check_selection(StandardCall& call) {
   Expression selector = call.name == "SEL"
                             ? convert(std::move(call.operands[0]), elementary("BOOL"))
                             : require_integer(std::move(call.operands[0]), "K");
   call.operands.erase(call.operands.begin());
   const Type& common = common_type(call.operands, call.hint);
-  if (call.by_present_rules && mixes_signs(common, call.operands)) {
+  const bool mixed = mixes_signs(common, call.operands);
+  if (call.by_present_rules && (mixed || carries_more(common, call.operands))) {
     const Type& type = working_type(common, call.operands);
-    if (type.low == 0) {
+    if (mixed && type.low == 0) {
       fail(call.position, "no type holds both {} and a negative choice; convert one of them",
            common.name);
     }
     for (Expression& choice : call.operands) choice = convert_explicitly(std::move(choice), type);
     Expression result = make_select(std::move(selector), std::move(call.operands));
-    result.narrow_type = &common;
+    if (&type != &common) result.narrow_type = &common;
     return result;
   }
   unify(call.operands, call.hint);
