@@ -270,6 +270,49 @@ TEST_F(Recorded, AStandbyThatIsNotRecordedIsAHoleButOneThatLacksAScanIsAViolatio
   }
 }
 
+TEST_F(Recorded, AnUnrecordedStandbyExcusesOnlyTheScansOfItsTime) {
+  Monitor monitor(plant_, keeping("all"));
+  use_rings(folder_ / "rings-all", folder_ / "rings-all");
+  const auto pair_anew = [&] {
+    beats(3, {.held = false, .degraded = true});
+    reach(owner_, replica::Milestone::paired, now_);
+  };
+  start();
+  for (const bool again : {true, false}) {
+    beats(20);
+    beats(10, {.held = false});
+    beats(20);
+    if (!again) break;
+    pair_anew();
+    beats(50, {.held = false});
+    pair_anew();
+  }
+  monitor.finish(now_);
+  const Report report = check({folder_ / "all"});
+  // A later scan is held up to three cycles on, which vouches for the last three of each ten.
+  EXPECT_GE(report.count(Violation::early_release), 2 * 7) << to_text(report);
+  EXPECT_LE(report.count(Violation::early_release), 2 * 10) << to_text(report);
+  EXPECT_THAT(report.holes, testing::Contains(HasSubstr("no standby's record shows")));
+}
+
+TEST_F(Recorded, AHoleInAnotherControllersRecordExcusesNoEarlyRelease) {
+  Monitor monitor(plant_, keeping("all"));
+  use_rings(folder_ / "rings-all", folder_ / "rings-all");
+  start();
+  beats(20);
+  beats(50, {.held = false});
+  monitor.finish(now_);
+  plant::Plant grown = plant_;
+  grown.controllers.push_back(plant_.controllers[0]);
+  ++grown.controllers[1].id;
+  std::vector<Subject> both = subjects_of(grown);
+  both[1].added = true;
+  const fs::path folder = folder_ / "all";
+  const Report report = check_recording(both, record::Recording({&folder, 1}));
+  EXPECT_GT(report.counts.events_lost, 0);
+  EXPECT_EQ(report.verdict(), Verdict::broken) << to_text(report);
+}
+
 TEST_F(Recorded, AFieldThatRestartsWithItsCalendarSetBackIsFollowed) {
   const MonitorOptions options = keeping("one");
   Monitor monitor(plant_, options);

@@ -2,6 +2,7 @@
 // live drill and a recording alike. docs/checking.md has the rules.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <unordered_map>
 
@@ -9,9 +10,16 @@
 #include "lab/verify/report.hpp"
 #include "lab/verify/stalls.hpp"
 #include "lab/verify/subject.hpp"
+#include "net/wire/ids.hpp"
 #include "record/sink.hpp"
 
 namespace vplc::verify {
+
+/// Both ends count.
+struct CycleSpan {
+  wire::Cycle first = 0;
+  wire::Cycle last = std::numeric_limits<wire::Cycle>::max();
+};
 
 struct CheckOptions {
   /// When the run began, on the field's clock. The report's times count from it.
@@ -30,6 +38,8 @@ struct CheckOptions {
   /// Without a shared clock: for how long before the end a controller with no couplers made no
   /// scan.
   Duration silent_for{};
+  /// For a checker of one controller: a host that is not recorded may have held these scans.
+  std::vector<CycleSpan> unrecorded{};
 };
 
 struct Progress {

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/parallel.hpp"
+#include "lab/verify/unrecorded_copies.hpp"
 #include "record/events.hpp"
 
 namespace vplc::verify {
@@ -28,12 +29,12 @@ struct TimeSpan {
 
 /// Who reported on one controller.
 struct Survey {
-  /// The highest cycle that each host reported.
-  std::map<std::uint32_t, wire::Cycle> hosts;
+  std::set<std::uint32_t> hosts;
+  /// The highest cycle that hosts reported in each file.
+  std::map<std::uint32_t, wire::Cycle> last_cycles;
   /// The times of its couplers' events.
   std::map<std::uint32_t, TimeSpan> by_file;
-  /// The last cycle in which an owner said that it had so many copies.
-  std::map<std::size_t, wire::Cycle> had_copies;
+  UnrecordedCopies unrecorded;
   /// With no couplers: its newest secure scan, and the file that has it.
   std::optional<record::Reached> secured;
   std::uint32_t secured_in = 0;
@@ -41,24 +42,12 @@ struct Survey {
   void add(const record::Reached& event, std::uint32_t host, std::uint32_t file,
            std::size_t copies) {
     using replica::Milestone;
-    hosts[host] = std::max(hosts[host], event.cycle);
-    if (event.is(Milestone::paired) || event.is(Milestone::complete)) {
-      wire::Cycle& cycle = had_copies[event.is(Milestone::paired) ? 2 : copies];
-      cycle = std::max(cycle, event.cycle);
-    }
+    last_cycles[file] = std::max(last_cycles[file], event.cycle);
+    unrecorded.add(event, host, copies);
     if (event.is(Milestone::secured) && (!secured || event.cycle > secured->cycle)) {
       secured = event;
       secured_in = file;
     }
-  }
-
-  /// An owner had more copies than there are hosts which reported from then on.
-  [[nodiscard]] bool has_unrecorded_copy() const {
-    return std::ranges::any_of(had_copies, [&](const auto& had) {
-      return std::cmp_less(
-          std::ranges::count_if(hosts, [&](const auto& host) { return host.second >= had.second; }),
-          had.first);
-    });
   }
 };
 
@@ -68,7 +57,7 @@ Survey survey_of(const Subject& subject, const record::Recording& recording) {
       std::min<std::size_t>(1 + subject.controller->standbys, subject.controller->seats.size());
   recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t file) {
     if (batch.source.role == record::Role::host) {
-      survey.hosts.try_emplace(batch.source.index);
+      survey.hosts.insert(batch.source.index);
       wire::Reader reader(batch.bytes);
       std::variant<record::Reached> event;
       if (record::read_event(reader, event))
@@ -91,7 +80,7 @@ class Coverage {
     });
     for (std::size_t index = 0; index < subjects.size(); ++index) {
       const std::uint32_t field = subjects[index].controller->field;
-      for (const auto& [host, cycle] : surveys_[index].hosts) hosts_.insert(host);
+      hosts_.insert(surveys_[index].hosts.begin(), surveys_[index].hosts.end());
       for (const auto& [file, span] : surveys_[index].by_file) {
         by_field_[field].cover(span);
         by_file_[{field, file}].cover(span);
@@ -201,16 +190,23 @@ Duration silence_in(const Survey& survey, const record::Recording& recording) {
   return std::max(recording.end_of(survey.secured_in).value_or(last) - last, Duration{});
 }
 
-/// A scan looks released too early if only the record of its standby is lost. That is no evidence.
-void doubt_early_releases(Report& report) {
-  std::uint64_t& early = report.violations.at(static_cast<std::size_t>(Violation::early_release));
-  if (early == 0) return;
-  report.holes.insert(report.holes.begin(),
-                      fmt::format("no standby's record shows {} scans held", early));
-  report.counts.events_lost += std::exchange(early, 0);
-  std::erase_if(report.findings, [](const Finding& finding) {
-    return finding.violation == Violation::early_release;
-  });
+/// The cycles whose standby may be missing from the recording.
+std::vector<CycleSpan> unrecorded_cycles(const Subject& subject, const record::Recording& recording,
+                                         const Coverage& coverage, bool is_drill) {
+  const Survey& survey = coverage.survey(subject);
+  // A drill records every host that it starts, so only a whole machine's record can be missing.
+  const bool is_whole = is_drill && std::ranges::all_of(subject.controller->seats, [&](auto host) {
+                          return coverage.has_host(*subject.plant, host);
+                        });
+  std::vector<CycleSpan> spans;
+  if (!is_whole) spans = survey.unrecorded.spans();
+  for (const auto& [file, cycle] : survey.last_cycles) {
+    // Hosts that share a file need not have got equally far in it.
+    if (recording.is_unfinished(file))
+      spans.push_back(
+          {cycle - std::min<wire::Cycle>(cycle, kRaggedEnd / subject.controller->period)});
+  }
+  return spans;
 }
 
 Report check_controller(const Subject& subject, const record::Recording& recording,
@@ -233,11 +229,14 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
   const Instant listened = recording.end_of(last_file).value_or(span.last);
   const Instant end = std::max(span.first, std::min(listened, cut) - kRaggedEnd);
   const Instant start = coverage.on_clock_of(subject, coverage.calendar().first.time_since_epoch());
-  Checker checker({&subject, 1}, {.start = start,
-                                  .shared_clock = recording.shared_clock(),
-                                  .hosts_in_turns = recording.is_one_file(),
-                                  .field_last_heard = span.last - kRaggedEnd,
-                                  .silent_for = silence_in(survey, recording)});
+  Checker checker({&subject, 1},
+                  {.start = start,
+                   .shared_clock = recording.shared_clock(),
+                   .hosts_in_turns = recording.is_one_file(),
+                   .field_last_heard = span.last - kRaggedEnd,
+                   .silent_for = silence_in(survey, recording),
+                   .unrecorded = unrecorded_cycles(subject, recording, coverage,
+                                                   circumstances.drill.has_value())});
   const std::optional<Duration> from = circumstances.measured_from;
   if (from && !coverage.calendar().contains(Instant(*from))) {
     throw InputError("the couplers' record does not cover the time at which measuring began");
@@ -276,15 +275,12 @@ Report check_controller(const Subject& subject, const record::Recording& recordi
                          ": its record breaks off, as when a recorder is killed or out of room, or "
                          "a file is copied in part");
   }
-  // A drill records every host that it starts.
-  if (!circumstances.drill && survey.has_unrecorded_copy()) doubt_early_releases(report);
   return report;
 }
 
-void allow_for_lost_hosts(const plant::Plant& plant, const Coverage& coverage, Report& report) {
+void name_lost_hosts(const plant::Plant& plant, const Coverage& coverage, Report& report) {
   // A spare host, or one that was down throughout, has nothing to report.
   if (report.counts.events_lost == 0) return;
-  doubt_early_releases(report);
   std::vector<std::string> holes;
   for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
     if (coverage.has_host(plant, host)) continue;
@@ -350,7 +346,7 @@ Report check_recording(std::span<const Subject> subjects, const record::Recordin
   Report sum;
   for (const Report& report : reports) sum.merge(report);
   sum.began = coverage.calendar().first.time_since_epoch();
-  allow_for_lost_hosts(*subjects.front().plant, coverage, sum);
+  name_lost_hosts(*subjects.front().plant, coverage, sum);
   allow_for_strangers(subjects, recording, sum);
   if (circumstances.drill) circumstances.drill->complete(sum);
   return sum;

@@ -51,15 +51,27 @@ void ProtectionCheck::applied(const record::Applied& frame, PastScan* scan) {
   }
 }
 
+/// A scan looks released too early if only the record of its standby is missing.
+bool ProtectionCheck::doubt_holder(const PastScan& scan) {
+  const auto has_it = [&](CycleSpan span) {
+    return span.first <= scan.id.cycle && scan.id.cycle <= span.last;
+  };
+  if (case_.controller.seats.size() < 2 ||
+      std::ranges::none_of(case_.run.options.unrecorded, has_it))
+    return false;
+  ++unshown_;
+  return true;
+}
+
 void ProtectionCheck::judge_unflagged(const record::Applied& frame, const PastScan& scan) {
   const std::uint32_t holder = notes_.holder(frame, scan, scan.host);
-  if (holder == kNoHost) {
+  if (holder != kNoHost) {
+    standby_ = holder;
+  } else if (!doubt_holder(scan)) {
     case_.found(
         case_.controller.seats.size() > 1 ? Violation::early_release : Violation::unflagged_alone,
         "{} left {} unflagged before any other host held it", describe(scan.id),
         case_.host_name(scan.host));
-  } else {
-    standby_ = holder;
   }
   // This does not take the hosts' word: the scan came after its sample, so after the block began.
   for (const Fault& fault : case_.run.faults) {
@@ -74,7 +86,7 @@ void ProtectionCheck::judge_unflagged(const record::Applied& frame, const PastSc
 /// A standby that takes over cannot count on the copy that computed the scan.
 void ProtectionCheck::judge_inherited(const record::Applied& frame, const PastScan& scan) {
   if (owner_ == scan.host || handed_over_.contains(frame.epoch)) return;
-  if (notes_.holder(frame, scan, owner_) != kNoHost) return;
+  if (notes_.holder(frame, scan, owner_) != kNoHost || doubt_holder(scan)) return;
   case_.found(Violation::early_release, "{} took over, and released {} unflagged with no standby",
               case_.host_name(owner_), describe(scan.id));
 }
@@ -153,6 +165,10 @@ void ProtectionCheck::measure_shortfalls(Instant end, bool whole) {
 }
 
 void ProtectionCheck::finish(Instant end, bool whole) {
+  if (unshown_ != 0) {
+    case_.run.hole(fmt::format("{}: no standby's record shows {} scans held", case_.controller.name,
+                               unshown_));
+  }
   for (const Takeover& takeover : takeovers_) {
     if (takeover.time <= end) count(takeover);
   }

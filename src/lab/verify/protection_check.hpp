@@ -40,6 +40,7 @@ class ProtectionCheck {
     std::uint32_t owner = kNoHost;
   };
 
+  bool doubt_holder(const PastScan& scan);
   void judge_unflagged(const record::Applied& frame, const PastScan& scan);
   void judge_inherited(const record::Applied& frame, const PastScan& scan);
   void note_epoch(const record::Applied& frame);
@@ -56,6 +57,8 @@ class ProtectionCheck {
   Cycle cycle_ = 0;
   std::uint32_t owner_ = kNoHost;
   std::uint32_t standby_ = kNoHost;
+  /// Scans that only an unrecorded host can have held.
+  std::uint64_t unshown_ = 0;
   bool new_run_ = false;
   /// A host has ended the run on purpose, or its program has faulted.
   bool run_ended_ = false;
