@@ -9,3 +9,11 @@
 - **Test.** `Seats.AHostIsNotRemovedUntilTwoDisksThatStayHaveTheConfirmedWrites`. It replaces the test of one seed, which any change to the protocol gives another history.
 - **Cost.** The removal is refused while the controller has no standby, even if a drained host's disk happens to have the writes. Any other deploy waits a few seconds longer for such a controller to settle.
   Replacing one of two hosts still rests on the other's disk, as every write does that it confirms alone.
+
+## No fix: the last disk of two
+
+`reshape` 83006627 replaced one host of two. Before the new one was ever up, the other's disk was emptied and the couplers lost power. The controller began again from initial values, unasked.
+
+The hosts then have two empty disks, couplers that know nothing, and a revision. So have those of a plant that is rebuilt from a backup, which must start by itself.
+With two seats the new host can get no copy before the old one has left. The removed host's `retained.log` still has the state.
+Open, as `KnownBugLastDisk`.

@@ -263,6 +263,7 @@ void Seat::report_to(const wire::Survey& survey) {
   const Checkpoint& stored = storage_.offered();
   const StartRecord& start = storage_.start();
   wire::Report::Disk disk{start.birth, start.memory};
+  if (starter_.may_omit_doubt(survey)) disk.memory = wire::Memory::whole;
   if (wire::asks_for_details(survey.ticket)) {
     disk.seats = start.seats;
     disk.recording = is_busy_for(survey.seat) && !live();

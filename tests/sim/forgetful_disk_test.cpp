@@ -1,6 +1,7 @@
 // Disks that are empty, damaged or from another first run, and runs that others have replaced.
 #include <gtest/gtest-spi.h>
 
+#include "lab/sim/describe.hpp"
 #include "net/wire/patch.hpp"
 #include "sim/outage.hpp"
 
@@ -122,6 +123,55 @@ TEST(ForgetfulDisk, ItDoesNotVouchForASupersededRun) {
     EXPECT_TRUE(plant.stays_safe());
     EXPECT_NE(write_tag(plant.world, 0, "BatchTarget", 5), Outcome::done);
   }
+}
+
+/// What host 2 says of its memory to a starter of release 0.4.0 on host 0.
+std::optional<wire::Memory> memory_told_to_old_starter(Scenario& plant, std::uint32_t ticket) {
+  World& world = plant.world;
+  const auto seen = std::make_shared<std::pair<wire::Datagram, std::optional<wire::Memory>>>();
+  auto& [datagram, memory] = *seen;
+  world.network().watch(
+      [seen, ticket, to_host = world.from_to(0, 2)](const Packet& packet) {
+        if (to_host(packet)) seen->first = packet.datagram;
+        for (const wire::Parcel& parcel : parcels_of(packet.datagram)) {
+          if (parcel.kind != wire::Kind::report) continue;
+          const auto report = wire::decode<wire::Report>(parcel.body);
+          if (report && report->ticket == ticket) seen->second = report->disk.memory;
+        }
+      },
+      world.now() + 3s);
+  world.run_for(2s);
+  wire::Writer writer(datagram.payload_room());
+  wire::write_parcel(writer, world.setup().plant.controllers[0].id, wire::Survey{.ticket = ticket});
+  wire::seal(datagram, writer.written().size(),
+             {.destination = datagram.destination, .session = ticket}, kHostKey);
+  Node old_host{"old", 10'000'000'000};
+  world.network().send(old_host, datagram, world.now());
+  world.run_for(1s);
+  return memory;
+}
+
+TEST(ForgetfulDisk, AnOldStarterCanReadItsReportOnceEverySeatIsUp) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.world.excuse_deadlines();
+  black_out(plant);
+  plant.host(2).disk().replace({});
+  plant.host(0).start();
+  plant.host(2).start();
+  EXPECT_EQ(memory_told_to_old_starter(plant, 77), wire::Memory::partial);
+  plant.host(1).start();
+  EXPECT_EQ(memory_told_to_old_starter(plant, 79), wire::Memory::whole);
+}
+
+// journal/bugs/removed-host-leaves-one-disk.md
+TEST(KnownBugLastDisk, ARunIsNotForgottenWithTheOnlyDiskThatKnewOfIt) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.judged = false;
+  stop_plant(plant);
+  // One host is a replacement that has never been up, and the other has lost its disk.
+  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().replace({});
+  plant.world.start_hosts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.stays_safe()), "stays_safe");
 }
 
 TEST(CopiedLog, ItDoesNotVouchForAnOldRunWhileAHostIsLate) {

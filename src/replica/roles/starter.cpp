@@ -74,6 +74,11 @@ std::uint8_t Starter::awaited() const {
   return active() && context_.now() - since_ >= kPatience ? awaited_ : 0;
 }
 
+bool Starter::may_omit_doubt(const wire::Survey& survey) const {
+  const bool from_old_starter = survey.ticket % 2 == 1 && survey.edition.value == 0;
+  return from_old_starter && all_answered_;
+}
+
 /// Hosts that are too busy to answer must not be asked all the more.
 Duration Starter::backoff(Instant now) const {
   return std::clamp((now - since_) / 4, kRoundTime, kLongestPause);
@@ -100,6 +105,7 @@ void Starter::rest() {
   phase_ = Phase::resting;
   lost_ = says_lost_ = false;
   seen_run_ = true;
+  all_answered_ = false;
   awaited_ = 0;
   rival_heard_at_ = Instant::min();
 }
@@ -244,6 +250,7 @@ void Starter::conclude(Instant now) {
   if (gives_way(now)) return;
   if (!heard_everyone() && now < grace_until_) return survey(now);
   missed_ = census_.silent();
+  all_answered_ = missed_ == 0;
   if (request_ != nullptr) request_->silent_seats = missed_;
   if (!is_majority(census_.reported()) || !has_bit(census_.reported(), own)) {
     says_lost_ = says_lost_ || seen_run_;

@@ -45,6 +45,9 @@ class Starter {
   [[nodiscard]] bool recording() const { return phase_ >= Phase::recording; }
   [[nodiscard]] bool lost() const { return active() && says_lost_; }
   [[nodiscard]] bool misses_seats() const { return missed_ != 0; }
+  /// Whether this seat may answer as if its memory were whole. A starter of release 0.4.0 can read
+  /// no other answer, and with every seat up it passes over no later run on this one's word.
+  [[nodiscard]] bool may_omit_doubt(const wire::Survey& survey) const;
   /// The silent seats that keep it from starting, once they have had time to boot.
   [[nodiscard]] std::uint8_t awaited() const;
 
@@ -91,6 +94,8 @@ class Starter {
   bool says_lost_ = false;
   bool rests_on_everyone_ = false;
   bool seen_run_ = false;
+  /// Every seat answered the last survey.
+  bool all_answered_ = false;
   Request* request_ = nullptr;
   /// When it began to look. The longer ago, the less often it asks.
   Instant since_;
