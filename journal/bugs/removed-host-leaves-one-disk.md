@@ -13,7 +13,8 @@
 ## No fix: the last disk of two
 
 `reshape` 83006627 replaced one host of two. Before the new one was ever up, the other's disk was emptied and the couplers lost power. The controller began again from initial values, unasked.
+In 85000629 that disk was damaged instead, and the resume lost a write.
 
 The hosts then have two empty disks, couplers that know nothing, and a revision. So have those of a plant that is rebuilt from a backup, which must start by itself.
-With two seats the new host can get no copy before the old one has left. The removed host's `retained.log` still has the state.
+With two seats the new host can get no copy before the old one has left, so a refusal would be for good. The removed host's `retained.log` still has the state.
 Open, as `KnownBugLastDisk`.

@@ -98,7 +98,7 @@ replica::StartLeave Slot::leave_to_start() {
 }
 
 std::uint64_t Slot::stored_revision() const {
-  std::uint64_t revision = 0;
+  decltype(replica::Ledger::revision) revision = 0;
   if (has_state())
     std::memcpy(&revision, &state_[offsetof(replica::Ledger, revision)], sizeof revision);
   return revision;
