@@ -85,5 +85,15 @@ TEST(AHostThatIsBehind, ResumesNoWithdrawnProgramAfterALossOfPower) {
   }
 }
 
+TEST(AHostThatIsNotBehind, ResumesAControllerThatWasStopped) {
+  Scenario plant({.clients = 0});
+  plant.world.excuse_deadlines();
+  ASSERT_EQ(write_tag(plant.world, 0, "Churn", 1, replica::RunCommand::stop), Outcome::done);
+  plant.world.run_for(2s);
+  for (const std::uint32_t each : {0, 1, 2}) plant.host(each).crash();
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.world.resume(0));
+}
+
 }  // namespace
 }  // namespace vplc::sim
