@@ -133,7 +133,8 @@ class HostBackend final : public Backend {
     if (names.empty()) return;
     report.alarms.push_back(fmt::format(
         "the field of {} has another description of {}, so those couplers stay safe, as do later "
-        "ones of their segment. Restart the field or the hosts on the right description",
+        "ones of their segment. Let the field reach the revisions, or restart it or the hosts on "
+        "the right description",
         std::ranges::find(plant_.controllers, seat.controller, &plant::Controller::id)->name,
         fmt::join(names, ", ")));
   }

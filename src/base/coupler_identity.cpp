@@ -7,7 +7,7 @@ namespace {
 
 /// Hosts and fields of different releases must agree on this.
 CouplerIdentity::Digest digest_of(const CouplerMap& coupler, const ModbusDevice* device,
-                                  bool resolved) {
+                                  Duration period, bool resolved) {
   std::uint64_t digest = 0;
   const auto mix = [&](auto... values) {
     ((digest = Random(digest + static_cast<std::uint64_t>(values)).next()), ...);
@@ -15,7 +15,18 @@ CouplerIdentity::Digest digest_of(const CouplerMap& coupler, const ModbusDevice*
   for (const Region region : {coupler.inputs, coupler.outputs}) {
     mix(region.size, region.size > 0 ? region.offset : 0);
   }
+  // Only the field acts on these, so nothing else would show that it has missed a change.
+  mix(coupler.stay_safe, coupler.latched_bits.size());
+  // A revision that only changes the period must not halt a controller whose hosts have yet to take
+  // it up.
+  mix(coupler.watchdog == kWatchdogPeriods * period ? 0 : coupler.watchdog.count());
+  for (const std::uint16_t latched : coupler.latched_bits) mix(latched);
+  for (const std::uint8_t safe : coupler.safe_outputs) mix(safe);
   if (device != nullptr) {
+    for (const auto& setting : {device->watchdog_register, device->watchdog_value})
+      mix(setting.has_value(), setting.value_or(0));
+    mix(device->setup.size());
+    for (const auto& [place, value] : device->setup) mix(place, value);
     const NamedAddress& address = device->address;
     if (address.machine.empty() || (resolved && !address.is_unresolved())) {
       mix(address.ip);
@@ -36,10 +47,10 @@ CouplerIdentity::Digest digest_of(const CouplerMap& coupler, const ModbusDevice*
 
 }  // namespace
 
-CouplerIdentity identity_of(const IoMap& io, std::size_t coupler) {
+CouplerIdentity identity_of(const IoMap& io, std::size_t coupler, Duration period) {
   const ModbusDevice* device = io.device_of(coupler);
-  return {digest_of(io.couplers[coupler], device, false),
-          digest_of(io.couplers[coupler], device, true)};
+  return {digest_of(io.couplers[coupler], device, period, false),
+          digest_of(io.couplers[coupler], device, period, true)};
 }
 
 }  // namespace vplc

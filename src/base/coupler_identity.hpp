@@ -6,9 +6,14 @@
 
 namespace vplc {
 
-/// Two digests of its places in %I and %Q, and of its device and that device's blocks. Its name is
-/// left out, since that may change while it runs. They differ only if the device's machine is given
-/// by a name, which may stand for different addresses at the two ends, or at only one.
+/// A coupler's `watchdog` is at least so many of its controller's periods, and by default just
+/// that.
+inline constexpr int kWatchdogPeriods = 2;
+
+/// Two digests of its places in %I and %Q, of how it goes safe and latches, and of its device and
+/// that device's blocks. Its name is left out, since that may change while it runs. They differ
+/// only if the device's machine is given by a name, which may stand for different addresses at the
+/// two ends, or at only one.
 struct CouplerIdentity {
   static constexpr std::size_t kBytes = 3;
   using Digest = std::array<std::uint8_t, kBytes>;
@@ -21,6 +26,6 @@ struct CouplerIdentity {
   }
 };
 
-CouplerIdentity identity_of(const IoMap& io, std::size_t coupler);
+CouplerIdentity identity_of(const IoMap& io, std::size_t coupler, Duration period);
 
 }  // namespace vplc

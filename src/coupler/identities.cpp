@@ -2,13 +2,13 @@
 
 namespace vplc::coupler {
 
-Bytes identities_of(const IoMap& io, std::size_t segment) {
+Bytes identities_of(const IoMap& io, std::size_t segment, Duration period) {
   const SegmentMap& map = io.segments[segment];
   std::vector<CouplerIdentity> identities;
   std::size_t input_bytes = 0;
   bool two_each = false;
   for (const std::size_t number : Bits(map.couplers)) {
-    const CouplerIdentity& identity = identities.emplace_back(identity_of(io, number));
+    const CouplerIdentity& identity = identities.emplace_back(identity_of(io, number, period));
     two_each = two_each || identity.as_written != identity.as_resolved;
     input_bytes += io.couplers[number].inputs.size;
   }

@@ -7,7 +7,7 @@
 namespace vplc::coupler {
 
 /// For every place of the segment, present or not.
-Bytes identities_of(const IoMap& io, std::size_t segment);
+Bytes identities_of(const IoMap& io, std::size_t segment, Duration period);
 
 /// The places of an answer that its sender takes for other couplers than the receiver does. The
 /// receiver has those `couplers` in that segment, and `own` gives the identity of each.

@@ -28,7 +28,7 @@ RigSpec make_spec(const plant::Controller& controller, const Key& key) {
   const IoMap& io = spec.controller.io;
   for (std::size_t post = 0; post < io.segments.size(); ++post) {
     spec.wirings.push_back(coupler::wiring_of(controller.id, controller.period, io, post, key));
-    spec.wirings.back().identities = coupler::identities_of(controller.io, post);
+    spec.wirings.back().identities = coupler::identities_of(controller.io, post, controller.period);
   }
   spec.model =
       model::make_model(controller.model.kind, controller.model.seed, io, controller.period);
@@ -192,6 +192,7 @@ wire::Receipt Draft::receive(std::size_t rig, std::size_t post, ByteView datagra
     if (spec_->device_couplers != 0) follow_devices(wiring, state, now);
     receipt =
         segment_->receive(wiring, datagram, state.time, std::max(state.time, now), *this, replies_);
+    state.heard_at = state.time;  // It is published only if the datagram is accepted.
     if (replies_.count > 0) batch_.sampled(replies_.answer);
     return receipt == wire::Receipt::accepted;
   });
@@ -322,6 +323,8 @@ Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Readi
                             io.couplers[coupler].safe_outputs)) {
       version_->readings[coupler].safe = false;
     }
+    duty.heard_at = state.heard_at;
+    duty.named_at = segment_->named_at(here);
     duty.absent = has_bit(state.absent, here);
     duty.watchdog_due = segment_->check_watchdogs(wiring, state.time, *this);
     return true;

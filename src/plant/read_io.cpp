@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/coupler_identity.hpp"
 #include "base/number.hpp"
 #include "plant/read_modbus.hpp"
 
@@ -11,7 +12,6 @@ namespace vplc::plant {
 namespace {
 
 constexpr std::uint32_t kMaxAreaBytes = 65'536;
-constexpr int kWatchdogPeriods = 2;
 constexpr Duration kLongestWatchdog = std::chrono::minutes(10);
 
 std::optional<std::uint32_t> parse_count(std::string_view text, std::uint32_t most) {

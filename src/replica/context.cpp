@@ -42,7 +42,7 @@ void Context::follow_wiring() {
   wiring_.reserve(spec.io.couplers.size());
   identities_.clear();
   for (const CouplerMap& coupler : spec.io.couplers) {
-    identities_.push_back(identity_of(spec.io, wiring_.size()));
+    identities_.push_back(identity_of(spec.io, wiring_.size(), spec.period));
     wiring_.push_back({coupler.inputs, coupler.outputs, coupler.status_offset});
     outputs_end_ = std::max(outputs_end_, coupler.outputs.end());
   }

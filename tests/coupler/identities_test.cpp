@@ -1,9 +1,12 @@
 #include "coupler/identities.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace vplc::coupler {
 namespace {
+
+constexpr Duration kPeriod = std::chrono::milliseconds(50);
 
 IoMap two_devices() {
   IoMap io{.couplers = {{"heater", {}, {0, 2}}, {"pump", {}, {2, 2}}}, .segments = {{{}, 0b11}}};
@@ -15,11 +18,12 @@ IoMap two_devices() {
   return io;
 }
 
-wire::CouplerMask mismatches(const IoMap& host, const IoMap& field) {
-  const Bytes identities = identities_of(field, 0);
+wire::CouplerMask mismatches(const IoMap& host, const IoMap& field,
+                             Duration fields_period = kPeriod) {
+  const Bytes identities = identities_of(field, 0, fields_period);
   const auto present = static_cast<wire::CouplerMask>(bit(field.couplers.size()) - 1);
   return mismatches_of({.present = present, .identities = identities}, host.segments[0].couplers,
-                       [&](std::size_t number) { return identity_of(host, number); });
+                       [&](std::size_t number) { return identity_of(host, number, kPeriod); });
 }
 
 TEST(Identities, DifferWithPlacesDevicesAndBlocks) {
@@ -36,6 +40,30 @@ TEST(Identities, DifferWithPlacesDevicesAndBlocks) {
   EXPECT_EQ(after([](IoMap& io) { io.devices.pop_back(); }), 0b10);
   EXPECT_EQ(after([](IoMap& io) { io.couplers[0].name = "boiler"; }), 0);
   EXPECT_EQ(after([](IoMap& io) { io.devices[0].writes[0].word_order = WordOrder::low_first; }), 0);
+}
+
+TEST(Identities, DifferWithWhatOnlyTheFieldActsOn) {
+  const auto after = [](const auto& edit) {
+    IoMap field = two_devices();
+    edit(field.couplers[1], field.devices[1]);
+    return mismatches(two_devices(), field);
+  };
+  EXPECT_EQ(after([](CouplerMap& map, auto&) { map.safe_outputs = {7, 0}; }), 0b10);
+  EXPECT_EQ(after([](CouplerMap& map, auto&) { map.stay_safe = true; }), 0b10);
+  EXPECT_EQ(after([](CouplerMap& map, auto&) { map.watchdog = std::chrono::seconds(1); }), 0b10);
+  EXPECT_EQ(after([](CouplerMap& map, auto&) { map.latched_bits = {0}; }), 0b10);
+  EXPECT_EQ(after([](auto&, ModbusDevice& device) { device.setup = {{1, 2}}; }), 0b10);
+  EXPECT_EQ(after([](auto&, ModbusDevice& device) { device.watchdog_register = 0; }), 0b10);
+  EXPECT_EQ(after([](auto&, ModbusDevice& device) { device.watchdog_value = 0; }), 0b10);
+  EXPECT_EQ(after([](auto&, ModbusDevice& device) { device.poll = std::chrono::seconds(1); }), 0);
+}
+
+TEST(KnownBugIdentities, DifferWithAWatchdogThatFollowsALongerPeriod) {
+  IoMap host = two_devices();
+  IoMap field = two_devices();
+  host.couplers[0].watchdog = kWatchdogPeriods * kPeriod;
+  field.couplers[0].watchdog = kWatchdogPeriods * 10 * kPeriod;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mismatches(host, field, 10 * kPeriod), 0b01), "mismatches");
 }
 
 TEST(Identities, LetEitherEndBeARevisionAhead) {

@@ -1,0 +1,131 @@
+"""A field that cannot read the revisions, judged by what its Modbus device is sent."""
+
+import socket
+import time
+
+import test_deploy
+from plant_case import PlantCase, own_network
+from test_safe_outputs import CONTROLLER, OFF, ON, PROGRAM, Device
+
+# Longer than a field takes to notice both that etcd and that the hosts are gone.
+QUIET_SECONDS = 4
+SECOND_DEVICE = """
+[[controller.segment.couplers]]
+name = "lamps"
+outputs_at = 8
+modbus = {{ address = "{ip}:5022", watchdog_register = "none", write = [{block}] }}
+"""
+
+
+class WatchedDevice(Device):
+    written_at = 0.0
+
+    def answer(self, request: bytes) -> bytes:
+        self.written_at = time.monotonic()
+        return super().answer(request)
+
+
+class FieldBehindTest(PlantCase):
+    start_etcd = test_deploy.EtcdCase.start_etcd
+    healthy = test_deploy.EtcdCase.healthy
+
+    def write_plant(self) -> None:
+        self.ip = own_network(self.folder) + "9"
+        self.write_small_plant(PROGRAM, CONTROLLER.format(ip=self.ip, stay_safe="false"))
+        self.clients, self.peers = [f"http://{self.ip}:2379"], [f"http://{self.ip}:2380"]
+        self.rewrite_plant(f'name = "mill"\netcd = ["{self.clients[0]}"]\n{self.plant.read_text()}')
+        self.run_vplc("check", self.plant)
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.device = WatchedDevice(self.enterContext(socket.create_server((self.ip, 5021))))
+        (self.etcd,) = self.start_etcd()
+
+    def start_hosts(self) -> None:
+        self.hosts = [self.start("host", self.plant, f"host{number}") for number in (1, 2, 3)]
+
+    def start_field_without_etcd(self) -> None:
+        """It has the same description, but nothing answers where it looks for the revisions."""
+        own = self.folder / "cut-off.toml"
+        text = self.plant.read_text().replace(":2379", ":2399")
+        own.write_text('cache = "cut-off-cache"\n' + text)
+        self.field = self.start("field", own, "field")
+        self.start_hosts()
+        self.wait_until_whole()
+        self.wait_for(lambda: self.device.outputs() == ON, "outputs")
+
+    def edit(self, old: str, new: str) -> None:
+        self.assertIn(old, self.plant.read_text())
+        self.rewrite_plant(self.plant.read_text().replace(old, new))
+
+    def rebuild(self) -> None:
+        self.run_vplc("stop", self.plant, "line")
+        self.run_vplc("check", self.plant)
+        self.run_vplc("deploy", self.plant)
+        self.wait_for_state("lost")
+
+    def wait_for_quiet(self, device: WatchedDevice) -> None:
+        self.wait_for(lambda: time.monotonic() > device.written_at + QUIET_SECONDS, "quiet")
+
+    def test_it_leaves_a_device_that_has_moved_to_another_field(self) -> None:
+        self.start_field_without_etcd()
+        self.run_vplc("deploy", self.plant)
+        self.run_vplc("stop", self.plant, "line")
+        self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
+        self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
+        self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
+        self.rebuild()
+        self.wait_for_quiet(self.device)
+        self.assertEqual(self.device.outputs(), OFF)
+        # As the other field would, and the first does not undo it even as it ends.
+        self.device.blocks = list(ON)
+        self.assertEqual(self.interrupt(self.field), 0)
+        self.assertEqual(self.device.outputs(), ON)
+
+    def test_it_leaves_a_device_that_a_running_controller_has_given_up(self) -> None:
+        block = '{ table = "coils", first = 0, count = 8 }'
+        lamps = SECOND_DEVICE.format(ip=self.ip, block=block)
+        self.rewrite_plant(self.plant.read_text() + lamps)
+        given_up = WatchedDevice(self.enterContext(socket.create_server((self.ip, 5022))))
+        self.start_field_without_etcd()
+        self.run_vplc("deploy", self.plant)
+        self.edit(lamps, "")
+        self.run_vplc("deploy", self.plant)
+        self.wait_for_quiet(given_up)
+        self.assertEqual(self.device.outputs(), ON)
+
+    def test_it_takes_a_device_back_when_its_hosts_return(self) -> None:
+        self.start_field_without_etcd()
+        for host in self.hosts:
+            host.kill()
+            host.wait()
+        self.wait_for_quiet(self.device)
+        self.assertEqual(self.device.outputs(), OFF)
+        self.start_hosts()
+        self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "line")
+        self.wait_for(lambda: self.device.outputs() == ON, "outputs")
+
+    def test_a_field_that_reads_the_revisions_goes_on_feeding_its_device(self) -> None:
+        self.start("field", self.plant, "field")
+        self.wait_for(lambda: self.device.written_at, "a first request")
+        late = time.monotonic() + QUIET_SECONDS
+        self.wait_for(lambda: self.device.written_at > late, "a later request")
+
+    def test_safe_values_that_it_has_missed_raise_an_alarm(self) -> None:
+        self.start_field_without_etcd()
+        self.run_vplc("deploy", self.plant)
+        self.edit("stay_safe = false", "stay_safe = true\nsafe = [7, 7, 7]")
+        self.rebuild()
+        self.run_vplc("resume", self.plant, "line")
+        self.run_vplc("start", self.plant, "line", statuses=(0, 1))
+
+        def has_verdict() -> bool:
+            alarms = str(self.status()["hosts"])
+            return "another description of valves" in alarms or self.device.outputs() == ON
+
+        self.wait_for(has_verdict, "an alarm or outputs")
+        self.assertEqual(self.device.outputs(), OFF)
+        said = self.run_vplc("stop", self.plant, "line", statuses=(0, 1))
+        self.assertIn("have not confirmed their safe values", said.stdout + said.stderr)
