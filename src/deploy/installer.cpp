@@ -12,6 +12,7 @@
 #include "deploy/peers.hpp"
 #include "deploy/rollout.hpp"
 #include "deploy/shapes.hpp"
+#include "deploy/started_since.hpp"
 #include "deploy/watch.hpp"
 #include "host/spec.hpp"
 #include "os/log.hpp"
@@ -66,6 +67,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
   std::optional<Revision> fetched;
   attempt([&] { fetched = fetch(); });
   began_without_archive_ = !trouble_.empty();
+  began_with_news_ = fetched.has_value();
   const Revision revision = fetched ? std::move(*fetched) : kept_copy(kept_->newest());
   number_ = revision.number;
   layout_ = layout_digest(revision);
@@ -615,10 +617,11 @@ void Installer::install(const Revision& revision, bool newest) {
     last_uses_[digest] = std::max(last_uses_[digest], revision.number);
   }
   std::map<std::string, Target> targets = targets_in(revision);
+  const auto stopped_by = still_stopped_by(revision, local_.revisions_folder);
   for (const auto& [name, target] : targets) {
-    const auto stopped = revision.stopped_by.find(name);
+    const auto stopped = stopped_by.find(name);
     host_->offer(plant::controller_id(name), target.loaded, newest,
-                 {revision.number, stopped != revision.stopped_by.end() ? stopped->second : 0});
+                 {revision.number, stopped != stopped_by.end() ? stopped->second : 0});
   }
   const std::scoped_lock lock(mutex_);
   earlier_targets_ = newest ? std::exchange(targets_, std::move(targets)) : std::move(targets);
@@ -664,6 +667,12 @@ std::vector<Laggard> Installer::laggards() const {
     }
   }
   return found;
+}
+
+bool Installer::has_present_rules() const {
+  const auto has_them = [](const auto& each) { return each.second.sources.dialect.is_present(); };
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(targets_, has_them) || std::ranges::any_of(earlier_targets_, has_them);
 }
 
 Signs Installer::signs() const {

@@ -92,6 +92,10 @@ class Installer {
   void note_attendance() { attended_until_ = Instant::clock::now() + kAttendance; }
   [[nodiscard]] bool attended() const { return Instant::clock::now() < attended_until_.load(); }
   [[nodiscard]] std::uint64_t number() const { return number_; }
+  /// It started with a revision that it had not had before.
+  [[nodiscard]] bool began_with_news() const { return began_with_news_; }
+  /// One of the two newest revisions has a program of its under the language's present rules.
+  [[nodiscard]] bool has_present_rules() const;
   struct Stamp {
     std::uint64_t number = 0;
     std::string user;
@@ -182,6 +186,7 @@ class Installer {
   /// No option overrides the description's data folder, as a drill's does for a while.
   bool has_described_data_;
   bool began_without_archive_ = false;
+  bool began_with_news_ = false;
   bool borrowed_ = false;
   /// Only for `find_names`.
   std::size_t next_name_ = 0;

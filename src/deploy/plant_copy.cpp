@@ -7,6 +7,7 @@
 #include "deploy/layout.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/rollout.hpp"
+#include "deploy/started_since.hpp"
 #include "st/files/folders.hpp"
 
 namespace vplc::deploy {
@@ -129,10 +130,10 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder) {
   const std::unique_ptr<Archive> archive = archive_of(local);
   const std::uint64_t newest = archive->newest();
   Revision revision;
+  const fs::path within = within_plant(local, local.revisions_folder);
+  const fs::path revisions = folder / (within.empty() ? fs::path("revisions") : within);
   if (newest > 0) {
-    const fs::path place = within_plant(local, local.revisions_folder);
-    const std::unique_ptr<Archive> copy =
-        folder_archive(folder / (place.empty() ? fs::path("revisions") : place));
+    const std::unique_ptr<Archive> copy = folder_archive(revisions);
     if (archive->oldest() < newest) archive->copy_to(*copy, newest - 1);
     revision = archive->copy_to(*copy, newest);
     // Hosts may have no compiler. An id from etcd becomes a file's name.
@@ -145,6 +146,7 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder) {
   }
   plant::Plant plant =
       newest > 0 ? plant_of(revision, local, plant::every_controller) : ask_hosts(local, revision);
+  note_started_since(plant, revision, revisions);
   const Outsiders outsiders = outsiders_of(plant);
   write_file(
       folder / local.file.filename(),

@@ -26,7 +26,7 @@ constexpr Duration kLongestRest = std::chrono::minutes(1);
 Recorder::Recorder(History& history, const deploy::Installer& installer)
     : history_(history),
       installer_(installer),
-      revision_(installer.number()),
+      revision_(installer.number() - (installer.began_with_news() ? 1 : 0)),
       writer_(deploy::repeat(kEvery, [this] { history_.tidy(); })),
       surveyor_(deploy::repeat(kEvery, [this] { look_for_losses(); })),
       copier_(keep_copying(

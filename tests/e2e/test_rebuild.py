@@ -8,9 +8,10 @@ from test_behind import AlarmCase
 
 
 class RebuildTest(AlarmCase):
-    def back_up_and_lose_everything(self):
+    def back_up_and_lose_everything(self, meanwhile=lambda: None):
         self.start_apart()
         self.wait_until_whole()
+        meanwhile()
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
         backup = self.folder / "new" / "site"
         self.run_vplc("backup", self.plant, "--all", backup)
@@ -38,6 +39,24 @@ class RebuildTest(AlarmCase):
         self.back_up_and_lose_everything()
         with mock.patch.dict(os.environ, PATH=str(self.folder / "nothing")):
             self.assert_rebuilds()
+
+    def test_only_a_controller_that_still_waited_for_its_start_begins_stopped(self):
+        self.lines["waiting"] = {"port": 2}
+        self.describe()
+        self.run_vplc("check", self.plant)
+
+        def change_periods():
+            for name, line in self.lines.items():
+                self.run_vplc("stop", self.plant, name)
+                line["period"] = "60ms"
+            self.deploy()
+            self.revive("steady")
+            self.run_vplc("resume", self.plant, "waiting")
+
+        self.back_up_and_lose_everything(change_periods)
+        self.assert_rebuilds()
+        self.assertNotIn("operator", self.status_of("steady").get("halts", []))
+        self.assertIn("operator", self.status_of("waiting")["halts"])
 
     def test_a_folder_gets_all_its_files_back_whatever_this_machine_has(self):
         source = self.folder / "source"
