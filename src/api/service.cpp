@@ -219,6 +219,14 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
     return respond(read_only_.call(std::move(call), client::kRelayTimeout, wanted));
   }
 
+  if (const deploy::Installer* const installer = backend_.installer();
+      call.verb == client::Verb::programs && request.header(client::kRulesHeader).empty() &&
+      installer != nullptr && installer->has_present_rules()) {
+    // Every deploy begins with this call.
+    return respond(client::Result::refused,
+                   "this command is of an earlier release, and would put the programs back under "
+                   "its own rules of the language. Upgrade it");
+  }
   check(call);
   client::Reply reply;
   try {

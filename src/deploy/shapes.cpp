@@ -5,6 +5,20 @@
 #include "base/parallel.hpp"
 
 namespace vplc::deploy {
+namespace {
+
+bool differ_for_scada(const plant::Plant& one, const plant::Plant& other) {
+  const auto served_by = [](const plant::Scada& scada) {
+    return std::tie(scada.modbus.port, scada.modbus.low_word_first, scada.mqtt);
+  };
+  const auto meaning = [](const plant::Exposed& tag) {
+    return std::tie(tag.name, tag.writable, tag.modbus);
+  };
+  return served_by(one.scada) != served_by(other.scada) ||
+         !std::ranges::equal(one.scada.tags, other.scada.tags, {}, meaning, meaning);
+}
+
+}  // namespace
 
 bool differ_in_shape(const plant::Plant& one, const plant::Plant& other) {
   const auto shapes_of = [](const plant::Plant& plant) {
@@ -13,7 +27,7 @@ bool differ_in_shape(const plant::Plant& one, const plant::Plant& other) {
       shapes[each.name] = shape_of(plant, each);
     return shapes;
   };
-  return shapes_of(one) != shapes_of(other);
+  return shapes_of(one) != shapes_of(other) || differ_for_scada(one, other);
 }
 
 Shapes::Shapes(const plant::Plant& plant)

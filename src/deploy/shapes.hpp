@@ -4,8 +4,8 @@
 
 namespace vplc::deploy {
 
-/// Whether hosts that were started from these two would disagree on a controller's seats, or on the
-/// build of one that is no outline.
+/// Whether hosts that were started from these two would disagree on a controller's seats, on the
+/// build of one that is no outline, or on what they serve to panels and over MQTT.
 bool differ_in_shape(const plant::Plant& one, const plant::Plant& other);
 
 /// What every host of a plant should be running.
