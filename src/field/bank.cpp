@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <random>
-#include <ranges>
 
 #include "base/bits.hpp"
 #include "os/log.hpp"
@@ -297,7 +296,8 @@ bool Bank::has(const ModbusDevice& device) const {
   };
   return std::ranges::any_of(releasing_, writes) ||
          std::ranges::any_of(services_, [&](const Service& each) {
-           return std::ranges::any_of(each.devices | std::views::values, writes);
+           return std::ranges::any_of(each.devices,
+                                      [&](const auto& one) { return writes(one.second); });
          });
 }
 
