@@ -13,6 +13,8 @@ namespace {
 
 /// Below the workers, and above the hosts' lanes.
 constexpr int kDevicePriority = 60;
+/// How long a program may seem to drive a device that another coupler still has.
+constexpr Duration kLongestHandOver = std::chrono::seconds(5);
 
 std::uint64_t fresh_seed() {
   std::random_device device;
@@ -135,18 +137,22 @@ void Bank::put_into_service(std::size_t rig, std::size_t number, const DeviceTes
 
 bool Bank::must_read_ahead(std::size_t rig, std::size_t number) const {
   const IoMap& io = io_of(rig);
-  if (!has_bit(io.in_use(), number) || !io.couplers[number].is_needed_to_start()) return false;
-  return std::ranges::any_of(services_[rig].devices, [&](const auto& other) {
-    return other.second.described.is_same_unit(*io.device_of(number));
-  });
+  return has_bit(io.in_use(), number) && io.couplers[number].is_needed_to_start() &&
+         (services_[rig].couplers & io.removed) != 0;
 }
 
 void Bank::hand_over(std::size_t rig, CouplerSet couplers, const DeviceTest& held) {
   Service& service = services_[rig];
   for (const std::size_t number : Bits(couplers & service.successors)) {
-    const Device& device = service.devices.at(number);
-    if (held(device.described)) continue;
+    Device& device = service.devices.at(number);
+    if (held(device.described)) {
+      if (!operator_draft_.standing_of(rig, number).has_followed()) continue;
+      device.due = std::min(device.due, os::now() + kLongestHandOver);
+      if (os::now() > device.due) set_switches(rig, only(number), Switch::withdraw);
+      continue;
+    }
     take_permit(rig, number);
+    if (os::now() > device.due) set_switches(rig, only(number), Switch::on);
     service.successors &= ~only(number);
     device.work->let_write();
   }

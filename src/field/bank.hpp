@@ -74,6 +74,8 @@ class Bank {
     std::unique_ptr<DeviceThread> work;
     std::jthread thread;
     ModbusDevice described;
+    /// Of a successor that takes frames: when it falls silent, unless it has its device by then.
+    Instant due = kNever;
   };
   /// What one rig has in service.
   struct Service {
@@ -98,7 +100,8 @@ class Bank {
   void note_machines(const plant::Controller& controller);
   /// Throws if it has to wait.
   void put_into_service(std::size_t rig, std::size_t number, const DeviceTest& held);
-  /// Whether the program needs its inputs before it will let go of the coupler that has its device.
+  /// Whether the program needs its inputs before it will let go of a coupler, whose device this one
+  /// or another controller's may be waiting for.
   [[nodiscard]] bool must_read_ahead(std::size_t rig, std::size_t number) const;
   /// Lets the successors among `couplers` write to their devices, unless `held` holds for them.
   void hand_over(std::size_t rig, CouplerSet couplers, const DeviceTest& held);

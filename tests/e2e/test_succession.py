@@ -2,9 +2,12 @@
 
 import contextlib
 import socket
+import types
 
 import test_field
 from test_field import LOCKING
+
+READ = 'read = [{{ table = "input_registers", first = 0, count = {} }}]\n'
 
 
 class ReadDevice(test_field.Device):
@@ -28,8 +31,7 @@ class SuccessionTest(test_field.FieldCase):
         self.lamp = self.coupler("lamp", self.one, 0)
 
     def reading(self, name, registers, keys=""):
-        read = f'read = [{{ table = "input_registers", first = 0, count = {registers} }}]\n'
-        return self.coupler(name, self.press, 2, keys) + read
+        return self.coupler(name, self.press, 2, keys) + READ.format(registers)
 
     def start_locking(self):
         self.start_all(self.lamp, self.reading("press", 1, LOCKING))
@@ -52,6 +54,35 @@ class SuccessionTest(test_field.FieldCase):
             after = self.press.values[ended:]
             self.assertEqual(after, sorted(after), "two couplers wrote to it at once")
         self.assertEqual(set(self.one.values[lit:]), {11})
+
+    def start_two(self):
+        """Returns the second controller's device, and what describes both."""
+        saw, fan = (ReadDevice(self.enterContext(socket.create_server((self.ip, port))))
+                    for port in (5023, 5024))
+
+        def parts(name, first, second):
+            return (self.lamp, self.coupler(name, first, 2), READ.format(1),
+                    self.controller("other"), self.segment(4201), self.coupler("fan", fan, 2),
+                    self.coupler(name, second, 0), READ.format(1))
+
+        self.start_all(*parts("old", self.press, saw))
+        self.wait_until_sent(saw, 11)
+        return saw, parts
+
+    def test_two_controllers_swap_such_devices(self):
+        saw, parts = self.start_two()
+        self.deploy(*parts("new", saw, self.press))
+        self.wait_until_sent(saw, 22)
+        self.wait_until_sent(self.press, 11)
+
+    def test_a_coupler_that_does_not_get_its_device_falls_silent(self):
+        saw, parts = self.start_two()
+        self.describe(*parts("new", saw, types.SimpleNamespace(port=5025)))
+        self.run_vplc("deploy", self.plant, statuses=(1,))
+        self.wait_for(lambda: self.status_of("line").get("silent_couplers") == ["new"], "silence")
+        self.assertNotIn(22, saw.values)
+        ReadDevice(self.enterContext(socket.create_server((self.ip, 5025))))
+        self.wait_until_sent(saw, 22)
 
     def test_a_running_program_does_not_restart_a_stay_safe_machine_under_a_new_coupler(self):
         self.start_locking()
