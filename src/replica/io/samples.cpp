@@ -276,7 +276,8 @@ SeatIndex Samples::best_witness(const Members& members) const {
                       for_good && witnesses_[seat].unanswered > 0,
                       for_good && witnesses_[seat].leaving, for_good && spec.seats[seat].usual,
                       seat == members[1], for_good ? 0 : ~witnesses_[seat].asked,
-                      shares_rack(seat, spec.seat) || shares_rack(seat, members[0]));
+                      shares_rack(seat, spec.seat) || shares_rack(seat, members[0]),
+                      for_good && shares_rack(seat, members[1]));
   };
   SeatIndex best = wire::kNoSeat;
   for (const SeatIndex seat : Bits(context_.all_seats())) {
