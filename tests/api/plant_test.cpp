@@ -111,9 +111,10 @@ TEST_F(RunningPlant, ResumingAFaultedControllerKeepsOnlyRetainedValues) {
   ASSERT_TRUE(becomes(client::State::faulted));
   EXPECT_THAT(seen_.fault, HasSubstr("mixer.st:17"));
   EXPECT_EQ(client_.start(kMixer, kPatient).result, client::Result::refused);
+  ASSERT_TRUE(write("Delivered", "5").done());
   EXPECT_THAT(client_.resume(kMixer, kPatient).message, HasSubstr("Restarted after the fault"));
   EXPECT_TRUE(becomes(client::State::protected_));
-  EXPECT_THAT(read({"Target", "Divisor"}), ElementsAre("99", "1"));
+  EXPECT_THAT(read({"Target", "Divisor", "Delivered"}), ElementsAre("99", "1", "5"));
 }
 
 TEST_F(RunningPlant, ALostControllerResumesWithItsConfirmedWrites) {

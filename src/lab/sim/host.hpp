@@ -52,6 +52,8 @@ class Host {
   void set_sluggishness(Duration delay) { sluggishness_ = delay; }
   /// All its work takes this many times as long.
   void set_slowdown(double factor) { slowdown_ = factor; }
+  /// Its calendar then shows so much less than the true time.
+  void set_calendar_back(Duration by) { calendar_behind_ = by; }
   void set_drift(double drift) { clock_.set_drift(around_.timeline.now(), drift); }
   /// Ends whatever makes it slow, and calls off a strike.
   void mend();
@@ -107,6 +109,7 @@ class Host {
   Duration frozen_until_{};
   Duration sluggishness_{};
   double slowdown_ = 1;
+  Duration calendar_behind_{};
   std::optional<Strike> strike_;
   std::optional<Revisions> revisions_;
   /// Made anew at each start. It hears of revisions only from the states of its own copies.

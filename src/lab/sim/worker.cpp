@@ -271,7 +271,7 @@ bool Worker::save(std::uint32_t controller, const replica::Checkpoint& checkpoin
   const Running simulator(false);
   affect([this] { host_.disk_.flush_soon(); });
   store::Slot& slot = host_.disk_.slot(controller);
-  if (!slot.save(checkpoint, state, time_)) return false;
+  if (!slot.save(checkpoint, state, calendar())) return false;
   host_.standing_->hear_of(slot.stored_revision());
   return true;
 }
@@ -284,7 +284,7 @@ void Worker::save_start(std::uint32_t controller, const replica::StartRecord& re
 
 std::optional<replica::Restored> Worker::restore(std::uint32_t controller) {
   const Running simulator(false);
-  return host_.disk_.slot(controller).restore(time_);
+  return host_.disk_.slot(controller).restore(calendar());
 }
 
 void Worker::take_confirmations() {

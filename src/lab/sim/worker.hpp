@@ -58,7 +58,7 @@ class Worker final : Socket, replica::Platform, replica::Observer {
   void deliver(const Packet& packet) override;
 
   Instant now() override;
-  Duration calendar() override { return time_; }
+  Duration calendar() override { return time_ - host_.calendar_behind_; }
   void program_begins(replica::Overrun& overrun) override;
   void program_ended() override;
   void send(std::span<const wire::Datagram> datagrams) override;
