@@ -10,3 +10,9 @@
   That is so with `lead = 0` near the end of a scan that fills its period, or if the heir's scan is as long. `KnownBugOverrun.ADeathAtTheEndOfAScanThatFillsItsPeriodKeepsTheBound`.
 - **No fix.** With `lead = 0` the outputs may be one period late. In one history the owner dies a moment before that period ends, and in the other its scan ends then. The standby hears the same until that moment, when no time is left for votes and a scan.
   To be in time for the first it must claim earlier in both, and a scan of that length would never land. A shorter wait only narrows the case, and lets shorter stalls throw the scan away.
+
+## Checked by a second model
+
+**It holds** for the end of the window: a takeover needs two rounds of votes and a scan more than a record does, so some scans can land in time after the last moment at which a claim could.
+It needs only that such a scan may land. Release 0.4.0 kept this deadline by throwing the scan away, and then never got past one that is long on every host, which was worse.
+The rest of the window, up to a `suspicion`, is a trade against short stalls, as the last sentence says. The same argument covers the [scan that is announced as long](n86-long-scan-never-lands.md).

@@ -14,6 +14,11 @@
 
 A controller that is `lost` starts when a host comes back that had stopped it cleanly. `KnownBugStatus.ALostControllerIsNotStartedByAHostThatWasDown` shows it, and `vplc status` names such hosts.
 
-**No fix** by what the other hosts know. Hosts b and c die, and a runs on alone. In one history a then stops cleanly, and in the other it loses power. Then b and c boot.
+**The other hosts cannot know.** Hosts b and c die, and a runs on alone. In one history a then stops cleanly, and in the other it loses power. Then b and c boot.
 Their disks and the couplers can be the same in both, since the last frame may be lost and couplers reboot. When a boots, the first must start, as a clean stop needs no operator, and the second must not.
 To call both `unknown` would leave `lost` only for a controller all of whose hosts are up, and hide the usual case, in which one has died.
+
+## Checked by a second model
+
+**It does not show that no fix is possible.** The two histories do look alike to b and c, but they need no different answers from them: `unknown` is true in both, and only a must act differently, which it can.
+To say `lost` is a choice, for the reason given above, and the bug stays open. The manual and the status say that such a controller may start. To try next: `unknown` while a host that is down may hold a clean end, with `resume --lost` still naming it.

@@ -22,3 +22,8 @@
 - **No fix** if they have more than half of the couplers. In one history two segments of three go off and the owner dies. In the other a cut leaves those two with the owner, which wins them and releases a scan alone.
   The standby hears the same one coupler in both. `no-member-majority` in `spec/` lets it win with that one, and a scan is lost. A second model has checked this argument.
 - **Tried** for exactly half: the last two rules above. The safe one mends one case in two, and hosts that differ on it during an upgrade would need a model of their own. [ownership.md](../ownership.md) rejects it for that small gain.
+
+## Checked by a second model
+
+**It holds** for more than half, also with two standbys, since both hear the same. It holds too for couplers that reboot: the owner won them and released a scan before that. To forbid the owner that win would stop it whenever the standbys
+and a minority of the couplers fail, and a controller with no standby must run. For exactly half it claims nothing, and a partial fix is known.

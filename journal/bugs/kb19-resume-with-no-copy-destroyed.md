@@ -18,3 +18,10 @@ Having the starter store its start before it asks the others would only move the
 Sealing at once would close the second, but then no stalled standby could rescue a controller, which is far commoner.
 
 A starter that dies between its requests to two seats leaves one of them with no record. Whole memories could show that such a start had no majority. That rule was not built, for a window of microseconds.
+
+## Checked by a second model
+
+- **The second row holds.** No voter and no copy is left that could know of the heir's scan.
+- **The first holds only if the couplers have rebooted, or are silent.** Its second history needs that reboot, and a seat that stays up could see it: it asks the couplers before a start, and their answers carry their lives.
+  If every coupler still has that life and has applied nothing, no output was released. Seats do not keep those lives now. `KnownBugTakeover.ANewControllerOutlivesItsFirstHost` reboots no coupler, so **its case is not shown to be beyond a fix**.
+  To try next: keep them, fence the couplers, and begin again. The model must say whether a witness on the starter's own host spoils that.

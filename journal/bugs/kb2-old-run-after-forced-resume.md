@@ -22,3 +22,8 @@ A lease would settle the first, by stopping the line whenever two hosts of three
 
 In the third, b cannot tell, so it ends the old run, which is what the operator asked for. The outputs go safe, and a repeated resume brings them back.
 Only if c lives on could it say that its resume never ran. That was not built: b has by then forgotten the start below, and has turned the old owner away if it asked in between.
+
+## Checked by a second model
+
+**All three hold.** In the first, a controller with no standby must run, which rules out the lease. In the second, b's disk and the couplers are the only witnesses that a can reach, and both have forgotten.
+In the third, b must end the old run in the second history, and hears nothing more from c in either. That one is shown only for a resumer that dies or stays cut off: where it lives on, a fix is possible and not built.

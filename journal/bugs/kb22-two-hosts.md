@@ -21,3 +21,9 @@ A witness in the field would be a third party. That is a new kind of voter in ev
 
 **No fix** that keeps confirmed writes. In one history the other host is gone for good. In the other it is cut off, runs alone, and confirms writes on its own disk, as the survivor of two must.
 The host that is asked to resume hears the same in both, and in the second would start a second run that neither can learn of. Start a host under the missing one's name, with an empty data folder if need be, and resume then.
+
+## Checked by a second model
+
+- **No couplers: it holds,** for as long as only the two hosts vote. The primary may not stop when it is alone, since a controller with no standby must run.
+- **The resume: it holds** for a resume that is sure to keep confirmed writes. It does not rule out one on the operator's word, as `--force` is on three hosts. An empty host under the missing name is just that, with the same risk, so the missing machine must be off.
+- For a cut that begins in one direction there is no such argument, only an attempt that failed.

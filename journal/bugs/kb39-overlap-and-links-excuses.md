@@ -8,3 +8,9 @@
 - **Test.** The suite `KnownBugTwoFaults` has each case. Two parted hosts, which `links` leaves out, are in [KB22](kb22-two-hosts.md).
 - **Cost.** None.
 - **What failed.** The excuse for a third copy that lacks a scan was needed by none of 60,000 seeds, and was taken out. Two of the next 40,000 needed it.
+
+## Checked by a second model
+
+**It holds for the state that it names,** and for three faults. A third copy that lacks a released scan cannot go on. And a scan must at some point leave without it, or its own stall would cost the deadline.
+**It does not show that two faults must lead there.** Until the outputs are nearly late they could wait for both standbys, which is what is listed to try next. The test's primary is already late, which leaves less time for that wait, but not always none.
+So this case is open like the others.

@@ -13,3 +13,9 @@ Fixed, apart from a plant that is cut off from etcd too, which is **Open**.
 - **No fix** for the rest. In one history all machines of the plant are switched off, or do not exist yet, and `--stopped` must work. In the other they run on a network that has been cut from
   the command and from etcd. The command gets no packet from the plant in either, and etcd holds the same, since a loss of power leaves no farewell. With a firewall that answers for every host with a reset, the
   first history is a plant whose processes were killed. `test_hosts_that_are_cut_off_are_noticed_by_their_field_alone` ends with that, as an expected failure.
+
+## Checked by a second model
+
+**It holds for `--stopped`.** No packet and no record differs, and a plant that is switched off must take a deploy. The command then goes by the operator's word, and names the hosts that it could not reach.
+**For the firewall it shows less.** The histories look alike, but both could be refused until `--stopped` is given. Release 0.4.0 deploys to a stopped plant with no option, and that was kept, so this half is a choice.
+It needs a firewall that rejects, and hosts and fields that are all cut off from etcd as well.

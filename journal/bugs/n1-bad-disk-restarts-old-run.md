@@ -26,3 +26,8 @@ A snapshot of a volume or a virtual machine brings `ctime` back too. Hosts a and
 
 A longer wait only moves the moment at which c is too late. Host c's state is not overwritten: it stays in its log or is set aside.
 Open, as `KnownBugDiskPutBack.ItVouchesForAnOldRunWhileAHostIsLate`. A log of release 0.4.0 has no time in it, and is taken for whole as well.
+
+## Checked by a second model
+
+**It holds,** as a conflict of two promises. Hosts a and b have the same bytes and hear the same in both histories, and couplers that lost power know nothing.
+The only rule that is safe in the second is to wait for every host at each start from disk. Then a plant that was stopped cleanly would need `vplc resume --force` whenever one host does not boot, which gives up the same write on a person's word.
