@@ -35,6 +35,11 @@ void add_program_alarms(const deploy::Installer& installer, client::HostReport& 
     report.alarms.push_back(fmt::format(
         "it lacks revision {}, which the plant runs, so it starts and changes no program", missed));
   }
+  if (installer.has_odd_map()) {
+    report.alarms.emplace_back(
+        "its description exposes other tags than that of other hosts, so it serves no panel and no "
+        "MQTT. Restart it, or deploy");
+  }
   if (installer.ignores_its_file()) {
     report.alarms.emplace_back(
         "its description differs from that of the running hosts, so it goes by theirs. Deploy the "

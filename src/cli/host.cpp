@@ -176,9 +176,10 @@ int run() {
       deploy::show_signs(plant, deploy::sign_of_host(host_name), [&] { return installer.signs(); });
   const auto description = [&] {
     // In this order, the plant is no older than the number.
-    return stream::Description{.outdated = installer.missed_revision() != 0,
-                               .revision = installer.number(),
-                               .plant = installer.plant()};
+    return stream::Description{
+        .outdated = installer.missed_revision() != 0 || installer.has_odd_map(),
+        .revision = installer.number(),
+        .plant = installer.plant()};
   };
   const stream::ModbusServer modbus(description, host_name);
   const mqtt::Publisher publisher(description, host_name,

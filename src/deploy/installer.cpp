@@ -266,6 +266,7 @@ std::jthread Installer::follow(host::Host& host) {
   const auto finder = std::make_shared<std::jthread>(repeat(kLookEvery, [this] {
     find_names();
     return_to_seats();
+    if (const auto own = own_description()) map_poll_.ask(*plant(), *own, host_name_);
   }));
   return repeat(kLookEvery, [this, finder] {
     look();

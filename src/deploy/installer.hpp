@@ -8,6 +8,7 @@
 
 #include "deploy/archive.hpp"
 #include "deploy/former_hosts.hpp"
+#include "deploy/map_poll.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/shipping.hpp"
 #include "deploy/signs.hpp"
@@ -79,6 +80,8 @@ class Installer {
   [[nodiscard]] std::uint64_t missed_revision() const { return host_->standing().missed(); }
   /// It goes by the description of the running hosts, since this machine's differs from that.
   [[nodiscard]] bool ignores_its_file() const { return borrowed_ && own_description(); }
+  /// It runs from a file that exposes other tags than those of other hosts, so it must serve none.
+  [[nodiscard]] bool has_odd_map() const { return map_poll_.is_outvoted() && own_description(); }
   /// The controllers whose seats it has left, since it lacks their programs.
   [[nodiscard]] std::vector<std::string> left_seats() const;
   /// By name, the controllers that do not start here, since they may run on such a host.
@@ -188,6 +191,7 @@ class Installer {
   bool began_without_archive_ = false;
   bool began_with_news_ = false;
   bool borrowed_ = false;
+  MapPoll map_poll_;
   /// Only for `find_names`.
   std::size_t next_name_ = 0;
   std::atomic<Instant> attended_until_ = Instant::min();

@@ -12,7 +12,8 @@ namespace {
 /// Every host may ask at once, so the cost must not grow with the plant.
 constexpr std::size_t kMostPeers = 8;
 
-/// A plant of those hosts alone.
+}  // namespace
+
 plant::Plant peers_of(const plant::Plant& plant, const std::string& host_name) {
   const std::uint32_t self = plant.host_index(host_name);
   std::vector<std::size_t> shared(plant.hosts.size());
@@ -33,8 +34,6 @@ plant::Plant peers_of(const plant::Plant& plant, const std::string& host_name) {
   if (uses_tls(peers) != uses_tls(plant)) peers.hosts.push_back(plant.hosts[self]);
   return peers;
 }
-
-}  // namespace
 
 std::uint64_t revision_of_peers(const plant::Plant& plant, const std::string& host_name) {
   const plant::Plant peers = peers_of(plant, host_name);

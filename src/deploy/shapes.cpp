@@ -5,7 +5,6 @@
 #include "base/parallel.hpp"
 
 namespace vplc::deploy {
-namespace {
 
 bool differ_for_scada(const plant::Plant& one, const plant::Plant& other) {
   const auto served_by = [](const plant::Scada& scada) {
@@ -17,8 +16,6 @@ bool differ_for_scada(const plant::Plant& one, const plant::Plant& other) {
   return served_by(one.scada) != served_by(other.scada) ||
          !std::ranges::equal(one.scada.tags, other.scada.tags, {}, meaning, meaning);
 }
-
-}  // namespace
 
 bool differ_in_shape(const plant::Plant& one, const plant::Plant& other) {
   const auto shapes_of = [](const plant::Plant& plant) {

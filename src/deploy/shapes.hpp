@@ -4,6 +4,9 @@
 
 namespace vplc::deploy {
 
+/// Whether they serve other things to panels, or over MQTT.
+bool differ_for_scada(const plant::Plant& one, const plant::Plant& other);
+
 /// Whether hosts that were started from these two would disagree on a controller's seats, on the
 /// build of one that is no outline, or on what they serve to panels and over MQTT.
 bool differ_in_shape(const plant::Plant& one, const plant::Plant& other);

@@ -9,7 +9,7 @@
 namespace vplc::stream {
 
 struct Description {
-  /// The plant runs a later revision, which may expose other tags.
+  /// The plant runs a later revision or another description, which may expose other tags.
   bool outdated = false;
   std::uint64_t revision = 0;
   std::shared_ptr<const plant::Plant> plant;

@@ -1,6 +1,7 @@
 """Hosts and commands that have another description, or other rules, than the plant runs."""
 
 import json
+import signal
 import urllib.error
 import urllib.request
 
@@ -30,14 +31,34 @@ class UndeployedDifferencesTest(AlarmCase):
         self.kill("c")
         self.start("host", self.plant, "c")
         self.wait_until_whole()
-
-        def is_written() -> bool:
-            with panel_at(own_network(self.folder) + "3", 5020) as panel:
-                return panel.connect() and not panel.write_register(0, 77).isError()
-
-        self.wait_for(is_written, "the write")
+        self.wait_for(lambda: self.writes_register("3"), "the write")
         self.assertEqual(self.read("steady", "Setpoint"), 77)
         self.assertIn("its description differs", self.alarms("c"))
+
+    def test_a_host_that_started_alone_on_another_map_serves_no_panel(self) -> None:
+        self.heading = EXPOSED.format("Run")
+        self.describe()
+        self.start("field", self.plant, "field")
+        odd = self.start("host", self.plant, "c")
+        self.wait_for(lambda: self.status()["hosts"]["c"]["up"], "its start")
+        odd.send_signal(signal.SIGSTOP)
+        self.heading = EXPOSED.format("Setpoint")
+        self.describe()
+        for name in "ab":
+            self.start("host", self.plant, name)
+        self.wait_for(lambda: all(self.status()["hosts"][name]["up"] for name in "ab"), "a and b")
+        odd.send_signal(signal.SIGCONT)
+        self.wait_until_whole()
+        self.wait_for_alarm("c", "exposes other tags")
+        self.assertFalse(self.writes_register("3"))
+        self.wait_for(lambda: self.writes_register("1"), "a write at another host")
+        self.assertEqual(self.read("steady", "Setpoint"), 77)
+        self.deploy()
+        self.wait_for(lambda: self.writes_register("3"), "a write after the deploy")
+
+    def writes_register(self, host_number: str) -> bool:
+        with panel_at(own_network(self.folder) + host_number, 5020) as panel:
+            return panel.connect() and not panel.write_register(0, 77).isError()
 
     def ask_as_the_earlier_command(self) -> str:
         """Its deploy begins with this request, and ends if that is refused."""
