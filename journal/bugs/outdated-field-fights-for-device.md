@@ -12,3 +12,4 @@
 - **Notes:** A check in the deploy cannot do this. A field that is cut off looks like a dead one, and a dead field is the best reason to move a controller.
 - **No fix:** The old field still writes `safe` during its wait, and once after a restart or a failed request. A field that restarts with no etcd and hears no host cannot tell a device
   that has moved from one that its own crash left on, and the second needs that write. The reads of a removed coupler feed a watchdog that any request feeds.
+  The end of `test_it_leaves_a_device_that_has_moved_to_another_field` shows that write, as an expected failure.

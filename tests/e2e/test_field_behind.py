@@ -4,6 +4,7 @@ import socket
 import time
 
 import test_deploy
+from known_bug import known_bug
 from plant_case import PlantCase, own_network
 from test_safe_outputs import CONTROLLER, OFF, ON, PROGRAM, Device
 
@@ -81,6 +82,11 @@ class FieldBehindTest(PlantCase):
         self.device.blocks = list(ON)
         self.assertEqual(self.interrupt(self.field), 0)
         self.assertEqual(self.device.outputs(), ON)
+
+        self.start("field", self.folder / "cut-off.toml", "field", log_name="again.log")
+        self.wait_for(lambda: "left alone" in (self.folder / "again.log").read_text(), "its word")
+        with known_bug("outdated-field-fights-for-device", "Lists differ"):
+            self.assertEqual(self.device.outputs(), ON)
 
     def test_it_leaves_a_device_that_a_running_controller_has_given_up(self) -> None:
         block = '{ table = "coils", first = 0, count = 8 }'
