@@ -17,7 +17,7 @@ Three open bugs have no test of their own, since none is known that fails reliab
 
 | | In 0.4.0 | Now |
 |---|---|---|
-| X1 | A write on one disk is lost with it, and nobody is told | **Fixed** for three hosts or more: `TwoDisks.*`. **Limit** on two: it takes a host and the other's disk, and the answer and the resume both say so |
+| X1 | A write on one disk is lost with it, and nobody is told | **Fixed** for three hosts or more: `TwoDisks.*`. **Limit** on two: it takes a host and the other's disk, and the answer and the resume both say so. **Open** while [one of two is being replaced](bugs/removed-host-leaves-one-disk.md) |
 | X2 | Degraded scans die with their host | **Limit:** the brief asks for them, flagged, and `on_standby_loss = "stop"` forbids them. **Open** where one fault degrades a controller with two standbys: [large records](bugs/kb29-large-records.md) |
 | X3 | The loss of all copies loses the scans since the last save | **Limit:** beyond one failure. Outputs go safe, and the resume names the loss. A sync does not fit in every scan |
 | X4 | `--force` gives up what silent hosts have | **Limit:** that is its purpose, and a plain resume refuses. A host that returns [sets its state aside](../docs/storage.md#states-that-are-set-aside) |

@@ -18,3 +18,8 @@ In 85000629 that disk was damaged instead, and the resume lost a write.
 The hosts then have two empty disks, couplers that know nothing, and a revision. So have those of a plant that is rebuilt from a backup, which must start by itself.
 With two seats the new host can get no copy before the old one has left, so a refusal would be for good. The removed host's `retained.log` still has the state.
 Open, as `KnownBugLastDisk`.
+
+## Checked by a second model
+
+**It does not show that no fix is possible.** The two plants look alike only by what is recorded now. The revision that replaces a host could say that the controller has run, and a backup could leave that out, or a rebuilt plant could need one resume.
+That would end the unasked start. The lost write needs the old disk's state to reach the new host first, as by a third seat for the length of the change. Neither was tried.
