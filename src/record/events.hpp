@@ -35,6 +35,8 @@ struct Started {
   ByteView image;
   /// 0 in older recordings, whose event ends after the image.
   wire::Digest edition;
+  /// For each coupler, its Region of %Q, as that lies in memory. The event may end before it.
+  ByteView outputs;
 
   static void fields(auto& m, auto& io) {
     io(m.from, m.image);
@@ -42,6 +44,10 @@ struct Started {
       if (!io.more()) return;
     }
     io(m.edition);
+    if constexpr (requires { io.more(); }) {
+      if (!io.more()) return;
+    }
+    io(m.outputs);
   }
 };
 

@@ -16,9 +16,13 @@ ByteView patch_of(const st::Calendar& calendar, ByteSpan room) {
 }  // namespace
 
 void LaneRecorder::started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,
-                           ByteView image) {
-  write_batch(sink_, controller, image.size(), [&](wire::Writer& writer) {
-    writer(Started::kKind, Started{from, image, {edition}});
+                           ByteView image, const IoMap& io) {
+  std::array<Region, kMaxCouplersPerController> places{};
+  std::ranges::transform(io.couplers, places.begin(), &CouplerMap::outputs);
+  const ByteView outputs(reinterpret_cast<const std::uint8_t*>(places.data()),
+                         io.couplers.size() * sizeof(Region));
+  write_batch(sink_, controller, image.size() + outputs.size(), [&](wire::Writer& writer) {
+    writer(Started::kKind, Started{from, image, {edition}, outputs});
   });
 }
 

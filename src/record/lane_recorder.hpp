@@ -10,8 +10,8 @@ class LaneRecorder final : public replica::Observer {
  public:
   explicit LaneRecorder(Sink& sink) : sink_(sink) {}
 
-  void started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,
-               ByteView image) override;
+  void started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition, ByteView image,
+               const IoMap& io) override;
   void scanned(const replica::ScanInput& input) override;
   void reached(std::uint32_t controller, replica::Milestone milestone, wire::Epoch epoch,
                wire::Cycle cycle, Instant time) override;

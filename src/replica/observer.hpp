@@ -75,8 +75,8 @@ class Observer {
  public:
   virtual ~Observer() = default;
   /// A run starts from this image of that Edition. Its first scan has `from` as `previous`.
-  virtual void started(std::uint32_t controller, ScanId from, std::uint64_t edition,
-                       ByteView image) = 0;
+  virtual void started(std::uint32_t controller, ScanId from, std::uint64_t edition, ByteView image,
+                       const IoMap& io) = 0;
   virtual void scanned(const ScanInput& input) = 0;
   virtual void reached(std::uint32_t controller, Milestone milestone, Epoch epoch, Cycle cycle,
                        Instant time) = 0;

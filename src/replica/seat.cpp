@@ -364,7 +364,8 @@ void Seat::launch(const Launch& launch) {
   const Instant now = context_.now();
   copy_->due = now - (now.time_since_epoch() - spec.phase) % spec.period + spec.period;
   if (Observer* observer = context_.services.observer) {
-    observer->started(spec.id, launch.from, copy_->ledger().edition, copy_->image.program());
+    observer->started(spec.id, launch.from, copy_->ledger().edition, copy_->image.program(),
+                      spec.io);
   }
   role_.emplace<Owner>(*copy_, Turn::stay);
 }

@@ -8,6 +8,7 @@
 #include "base/random.hpp"
 #include "lab/verify/collector.hpp"
 #include "lab/verify/offline.hpp"
+#include "lab/verify/replay.hpp"
 #include "lab/verify/sharing.hpp"
 #include "os/clock.hpp"
 #include "record/append.hpp"
@@ -311,6 +312,20 @@ TEST_F(Recorded, AHoleInAnotherControllersRecordExcusesNoEarlyRelease) {
   const Report report = check_recording(both, record::Recording({&folder, 1}));
   EXPECT_GT(report.counts.events_lost, 0);
   EXPECT_EQ(report.verdict(), Verdict::broken) << to_text(report);
+}
+
+TEST_F(Recorded, AReplayHoldsARunToTheWiringThatItBeganWith) {
+  const IoMap applied = plant_.controllers[0].io;
+  // The script's couplers get their outputs in order, whatever the hosts say.
+  std::vector<CouplerMap>& couplers = plant_.controllers[0].io.couplers;
+  std::swap(couplers[0].outputs, couplers[1].outputs);
+  record_run();
+  const record::Recording recording(std::vector{folder_ / "hosts", folder_ / "field"});
+  EXPECT_THAT(
+      [&] {
+        replay(recording, subjects_[0], std::nullopt, {&applied, 1});
+      },
+      testing::ThrowsMessage<InputError>(HasSubstr("does not give the recorded outputs")));
 }
 
 TEST_F(Recorded, AFieldThatRestartsWithItsCalendarSetBackIsFollowed) {

@@ -91,7 +91,7 @@ void Script::check_with(const CheckOptions& options) {
 void Script::start(wire::Cycle after) {
   scan_ = {epoch_, after};
   record::LaneRecorder(*hosts_[owner_])
-      .started(plant_.controllers[0].id, scan_, edition_->id, image_);
+      .started(plant_.controllers[0].id, scan_, edition_->id, image_, plant_.controllers[0].io);
   for (const std::size_t segment : {0, 1}) sample(segment, now_ + 2ms);
 }
 

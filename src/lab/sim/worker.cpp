@@ -303,9 +303,9 @@ Instant Worker::true_time(Instant reading) const {
 }
 
 void Worker::started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,
-                     ByteView image) {
+                     ByteView image, const IoMap& io) {
   const Running simulator(false);
-  record::LaneRecorder(*sink_).started(controller, from, edition, image);
+  record::LaneRecorder(*sink_).started(controller, from, edition, image, io);
 }
 
 void Worker::scanned(const replica::ScanInput& input) {

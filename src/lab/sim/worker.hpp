@@ -68,8 +68,8 @@ class Worker final : Socket, replica::Platform, replica::Observer {
   std::optional<replica::Restored> restore(std::uint32_t controller) override;
   bool is_behind(std::uint32_t /*controller*/) override { return host_.standing_->missed() != 0; }
 
-  void started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition,
-               ByteView image) override;
+  void started(std::uint32_t controller, wire::ScanId from, std::uint64_t edition, ByteView image,
+               const IoMap& io) override;
   void scanned(const replica::ScanInput& input) override;
   void reached(std::uint32_t controller, replica::Milestone milestone, wire::Epoch epoch,
                wire::Cycle cycle, Instant time) override;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 #include <utility>
 
@@ -130,9 +131,35 @@ bool has_outputs_of(const record::Applied& frame, const IoMap& io, ByteView area
   return true;
 }
 
+/// Couplers may have been added since. A start of release 0.4.0 does not say, so any wiring fits.
+bool fits(const IoMap& io, const record::Started& start) {
+  const std::size_t count = start.outputs.size() / sizeof(Region);
+  for (std::size_t index = 0; index < std::min(count, io.couplers.size()); ++index) {
+    const Region& place = io.couplers[index].outputs;
+    if (std::memcmp(&start.outputs[index * sizeof place], &place, sizeof place) != 0) return false;
+  }
+  return true;
+}
+
+/// Those that the run can have had. One that lacks some of its couplers would check less.
+std::vector<IoMap> wirings_of(const record::Started& start, std::vector<IoMap> wirings) {
+  std::erase_if(wirings, [&](const IoMap& io) { return !fits(io, start); });
+  if (wirings.empty()) {
+    throw InputError(
+        "the run began with a wiring that neither the description nor a revision has. Use the one "
+        "that was running");
+  }
+  const auto is_short = [&](const IoMap& io) {
+    return io.couplers.size() < start.outputs.size() / sizeof(Region);
+  };
+  if (!std::ranges::all_of(wirings, is_short)) std::erase_if(wirings, is_short);
+  return wirings;
+}
+
 Replayed run_chain(const History& history, const Subject& subject,
                    std::span<const record::Scanned* const> chain, std::vector<IoMap> wirings) {
   const record::Started& start = history.starts.at(chain.front()->previous);
+  wirings = wirings_of(start, std::move(wirings));
   wire::Digest running = start.edition.value != 0 ? start.edition : chain.front()->edition;
   const Edition* edition = subject.find_edition(running.value);
   if (edition == nullptr) {

@@ -21,7 +21,7 @@ struct Replayed {
 /// Goes up to `cycle` in the history that the couplers applied, or with none that became secure, or
 /// else to its end. Throws InputError if the recording does not lead there, if it changes to a
 /// program that the subject does not know, or if a program gives other outputs on the way than the
-/// couplers got. A run may have had any of the `later_wirings` in place of the subject's.
+/// couplers got. A run has the subject's wiring or one of the `later_wirings`, as its start says.
 Replayed replay(const record::Recording& recording, const Subject& subject,
                 std::optional<wire::Cycle> cycle, std::span<const IoMap> later_wirings = {});
 
