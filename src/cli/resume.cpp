@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/parallel.hpp"
-#include "cli/session.hpp"
+#include "cli/survey.hpp"
 
 namespace vplc::cli {
 namespace {
@@ -74,7 +74,8 @@ client::PlantStatus survey(const Session& session) {
 
 /// One that is refused holds up no other.
 int resume_lost(Action action) {
-  const Session session(plant_file, plant::Access::operate);
+  const Survey whole = survey_plant(plant_file, plant::Access::operate);
+  const Session& session = *whole.session;
   std::atomic<std::size_t> resumed = 0;
   std::atomic<std::size_t> failed = 0;
   const auto resume_one = [&](std::uint32_t controller) {
@@ -107,6 +108,7 @@ int resume_lost(Action action) {
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
   fmt::print("Lost controllers resumed: {} of {}\n", resumed.load(), resumed + failed);
+  whole.require_no_doubt();
   if (!undecided.empty()) {
     throw std::runtime_error(fmt::format(
         "controllers that are still starting, and may turn out lost: {}. Run this again",

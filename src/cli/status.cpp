@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/session.hpp"
+#include "cli/survey.hpp"
 #include "cli/table.hpp"
 
 namespace vplc::cli {
@@ -126,7 +126,9 @@ void print_summary(const client::PlantStatus& status) {
   }
 }
 
-int show(const Session& session, client::PlantStatus status) {
+int show(Survey survey) {
+  const Session& session = *survey.session;
+  client::PlantStatus& status = survey.status;
   client::mark_unknown(session.plant, status);
   client::mark_undeployed(session.plant, status);
   if (as_json) {
@@ -139,27 +141,25 @@ int show(const Session& session, client::PlantStatus status) {
     print_summary(status);
   }
   for (const std::string& refusal : status.refusals) fmt::print(stderr, "vplc: {}\n", refusal);
+  survey.require_no_doubt();
   return status.refusals.size() <= status.busy.size() ? kDone : kFailed;
 }
 
 int run() {
   const Instant deadline = Instant::clock::now() + kLongestWait;
-  const plant::Wanted wanted = plant::seated_on({});
-  const plant::Plant local = deploy::read_own(plant_file, wanted).plant;
-  const auto survey = [&](const Session& session) {
-    return session.client.status(
-        std::clamp(deadline - Instant::clock::now(), kShortestTimeout, client::kStatusTimeout));
+  const plant::Plant local = deploy::read_own(plant_file, plant::seated_on({})).plant;
+  const auto survey_by = [&](const deploy::Revision& revision) {
+    return survey_plant(local, revision, plant::Access::read_only, [&] {
+      return std::clamp(deadline - Instant::clock::now(), kShortestTimeout, client::kStatusTimeout);
+    });
   };
   // An etcd that is frozen or cut off takes seconds to give up on. The hosts can tell sooner
   // whether this machine's copy will do.
   if (const auto copy = deploy::kept_if_silent(local, kPatienceWithEtcd)) {
-    const Session session(deploy::plant_of(*copy, local, wanted), plant::Access::read_only);
-    client::PlantStatus status = survey(session);
-    const auto agrees = [&](const auto& host) { return !host || host->revision <= copy->number; };
-    if (std::ranges::all_of(status.hosts, agrees)) return show(session, std::move(status));
+    Survey survey = survey_by(*copy);
+    if (!survey.outdated || !survey.doubt.empty()) return show(std::move(survey));
   }
-  const Session session(deploy::in_effect(local, wanted), plant::Access::read_only);
-  return show(session, survey(session));
+  return show(survey_by(deploy::newest_known(local)));
 }
 
 const Registration kStatus({

@@ -6,7 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/utc.hpp"
-#include "cli/session.hpp"
+#include "cli/survey.hpp"
 #include "cli/table.hpp"
 #include "client/credentials.hpp"
 #include "client/limits.hpp"
@@ -206,7 +206,6 @@ void revoke(const plant::Plant& plant) {
         "so there may be another. Repeat this when more are back: {}",
         holder, hosts.failures()));
   }
-  fmt::print("No host takes the token of {} any more\n", holder);
 }
 
 void list(const plant::Plant& plant) {
@@ -246,7 +245,20 @@ int run() {
   if (action != "issue" && (operates || deploys || !writes.empty() || !file.empty())) {
     throw InputError("the options are for issue. To change a token, revoke it and issue another");
   }
-  actions.at(action)(Session(plant_file, plant::Access::operate).plant);
+  Survey survey = survey_plant(plant_file, plant::Access::operate);
+  const plant::Plant& plant = survey.session->plant;
+  if (survey.outdated && survey.doubt.empty() &&
+      client::Registrars(plant).hosts.size() < plant.hosts.size()) {
+    survey.doubt =
+        "the hosts run a revision that this machine has not read, whose racks may give other "
+        "registrars. Repeat this once it can get that revision";
+  }
+  // Most of the registrars that are known here need not be most of the plant's. A revocation is
+  // worth telling them all the same.
+  if (action == "issue" || action == "trust") survey.require_no_doubt();
+  actions.at(action)(plant);
+  survey.require_no_doubt();
+  if (action == "revoke") fmt::print("No host takes the token of {} any more\n", holder);
   return kDone;
 }
 

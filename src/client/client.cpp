@@ -111,12 +111,12 @@ Reply Client::force_restart(std::uint32_t controller, Duration timeout) const {
   return caller_->call(std::move(call), timeout);
 }
 
-Reply Client::programs(std::uint32_t host) const {
-  return caller_->call({.verb = Verb::programs, .subject = host}, kCallTimeout);
+Reply Client::programs(std::uint32_t host, Duration timeout) const {
+  return caller_->call({.verb = Verb::programs, .subject = host}, timeout);
 }
 
-Reply Client::description(std::uint32_t host) const {
-  return caller_->call({.verb = Verb::description, .subject = host}, kCallTimeout);
+Reply Client::description(std::uint32_t host, Duration timeout) const {
+  return caller_->call({.verb = Verb::description, .subject = host}, timeout);
 }
 
 Reply Client::prepare(std::uint32_t host, std::uint64_t revision, Duration timeout) const {

@@ -66,10 +66,10 @@ class Client {
   /// A call on a host fails as `settled` if that host is gone or silent, and not merely slow.
   ///
   /// The one value of these two is a deploy::Holdings. `prepare` has the host compile a revision.
-  [[nodiscard]] Reply programs(std::uint32_t host) const;
+  [[nodiscard]] Reply programs(std::uint32_t host, Duration timeout = kCallTimeout) const;
   [[nodiscard]] Reply prepare(std::uint32_t host, std::uint64_t revision, Duration timeout) const;
   /// The text that the host was started from. Empty if it goes by that of a revision.
-  [[nodiscard]] Reply description(std::uint32_t host) const;
+  [[nodiscard]] Reply description(std::uint32_t host, Duration timeout = kCallTimeout) const;
   /// Changes a running controller to its program in the newest revision, which must be this one.
   [[nodiscard]] Reply deploy(std::uint32_t controller, std::uint64_t revision) const;
 

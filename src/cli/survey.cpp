@@ -1,0 +1,126 @@
+#include "cli/survey.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace vplc::cli {
+namespace {
+
+using Timeout = std::function<Duration()>;
+
+constexpr int kMostTries = 3;
+
+Survey look(plant::Plant plant, plant::Access access, const Timeout& timeout) {
+  Survey survey{.session = std::make_unique<Session>(std::move(plant), access)};
+  survey.status = survey.session->client.status(timeout());
+  return survey;
+}
+
+/// The one value of the first answer to `call`, from a few of the hosts that run that revision.
+std::optional<std::string> ask_any(const client::PlantStatus& status, std::uint64_t revision,
+                                   const std::function<client::Reply(std::uint32_t)>& call) {
+  int tries = 0;
+  for (std::uint32_t host = 0; host < status.hosts.size() && tries < kMostTries; ++host) {
+    if (!status.hosts[host] || status.hosts[host]->revision != revision) continue;
+    ++tries;
+    if (const client::Reply reply = call(host); reply.done()) return reply.values.at(0);
+  }
+  return std::nullopt;
+}
+
+std::set<std::string> names_of(const auto& things) {
+  std::set<std::string> names;
+  for (const auto& each : things) names.insert(each.name);
+  return names;
+}
+
+bool has_all_of(const plant::Plant& plant, const plant::Plant& other) {
+  return std::ranges::includes(names_of(plant.hosts), names_of(other.hosts)) &&
+         std::ranges::includes(names_of(plant.controllers), names_of(other.controllers));
+}
+
+/// By the word of the hosts that are past revision `known`. The foremost run `running`.
+std::string difference(const Survey& survey, std::uint64_t known, std::uint64_t running,
+                       const Timeout& timeout) {
+  const plant::Plant& plant = survey.session->plant;
+  std::set<std::uint32_t> ids;
+  for (const plant::Controller& controller : plant.controllers) ids.insert(controller.id);
+  std::set<std::uint32_t> others;
+  for (const std::optional<client::HostReport>& report : survey.status.hosts) {
+    if (!report || report->revision <= known) continue;
+    for (const client::SeatReport& seat : report->seats) others.insert(seat.status.controller);
+    if (!report->vacant) continue;
+    for (const client::VacantSeat& seat : *report->vacant) others.insert(seat.controller);
+  }
+  std::erase_if(others, [&](std::uint32_t id) { return ids.contains(id); });
+  if (!others.empty()) return fmt::format("Controllers that are not known here: {}", others.size());
+  const std::optional<std::string> text = ask_any(survey.status, running, [&](std::uint32_t host) {
+    return survey.session->client.programs(host, timeout());
+  });
+  if (!text) return "It may have other hosts";
+  // Release 0.4.0 names none.
+  const std::set<std::string> hosts = deploy::decode_holdings(*text).hosts;
+  return hosts.empty() || hosts == names_of(plant.hosts) ? "" : "It has other hosts";
+}
+
+/// `first` went by `revision`.
+Survey checked(Survey first, const plant::Plant& local, const deploy::Revision& revision,
+               plant::Access access, const Timeout& timeout) {
+  std::uint64_t running = 0;
+  for (const std::optional<client::HostReport>& report : first.status.hosts) {
+    if (report) running = std::max(running, report->revision);
+  }
+  if (running > revision.number) {
+    first.outdated = true;
+    const std::string differs = difference(first, revision.number, running, timeout);
+    if (differs.empty()) return first;
+    // A deploy may have come between.
+    if (const deploy::Revision newest = deploy::newest_known(local);
+        newest.number > revision.number) {
+      return survey_plant(local, newest, access, timeout);
+    }
+    first.doubt = fmt::format(
+        "this may not cover the whole plant. The hosts run revision {}, which this machine cannot "
+        "get. {}. Repeat this once it can, or on a machine that has that revision",
+        running, differs);
+    return first;
+  }
+  if (!revision.description.empty()) return first;
+  const std::string text = ask_any(first.status, running, [&](std::uint32_t host) {
+                             return first.session->client.description(host, timeout());
+                           }).value_or("");
+  if (text.empty() || text == plant::read_text(local.file)) return first;
+  plant::Plant theirs = plant::with_hasty_lookups(
+      [&] { return deploy::read_beside(local, text, plant::seated_on({})); });
+  // What the file has in addition is shown as not yet deployed.
+  if (has_all_of(local, theirs)) return first;
+  return look(std::move(theirs), access, timeout);
+}
+
+}  // namespace
+
+void Survey::require_no_doubt() const {
+  if (!doubt.empty()) throw std::runtime_error(doubt);
+}
+
+Survey survey_plant(const std::string& plant_file, plant::Access access) {
+  const plant::Wanted wanted = plant::seated_on({});
+  plant::Plant local;
+  deploy::Revision revision;
+  plant::Plant plant = plant::with_hasty_lookups([&] {
+    local = deploy::read_own(plant_file, wanted).plant;
+    revision = deploy::newest_known(local);
+    return deploy::plant_of(revision, local, wanted);
+  });
+  const Timeout timeout = [] { return client::kStatusTimeout; };
+  return checked(look(std::move(plant), access, timeout), local, revision, access, timeout);
+}
+
+Survey survey_plant(const plant::Plant& local, const deploy::Revision& revision,
+                    plant::Access access, const Timeout& timeout) {
+  return checked(look(deploy::plant_of(revision, local, plant::seated_on({})), access, timeout),
+                 local, revision, access, timeout);
+}
+
+}  // namespace vplc::cli

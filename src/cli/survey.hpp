@@ -1,0 +1,27 @@
+// For commands that speak for the whole plant. This machine's description may be out of date: etcd
+// may be down, or before the first deploy the file may have been edited.
+#pragma once
+
+#include "cli/session.hpp"
+
+namespace vplc::cli {
+
+struct Survey {
+  std::unique_ptr<const Session> session;
+  client::PlantStatus status;
+  /// The hosts run a later revision than the one that `session` goes by.
+  bool outdated = false;
+  /// How that revision's hosts or controllers are known to differ. Empty if they are not.
+  std::string doubt;
+
+  /// For the end of a command, which has by then done what it can.
+  void require_no_doubt() const;
+};
+
+/// Goes by the newest description that this machine can get, from the archive or from the hosts.
+Survey survey_plant(const std::string& plant_file, plant::Access access);
+/// Begins with this revision. `timeout` is asked before each look at the hosts.
+Survey survey_plant(const plant::Plant& local, const deploy::Revision& revision,
+                    plant::Access access, const std::function<Duration()>& timeout);
+
+}  // namespace vplc::cli
