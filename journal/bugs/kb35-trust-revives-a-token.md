@@ -1,14 +1,23 @@
 # KB35: `vplc token trust`, or a lone host's old disk, revived a revoked token
 
-**Open** for a revocation that was made from another machine. **Found by** the feature's author, as a stated limit.
+**Open** only if no record of the revocation can be reached. **Found by** the feature's author, as a stated limit.
 
 **How it shows.** The only running holders of a revocation lose it with their disks. `trust` then makes the token good again. A lone host needs no `trust` for that.
 
-**Cause.** The revocation is on no disk that can be asked.
+**Cause.** The revocation is on no host's disk that can be asked.
 
-**Fix, in part.** `revoke` leaves a copy in `revoked.json` in its keys folder. `trust` adds those to the hosts' lists, and so does a lone host when it starts.
+**Fix.** `revoke` leaves a copy in the plant's etcd, and one in `revoked.json` in its keys folder. `trust` adds both to the hosts' lists, and is refused while etcd is down. A lone host reads the file when it starts.
+What is in etcd is not signed, so it can only revoke.
 
-**What is left.** `trust` from another machine, and a lone host whose keys folder is as old as its data or was not the command's. No rule can bring back what nothing holds.
-Next: let `trust` take the holders to keep, and revoke all others. That changes a documented command.
+**What is left.** `trust` from another machine, if the plant has no etcd, or if etcd missed the revocation, which `revoke` warns of. And a lone host whose keys folder is as old as its data or was not the command's.
 
-**Tests.** `TrustTest` and `LoneHostTest` in tests/e2e/test_token_lists.py. `test_it_keeps_what_was_revoked_from_another_machine` is expected to fail. **Cost.** One small file.
+**No fix** for that. In one history, the token is never revoked, b and c go down, and a and c restart. In the other, a and b confirm its revocation from another machine while c is down, b goes down,
+and a restarts with its disk from before. In both, a, c and the machine that runs `trust` hold the same bytes. In the first the token must work, which is all that `trust` is for, and in the second it must not.
+For a lone host, take the same with one disk.
+
+**Weighed and not built.** `trust` could take the holders to keep, and revoke all others. But the operator would choose from the same old list, and a holder whose token was replaced after a leak
+would get the leaked one back. To be sure, revoke every holder and issue new tokens.
+
+**Tests.** `test_token_trust`, and `TrustTest` and `LoneHostTest` in tests/e2e/test_token_lists.py. `test_it_keeps_what_was_revoked_from_another_machine`, which has no etcd, is expected to fail.
+
+**Cost.** One small file, and a key in etcd for each revocation. `trust` needs etcd where the plant has one.

@@ -12,6 +12,7 @@
 #include "client/limits.hpp"
 #include "client/revocations.hpp"
 #include "client/token_round.hpp"
+#include "deploy/etcd_revocations.hpp"
 #include "os/clock.hpp"
 
 namespace vplc::cli {
@@ -73,7 +74,7 @@ class Register {
   bool spread(const client::TokenList& entries, bool as_complete = false) {
     const auto saved_by_most = [&] {
       tell({.summary = summary_of(list), .entries = entries, .complete = as_complete});
-      return round_.count(registrars_, &TokenNews::saved) >= registrars_.to_save();
+      return round_.confirms(plant_, registrars_);
     };
     if (!saved_by_most()) return false;
     if (all_answered()) return true;
@@ -157,6 +158,12 @@ void issue(const plant::Plant& plant) {
   if (!hosts.most_answered()) {
     throw std::runtime_error("most hosts must answer, and these do not: " + hosts.failures());
   }
+  // On three hosts it could not count.
+  if (plant.hosts.size() == 3 && !hosts.is_whole()) {
+    throw std::runtime_error(fmt::format(
+        "the hosts that answer have not caught up. Run `vplc token PLANT trust`, or start {}",
+        hosts.failures()));
+  }
   if (std::ranges::any_of(hosts.list, is_held_and_good)) {
     throw std::runtime_error(holder + " has a token. Revoke that first");
   }
@@ -175,6 +182,20 @@ void issue(const plant::Plant& plant) {
   fmt::print("{} may {}. The token is in {}, and nowhere else\n", holder, grant.describe(), file);
 }
 
+/// In case the hosts lose it.
+void note_for_trust(const plant::Plant& plant, const client::TokenList& list) {
+  try {
+    client::keep_revocations(plant, list);
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "warning: this machine will not remember this: {}\n", error.what());
+  }
+  try {
+    deploy::note_revocations(plant, held_in(list));
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "warning: etcd lacks this until you repeat it: {}\n", error.what());
+  }
+}
+
 void revoke(const plant::Plant& plant) {
   Register hosts(plant);
   if (std::ranges::none_of(hosts.list, is_held)) {
@@ -188,11 +209,8 @@ void revoke(const plant::Plant& plant) {
       if (is_held_and_good(each)) each.second.revoked = signed_now();
     }
     const bool holds = hosts.spread(held_in(hosts.list));
-    try {
-      client::keep_revocations(plant, hosts.list);
-    } catch (const std::system_error& error) {
-      fmt::print(stderr, "warning: only the hosts will remember this: {}\n", error.what());
-    }
+    note_for_trust(plant, hosts.list);
+    if (!holds && hosts.most_answered() && !hosts.is_whole()) break;
     if (!holds) {
       throw std::runtime_error(fmt::format(
           "the hosts that answered refuse the token from now on, but they are too few to speak "
@@ -227,6 +245,13 @@ void list(const plant::Plant& plant) {
 void trust(const plant::Plant& plant) {
   Register hosts(plant);
   merge(hosts.list, client::read_revocations(plant));
+  try {
+    merge(hosts.list, deploy::noted_revocations(plant));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "nothing was changed, since etcd may have a revocation that the hosts have lost: {}",
+        error.what()));
+  }
   if (!hosts.spread(hosts.list, true)) {
     throw std::runtime_error("most hosts must answer, and these do not: " + hosts.failures());
   }

@@ -85,7 +85,7 @@ class NewDisksTest(ListCase):
             self.refuses(host, second)
 
 
-class TrustTest(ListCase):
+class LostRevocationCase(ListCase):
     def lose_revocation(self):
         """Afterwards only host2 has it, and that is down."""
         leaver = self.issue("leaver")
@@ -97,6 +97,8 @@ class TrustTest(ListCase):
         self.bring_back("host1", "host3")
         return leaver
 
+
+class TrustTest(LostRevocationCase):
     def test_it_keeps_what_was_revoked_from_this_machine(self):
         leaver = self.lose_revocation()
         self.run_vplc("token", self.plant, "trust")
