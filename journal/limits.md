@@ -58,10 +58,10 @@ Three open bugs have no test of their own, since none is known that fails reliab
 | X29 | A controller with no couplers needs a third party | **Fixed** [for four racks](bugs/witness-shares-a-rack.md): `WitnessRack.*`. **Open** [on two hosts](bugs/kb22-two-hosts.md). **Limit** in two racks, by the same argument: one of them has the deciding vote |
 | X30 | A silent input halts its controller, and others by links | **Limit:** the alternative is to run on old inputs unawares. Three keys choose otherwise |
 | X31 | A stall and a death | **Fixed** up to two periods: `LastHost.IsRescuedAfterAnyStallOfTwoPeriodsThoughASpareIsAtHand`. **Open** [beyond](bugs/kb20-stall-then-death.md) |
-| X32 | A resume needs every host, or most | **Limit:** any may have the last write. **Open** [on two hosts](bugs/kb22-two-hosts.md), whose file has a way round |
+| X32 | A resume needs every host, or most | **Limit:** any may have the last write. **Open** [on two hosts](bugs/kb22-two-hosts.md), where the manual now gives a way round |
 | X33 | A resume is needed with no copy destroyed | **Fixed** in part: `LastHost.TakesBackARestartedFieldThoughNoClientHasAsked`. **Open** for [the rest](bugs/kb19-resume-with-no-copy-destroyed.md) |
 | X34 | A drain is firm. Another SLEEF or period needs a stop | **Limit:** a drained host may be half patched, copies must compute the same bits, and no promise covers a new period |
-| X35 | A restart beside a dead host stops named tokens | **Fixed** unless the two go down close together. That is [open](bugs/kb23-restart-beside-dead-host-stops-tokens.md) |
+| X35 | A restart beside a dead host stops named tokens | **Fixed** unless the two go down close together: `test_token_pact`. That is [open](bugs/kb23-restart-beside-dead-host-stops-tokens.md) |
 
 ## Deadlines
 
@@ -80,7 +80,7 @@ Three open bugs have no test of their own, since none is known that fails reliab
 | X41 | Panels and MQTT write with no token, under a token's name | The name is **fixed:** `test_panel_writes.py`. **Limit** for the rest: Modbus has no login, the broker has its own, and only listed tags are writable |
 | X42 | A folder's writer chooses the programs | **Fixed:** `test_signed_folder`. **Open** for [a signature that was put by](bugs/kb34-revisions-folder-is-unsigned.md). **Limit:** what a deployer has deployed must go on running |
 | X43 | Whoever reaches etcd can read, block and withdraw | **Limit:** client certificates keep them out. A field that goes back drives no wrong device: `test_a_field_on_another_map_drives_nothing_and_raises_an_alarm` |
-| X44 | `trust` or an old disk revives a token | **Fixed** wherever a record is left: `test_token_lists.py`. **Open** [with none](bugs/kb35-trust-revives-a-token.md) |
+| X44 | `trust` or an old disk revives a token | **Fixed** wherever a record is left: `test_token_trust`, `test_token_lists.py`. **Open** [with none](bugs/kb35-trust-revives-a-token.md) |
 | X45 | Ports can be crowded, and little is secret | **Fixed:** `ListenerTest.AMachineThatFloodsThePortCrowdsOutOnlyItself`. **Open** for [the time that a flood takes](bugs/kb37-flood-and-large-writes.md). **Limit** for the rest: no secrecy is promised, and the certificate is pinned |
 | X46 | The old key outlives a rekey | **Fixed:** `test_it_does_not_end_while_a_field_takes_the_old_key`. **Limit:** `--hosts-only` is asked to keep the couplers' keys |
 

@@ -12,3 +12,7 @@
 - **Cost.** A stopped controller's scan changes one more word. If the primary changes during a start that came just after a stop, the operator is told to start again. The ledger was full, so its revision now has 32 bits.
 - **What failed.** The start's anchor was first taken as proof that no stop had come since. But a start gets its anchor when it reaches a primary, which may be after the stop.
 - **No fix** for a client that repeats a start with no `Vplc-Age`, if its first attempt reached no primary. A client that gave its start only after the stop sends the same bytes, and must be obeyed. The time that the network holds up one attempt is likewise unknown.
+
+## Checked by a second model
+
+**The last point holds.** No host saw the first attempt, so nothing but the client can date it.

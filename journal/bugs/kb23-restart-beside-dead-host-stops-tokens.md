@@ -18,3 +18,8 @@ The 10 s before a pact is offered could be less, but then each restart of a host
 
 **Tests.** `test_token_pact`, and `TokenPact` in tests/api, which also runs 2,000 random histories of cuts, late answers and lost disks. The Spin models and the simulator hold no tokens.
 `TrustTest.test_it_is_not_needed_after_a_restart_beside_a_dead_host` in tests/e2e/test_token_lists.py kills both at once, and is expected to fail.
+
+## Checked by a second model
+
+**It still holds with pacts.** Host a loses both others at once in each run, so it has made none, and b and c may confirm without it. It covers two hosts that go down together. How much of the 20 s remains is a choice, as said above.
+A plant with etcd has a voter outside the hosts, but revoking would then need etcd.

@@ -14,3 +14,7 @@
 - **Open. No fix** but cheaper scans, or outputs that leave before a standby holds their scan. Any work that standbys add has a slowdown which a lane bears without it and not with it.
 - **A wrong guess.** The simulator's controllers have a standby even with `standbys = 0`, so the test's plant "without" had one. It now says so.
 - **Test.** `KnownBugDeadlines.ASlowSpellTripsNoMoreWithTwoStandbysThanWithOne`.
+
+## Checked by a second model
+
+**It holds** for some slowdown, since a standby cannot be free. It does not show that the factor of 4 is the best that can be had.

@@ -15,3 +15,7 @@
 - **Open. No fix** for every such network. The last record, two rounds, the next record and its frame are seven hops, or up to 1.75 periods, and a death leaves 1.5 at the default `lead`.
   Only two members that [decide without votes](../three-copies-model.md) would need fewer, and their owner stops when both fail.
 - **Test.** `KnownBugDeadlines.AKillOnAJitteryNetworkTripsNothing`.
+
+## Checked by a second model
+
+**It holds** for networks that are slow enough, since any takeover takes some hops. The count of seven is of this protocol, so the quarter of a period is not shown to be the bound.

@@ -21,3 +21,7 @@ would get the leaked one back. To be sure, revoke every holder and issue new tok
 **Tests.** `test_token_trust`, and `TrustTest` and `LoneHostTest` in tests/e2e/test_token_lists.py. `test_it_keeps_what_was_revoked_from_another_machine`, which has no etcd, is expected to fail.
 
 **Cost.** One small file, and a key in etcd for each revocation. `trust` needs etcd where the plant has one.
+
+## Checked by a second model
+
+**It holds.** Only b and the other machine know of the revocation, and neither can be asked. Without `trust` the hosts refuse named tokens in both histories, so on several hosts the token comes back only on an operator's word. A lone host needs no such word.

@@ -25,3 +25,7 @@ To answer `unknown` in both would refuse every new id of a client's own for good
 
 **Tried** for the others: refusing unknown ids while a primary's memory is young. Every restart of a host would fail new writes for a while, and a client that repeats until
 it is confirmed would outwait it. Keeping old ids on disk, and copying them between hosts, would narrow these two to the first.
+
+## Checked by a second model
+
+**It holds** for some number of changes. That this is 131,072, and that a restart forgets, are choices, as the last sentence says.

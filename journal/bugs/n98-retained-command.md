@@ -16,3 +16,7 @@ Found by a model tester of SCADA: `scada/retained_command_is_carried_out`.
 - **No fix:** take two runs. In one a client publishes a command with the retain flag at QoS 0, and the broker passes it on and discards its copy, as MQTT-3.3.1-7 allows. In the other the client
   publishes it with no flag. MQTT-3.3.1-9 has the broker clear the flag for a subscriber that is there, so the node gets the same packets in both, whatever it asks. It must refuse the first and obey
   the second. A broker that is only late is the same for any wait that the node chooses. To refuse both would end all commands on 3.1.1.
+
+## Checked by a second model
+
+**It holds,** by the two rules of 3.1.1 as they are quoted here. The node's packets are the same in both runs.

@@ -13,3 +13,7 @@
 - **No fix:** The old field still writes `safe` during its wait, and once after a restart or a failed request. A field that restarts with no etcd and hears no host cannot tell a device
   that has moved from one that its own crash left on, and the second needs that write. The reads of a removed coupler feed a watchdog that any request feeds.
   The end of `test_it_leaves_a_device_that_has_moved_to_another_field` shows that write, as an expected failure.
+
+## Checked by a second model
+
+**It holds** for a field that died while it drove the device: the two histories then leave it the same disk, and it hears nobody in either. A field that had already left the device safe could note that on its disk, and spare the write after a restart. That was not built.
