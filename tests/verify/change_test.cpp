@@ -83,6 +83,21 @@ TEST_F(Changed, AChangeAndARollbackAreCheckedBitForBit) {
   EXPECT_EQ(report.counts.outputs_checked, 15 * kCouplers);
 }
 
+TEST_F(Changed, OutputsThatTheNewProgramLacksAreZero) {
+  std::string shorter(kChanged);
+  for (const std::string_view part : {"Third AT %QW8 : INT;", "Third := Added;"})
+    shorter.erase(shorter.find(part), part.size());
+  write_file(folder_ / "counter.st", shorter);
+  subjects_[0].add_edition(plant::load_programs(plant_, {0}).front());
+  edition_ = &first();
+  check_with({start_});
+  start();
+  beats(100);
+  change_to(second());
+  beats(100);
+  EXPECT_THAT(violations_in(finish()), IsEmpty());
+}
+
 TEST_F(Changed, AChangeThatATakeoverDiscardsIsNotFollowed) {
   run_a_while();
   const auto before = std::tuple(image_, scan_, scan_time_);

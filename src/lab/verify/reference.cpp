@@ -415,7 +415,8 @@ void Reference::remember(const Reported& reported) {
   past.couplers = case_.couplers();
   past.left_flagged = past.left_unflagged = false;
   past.sampled.assign(inputs_.used().begin(), inputs_.used().end());
-  past.outputs.resize(wired_output_bytes_);
+  // Outputs past the end of %Q are zero, whatever an earlier program had there.
+  past.outputs.assign(wired_output_bytes_, 0);
   const Region area = case_.edition->program().outputs();
   std::copy_n(image_.data() + area.offset, std::min(area.size, wired_output_bytes_),
               past.outputs.data());
