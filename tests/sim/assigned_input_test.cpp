@@ -77,7 +77,7 @@ class AssignedInput : public testing::Test {
 
 TEST_F(AssignedInput, IsPutBackWhenAnAnswerIsLate) {
   const std::uint32_t safe = read("Safe");
-  plant_.world.cut(carrying(wire::Kind::answer), plant_.periods(1.6));
+  plant_.world.cut(carrying(wire::Kind::answer), plant_.periods(2.6));
   plant_.run_periods(10);
   EXPECT_EQ(read("Odd"), 0U);
   EXPECT_EQ(read("Safe"), safe);
