@@ -24,8 +24,10 @@ class FolderArchive final : public Archive {
   FolderArchive(const plant::Plant& owner, Unsigned policy)
       : folder_(owner.revisions_folder),
         owner_({.name = owner.name, .file = owner.file, .hosts = owner.hosts}),
-        guard_(owner),
-        policy_(policy) {}
+        policy_(policy) {
+    // A plant that is read back from a recording has no keys.
+    if (!owner.keys_folder.empty()) guard_.emplace(owner);
+  }
 
   void sign(const Revision& revision) override {
     const std::string text = read(revision.number);
