@@ -84,6 +84,7 @@ Lineage own_lineage(const record::Recording& recording,
                     const std::filesystem::path& room) {
   const plant::Plant nowhere{.name = recording.names().plant,
                              .file = room / "plant.toml",
+                             .keys_folder = room / "keys",
                              .cache_folder = room / "cache",
                              .revisions_folder = room / "revisions"};
   const std::vector<plant::Plant> kept = kept_plants(nowhere, folders, recording.all_names(), room);
