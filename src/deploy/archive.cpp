@@ -24,10 +24,8 @@ class FolderArchive final : public Archive {
   FolderArchive(const plant::Plant& owner, Unsigned policy)
       : folder_(owner.revisions_folder),
         owner_({.name = owner.name, .file = owner.file, .hosts = owner.hosts}),
-        policy_(policy) {
-    // A plant that is read back from a recording has no keys.
-    if (!owner.keys_folder.empty()) guard_.emplace(owner);
-  }
+        guard_(owner),
+        policy_(policy) {}
 
   void sign(const Revision& revision) override {
     const std::string text = read(revision.number);
