@@ -44,7 +44,7 @@ Three open bugs have no test of their own, since none is known that fails reliab
 | X20 | A failed deploy mixes programs and finishes itself. A rollback undoes itself | **Fixed:** `test_a_repeated_rollback_stays_rolled_back`. **Limit** for the rest: the promise is for each controller, and a recorded revision is the order. A rollback withdraws it |
 | X21 | A deploy succeeds beside the old program, or before a fault | **Fixed** wherever there is a sign: `test_unheard_hosts`. **Open** [with none](bugs/kb9-deploy-succeeds-with-old-program-alive.md). **Limit** for a later fault: no wait is long enough, and it is an alarm |
 | X22 | Quality is `good` too long, or too widely | **Limit:** silence takes time to tell, and each value has its time. A computed or forced value is what the program runs with |
-| X23 | A panel's write is torn, unseen or late | **Fixed** for each controller: `test_a_block_enters_one_scan_or_none_and_numbers_are_rounded`. A panel does see its write: the sample that needs no wait is the latest scan's. **Open** for [a late write across a takeover](bugs/n91-abandoned-panel-write.md) |
+| X23 | A panel's write is torn, unseen or late | **Fixed** for each controller: `test_a_block_enters_one_scan_or_none_and_numbers_are_rounded`. A panel does see its write: the sample that needs no wait is the latest scan's. **Open** for [a write that is held up on an open connection](bugs/n91-abandoned-panel-write.md) |
 | X24 | Values go back at a resume, and UTC can | **Limit:** the first is X3. The time of day must follow a clock that is corrected, and timers do not use it |
 | X25 | Packing and word order are guessed, and three forms differ from vendors' | **Fixed:** `Pragmas.PackAStructure`, `Modbus.AHostRefusesToGuessAWordOrder`. **Limit** for the rest: open addresses and `FB_exit` get a warning. `TIME` has 64 bits, as the manual says, so code that needs it to wrap must change |
 | X26 | Gap metrics do not see the way to a coupler | **Limit:** they say what they measure. A coupler reports its own trip, which has an alert |

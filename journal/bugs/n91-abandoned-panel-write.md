@@ -9,13 +9,31 @@ Found by a model tester of SCADA: `scada/write_delayed_by_cut_undoes_later_write
 - **Cost:** a keep-alive each second, and one that is lost makes an idle panel reconnect (`one_lost_packet_resets_idle_panel`). A write waits 5 ms for a close. A 0.4.0 primary refuses a request of several values.
 - **Besides:** falling back on single writes for a 0.4.0 primary was left out, since it would half-write a block. See `journal/late-writes-and-old-values.md`.
 
-## Held up on a connection that stays open
+## Open: held up on a connection that stays open
 
-- **Showed:** a panel sends "start" to host A, the network holds it for under 2 s, and the panel writes "stop" through host B. The start came last.
-- **Wrong guess:** that no fix is possible, since A gets the same bytes when the panel writes "stop" through B and then sends "start" to A. It does, but exception 6 is a true answer in both cases.
-- **Fix:** a request was sent after its connection's last answer, or after its handshake, whose time TCP gives. The write takes that age to the primary, whose `PanelOrder` refuses it if the same
-  address has written another value to the tag since, on another connection. TCP's timestamps are of no use, since a packet that is sent again gets a new one.
-- **Test:** `test_a_request_that_is_held_up_on_an_open_connection_undoes_no_later_write`, `test_a_panel_that_opens_a_connection_for_each_write_is_not_refused`, `PanelOrderTest.*`.
-- **Cost:** a panel that moves to an idle connection within 5 s of writing a tag must send its first write of that tag twice.
-- **Open:** the order is kept in the memory of the primary's host. If the primary changes between the two writes' arrivals, the late one is made.
-  `test_nor_does_it_after_a_takeover` shows it. The ledger has no room for it. Next to try: a new primary refuses every panel's write that may be older than itself, which costs each polling panel one exception for each takeover.
+A panel sends "start" to host A, the network holds it for under 2 s, and the panel writes "stop" through host B without closing the first connection. The start comes last, and is made.
+So it is if start and stop are two tags. `test_a_request_that_is_held_up_on_an_open_connection_undoes_no_later_write` shows it, as an expected failure. 0.4.0 has it too.
+
+**Tried,** and taken out before any release. A request was taken to be as old as its connection's last answer, or its handshake. The primary refused it, with exception 6, if the same address
+had since written another value to that tag on another connection. A model tester of the fixes to calls showed that this did more harm than good:
+
+| Script | What happened |
+|---|---|
+| `stop_after_failover_is_refused` | A panel starts a motor through A, A dies, and its "stop" on an idle connection to B is refused. The motor runs on, where 0.4.0 stopped it. Two panels behind one address met this with no fault at all |
+| `delayed_panel_retry_undoes_stop` | A panel that has timed out does not wait for the last answer, so its second request passed for fresh, and undid the stop |
+| `held_up_start_button_undoes_stop` | Each tag was ordered apart, so a Start button still undid a Stop button |
+
+The order was also lost in a takeover. Ordering all of a panel's tags together, and trusting fewer answers, would mend the last two rows by making the first more common.
+`test_a_panel_that_turns_to_an_idle_connection_is_not_refused` now guards against the first.
+
+**No fix** that makes every fresh write of a healthy panel. A panel has open connections to A and B. Take two histories:
+
+1. It sends 1 to A, the network holds that, and it writes 0 through B. Then the 1 arrives. It must not be made.
+2. It writes 0 through B, gets the answer, and sends 1 to A, which arrives at once. It must be made.
+
+Both hosts get the same bytes at the same times. A request has no time, and transaction numbers need not rise, or be shared by two connections. Nothing says which value is the safe one:
+1 may mean "stop", as it does for a Stop button. To refuse in both is a true answer, but a panel need not send again, and its operator's stop is then lost.
+TCP's timestamps do not help, since a packet that is sent again gets a new one, and so does one that passes a proxy. Nor does timing the connection afterwards, when the network is well again.
+Letting the write pass only if B has died would spare the failover, but not a panel that uses both connections, or two panels of one address.
+
+Quicker probes would shorten the 2 s, never to nothing, and one lost probe resets an idle panel already.

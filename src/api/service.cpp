@@ -230,12 +230,9 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   check(call);
   client::Reply reply;
   try {
-    std::optional<client::Reply> refusal =
+    const std::optional<client::Reply> refusal =
         call.via.empty() ? std::nullopt
                          : vet_exposed(backend_, plant_.controllers[call.subject], call);
-    if (!refusal && call.via == stream::kViaModbus) {
-      refusal = panel_order_.judge(call, Instant::clock::now());
-    }
     reply = refusal ? *refusal : answer_here(call, grant);
   } catch (const InputError& error) {
     reply = {.result = client::Result::bad_input, .message = error.what()};

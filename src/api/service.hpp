@@ -13,7 +13,6 @@
 #include "api/web/monitor.hpp"
 #include "client/caller.hpp"
 #include "client/limits.hpp"
-#include "stream/modbus/panel_order.hpp"
 
 namespace vplc::api {
 
@@ -82,7 +81,6 @@ class Service {
   TokenKeeper tokens_;
   OwnTokens own_tokens_{plant_, read_only_.token(), operate_.token()};
   Shares shares_;
-  stream::PanelOrder panel_order_;
   /// By controller.
   std::vector<std::mutex> run_state_locks_;
   /// The fingerprint of the call that holds that lock, or 0.

@@ -44,6 +44,11 @@ std::string narrow_literal(const std::string& text) {
   return literal + '\'';
 }
 
+std::vector<client::Assignment> assignments_of(const client::Call& write) {
+  if (write.verb == client::Verb::write_several) return client::assignments_in(write.value);
+  return {{write.tags.front(), write.value}};
+}
+
 /// The first of the tags that SCADA may not write.
 std::optional<std::string> unwritable(const std::vector<client::Assignment>& assignments,
                                       const std::string& controller, const plant::Plant& plant) {
@@ -60,11 +65,6 @@ std::optional<std::string> unwritable(const std::vector<client::Assignment>& ass
 }
 
 }  // namespace
-
-std::vector<client::Assignment> assignments_of(const client::Call& write) {
-  if (write.verb == client::Verb::write_several) return client::assignments_in(write.value);
-  return {{write.tags.front(), write.value}};
-}
 
 std::string literal_of(const Value& value, std::string_view elementary) {
   if (const auto* flag = std::get_if<bool>(&value)) return *flag ? "TRUE" : "FALSE";
@@ -110,7 +110,6 @@ client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wan
                     .subject = plant.controller_index(write.controller),
                     .id = client::new_id(),
                     .user = write.user,
-                    .asked = write.sent_after,
                     .via = write.via,
                     .revision = write.description.revision};
   if (write.assignments.size() == 1) {

@@ -21,12 +21,7 @@ struct ExposedWrite {
   std::string user;
   std::string controller;
   std::vector<client::Assignment> assignments;
-  /// Its client sent it no earlier. None: now.
-  std::optional<Instant> sent_after;
 };
-
-/// Of a `write` or `write_several`. Throws InputError.
-std::vector<client::Assignment> assignments_of(const client::Call& write);
 
 /// The value as a literal for a tag of that Reading::elementary type. Throws InputError for
 /// nothing, and for a Compound.

@@ -4,7 +4,6 @@ import json
 import pathlib
 import socket
 import struct
-import time
 import urllib.error
 import urllib.request
 
@@ -16,7 +15,6 @@ from scada_case import addresses_of, panel_at
 PORT = 5020
 BAD_VALUE, BUSY, NOT_GOOD = 3, 6, 11
 STEPS = 60
-PANELS_PATIENCE_SECONDS = 0.7
 PROGRAM = f"""PROGRAM Line
 VAR Lamp AT %QX0.0 : BOOL; Torn : DINT;
     Litres : REAL := 1234567936.0; Lead : TIME := T#1.9ms; END_VAR
@@ -111,58 +109,34 @@ class PanelWritesTest(PanelCase):
         self.assertRaises(ConnectionError, link.recv, 100)
         self.assertEqual(self.read("line", "Recipe[2]"), 0)
 
-    def overtake(self, host, meanwhile=lambda: None):
-        """Writes 1 on a connection that holds it up until 2 has been confirmed on another.
-        Gives the first connection and the function code of its answer, or nothing."""
-        link = self.enterContext(
-            socket.create_connection((self.hosts[host].split(":")[0], PORT), PATIENCE_SECONDS))
-        time.sleep(PANELS_PATIENCE_SECONDS)
-        with panel_at(self.hosts["host3" if host == "host2" else "host2"], PORT) as elsewhere:
-            if elsewhere.write_register(1, 2).isError():
-                return None, None
-        meanwhile()
-        self.send(link, 1)
-        return link, link.recv(100)[7]
-
     def test_a_request_that_is_held_up_on_an_open_connection_undoes_no_later_write(self):
-        def is_refused_once():
-            link, answer = self.overtake("host1")
-            if not link:
-                return False
-            self.assertEqual((answer, self.read("line", "Recipe[2]")), (0x86, 2))
-            # What it sends after that answer is new.
-            self.send(link, 3)
-            return link.recv(100)[7] == 6
+        def overtaken():
+            with socket.create_server((self.ip, 0)) as relay, \
+                    socket.create_connection(relay.getsockname()) as panel, \
+                    relay.accept()[0] as network, \
+                    socket.create_connection((self.ip, PORT), PATIENCE_SECONDS) as onward, \
+                    panel_at(self.hosts["host2"], PORT) as elsewhere:
+                self.send(panel, 1)
+                if elsewhere.write_register(1, 2).isError():
+                    return False
+                onward.sendall(network.recv(100))
+                answer = onward.recv(100)
+            return answer and answer[7:] not in (bytes([0x86, BUSY]), bytes([0x86, NOT_GOOD]))
 
-        self.wait_for(is_refused_once, "a write on each connection")
-        self.assertEqual(self.read("line", "Recipe[2]"), 3)
+        self.wait_for(overtaken, "an answer to both")
+        value = self.read("line", "Recipe[2]")
+        with known_bug("n91-abandoned-panel-write", "1 != 2"):
+            self.assertEqual(value, 2)
 
-    def test_nor_does_it_after_a_takeover(self):
-        def is_made():
-            self.wait_for_state("protected")
-            primary = self.primary_of("line")
-
-            def hand_over():
-                self.run_vplc("drain", self.plant, primary)
-
-            answer = self.overtake("host2" if primary == "host1" else "host1", hand_over)[1]
-            self.run_vplc("drain", self.plant, primary, "--undo")
-            return answer == 6
-
-        # On a stalled machine, any attempt may be refused for other reasons.
-        made = any(is_made() for _ in range(10))
-        with known_bug("n91-abandoned-panel-write", "it is made"):
-            self.assertFalse(made, "it is made")
-
-    def test_a_panel_that_opens_a_connection_for_each_write_is_not_refused(self):
+    def test_a_panel_that_turns_to_an_idle_connection_is_not_refused(self):
         def all_are_made():
-            for value in range(20):
-                with panel_at(self.hosts[f"host{1 + value % 2}"], PORT) as panel:
-                    if panel.write_register(1, value).isError():
-                        return False
-            return True
+            with panel_at(self.hosts["host1"], PORT) as one, \
+                    panel_at(self.hosts["host2"], PORT) as other:
+                return not any(panel.write_register(1, value).isError()
+                               for value, panel in enumerate([one, other] * 3))
 
-        self.wait_for(all_are_made, "twenty writes with no exception")
+        self.wait_for(all_are_made, "six writes with no exception")
+        self.assertEqual(self.read("line", "Recipe[2]"), 5)
 
     def test_a_panel_may_always_have_a_request_waiting(self):
         def all_are_made():

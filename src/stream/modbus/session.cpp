@@ -1,8 +1,6 @@
 #include "stream/modbus/session.hpp"
 
 #include <modbus.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -12,7 +10,6 @@
 
 #include "base/handle.hpp"
 #include "stream/background.hpp"
-#include "stream/modbus/panel_order.hpp"
 #include "stream/write.hpp"
 
 namespace vplc::stream {
@@ -38,19 +35,6 @@ constexpr Word kCoilOn = 0xff00;
 
 Word word_at(ByteView bytes, std::size_t at) {
   return static_cast<Word>(bytes[at] << 8 | bytes[at + 1]);
-}
-
-/// For a connection that has been sent nothing yet: when the panel can first have used it.
-Instant opened_at(const os::Descriptor& socket) {
-  // The kernel counts in ticks of up to this length.
-  constexpr Duration kTick = 10ms;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  const bool known = getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0;
-  if (!known || info.tcpi_total_retrans > 0) return os::now() - PanelOrder::kLongestWay;
-  // The handshake's last packet may have been held up with the request. Its time is then `rtt`.
-  const Duration age = 1ms * info.tcpi_last_data_sent + 1us * info.tcpi_rtt;
-  return os::now() - std::max(age - kTick, Duration());
 }
 
 int exception_for(const std::vector<client::Result>& results) {
@@ -159,7 +143,6 @@ ModbusSession::ModbusSession(os::Descriptor socket, std::string peer, Instant em
       description_(std::move(description)),
       feed_(std::move(feed)),
       arrivals_(empty_at),
-      sent_after_(opened_at(socket_)),
       used_at_(os::now()),
       thread_([this] {
         enter_background("modbus");
@@ -190,8 +173,6 @@ void ModbusSession::serve() {
     int code = request.parse(frame.subspan(kHeaderBytes));
     if (code == 0) code = perform(request);
     used_at_ = os::now();
-    // One that is here already was not sent in reply to this answer.
-    if (note_arrivals() == 0) sent_after_ = used_at_;
     const int sent = code == 0 ? request.confirm(context.get(), frame)
                                : modbus_reply_exception(context.get(), frame.data(), code);
     if (sent < 0) return;
@@ -222,11 +203,10 @@ bool ModbusSession::receive(ByteSpan into, Instant deadline) {
   return !closed_;
 }
 
-std::size_t ModbusSession::note_arrivals() {
+void ModbusSession::note_arrivals() {
   const Instant now = os::now();
   int unread = 0;
   if (ioctl(socket_.get(), FIONREAD, &unread) == 0) arrivals_.note(unread, now);
-  return unread;
 }
 
 bool ModbusSession::is_awaited(Duration after) const {
@@ -281,7 +261,6 @@ int ModbusSession::write(const Description& description, const ModbusMap& map,
     auto write = std::ranges::find(writes, name.controller, &ExposedWrite::controller);
     if (write == writes.end()) {
       write = writes.insert(write, {description, kViaModbus, "modbus " + peer_, name.controller});
-      write->sent_after = std::max(sent_after_, request.came_after - PanelOrder::kLongestWay);
     }
     write->assignments.push_back({name.tag, literal_of(value, {})});
   }

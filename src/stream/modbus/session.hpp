@@ -35,8 +35,7 @@ class ModbusSession {
   /// Each is false once the connection is over.
   bool await_request();
   bool receive(ByteSpan into, Instant deadline);
-  /// Gives the number of unread bytes.
-  std::size_t note_arrivals();
+  void note_arrivals();
   /// Whether the panel still waits for an answer, after that long. Thread-safe.
   [[nodiscard]] bool is_awaited(Duration after = {}) const;
   /// Each gives an exception code, or 0 when it is done.
@@ -52,8 +51,6 @@ class ModbusSession {
   Arrivals arrivals_;
   /// The panel may have heard another host until then, or has written something.
   Instant since_;
-  /// The panel has sent its present request no earlier: it waits for one answer before the next.
-  Instant sent_after_;
   std::atomic<Instant> used_at_;
   std::atomic<bool> closed_ = false;
   std::atomic<bool> ended_ = false;
