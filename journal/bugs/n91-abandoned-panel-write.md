@@ -19,7 +19,7 @@ had since written another value to that tag on another connection. A model teste
 
 | Script | What happened |
 |---|---|
-| `stop_after_failover_is_refused` | A panel starts a motor through A, A dies, and its "stop" on an idle connection to B is refused. The motor runs on, where 0.4.0 stopped it. Two panels behind one address met this with no fault at all |
+| `stop_after_failover_is_refused` | A panel starts a motor through A, A dies, and its "stop" on an idle connection to B is refused. The motor runs on, where 0.4.0 stopped it. That script also met [another bug](idle-panel-write-is-refused.md). With `--two` it has this one alone: two panels behind one address, and no fault at all |
 | `delayed_panel_retry_undoes_stop` | A panel that has timed out does not wait for the last answer, so its second request passed for fresh, and undid the stop |
 | `held_up_start_button_undoes_stop` | Each tag was ordered apart, so a Start button still undid a Stop button |
 

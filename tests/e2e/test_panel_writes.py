@@ -4,6 +4,7 @@ import json
 import pathlib
 import socket
 import struct
+import time
 import urllib.error
 import urllib.request
 
@@ -137,6 +138,19 @@ class PanelWritesTest(PanelCase):
 
         self.wait_for(all_are_made, "six writes with no exception")
         self.assertEqual(self.read("line", "Recipe[2]"), 5)
+
+    def test_a_write_long_after_the_last_request_is_made(self):
+        def all_are_made():
+            link = self.link()
+            for value in range(3):
+                # Longer than a write may wait.
+                time.sleep(1.5)
+                self.send(link, value)
+                if link.recv(100)[7:8] != bytes([6]):
+                    return False
+            return True
+
+        self.wait_for(all_are_made, "three writes with no exception")
 
     def test_a_panel_may_always_have_a_request_waiting(self):
         def all_are_made():

@@ -26,6 +26,15 @@ TEST(Arrivals, EachRequestIsDatedByTheLastLookThatDidNotFindIt) {
   EXPECT_EQ(arrivals.next_came_after(), kStart + 4s);
 }
 
+TEST(Arrivals, ARequestThatNoLookFoundDoesNotDateTheNext) {
+  Arrivals arrivals(kStart);
+  arrivals.take(12);
+  for (const Duration idle : {1s, 2s, 3s}) {
+    arrivals.note(0, kStart + idle);
+    EXPECT_EQ(arrivals.next_came_after(), kStart + idle);
+  }
+}
+
 TEST(Lateness, AShortSpellIsBorneButNotAtTheStart) {
   const Description outdated{.outdated = true};
   Lateness lateness;

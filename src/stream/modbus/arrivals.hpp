@@ -16,11 +16,12 @@ class Arrivals {
   void note(std::size_t unread, Instant time) {
     if (looks_.back().total == read_ + unread) looks_.pop_back();
     looks_.push_back({read_ + unread, time});
+    drop_outdated_looks();
   }
 
   void take(std::size_t bytes) {
     read_ += bytes;
-    while (looks_.size() > 1 && looks_[1].total <= read_) looks_.pop_front();
+    drop_outdated_looks();
   }
 
   /// The next unread byte came after this.
@@ -32,6 +33,10 @@ class Arrivals {
     std::uint64_t total = 0;
     Instant time;
   };
+
+  void drop_outdated_looks() {
+    while (looks_.size() > 1 && looks_[1].total <= read_) looks_.pop_front();
+  }
 
   std::uint64_t read_ = 0;
   std::deque<Look> looks_;
