@@ -13,6 +13,22 @@
 - **What failed.** The start's anchor was first taken as proof that no stop had come since. But a start gets its anchor when it reaches a primary, which may be after the stop.
 - **No fix** for a client that repeats a start with no `Vplc-Age`, if its first attempt reached no primary. A client that gave its start only after the stop sends the same bytes, and must be obeyed. The time that the network holds up one attempt is likewise unknown.
 
+## Two more holes, found by a model tester of this fix
+
+| Script | Cause | Fix | Test |
+|---|---|---|---|
+| `overtaken_start_is_made_later` | A primary that had missed ids asked other hosts for the start's id, but not for its mark | A host looks for both | `RecallTest.AStartThatAnotherHostSawOvertakenIsNotMade` |
+| `old_primary_keeps_stale_stop_age` | In a rolling upgrade, a 0.4.0 primary took a start and a stop, and left the age of the stop before | The age's word has the last ten bits of the count of changes. If they do not match, the stop counts as just given | `OvertakenStart.AStopHasNoAgeAfterChangesThatDidNotKeepIt` |
+
+The age now ends at seven minutes, so a start that is older than about six is refused after a takeover. A stale age still passes if a 0.4.0 primary has moved the count by a whole multiple of 1,024. The ledger has no room for more.
+
+## Why a test waits between its stop and its start
+
+`AStartFromBeforeATakeoverWorksIfNothingCameAfterIt` once gave its start at once after the stop, and passed because the start's anchor was taken as proof, which was the bug. It cannot be that strict again.
+Take a start that is given a millisecond after a stop, and one that is given a millisecond before it. Neither reaches the primary, which dies a second later. The new primary has the same ledger in both,
+and the two ages differ by less than its clock may differ from the old one's. One must be refused, so both are. On real hosts the doubt also has the takeover's length, which a loaded machine stretches,
+so that test waits 3 s. `OvertakenStart.IsNotOneThatCameAFewPeriodsAfterTheStopAndBeforeATakeover` holds the same history to ten periods, on the simulator's clock.
+
 ## Checked by a second model
 
 **The last point holds.** No host saw the first attempt, so nothing but the client can date it.

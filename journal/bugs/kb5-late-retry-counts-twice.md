@@ -15,16 +15,27 @@
 | A lost controller's resume that ended as `unknown` gave out an id with no anchor. A restart looked at no anchor either | It gets the anchor of a ring that has forgotten nothing, and a restart checks it | `OnceTest.AResumeWhoseOutcomeIsUnknownGivesOutAnIdWithAnAnchor`, `Retry.OfAResumeIsNotMadeOnceItsIdMayHaveBeenForgotten` |
 | An id that a primary may have seen was answered "nothing was changed", since the search began anew until its time was up | It begins anew once | `OnceTest.AnIdThatThePrimaryMayHaveSeenIsAnsweredAsUnknown` |
 
+## Two holes in that question, found by a model tester of this fix
+
+`repeat_counts_twice_when_recall_is_refused`: with 24 readers on the standby's host, nine of ten repeats counted twice. With `--spare`, all ten.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The question shared the readers' limit, and any failure passed for "never seen" | A host's question has no limit. The change is not made, and is tried again, while a standby is silent or any host gives no sure answer | `RecallTest.AHostsQuestionIsNotRefusedForLoad`, `RecallTest.AStandbyThatGivesNoSureAnswerHoldsTheChangeUp` |
+| Only standbys were asked, and the host that knew had been drained | All of the controller's hosts are asked | `RecallTest.AHostWithNoCopyIsAskedToo` |
+
+**Cost.** While a host with no copy is frozen, such a change waits a second, and while its machine is off, 250 ms. While a standby's API is out of the primary's reach, such a change fails, and the answer names the host.
+
 ## Open
 
 An id of the client's own, sent without its anchor, still counts twice once no host that is asked remembers it: after 131,072 changes in the lane, after a start from disk,
-or when the primary's host and those of the standbys that answer have all restarted. `KnownBugRetry.IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted` shows the last.
+when only a silent host with no copy does, or when all have restarted. `KnownBugRetry.IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted` shows the last.
 
 **No fix** for the first. Take two histories that leave a finite memory the same, one with the id and one without. The same request must be dropped in one and made in the other.
 To answer `unknown` in both would refuse every new id of a client's own for good, from the first that is forgotten.
 
 **Tried** for the others: refusing unknown ids while a primary's memory is young. Every restart of a host would fail new writes for a while, and a client that repeats until
-it is confirmed would outwait it. Keeping old ids on disk, and copying them between hosts, would narrow these two to the first.
+it is confirmed would outwait it. Waiting for a silent host with no copy would fail every such write until a dead machine is replaced. Keeping old ids on disk, and copying them between hosts, would narrow these to the first.
 
 ## Checked by a second model
 

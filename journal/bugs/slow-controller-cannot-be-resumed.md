@@ -6,3 +6,6 @@
 - **Fix.** A resume has a period more.
 - **Test.** `OnceTest.AResumeMayReadTwoScansBeforeItEntersAThird`.
 - **Cost.** A resume that finds no primary gives up a period later.
+
+A model tester of this fix found it one scan short for an id of the client's own, which a primary may have to [ask other hosts about](kb5-late-retry-counts-twice.md): `slow_resume_with_own_id_fails`.
+Every such change now has one more period. `OnceTest.AResumeMayReadTwoScansBeforeItEntersAThird` shows both.

@@ -1,9 +1,12 @@
 #include "api/recall.hpp"
 
+#include <algorithm>
+
 #include "base/bits.hpp"
 #include "base/number.hpp"
 #include "client/json.hpp"
 #include "os/clock.hpp"
+#include "replica/state/stop_order.hpp"
 
 namespace vplc::api {
 namespace {
@@ -13,6 +16,8 @@ using replica::Request;
 
 /// A standby that is silent for so long has been voted out, unless only its API is out of reach.
 constexpr Duration kPatience = std::chrono::seconds(1);
+/// A machine that has not taken the connection by then is off, or cut off.
+constexpr Duration kTimeToConnect = std::chrono::milliseconds(250);
 
 /// The run, the id and each alias.
 std::vector<std::string> words_of(const Request& request) {
@@ -22,53 +27,63 @@ std::vector<std::string> words_of(const Request& request) {
   return words;
 }
 
-/// The reply that knows most.
-client::Reply ask_standbys(const Backend& backend, const plant::Plant& plant,
-                           const client::Credentials& credentials, const client::Call& question) {
+/// What the controller's other hosts know of an id, all together.
+struct Memory {
+  bool made = false;
+  bool perhaps_made = false;
+  bool overtaken = false;
+  std::optional<std::uint32_t> unsure_host;
+
+  void take(const client::Answer& answer, bool is_standby) {
+    // What a host knew ends with its process.
+    if (answer.port_closed || (!answer.sent && !answer.body && !is_standby)) return;
+    const client::Reply reply =
+        client::decode_reply(answer.body.value_or("")).value_or(client::Reply{});
+    made = made || !reply.values.empty();
+    perhaps_made = perhaps_made || reply.forgotten;
+    overtaken = overtaken || reply.overtaken;
+    // One that lacks the call or the controller has kept no ids.
+    if (!reply.done() && reply.result != client::Result::bad_input && !reply.settled) {
+      unsure_host = answer.host;
+    }
+  }
+};
+
+/// Hosts with no copy are asked too, since they may have had one. Those may be down for weeks, so
+/// their silence holds up no change for long.
+Memory ask_others(const Backend& backend, const plant::Plant& plant,
+                  const client::Credentials& credentials, const client::Call& question) {
   const plant::Controller& controller = plant.controllers[question.subject];
+  const replica::SeatStatus status = backend.seat(controller.id);
   client::Transport transport(plant, credentials);
-  for (const std::size_t seat : Bits(backend.seat(controller.id).members)) {
-    if (const auto host = controller.host_at(seat)) transport.send(*host, question);
+  for (const std::uint32_t host : controller.seats) {
+    if (host != controller.host_at(wire::seat_of(status.epoch))) transport.send(host, question);
   }
-  client::Reply best;
-  for (const Instant deadline = os::now() + kPatience; !transport.idle();) {
-    const std::optional<client::Answer> answer = transport.wait(deadline);
-    if (!answer) break;
-    client::Reply reply = client::decode_reply(answer->body.value_or("")).value_or(client::Reply{});
-    if (!reply.values.empty()) return reply;
-    if (reply.forgotten) best = std::move(reply);
+  std::vector<std::uint32_t> standbys;
+  for (const std::size_t seat : Bits(status.members)) {
+    if (const auto host = controller.host_at(seat)) standbys.push_back(*host);
   }
-  return best;
+  const auto silent_standby = [&] {
+    return std::ranges::find_if(standbys,
+                                [&](std::uint32_t host) { return transport.awaits(host); });
+  };
+  Memory memory;
+  for (const Instant began = os::now(); !transport.idle() && !memory.made;) {
+    const bool expects_answer = transport.any_sent() || silent_standby() != standbys.end();
+    const Instant deadline = began + (expects_answer ? kPatience : kTimeToConnect);
+    if (os::now() >= deadline) break;
+    if (const auto answer = transport.wait(deadline)) {
+      memory.take(*answer, std::ranges::count(standbys, answer->host) > 0);
+    }
+  }
+  if (const auto silent = silent_standby(); silent != standbys.end()) memory.unsure_host = *silent;
+  return memory;
 }
 
-}  // namespace
-
-Outcome perform_recalling(Backend& backend, const plant::Plant& plant,
-                          const client::Credentials& credentials, std::uint32_t subject,
-                          const std::shared_ptr<host::Call>& request) {
-  const std::uint32_t controller = plant.controllers[subject].id;
-  const Instant began = os::now();
-  Outcome outcome = backend.perform(controller, request);
-  if (outcome != Outcome::forgotten || !request->run) return outcome;
-  const client::Reply known =
-      ask_standbys(backend, plant, credentials,
-                   {.verb = client::Verb::recall, .subject = subject, .tags = words_of(*request)});
-  if (known.forgotten) return Outcome::forgotten;
-
-  const auto again = std::make_shared<host::Call>();
-  static_cast<Request&>(*again) = *request;
-  again->can_recall = false;
-  again->recalled = !known.values.empty();
-  again->deadline += os::now() - began;
-  outcome = backend.perform(controller, again);
-  if (outcome == Outcome::done) static_cast<Request&>(*request) = *again;
-  return outcome;
-}
-
-client::Reply answer_recall(Backend& backend, const plant::Controller& controller,
-                            const client::Call& call) {
-  const auto request = std::make_shared<host::Call>();
-  const auto word = [&](std::size_t at) { return at < call.tags.size() ? call.tags[at] : ""; };
+/// `words` are the run, and then the ids to look for.
+std::shared_ptr<host::Call> recall_of(const std::vector<std::string>& words) {
+  auto request = std::make_shared<host::Call>();
+  const auto word = [&](std::size_t at) { return at < words.size() ? words[at] : ""; };
   request->kind = Request::Kind::recall;
   request->deadline = os::now() + kPatience;
   request->run = Duration(parse_number<Duration::rep>(word(0)).value_or(0));
@@ -76,12 +91,55 @@ client::Reply answer_recall(Backend& backend, const plant::Controller& controlle
   for (std::size_t at = 0; at < request->aliases.size(); ++at) {
     request->aliases[at] = parse_number<std::uint64_t>(word(2 + at)).value_or(0);
   }
-  const Outcome outcome = backend.perform(controller.id, request);
-  if (outcome != Outcome::done && outcome != Outcome::forgotten) {
-    return {.message = "its lane did not answer"};
+  return request;
+}
+
+}  // namespace
+
+Performed perform_recalling(Backend& backend, const plant::Plant& plant,
+                            const client::Credentials& credentials, std::uint32_t subject,
+                            const std::shared_ptr<host::Call>& request) {
+  const std::uint32_t controller = plant.controllers[subject].id;
+  const Instant began = os::now();
+  Outcome outcome = backend.perform(controller, request);
+  if (outcome != Outcome::forgotten || !request->run) return {outcome};
+  const Memory memory =
+      ask_others(backend, plant, credentials,
+                 {.verb = client::Verb::recall, .subject = subject, .tags = words_of(*request)});
+  if (!memory.made) {
+    if (memory.perhaps_made) return {Outcome::forgotten};
+    request->overtaken = memory.overtaken && request->command != replica::RunCommand::none;
+    if (request->overtaken) return {Outcome::done};
+    if (memory.unsure_host) return {.unsure_host = memory.unsure_host};
   }
-  client::Reply reply{.result = client::Result::done, .forgotten = outcome == Outcome::forgotten};
-  if (request->repeated) reply.values = {"made"};
+
+  const auto again = std::make_shared<host::Call>();
+  static_cast<Request&>(*again) = *request;
+  again->can_recall = false;
+  again->recalled = memory.made;
+  again->deadline += os::now() - began;
+  outcome = backend.perform(controller, again);
+  if (outcome == Outcome::done) static_cast<Request&>(*request) = *again;
+  return {outcome};
+}
+
+client::Reply answer_recall(Backend& backend, const plant::Controller& controller,
+                            const client::Call& call) {
+  const std::shared_ptr<host::Call> change = recall_of(call.tags);
+  const std::shared_ptr<host::Call> mark = recall_of(call.tags);
+  mark->id = replica::mark_of_overtaken(change->id);
+  mark->aliases = {};
+  const Outcome of_change = backend.perform(controller.id, change);
+  const Outcome of_mark = backend.perform(controller.id, mark);
+  for (const Outcome outcome : {of_change, of_mark}) {
+    if (outcome != Outcome::done && outcome != Outcome::forgotten) {
+      return {.message = "its lane did not answer"};
+    }
+  }
+  client::Reply reply{.result = client::Result::done,
+                      .forgotten = of_change == Outcome::forgotten,
+                      .overtaken = mark->repeated || of_mark == Outcome::forgotten};
+  if (change->repeated) reply.values = {"made"};
   return reply;
 }
 

@@ -1,5 +1,5 @@
 // A primary that was down, or had no copy, has missed the ids that the ledger forgot meanwhile. So
-// before it takes a client's own id for new, it asks its standbys' hosts whether they saw it.
+// before it takes a client's own id for new, it asks the other hosts whether they saw it.
 #pragma once
 
 #include "api/backend.hpp"
@@ -8,13 +8,19 @@
 
 namespace vplc::api {
 
-/// As Backend::perform, but asks where Request::can_recall comes to that. `subject` is an index.
-replica::Outcome perform_recalling(Backend& backend, const plant::Plant& plant,
-                                   const client::Credentials& credentials, std::uint32_t subject,
-                                   const std::shared_ptr<host::Call>& request);
+struct Performed {
+  replica::Outcome outcome = replica::Outcome::forgotten;
+  /// Nothing was done, since this host may know the id and did not say. Worth another attempt.
+  std::optional<std::uint32_t> unsure_host;
+};
 
-/// The other side. The reply has a value if the change was made, and `forgotten` if it may have
-/// been.
+/// As Backend::perform, but asks where Request::can_recall comes to that. `subject` is an index.
+Performed perform_recalling(Backend& backend, const plant::Plant& plant,
+                            const client::Credentials& credentials, std::uint32_t subject,
+                            const std::shared_ptr<host::Call>& request);
+
+/// The other side. The reply has a value if the change was made, `forgotten` if it may have been,
+/// and `overtaken` if a stop got ahead of it.
 client::Reply answer_recall(Backend& backend, const plant::Controller& controller,
                             const client::Call& call);
 

@@ -502,9 +502,7 @@ class SeatCall {
     identify(*request);
     request->asked = call_.asked.value_or(os::now());
     request->anchor = call_.anchor;
-    // A stop waits for no other host, and a controller's program shows whether a deploy was made.
-    request->can_recall = !client::is_given_out(call_.id) && call_.verb != client::Verb::stop &&
-                          call_.verb != client::Verb::deploy;
+    request->can_recall = client::may_need_recall(call_);
     if (is_expired(call_)) return expired();
     if (call_.expires) {
       // In this order, a pause between the two readings can only bring the time nearer.
@@ -553,7 +551,14 @@ class SeatCall {
                            .message = fmt::format("{} {}", controller_.name, why)};
     };
     client::Reply reply;
-    switch (perform_recalling(backend_, plant_, credentials_, call_.subject, request)) {
+    const auto [outcome, unsure_host] =
+        perform_recalling(backend_, plant_, credentials_, call_.subject, request);
+    if (unsure_host) {
+      return failure(client::Result::unavailable,
+                     fmt::format("must ask {} whether this id was used before, and got no answer",
+                                 plant_.hosts[*unsure_host].name));
+    }
+    switch (outcome) {
       case Outcome::done:
         if (request->kind != Kind::read) {
           repeated_ = request->repeated;

@@ -194,8 +194,11 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   if (call.verb == client::Verb::report) return {.body = encode(report())};
   if (call.verb == client::Verb::status) return monitor_.status();
   // Never refused, since it waits for nothing and every stop begins with it.
-  if (call.verb == client::Verb::primary && !relayed) {
-    return respond(call_seat(backend_, audit_, plant_, read_only_.credentials(), call));
+  const bool asks_for_primary = call.verb == client::Verb::primary;
+  // Nor is a host's recall, for which a change waits that has had its turn.
+  const bool recalls = call.verb == client::Verb::recall && grant.operates;
+  if ((asks_for_primary || recalls) && !relayed) {
+    return respond(call_seat(backend_, audit_, plant_, operate_.credentials(), call));
   }
 
   const std::string& name = plant_.hosts[host_].name;
@@ -275,7 +278,7 @@ client::Reply Service::answer_here(const client::Call& call, const client::Grant
   std::atomic<std::uint64_t>& open_start = open_starts_[call.subject];
   if (lock) open_start = client::fingerprint(call);
   client::Reply reply =
-      call_seat(backend_, audit_, plant_, read_only_.credentials(), call, open_start);
+      call_seat(backend_, audit_, plant_, operate_.credentials(), call, open_start);
   if (lock) open_start = 0;
   if (reply.age) {
     reply.message += describe_failed_disks(plant_, read_only_.credentials(),

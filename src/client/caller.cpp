@@ -122,7 +122,9 @@ Reply Caller::call_controller(Call& call, Instant deadline, const Wanted& wanted
   const bool resumes =
       asked == Verb::resume || (asked == Verb::force_restart && !call.only_if_lost);
   // The resume of a faulted controller reads two scans first, and no other call more than one.
-  const Instant end = deadline + (resumes ? controller.period : Duration());
+  // A primary may spend another on finding out that it must ask other hosts about the id.
+  const bool may_recall = is_change(asked) && may_need_recall(call);
+  const Instant end = deadline + controller.period * (int{resumes} + int{may_recall});
   // A change that comes at the last moment still has a period in which to enter a scan.
   const Search::Terms terms{.deadline = end + 2 * controller.period,
                             .expires = end + (is_change(asked) ? 1 : 2) * controller.period,

@@ -25,6 +25,11 @@ bool is_given_out(std::string_view id) {
   return id.starts_with(kPrefix) && id.size() == kIdBytes;
 }
 
+bool may_need_recall(const Call& change) {
+  // A stop waits for no other host, and a controller's program shows whether a deploy was made.
+  return !is_given_out(change.id) && change.verb != Verb::stop && change.verb != Verb::deploy;
+}
+
 std::string id_to_repeat(const Call& call) {
   return is_given_out(call.id) && call.anchor ? fmt::format("{}-{}", call.id, *call.anchor)
                                               : call.id;

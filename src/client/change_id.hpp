@@ -13,6 +13,9 @@ std::string new_id();
 /// Whether it has the form of a `new_id`.
 bool is_given_out(std::string_view id);
 
+/// Whether a primary that has missed old ids asks other hosts about this change's.
+bool may_need_recall(const Call& change);
+
 /// It lasts until the controller first forgets an id, and so comes before any attempt.
 inline constexpr std::uint64_t kFirstAnchor = 0;
 

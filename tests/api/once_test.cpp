@@ -167,8 +167,11 @@ TEST_F(OnceTest, AResumeMayReadTwoScansBeforeItEntersAThird) {
     mixer.on_request = [&](const replica::Request& request) { enter_by = request.enter_by; };
   });
   client::Caller caller(slow, plant::Access::operate);
-  ASSERT_TRUE(caller.call({.verb = Verb::resume, .id = "x"}, kPatient).done());
+  ASSERT_TRUE(caller.call({.verb = Verb::resume, .id = client::new_id()}, kPatient).done());
   EXPECT_GT(enter_by, Instant::clock::now() + 100min);
+  // A fourth, if other hosts may have to be asked about its id.
+  ASSERT_TRUE(caller.call({.verb = Verb::resume, .id = "x"}, kPatient).done());
+  EXPECT_GT(enter_by, Instant::clock::now() + 160min);
 }
 
 TEST_F(OnceTest, TheLaneIsToldWhenAWritesLeaseEnds) {

@@ -223,6 +223,8 @@ TEST_F(RunningPlant, AStartFromBeforeATakeoverWorksIfNothingCameAfterIt) {
   client::Caller caller(plant_, plant::Access::operate);
   ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
   ASSERT_TRUE(becomes(client::State::stopped));
+  // A new primary knows the stop's time only to some periods and the length of its takeover, which
+  // a stalled machine stretches. The simulator's OvertakenStart tests hold this gap to ten periods.
   std::this_thread::sleep_for(3s);
   client::Call call{.verb = client::Verb::start, .id = client::new_id()};
   call.asked = Instant::clock::now();

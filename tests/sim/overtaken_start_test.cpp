@@ -1,4 +1,5 @@
 // A start ends only a stop that was given before it, whichever copy gets either.
+#include "replica/state/stop_order.hpp"
 #include "sim/outage.hpp"
 
 namespace vplc::sim {
@@ -83,6 +84,35 @@ TEST(OvertakenStart, EndsNoLaterStopThroughAnyChangeOfOwnerAndAnEarlierStopIsEnd
     EXPECT_TRUE(give(plant, RunCommand::start, after));
     EXPECT_FALSE(world.status(0).halts.by_operator);
   }
+}
+
+TEST(OvertakenStart, IsNotOneThatCameAFewPeriodsAfterTheStopAndBeforeATakeover) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario plant({.period = 20ms, .clients = 0}, seed);
+    World& world = plant.world;
+    world.excuse_deadlines();
+    give(plant, RunCommand::stop, world.now());
+    world.run_for(10 * plant.shape.period);
+    const Duration given = world.now();
+    // Other changes leave the stop's age as it is.
+    give(plant, RunCommand::none, given);
+    world.run_for(1s);
+    plant.host(world.owner(0).value()).crash();
+    world.run_for(1s);
+    EXPECT_TRUE(give(plant, RunCommand::start, given));
+  }
+}
+
+TEST(OvertakenStart, AStopHasNoAgeAfterChangesThatDidNotKeepIt) {
+  replica::Ledger ledger{.write_count = 5000};
+  ledger.stopped_for = stop_age_word(ledger, 12s);
+  EXPECT_EQ(stop_age_of(ledger), 12s);
+  // As a primary of release 0.4.0 takes a start and a stop.
+  ledger.write_count += 2;
+  EXPECT_EQ(stop_age_of(ledger), Duration());
+  ledger.stopped_for = stop_age_word(ledger, 1000h);
+  EXPECT_EQ(stop_age_of(ledger), replica::kMostStopTicks * replica::kStopTick);
 }
 
 TEST(OvertakenStart, ThatWasOpenAtTheStopIsNotMadeWhenItIsRepeatedAfterATakeover) {

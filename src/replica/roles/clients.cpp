@@ -6,6 +6,7 @@
 #include "net/wire/patch.hpp"
 #include "replica/state/anchor.hpp"
 #include "replica/state/force_table.hpp"
+#include "replica/state/stop_order.hpp"
 
 namespace vplc::replica {
 
@@ -18,11 +19,6 @@ using Past = WriteDates::Past;
 /// two ends of a count may be off their beat by so many periods together.
 constexpr std::int64_t kLeastTicksPerGain = 16;
 constexpr std::int64_t kMostPeriodsOffBeat = 3;
-
-/// Enters the ring in place of its id, so that no repeat succeeds where the first attempt failed.
-std::uint64_t mark_of_overtaken(std::uint64_t id) {
-  return ~id;
-}
 
 void remember(Image& image, std::uint64_t id) {
   const Ledger& ledger = image.ledger();
@@ -174,19 +170,18 @@ void Clients::change_program(Image& image, const Editions& editions) {
 
 void Clients::age_stop(Image& image, Duration period, std::uint32_t missed) {
   const Ledger& ledger = image.ledger();
+  const Duration age = stop_age_of(ledger);
   if (last_stop_asked_ == Instant::min()) {
     // An earlier owner took it, and hosts have no clock in common.
-    const Duration age = ledger.stopped_for * kStopTick;
     const Duration least = age - age / kLeastTicksPerGain - kMostPeriodsOffBeat * period;
     last_stop_asked_ = began_ - std::max(least, Duration());
   }
-  const std::int64_t ticks = ledger.stopped_for + period / kStopTick * (std::int64_t{missed} + 1);
-  image.set(ledger.stopped_for,
-            static_cast<std::uint32_t>(std::min<std::int64_t>(ticks, UINT32_MAX)));
+  image.set(ledger.stopped_for, stop_age_word(ledger, age + period * (std::int64_t{missed} + 1)));
 }
 
 std::span<const ByteView> Clients::apply_writes(Image& image) {
   const Ledger& ledger = image.ledger();
+  const Duration stop_age = stop_age_of(ledger);
   std::size_t applied = 0;
   for (Entry& entry : entries()) {
     Request& request = *entry.request;
@@ -219,6 +214,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
     applied_[applied++] = request.bytes;
     if (request.command != RunCommand::none) obey(request, image);
   }
+  if (ledger.stopped_for != 0) image.set(ledger.stopped_for, stop_age_word(ledger, stop_age));
   return {applied_.data(), applied};
 }
 

@@ -4,6 +4,7 @@
 
 #include "replica/state/anchor.hpp"
 #include "replica/state/runs.hpp"
+#include "replica/state/stop_order.hpp"
 
 namespace vplc::replica {
 namespace {
@@ -417,7 +418,9 @@ std::optional<Launch> Starter::launch() {
   ledger.revision = static_cast<std::uint32_t>(edition.provenance.revision);
   ledger.birth = birth_;
   if (request_ != nullptr && request_->id != 0) {
+    const Duration stop_age = stop_age_of(ledger);
     ledger.writes[++ledger.write_count % ledger.writes.size()] = request_->id;
+    ledger.stopped_for = stop_age_word(ledger, stop_age);
   }
   Cycle cycle = stored ? stored.cycle : spec.first_cycle - 1;
   if (lost_) {

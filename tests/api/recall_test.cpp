@@ -1,0 +1,128 @@
+// A primary that has missed ids takes one for new only if no host that is up may know it.
+#include "api/recall.hpp"
+
+#include "api/one_request.hpp"
+#include "api/served_plant.hpp"
+#include "client/caller.hpp"
+#include "client/json.hpp"
+#include "client/limits.hpp"
+#include "eventually.hpp"
+#include "replica/state/stop_order.hpp"
+
+namespace vplc::api {
+namespace {
+
+using client::Result;
+using replica::Outcome;
+using replica::Request;
+
+/// Host a as a primary with a gap. Its standby is b, and c has no copy.
+class Primary final : public Backend {
+ public:
+  [[nodiscard]] client::HostReport report() const override { return {}; }
+  [[nodiscard]] replica::SeatStatus seat(std::uint32_t /*id*/) const override {
+    return {.role = replica::Role::owner, .members = 0b10};
+  }
+  [[nodiscard]] std::shared_ptr<const plant::Loaded> loaded(std::uint32_t /*id*/) const override {
+    return nullptr;
+  }
+  Outcome perform(std::uint32_t /*id*/, const std::shared_ptr<host::Call>& call) override {
+    if (call->can_recall) {
+      call->run = Duration(1);
+      return Outcome::forgotten;
+    }
+    if (!call->recalled) ++made;
+    return Outcome::done;
+  }
+  void set_draining(bool /*draining*/) override {}
+
+  int made = 0;
+};
+
+class RecallTest : public ServedPlant {
+ protected:
+  static constexpr std::uint32_t kStandby = 1;
+  static constexpr std::uint32_t kSpare = 2;
+
+  void answer_as(std::uint32_t host, const client::Reply& reply) {
+    servers_[host].reset();
+    others_[host].reset();
+    others_[host] = std::make_unique<Listener>(
+        plant_, plant_.hosts[host],
+        [reply](const HttpRequest& /*request*/) { return HttpResponse{.body = encode(reply)}; });
+  }
+
+  Performed start() {
+    request_ = std::make_shared<host::Call>();
+    request_->kind = Request::Kind::write;
+    request_->command = replica::RunCommand::start;
+    request_->id = 7;
+    request_->can_recall = true;
+    return perform_recalling(primary_, plant_, caller_.credentials(), kMixer, request_);
+  }
+
+  /// On a stalled machine, any host may answer too late.
+  Outcome start_until_sure() {
+    Performed performed;
+    EXPECT_TRUE(eventually([&] { return !(performed = start()).unsure_host; }));
+    return performed.outcome;
+  }
+
+  client::Caller caller_{plant_, plant::Access::operate};
+  Primary primary_;
+  std::shared_ptr<host::Call> request_;
+  std::array<std::unique_ptr<Listener>, kHosts> others_;
+};
+
+TEST_F(RecallTest, AStandbyThatGivesNoSureAnswerHoldsTheChangeUp) {
+  for (const Result result : {Result::busy, Result::unavailable, Result::denied}) {
+    answer_as(kStandby, {.result = result});
+    EXPECT_TRUE(start().unsure_host);
+  }
+  others_[kStandby].reset();
+  freeze(kStandby);
+  EXPECT_EQ(start().unsure_host, kStandby);
+  EXPECT_EQ(primary_.made, 0);
+}
+
+TEST_F(RecallTest, HostsThatHaveKeptNoIdsHoldNothingUp) {
+  answer_as(kStandby, {.result = Result::bad_input});
+  freeze(kSpare);
+  EXPECT_EQ(start_until_sure(), Outcome::done);
+  others_[kStandby].reset();
+  EXPECT_EQ(start_until_sure(), Outcome::done);
+  EXPECT_EQ(primary_.made, 2);
+}
+
+TEST_F(RecallTest, AHostWithNoCopyIsAskedToo) {
+  answer_as(kSpare, {.result = Result::done, .values = {"made"}});
+  // Its silence is passed over, so a stalled machine may lose its answer.
+  EXPECT_TRUE(
+      eventually([&] { return start_until_sure() == Outcome::done && request_->recalled; }));
+}
+
+TEST_F(RecallTest, AStartThatAnotherHostSawOvertakenIsNotMade) {
+  with_mixer([](FakeController& mixer) {
+    mixer.on_request = [](const Request& request) {
+      const_cast<Request&>(request).repeated = request.id == replica::mark_of_overtaken(7);
+    };
+  });
+  EXPECT_EQ(start_until_sure(), Outcome::done);
+  EXPECT_TRUE(request_->overtaken);
+  EXPECT_EQ(primary_.made, 0);
+}
+
+TEST_F(RecallTest, AHostsQuestionIsNotRefusedForLoad) {
+  FakeHost standby(plant_, mixer_, kStandby);
+  Service service(plant_, kStandby, standby);
+  const std::string text = fmt::format(
+      "GET /v1/controllers/mixer/recall/1 HTTP/1.1\r\nAuthorization: Bearer {}\r\n"
+      "Vplc-Direct: 1\r\n\r\n",
+      caller_.token());
+  for (std::uint32_t count = 0; count < 3 * client::kRequestsPerSecond; ++count) {
+    ASSERT_THAT(OneRequest(text).serve(service), testing::StartsWith("HTTP/1.1 200"));
+  }
+}
+
+}  // namespace
+}  // namespace vplc::api
