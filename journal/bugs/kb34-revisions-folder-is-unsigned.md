@@ -11,4 +11,6 @@ Fixed for the folder. A signature that a deployer has put by is **Open**.
   A backup that is restored beside keys from before the token's replacement needs it too.
 - **Open.** A holder of `--deploy` can have a host sign a later number, and store that revision after the token is revoked. That takes write access to etcd or the folder, and the audit log has each signature.
   Not tried. Signing only the next number would still leave one. Refusing revisions whose signer has gone would keep hosts from restarting on the newest.
-  Next, have a revocation record the newest number, and the signature name its holder. `test_a_signature_does_not_outlast_the_token_unused` is expected to fail.
+  Having a revocation record the newest number, and the signature name its holder, was designed and not built. The host signs a digest, so the holder's name needs a new form of signature.
+  Fields and commands check signatures too and hold no list of tokens, and the revocations in etcd can be deleted by the very writer in question. So they need a signed list in their keys folder.
+  Meanwhile, [replacing `operate.token` and ending the trust in the old one](../../docs/deploy.md#who-can-choose-the-programs) voids such a signature. `test_a_signature_does_not_outlast_the_token_unused` is expected to fail.

@@ -9,6 +9,8 @@
 - **Test.** `test_new_hosts_wait_until_the_run_on_the_old_ones_is_stopped`.
 - **A sibling.** After a change of the hosts' ports, the same order of booting left a plant that no command could see or stop: `stopped_deploy_of_addresses_hides_running_plant`.
   A host now serves at the address of its newest revision too (`test_hosts_that_run_at_their_old_ports_can_be_seen_and_stopped`).
+- **Another.** A host that the deploy had removed was not asked, and ran the controller for as long as it could not reach etcd. The revision now keeps its address
+  until a deploy finds every controller running (`test_new_hosts_wait_for_old_ones_that_were_removed`).
 - **Cost.** Until a later deploy has seen them, each host asks those hosts when it starts. With etcd down a start asks its peers twice.
 - **Rejected.** Having the old hosts end the run stops a machine unasked, and does nothing while they cannot reach etcd.
-- **Limit.** Old hosts that are cut off from etcd and from all new hosts cannot be told from dead ones, as in [KB9](kb9-deploy-succeeds-with-old-program-alive.md). Nor is a host asked that the deploy has removed from the plant.
+- **Limit.** Old hosts that are cut off from etcd and from all new hosts cannot be told from dead ones, as in [KB9](kb9-deploy-succeeds-with-old-program-alive.md).

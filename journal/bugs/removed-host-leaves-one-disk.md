@@ -10,16 +10,23 @@
 - **Cost.** The removal is refused while the controller has no standby, even if a drained host's disk happens to have the writes. Any other deploy waits a few seconds longer for such a controller to settle.
   Replacing one of two hosts still rests on the other's disk, as every write does that it confirms alone.
 
-## No fix: the last disk of two
+## The last disk of two
 
 `reshape` 83006627 replaced one host of two. Before the new one was ever up, the other's disk was emptied and the couplers lost power. The controller began again from initial values, unasked.
 In 85000629 that disk was damaged instead, and the resume lost a write.
 
-The hosts then have two empty disks, couplers that know nothing, and a revision. So have those of a plant that is rebuilt from a backup, which must start by itself.
-With two seats the new host can get no copy before the old one has left, so a refusal would be for good. The removed host's `retained.log` still has the state.
-Open, as `KnownBugLastDisk`.
+- **Cause.** Two empty disks, couplers that know nothing and a revision are also all that a new controller has.
+- **Wrong guess.** This was first written off as having no fix, since a plant that is rebuilt from a backup looks the same and must start. A second model pointed out that they differ once the revision says more.
+- **Fix.** A deploy that leaves a controller one of its hosts names it in `have_run`, until a later deploy sees it on two disks. With no state it is then `lost`, and the resume says that all retained values are lost.
+  A backup's `NUMBER.started` cancels that, so a rebuilt plant starts by itself.
+- **Tests.** `test_last_disk`, and `LastDisk.*`. The rule only forbids a start, and the model has no revisions, so `spec/` is as it was.
+- **Cost.** One resume if such a change was made with `--stopped` to a plant that had never run, or if all disks are emptied on purpose before the next deploy.
+  That resume numbers cycles from the start, as nothing is left that dates the first run.
 
-## Checked by a second model
+### Open: the write
 
-**It does not show that no fix is possible.** The two plants look alike only by what is recorded now. The revision that replaces a host could say that the controller has run, and a backup could leave that out, or a rebuilt plant could need one resume.
-That would end the unasked start. The lost write needs the old disk's state to reach the new host first, as by a third seat for the length of the change. Neither was tried.
+Until the new host has a copy, confirmed writes are on one disk, as are all that the last host of two confirms. If that fails they are lost, and the resume names the disk. The removed host's `retained.log` still has what it held.
+Seed 85000629 passes now only because its history has changed. `KnownBugLastDisk` shows the loss.
+
+Not built: a third seat for the length of the change, so that the new host has a copy before the old one leaves. A running controller's number of seats cannot change, since majorities count it.
+Nor would it help where the old host is dead, and a host of two cannot be drained. Refusing the change would be for good.

@@ -49,7 +49,7 @@ void add_program_alarms(const deploy::Installer& installer, client::HostReport& 
     const auto& [name, former] = *awaited.begin();
     report.alarms.push_back(
         fmt::format("{}{} does not start here while {} goes by an earlier revision, in which it "
-                    "has a seat. See that host's alarm",
+                    "has a seat. See that host's alarm, or switch it off if it was removed",
                     name, and_more(awaited.size()), former.name));
   }
   if (const std::vector<std::string> left = installer.left_seats(); !left.empty()) {

@@ -7,10 +7,12 @@
 #include "base/error.hpp"
 #include "base/utc.hpp"
 #include "cli/session.hpp"
+#include "deploy/ancestry.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/difference.hpp"
 #include "deploy/former_hosts.hpp"
 #include "deploy/fresh_faults.hpp"
+#include "deploy/last_disk.hpp"
 #include "deploy/last_start.hpp"
 #include "deploy/objections.hpp"
 #include "deploy/own_description.hpp"
@@ -276,6 +278,7 @@ std::runtime_error overtaken_by(std::uint64_t number) {
 
 void record(deploy::Archive& archive, Revision revision, std::uint64_t number) {
   revision.number = number;
+  revision.ancestors = deploy::ancestors_after(archive.get(number - 1));
   revision.user = client::login_name();
   revision.time = format_utc_seconds(os::calendar_now());
   if (!archive.put(revision)) throw overtaken_by(number);
@@ -398,9 +401,14 @@ void keep_safe(const deploy::Reshaping& change, const Revision& running, std::ui
 void note_unseated(const plant::Plant& before, const plant::Plant& after, const Revision& running,
                    std::uint64_t number, Revision& wanted) {
   wanted.unseated = running.unseated;
-  if (!stopped) return;
-  for (const std::string& host : deploy::unseated_hosts(before, after))
+  wanted.departed = running.departed;
+  const auto hosts = stopped ? deploy::unseated_hosts(before, after) : std::vector<std::string>();
+  for (const std::string& host : hosts) {
+    const Address address = before.hosts[before.host_index(host)].address;
     wanted.unseated[host] = number;
+    wanted.departed[host] = {address.ip, address.port};
+  }
+  for (const plant::Host& host : after.hosts) wanted.departed.erase(host.name);
 }
 
 /// Prints what would change, and throws if it must not go ahead. False if there is nothing.
@@ -554,6 +562,10 @@ int run() {
     if (rollback) wanted.rollback_goal = number + 1;
     keep_safe(change, running, number + 1, wanted);
     note_unseated(before, after, running, number + 1, wanted);
+    wanted.have_run = deploy::left_on_one_disk(before, after);
+    for (const std::string& name : running.have_run) {
+      if (wanted.controllers.contains(name)) wanted.have_run.insert(name);
+    }
     record(*archive, wanted, ++number);
     shipment.discard_the_rest();
     deploy::Rollout next(after, rollout);

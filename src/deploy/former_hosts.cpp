@@ -21,16 +21,12 @@ std::vector<std::string> unseated_hosts(const plant::Plant& before, const plant:
       if (std::ranges::none_of(next->second->seats, is_it)) names.insert(name);
     }
   }
-  std::vector<std::string> kept;
-  for (const plant::Host& host : after.hosts) {
-    if (names.contains(host.name)) kept.push_back(host.name);
-  }
-  return kept;
+  return {names.begin(), names.end()};
 }
 
-std::map<std::string, FormerHost> former_hosts(
-    const plant::Plant& plant, const std::string& host,
-    const std::map<std::string, std::uint64_t>& unseated) {
+std::map<std::string, FormerHost> former_hosts(const plant::Plant& plant, const std::string& host,
+                                               const std::map<std::string, std::uint64_t>& unseated,
+                                               const decltype(Revision::departed)& departed) {
   std::map<std::string, FormerHost> found;
   if (unseated.empty()) return found;
   const std::uint32_t self = plant.host_index(host);
@@ -38,8 +34,19 @@ std::map<std::string, FormerHost> former_hosts(
   for (const plant::Host& each : plant.hosts) {
     if (unseated.contains(each.name)) asked.hosts.push_back(each);
   }
+  for (const auto& [name, place] : departed) {
+    const Address address{place.first, place.second};
+    const bool is_taken = std::ranges::count(plant.hosts, address, &plant::Host::address) > 0;
+    if (address.ip == 0 || is_taken || !(uses_tls(plant) || is_loopback(address))) continue;
+    asked.hosts.push_back({.name = name, .address = address});
+  }
   // The addresses of all hosts decide whether any uses TLS.
-  if (uses_tls(asked) != uses_tls(plant)) asked.hosts = plant.hosts;
+  if (asked.hosts.empty()) return found;
+  if (uses_tls(asked) != uses_tls(plant)) {
+    for (const plant::Host& each : plant.hosts) {
+      if (!unseated.contains(each.name)) asked.hosts.push_back(each);
+    }
+  }
   const client::PlantStatus status = client::Client(asked, plant::Access::read_only).status();
   for (std::uint32_t index = 0; index < asked.hosts.size(); ++index) {
     const std::string& name = asked.hosts[index].name;
@@ -52,11 +59,11 @@ std::map<std::string, FormerHost> former_hosts(
     for (const client::VacantSeat& each :
          report->vacant.value_or(std::vector<client::VacantSeat>()))
       seats[each.controller] = false;
-    const std::uint32_t other = plant.host_index(name);
+    const auto is_it = [&](std::uint32_t other) { return plant.hosts[other].name == name; };
     for (const plant::Controller& controller : plant.controllers) {
       const auto seat = seats.find(controller.id);
       if (seat == seats.end() || std::ranges::count(controller.seats, self) == 0 ||
-          std::ranges::count(controller.seats, other) > 0) {
+          std::ranges::any_of(controller.seats, is_it)) {
         continue;
       }
       FormerHost& former = found[controller.name];

@@ -14,14 +14,14 @@ struct FormerHost {
   bool runs_it = false;
 };
 
-/// The hosts of both plants that lose a seat.
+/// The hosts that lose a seat, whether they stay in the plant or not.
 std::vector<std::string> unseated_hosts(const plant::Plant& before, const plant::Plant& after);
 
 /// Asks the hosts of Revision::unseated. By the name of a controller with a seat on `host`, one
 /// that answers and still counts on a seat of it. A silent one cannot be waited for, and asks
 /// others for their revision when it starts.
-std::map<std::string, FormerHost> former_hosts(
-    const plant::Plant& plant, const std::string& host,
-    const std::map<std::string, std::uint64_t>& unseated);
+std::map<std::string, FormerHost> former_hosts(const plant::Plant& plant, const std::string& host,
+                                               const std::map<std::string, std::uint64_t>& unseated,
+                                               const decltype(Revision::departed)& departed);
 
 }  // namespace vplc::deploy

@@ -7,6 +7,7 @@
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
+#include "deploy/ancestry.hpp"
 #include "deploy/last_start.hpp"
 #include "deploy/packing.hpp"
 #include "deploy/peers.hpp"
@@ -290,7 +291,7 @@ void Installer::release_seats() {
   if (!starts_released_) return;
   std::map<std::string, FormerHost> awaited;
   try {
-    awaited = former_hosts(*plant(), host_name_, unseated_);
+    awaited = former_hosts(*plant(), host_name_, unseated_, departed_);
     for (const auto& [name, former] : awaited_hosts_) {
       if (!former.runs_it) continue;
       if (awaited.contains(name)) {
@@ -452,7 +453,8 @@ std::optional<Revision> Installer::fetch() {
 
 void Installer::drop_copies_if_replaced(std::uint64_t newest) {
   const std::uint64_t had = kept_->newest();
-  if (newest == 0 || had == 0 || (newest > had && archive_->oldest() > had)) return;
+  if (newest == 0 || had == 0) return;
+  const bool is_deleted = newest > had && archive_->oldest() > had;
   Revision own;
   try {
     own = kept_->get(had);
@@ -461,7 +463,7 @@ void Installer::drop_copies_if_replaced(std::uint64_t newest) {
   }
   Revision archived;
   try {
-    archived = archive_->get(std::min(newest, had));
+    archived = archive_->get(is_deleted ? newest : std::min(newest, had));
   } catch (const ArchiveDown&) {
     throw;
   } catch (const std::runtime_error&) {
@@ -470,7 +472,8 @@ void Installer::drop_copies_if_replaced(std::uint64_t newest) {
   }
   const bool is_same = archived.time == own.time && archived.description == own.description &&
                        archived.controllers == own.controllers;
-  if (newest >= had ? is_same : archived.time <= own.time) return;
+  const bool follows = is_deleted ? !is_of_another_line(archived, own) : is_same;
+  if (newest >= had ? follows : archived.time <= own.time) return;
   if (newest > had) archived = archive_->get(newest);
   const auto loss = stranded_values(plant_of(own, local_, plant::seated_on({})),
                                     plant_of(archived, local_, plant::seated_on({})));
@@ -529,6 +532,7 @@ std::set<std::string> Installer::code_in_use() const {
 void Installer::take_up(const Revision& revision, bool with_predecessor) {
   const std::uint64_t number = revision.number;
   unseated_ = revision.unseated;
+  departed_ = revision.departed;
   reshape(revision);
   install(revision, true);
   {
@@ -619,10 +623,12 @@ void Installer::install(const Revision& revision, bool newest) {
   }
   std::map<std::string, Target> targets = targets_in(revision);
   const auto stopped_by = still_stopped_by(revision, local_.revisions_folder);
+  const auto have_run = known_to_have_run(revision, local_.revisions_folder);
   for (const auto& [name, target] : targets) {
     const auto stopped = stopped_by.find(name);
     host_->offer(plant::controller_id(name), target.loaded, newest,
-                 {revision.number, stopped != stopped_by.end() ? stopped->second : 0});
+                 {revision.number, stopped != stopped_by.end() ? stopped->second : 0,
+                  have_run.contains(name)});
   }
   const std::scoped_lock lock(mutex_);
   earlier_targets_ = newest ? std::exchange(targets_, std::move(targets)) : std::move(targets);

@@ -211,6 +211,7 @@ class Installer {
   std::string layout_;
   /// Revision::unseated of the newest.
   std::map<std::string, std::uint64_t> unseated_;
+  decltype(Revision::departed) departed_;
   /// For the digest of each source text, the newest revision that has it.
   std::map<std::string, std::uint64_t> last_uses_;
 

@@ -103,6 +103,9 @@ Json head_of(const Revision& revision, int format) {
   if (revision.seats_unchecked) head["seats_unchecked"] = true;
   if (!revision.stopped_by.empty()) head["stopped_by"] = revision.stopped_by;
   if (!revision.unseated.empty()) head["unseated"] = revision.unseated;
+  if (!revision.departed.empty()) head["departed"] = revision.departed;
+  if (!revision.have_run.empty()) head["have_run"] = revision.have_run;
+  if (!revision.ancestors.empty()) head["ancestors"] = revision.ancestors;
   return head;
 }
 
@@ -119,6 +122,9 @@ void read_head(const Json& json, Revision& revision) {
   revision.seats_unchecked = json.value("seats_unchecked", false);
   if (json.contains("stopped_by")) json["stopped_by"].get_to(revision.stopped_by);
   if (json.contains("unseated")) json["unseated"].get_to(revision.unseated);
+  if (json.contains("departed")) json["departed"].get_to(revision.departed);
+  if (json.contains("have_run")) json["have_run"].get_to(revision.have_run);
+  if (json.contains("ancestors")) json["ancestors"].get_to(revision.ancestors);
 }
 
 /// Digests and names become paths, and an order is used as an index.

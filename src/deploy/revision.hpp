@@ -68,6 +68,15 @@ struct Revision {
   /// By the name of a host that lost a seat while the plant was stopped, the revision that did so,
   /// until the host has been seen to have it. See former_hosts.hpp.
   std::map<std::string, std::uint64_t> unseated;
+  /// The IP address and port of each of those that has left the plant, until all controllers have
+  /// been seen to run without it.
+  std::map<std::string, std::pair<std::uint32_t, std::uint16_t>> departed;
+  /// The running controllers that a change of hosts has left with one disk that knows of their run,
+  /// until they have been seen protected. Empty disks do not make their next run a first one.
+  std::set<std::string> have_run;
+  /// A digest of the time of each revision before it, the latest last, as far back as is known. See
+  /// ancestry.hpp.
+  std::vector<std::string> ancestors;
   /// By the controller's name.
   std::map<std::string, Sources> controllers;
   /// By digest.

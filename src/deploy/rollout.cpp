@@ -178,12 +178,23 @@ Revision Rollout::running(const Revision& newest) const {
     if (found != running.unseated.end() && holdings.revision >= found->second)
       running.unseated.erase(found);
   }
+  running.departed = newest.departed;
+  const auto runs = [&](std::uint32_t index) { return has_run_since(index, newest.number); };
+  if (!running.departed.empty() && std::ranges::all_of(plant_.all_controllers(), runs)) {
+    for (const auto& [name, address] : std::exchange(running.departed, {}))
+      running.unseated.erase(name);
+  }
   for (std::uint32_t index = 0; index < plant_.controllers.size(); ++index) {
     const plant::Controller& controller = plant_.controllers[index];
     const auto stopped = newest.stopped_by.find(controller.name);
     if (stopped != newest.stopped_by.end() && !has_run_since(index, stopped->second)) {
       running.stopped_by.insert(*stopped);
     }
+    const client::ControllerStatus& seen = status_.controllers[index];
+    const bool is_on_two_disks =
+        has_run_since(index, newest.number) && !seen.standbys.empty() && !seen.writes_unsaved;
+    if (newest.have_run.contains(controller.name) && !is_on_two_disks)
+      running.have_run.insert(controller.name);
     if (newest.controllers.contains(controller.name)) {
       running.take(newest, controller.name);
       continue;

@@ -19,7 +19,7 @@ std::filesystem::path file_of(const Revision& revision, const std::filesystem::p
 
 void note_started_since(const plant::Plant& plant, const Revision& revision,
                         const std::filesystem::path& folder) {
-  if (revision.stopped_by.empty()) return;
+  if (revision.stopped_by.empty() && revision.have_run.empty()) return;
   const client::PlantStatus status = client::Client(plant, plant::Access::read_only).status();
   std::string lines = revision.time + '\n';
   for (const std::uint32_t index : plant.all_controllers()) {
@@ -41,6 +41,14 @@ std::map<std::string, std::uint64_t> still_stopped_by(const Revision& revision,
   if (!std::getline(file, line) || line != revision.time) return stopped;
   while (std::getline(file, line)) stopped.erase(line);
   return stopped;
+}
+
+std::set<std::string> known_to_have_run(const Revision& revision,
+                                        const std::filesystem::path& folder) {
+  std::ifstream file(file_of(revision, folder));
+  std::string line;
+  const bool is_backup = std::getline(file, line) && line == revision.time;
+  return is_backup ? std::set<std::string>() : revision.have_run;
 }
 
 }  // namespace vplc::deploy

@@ -15,4 +15,8 @@ void note_started_since(const plant::Plant& plant, const Revision& revision,
 std::map<std::string, std::uint64_t> still_stopped_by(const Revision& revision,
                                                       const std::filesystem::path& folder);
 
+/// Revision::have_run, unless that folder is a backup, from which a plant begins afresh.
+std::set<std::string> known_to_have_run(const Revision& revision,
+                                        const std::filesystem::path& folder);
+
 }  // namespace vplc::deploy

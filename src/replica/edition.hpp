@@ -8,12 +8,14 @@
 
 namespace vplc::replica {
 
-/// Where a program stands among the plant's revisions. Both are 0 for one that comes from files.
+/// Where a program stands among the plant's revisions. All are 0 for one that comes from files.
 struct Provenance {
   /// The newest that the host knows to have it.
   std::uint64_t revision = 0;
   /// A run from a state that is older than this revision begins stopped.
   std::uint64_t stopped_by = 0;
+  /// The controller has run, whatever its hosts' disks say.
+  bool has_run = false;
 };
 
 /// A program with the initial values of one controller, and the couplers that it drives.

@@ -69,6 +69,46 @@ class LateEtcdTest(AlarmCase):
         self.wait_for_state("stopped")
 
     def test_no_number_of_deploys_to_a_new_etcd_leaves_values_behind_unasked(self):
+        self.deploy_to_a_new_etcd()
+
+    def test_nor_do_deploys_that_delete_the_older_revisions(self):
+        self.deploy_to_a_new_etcd("--keep-revisions", "2")
+
+    def test_hosts_follow_their_own_archive_past_deleted_revisions(self):
+        self.stop_hosts()
+        self.lines["steady"]["hosts"] = ["c", "d"]
+        for step in range(3):
+            self.heading += f"# Edit {step}\n"
+            self.deploy("--stopped", "--accept-loss", "--keep-revisions", "2")
+        self.start_hosts()
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: log.read_text().count("event=revision number=4") >= 4, "all hosts")
+
+    def test_new_hosts_wait_for_old_ones_that_were_removed(self):
+        self.stop_hosts()
+        old_plant = self.folder / "old.toml"
+        # They do not find etcd there.
+        old_plant.write_text(self.plant.read_text().replace(":2379", ":2399"))
+        self.hosts = {"c": 3, "d": 4}
+        self.lines["steady"]["hosts"] = ["c", "d"]
+        self.deploy("--stopped", "--accept-loss")
+        removed = [self.start("host", old_plant, host) for host in "ab"]
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: log.read_text().count("event=started") == 6, "their start")
+        self.start_hosts()
+        for host in "cd":
+            self.wait_for_alarm(host, "steady does not start here")
+        self.assertNotIn(self.status()["controllers"]["steady"]["primary"], ("c", "d"))
+        for process in removed:
+            self.interrupt(process)
+
+        def resumed():
+            self.run_vplc("resume", self.plant, "--lost", statuses=(0, 1))
+            return self.status()["controllers"]["steady"]["primary"] in ("c", "d")
+
+        self.wait_for(resumed, "the new run")
+
+    def deploy_to_a_new_etcd(self, *options):
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
         self.stop_hosts()
         self.kill_etcd()
@@ -77,7 +117,7 @@ class LateEtcdTest(AlarmCase):
         self.lines["steady"]["hosts"] = ["c", "d"]
         for step in range(3):
             self.heading += f"# Edit {step}\n"
-            self.deploy("--stopped")
+            self.deploy("--stopped", *options)
         self.start_hosts()
         for host in self.hosts:
             self.wait_for_alarm(host, "does not follow from those that it ran")

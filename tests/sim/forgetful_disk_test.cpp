@@ -163,15 +163,45 @@ TEST(ForgetfulDisk, AnOldStarterCanReadItsReportOnceEverySeatIsUp) {
   EXPECT_EQ(memory_told_to_old_starter(plant, 79), wire::Memory::whole);
 }
 
-// journal/bugs/removed-host-leaves-one-disk.md
-TEST(KnownBugLastDisk, ARunIsNotForgottenWithTheOnlyDiskThatKnewOfIt) {
+TEST(LastDisk, ARunIsNotForgottenWithTheOnlyDiskThatKnewOfIt) {
   Scenario plant({.hosts = 2, .clients = 0});
   plant.judged = false;
   stop_plant(plant);
   // One host is a replacement that has never been up, and the other has lost its disk.
-  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().replace({});
+  for (const std::uint32_t host : {0, 1}) {
+    plant.host(host).disk().replace({});
+    plant.host(host).hear_of_runs({plant.world.setup().plant.controllers[0].name});
+  }
   plant.world.start_hosts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.stays_safe()), "stays_safe");
+  EXPECT_TRUE(plant.stays_safe());
+  EXPECT_TRUE(plant.world.lost(0));
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_TRUE(plant.becomes_healthy());
+}
+
+// journal/bugs/removed-host-leaves-one-disk.md
+TEST(KnownBugLastDisk, AWriteOutlivesItWhileTheNewHostHasNoCopy) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  plant.judged = false;
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  stop_plant(plant);
+  plant.host(0).disk().replace(Bytes());
+  plant.host(1).disk().replace({});
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U), "222");
+}
+
+TEST(LastDisk, ASoundOneStartsByItselfBesideTheNewHost) {
+  Scenario plant({.hosts = 2, .clients = 0});
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  stop_plant(plant);
+  plant.host(0).disk().replace({});
+  for (const std::uint32_t host : {0, 1})
+    plant.host(host).hear_of_runs({plant.world.setup().plant.controllers[0].name});
+  plant.world.start_hosts();
+  EXPECT_TRUE(plant.becomes_healthy());
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
 }
 
 TEST(CopiedLog, ItDoesNotVouchForAnOldRunWhileAHostIsLate) {

@@ -1,6 +1,8 @@
 // A simulated server: a clock, a link, a disk, and a Worker for each lane that it uses.
 #pragma once
 
+#include <set>
+
 #include "host/standing.hpp"
 #include "lab/sim/disk.hpp"
 #include "lab/sim/surroundings.hpp"
@@ -68,6 +70,8 @@ class Host {
   void install(const Revisions& revisions);
   /// The same for its seats.
   void adopt(Layout layout);
+  /// As deploy::Revision::have_run. It counts for the seats that it takes from now on.
+  void hear_of_runs(std::set<std::string> controllers) { have_run_ = std::move(controllers); }
 
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] bool draining() const { return draining_; }
@@ -98,6 +102,7 @@ class Host {
   Surroundings around_;
   std::uint32_t index_;
   Layout layout_;
+  std::set<std::string> have_run_;
   Random random_;
   Clock clock_;
   Node node_;

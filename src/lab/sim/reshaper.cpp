@@ -6,6 +6,7 @@
 
 #include "base/bits.hpp"
 #include "deploy/drain.hpp"
+#include "deploy/last_disk.hpp"
 #include "deploy/layout.hpp"
 #include "deploy/objections.hpp"
 #include "deploy/seat_count.hpp"
@@ -214,6 +215,7 @@ void Reshaper::close_seats() {
 
 void Reshaper::conclude() {
   deploy::carry_out(deploy_.plan.moves, deploy_.change.placements, deploy_.after);
+  have_run_.merge(deploy::left_on_one_disk(plant_, deploy_.after));
   record(deploy_.wanted, deploy_.change.placements);
   end();
 }
@@ -289,6 +291,7 @@ void Reshaper::deliver(std::uint32_t index) {
         hasty_ && (has_bit(removed_.hosts, index) || has_bit(removed_.controllers, controller)),
         "a seat changed host while it held a copy");
   }
+  host.hear_of_runs(have_run_);
   host.adopt(world_.layout());
   // It is as good as stopped now, and should be in service if it is added again.
   if (!has_bit(described_.hosts, index) && host.draining()) host.set_presence(Presence::serving);

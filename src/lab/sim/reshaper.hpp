@@ -82,6 +82,7 @@ class Reshaper {
   // The newest revision.
   Description described_;
   Placements placements_;
+  std::set<std::string> have_run_;
   plant::Plant plant_;
 
   /// What was ever removed.

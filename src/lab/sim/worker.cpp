@@ -114,6 +114,16 @@ void Worker::take_seats(const plant::Plant& layout) {
     spec.io = first_couplers(described.io, host_.revisions_ ? host_.revisions_->couplers
                                                             : count_bits(described.io.original()));
     spec.first_cycle = setup.first_cycle;
+    if (host_.have_run_.contains(described.name)) {
+      const auto prepare = [&](replica::Request& request) {
+        request.kind = replica::Request::Kind::offer;
+        request.as_newest = true;
+        request.offered = replica::make_edition(spec.program, loaded.initial_image, loaded.rewired);
+        request.offered.provenance.has_run = true;
+        request.io = std::make_shared<IoMap>(spec.io);
+      };
+      submit({index, prepare, 1s, [](replica::Outcome, const replica::Request&) {}});
+    }
     lane_->add(std::move(spec), host_.disk_.open(described.id, loaded));
     host_.standing_->hear_of(host_.disk_.slot(described.id).stored_revision());
   }

@@ -228,9 +228,11 @@ bool Starter::gives_way(Instant now) {
 
 void Starter::judge(SeatIndex newest, Instant now) {
   const Census::Verdict verdict = census_.judge(newest);
+  const bool is_forgotten =
+      !census_[newest].stored && context_.editions.newest().provenance.has_run;
   const bool refuted = verdict.refuted || last_applied_ > census_[newest].stored.cycle;
   const bool was_lost = lost_;
-  lost_ = refuted || verdict.unproven || verdict.starters != 0;
+  lost_ = refuted || is_forgotten || verdict.unproven || verdict.starters != 0;
   rests_on_everyone_ = verdict.rests_on_everyone;
   awaited_ = refuted ? 0 : verdict.unproven ? census_.silent() : verdict.starters;
   const Instant long_ago = now - kPatience;

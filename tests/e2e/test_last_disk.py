@@ -1,0 +1,89 @@
+"""One host of two is replaced, and the other loses its disk before the new one has a copy."""
+
+import re
+import shutil
+
+from test_behind import AlarmCase
+
+
+class LastDiskTest(AlarmCase):
+    def setUp(self):
+        super().setUp()
+        del self.hosts["c"]
+        self.describe()
+        self.start_apart()
+        self.wait_until_whole()
+        self.deploy()
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
+
+    def replace_b_while_it_runs(self):
+        self.kill("b")
+        del self.servers["b"]
+        self.hosts = {"a": 1, "c": 3}
+        self.describe()
+
+        def may_go():
+            return self.run_vplc("deploy", self.plant, "--dry-run", statuses=(0, 1)).returncode == 0
+
+        self.wait_for(may_go, "the primary to do without b")
+        self.deploy()
+
+    def start_hosts(self):
+        self.logged = (self.folder / "errors.log").read_text()
+        super().start_hosts()
+
+    def boot_with_no_state(self):
+        self.interrupt(self.field)
+        (log,) = self.folder.glob("**/a/retained.log")
+        shutil.rmtree(log.parent)
+        self.field = self.start("field", self.plant, "field")
+        self.start_hosts()
+
+    def first_verdict(self):
+        """A controller whose hosts are not up yet looks lost too, so this goes by their log."""
+        log = self.folder / "errors.log"
+
+        def verdicts():
+            return re.findall(r"role=(lost|owner)", log.read_text().removeprefix(self.logged))
+
+        self.wait_for(verdicts, "a verdict")
+        return verdicts()[0]
+
+    def assert_needs_a_resume(self):
+        self.assertEqual(self.first_verdict(), "lost")
+        said = self.run_vplc("resume", self.plant, "steady").stdout
+        self.assertIn("All retained values are lost", said)
+        self.wait_for_state("protected")
+
+    def test_it_waits_for_a_resume_also_after_another_deploy(self):
+        self.replace_b_while_it_runs()
+        self.heading += "# An edit\n"
+        self.deploy()
+        self.stop_hosts()
+        self.boot_with_no_state()
+        self.assert_needs_a_resume()
+        self.assertEqual(self.revisions()[-1]["have_run"], ["steady"])
+        self.heading += "# Another\n"
+        self.deploy()
+        self.assertNotIn("have_run", self.revisions()[-1])
+
+    def test_so_it_does_if_the_plant_was_stopped_for_the_change(self):
+        self.stop_hosts()
+        self.hosts = {"a": 1, "c": 3}
+        self.deploy("--stopped", "--accept-loss")
+        self.boot_with_no_state()
+        self.assert_needs_a_resume()
+
+    def test_a_plant_that_is_rebuilt_from_its_backup_starts_by_itself(self):
+        self.replace_b_while_it_runs()
+        self.servers["c"] = self.start("host", self.plant, "c")
+        self.wait_for_state("protected")
+        backup = self.folder / "new" / "site"
+        self.run_vplc("backup", self.plant, "--all", backup)
+        self.stop_hosts()
+        self.interrupt(self.field)
+        shutil.copytree(self.folder / "keys", backup / "keys")
+        self.plant = backup / "plant.toml"
+        self.start("field", self.plant, "field")
+        self.start_hosts()
+        self.assertEqual(self.first_verdict(), "owner")
