@@ -3,6 +3,7 @@
 
 #include "api/one_request.hpp"
 #include "api/served_plant.hpp"
+#include "base/parallel.hpp"
 #include "client/caller.hpp"
 #include "client/json.hpp"
 #include "client/limits.hpp"
@@ -119,9 +120,20 @@ TEST_F(RecallTest, AHostsQuestionIsNotRefusedForLoad) {
       "GET /v1/controllers/mixer/recall/1 HTTP/1.1\r\nAuthorization: Bearer {}\r\n"
       "Vplc-Direct: 1\r\n\r\n",
       caller_.token());
-  for (std::uint32_t count = 0; count < 3 * client::kRequestsPerSecond; ++count) {
-    ASSERT_THAT(OneRequest(text).serve(service), testing::StartsWith("HTTP/1.1 200"));
-  }
+  constexpr std::size_t kMany = client::kMaxLocalCalls + 1;
+  std::atomic<std::size_t> at_the_lane = 0;
+  std::atomic<bool> any_ended = false;
+  with_mixer([&](FakeController& mixer) {
+    mixer.before_request = [&](const Request& /*request*/) {
+      ++at_the_lane;
+      eventually([&] { return at_the_lane >= kMany || any_ended; });
+    };
+  });
+  const auto ask = [&](std::size_t /*number*/) {
+    EXPECT_THAT(OneRequest(text).serve(service), testing::StartsWith("HTTP/1.1 200"));
+    any_ended = true;
+  };
+  in_parallel(kMany, ask, kMany);
 }
 
 }  // namespace
