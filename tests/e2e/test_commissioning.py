@@ -103,14 +103,18 @@ class CommissioningTest(PlantCase):
     def test_a_replay_says_that_it_ends_where_a_host_was_not_recorded(self):
         record = self.folder / "record"
         up = self.up("--record", record)
-        host = self.primary_of(self.name, seat=0)
-        self.signal_host(host, signal.SIGKILL)
-        self.primary_of(self.name, seat=1)
-        by_hand = self.start("host", self.plant, host)
-        self.primary_of(self.name, seat=0)
+        self.ask("write", "BatchTarget", "5")
+        # All of them, or a recorded host might take over again from one that is not.
+        hosts = list(self.status()["hosts"])
+        for host in hosts:
+            self.signal_host(host, signal.SIGKILL)
+        by_hand = [self.start("host", self.plant, host) for host in hosts]
+        self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
+        self.wait_for_state("lost", [self.name])
+        self.ask("resume")
         self.ask("watch", "Produced", "--count", "2")
-        self.interrupt(up)
-        self.interrupt(by_hand)
+        for process in (up, *by_hand):
+            self.interrupt(process)
 
         note = r"couplers went on to cycle \d+, but the host that made those scans was not recorded"
         self.assertRegex(self.ask("replay", record).stderr, note)
