@@ -84,7 +84,6 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
       line =
           fmt::format("{} cannot take up revision {} yet: {}", name, newest.number, error.what());
     }
-    field.set_may_be_behind(pending || !watch.is_current());
     if (std::exchange(said, line) != line) os::log(line);
   }
 }

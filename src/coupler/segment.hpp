@@ -98,11 +98,6 @@ class Segment {
 
   [[nodiscard]] bool has_permit(std::size_t coupler) const { return has_bit(permits_, coupler); }
   [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
-  /// When it last took a frame, or Instant() if it has taken none since it came on.
-  [[nodiscard]] Instant named_at(std::size_t coupler) const {
-    const Coupler& state = couplers_[coupler];
-    return state.arbiter.applied().epoch == wire::Epoch::none ? Instant() : state.followed_at;
-  }
   /// It is driven, and its watchdog has not expired by then.
   [[nodiscard]] bool is_driven_at(std::size_t coupler, Instant time) const {
     return couplers_[coupler].driving && time <= couplers_[coupler].expires;

@@ -9,7 +9,6 @@
 #include "base/file.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/etcd_gateway.hpp"
-#include "os/clock.hpp"
 #include "os/log.hpp"
 
 namespace vplc::deploy {
@@ -18,8 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kLookEvery = std::chrono::milliseconds(250);
-/// A look at an etcd that is cut off takes longer than this to fail.
-constexpr Duration kLongestLook = std::chrono::seconds(3);
 
 fs::path copy_of(const plant::Plant& local) {
   return local.cache_folder / "revision.json";
@@ -94,7 +91,6 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
   std::error_code read_only;
   if (!local_.etcd.empty()) fs::create_directories(local_.cache_folder, read_only);
   first_ = newest_known(local_);
-  current_until_ = os::now() + kLongestLook;
   const std::shared_ptr<const Archive> archive = archive_of(local_);
   thread_ = repeat(kLookEvery, [this, archive, number = first_.number, time = first_.time,
                                 seen = std::uint64_t{0}, said = std::string()]() mutable {
@@ -102,7 +98,6 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
       // An archive may have been replaced while it did not answer.
       const std::uint64_t before = std::exchange(seen, 0);
       const std::uint64_t newest = archive->newest();
-      current_until_ = os::now() + kLongestLook;
       if (newest == before || newest == 0) {
         seen = newest;
         return;
@@ -116,15 +111,10 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
       const std::scoped_lock lock(mutex_);
       news_ = std::move(revision);
     } catch (const std::exception& error) {
-      current_until_ = Instant();
       if (is_outage(error) || std::exchange(said, error.what()) == error.what()) return;
       os::log(fmt::format("vplc: staying at revision {}: {}", number, said));
     }
   });
-}
-
-bool Watch::is_current() const {
-  return os::now() < current_until_.load();
 }
 
 std::optional<Revision> Watch::take() {

@@ -2,7 +2,6 @@
 // the cache folder, and go by that while etcd is down.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -32,15 +31,12 @@ class Watch {
   [[nodiscard]] const Revision& first() const { return first_; }
   /// The newest, if there has been another since the last call. Never waits for the archive.
   std::optional<Revision> take();
-  /// Its last look at the archive succeeded, and the next is not overdue.
-  [[nodiscard]] bool is_current() const;
 
  private:
   plant::Plant local_;
   Revision first_;
   std::mutex mutex_;
   std::optional<Revision> news_;
-  std::atomic<Instant> current_until_;
   std::jthread thread_;
 };
 

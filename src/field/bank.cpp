@@ -280,12 +280,6 @@ void Bank::sweep(const ClaimOn& claim_on) {
   releasing_.remove_if([](const Device& device) { return device.work->has_ended(); });
 }
 
-void Bank::set_may_be_behind(bool may_be) {
-  for (Service& service : services_) {
-    for (auto& [coupler, device] : service.devices) device.work->set_may_be_behind(may_be);
-  }
-}
-
 bool Bank::is_leaving(const ModbusDevice& device) const {
   const auto is_it = [&](const Device& other) { return other.described.is_same_unit(device); };
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {

@@ -53,8 +53,6 @@ class Bank {
   void keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& troubles);
   /// Takes the removed couplers out of service that their controllers have left behind.
   void sweep(const ClaimOn& claim_on);
-  /// See DeviceThread.
-  void set_may_be_behind(bool may_be);
   /// Whether a coupler that is leaving still has this device's address and unit.
   [[nodiscard]] bool is_leaving(const ModbusDevice& device) const;
   /// Whether any coupler writes to it.

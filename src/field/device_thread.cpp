@@ -30,8 +30,6 @@ constexpr int kQuickExchangesPerWatchdog = 3;
 constexpr int kQuickExchangesToReturn = 3;
 /// A wait for a silent unit on the same connection must leave time for the rest of the exchange.
 constexpr int kWaitsPerWatchdog = 4;
-/// On top of the watchdog's time and a period, so that no takeover has a device left.
-constexpr Duration kLongestSilence = 2s;
 
 }  // namespace
 
@@ -42,24 +40,18 @@ DeviceThread::DeviceThread(Rigs& rigs, record::Sink* sink, std::size_t rig,
       controller_(rigs.spec(rig).controller),
       coupler_(controller_.io.couplers[device.coupler]),
       bell_(*rigs.spec(rig).bells.at(device.coupler)),
-      draft_(rigs, sink),
-      heard_at_(os::now()) {}
+      draft_(rigs, sink) {}
 
 void DeviceThread::run(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { bell_.ring(); });
   await_address(stop);
-  for (; !stop.stop_requested(); await_hosts(stop)) {
+  while (!stop.stop_requested()) {
     try {
       serve(stop);
     } catch (const modbus::Failure& failure) {
       tend(Reading{});
       quick_exchanges_ = 0;
-      if (is_left_ && !is_recent(heard_at_)) continue;
       if (may_write_ && !make_safe(stop)) break;
-      // Some devices answer no read once their own watchdog has expired, and no host could then
-      // come to name this one.
-      is_left_ = false;
-      named_at_ = std::max(named_at_, heard_at_);
       report(fmt::format("absent: {}", failure.what()));
       pause(kReconnectAfter, stop);
     }
@@ -77,25 +69,10 @@ void DeviceThread::await_address(const std::stop_token& stop) {
   }
 }
 
-void DeviceThread::await_hosts(const std::stop_token& stop) {
-  while (is_left_ && !is_recent(heard_at_) && !stop.stop_requested()) {
-    report("left alone: no host is heard, and a revision that this field lacks may have moved it");
-    pause(kReconnectAfter, stop);
-    tend(std::nullopt);
-  }
-}
-
-bool DeviceThread::is_recent(Instant time) const {
-  return time != Instant() &&
-         os::now() - time <= coupler_.watchdog + controller_.period + kLongestSilence;
-}
-
 void DeviceThread::serve(const std::stop_token& stop) {
   const std::unique_ptr<modbus::Client> client = connect();
-  for (bool writes = false; !is_left_ || is_recent(heard_at_);) {
-    if (is_left_) {
-      writes = false;
-    } else if (!writes && may_write_) {
+  for (bool writes = false;;) {
+    if (!writes && may_write_) {
       client->set_up();
       writes = true;
     }
@@ -158,7 +135,6 @@ std::unique_ptr<modbus::Client> DeviceThread::connect() {
 
 Instant DeviceThread::exchange(modbus::Client& client, bool writes, const std::stop_token& stop) {
   const Instant began = os::now();
-  const bool was_left = is_left_;
   const Duty before = tend(std::nullopt);
   Reading reading{.stale_at = began + coupler_.watchdog};
   const ByteView outputs = ByteView(before.outputs).first(coupler_.outputs.size);
@@ -180,10 +156,7 @@ Instant DeviceThread::exchange(modbus::Client& client, bool writes, const std::s
   quick_exchanges_ = before.absent && quick ? quick_exchanges_ + 1 : 0;
   reading.steady = quick_exchanges_ >= kQuickExchangesToReturn;
   const Duty after = tend(reading);
-  if (reading.safe && may_be_behind_ && !is_recent(named_at_)) is_left_ = true;
-  if (is_left_) {
-    report("only read: no host drives it, and a revision that this field lacks may have moved it");
-  } else if (!after.absent) {
+  if (!after.absent) {
     report("in service");
   } else if (!quick) {
     report(fmt::format("absent: an exchange takes over a third of the coupler's watchdog of {}",
@@ -191,19 +164,12 @@ Instant DeviceThread::exchange(modbus::Client& client, bool writes, const std::s
   } else if (reported_ == "in service") {
     report("absent: the field was late in asking it");
   }
-  if (was_left && !is_left_) return began;
   if (writes && (!written || after.outputs != before.outputs)) return began;
   return std::min(began + device_.poll, after.watchdog_due);
 }
 
 Duty DeviceThread::tend(const std::optional<Reading>& reading) {
-  const Duty duty = draft_.tend(rig_, device_.coupler, reading, os::now());
-  heard_at_ = std::max(heard_at_, duty.heard_at);
-  if (duty.named_at > named_at_) {
-    named_at_ = duty.named_at;
-    is_left_ = false;
-  }
-  return duty;
+  return draft_.tend(rig_, device_.coupler, reading, os::now());
 }
 
 void DeviceThread::report(const std::string& state) {

@@ -26,10 +26,6 @@ class Field {
   void sweep();
   /// From the next `sweep` on, those stay in service, or come back.
   void keep(StillDriven still_driven) { still_driven_ = std::move(still_driven); }
-  /// Call now and then. See DeviceThread.
-  void set_may_be_behind(bool may_be) {
-    for (Bank& bank : banks_) bank.set_may_be_behind(may_be);
-  }
   /// Some coupler's outputs follow a host's frames.
   [[nodiscard]] bool is_driven() const { return std::ranges::any_of(banks_, &Bank::is_driven); }
 

@@ -192,7 +192,6 @@ wire::Receipt Draft::receive(std::size_t rig, std::size_t post, ByteView datagra
     if (spec_->device_couplers != 0) follow_devices(wiring, state, now);
     receipt =
         segment_->receive(wiring, datagram, state.time, std::max(state.time, now), *this, replies_);
-    state.heard_at = state.time;  // It is published only if the datagram is accepted.
     if (replies_.count > 0) batch_.sampled(replies_.answer);
     return receipt == wire::Receipt::accepted;
   });
@@ -323,8 +322,6 @@ Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Readi
                             io.couplers[coupler].safe_outputs)) {
       version_->readings[coupler].safe = false;
     }
-    duty.heard_at = state.heard_at;
-    duty.named_at = segment_->named_at(here);
     duty.absent = has_bit(state.absent, here);
     duty.watchdog_due = segment_->check_watchdogs(wiring, state.time, *this);
     return true;

@@ -64,10 +64,6 @@ struct Duty {
   bool absent = false;
   /// The outputs may go safe then.
   Instant watchdog_due = kNever;
-  /// When a host last sent anything to its segment, and a frame that its coupler took in this life.
-  /// Instant(): never.
-  Instant heard_at;
-  Instant named_at;
 };
 
 class Rigs {
@@ -90,8 +86,6 @@ class Rigs {
     coupler::Segment* segment = nullptr;
     /// Of the segment's latest event.
     Instant time;
-    /// Of the latest datagram that had its key.
-    Instant heard_at;
     Instant watchdog_due = kNever;
     wire::CouplerMask off = 0;
     wire::CouplerMask absent = 0;

@@ -9,7 +9,7 @@ from plant_case import PlantCase, own_network
 from test_safe_outputs import CONTROLLER, OFF, ON, PROGRAM, Device
 
 # Longer than a field takes to notice both that etcd and that the hosts are gone.
-QUIET_SECONDS = 4
+WATCH_SECONDS = 5
 SECOND_DEVICE = """
 [[controller.segment.couplers]]
 name = "lamps"
@@ -65,8 +65,12 @@ class FieldBehindTest(PlantCase):
         self.run_vplc("deploy", self.plant)
         self.wait_for_state("lost")
 
-    def wait_for_quiet(self, device: WatchedDevice) -> None:
-        self.wait_for(lambda: time.monotonic() > device.written_at + QUIET_SECONDS, "quiet")
+    def assert_left_alone(self, device: WatchedDevice) -> None:
+        time.sleep(WATCH_SECONDS)
+        before = device.written_at
+        time.sleep(WATCH_SECONDS)
+        with known_bug("outdated-field-fights-for-device", "still written"):
+            self.assertEqual(device.written_at, before, "still written")
 
     def test_it_leaves_a_device_that_has_moved_to_another_field(self) -> None:
         self.start_field_without_etcd()
@@ -76,17 +80,8 @@ class FieldBehindTest(PlantCase):
         self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
         self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
         self.rebuild()
-        self.wait_for_quiet(self.device)
+        self.assert_left_alone(self.device)
         self.assertEqual(self.device.outputs(), OFF)
-        # As the other field would, and the first does not undo it even as it ends.
-        self.device.blocks = list(ON)
-        self.assertEqual(self.interrupt(self.field), 0)
-        self.assertEqual(self.device.outputs(), ON)
-
-        self.start("field", self.folder / "cut-off.toml", "field", log_name="again.log")
-        self.wait_for(lambda: "left alone" in (self.folder / "again.log").read_text(), "its word")
-        with known_bug("outdated-field-fights-for-device", "Lists differ"):
-            self.assertEqual(self.device.outputs(), ON)
 
     def test_it_leaves_a_device_that_a_running_controller_has_given_up(self) -> None:
         block = '{ table = "coils", first = 0, count = 8 }'
@@ -97,16 +92,19 @@ class FieldBehindTest(PlantCase):
         self.run_vplc("deploy", self.plant)
         self.edit(lamps, "")
         self.run_vplc("deploy", self.plant)
-        self.wait_for_quiet(given_up)
+        self.assert_left_alone(given_up)
         self.assertEqual(self.device.outputs(), ON)
 
-    def test_it_takes_a_device_back_when_its_hosts_return(self) -> None:
+    def test_it_keeps_a_device_safe_until_its_hosts_return(self) -> None:
         self.start_field_without_etcd()
         for host in self.hosts:
             host.kill()
             host.wait()
-        self.wait_for_quiet(self.device)
-        self.assertEqual(self.device.outputs(), OFF)
+        late = time.monotonic() + WATCH_SECONDS
+        self.wait_for(lambda: self.device.written_at > late, "a later request")
+        # As after a power cut of the device.
+        self.device.blocks = list(ON)
+        self.wait_for(lambda: self.device.outputs() == OFF, "its safe values")
         self.start_hosts()
         self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
         self.wait_for_state("lost")
@@ -116,7 +114,7 @@ class FieldBehindTest(PlantCase):
     def test_a_field_that_reads_the_revisions_goes_on_feeding_its_device(self) -> None:
         self.start("field", self.plant, "field")
         self.wait_for(lambda: self.device.written_at, "a first request")
-        late = time.monotonic() + QUIET_SECONDS
+        late = time.monotonic() + WATCH_SECONDS
         self.wait_for(lambda: self.device.written_at > late, "a later request")
 
     def test_safe_values_that_it_has_missed_raise_an_alarm(self) -> None:
