@@ -12,4 +12,4 @@
 - **Notes:** A check in the deploy cannot do this. A field that is cut off looks like a dead one, and a dead field is the best reason to move a controller.
   Nor can silence: a field that restarts with no etcd and hears no host cannot tell a device that has moved from one that its own crash left on, and the second needs `safe`. A second model confirmed that.
 - **Next:** Let a field give up a device only on a signed revision, which hosts or the new field pass on to it.
-- **Test:** The two `test_it_leaves_a_device_...` of `test_field_behind`, as expected failures.
+- **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field` and `test_it_leaves_a_device_that_a_running_controller_has_given_up`, as expected failures.

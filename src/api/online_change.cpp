@@ -32,6 +32,7 @@ std::string and_more(std::size_t count) {
 void add_program_alarms(const deploy::Installer& installer, client::HostReport& report) {
   report.revision = installer.number();
   if (const std::uint64_t missed = installer.missed_revision(); missed > report.revision) {
+    report.behind = true;
     report.alarms.push_back(fmt::format(
         "it lacks revision {}, which the plant runs, so it starts and changes no program", missed));
   }

@@ -70,6 +70,7 @@ class Transfer {
             .end = end_of(code),
             .failure = code == CURLE_OK ? "" : curl_easy_strerror(code),
             .sent = sent(),
+            .timed_out = code == CURLE_OPERATION_TIMEDOUT,
             .status = static_cast<int>(number(CURLINFO_RESPONSE_CODE)),
             .body = std::move(body_)};
   }

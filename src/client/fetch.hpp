@@ -56,6 +56,7 @@ struct Fetched {
   std::string failure;
   /// The server may have received the request.
   bool sent = false;
+  bool timed_out = false;
   int status = 0;
   std::string body;
 };

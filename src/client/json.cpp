@@ -160,6 +160,7 @@ void to_json(Json& json, const HostReport& report) {
   json["send_errors"] = report.send_errors;
   json["overflows"] = report.overflows;
   if (report.revision != 0) json["revision"] = report.revision;
+  if (report.behind) json["behind"] = true;
 }
 
 void from_json(const Json& json, HostReport& report) {
@@ -185,6 +186,7 @@ void from_json(const Json& json, HostReport& report) {
   take_if_present(json, "send_errors", report.send_errors);
   take_if_present(json, "overflows", report.overflows);
   take_if_present(json, "revision", report.revision);
+  take_if_present(json, "behind", report.behind);
 }
 
 namespace {

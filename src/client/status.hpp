@@ -78,6 +78,8 @@ struct HostReport {
   std::uint64_t overflows = 0;
   /// The newest that it has taken up. 0: none, or not known.
   std::uint64_t revision = 0;
+  /// It knows that the plant runs a later one, so it starts no program.
+  bool behind = false;
 };
 
 enum class State : std::uint8_t {

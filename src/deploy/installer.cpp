@@ -63,7 +63,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
         fmt::format("its data folder is now {}, but its retained values are in {}. Copy that "
                     "folder's contents. "
                     "To give them up, start once with --accept-loss",
-                    data_folder_.string(), before->string()));
+                    data_folder_.string(), *before));
   }
   std::optional<Revision> fetched;
   attempt([&] { fetched = fetch(); });
@@ -255,7 +255,7 @@ std::jthread Installer::follow(host::Host& host) {
       sole.take(unrecorded_, controller.name);
   }
   note_start(data_folder_, own_description_, sole);
-  if (has_described_data_) note_data_folder(local_, host_name_, data_folder_);
+  note_data_folder(local_, host_name_, data_folder_, has_described_data_);
   host.standing().take_up(number_);
   if (number_ > 0) {
     const std::scoped_lock work(work_mutex_);
@@ -443,6 +443,8 @@ std::optional<Revision> Installer::fetch() {
   uncopied_ = 0;
   if (newest == had) return std::nullopt;
   try {
+    // If it refuses the newest, a host that has run none must not start from the one before.
+    if (had == 0 && newest > 1) std::ignore = archive_->get(newest);
     if (newest > had + 1) archive_->copy_to(*kept_, newest - 1);
     return archive_->copy_to(*kept_, newest);
   } catch (const std::system_error&) {

@@ -48,6 +48,29 @@ fs::path pointer_of(const plant::Plant& local, const std::string& host) {
   return local.cache_folder / ("data-folder-of-" + host);
 }
 
+/// It is there if the host's last start had `--data`.
+fs::path option_pointer_of(const plant::Plant& local, const std::string& host) {
+  return local.cache_folder / ("data-option-of-" + host);
+}
+
+std::optional<fs::path> folder_with_values(const fs::path& pointer) {
+  const std::optional<std::string> path = read_if_there(pointer);
+  if (!path) return std::nullopt;
+  std::error_code unknown;
+  const fs::path folder = fs::weakly_canonical(pointer.parent_path() / *path, unknown);
+  return exists(folder / "retained.log", unknown) ? std::optional(folder) : std::nullopt;
+}
+
+/// A copy that was made while the host ran, or before it last ran, lacks confirmed writes.
+bool has_values_of(const fs::path& folder, const fs::path& other) {
+  std::error_code unknown;
+  if (fs::equivalent(other, folder, unknown)) return true;
+  std::ifstream original(other / "retained.log", std::ios::binary);
+  std::ifstream copy(folder / "retained.log", std::ios::binary);
+  using Byte = std::istreambuf_iterator<char>;
+  return copy && std::equal(Byte(original), Byte(), Byte(copy), Byte());
+}
+
 std::optional<std::string> newest_under(const plant::Plant& local,
                                         const std::set<fs::path>& parents) {
   std::multimap<fs::file_time_type, fs::path, std::greater<>> copies;
@@ -104,30 +127,29 @@ std::optional<std::string> last_start(const plant::Plant& local) {
   return newest_under(local, parents);
 }
 
-void note_data_folder(const plant::Plant& local, const std::string& host, const fs::path& folder) {
+void note_data_folder(const plant::Plant& local, const std::string& host, const fs::path& folder,
+                      bool is_described) {
   try {
     fs::create_directories(local.cache_folder);
+    if (is_described) fs::remove(option_pointer_of(local, host));
     // Relative, so that a copy of the plant's folder does not point at the original's data.
-    replace_file(pointer_of(local, host), fs::relative(folder, local.cache_folder).native());
+    replace_file(is_described ? pointer_of(local, host) : option_pointer_of(local, host),
+                 fs::relative(folder, local.cache_folder).native());
   } catch (const std::system_error&) {
     // The cache may be read-only.
   }
 }
 
-std::optional<fs::path> deserted_data_folder(const plant::Plant& local, const std::string& host,
-                                             const fs::path& folder) {
-  const std::optional<std::string> pointer = read_if_there(pointer_of(local, host));
-  if (!pointer) return std::nullopt;
-  std::error_code unknown;
-  const fs::path before = fs::weakly_canonical(local.cache_folder / *pointer, unknown);
-  const fs::path left = before / "retained.log";
-  if (!exists(left, unknown) || fs::equivalent(before, folder, unknown)) return std::nullopt;
-  // A copy that was made while the host ran, or before it last ran, lacks confirmed writes.
-  std::ifstream original(left, std::ios::binary);
-  std::ifstream copy(folder / "retained.log", std::ios::binary);
-  using Byte = std::istreambuf_iterator<char>;
-  const bool is_copied = copy && std::equal(Byte(original), Byte(), Byte(copy), Byte());
-  return is_copied ? std::nullopt : std::optional(before);
+std::optional<std::string> deserted_data_folder(const plant::Plant& local, const std::string& host,
+                                                const fs::path& folder) {
+  const std::optional<fs::path> before = folder_with_values(pointer_of(local, host));
+  if (!before || has_values_of(folder, *before)) return std::nullopt;
+  // That may have been the values' new place, or a scratch folder.
+  const std::optional<fs::path> given = folder_with_values(option_pointer_of(local, host));
+  if (!given) return before->string();
+  if (has_values_of(folder, *given)) return std::nullopt;
+  return fmt::format("{} if `--data` has moved them there, and otherwise in {}", given->string(),
+                     before->string());
 }
 
 std::optional<std::string> stranded_values(const plant::Plant& before, const plant::Plant& after) {

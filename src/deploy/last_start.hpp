@@ -21,13 +21,12 @@ std::optional<std::string> last_start(const plant::Plant& local,
 /// The same from any data folder that this machine has.
 std::optional<std::string> last_start(const plant::Plant& local);
 
-/// Remembers on this machine which data folder the description gave the host.
+/// Remembers on this machine which data folder the description gave the host, or else `--data`.
 void note_data_folder(const plant::Plant& local, const std::string& host,
-                      const std::filesystem::path& folder);
-/// The folder that it had before, if that has stored values and this one has no exact copy.
-std::optional<std::filesystem::path> deserted_data_folder(const plant::Plant& local,
-                                                          const std::string& host,
-                                                          const std::filesystem::path& folder);
+                      const std::filesystem::path& folder, bool is_described);
+/// Says where the host has left stored values, unless this folder has an exact copy.
+std::optional<std::string> deserted_data_folder(const plant::Plant& local, const std::string& host,
+                                                const std::filesystem::path& folder);
 
 /// Says which controller of both plants has lost a host, which may have its newest values.
 std::optional<std::string> stranded_values(const plant::Plant& before, const plant::Plant& after);

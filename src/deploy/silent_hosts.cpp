@@ -28,6 +28,8 @@ std::vector<std::string> frozen_hosts(const plant::Plant& plant,
   while (!fetcher.idle()) {
     const std::optional<client::Fetched> ended = fetcher.wait(os::now() + kTimeToConnect);
     if (!ended || !ended->sent) continue;
+    // What hangs up, or answers in another protocol, is not frozen.
+    if (ended->end == client::Fetched::End::broken && !ended->timed_out) continue;
     lines.push_back(plant.hosts[ended->key].name + " takes connections, so it may only be frozen");
   }
   std::ranges::sort(lines);

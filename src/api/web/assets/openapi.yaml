@@ -491,6 +491,7 @@ components:
         work: {type: object, description: "For drills: where the CPU time of a host that records has gone"}
         seats: {type: array, items: {$ref: "#/components/schemas/Copy"}}
         editions: {type: array, items: {type: integer}, description: The ids of the programs that it has}
+        behind: {type: boolean, description: "It lacks the revision that the plant runs, and starts no program"}
         disk_damaged: {type: boolean, description: Its stored state was damaged when it started}
         disk_new_ms: {type: integer, description: "If it started with no stored state, how long ago"}
         key_id: {type: string, description: Equal on hosts that have the same host.key}
