@@ -8,6 +8,7 @@
   - An owner that hears neither a member nor a voter, and has an heir, records no `degraded`.
 - **Test.** The suite `StuckClaim`, `StatusTest.NorIsItWhileTheHostsThatACopyWaitsForAreUp` and `HistoryTest.APrimaryThatIsCutOffDoesNotCallTheControllerDegraded`.
 - **Cost.** A controller whose claim waits for a segment that is off shows `unknown` until that segment is on again, and only then `lost`.
+- **A gap.** A host lists a seat as vacant while a copy that has lost touch surveys the others. The status took that copy for gone, and said `lost` for 0.3 s (`lost_goes_on_after_a_cut`). Such a seat now counts as one that may have a copy.
 - **What failed.** A first fix asked only whether any coupler answered. To stop a claimant from asking would make every cut of 500 ms need an operator.
 
 ## Open: a host that is down

@@ -10,12 +10,26 @@
 ## An old log that is put back
 
 - **Cause.** Its bytes equal those of a plant where the missed run never happened, so it vouched for the run before.
-- **Fix.** Each write stores the file system's time. No copying tool can keep a file's `ctime`, so a log whose `ctime` is later was put there by somebody else.
+- **Fix.** Each write stores the file system's time. A copy or a move of the file itself cannot keep its `ctime`, so a log whose `ctime` is later was put there by somebody else.
   Its memory is `copied`: it vouches for nothing while a seat is silent, until it has caught up. Once all answer it counts, so a plant that has moved to new disks starts by itself.
 - **Test.** `CopiedLog.*`, on real files and in the simulator. `boot` and `revenant` now put an old file back on a host of a bare majority.
 - **Cost.** Some 10 bytes and three system calls for each write, on the store's thread. After a `chown` or `chmod` of a stopped host's log, a start may wait for a silent host too.
 - **Not chosen.** The inode, which `cp` over the old file keeps. A second file with the exact `ctime`, which most power cuts would leave behind, so that a host doubted itself for nothing.
   Couplers already refute an old run while they have power, and forget with it.
+
+## Open: a folder that is renamed back, and a log of 0.4.0
+
+A model tester showed three ways round the rule, in `old_log_put_back_starts_old_run`. Each started the old run, without a confirmed write.
+
+- The original folder is kept after a move to a new disk, and is renamed back or shows through a failed mount. Renaming a folder leaves its files' `ctime` alone.
+- So is a copy of a running host's folder that was made within 250 ms of a save.
+- A log of format 1 has no time in it.
+
+`KnownBugCopiedLog.IsKnownIfItsFolderWasRenamedBack` shows the first. No fix was built. These were weighed:
+
+- The folder's `ctime` shows a rename. But the host makes and replaces other files there, so sound logs would be doubted, which [can stop writes](doubted-log-beside-a-dead-host.md). To try next: a folder for the log alone, which still misses a rename of its parent.
+- A stored inode shows only the second, since the original folder keeps its own.
+- For format 1, the last `saved_at` is by another clock, and a start's record has none.
 
 ## No fix: a whole disk that is rolled back
 

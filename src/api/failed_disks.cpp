@@ -52,25 +52,32 @@ std::string describe_failed_disks(const plant::Plant& plant, const client::Crede
 
 void add_start_alarm(const plant::Plant& plant, std::span<const replica::SeatStatus> seats,
                      client::HostReport& report) {
-  std::vector<std::string_view> controllers;
-  std::set<std::string_view> hosts;
-  for (const replica::SeatStatus& seat : seats) {
-    if (seat.awaited == 0) continue;
-    const auto found =
-        std::ranges::find(plant.controllers, seat.controller, &plant::Controller::id);
-    if (found == plant.controllers.end()) continue;
-    controllers.emplace_back(found->name);
-    for (const std::size_t number : Bits(seat.awaited)) {
-      if (const auto host = found->host_at(number)) hosts.insert(plant.hosts[*host].name);
+  for (const bool runs : {false, true}) {
+    std::vector<std::string_view> controllers;
+    std::set<std::string_view> hosts;
+    for (const replica::SeatStatus& seat : seats) {
+      if (seat.awaited == 0 || (seat.role >= replica::Role::learner) != runs) continue;
+      const auto found =
+          std::ranges::find(plant.controllers, seat.controller, &plant::Controller::id);
+      if (found == plant.controllers.end()) continue;
+      controllers.emplace_back(found->name);
+      for (const std::size_t number : Bits(seat.awaited)) {
+        if (const auto host = found->host_at(number)) hosts.insert(plant.hosts[*host].name);
+      }
     }
+    if (controllers.empty()) continue;
+    const std::string names = fmt::format(
+        "{}{}", controllers.front(),
+        controllers.size() > 1 ? fmt::format(" and {} more", controllers.size() - 1) : "");
+    report.alarms.push_back(
+        runs ? fmt::format("its log was new, torn or copied, and cannot catch up without {}. Until "
+                           "each is back or removed, {} may confirm no write and drive no rebooted "
+                           "coupler",
+                           fmt::join(hosts, ", "), names)
+             : fmt::format("{} cannot start without {}, whose disk may have a later state. Bring "
+                           "each back, or give that up with `vplc resume --force`",
+                           names, fmt::join(hosts, ", ")));
   }
-  if (controllers.empty()) return;
-  report.alarms.push_back(fmt::format(
-      "{}{} cannot start without {}, whose disk may have a later state. Bring each back, or give "
-      "that up with `vplc resume --force`",
-      controllers.front(),
-      controllers.size() > 1 ? fmt::format(" and {} more", controllers.size() - 1) : "",
-      fmt::join(hosts, ", ")));
 }
 
 }  // namespace vplc::api

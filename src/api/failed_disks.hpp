@@ -10,7 +10,8 @@ namespace vplc::api {
 std::string describe_failed_disks(const plant::Plant& plant, const client::Credentials& credentials,
                                   const plant::Controller& controller, Duration age);
 
-/// Names the silent hosts that keep any of these seats from starting its controller.
+/// Names the silent hosts that keep any of these seats from starting its controller, or from
+/// catching up with it.
 void add_start_alarm(const plant::Plant& plant, std::span<const replica::SeatStatus> seats,
                      client::HostReport& report);
 

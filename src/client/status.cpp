@@ -92,6 +92,12 @@ bool has_moved(const plant::Controller& controller, const std::vector<Witness>& 
   });
 }
 
+/// A seat whose copy has lost touch is so until it has surveyed the others.
+bool is_vacant(const std::optional<HostReport>& host, const plant::Controller& controller) {
+  return host && host->vacant &&
+         std::ranges::count(*host->vacant, controller.id, &VacantSeat::controller) > 0;
+}
+
 /// A stuck copy cannot tell a host that is gone from one that it cannot reach. Their own answers
 /// can.
 bool may_go_on(const plant::Controller& controller, const replica::SeatStatus& stuck,
@@ -103,8 +109,10 @@ bool may_go_on(const plant::Controller& controller, const replica::SeatStatus& s
     if (!host) continue;
     if (plant.hosts[*host]) up |= bit(seat);
     const auto said = std::ranges::find(witnesses, *host, &Witness::host);
-    if (said != witnesses.end() && said->seat->status.epoch != wire::Epoch::none)
-      copies |= bit(seat);
+    const bool may_have_copy = said != witnesses.end()
+                                   ? said->seat->status.epoch != wire::Epoch::none
+                                   : is_vacant(plant.hosts[*host], controller);
+    if (may_have_copy) copies |= bit(seat);
   }
   return stuck.stranded || (stuck.awaited_witnesses & up) != 0 ||
          (stuck.awaited_copies != 0 && (stuck.awaited_copies & ~copies) == 0);

@@ -237,6 +237,10 @@ void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
     drop_copy();
     storage_.agree_to(survey.start, survey.descent.birth);
     starter_.wake();
+  } else if (survey.descent.birth == storage_.birth() && survey.start == storage_.started() &&
+             supersedes(survey.start, survey.known_start) && !storage_.is_whole()) {
+    // It recorded this resume when it first heard of it, and the starter will count on that.
+    storage_.recall(survey.start);
   }
   starter_.on_survey(survey);
   report_to(survey);
@@ -491,6 +495,7 @@ SeatStatus Seat::status() const {
     const Ledger& ledger = copy_->ledger();
     status.in_service = !ledger.halted() || ledger.awaits_inputs();
   }
+  if (live()) status.awaited = recall_.awaited();
   status.started = started_;
   status.restored = restored_;
   status.several_editions = context_.editions.all().size() > 1;

@@ -59,7 +59,7 @@ struct SeatStatus {
   /// seat had a state, so that it began from the initial values.
   Epoch started{};
   Cycle restored = 0;
-  /// Silent seats that a start has been waiting for.
+  /// Silent seats that a start has been waiting for, or for a live copy, its disk to catch up.
   std::uint8_t awaited = 0;
   /// For Role::lost: its copy may go on by itself, once couplers answer that are silent now.
   bool stranded = false;

@@ -166,6 +166,15 @@ TEST_F(StatusTest, NorIsItWhileTheHostsThatACopyWaitsForAreUp) {
   EXPECT_EQ(state_with({stuck, copy, copy}), client::State::unknown);
   EXPECT_EQ(state_with({stuck, copy, empty}), client::State::lost);
   EXPECT_EQ(state_with({stuck, copy}), client::State::lost);
+
+  // A host lists apart a seat whose copy has only just lost touch.
+  std::vector<std::optional<client::HostReport>> reports = seen_as({stuck, copy, copy}).hosts;
+  reports[2]->seats.clear();
+  reports[2]->vacant =
+      std::vector<client::VacantSeat>{{.controller = plant_.controllers[kMixer].id}};
+  client::PlantStatus status = merge(plant_, reports);
+  mark_unknown(plant_, status);
+  EXPECT_EQ(status.controllers[kMixer].state, client::State::unknown);
 }
 
 TEST_F(StatusTest, AHostKeyThatMostHostsDoNotShareIsAnAlarm) {

@@ -179,6 +179,51 @@ TEST(LastDisk, ARunIsNotForgottenWithTheOnlyDiskThatKnewOfIt) {
   EXPECT_TRUE(plant.becomes_healthy());
 }
 
+TEST(ForgetfulDisk, ItDoesNotVouchToAnOldStarterThatMissedARun) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  stop_plant(plant);
+  miss_a_run(plant);
+  plant.host(2).disk().replace({});
+  plant.world.start_hosts();
+  EXPECT_EQ(memory_told_to_old_starter(plant, 77), wire::Memory::partial);
+}
+
+TEST(CopiedLog, AForcedResumeMakesItWhole) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.run_for(1s);
+  black_out(plant);
+  plant.world.run_for(1s);
+  for (const std::uint32_t host : {1, 2}) {
+    plant.host(host).disk().copy_in(plant.host(host).disk().contents());
+    plant.host(host).start();
+  }
+  ASSERT_TRUE(plant.stays_safe());
+  ASSERT_TRUE(plant.world.resume(0, true));
+  EXPECT_TRUE(plant.becomes_healthy());
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+}
+
+// journal/bugs/doubted-log-beside-a-dead-host.md
+TEST(KnownBugCopiedLog, AWriteIsConfirmedBesideADeadHost) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(2).crash();
+  plant.world.run_for(1s);
+  plant.host(1).crash();
+  plant.world.run_for(1s);
+  plant.host(1).disk().copy_in(plant.host(1).disk().contents());
+  plant.host(1).start();
+  plant.world.run_for(4s);
+  EXPECT_EQ(plant.host(1).status(0).awaited, bit(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 5), Outcome::done),
+                          "write_tag");
+  plant.host(2).start();
+  plant.world.run_for(3s);
+  EXPECT_EQ(plant.host(1).status(0).awaited, 0);
+  EXPECT_EQ(write_tag(plant.world, 0, "BatchTarget", 6), Outcome::done);
+}
+
 // journal/bugs/removed-host-leaves-one-disk.md
 TEST(KnownBugLastDisk, AWriteOutlivesItWhileTheNewHostHasNoCopy) {
   Scenario plant({.hosts = 2, .clients = 0});

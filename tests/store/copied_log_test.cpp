@@ -1,4 +1,6 @@
 // A real file that is put back, in each way that an operator's tools would do it.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "plant/scratch.hpp"
@@ -58,6 +60,19 @@ TEST_F(CopiedLog, IsKnownIfItWasMovedIntoPlaceUntilItsSeatHasCaughtUp) {
   EXPECT_EQ(memory_at_a_start(), Memory::copied);
   run(wire::Epoch{24});
   EXPECT_EQ(memory_at_a_start(), Memory::whole);
+}
+
+// journal/bugs/n1-bad-disk-restarts-old-run.md
+using KnownBugCopiedLog = CopiedLog;
+
+TEST_F(KnownBugCopiedLog, IsKnownIfItsFolderWasRenamedBack) {
+  fs::rename(file_.parent_path(), folder_ / "old");
+  fs::copy(folder_ / "old", file_.parent_path());
+  std::this_thread::sleep_for(std::chrono::milliseconds(400));
+  run(wire::Epoch{24});
+  fs::remove_all(file_.parent_path());
+  fs::rename(folder_ / "old", file_.parent_path());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(memory_at_a_start(), Memory::copied), "memory_at_a_start");
 }
 
 }  // namespace

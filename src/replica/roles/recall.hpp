@@ -23,6 +23,8 @@ class Recall {
   /// Only while the controller is known to run. `edition` is the one that runs, if known.
   void poll(Instant drained, std::uint64_t edition);
   [[nodiscard]] Instant deadline() const { return is_needed() ? ask_at_ : kNever; }
+  /// The silent seats for whose word its memory has long been waiting.
+  [[nodiscard]] std::uint8_t awaited() const { return storage_.is_whole() ? 0 : awaited_; }
 
  private:
   [[nodiscard]] bool is_needed() const { return !storage_.is_whole() || other_birth_runs_; }
@@ -31,6 +33,7 @@ class Recall {
   Storage& storage_;
   Census census_;
   bool other_birth_runs_ = false;
+  std::uint8_t awaited_ = 0;
   std::uint32_t ticket_ = 0;
   Instant ask_at_ = Instant::min();
   Duration interval_{};

@@ -77,7 +77,16 @@ std::uint8_t Starter::awaited() const {
 
 bool Starter::may_omit_doubt(const wire::Survey& survey) const {
   const bool from_old_starter = survey.ticket % 2 == 1 && survey.edition.value == 0;
-  return from_old_starter && all_answered_;
+  return from_old_starter && has_bit(harmless_, survey.seat);
+}
+
+std::uint64_t Starter::harmless_seats() const {
+  if (census_.silent() != 0) return 0;
+  return census_.where([&](const wire::Report& each) {
+    if (each.stored && !each.stored_final) return true;
+    const Census::Verdict verdict = census_.judge(each.seat);
+    return !verdict.refuted && !verdict.unproven;
+  });
 }
 
 /// Hosts that are too busy to answer must not be asked all the more.
@@ -106,7 +115,7 @@ void Starter::rest() {
   phase_ = Phase::resting;
   lost_ = says_lost_ = false;
   seen_run_ = true;
-  all_answered_ = false;
+  harmless_ = 0;
   awaited_ = 0;
   rival_heard_at_ = Instant::min();
 }
@@ -253,7 +262,7 @@ void Starter::conclude(Instant now) {
   if (gives_way(now)) return;
   if (!heard_everyone() && now < grace_until_) return survey(now);
   missed_ = census_.silent();
-  all_answered_ = missed_ == 0;
+  harmless_ = harmless_seats();
   if (request_ != nullptr) request_->silent_seats = missed_;
   if (!is_majority(census_.reported()) || !has_bit(census_.reported(), own)) {
     says_lost_ = says_lost_ || seen_run_;

@@ -46,7 +46,7 @@ class Starter {
   [[nodiscard]] bool lost() const { return active() && says_lost_; }
   [[nodiscard]] bool misses_seats() const { return missed_ != 0; }
   /// Whether this seat may answer as if its memory were whole. A starter of release 0.4.0 can read
-  /// no other answer, and with every seat up it passes over no later run on this one's word.
+  /// no other answer. It may hear fewer seats than this one, and start on this one's word.
   [[nodiscard]] bool may_omit_doubt(const wire::Survey& survey) const;
   /// The silent seats that keep it from starting, once they have had time to boot.
   [[nodiscard]] std::uint8_t awaited() const;
@@ -56,6 +56,8 @@ class Starter {
 
   [[nodiscard]] bool is_majority(std::uint64_t seats) const;
   [[nodiscard]] bool heard_everyone() const;
+  /// If all have answered: those that cannot start unasked from their state, or would be right to.
+  [[nodiscard]] std::uint64_t harmless_seats() const;
   /// A majority is not enough, because any seat may have had a later scan.
   [[nodiscard]] bool needs_every_seat() const;
   [[nodiscard]] bool is_enough(std::uint64_t recorded, std::uint64_t agreed) const;
@@ -94,8 +96,8 @@ class Starter {
   bool says_lost_ = false;
   bool rests_on_everyone_ = false;
   bool seen_run_ = false;
-  /// Every seat answered the last survey.
-  bool all_answered_ = false;
+  /// As of the last survey.
+  std::uint64_t harmless_ = 0;
   Request* request_ = nullptr;
   /// When it began to look. The longer ago, the less often it asks.
   Instant since_;
