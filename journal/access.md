@@ -33,18 +33,7 @@ that mark counted at once. Named tokens then outlasted a restart of the process 
 machine's disk is as this machine left it. Let host1 run on another machine for a while and confirm a revocation with host2, which host3 misses. Back on its first
 machine, with host2 down, it matches its old mark, and it and host3 take the revoked token. That was found by reasoning, not in a run. A failure may cost time but never a right answer, so
 a host catches up after every start. `test_too_few_hosts_confirm_nothing_until_they_are_trusted` fails with such a mark.
-
-What did lower the price is a *pact* (`client/token_pact.hpp`), for three registrars. A host a that has heard b but not c for 10 s offers it one. From then on, b tells every command that its
-disk counts only together with a's. Once a has seen that, and has b's list from the same answer, a has every change that has counted or can count, so its word alone catches b up.
-
-| Danger | Rule |
-|---|---|
-| b forgets the pact when it restarts | It must hear a to catch up, and is bound again first. Until it has caught up, a change needs all three |
-| a and c are cut apart, and each vouches for b. Then b could catch up from c, and confirm with c behind a's back | A pact holds only if b was bound to no other |
-| An answer from before the offer comes late, and releases b | Only a comparison that began after b was bound releases it |
-
-Only a ends the pact, when it hears c. If a fails in the seconds between c's return and b's release, changes wait for a or for `trust`.
-Pacts end when the registrars change. So, as before, two hosts that have both missed a change of the hosts go by the old ones. A command of 0.4.0 does not heed pacts.
+Voting the dead host out was built and taken out as well, since it [revived revoked tokens](bugs/kb23-restart-beside-dead-host-stops-tokens.md).
 
 A host compares when a named token is shown and half the lease is gone, and sends only a digest if the lists agree. At first that was the only time, which lost
 revocations with disks: registrars now also compare at their start and every 2 s (bugs/n16-revoked-token-works-again.md).

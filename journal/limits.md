@@ -61,7 +61,7 @@ Three open bugs have no test of their own, since none is known that fails reliab
 | X32 | A resume needs every host, or most | **Limit:** any may have the last write. **Open** [on two hosts](bugs/kb22-two-hosts.md), where the manual now gives a way round |
 | X33 | A resume is needed with no copy destroyed | **Fixed** in part: `LastHost.TakesBackARestartedFieldThoughNoClientHasAsked`. **Open** for [the rest](bugs/kb19-resume-with-no-copy-destroyed.md) |
 | X34 | A drain is firm. Another SLEEF or period needs a stop | **Limit:** a drained host may be half patched, copies must compute the same bits, and no promise covers a new period |
-| X35 | A restart beside a dead host stops named tokens | **Fixed** unless the two go down close together: `test_token_pact`. That is [open](bugs/kb23-restart-beside-dead-host-stops-tokens.md) |
+| X35 | A restart beside a dead host stops named tokens | [**Open**](bugs/kb23-restart-beside-dead-host-stops-tokens.md) |
 
 ## Deadlines
 

@@ -1,25 +1,29 @@
-# KB23: on three hosts, named tokens got 503 after a restart beside a dead host
+# KB23: on three hosts, named tokens get 503 after a restart beside a dead host
 
-**Fixed** where two hosts have outlived the third by about 20 s. **Open** where two go down closer together, or all three do. **Found by** the feature's author, as a stated limit.
-In the open case the plant's own two tokens work, the host raises an alarm, and `vplc token trust` ends it.
+**Open.** **Found by** the feature's author, as a stated limit. The plant's own two tokens work, the host raises an alarm, and `vplc token trust` ends it.
 
-**Cause.** The restarted host may have an old disk, and may have confirmed a revocation with the dead one.
+**Why no rule tells it from the bad case.** Take two runs. In one, c dies, and b crashes and restarts. In the other, a is cut off, b and c confirm a revocation, c dies,
+b crashes and comes back with an old disk, and the cut heals. Both a and b have seen the same in each, and in the second they must refuse the token. So one of three things has to go:
+revoking with any one host away, old disks, or tokens after such a restart. The last costs only time.
 
-**Fix.** The two that run make a pact that no change counts without both, so each can vouch for the other. journal/access.md has the rules.
+**Checked** by a second model, which did not write the argument, by reading it against `src/api/token_keeper.cpp`. The Spin models hold no tokens. **It holds,** with two conditions that it leaves unsaid.
+Host a must lose c at the same moment in both runs, and b when it crashes in the first. And b must be away for longer than the 2 s lease, which a revocation without a waits out. In the second run b's disk is put back to that moment.
+It shows that some such restart must stop named tokens, and not that each must. If a and b have outlived c together, a vote of theirs could tell the runs apart, as tried below. A voter outside the hosts would also do.
 
-**Cost.** If one of the two fails within about 4 s of the third's return, `issue` and `revoke` exit with 1 until it is back. A change on two of three hosts needs both to have caught up.
+**Tried.** A mark in `/dev/shm` was built and taken out (journal/access.md). On paper, a restarted host may catch up from one whose lease still runs, but that covers only restarts of under 2 s, and no reboot.
 
-**No fix** for the rest. Take two runs. In one, c and b crash together, and b restarts. In the other, a is cut off at that moment, b and c confirm a revocation, c dies,
-b crashes and comes back with its disk as of that moment, and the cut heals. If b is away for longer than the 2 s lease, which such a revocation waits out, a and b have seen the same in each, and in the second they must refuse the token.
-So one of three things has to go: revoking with any one host away, old disks, or tokens after such a restart. The last costs only time. A second model checked this argument against `src/api/token_keeper.cpp`, before there were pacts.
-The 10 s before a pact is offered could be less, but then each restart of a host would make one, at the cost above.
+**A pact was built and taken out too.** No release has it. A host a that had heard b but not c for 10 s bound b, so that no change counted without both. Then a's word alone caught b up after a restart.
+It passed 2,000 random histories of cuts, late answers and lost disks, none of which had a `trust` or a deploy. A model tester of access then broke it in three ways:
 
-**Tried.** A mark in `/dev/shm` was built and taken out (journal/access.md). A refused connection is no proof of when b ended, since a firewall gives one too.
+| Script | What happened |
+|---|---|
+| `stale_pact_revives_token_after_trust` | With a cut off, `trust` released b, and b and c confirmed a revocation. Then c died and b lost its disk. a came back and vouched for b: both took the revoked token, and refused a new one |
+| `stale_pact_revives_token_after_deploys` | The same with no `trust`. A host was added and removed while a was cut off, which released b |
+| `pact_blocks_revoke_long_after` | If a died at any time before c's return, b and c confirmed no change. The only way out was `trust` |
 
-**Tests.** `test_token_pact`, and `TokenPact` in tests/api, which also runs 2,000 random histories of cuts, late answers and lost disks. The Spin models and the simulator hold no tokens.
-`TrustTest.test_it_is_not_needed_after_a_restart_beside_a_dead_host` in tests/e2e/test_token_lists.py kills both at once, and is expected to fail.
+Only a could safely release b, and every way to go on without a released b behind its back. A revoked token that works is worse than a 503.
 
-## Checked by a second model
+**Next.** A vote that runs out unless a's contact with b is unbroken ends with the very restart that it is for. A voter outside the hosts, such as etcd, is untried, and revoking would then need it.
+Any attempt must pass tests/e2e/test_token_absence.py, which has the first history above.
 
-**It still holds with pacts.** Host a loses both others at once in each run, so it has made none, and b and c may confirm without it. It covers two hosts that go down together. How much of the 20 s remains is a choice, as said above.
-A plant with etcd has a voter outside the hosts, but revoking would then need etcd.
+**Test.** `TrustTest.test_it_is_not_needed_after_a_restart_beside_a_dead_host` in tests/e2e/test_token_lists.py is expected to fail.

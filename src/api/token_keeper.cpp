@@ -12,7 +12,6 @@
 #include "client/limits.hpp"
 #include "client/revocations.hpp"
 #include "client/status.hpp"
-#include "client/token_pact.hpp"
 #include "os/clock.hpp"
 #include "os/synced_file.hpp"
 
@@ -70,7 +69,6 @@ struct TokenKeeper::Memory {
   /// The file lacks a change that no caller waits for, such as one of `own.keepers`.
   bool file_is_behind = false;
   std::set<std::string> registrars;
-  client::PactKeeper pacts;
   Instant behind_since;
   Instant lease_end = Instant::min();
 };
@@ -95,7 +93,6 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
   if (memory_->registrars != registrars_.names) {
     own.former = std::exchange(memory_->registrars, registrars_.names);
     if (!std::exchange(own.complete, false)) own.former.clear();
-    memory_->pacts.forget(own);
     memory_->behind_since = now();
   }
   const auto has_left = [&](const std::string& name) {
@@ -176,11 +173,7 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
     if (answer.blank || !answer.saved || answer.summary == of_no_tokens) continue;
     if (memory.own.keepers.insert(plant_.hosts[host].name).second) memory.file_is_behind = true;
   }
-  const client::PactKeeper::Comparison comparison{
-      plant_, registrars_, host_,
-      round,  began,       hear_all && !stop.stop_requested() && !memory.list.empty()};
-  memory.pacts.hear(comparison, now(), memory.own);
-  if (!suffices(round) && !client::PactKeeper::vouches_for(comparison)) return;
+  if (!suffices(round)) return;
   memory.count_as_complete();
   memory.lease_end = std::max(memory.lease_end, began + client::kTokenLease);
 }
@@ -237,10 +230,7 @@ client::Reply TokenKeeper::exchange(std::string_view body, bool may_change) {
   }
   if (!news->entries.empty()) take(news->entries);
   std::unique_lock lock(memory_->mutex);
-  if (news->complete) {
-    memory_->count_as_complete();
-    memory_->pacts.forget(memory_->own);
-  }
+  if (news->complete) memory_->count_as_complete();
   // Its next try may be seconds away, and a new token must outlast a host that fails before then.
   if (!news->entries.empty() && !memory_->own.complete && registrars_.include(host_)) {
     lock.unlock();

@@ -74,7 +74,7 @@ class Register {
   bool spread(const client::TokenList& entries, bool as_complete = false) {
     const auto saved_by_most = [&] {
       tell({.summary = summary_of(list), .entries = entries, .complete = as_complete});
-      return round_.confirms(plant_, registrars_);
+      return round_.count(registrars_, &TokenNews::saved) >= registrars_.to_save();
     };
     if (!saved_by_most()) return false;
     if (all_answered()) return true;
@@ -158,12 +158,6 @@ void issue(const plant::Plant& plant) {
   if (!hosts.most_answered()) {
     throw std::runtime_error("most hosts must answer, and these do not: " + hosts.failures());
   }
-  // On three hosts it could not count.
-  if (plant.hosts.size() == 3 && !hosts.is_whole()) {
-    throw std::runtime_error(fmt::format(
-        "the hosts that answer have not caught up. Run `vplc token PLANT trust`, or start {}",
-        hosts.failures()));
-  }
   if (std::ranges::any_of(hosts.list, is_held_and_good)) {
     throw std::runtime_error(holder + " has a token. Revoke that first");
   }
@@ -210,7 +204,6 @@ void revoke(const plant::Plant& plant) {
     }
     const bool holds = hosts.spread(held_in(hosts.list));
     note_for_trust(plant, hosts.list);
-    if (!holds && hosts.most_answered() && !hosts.is_whole()) break;
     if (!holds) {
       throw std::runtime_error(fmt::format(
           "the hosts that answered refuse the token from now on, but they are too few to speak "

@@ -172,15 +172,10 @@ std::string encode(const TokenNews& news) {
                                    {"issued", describe(entry.issued)}};
     if (entry.revoked) json["revoked"] = describe(*entry.revoked);
   }
-  Json json{{"summary", news.summary}, {"tokens", std::move(tokens)}, {"complete", news.complete},
-            {"saved", news.saved},     {"blank", news.blank},         {"keepers", news.keepers},
-            {"former", news.former}};
-  if (const std::optional<Pact>& pact = news.pact) {
-    json["pact"] = {
-        {"id", pact->id}, {"with", pact->with}, {"without", pact->without}, {"holds", pact->holds}};
-  }
-  if (!news.bound_to.empty()) json["bound_to"] = news.bound_to;
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return Json{{"summary", news.summary}, {"tokens", std::move(tokens)}, {"complete", news.complete},
+              {"saved", news.saved},     {"blank", news.blank},         {"keepers", news.keepers},
+              {"former", news.former}}
+      .dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 std::optional<TokenNews> decode_token_news(std::string_view text) {
@@ -192,10 +187,6 @@ std::optional<TokenNews> decode_token_news(std::string_view text) {
                    .blank = json.value("blank", false),
                    .keepers = json.value("keepers", std::set<std::string>()),
                    .former = json.value("former", std::set<std::string>())};
-    if (const auto pact = json.find("pact"); pact != json.end()) {
-      news.pact = {pact->at("id"), pact->at("with"), pact->at("without"), pact->at("holds")};
-    }
-    news.bound_to = json.value("bound_to", news.bound_to);
     for (const auto& [digest, each] : json.at("tokens").items()) {
       TokenEntry& entry = news.entries[digest];
       entry.grant = {each.at("holder"), each.at("writes"), each.at("operates"), each.at("deploys")};

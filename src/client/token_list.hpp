@@ -69,16 +69,6 @@ TokenList merge(TokenList& into, const TokenList& other);
 /// Equal for lists that have the same tokens and the same revocations.
 std::string summary_of(const TokenList& list);
 
-/// One registrar's offer to another, that no change is to count without it. See token_pact.hpp.
-struct Pact {
-  std::string id;
-  std::string with;
-  /// The third registrar, which is silent.
-  std::string without;
-  /// The other was seen to be bound by it, and this host has all that it had by then.
-  bool holds = false;
-};
-
 /// What two parties tell each other of their lists. A host keeps one on disk, too.
 struct TokenNews {
   /// Of the sender's whole list. If it is the same as the receiver's, no entries come back.
@@ -94,9 +84,6 @@ struct TokenNews {
   std::set<std::string> keepers;
   /// From a host that had caught up when the registrars changed, and has not since: the old ones.
   std::set<std::string> former;
-  std::optional<Pact> pact;
-  /// From a host: what it saves counts only if these save it too. Each has the id of its pact.
-  std::map<std::string, std::string> bound_to;
 };
 
 std::string encode(const TokenNews& news);

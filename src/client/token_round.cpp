@@ -87,23 +87,6 @@ std::size_t TokenRound::count(const Registrars& among, bool TokenNews::*flag) co
   });
 }
 
-bool TokenRound::confirms(const plant::Plant& plant, const Registrars& registrars) const {
-  std::set<std::string> savers;
-  for (const auto& [host, news] : answers) {
-    if (registrars.include(host) && news.saved) savers.insert(plant.hosts[host].name);
-  }
-  if (savers.size() < registrars.to_save()) return false;
-  if (registrars.names.size() != 3 || savers.size() == 3) return true;
-  return std::ranges::all_of(answers, [&](const auto& each) {
-    const TokenNews& news = each.second;
-    if (!savers.contains(plant.hosts[each.first].name)) return true;
-    // One that has restarted may be bound, and not know it yet.
-    return news.complete && std::ranges::all_of(news.bound_to, [&](const auto& bond) {
-             return savers.contains(bond.first);
-           });
-  });
-}
-
 bool TokenRound::is_conclusive(const plant::Plant& plant, const Registrars& registrars) const {
   const std::size_t quorum = registrars.to_ask();
   if (count(registrars, &TokenNews::complete) >= quorum) return true;

@@ -37,8 +37,6 @@ struct TokenRound {
 
   /// With no `flag`, all of them that answered.
   [[nodiscard]] std::size_t count(const Registrars& among, bool TokenNews::*flag = nullptr) const;
-  /// Whether enough have saved what they were told, and no pact stands against it.
-  [[nodiscard]] bool confirms(const plant::Plant& plant, const Registrars& registrars) const;
   /// Whether the answers between them hold every change that has counted.
   [[nodiscard]] bool is_conclusive(const plant::Plant& plant, const Registrars& registrars) const;
 };
