@@ -108,6 +108,13 @@ TEST(Conversions, ADurationMayHaveBlanksBetweenItsUnits) {
                 "a b c d", "T#1m30s T#1h2m3s T#5s T#0ms");
 }
 
+TEST(Conversions, ABlankDoesNotJoinTheDigitsOfADuration) {
+  expect_mended(program_of("a, b, c, d : TIME;",
+                           "a := STRING_TO_TIME('T#1 5s'); b := STRING_TO_TIME('T#1.5 5s');"
+                           "c := TO_TIME(\"1m 1. 5s\"); d := STRING_TO_TIME('T#1M 5S');"),
+                "a b c d", "T#0ms T#0ms T#0ms T#1m5s");
+}
+
 TEST(Selections, AChoiceWrapsOnlyWhenItIsStored) {
   expect_mended(
       program_of("i : INT := -32768; u : USINT := 200; w : UINT := 1; v : UDINT;"

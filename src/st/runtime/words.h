@@ -14,11 +14,16 @@ static inline text first_word(text from) {
   return view(from.start + first * from.width, end - first, from.width);
 }
 
-// The same, but a duration goes on while the next word begins with a digit: T#1m 30s.
+// The same, but a duration goes on while the next word begins with a digit: T#1m 30s. A blank
+// within a number makes it no duration: T#1 5s.
 static inline text duration_words(text room, text from) {
   int length = 0;
   int at = 0;
   do {
+    if (length > 0) {
+      const u32 letter = character(room, length - 1) | 0x20;
+      if (letter < 'a' || letter > 'z') return view(room.start, 0, room.width);
+    }
     while (at < from.length && character(from, at) <= ' ') ++at;
     for (; at < from.length && !ends_word(character(from, at)); ++at) {
       if (length < room.length) set_character(room, length++, character(from, at));
