@@ -279,6 +279,8 @@ TEST_F(Recorded, AnUnrecordedStandbyExcusesOnlyTheScansOfItsTime) {
     reach(owner_, replica::Milestone::paired, now_);
   };
   start();
+  // The spare records at first, and is then started by hand.
+  reach(2, replica::Milestone::yielded, now_);
   for (const bool again : {true, false}) {
     beats(20);
     beats(10, {.held = false});
@@ -294,6 +296,26 @@ TEST_F(Recorded, AnUnrecordedStandbyExcusesOnlyTheScansOfItsTime) {
   EXPECT_GE(report.count(Violation::early_release), 2 * 7) << to_text(report);
   EXPECT_LE(report.count(Violation::early_release), 2 * 10) << to_text(report);
   EXPECT_THAT(report.holes, testing::Contains(HasSubstr("no standby's record shows")));
+}
+
+TEST_F(Recorded, ALearnerDoesNotPassForTheUnrecordedStandby) {
+  for (const bool spare_records : {true, false}) {
+    const MonitorOptions options = keeping(fmt::format("spare-{}", spare_records));
+    Monitor monitor(plant_, options);
+    use_rings(options.ring_folder, options.ring_folder);
+    sequence_ = 0;
+    start(scan_.cycle);
+    if (spare_records) reach(2, replica::Milestone::yielded, now_);
+    beats(20);
+    beats(3, {.degraded = true});
+    reach(owner_, replica::Milestone::paired, now_);
+    beats(20);
+    beats(10, {.held = false});
+    beats(50);
+    monitor.finish(now_);
+    EXPECT_EQ(check({options.keep_folder}).verdict(),
+              spare_records ? Verdict::broken : Verdict::not_shown);
+  }
 }
 
 TEST_F(Recorded, AHoleInAnotherControllersRecordExcusesNoEarlyRelease) {

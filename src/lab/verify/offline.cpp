@@ -194,12 +194,12 @@ Duration silence_in(const Survey& survey, const record::Recording& recording) {
 std::vector<CycleSpan> unrecorded_cycles(const Subject& subject, const record::Recording& recording,
                                          const Coverage& coverage, bool is_drill) {
   const Survey& survey = coverage.survey(subject);
-  // A drill records every host that it starts, so only a whole machine's record can be missing.
-  const bool is_whole = is_drill && std::ranges::all_of(subject.controller->seats, [&](auto host) {
-                          return coverage.has_host(*subject.plant, host);
-                        });
+  const bool lacks_host = !std::ranges::all_of(subject.controller->seats, [&](auto host) {
+    return coverage.has_host(*subject.plant, host);
+  });
   std::vector<CycleSpan> spans;
-  if (!is_whole) spans = survey.unrecorded.spans();
+  // A drill records every host that it starts, so only a whole machine's record can be missing.
+  if (!is_drill || lacks_host) spans = survey.unrecorded.spans(lacks_host);
   for (const auto& [file, cycle] : survey.last_cycles) {
     // Hosts that share a file need not have got equally far in it.
     if (recording.is_unfinished(file))

@@ -38,7 +38,7 @@ std::size_t UnrecordedCopies::others_reporting(std::uint32_t owner, CycleSpan sp
   });
 }
 
-std::vector<CycleSpan> UnrecordedCopies::spans() const {
+std::vector<CycleSpan> UnrecordedCopies::spans(bool lacks_host) const {
   std::vector<CycleSpan> spans;
   std::size_t copies = 0;
   for (auto change = changes_.begin(); change != changes_.end(); ++change) {
@@ -47,7 +47,8 @@ std::vector<CycleSpan> UnrecordedCopies::spans() const {
     // A recorded second standby, while it catches up, passes for an unrecorded first one.
     const wire::Cycle first = copies != 0 && now > copies ? std::prev(change)->first : cycle;
     if (now != 0) copies = now;
-    if (1 + others_reporting(owner, {cycle + kLagCycles, cycle + 2 * kLagCycles}) >= copies)
+    if (!lacks_host &&
+        1 + others_reporting(owner, {cycle + kLagCycles, cycle + 2 * kLagCycles}) >= copies)
       continue;
     const auto next = std::next(change);
     // The new standby may be the only one to hold the scans just before.

@@ -15,7 +15,9 @@ class UnrecordedCopies {
   void add(const record::Reached& event, std::uint32_t host, std::size_t most_copies);
 
   /// Each lasts from a change of the copies that too few hosts report on, to the next change.
-  [[nodiscard]] std::vector<CycleSpan> spans() const;
+  /// `lacks_host`: one that may have had a copy is not in the recording at all. Any pairing may
+  /// then have been with it, since a learner beside it reports just as a standby does.
+  [[nodiscard]] std::vector<CycleSpan> spans(bool lacks_host) const;
 
  private:
   struct Change {
