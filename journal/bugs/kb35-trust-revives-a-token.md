@@ -7,9 +7,12 @@
 **Cause.** The revocation is on no host's disk that can be asked.
 
 **Fix.** `revoke` leaves a copy in the plant's etcd, and one in `revoked.json` in its keys folder. `trust` adds both to the hosts' lists, and is refused while etcd is down. A lone host reads the file when it starts.
+A host that starts with tokens on its disk asks etcd which of them are revoked. At first only `trust` did, so old disks on a lone host, or on both hosts that had confirmed, revived a token
+whose revocation etcd had. A model tester of access found that (`old_disk_revives_token_that_etcd_has`).
 What is in etcd is not signed, so it can only revoke.
 
-**What is left.** `trust` from another machine, if the plant has no etcd, or if etcd missed the revocation, which `revoke` warns of. And a lone host whose keys folder is as old as its data or was not the command's.
+**What is left.** `trust` from another machine, if the plant has no etcd, or if etcd missed the revocation, which `revoke` warns of. And old disks on all hosts that had the revocation, unless a lone host's own keys folder has it.
+With etcd, that lasts until the restarted hosts can read it. To wait for it would stop all named tokens after a restart without etcd.
 
 **No fix** for that. In one history, the token is never revoked, b and c go down, and a and c restart. In the other, a and b confirm its revocation from another machine while c is down, b goes down,
 and a restarts with its disk from before. In both, a, c and the machine that runs `trust` hold the same bytes. In the first the token must work, which is all that `trust` is for, and in the second it must not.
@@ -20,8 +23,8 @@ would get the leaked one back. To be sure, revoke every holder and issue new tok
 
 **Tests.** `test_token_trust`, and `TrustTest` and `LoneHostTest` in tests/e2e/test_token_lists.py. `test_it_keeps_what_was_revoked_from_another_machine`, which has no etcd, is expected to fail.
 
-**Cost.** One small file, and a key in etcd for each revocation. `trust` needs etcd where the plant has one.
+**Cost.** One small file, and a key in etcd for each revocation. `trust` needs etcd where the plant has one. A silent etcd delays named tokens after a host's start, and the host's exit, by about 3 s.
 
 ## Checked by a second model
 
-**It holds.** Only b and the other machine know of the revocation, and neither can be asked. Without `trust` the hosts refuse named tokens in both histories, so on several hosts the token comes back only on an operator's word. A lone host needs no such word.
+**It holds.** Only b and the other machine know of the revocation, and neither can be asked. Without `trust` the hosts refuse named tokens in both histories, so on several hosts the token comes back only on an operator's word. A lone host needs no such word, nor do hosts that all answer with old lists.

@@ -12,6 +12,7 @@
 #include "client/limits.hpp"
 #include "client/revocations.hpp"
 #include "client/status.hpp"
+#include "deploy/etcd_revocations.hpp"
 #include "os/clock.hpp"
 #include "os/synced_file.hpp"
 
@@ -55,6 +56,35 @@ struct TokenKeeper::Memory {
     if (std::exchange(own.blank, false)) file_is_behind = true;
   }
 
+  /// Its disk may be an old one, and so may those of all the hosts that it can ask. It tries until
+  /// etcd has answered once.
+  void heed_etcd(const plant::Plant& plant, const std::stop_token& stop) {
+    std::condition_variable_any never;
+    while (!stop.stop_requested()) {
+      std::optional<client::TokenList> noted;
+      try {
+        noted = deploy::noted_revocations(plant);
+      } catch (const std::exception&) {
+        // Named tokens work without etcd.
+      }
+      std::unique_lock lock(mutex);
+      awaits_etcd = false;
+      if (noted) {
+        // Nothing there is signed, so it must not be able to fill the list.
+        std::erase_if(*noted, [&](const auto& each) { return !list.contains(each.first); });
+        return add_revocations(*noted);
+      }
+      never.wait_for(lock, stop, kLongestPause, [] { return false; });
+    }
+  }
+
+  /// Needs `mutex`.
+  void add_revocations(const client::TokenList& revoked) {
+    if (merge(list, revoked).empty()) return;
+    own.summary = client::summary_of(list);
+    file_is_behind = true;
+  }
+
   const std::filesystem::path file;
   /// Held for a whole comparison that a caller waits for, and guards `next_comparison`.
   std::mutex comparing;
@@ -71,6 +101,9 @@ struct TokenKeeper::Memory {
   std::set<std::string> registrars;
   Instant behind_since;
   Instant lease_end = Instant::min();
+  /// The first try of `heed_etcd` has not ended.
+  bool awaits_etcd = false;
+  std::jthread etcd_reader;
 };
 
 TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog& audit,
@@ -85,9 +118,12 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
   const std::scoped_lock lock(memory_->mutex);
   TokenNews& own = memory_->own;
   // No other host could tell it that its disk is an old one.
-  if (plant.hosts.size() == 1 && !merge(memory_->list, client::read_revocations(plant)).empty()) {
-    own.summary = client::summary_of(memory_->list);
-    memory_->file_is_behind = true;
+  if (plant.hosts.size() == 1) memory_->add_revocations(client::read_revocations(plant));
+  if (!memory && !plant.etcd.empty() && !memory_->list.empty()) {
+    memory_->awaits_etcd = true;
+    memory_->etcd_reader = std::jthread([kept = memory_.get(), plant](const std::stop_token& stop) {
+      kept->heed_etcd(plant, stop);
+    });
   }
   // Most of the old registrars need not be most of the new.
   if (memory_->registrars != registrars_.names) {
@@ -173,7 +209,7 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
     if (answer.blank || !answer.saved || answer.summary == of_no_tokens) continue;
     if (memory.own.keepers.insert(plant_.hosts[host].name).second) memory.file_is_behind = true;
   }
-  if (!suffices(round)) return;
+  if (!suffices(round) || memory.awaits_etcd) return;
   memory.count_as_complete();
   memory.lease_end = std::max(memory.lease_end, began + client::kTokenLease);
 }

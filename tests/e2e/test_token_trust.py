@@ -1,10 +1,12 @@
-"""`vplc token trust` in a plant with etcd, on a machine that has made no revocation."""
+"""Revocations that the hosts have lost, in a plant with etcd."""
 
 import json
+import shutil
 
 import test_deploy
 import test_token_lists
 from plant_case import own_network
+from test_access import HOSTS
 
 
 class EtcdTest(test_token_lists.LostRevocationCase):
@@ -19,18 +21,57 @@ class EtcdTest(test_token_lists.LostRevocationCase):
         self.plant.write_text(heading + self.plant.read_text())
         (self.etcd,) = self.start_etcd()
 
-    def test_it_waits_for_etcd_and_keeps_what_was_revoked_elsewhere(self):
-        stayer = self.issue("stayer")
-        leaver = self.lose_revocation()
-        (self.folder / "keys/revoked.json").unlink()
+    def stop_etcd(self):
         self.etcd.kill()
         self.etcd.wait()
+
+    def hide_etcd(self):
+        """Hosts that start now hear of no revocation, and ask no more."""
+        self.stop_etcd()
+        (self.folder / "etcd0").rename(self.folder / "hidden")
+        (self.etcd,) = self.start_etcd()
+
+    def test_it_waits_for_etcd_and_keeps_what_was_revoked_elsewhere(self):
+        stayer = self.issue("stayer")
+        leaver = self.lose_revocation(self.hide_etcd)
+        (self.folder / "keys/revoked.json").unlink()
+        self.stop_etcd()
         done = self.run_vplc("token", self.plant, "trust", statuses=(1,))
         self.assertIn("etcd may have a revocation", done.stderr)
         self.refuses("host1", leaver, 503)
 
+        shutil.rmtree(self.folder / "etcd0")
+        (self.folder / "hidden").rename(self.folder / "etcd0")
         self.start_etcd()
         self.run_vplc("token", self.plant, "trust")
         for host in ("host1", "host3"):
             self.refuses(host, leaver)
             self.wait_for_answer(host, stayer, 200)
+
+    def restart_with_old_disks(self, without_etcd):
+        """Afterwards only etcd has the revocation."""
+        leaver, stayer = self.issue("leaver"), self.issue("stayer")
+        old = {host: self.list_of(host) for host in ("host1", "host2")}
+        self.kill("host3")
+        self.revoke("leaver")
+        (self.folder / "keys/revoked.json").unlink()
+        self.kill(*old)
+        for host, text in old.items():
+            (self.folder / "data" / host / "tokens.json").write_text(text)
+        if without_etcd:
+            self.stop_etcd()
+        self.bring_back(*HOSTS)
+        return leaver, stayer
+
+    def test_old_disks_do_not_undo_what_etcd_has(self):
+        leaver, stayer = self.restart_with_old_disks(without_etcd=False)
+        for host in HOSTS:
+            self.refuses(host, leaver)
+            self.wait_for_answer(host, stayer, 200)
+
+    def test_hosts_that_start_without_etcd_take_tokens_and_ask_it_later(self):
+        leaver, stayer = self.restart_with_old_disks(without_etcd=True)
+        self.wait_for_answer("host1", stayer, 200)
+        self.start_etcd()
+        for host in HOSTS:
+            self.wait_for_answer(host, leaver, 401)
