@@ -7,5 +7,5 @@
   and no closer than the last one took. A unit that has missed only once goes first, and one that answers lets the next go at once.
 - **Test:** `Gateway.IsLeftToAHealthyUnitBetweenAnyTwoProbesOfDeadOnes`.
 - **Cost:** With N dead units, one that is mended is noticed after up to N such pauses, or twice that with `setup`. Beside dead units, a unit that has missed
-  one request gets `safe` up to one pause later.
+  one request gets `safe` [a little later](safe-waits-for-dead-neighbour.md).
 - **Notes:** The first request to each unit that dies cannot be spaced out, since nothing tells it from a healthy one yet.

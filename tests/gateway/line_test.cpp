@@ -126,6 +126,30 @@ TEST_F(Gateway, IsLeftToAHealthyUnitBetweenAnyTwoProbesOfDeadOnes) {
   for (std::size_t at = 4; at < asked.size(); ++at) EXPECT_GE(asked[at] - asked[at - 1], 200ms);
 }
 
+TEST_F(Gateway, KeepsNoQuickUnitWaitingByTheMeasureOfASlowDeadOne) {
+  std::atomic<bool> fails = false;
+  serve([&](Bytes& answer) {
+    if (answer[kUnit] == 3) return answer.clear();
+    if (answer[kUnit] != 1 || !fails) return;
+    answer[5] = 3;
+    answer[kFunction] |= 0x80;
+    answer[kAddress] = 11;
+    answer.resize(kAddress + 1);
+  });
+  const Client healthy(units_[0], kLong);
+  Client dead(units_[3], kShort, kLong);
+  Client quick(units_[1], kLong, 10ms);
+  EXPECT_THROW(dead.feed_watchdog(), Failure);
+  EXPECT_THROW(dead.feed_watchdog(), Failure);
+  const Instant began = os::now();
+  fails = true;
+  EXPECT_THROW(quick.feed_watchdog(), Failure);
+  EXPECT_THROW(quick.feed_watchdog(), Failure);
+  fails = false;
+  EXPECT_NO_THROW(quick.feed_watchdog());
+  EXPECT_LT(os::now() - began, kLong / 2);
+}
+
 void silence_unit_1(Bytes& answer) {
   if (answer[kUnit] == 1) answer.clear();
 }

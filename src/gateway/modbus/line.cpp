@@ -158,19 +158,26 @@ bool Line::is_open() {
 bool Line::await_probe(Lock& lock, Request& request, Duration patience) {
   if (!misses_.contains(request.unit)) return false;
   // One that has missed only once may well be alive, and needs its safe values.
-  const auto place =
-      probes_.insert(misses_[request.unit] == 1 ? probes_.begin() : probes_.end(), &request);
+  const bool may_be_alive = misses_[request.unit] == 1;
+  const Instant deadline = may_be_alive ? os::now() + patience : kNever;
+  const auto place = probes_.insert(may_be_alive ? probes_.begin() : probes_.end(), &request);
+  // No unit waits by the measure of a slower one.
+  request.patience = patience;
+  next_probe_ = std::min(next_probe_, os::now() + patience + kBetweenProbes);
+  wake();
   const auto has_missed = [this](std::uint8_t unit) { return misses_.contains(unit); };
   while (socket_ != nullptr && !std::ranges::all_of(users_, has_missed)) {
-    if (probes_.front() != &request) {
+    const Instant turn = probes_.front() == &request ? std::min(next_probe_, deadline) : deadline;
+    if (turn == kNever) {
       request.changed.wait(lock);
-    } else if (const Duration left = next_probe_ - os::now(); left > Duration()) {
+    } else if (const Duration left = turn - os::now(); left > Duration()) {
       request.changed.wait_for(lock, left);
     } else {
       break;
     }
   }
   probes_.erase(place);
+  for (const Request* other : probes_) patience = std::min(patience, other->patience);
   // If no answer says otherwise, the gateway's timeout is taken to be within the patience.
   next_probe_ = os::now() + patience + kBetweenProbes;
   wake();

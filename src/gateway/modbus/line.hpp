@@ -38,7 +38,8 @@ class Line {
 
     /// Sends a function code with its data, and gives those of the answer, or nothing if the
     /// request was no longer wanted. It waits at most `patience` for its turn, and makes that 0 if
-    /// it does run out. A probe waits for the earlier probes first. Throws Failure.
+    /// it does run out. A probe waits for the earlier probes first, but no longer than `patience`
+    /// if its unit has missed only once. Throws Failure.
     std::optional<Bytes> ask(ByteView request, Duration& patience, const Wanted& wanted);
 
    private:
@@ -61,6 +62,8 @@ class Line {
     /// The unit that answered in its stead.
     std::optional<std::uint8_t> stranger;
     std::condition_variable changed;
+    /// Of a probe.
+    Duration patience{};
   };
 
   static std::shared_ptr<Line> open(Address address, Duration timeout);
