@@ -15,6 +15,11 @@ constexpr Duration kLongestHarmlessWait = std::chrono::seconds(2);
 /// Latched edges wait for a controller that is silent this long past the watchdog's time.
 constexpr Duration kLongestTakeover = std::chrono::seconds(1);
 
+/// Outputs computed from old inputs are stale, however new their cycle is.
+bool is_current(const wire::Frame& frame, const CouplerMap& map, Duration period, Instant arrived) {
+  return frame.sampled >= arrived - (map.watchdog + period);
+}
+
 }  // namespace
 
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,
@@ -51,7 +56,6 @@ void Segment::copy_from(const Segment& other) {
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
   newest_frame_ = other.newest_frame_;
-  heard_at_ = other.heard_at_;
   copy_used(couplers_, used_, other.couplers_, other.used_);
   copy_used(latches_, used_latches_, other.latches_, other.used_latches_);
 }
@@ -152,7 +156,7 @@ bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arriv
     expected_bytes += sizeof(wire::Life) + wiring.couplers[i].outputs.size;
   }
   if (frame.entries.size() != expected_bytes) return false;
-  if (frame.epoch != wire::Epoch::none) hear(wiring, frame.halted, arrived);
+  if (frame.epoch != wire::Epoch::none) hear(wiring, frame, arrived);
 
   wire::Reader entries(frame.entries);
   for (const std::size_t i : Bits(frame.named)) {
@@ -161,30 +165,32 @@ bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arriv
     entries(life);
     const ByteView outputs = entries.raw(map.outputs.size);
     if (!has_bit(powered_, i) || life != couplers_[i].life) continue;
-    // Outputs computed from old inputs are stale, however new their cycle is.
-    const bool current = frame.sampled >= arrived - (map.watchdog + wiring.period);
-    if (current && couplers_[i].arbiter.take(frame)) {
+    if (is_current(frame, map, wiring.period, arrived) && couplers_[i].arbiter.take(frame)) {
       drive(wiring, i, outputs, frame, arrived, terminals);
     }
   }
   return true;
 }
 
-void Segment::hear(const Wiring& wiring, wire::Halt halted, Instant arrived) {
-  if (arrived - heard_at_ > kLongestHarmlessWait && heard_at_ != Instant()) {
-    for (const std::size_t i : Bits(powered_)) {
-      const CouplerMap& map = wiring.couplers[i];
-      // A halted coupler has no watchdog.
-      if (map.stay_safe && is_safe(i) && !is_locked(i) && is_out_of_touch(map, arrived)) permit(i);
+void Segment::hear(const Wiring& wiring, const wire::Frame& frame, Instant arrived) {
+  const bool is_stopped = frame.halted == wire::kHaltedOnPurpose;
+  for (std::size_t i = 0; i < wiring.couplers.size(); ++i) {
+    const CouplerMap& map = wiring.couplers[i];
+    // A halted coupler has no watchdog.
+    if (is_powered(i) && is_safe(i) && map.stay_safe && !is_locked(i) &&
+        couplers_[i].touched_at != Instant() && is_out_of_touch(wiring, i, arrived)) {
+      permit(i);
     }
+    if (is_stopped || (!is_powered(i) && is_current(frame, map, wiring.period, arrived)))
+      use(i).touched_at = arrived;
   }
-  heard_at_ = arrived;
-  if (halted != wire::kHaltedOnPurpose) permits_ = 0;
+  if (!is_stopped) permits_ = 0;
   for (const std::size_t i : Bits(permits_ & powered_)) reset(wiring, i, arrived);
 }
 
-bool Segment::is_out_of_touch(const CouplerMap& map, Instant now) const {
-  return heard_at_ == Instant() || now - heard_at_ > map.watchdog + kLongestHarmlessWait;
+bool Segment::is_out_of_touch(const Wiring& wiring, std::size_t index, Instant now) const {
+  const Instant last = couplers_[index].touched_at;
+  return last == Instant() || now - last > wiring.couplers[index].watchdog + kLongestHarmlessWait;
 }
 
 void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
@@ -193,7 +199,7 @@ void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
   expire(wiring, index, arrived, terminals);
   drop_stale_edges(wiring, index, arrived);
   coupler.halted = frame.halted;
-  coupler.followed_at = arrived;
+  coupler.followed_at = coupler.touched_at = arrived;
   if (wiring.couplers[index].stay_safe) {
     const bool waits = frame.halted == wire::kHaltedForInputs;
     if (waits && coupler.locks_at == Instant())
@@ -297,7 +303,7 @@ void Segment::lock(std::size_t coupler) {
 void Segment::reset(const Wiring& wiring, std::size_t coupler, Instant now) {
   Coupler& state = couplers_[coupler];
   const bool waits = state.locks_at != Instant() && state.followed_at >= state.locks_at;
-  if (!is_powered(coupler) || waits || is_out_of_touch(wiring.couplers[coupler], now)) return;
+  if (!is_powered(coupler) || waits || is_out_of_touch(wiring, coupler, now)) return;
   state.locked = false;
   permits_ &= ~bit(coupler);
 }
@@ -328,7 +334,9 @@ void Segment::withdraw(const Wiring& wiring, std::size_t coupler, Instant now,
 
 void Segment::power_on(std::size_t coupler) {
   if (has_bit(powered_, coupler)) return;
-  use(coupler) = {.life = new_life(), .locked = couplers_[coupler].locked};
+  use(coupler) = {.life = new_life(),
+                  .locked = couplers_[coupler].locked,
+                  .touched_at = couplers_[coupler].touched_at};
   latches_[coupler] = {};
   powered_ |= bit(coupler);
   voting_ |= bit(coupler);

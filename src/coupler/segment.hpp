@@ -89,8 +89,8 @@ class Segment {
   /// For a coupler that is not driven: it stays safe until `reset`.
   void lock(std::size_t coupler);
   /// Lets a coupler that is set to stay safe follow frames again. It does nothing while the coupler
-  /// is off, no frames come or the program waits for inputs, since the machine would start whenever
-  /// that ends.
+  /// is off, no frames reach it or the program waits for inputs, since the machine would start
+  /// whenever that ends.
   void reset(const Wiring& wiring, std::size_t coupler, Instant now);
   /// Locks it, but the next frame that says that the program is stopped resets it, if it is on
   /// then. The permit is lost to a frame that says anything else, and to `power_off`.
@@ -137,6 +137,9 @@ class Segment {
     Instant followed_at;
     /// While the program waits for inputs: from when that locks it. Else Instant().
     Instant locks_at;
+    /// When it last applied a frame, heard that the program is stopped, or was off and could have
+    /// applied one. Else Instant().
+    Instant touched_at;
     Arbiter arbiter;
   };
 
@@ -154,9 +157,9 @@ class Segment {
   Coupler& use(std::size_t coupler);
   EdgeLatch& use_latch(std::size_t coupler);
   /// For each frame of a scan, before it is applied.
-  void hear(const Wiring& wiring, wire::Halt halted, Instant arrived);
-  /// No frame has come for so long that the program may have been started, and be waiting.
-  [[nodiscard]] bool is_out_of_touch(const CouplerMap& map, Instant now) const;
+  void hear(const Wiring& wiring, const wire::Frame& frame, Instant arrived);
+  /// No frame has reached it for so long that the program may have been started, and be waiting.
+  [[nodiscard]] bool is_out_of_touch(const Wiring& wiring, std::size_t index, Instant now) const;
   void expire(const Wiring& wiring, std::size_t index, Instant time, Terminals& terminals);
   void drive(const Wiring& wiring, std::size_t index, ByteView outputs, const wire::Frame& frame,
              Instant arrived, Terminals& terminals);
@@ -176,8 +179,6 @@ class Segment {
   Instant last_sample_;
   Question last_question_;
   Heard newest_frame_;
-  /// When the last frame of a scan came, or Instant().
-  Instant heard_at_;
   /// Any other coupler or latch is as it was made.
   wire::CouplerMask used_ = 0;
   wire::CouplerMask used_latches_ = 0;

@@ -221,6 +221,36 @@ TEST_F(OneCoupler, StaysSafeIfTheProgramWasStartedWhileNoFramesCame) {
   EXPECT_TRUE(is_safe_after_silence(wire::kNotHalted));
 }
 
+TEST_F(OneCoupler, StaysSafeIfItWasStartedOrResetWhileItCouldApplyNoFrame) {
+  map.stay_safe = true;
+  wire::Cycle cycle = 0;
+  // Its answers are lost, so the frames go on naming an old sample.
+  const auto lose_answers = [&](wire::Halt halted) {
+    for (int step = 0; step < 6; ++step) {
+      wait(500ms);
+      release(++cycle, halted);
+    }
+  };
+  const auto is_safe_after_return = [&] {
+    ask();
+    release(++cycle);
+    return segment.is_safe(0);
+  };
+  release(++cycle, wire::kHaltedOnPurpose);
+  lose_answers(wire::kHaltedOnPurpose);
+  EXPECT_FALSE(is_safe_after_return());
+  for (const wire::Halt halted : {wire::kHaltedForInputs, wire::kNotHalted}) {
+    segment.reset(wiring, 0, now);
+    release(++cycle, wire::kHaltedOnPurpose);
+    ASSERT_FALSE(segment.is_locked(0));
+    lose_answers(halted);
+    EXPECT_TRUE(is_safe_after_return());
+    lose_answers(halted);
+    segment.reset(wiring, 0, now);
+    EXPECT_TRUE(is_safe_after_return());
+  }
+}
+
 TEST_F(OneCoupler, GoesSafeAtOnceWhenTheProgramHalts) {
   release(1);
   release(2, true);
