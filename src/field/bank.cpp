@@ -15,6 +15,8 @@ namespace {
 constexpr int kDevicePriority = 60;
 /// How long a program may seem to drive a device that another coupler still has.
 constexpr Duration kLongestHandOver = std::chrono::seconds(5);
+/// And how many of that one's scans on top, since it stays for some after its program's change.
+constexpr int kScansOfHandOver = 10;
 
 std::uint64_t fresh_seed() {
   std::random_device device;
@@ -147,7 +149,11 @@ void Bank::hand_over(std::size_t rig, CouplerSet couplers, const DeviceTest& hel
     Device& device = service.devices.at(number);
     if (held(device.described)) {
       if (!operator_draft_.standing_of(rig, number).has_followed()) continue;
-      device.due = std::min(device.due, os::now() + kLongestHandOver);
+      const std::optional<std::size_t> holder = holder_of(device.described);
+      // The change that it has followed has removed that one, which leaves if the program runs.
+      if (holder == rig) continue;
+      const Duration period = holder ? rigs_.spec(*holder).controller.period : Duration();
+      device.due = std::min(device.due, os::now() + kLongestHandOver + kScansOfHandOver * period);
       if (os::now() > device.due) set_switches(rig, only(number), Switch::withdraw);
       continue;
     }
@@ -156,6 +162,15 @@ void Bank::hand_over(std::size_t rig, CouplerSet couplers, const DeviceTest& hel
     service.successors &= ~only(number);
     device.work->let_write();
   }
+}
+
+std::optional<std::size_t> Bank::holder_of(const ModbusDevice& device) const {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    for (const auto& [coupler, other] : services_[rig].devices) {
+      if (has_bit(io_of(rig).removed, coupler) && other.described.is_same_unit(device)) return rig;
+    }
+  }
+  return std::nullopt;
 }
 
 void Bank::take_permit(std::size_t rig, std::size_t number) {
@@ -282,12 +297,7 @@ void Bank::sweep(const ClaimOn& claim_on) {
 
 bool Bank::is_leaving(const ModbusDevice& device) const {
   const auto is_it = [&](const Device& other) { return other.described.is_same_unit(device); };
-  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
-    for (const auto& [coupler, other] : services_[rig].devices) {
-      if (has_bit(io_of(rig).removed, coupler) && is_it(other)) return true;
-    }
-  }
-  return std::ranges::any_of(releasing_, is_it);
+  return holder_of(device) || std::ranges::any_of(releasing_, is_it);
 }
 
 bool Bank::has(const ModbusDevice& device) const {

@@ -103,6 +103,8 @@ class Bank {
   [[nodiscard]] bool must_read_ahead(std::size_t rig, std::size_t number) const;
   /// Lets the successors among `couplers` write to their devices, unless `held` holds for them.
   void hand_over(std::size_t rig, CouplerSet couplers, const DeviceTest& held);
+  /// The rig with a removed coupler in service that has this device.
+  [[nodiscard]] std::optional<std::size_t> holder_of(const ModbusDevice& device) const;
   /// Once no other coupler has its machine.
   void take_permit(std::size_t rig, std::size_t number);
   void start_device(std::size_t rig, const ModbusDevice& device, bool may_write);

@@ -5,6 +5,7 @@ import socket
 import types
 
 import test_field
+from known_bug import known_bug
 from test_field import LOCKING
 
 READ = 'read = [{{ table = "input_registers", first = 0, count = {} }}]\n'
@@ -25,6 +26,8 @@ class ReadDevice(test_field.Device):
 
 
 class SuccessionTest(test_field.FieldCase):
+    period = None
+
     def setUp(self):
         super().setUp()
         self.press = ReadDevice(self.enterContext(socket.create_server((self.ip, 5022))))
@@ -54,6 +57,37 @@ class SuccessionTest(test_field.FieldCase):
             after = self.press.values[ended:]
             self.assertEqual(after, sorted(after), "two couplers wrote to it at once")
         self.assertEqual(set(self.one.values[lit:]), {11})
+
+    def describe(self, *parts):
+        super().describe(*parts)
+        if self.period:
+            self.rewrite_plant(self.plant.read_text().replace('"50ms"', f'"{self.period}"'))
+
+    def test_a_slow_controller_replaces_a_coupler_without_stopping(self):
+        self.period = "1s"
+        self.start_all(self.lamp, self.reading("press", 1))
+        self.wait_until_sent(self.press, 22)
+        self.run_vplc("deploy", self.plant)
+        lit, count = len(self.one.values), len(self.press.values)
+        self.deploy(self.lamp, self.reading("punch", 2))
+        self.wait_for(lambda: 0 in self.press.values[count:], "the old one's end")
+        self.wait_until_sent(self.press, 22)
+        self.assertEqual(set(self.one.values[lit:]), {11})
+
+    def test_a_stay_safe_coupler_that_is_replaced_during_a_stop_needs_no_reset(self):
+        self.period = "1s"
+        self.start_locking()
+        self.run_vplc("deploy", self.plant)
+        self.run_vplc("stop", self.plant, "line")
+        self.deploy(self.lamp, self.reading("punch", 2, LOCKING))
+        self.wait_for(lambda: not self.status_of("line").get("silent_couplers"), "its answer")
+        count = len(self.press.values)
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: len(self.press.values) > count + 15, "more requests")
+        self.wait_for(lambda: 22 in self.press.values[count:]
+                      or self.status_of("line").get("locked_couplers"), "a start or a lock")
+        with known_bug("replaced-stay-safe-coupler-is-locked", "22 not found"):
+            self.assertIn(22, self.press.values[count:])
 
     def start_two(self):
         """Returns the second controller's device, and what describes both."""
