@@ -20,6 +20,14 @@ The first three pairs were all worse, which suggested that a mend had slowed tak
 One set, of 0fc6c12, met a machine that withheld 16 to 95 s of CPU from each run. No drill of 0fc6c12 gave a report there, and only one of four of 0.4.0.
 That one had gaps of 15 periods, and **its checker counted one wrong output**. The finding's text was not kept, so it is unknown whether 0.5.0 mends it.
 
+To look for it, a real-time process on each CPU took about 4 ms in every 24, during a drill of 25 s with 4 kills. No run had a wrong output, an order violation or a lost count.
+One of 0.4.0 was `broken` for another reason, which was not kept. This release tripped more:
+
+| | 0.4.0 | d9f8f59 |
+|---|---|---|
+| Trips at 2 ms, in millions | 1.68, 0.97, 1.06 | 1.60, 1.58, 2.14 |
+| At 10 ms | 0.70, 0.20, 0.41 | 0.52, 0.67, 0.95 |
+
 ## Where the time goes
 
 `perf record -a -g -e cpu-clock -F 499` for 8 s. Samples in the hosts' lanes, of about 84,000, in three runs each:
