@@ -1,5 +1,5 @@
-// Histories that miss their family's demands: see journal/bugs/two-storms-end-badly.md. Each test
-// fails once its history does not, which a change that only reshuffles it can also cause.
+// Histories that miss their family's demands. Each test names its file in journal/bugs, and fails
+// once its history does not, which a change that only reshuffles it can also cause.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -10,6 +10,7 @@ namespace {
 
 using testing::IsEmpty;
 
+// two-storms-end-badly.md
 TEST(KnownBugStorm, AControllerThatLostNoCopyComesBack) {
   const History history = run_history(family_named("storm"), 97100749);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "did not come back");
@@ -18,6 +19,15 @@ TEST(KnownBugStorm, AControllerThatLostNoCopyComesBack) {
 TEST(KnownBugStorm, SeatsThatAllSayLostDoNotGoOn) {
   const History history = run_history(family_named("vital"), 97101699);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "neither recovered");
+}
+
+// one-fault-degrades-a-scan.md
+TEST(KnownBugProtection, OneFaultDegradesNoScan) {
+  for (const auto& [family, seed] :
+       {std::pair{"deploy", 75007798}, {"links", 74001438}, {"links", 74003607}}) {
+    const History history = run_history(family_named(family), seed);
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "degraded");
+  }
 }
 
 }  // namespace
