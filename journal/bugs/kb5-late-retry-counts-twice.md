@@ -29,7 +29,7 @@
 ## Open
 
 An id of the client's own, sent without its anchor, still counts twice once no host that is asked remembers it: after 131,072 changes in the lane, after a start from disk,
-when only a silent host with no copy does, or when all have restarted. `KnownBugRetry.IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted` shows the last.
+when only a host with no copy does that is [silent](silent-spare-throttles-writes.md) or has [another token](spare-with-old-token-blocks-changes.md), or when all have restarted. `KnownBugRetry.IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted` shows the last.
 
 **No fix** for the first. Take two histories that leave a finite memory the same, one with the id and one without. The same request must be dropped in one and made in the other.
 To answer `unknown` in both would refuse every new id of a client's own for good, from the first that is forgotten.

@@ -1,6 +1,8 @@
 #include "api/recall.hpp"
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 
 #include "base/bits.hpp"
 #include "base/number.hpp"
@@ -18,6 +20,8 @@ using replica::Request;
 constexpr Duration kPatience = std::chrono::seconds(1);
 /// A machine that has not taken the connection by then is off, or cut off.
 constexpr Duration kTimeToConnect = std::chrono::milliseconds(250);
+/// To a silent host. Longer than the wait for it, so that changes in a row do not all wait.
+constexpr Duration kBetweenQuestions = 2 * kPatience;
 
 /// The run, the id and each alias.
 std::vector<std::string> words_of(const Request& request) {
@@ -39,6 +43,8 @@ struct Memory {
     if (answer.port_closed || (!answer.sent && !answer.body && !is_standby)) return;
     const client::Reply reply =
         client::decode_reply(answer.body.value_or("")).value_or(client::Reply{});
+    // A host that was off while the token was replaced denies every question, for good.
+    if (reply.result == client::Result::denied && !is_standby) return;
     made = made || !reply.values.empty();
     perhaps_made = perhaps_made || reply.forgotten;
     overtaken = overtaken || reply.overtaken;
@@ -49,19 +55,55 @@ struct Memory {
   }
 };
 
+/// A host that has let a question run out is asked only now and then, until it answers. If every
+/// change waited for it, they would use up the turns of a relay. Thread-safe.
+class SilentHosts {
+ public:
+  bool take_turn_to_ask(const plant::Host& host) {
+    const std::scoped_lock lock(mutex_);
+    const auto next = next_question_.find(format_address(host.address));
+    if (next == next_question_.end()) return true;
+    if (os::now() < next->second) return false;
+    next->second = os::now() + kBetweenQuestions;
+    return true;
+  }
+
+  void add(const plant::Host& host) {
+    const std::scoped_lock lock(mutex_);
+    next_question_.try_emplace(format_address(host.address), os::now());
+  }
+
+  void remove(const plant::Host& host) {
+    const std::scoped_lock lock(mutex_);
+    next_question_.erase(format_address(host.address));
+  }
+
+ private:
+  std::mutex mutex_;
+  /// By address, which outlasts a revision.
+  std::map<std::string, Instant> next_question_;
+};
+
 /// Hosts with no copy are asked too, since they may have had one. Those may be down for weeks, so
 /// their silence holds up no change for long.
 Memory ask_others(const Backend& backend, const plant::Plant& plant,
                   const client::Credentials& credentials, const client::Call& question) {
   const plant::Controller& controller = plant.controllers[question.subject];
   const replica::SeatStatus status = backend.seat(controller.id);
-  client::Transport transport(plant, credentials);
-  for (const std::uint32_t host : controller.seats) {
-    if (host != controller.host_at(wire::seat_of(status.epoch))) transport.send(host, question);
-  }
   std::vector<std::uint32_t> standbys;
   for (const std::size_t seat : Bits(status.members)) {
     if (const auto host = controller.host_at(seat)) standbys.push_back(*host);
+  }
+  const auto is_standby = [&](std::uint32_t host) {
+    return std::ranges::count(standbys, host) > 0;
+  };
+  static SilentHosts silent_hosts;
+  client::Transport transport(plant, credentials);
+  for (const std::uint32_t host : controller.seats) {
+    if (host == controller.host_at(wire::seat_of(status.epoch))) continue;
+    if (is_standby(host) || silent_hosts.take_turn_to_ask(plant.hosts[host])) {
+      transport.send(host, question);
+    }
   }
   const auto silent_standby = [&] {
     return std::ranges::find_if(standbys,
@@ -73,8 +115,12 @@ Memory ask_others(const Backend& backend, const plant::Plant& plant,
     const Instant deadline = began + (expects_answer ? kPatience : kTimeToConnect);
     if (os::now() >= deadline) break;
     if (const auto answer = transport.wait(deadline)) {
-      memory.take(*answer, std::ranges::count(standbys, answer->host) > 0);
+      memory.take(*answer, is_standby(answer->host));
+      if (answer->body) silent_hosts.remove(plant.hosts[answer->host]);
     }
+  }
+  for (const std::uint32_t host : controller.seats) {
+    if (!memory.made && transport.awaits(host)) silent_hosts.add(plant.hosts[host]);
   }
   if (const auto silent = silent_standby(); silent != standbys.end()) memory.unsure_host = *silent;
   return memory;

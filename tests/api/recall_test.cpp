@@ -8,6 +8,7 @@
 #include "client/json.hpp"
 #include "client/limits.hpp"
 #include "eventually.hpp"
+#include "os/clock.hpp"
 #include "replica/state/stop_order.hpp"
 
 namespace vplc::api {
@@ -100,6 +101,25 @@ TEST_F(RecallTest, AHostWithNoCopyIsAskedToo) {
   // Its silence is passed over, so a stalled machine may lose its answer.
   EXPECT_TRUE(
       eventually([&] { return start_until_sure() == Outcome::done && request_->recalled; }));
+}
+
+TEST_F(RecallTest, ASpareWithAnOldTokenHoldsNothingUp) {
+  answer_as(kSpare, {.result = Result::denied});
+  for (int change = 0; change < 5; ++change) EXPECT_NE(start().unsure_host, kSpare);
+  EXPECT_EQ(start_until_sure(), Outcome::done);
+}
+
+TEST_F(RecallTest, NotEveryChangeWaitsForASilentSpareAndItIsHeardWhenItIsBack) {
+  freeze(kSpare);
+  // To wait for it takes 250 ms at the least.
+  EXPECT_TRUE(eventually([&] {
+    const Instant began = os::now();
+    return !start().unsure_host && os::now() - began < std::chrono::milliseconds(250);
+  }));
+  frozen_.clear();
+  answer_as(kSpare, {.result = Result::done, .values = {"made"}});
+  const auto is_heard = [&] { return !start().unsure_host && request_->recalled; };
+  EXPECT_TRUE(eventually([&] { return is_heard() && is_heard() && is_heard(); }));
 }
 
 TEST_F(RecallTest, AStartThatAnotherHostSawOvertakenIsNotMade) {

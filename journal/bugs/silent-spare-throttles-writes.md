@@ -1,0 +1,11 @@
+# A dead spare throttled writes with a client's own id
+
+Found by a model tester of the fixes to calls: `silent_spare_starves_writes`. It came with the fix of [a late retry](kb5-late-retry-counts-twice.md), and was in no release.
+
+- **Showed:** with a spare's machine off, about 620 of 960 such writes got 429, at 80 a second through one host.
+- **Cause:** each write waited anew for the spare, 250 ms or, if it hung, a second. Meanwhile it held one of the relay's eight turns.
+- **Fix:** a host with no copy that has let a question run out is asked by one change in 2 s, until it answers. The next change asks at once, so one lost packet is soon forgotten. A standby is always asked.
+- **Test:** `RecallTest.NotEveryChangeWaitsForASilentSpareAndItIsHeardWhenItIsBack`.
+- **Cost:** for up to 2 s after its return, such a host is not asked. A late repeat that it alone remembers then counts twice, as during its silence.
+  Until the first wait has run out, all changes wait, so a busy relay still refuses some then: 16 of 960 in the script, and with `--frozen` 18 of 300, where it allows 9.
+- **First try:** one question a second. The wait for a hung host lasts as long, so changes in a row still all waited.
