@@ -11,8 +11,11 @@ Found by a model tester of SCADA: `scada/write_delayed_by_cut_undoes_later_write
 
 ## Open: held up on a connection that stays open
 
-A panel sends "start" to host A, the network holds it for under 2 s, and the panel writes "stop" through host B without closing the first connection. The start comes last, and is made.
+A panel sends "start" to host A, the network holds it, and the panel writes "stop" through host B without closing the first connection. The start comes last, and is made.
 So it is if start and stop are two tags. `test_a_request_that_is_held_up_on_an_open_connection_undoes_no_later_write` shows it, as an expected failure. 0.4.0 has it too.
+
+The window lasts for as long as the connection stays open. We first took the reset after 2 s for a bound. A model tester lost one packet of a panel that sends again only after 3 s
+(`panel_write_held_over_2s_undoes_stop`). The panel answered the probes meanwhile, and the start was made 2.5 s after the confirmed stop.
 
 **Tried,** and taken out before any release. A request was taken to be as old as its connection's last answer, or its handshake. The primary refused it, with exception 6, if the same address
 had since written another value to that tag on another connection. A model tester of the fixes to calls showed that this did more harm than good:
@@ -26,7 +29,7 @@ had since written another value to that tag on another connection. A model teste
 The order was also lost in a takeover. Ordering all of a panel's tags together, and trusting fewer answers, would mend the last two rows by making the first more common.
 `test_a_panel_that_turns_to_an_idle_connection_is_not_refused` now guards against the first.
 
-**No fix** that makes every fresh write of a healthy panel. A panel has open connections to A and B. Take two histories:
+**No fix** that makes every fresh write of a healthy panel, for hosts that only listen, or behind a proxy. A panel has open connections to A and B. Take two histories:
 
 1. It sends 1 to A, the network holds that, and it writes 0 through B. Then the 1 arrives. It must not be made.
 2. It writes 0 through B, gets the answer, and sends 1 to A, which arrives at once. It must be made.
@@ -36,4 +39,7 @@ Both hosts get the same bytes at the same times. A request has no time, and tran
 TCP's timestamps do not help, since a packet that is sent again gets a new one, and so does one that passes a proxy. Nor does timing the connection afterwards, when the network is well again.
 Letting the write pass only if B has died would spare the failover, but not a panel that uses both connections, or two panels of one address.
 
-Quicker probes would shorten the 2 s, never to nothing, and one lost probe resets an idle panel already.
+Quicker probes would shorten only a whole cut's 2 s, never to nothing, and one lost probe resets an idle panel already.
+
+**Not tried,** for direct connections: before B confirms a write, it has the other hosts probe their connections from that address. The panel's acknowledgement shows data
+outstanding in the first history alone. That needs TCP's sequence numbers, and costs each write a round among the hosts.

@@ -129,6 +129,16 @@ class PanelWritesTest(PanelCase):
         with known_bug("n91-abandoned-panel-write", "1 != 2"):
             self.assertEqual(value, 2)
 
+    def test_a_panel_that_opens_a_connection_for_each_write_is_not_refused(self):
+        def all_are_made():
+            for value in range(20):
+                with panel_at(self.hosts[f"host{1 + value % 2}"], PORT) as panel:
+                    if panel.write_register(1, value).isError():
+                        return False
+            return True
+
+        self.wait_for(all_are_made, "twenty writes with no exception")
+
     def test_a_panel_that_turns_to_an_idle_connection_is_not_refused(self):
         def all_are_made():
             with panel_at(self.hosts["host1"], PORT) as one, \
