@@ -24,6 +24,7 @@
 #include "deploy/seat_count.hpp"
 #include "deploy/shipping.hpp"
 #include "deploy/silent_hosts.hpp"
+#include "deploy/started_since.hpp"
 #include "os/clock.hpp"
 #include "os/thread.hpp"
 
@@ -563,8 +564,9 @@ int run() {
     keep_safe(change, running, number + 1, wanted);
     note_unseated(before, after, running, number + 1, wanted);
     wanted.have_run = deploy::left_on_one_disk(before, after);
-    for (const std::string& name : running.have_run) {
-      if (wanted.controllers.contains(name)) wanted.have_run.insert(name);
+    for (const std::string& name : deploy::known_to_have_run(newest, local.revisions_folder)) {
+      if (running.have_run.contains(name) && wanted.controllers.contains(name))
+        wanted.have_run.insert(name);
     }
     record(*archive, wanted, ++number);
     shipment.discard_the_rest();

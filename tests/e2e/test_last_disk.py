@@ -6,15 +6,18 @@ import shutil
 from test_behind import AlarmCase
 
 
-class LastDiskTest(AlarmCase):
+class LastDiskCase(AlarmCase):
     def setUp(self):
         super().setUp()
-        del self.hosts["c"]
+        self.lay_out()
         self.describe()
         self.start_apart()
         self.wait_until_whole()
         self.deploy()
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
+
+    def lay_out(self):
+        del self.hosts["c"]
 
     def replace_b_while_it_runs(self):
         self.kill("b")
@@ -55,6 +58,8 @@ class LastDiskTest(AlarmCase):
         self.assertIn("All retained values are lost", said)
         self.wait_for_state("protected")
 
+
+class LastDiskTest(LastDiskCase):
     def test_it_waits_for_a_resume_also_after_another_deploy(self):
         self.replace_b_while_it_runs()
         self.heading += "# An edit\n"
@@ -75,6 +80,16 @@ class LastDiskTest(AlarmCase):
         self.assert_needs_a_resume()
 
     def test_a_plant_that_is_rebuilt_from_its_backup_starts_by_itself(self):
+        self.rebuild()
+        self.assert_starts_by_itself()
+
+    def test_so_it_does_if_it_is_given_other_addresses_first(self):
+        self.rebuild()
+        self.plant.write_text(self.plant.read_text().replace(":4100", ":4150"))
+        self.assertIn("address of a", self.run_vplc("deploy", self.plant, "--stopped").stdout)
+        self.assert_starts_by_itself()
+
+    def rebuild(self):
         self.replace_b_while_it_runs()
         self.servers["c"] = self.start("host", self.plant, "c")
         self.wait_for_state("protected")
@@ -84,6 +99,8 @@ class LastDiskTest(AlarmCase):
         self.interrupt(self.field)
         shutil.copytree(self.folder / "keys", backup / "keys")
         self.plant = backup / "plant.toml"
+
+    def assert_starts_by_itself(self):
         self.start("field", self.plant, "field")
         self.start_hosts()
         self.assertEqual(self.first_verdict(), "owner")
