@@ -129,9 +129,12 @@ class PlantCase(unittest.TestCase):
 
         self.wait_for(reached, f"{names or 'all'} to be {state}")
 
+    def wait_for_hosts(self) -> None:
+        self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
+
     def wait_until_whole(self):
         """Protection is not enough, since a majority of the hosts starts without a slow one."""
-        self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
+        self.wait_for_hosts()
         self.wait_for_state("protected")
         self.wait_for(self.has_all_standbys, "all standbys")
 

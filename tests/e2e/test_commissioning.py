@@ -109,7 +109,7 @@ class CommissioningTest(PlantCase):
         for host in hosts:
             self.signal_host(host, signal.SIGKILL)
         by_hand = [self.start("host", self.plant, host) for host in hosts]
-        self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
+        self.wait_for_hosts()
         self.wait_for_state("lost", [self.name])
         self.ask("resume")
         self.ask("watch", "Produced", "--count", "2")

@@ -8,7 +8,18 @@ import test_reshape
 from plant_case import own_network
 
 
-class EtcdDownTest(test_reshape.ReshapeCase):
+class DeskCase(test_reshape.ReshapeCase):
+    def cut_power(self):
+        for host in self.hosts:
+            self.servers[host].kill()
+        for host in self.hosts:
+            self.kill(host)
+            self.start("host", self.plant, host)
+        self.wait_for_hosts()
+        self.wait_for_state("lost")
+
+
+class EtcdDownTest(DeskCase):
     start_etcd = test_deploy.EtcdCase.start_etcd
     healthy = test_deploy.EtcdCase.healthy
 
@@ -38,12 +49,7 @@ class EtcdDownTest(test_reshape.ReshapeCase):
         self.lines["added"] = {"port": 2}
         self.deploy_and_lose_etcd()
         self.wait_until_whole()
-        for host in self.hosts:
-            self.servers[host].kill()
-        for host in self.hosts:
-            self.kill(host)
-            self.start("host", self.plant, host)
-        self.wait_for_state("lost")
+        self.cut_power()
         for words in (["resume", self.desk, "--lost"], ["status", self.desk]):
             done = self.run_vplc(*words, statuses=(1,))
             self.assertIn("Controllers that are not known here: 1", done.stderr)
@@ -67,19 +73,14 @@ class EtcdDownTest(test_reshape.ReshapeCase):
         self.run_vplc("token", self.desk, "list")
 
 
-class BeforeTheFirstDeployTest(test_reshape.ReshapeCase):
+class BeforeTheFirstDeployTest(DeskCase):
     def test_a_controller_that_the_file_has_lost_is_shown_and_resumed(self):
         self.lines["other"] = {"port": 2}
         self.describe()
         self.run_vplc("check", self.plant)
         self.start_apart()
         self.wait_until_whole()
-        for host in self.hosts:
-            self.servers[host].kill()
-        for host in self.hosts:
-            self.kill(host)
-            self.start("host", self.plant, host)
-        self.wait_for_state("lost")
+        self.cut_power()
         del self.lines["other"]
         self.describe()
         self.assertIn("other", self.status()["controllers"])
