@@ -1,10 +1,12 @@
 // The Modbus client against a gateway that misbehaves.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <sys/resource.h>
 
 #include <atomic>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "gateway/modbus/make_safe.hpp"
@@ -148,6 +150,43 @@ TEST_F(Gateway, KeepsNoQuickUnitWaitingByTheMeasureOfASlowDeadOne) {
   fails = false;
   EXPECT_NO_THROW(quick.feed_watchdog());
   EXPECT_LT(os::now() - began, kLong / 2);
+}
+
+using KnownBugGateway = Gateway;
+
+// journal/bugs/units-that-die-together-trip-a-neighbour.md
+TEST_F(KnownBugGateway, IsLeftToAHealthyUnitBetweenTheFirstProbesOfUnitsThatDiedTogether) {
+  constexpr int kDead = 6;
+  int in_a_row = 0;
+  std::atomic<int> most_in_a_row = 0;
+  std::atomic<bool> probing = false;
+  serve([&](Bytes& answer) {
+    in_a_row = probing && answer[kUnit] != 0 ? in_a_row + 1 : 0;
+    most_in_a_row = std::max(most_in_a_row.load(), in_a_row);
+    if (answer[kUnit] == 0) return;
+    if (probing) std::this_thread::sleep_for(100ms);
+    answer[5] = 3;
+    answer[kFunction] |= 0x80;
+    answer[kAddress] = 11;
+    answer.resize(kAddress + 1);
+  });
+  Client healthy(units_[0], kLong, kLong);
+  std::latch missed_once(kDead);
+  std::atomic<int> probed = 0;
+  const auto die = [&](int unit) {
+    ModbusDevice device = units_[0];
+    device.unit = static_cast<std::uint8_t>(unit);
+    Client dead(device, kLong, 10ms);
+    EXPECT_THROW(dead.feed_watchdog(), Failure);
+    missed_once.arrive_and_wait();
+    probing = true;
+    EXPECT_THROW(dead.feed_watchdog(), Failure);
+    ++probed;
+  };
+  std::vector<std::jthread> threads(kDead);
+  for (int at = 0; at < kDead; ++at) threads[at] = std::jthread(die, at + 1);
+  while (probed < kDead) healthy.feed_watchdog();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(most_in_a_row.load(), 1), "most_in_a_row");
 }
 
 void silence_unit_1(Bytes& answer) {
