@@ -8,3 +8,5 @@
 - **Cost.** With such a host, a real early release of that controller gives "not shown", and not "broken".
 - **What failed.** Counting only a host that reports on each of the six cycles after the pairing. The script still failed 3 of 3: a learner need not miss any.
 - **What is left.** By reasoning, a learner can still pass for a standby whose host recorded for only a part of the run. To be exact, the owner's record would have to name its standby.
+- **Open.** A model tester of this fix found that a spare which records, but never has a copy, has no events and so counts as never recorded (`idle_spare_counts_as_never_recorded`).
+  The verdict is never "held" for it. Expected failure: `KnownBugRecorded.AnIdleSpareThatRecordsExcusesNoEarlyRelease`. To try next: have each host record that it is there.

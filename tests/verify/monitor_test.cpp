@@ -2,6 +2,7 @@
 #include "lab/verify/monitor.hpp"
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -316,6 +317,25 @@ TEST_F(Recorded, ALearnerDoesNotPassForTheUnrecordedStandby) {
     EXPECT_EQ(check({options.keep_folder}).verdict(),
               spare_records ? Verdict::broken : Verdict::not_shown);
   }
+}
+
+using KnownBugRecorded = Recorded;
+
+// learner-passes-for-unrecorded-standby.md
+TEST_F(KnownBugRecorded, AnIdleSpareThatRecordsExcusesNoEarlyRelease) {
+  const MonitorOptions options = keeping("idle");
+  Monitor monitor(plant_, options);
+  use_rings(options.ring_folder, options.ring_folder);
+  start();
+  beats(20);
+  beats(3, {.degraded = true});
+  reach(owner_, replica::Milestone::paired, now_);
+  beats(20);
+  beats(10, {.held = false});
+  beats(50);
+  monitor.finish(now_);
+  const Verdict verdict = check({options.keep_folder}).verdict();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::not_shown), "not_shown");
 }
 
 TEST_F(Recorded, AHoleInAnotherControllersRecordExcusesNoEarlyRelease) {
