@@ -9,12 +9,17 @@
 **Fix.** `revoke` leaves a copy in the plant's etcd, and one in `revoked.json` in its keys folder. `trust` adds both to the hosts' lists, and is refused while etcd is down. A lone host reads the file when it starts.
 A host that starts with tokens on its disk asks etcd which of them are revoked. At first only `trust` did, so old disks on a lone host, or on both hosts that had confirmed, revived a token
 whose revocation etcd had. A model tester of access found that (`old_disk_revives_token_that_etcd_has`).
+A host keeps etcd's answer in memory and applies it to tokens that arrive later, and one that starts with none asks when it gets its first. At first it dropped the revocations of tokens that it lacked,
+so a host that had been cut off revived one for good. A model tester of the fix found that (`acc/cut_off_host_revives_token_that_etcd_has`).
 What is in etcd is not signed, so it can only revoke.
 
 **What is left.** `trust` from another machine, if the plant has no etcd, or if etcd missed the revocation, which `revoke` warns of. And old disks on all hosts that had the revocation, unless a lone host's own keys folder has it.
 With etcd, that lasts until the restarted hosts can read it. To wait for it would stop all named tokens after a restart without etcd.
 
-**No fix** for that. In one history, the token is never revoked, b and c go down, and a and c restart. In the other, a and b confirm its revocation from another machine while c is down, b goes down,
+Also open, from reading the code, and with no test since it is a race: the host that missed the revocation can take the token for some seconds after it is back in reach,
+until a restored host has fetched the token from it and it has fetched the revocation in turn. To try next: have a host ask etcd again before it renews a lease that has run out.
+
+**No fix** where no record can be reached. In one history, the token is never revoked, b and c go down, and a and c restart. In the other, a and b confirm its revocation from another machine while c is down, b goes down,
 and a restarts with its disk from before. In both, a, c and the machine that runs `trust` hold the same bytes. In the first the token must work, which is all that `trust` is for, and in the second it must not.
 For a lone host, take the same with one disk.
 

@@ -56,6 +56,21 @@ struct TokenKeeper::Memory {
     if (std::exchange(own.blank, false)) file_is_behind = true;
   }
 
+  /// Needs `mutex`. Only the first call with tokens and an etcd does anything, and is true.
+  bool begin_to_heed_etcd(const plant::Plant& plant) {
+    if (plant.etcd.empty() || list.empty() || etcd_reader.joinable()) return false;
+    etcd_reader =
+        std::jthread([this, plant](const std::stop_token& stop) { heed_etcd(plant, stop); });
+    return true;
+  }
+
+  /// Needs `mutex`. Nothing in etcd is signed, so it must not be able to fill the list.
+  [[nodiscard]] client::TokenList noted_among(const client::TokenList& tokens) const {
+    client::TokenList found = noted_in_etcd;
+    std::erase_if(found, [&](const auto& each) { return !tokens.contains(each.first); });
+    return found;
+  }
+
   /// Its disk may be an old one, and so may those of all the hosts that it can ask. It tries until
   /// etcd has answered once.
   void heed_etcd(const plant::Plant& plant, const std::stop_token& stop) {
@@ -70,9 +85,8 @@ struct TokenKeeper::Memory {
       std::unique_lock lock(mutex);
       awaits_etcd = false;
       if (noted) {
-        // Nothing there is signed, so it must not be able to fill the list.
-        std::erase_if(*noted, [&](const auto& each) { return !list.contains(each.first); });
-        return add_revocations(*noted);
+        noted_in_etcd = std::move(*noted);
+        return add_revocations(noted_among(list));
       }
       never.wait_for(lock, stop, kLongestPause, [] { return false; });
     }
@@ -103,6 +117,8 @@ struct TokenKeeper::Memory {
   Instant lease_end = Instant::min();
   /// The first try of `heed_etcd` has not ended.
   bool awaits_etcd = false;
+  /// Also of tokens that the list lacks, which a host that missed the revocation may yet bring.
+  client::TokenList noted_in_etcd;
   std::jthread etcd_reader;
 };
 
@@ -119,12 +135,7 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
   TokenNews& own = memory_->own;
   // No other host could tell it that its disk is an old one.
   if (plant.hosts.size() == 1) memory_->add_revocations(client::read_revocations(plant));
-  if (!memory && !plant.etcd.empty() && !memory_->list.empty()) {
-    memory_->awaits_etcd = true;
-    memory_->etcd_reader = std::jthread([kept = memory_.get(), plant](const std::stop_token& stop) {
-      kept->heed_etcd(plant, stop);
-    });
-  }
+  if (!memory) memory_->awaits_etcd = memory_->begin_to_heed_etcd(plant);
   // Most of the old registrars need not be most of the new.
   if (memory_->registrars != registrars_.names) {
     own.former = std::exchange(memory_->registrars, registrars_.names);
@@ -218,7 +229,9 @@ void TokenKeeper::take(const client::TokenList& entries) {
   Memory& memory = *memory_;
   const std::scoped_lock saving(memory.saving);
   std::unique_lock lock(memory.mutex);
-  const client::TokenList changes = client::merge(memory.list, entries);
+  client::TokenList changes = client::merge(memory.list, entries);
+  merge(changes, merge(memory.list, memory.noted_among(changes)));
+  memory.begin_to_heed_etcd(plant_);
   if (memory.list.empty() || (changes.empty() && memory.own.saved && !memory.file_is_behind))
     return;
   if (!changes.empty()) {

@@ -31,6 +31,11 @@ class EtcdTest(test_token_lists.LostRevocationCase):
         (self.folder / "etcd0").rename(self.folder / "hidden")
         (self.etcd,) = self.start_etcd()
 
+    def start_hidden_etcd(self):
+        shutil.rmtree(self.folder / "etcd0")
+        (self.folder / "hidden").rename(self.folder / "etcd0")
+        self.start_etcd()
+
     def test_it_waits_for_etcd_and_keeps_what_was_revoked_elsewhere(self):
         stayer = self.issue("stayer")
         leaver = self.lose_revocation(self.hide_etcd)
@@ -40,9 +45,7 @@ class EtcdTest(test_token_lists.LostRevocationCase):
         self.assertIn("etcd may have a revocation", done.stderr)
         self.refuses("host1", leaver, 503)
 
-        shutil.rmtree(self.folder / "etcd0")
-        (self.folder / "hidden").rename(self.folder / "etcd0")
-        self.start_etcd()
+        self.start_hidden_etcd()
         self.run_vplc("token", self.plant, "trust")
         for host in ("host1", "host3"):
             self.refuses(host, leaver)
@@ -75,3 +78,39 @@ class EtcdTest(test_token_lists.LostRevocationCase):
         self.start_etcd()
         for host in HOSTS:
             self.wait_for_answer(host, leaver, 401)
+
+    def wait_for_revocations(self, count, *hosts):
+        for host in hosts:
+            self.wait_for(lambda: self.list_of(host).count('"revoked"') == count, "revocations")
+
+    def test_what_etcd_said_holds_for_a_token_that_arrives_later(self):
+        self.issue("early")
+        old = {host: self.list_of(host) for host in ("host1", "host2")}
+        leaver = self.issue("leaver")
+        self.wait_for(lambda: "leaver" in self.list_of("host3"), "the token")
+        self.kill("host3")
+        self.revoke("early")
+        self.revoke("leaver")
+        self.kill(*old)
+        for host, text in old.items():
+            (self.folder / "data" / host / "tokens.json").write_text(text)
+        self.bring_back(*old)
+        self.wait_for_revocations(1, *old)
+        self.stop_etcd()
+        self.bring_back("host3")
+        self.wait_for_revocations(2, *HOSTS)
+        for host in HOSTS:
+            self.refuses(host, leaver)
+
+    def test_an_empty_host_asks_etcd_once_it_has_tokens(self):
+        self.issue("leaver")
+        self.wait_for(lambda: "leaver" in self.list_of("host3"), "the token")
+        self.kill("host3")
+        self.revoke("leaver")
+        self.kill("host1", "host2")
+        self.hide_etcd()
+        self.bring_back("host3")
+        self.stop_etcd()
+        self.start_hidden_etcd()
+        self.bring_back("host1", "host2", empty=True)
+        self.wait_for_revocations(1, *HOSTS)
