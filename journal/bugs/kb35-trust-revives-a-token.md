@@ -16,7 +16,7 @@ What is in etcd is not signed, so it can only revoke.
 **What is left.** `trust` from another machine, if the plant has no etcd, or if etcd missed the revocation, which `revoke` warns of. And old disks on all hosts that had the revocation, unless a lone host's own keys folder has it.
 With etcd, that lasts until the restarted hosts can read it. To wait for it would stop all named tokens after a restart without etcd.
 
-Also open, from reading the code, and with no test since it is a race: the host that missed the revocation can take the token for some seconds after it is back in reach,
+Also open, with no test since it is a race: the host that missed the revocation can take the token just after it is back in reach (for 1 s in one run of that script, polling every 0.1 s),
 until a restored host has fetched the token from it and it has fetched the revocation in turn. To try next: have a host ask etcd again before it renews a lease that has run out.
 
 **No fix** where no record can be reached. In one history, the token is never revoked, b and c go down, and a and c restart. In the other, a and b confirm its revocation from another machine while c is down, b goes down,
