@@ -1,7 +1,7 @@
 # What the mends of 0.5.0 cost
 
 All runs are `vplc generate p && vplc drill p/plant.toml`, alternated with 0.4.0 on a virtual machine with 32 cores and other tenants.
-[Performance](../docs/performance.md#what-the-mends-of-050-cost) has the latest, of ead3176. These are the others.
+[Performance](../docs/performance.md#what-the-mends-of-050-cost) has the latest, of eb99a457. These are the others.
 
 | Build and drill | | 0.4.0 | 0.5.0 |
 |---|---|---|---|
@@ -14,8 +14,12 @@ All runs are `vplc generate p && vplc drill p/plant.toml`, alternated with 0.4.0
 | 4a5512f, 30 s, 5 kills | Longest gap | 3.31, 2.14, 1.63, 1.54, 1.59, 1.65, 1.50 | 2.78, 1.99, 2.22, 1.55, not kept, 1.54, 1.80 |
 | | Trips | 190, 99, 0, 0, 0, 0, 0 | 167, 0, 152, 0, 0, 0, 0 |
 | 4a5512f, 14 s, no kills, under `perf` | Overhead | 40.7, 41.4, 42.1 | 50.0, 46.7, 45.7 |
+| ead3176, 30 s, 5 kills, busy in the first two pairs | Overhead | 43.8, 41.6, 37.2, 36.5 | 52.5, 46.1, 40.3, 42.0 |
+| | Longest gap | 3.55, 2.21, 2.35, 1.68 | 4.16, 2.93, 1.89, 1.88 |
+| | Trips | 191, 9, 71, 0 | 3,394, 112, 0, 0 |
 
 The first three pairs were all worse, which suggested that a mend had slowed takeovers. Seven more pairs did not bear that out: each release held in five.
+With 20 kills, though, eb99a457 tripped more in five pairs of six. Its longest gaps, where they were kept, came with hosts that stalled for 2 to 4 ms. The cause is not known.
 
 One set, of 0fc6c12, met a machine that withheld 16 to 95 s of CPU from each run. No drill of 0fc6c12 gave a report there, and only one of four of 0.4.0.
 That one had gaps of 15 periods, and **its checker counted one wrong output**. The finding's text was not kept, so it is unknown whether 0.5.0 mends it.
