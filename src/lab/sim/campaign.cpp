@@ -71,7 +71,7 @@ void share_out(std::uint64_t count, std::uint32_t jobs,
 }
 
 bool run_campaign(const Campaign& campaign) {
-  std::signal(SIGABRT, name_the_seed);
+  for (const int signal : {SIGABRT, SIGSEGV}) std::signal(signal, name_the_seed);
   std::vector<Totals> totals(campaign.families.size());
   std::mutex mutex;
   share_out(campaign.size(), campaign.jobs, [&](std::uint64_t number) {

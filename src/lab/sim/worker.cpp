@@ -209,8 +209,8 @@ void Worker::pass() {
       time_ += kReceiveCost;
       lane_->receive(inbox_.front().datagram.bytes(), host_.clock_.read(inbox_.front().arrived));
     }
-    for (const auto& action : posted_) action(*lane_);
-    posted_.clear();
+    // A call that ends at once may have its client post the next.
+    for (const auto& action : std::exchange(posted_, {})) action(*lane_);
     next = lane_->poll(drained);
   }
   time_ += kPassCost;
