@@ -181,7 +181,8 @@ class PageTest(PageCase):
         self.wait_for_text("#source", "Live from")
         self.run_vplc("drain", self.plant, first, "--undo")
         self.primary_of(name, seat=0)
-        self.wait_for_event(name, f"handed over from (?!{first})")
+        # If the other host stalls just then, the move is a takeover.
+        self.wait_for_event(name, f"(handed|taken) over from (?!{first})")
         self.assertEqual(" ".join(self.texts("#history .event")).count("forced to 4711"), 1)
 
     def test_older_events_are_shown_on_request(self):
