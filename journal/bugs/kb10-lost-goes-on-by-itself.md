@@ -11,15 +11,16 @@
 - **A gap.** A host lists a seat as vacant while a copy that has lost touch surveys the others. The status took that copy for gone, and said `lost` for 0.3 s (`lost_goes_on_after_a_cut`). Such a seat now counts as one that may have a copy.
 - **What failed.** A first fix asked only whether any coupler answered. To stop a claimant from asking would make every cut of 500 ms need an operator.
 
-## Open: a host that is down
+## A host that is down
 
-A controller that is `lost` starts when a host comes back that had stopped it cleanly. `KnownBugStatus.ALostControllerIsNotStartedByAHostThatWasDown` shows it, and `vplc status` names such hosts.
+A controller that was `lost` started when a host came back that had stopped it cleanly. It took only a plant whose hosts are stopped in turn, and whose last one boots late. A plant that was stopped altogether showed as `lost` too.
 
-**The other hosts cannot know.** Hosts b and c die, and a runs on alone. In one history a then stops cleanly, and in the other it loses power. Then b and c boot.
-Their disks and the couplers can be the same in both, since the last frame may be lost and couplers reboot. When a boots, the first must start, as a clean stop needs no operator, and the second must not.
-To call both `unknown` would leave `lost` only for a controller all of whose hosts are up, and hide the usual case, in which one has died.
-
-## Checked by a second model
-
-**It does not show that no fix is possible.** The two histories do look alike to b and c, but they need no different answers from them: `unknown` is true in both, and only a must act differently, which it can.
-To say `lost` is a choice, for the reason given above, and the bug stays open. The manual and the status say that such a controller may start. To try next: `unknown` while a host that is down may hold a clean end, with `resume --lost` still naming it.
+- **Cause.** Hosts b and c leave, and a runs on alone. In one history a then stops cleanly, and in the other it loses power. The disks of b and c and the couplers can be the same in both,
+  since the last frame may be lost and couplers reboot. The status said `lost` in both. It also did while a was back and its seat was still starting.
+- **Fix.** For people, a controller is `lost` only once every host has a seat for it that is past starting. Until then it is `unknown`, and `awaited` names the others.
+  `resume --lost`, deploys, the alerts and the history's event go by the lack of a copy, as before.
+- **Test.** `test_late_host.py` and `StatusTest.NorWhileAHostThatMayHaveEndedItCleanlyIsDownOrStarting`.
+- **Cost.** A controller whose copies died is not called `lost` until their hosts are back or removed. A plain resume was refused until then anyway.
+- **Weighed: a `lost` that binds.** A seat that had said so would refuse a's start. Then that ordinary boot would need an operator, against the promise of a clean stop. Nor does it help when no seat is up to be bound.
+- **Weighed: ruling a clean end out.** A coupler that has tripped makes one unlikely, but a host can end a run while it reaches no coupler. No evidence was found that excludes it.
+- **A wrong guess.** This was first called unfixable, because b and c cannot tell the histories apart. A second model saw that they need not: `unknown` is true in both.

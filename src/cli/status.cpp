@@ -77,14 +77,10 @@ void print_controllers(const plant::Plant& plant, const client::PlantStatus& sta
       notes.push_back(fmt::format("it may go on by itself once {} reaches the couplers and hosts",
                                   host_names(now.stranded, " or ")));
     }
-    if (now.state == client::State::lost) {
-      std::vector<std::uint32_t> down;
-      std::ranges::copy_if(controller.seats, std::back_inserter(down),
-                           [&](std::uint32_t host) { return status.not_running.contains(host); });
-      if (!down.empty()) {
-        notes.push_back(fmt::format("if {} stopped it cleanly, it starts when that host is back",
-                                    host_names(down, " or ")));
-      }
+    if (!now.awaited.empty()) {
+      notes.push_back(fmt::format(
+          "if {} stopped it cleanly, it starts when that host is back, and otherwise it is lost",
+          host_names(now.awaited, " or ")));
     }
     if (now.lacks_second_standby()) notes.emplace_back("one standby of two");
     if (now.lacks_witness) notes.emplace_back("with no third host, it stops if its primary fails");

@@ -295,6 +295,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   if (status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", status.locked_couplers);
   for (const std::uint32_t host : status.unasked) json["unasked"].push_back(host_name(host));
+  for (const std::uint32_t host : status.awaited) json["awaited"].push_back(host_name(host));
   for (const std::uint32_t host : status.stranded) json["stranded"].push_back(host_name(host));
   return json;
 }

@@ -98,6 +98,16 @@ bool is_vacant(const std::optional<HostReport>& host, const plant::Controller& c
          std::ranges::count(*host->vacant, controller.id, &VacantSeat::controller) > 0;
 }
 
+/// Whether its seat has found that the controller does not start from what its disk has.
+bool has_spoken(const HostReport& host, const plant::Controller& controller) {
+  const auto seat = std::ranges::find(host.seats, controller.id, [](const SeatReport& each) {
+    return each.status.controller;
+  });
+  if (seat != host.seats.end()) return seat->status.role != Role::starting;
+  return !host.vacant ||
+         std::ranges::count(*host.vacant, controller.id, &VacantSeat::controller) > 0;
+}
+
 /// A stuck copy cannot tell a host that is gone from one that it cannot reach. Their own answers
 /// can.
 bool may_go_on(const plant::Controller& controller, const replica::SeatStatus& stuck,
@@ -323,11 +333,14 @@ void mark_unknown(const plant::Plant& plant, PlantStatus& status) {
     ControllerStatus& controller = status.controllers[index];
     if (controller.state != State::lost) continue;
     for (const std::uint32_t host : plant.controllers[index].seats) {
-      if (!status.hosts[host] && !status.not_running.contains(host)) {
+      const std::optional<HostReport>& report = status.hosts[host];
+      if (!report && !status.not_running.contains(host)) {
         controller.unasked.push_back(host);
+      } else if (!report || !has_spoken(*report, plant.controllers[index])) {
+        controller.awaited.push_back(host);
       }
     }
-    if (!controller.unasked.empty() || !controller.stranded.empty())
+    if (!controller.unasked.empty() || !controller.stranded.empty() || !controller.awaited.empty())
       controller.state = State::unknown;
   }
 }
@@ -340,8 +353,9 @@ void mark_undeployed(const plant::Plant& plant, PlantStatus& status) {
     for (const SeatReport& seat : report->seats) seated.insert(seat.status.controller);
   }
   for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
-    if (!seated.contains(plant.controllers[index].id))
-      status.controllers[index].state = State::undeployed;
+    if (seated.contains(plant.controllers[index].id)) continue;
+    status.controllers[index].state = State::undeployed;
+    status.controllers[index].awaited.clear();
   }
 }
 

@@ -90,7 +90,8 @@ enum class State : std::uint8_t {
   stopped,
   lost,
   undeployed,
-  /// No host that answered runs it, but one that could not be asked may, or one that is stranded.
+  /// No host that answered runs it, but one that could not be asked may. Or it may go on by itself,
+  /// on a host that is stranded or awaited.
   unknown
 };
 
@@ -129,6 +130,9 @@ struct ControllerStatus {
   std::vector<std::string> locked_couplers;
   /// For `unknown`, the hosts that could not be asked.
   std::vector<std::uint32_t> unasked;
+  /// For `unknown`, the hosts that are down or still starting. Any of them may have ended the run
+  /// cleanly, which no other can know.
+  std::vector<std::uint32_t> awaited;
   /// With no primary, the hosts whose copies may go on by themselves once they reach the couplers
   /// and the other hosts.
   std::vector<std::uint32_t> stranded;
@@ -162,7 +166,7 @@ struct PlantStatus {
 PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts,
                   std::set<std::uint32_t> not_running = {});
 
-/// For people: a controller is lost only if each of its hosts has answered or is not running.
+/// For people: a controller is lost only if none of its hosts can run or start it by itself.
 /// `merge` says `lost` of any that has no copy in sight, and so leaves that question to its caller.
 void mark_unknown(const plant::Plant& plant, PlantStatus& status);
 

@@ -144,15 +144,19 @@ void Recorder::look_for_losses() try {
   const bool sees_most = 2 * answered > hosts;
   for (const std::uint32_t index : plant->all_controllers()) {
     const plant::Controller& controller = plant->controllers[index];
-    const client::State state = status.controllers[index].state;
-    const bool lost = state == client::State::lost;
-    if (!lost && !(state == client::State::unknown && sees_most)) continue;
+    const client::ControllerStatus& seen = status.controllers[index];
+    const bool is_unknown = seen.state == client::State::unknown;
+    const bool has_no_copy = seen.state == client::State::lost ||
+                             (is_unknown && seen.unasked.empty() && seen.stranded.empty());
+    if (!has_no_copy && !(is_unknown && sees_most)) continue;
     const auto [first, fresh] = before.try_emplace(controller.name, time);
     missing_.insert(*first);
     if (fresh) continue;
+    std::string message = has_no_copy ? "has no running copy" : "runs on no host that answers";
+    if (!seen.awaited.empty()) message += ". It may start by itself when its hosts are back";
     history_.record({{.kind = "lost",
                       .controller = controller.name,
-                      .message = lost ? "has no running copy" : "runs on no host that answers",
+                      .message = std::move(message),
                       .time = first->second},
                      run_topic(controller),
                      "lost"});

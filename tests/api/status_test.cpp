@@ -134,7 +134,28 @@ TEST_F(StatusTest, AControllerIsNotLostWhileOneOfItsHostsCouldNotBeAsked) {
   EXPECT_THAT(marked({}, {}), HasSubstr(R"("state":"unknown","unasked":["b","c"])"));
   EXPECT_THAT(marked({1}, {2}), HasSubstr(R"("state":"unknown","unasked":["c"])"));
   EXPECT_THAT(marked({1}, {2}), HasSubstr(R"("name":"c","pid":null,"rack":"c","up":true)"));
-  EXPECT_THAT(marked({1, 2}, {}), HasSubstr(R"("state":"lost")"));
+  EXPECT_THAT(marked({1, 2}, {}), HasSubstr(R"("state":"unknown"})"));
+}
+
+TEST_F(StatusTest, NorWhileAHostThatMayHaveEndedItCleanlyIsDownOrStarting) {
+  const auto awaited = [&](client::PlantStatus status, std::set<std::uint32_t> not_running = {}) {
+    status.not_running = std::move(not_running);
+    mark_unknown(plant_, status);
+    const client::ControllerStatus& mixer = status.controllers[kMixer];
+    EXPECT_EQ(mixer.state, mixer.awaited.empty() ? client::State::lost : client::State::unknown);
+    return mixer.awaited;
+  };
+  const SeatStatus lost{.role = Role::lost};
+  EXPECT_THAT(awaited(seen_as({lost, lost, lost})), testing::IsEmpty());
+  EXPECT_THAT(awaited(seen_as({lost, lost}), {2}), testing::ElementsAre(2));
+  EXPECT_THAT(awaited(seen_as({}), {0, 1, 2}), testing::UnorderedElementsAre(0, 1, 2));
+  EXPECT_THAT(awaited(seen_as({lost, {.role = Role::starting}, lost})), testing::ElementsAre(1));
+  // It answers before it has built its seat.
+  std::vector<std::optional<client::HostReport>> reports = seen_as({lost, lost, lost}).hosts;
+  reports[0]->seats.clear();
+  EXPECT_THAT(awaited(merge(plant_, reports)), testing::ElementsAre(0));
+  reports[0]->vacant->push_back({.controller = plant_.controllers[kMixer].id});
+  EXPECT_THAT(awaited(merge(plant_, reports)), testing::IsEmpty());
 }
 
 TEST_F(StatusTest, AControllerIsNotLostWhileACopyMayGoOnOnceItHearsTheCouplers) {
@@ -149,23 +170,26 @@ TEST_F(StatusTest, NorIsItWhileTheHostsThatACopyWaitsForAreUp) {
     client::PlantStatus status = seen_as(seats);
     for (std::uint32_t host = seats.size(); host < kHosts; ++host) status.not_running.insert(host);
     mark_unknown(plant_, status);
-    return status.controllers[kMixer].state;
+    return std::pair(status.controllers[kMixer].state,
+                     !status.controllers[kMixer].stranded.empty());
   };
   const auto seat_on = [&](std::uint32_t host) -> std::uint8_t {
     const auto& seats = plant_.controllers[kMixer].seats;
     return bit(std::ranges::find(seats, host) - seats.begin());
   };
+  const std::pair stranded(client::State::unknown, true);
+  const std::pair awaits_a_host(client::State::unknown, false);
   const SeatStatus empty{.role = Role::lost};
   const SeatStatus copy{.role = Role::lost, .epoch = wire::Epoch{8}};
   SeatStatus stuck = copy;
   stuck.awaited_witnesses = seat_on(2);
-  EXPECT_EQ(state_with({stuck, empty, empty}), client::State::unknown);
-  EXPECT_EQ(state_with({stuck, empty}), client::State::lost);
+  EXPECT_EQ(state_with({stuck, empty, empty}), stranded);
+  EXPECT_EQ(state_with({stuck, empty}), awaits_a_host);
   stuck = copy;
   stuck.awaited_copies = seat_on(1) | seat_on(2);
-  EXPECT_EQ(state_with({stuck, copy, copy}), client::State::unknown);
-  EXPECT_EQ(state_with({stuck, copy, empty}), client::State::lost);
-  EXPECT_EQ(state_with({stuck, copy}), client::State::lost);
+  EXPECT_EQ(state_with({stuck, copy, copy}), stranded);
+  EXPECT_EQ(state_with({stuck, copy, empty}), std::pair(client::State::lost, false));
+  EXPECT_EQ(state_with({stuck, copy}), awaits_a_host);
 
   // A host lists apart a seat whose copy has only just lost touch.
   std::vector<std::optional<client::HostReport>> reports = seen_as({stuck, copy, copy}).hosts;

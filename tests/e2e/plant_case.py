@@ -129,6 +129,16 @@ class PlantCase(unittest.TestCase):
 
         self.wait_for(reached, f"{names or 'all'} to be {state}")
 
+    def wait_until_it_awaits(self, name: str, hosts: list[str]) -> None:
+        """It has no copy, and only these hosts, which are down, keep it from being lost."""
+
+        def reached() -> bool:
+            found = self.status()["controllers"][name]
+            in_doubt = "unasked" in found or "stranded" in found
+            return sorted(found.get("awaited", [])) == sorted(hosts) and not in_doubt
+
+        self.wait_for(reached, f"{name} to await {hosts}")
+
     def wait_for_hosts(self) -> None:
         self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
 

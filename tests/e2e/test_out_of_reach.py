@@ -53,7 +53,7 @@ class TwoHostsTest(OutOfReachCase):
     def test_it_succeeds_if_both_copies_have_died(self):
         pair = self.begin()
         self.signal_hosts(pair, signal.SIGKILL)
-        self.wait_for_state("lost")
+        self.wait_until_it_awaits(self.name, pair)
         self.edit(2)
         self.deploy()
         for host in pair:

@@ -19,21 +19,6 @@ bool runs_on(Scenario& plant) {
   return plant.machine().driven();
 }
 
-// kb10-lost-goes-on-by-itself.md
-TEST(KnownBugStatus, ALostControllerIsNotStartedByAHostThatWasDown) {
-  Scenario plant({.clients = 0});
-  plant.world.excuse_deadlines();
-  for (const std::uint32_t host : {1, 2}) plant.host(host).crash();
-  plant.world.run_for(2s);
-  ASSERT_TRUE(plant.world.stop_cleanly());
-  for (const std::uint32_t host : {1, 2}) plant.host(host).start();
-  plant.world.run_for(10s);
-  const bool said_lost = plant.host(1).status(0).role == replica::Role::lost;
-  plant.host(0).start();
-  const bool went_on = runs_on(plant);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(said_lost && went_on), "said_lost && went_on");
-}
-
 // cycles-repeat-after-a-clock-is-set-back.md
 TEST(KnownBugResume, CyclesRiseThoughTheDisksWereFullAndTheCalendarsGoBack) {
   Scenario plant({.hosts = 2, .period = 10ms, .clients = 0});

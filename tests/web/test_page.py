@@ -169,7 +169,8 @@ class PageTest(PageCase):
         self.wait_for_state("unknown")
         for host in list(self.addresses)[1:]:
             self.signal_host(host, signal.SIGKILL)
-        self.wait_for_state("lost")
+        self.wait_for_text("#headline", "^[^.]* not running on [^.]*$")
+        self.wait_for_text(".trouble", "waiting for hosts that are down")
 
     def test_a_move_brings_no_old_change_into_the_history_again(self):
         self.up()

@@ -114,7 +114,7 @@ class LockTest(SmallPlantCase):
             for host in ("host2", "host3"):
                 self.signal_host(host, number)
         self.click(".cell")
-        self.wait_for_text("#facts div", "^statelost$")
+        self.wait_for_text("#facts div", "^statewaits for host., host.$")
         self.wait_for_text("#facts div", "^cycleunknown$")
 
 

@@ -457,6 +457,7 @@ components:
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
         unasked: {type: array, items: {type: string}, description: "If unknown, the hosts that may run it"}
+        awaited: {type: array, items: {type: string}, description: "If unknown, the hosts that are down or starting, and may start it by themselves"}
         stranded: {type: array, items: {type: string}, description: "The hosts that may go on with it by themselves once they reach its couplers and hosts"}
         forces: *count
         field: {type: string, description: Overview only}

@@ -29,12 +29,13 @@ function headline(lines, controllers, hosts) {
   const linesWith = (test) => [...lines.values()].filter((line) => line.some(test)).length;
   const ofLines = (amount) => `${amount} of ${count(lines.size, 'line')}`;
   const parts = [];
-  const isHalted = (each) => !isRunning(each) && each.state !== 'unknown';
+  const isUnknown = (each) => each.state === 'unknown' && Boolean(each.unasked || each.stranded);
+  const isHalted = (each) => !isRunning(each) && !isUnknown(each);
   const halted = controllers.filter(isHalted).length;
   if (halted > 0) {
     parts.push(`${count(halted, 'controller')} ${halted === 1 ? 'is' : 'are'} not running on ${ofLines(linesWith(isHalted))}`);
   }
-  const unknown = linesWith((each) => each.state === 'unknown');
+  const unknown = linesWith(isUnknown);
   if (unknown > 0) parts.push(`The state of ${ofLines(unknown)} is unknown`);
   for (const [list, how] of [['silent_couplers', 'silent'], ['locked_couplers', 'locked safe']]) {
     const hit = linesWith((each) => each[list]);

@@ -55,8 +55,20 @@ export const CONTROLLER_TROUBLES = [
     title: (all) => `${are(all.length, 'controller')} lost`,
     effect: 'No copy is left running. The outputs are safe, and the machine stands still until somebody restarts it.',
     steps: [
-      ['Start the hosts that are down. A restart needs all of the controller\'s hosts.', undefined, hostsInTrouble],
       ['Make sure that the machine may move. Then restart from the values on disk:',
+        (each, all) => (all.length > 1 ? 'resume --lost' : `resume ${each.name}`)],
+    ],
+  },
+  {
+    tone: 'alarm',
+    applies: (each) => each.state === 'unknown' && !each.unasked && !each.stranded,
+    label: (each) => `waits for ${each.awaited.join(', ')}`,
+    title: (all) => `${are(all.length, 'controller')} waiting for hosts that are down`,
+    detail: (each) => `waits for ${each.awaited.join(', ')}`,
+    effect: 'No copy is left running, and the outputs are safe. If one of those hosts stopped it cleanly, it starts when that host is back, so keep clear of the machine.',
+    steps: [
+      ['Start the hosts that are down. A restart needs all of the controller\'s hosts.', undefined, hostsInTrouble],
+      ['If it is then lost, make sure that the machine may move, and restart from the values on disk:',
         (each, all) => (all.length > 1 ? 'resume --lost' : `resume ${each.name}`)],
     ],
   },
@@ -74,7 +86,7 @@ export const CONTROLLER_TROUBLES = [
   },
   {
     tone: 'alarm',
-    applies: (each) => each.state === 'unknown' && !each.unasked,
+    applies: (each) => each.state === 'unknown' && !each.unasked && each.stranded,
     label: () => 'cut off',
     title: (all) => `${are(all.length, 'controller')} cut off from couplers or hosts`,
     detail: (each) => `too few answer ${each.stranded.join(', ')}`,
