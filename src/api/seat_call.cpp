@@ -610,6 +610,12 @@ class SeatCall {
                             hosts_at(request->silent_seats));
         reply.settled = true;
         break;
+      case Outcome::too_few_disks:
+        reply = failure(client::Result::unavailable,
+                        "cannot restart until most of its hosts' disks take writes. See the alarms "
+                        "in `vplc status`");
+        reply.settled = true;
+        break;
       case Outcome::behind:
         return failure(client::Result::unavailable,
                        "has its newest state on a host that lacks the newest revision. See "

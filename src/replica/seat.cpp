@@ -233,7 +233,9 @@ void Seat::on(const wire::Dismissed& dismissed, Instant /*arrived*/) {
 
 void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
   if (survey.descent.birth == storage_.birth()) hear_of(std::max(survey.start, survey.known_start));
-  if (agrees_to(survey)) {
+  if (survey.tests_disk()) {
+    storage_.test_disk();
+  } else if (agrees_to(survey)) {
     drop_copy();
     storage_.agree_to(survey.start, survey.descent.birth);
     starter_.wake();

@@ -1,4 +1,5 @@
 // Disks that are empty, damaged or from another first run, and runs that others have replaced.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "lab/sim/describe.hpp"
@@ -420,19 +421,59 @@ TEST(ThawedOwner, ItOverwritesNoLaterState) {
   }
 }
 
-// journal/bugs/kb2-old-run-after-forced-resume.md
-TEST(KnownBugFailedResume, ItEndsTheRunThatItWouldHaveReplaced) {
-  Scenario plant({.hosts = 3, .clients = 0});
+/// Host 0 runs it out of the reach of the others, which have restarted.
+void part_from_owner(Scenario& plant) {
   plant.world.excuse_deadlines();
   plant.host(1).crash();
   plant.host(2).crash();
   plant.world.run_for(1s);
-  plant.world.cut(plant.world.around(bit(0)), 8s);
-  plant.host(2).disk().fill();
+  plant.world.cut(plant.world.around(bit(0)), 12s);
   plant.world.start_hosts();
+  plant.world.run_for(2s);
+}
+
+Outcome force_resume_at(Scenario& plant, std::uint32_t host) {
+  const auto restart = [](replica::Request& request) {
+    request.kind = replica::Request::Kind::restart;
+    request.force = true;
+  };
+  return plant.world.call(host, {0, restart, 3s});
+}
+
+TEST(FailedResume, ForWantOfADiskItLeavesTheRunThatItWouldHaveReplaced) {
+  for (const std::uint32_t full : {1, 2}) {
+    Scenario plant({.hosts = 3, .clients = 0});
+    part_from_owner(plant);
+    plant.host(full).disk().fill();
+    EXPECT_THAT((std::array{force_resume_at(plant, 1), force_resume_at(plant, 2)}),
+                testing::Contains(Outcome::too_few_disks));
+    plant.world.run_for(12s);
+    EXPECT_TRUE(plant.machine().driven()) << full;
+  }
+}
+
+TEST(FailedResume, ItSucceedsOnceTheDiskIsMended) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  part_from_owner(plant);
+  plant.host(2).disk().fill();
   ASSERT_FALSE(plant.world.resume(0, true, {}));
-  plant.world.run_for(8s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.world.owner(0).has_value()), "owner(0)");
+  plant.host(2).mend();
+  EXPECT_TRUE(plant.world.resume(0, true));
+}
+
+// journal/bugs/kb2-old-run-after-forced-resume.md
+TEST(KnownBugFailedResume, ItEndsTheRunThatItWouldHaveReplacedIfAHostDiesAmidIt) {
+  bool ended = false;
+  for (std::uint64_t datagrams = 1; datagrams <= 60 && !ended; ++datagrams) {
+    Scenario plant({.hosts = 3, .clients = 0});
+    plant.judged = false;
+    part_from_owner(plant);
+    plant.host(1).crash_after(datagrams);
+    if (plant.world.resume(0, true, {})) continue;
+    plant.world.run_for(12s);
+    ended = !plant.world.owner(0);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ended), "ended");
 }
 
 TEST(PassedOverState, AForcedResumeSetsItAside) {

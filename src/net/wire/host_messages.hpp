@@ -233,6 +233,9 @@ struct Survey {
   Digest edition;
   Descent descent;
 
+  /// It asks the seat to record a start that this has already, to see whether its disk works.
+  [[nodiscard]] bool tests_disk() const { return start != Epoch::none && start == known_start; }
+
   static void fields(auto& m, auto& io) {
     io(m.seat, m.ticket, m.start, m.known_start, m.edition);
     io.trailer(m.descent);

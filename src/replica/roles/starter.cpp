@@ -97,6 +97,7 @@ Duration Starter::backoff(Instant now) const {
 void Starter::begin_afresh(Instant now, Duration grace) {
   ticket_ = context_.services.draw_even();
   census_.clear();
+  sound_disks_.reset();
   answered_ = 0;
   since_ = now;
   grace_until_ = now + grace;
@@ -139,6 +140,7 @@ void Starter::pause(Instant until, Outcome outcome) {
   }
   answer(outcome);
   census_.clear();
+  sound_disks_.reset();
   answered_ = 0;
   phase_ = Phase::pausing;
   next_at_ = until;
@@ -160,7 +162,7 @@ void Starter::survey(Instant now) {
 void Starter::on_survey(const wire::Survey& survey) {
   if (!active() || survey.seat == context_.spec.seat) return;
   const Instant now = context_.now();
-  if (survey.start != Epoch::none) rival_heard_at_ = now;
+  if (survey.start != Epoch::none && !survey.tests_disk()) rival_heard_at_ = now;
   // A host has come up, or the asker has a copy.
   if (phase_ == Phase::pausing && (has_bit(missed_, survey.seat) || survey.edition.value != 0)) {
     missed_ &= ~bit(survey.seat);
@@ -174,6 +176,7 @@ void Starter::on_report(const wire::Report& report) {
   if (recording()) return on_recording(report);
   // One that comes after its round counts in the next. Seats check again when they record a start.
   census_.add(report);
+  if (sound_disks_ && report.start_saved) *sound_disks_ |= bit(report.seat);
   if (has_bit(missed_, report.seat)) life_seen_at_ = context_.now();
   highest_ = std::max({highest_, report.started, report.abandoned, report.stored_epoch});
   const bool runs = report.live && !report.disk.recording;
@@ -299,6 +302,7 @@ void Starter::conclude(Instant now) {
     return;
   }
   if (leave == StartLeave::needs_consent) return pause(now + kLostPause, Outcome::needs_consent);
+  if (sound_disks_ && doubts_disks()) return test_disks(now);
   if (request_ != nullptr && now > request_->enter_by) return pause(now, Outcome::expired);
   if (is_repeat()) {
     request_->repeated = true;
@@ -307,8 +311,32 @@ void Starter::conclude(Instant now) {
   if (request_ != nullptr && census_[own].stored && lacks_anchor_of(*request_, context_)) {
     return pause(now + kLostPause, Outcome::forgotten);
   }
+  if (doubts_disks()) return test_disks(now);
   if (request_ != nullptr || (!lost_ && context_.serving())) return begin_recording(now);
   pause(now + std::max(backoff(now), lost() ? kLostPause : 0ms), Outcome::busy);
+}
+
+bool Starter::doubts_disks() const {
+  return request_ != nullptr && lost_ && missed_ != 0 && !is_majority(sound_disks_.value_or(0));
+}
+
+void Starter::test_disks(Instant now) {
+  if (now >= std::min(request_->enter_by, request_->deadline)) {
+    return pause(now, Outcome::too_few_disks);
+  }
+  if (!sound_disks_) {
+    sound_disks_ = 0;
+    ticket_ = context_.services.draw_even();
+  }
+  next_at_ = now + kRecordRetry;
+  for (const SeatIndex seat : Bits(census_.reported() & ~*sound_disks_)) {
+    const wire::Report& known = census_[seat];
+    context_.to_seat(seat, wire::Survey{.seat = context_.spec.seat,
+                                        .ticket = ticket_,
+                                        .start = known.started,
+                                        .known_start = known.started,
+                                        .descent = {known.disk.birth}});
+  }
 }
 
 bool Starter::follows_a_lost_run() const {

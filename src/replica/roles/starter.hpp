@@ -5,6 +5,7 @@
 //  - A start that it gives up is on record as such, so that it hides nothing and blocks nothing.
 //  - Unless forced, a resume has every confirmed write: any seat may have been left alone with one,
 //    so all of them have shown their disks and given up their copies.
+//  - Beside a silent seat, whose run may go on, a resume first sees that enough disks take writes.
 //  - A resume fences the couplers that it can reach before it says that it is done.
 #pragma once
 
@@ -76,6 +77,10 @@ class Starter {
   bool gives_way(Instant now);
   void judge(SeatIndex newest, Instant now);
   void conclude(Instant now);
+  /// Whether a resume must not be recorded yet. One that reaches too few disks starts nothing, and
+  /// still ends a run on a silent host.
+  [[nodiscard]] bool doubts_disks() const;
+  void test_disks(Instant now);
   void begin_recording(Instant now);
   void ask_to_record();
   void on_recording(const wire::Report& report);
@@ -122,6 +127,8 @@ class Starter {
   std::uint64_t agreed_ = 0;
   std::uint64_t agreed_lately_ = 0;
   std::uint64_t recorded_ = 0;
+  /// Once it tests the seats' disks: those that have passed.
+  std::optional<std::uint64_t> sound_disks_;
   /// Segments that answered the survey. Each leaves the set once it is fenced.
   std::uint64_t answered_ = 0;
   Epoch highest_{};

@@ -1,6 +1,7 @@
 #include "replica/state/storage.hpp"
 
 #include <limits>
+#include <utility>
 
 namespace vplc::replica {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 /// Saves come half this to this far apart, which leaves the disk the rest of a second.
 constexpr Duration kSaveInterval = 600ms;
 constexpr Duration kSaveRetry = 5ms;
+/// Long enough for a repeated resume to find a slow disk tested.
+constexpr Duration kTestValidity = 10s;
 
 }  // namespace
 
@@ -53,6 +56,17 @@ Cycle Storage::writes_kept_from(const Image& image) const {
 
 void Storage::on_saved(const Checkpoint& checkpoint) {
   if (checkpoint.birth == birth()) confirmed_ = checkpoint;
+}
+
+void Storage::test_disk() {
+  if (is_under_test_ || tested_at_ > context_.now() - kTestValidity) return;
+  is_under_test_ = true;
+  save_start();
+}
+
+void Storage::on_start_saved(const StartRecord& record) {
+  confirmed_start_ = record;
+  if (std::exchange(is_under_test_, false)) tested_at_ = context_.now();
 }
 
 void Storage::note_start(Epoch epoch) {

@@ -43,7 +43,9 @@ class Storage {
   /// This seat may have a part in a scan from now on.
   void end_idleness() { idle_ = false; }
   void on_saved(const Checkpoint& checkpoint);
-  void on_start_saved(const StartRecord& record) { confirmed_start_ = record; }
+  /// Writes its start again, unless it has lately done so. Until then it is not confirmed.
+  void test_disk();
+  void on_start_saved(const StartRecord& record);
 
   [[nodiscard]] const Checkpoint& offered() const { return offered_; }
   [[nodiscard]] ScanId confirmed() const { return confirmed_.scan; }
@@ -58,7 +60,7 @@ class Storage {
   /// An epoch of the latest run that this seat knows of.
   [[nodiscard]] Epoch latest_run() const { return std::max(started(), offered_.scan.epoch); }
   [[nodiscard]] bool start_confirmed() const {
-    return confirmed_start_.started == started() && confirmed_start_.birth == birth();
+    return !is_under_test_ && confirmed_start_.started == started() && confirmed_start_.birth == birth();
   }
 
  private:
@@ -71,6 +73,8 @@ class Storage {
   Checkpoint waiting_;
   StartRecord start_;
   StartRecord confirmed_start_;
+  Instant tested_at_ = Instant::min();
+  bool is_under_test_ = false;
   bool idle_ = false;
   bool offered_fault_ = false;
   std::uint64_t offered_writes_ = 0;
