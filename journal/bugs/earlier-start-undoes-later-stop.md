@@ -20,7 +20,8 @@
 | `overtaken_start_is_made_later` | A primary that had missed ids asked other hosts for the start's id, but not for its mark | A host looks for both | `RecallTest.AStartThatAnotherHostSawOvertakenIsNotMade` |
 | `old_primary_keeps_stale_stop_age` | In a rolling upgrade, a 0.4.0 primary took a start and a stop, and left the age of the stop before | The age's word has the last ten bits of the count of changes. If they do not match, the stop counts as just given | `OvertakenStart.AStopHasNoAgeAfterChangesThatDidNotKeepIt` |
 
-The age now ends at seven minutes, so a start that is older than about six is refused after a takeover. A stale age still passes if a 0.4.0 primary has moved the count by a whole multiple of 1,024. The ledger has no room for more.
+The age now ends at seven minutes, so a start that is older than about six is refused after a takeover. A stale age still passes if a 0.4.0 primary has moved the count by a whole multiple of 1,024. The ledger has no room for more. `KnownBugOvertakenStart` shows it.
+A digest of the count and the newest id would match by chance just as often. No word was found that a 0.4.0 primary changes with every stop and that is free to be a mark.
 
 ## Why a test waits between its stop and its start
 

@@ -28,13 +28,16 @@ Only if c lives on could it say that its resume never ran. That was not built: b
 **All three hold.** In the first, a controller with no standby must run, which rules out the lease. In the second, b's disk and the couplers are the only witnesses that a can reach, and both have forgotten.
 In the third, b must end the old run in the second history, and hears nothing more from c in either. That one is shown only for a resumer that dies or stays cut off: where it lives on, a fix is possible and not built.
 
-## Considered: a resumer that lives on
+## A resumer that lives on
 
-Designed, and not built. Seat b drops its copy and overwrites its latest start when it agrees (`Seat::on`, `Storage::agree_to`), and from then on tells the old owner that it is superseded.
-The owner records that and drops its copy, so a later word from c that it gave up comes too late for any owner that has been in touch.
+A forced resume with one full disk of two failed, and ended the run on the silent third host all the same. Only a disk makes a resume fail that its survey has found possible, unless something else fails in those few milliseconds.
 
-- Letting a resume be abandoned like a plain start helps only an owner that stayed cut off throughout. It needs the start below on b's disk, or the lost run passes for one that ended.
-- Having c record the resume on its own disk before it asks others would mend `KnownBugFailedResume`, where c's disk is full. But c then holds the record itself, so any other failure ends the old run just the same.
-- A full fix is a start in two steps, in which b holds the old owner off without ending it until c has said how it went. That changes the log, the messages and the model.
+- **Fix.** Beside a silent seat, the resumer first asks each seat to record the start that it has already. It goes on once a majority's disks have taken that, and is otherwise refused with no effect.
+  No message changes, and the model has nothing to add: it may delay any step.
+- **Test.** `FailedResume.ForWantOfADiskItLeavesTheRunThatItWouldHaveReplaced`.
+- **Cost.** One more write, and 20 ms, in a forced resume. A disk that takes seconds may need the command twice: a test stands for 10 s.
+- **Left.** A host, link or disk that fails between the test and the record: `KnownBugFailedResume`. A host of 0.4.0, or one whose disk has no start, passes untested.
+- **Weighed: taking a failed resume back.** Seats tell each other of a resume, and the old owner drops its copy as soon as it hears. So that helps only an owner that stayed cut off throughout.
+  The log would have to lower its latest start, and a seat that missed the word would end the old run days later.
 
-What happens today errs on the safe side: the run that the operator gave up ends, and a second resume starts the new one.
+What is left errs on the safe side: the run that the operator gave up ends, and a second resume starts the new one.

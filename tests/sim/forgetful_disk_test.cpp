@@ -421,6 +421,45 @@ TEST(ThawedOwner, ItOverwritesNoLaterState) {
   }
 }
 
+TEST(ForgetfulDisk, CyclesRiseThoughTheDisksWereFullAndTheCalendarsGoBack) {
+  Scenario plant({.hosts = 2, .period = 10ms, .clients = 0});
+  plant.judged = false;
+  plant.world.run_for(1s);
+  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().fill();
+  plant.world.run_for(5s);
+  const wire::Cycle reached = plant.world.status(0).cycle;
+  for (const std::uint32_t host : {0, 1}) {
+    plant.host(host).crash();
+    plant.host(host).mend();
+    plant.host(host).set_calendar_back(5s);
+  }
+  plant.machine().reboot();
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_GT(plant.world.status(0).cycle, reached);
+}
+
+TEST(ForgetfulDisk, CyclesRiseThoughTheOnlyStateIsFromBeforeTwoResumes) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  plant.judged = false;
+  plant.world.run_for(1s);
+  ASSERT_FALSE(has_bit(plant.world.status(0).members, 2));
+  const Disk::Contents old = plant.host(0).disk().contents();
+  for (int resume = 0; resume < 2; ++resume) {
+    black_out(plant);
+    plant.world.start_hosts();
+    ASSERT_TRUE(plant.world.resume(0));
+    plant.world.run_for(1s);
+  }
+  const wire::Cycle reached = plant.world.status(0).cycle;
+  black_out(plant);
+  plant.machine().reboot();
+  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().replace(old);
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_GT(plant.world.status(0).cycle, reached);
+}
+
 /// Host 0 runs it out of the reach of the others, which have restarted.
 void part_from_owner(Scenario& plant) {
   plant.world.excuse_deadlines();

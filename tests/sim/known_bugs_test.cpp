@@ -19,25 +19,6 @@ bool runs_on(Scenario& plant) {
   return plant.machine().driven();
 }
 
-// cycles-repeat-after-a-clock-is-set-back.md
-TEST(KnownBugResume, CyclesRiseThoughTheDisksWereFullAndTheCalendarsGoBack) {
-  Scenario plant({.hosts = 2, .period = 10ms, .clients = 0});
-  plant.judged = false;
-  plant.world.run_for(1s);
-  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().fill();
-  plant.world.run_for(5s);
-  const wire::Cycle reached = plant.world.status(0).cycle;
-  for (const std::uint32_t host : {0, 1}) {
-    plant.host(host).crash();
-    plant.host(host).mend();
-    plant.host(host).set_calendar_back(5s);
-  }
-  plant.machine().reboot();
-  plant.world.start_hosts();
-  ASSERT_TRUE(plant.world.resume(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(plant.world.status(0).cycle, reached), "reached");
-}
-
 // kb17-staggered-cut.md
 TEST(KnownBugTakeover, AHostOfTwoThatIsCutOffInTwoStepsStopsNothing) {
   // Whichever host wins the first step is the one that loses the field too.

@@ -1,4 +1,6 @@
 // A start ends only a stop that was given before it, whichever copy gets either.
+#include <gtest/gtest-spi.h>
+
 #include "replica/state/stop_order.hpp"
 #include "sim/outage.hpp"
 
@@ -113,6 +115,14 @@ TEST(OvertakenStart, AStopHasNoAgeAfterChangesThatDidNotKeepIt) {
   EXPECT_EQ(stop_age_of(ledger), Duration());
   ledger.stopped_for = stop_age_word(ledger, 1000h);
   EXPECT_EQ(stop_age_of(ledger), replica::kMostStopTicks * replica::kStopTick);
+}
+
+// journal/bugs/earlier-start-undoes-later-stop.md
+TEST(KnownBugOvertakenStart, AStopHasNoAgeAfter1024ChangesThatDidNotKeepIt) {
+  replica::Ledger ledger{.write_count = 5000};
+  ledger.stopped_for = stop_age_word(ledger, 12s);
+  ledger.write_count += 1024;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stop_age_of(ledger), Duration()), "stop_age_of");
 }
 
 TEST(OvertakenStart, ThatWasOpenAtTheStopIsNotMadeWhenItIsRepeatedAfterATakeover) {

@@ -346,9 +346,9 @@ bool Starter::follows_a_lost_run() const {
 /// With no state left, the birth still dates the first run, and the epoch counts the resumes since.
 /// Its period may have been any.
 Cycle Starter::reach_since_birth(Duration calendar) const {
-  const std::uint64_t resumes = wire::number(start_) / kResumeEpochs;
+  const std::uint64_t resumes = resumes_between(Epoch::none, start_);
   return context_.spec.first_cycle + cycles_in(calendar - Duration(birth_), kShortestPeriod) +
-         resumes * (cycles_in({}, kShortestPeriod) + 1);
+         resumes * (kResumeCycles + cycles_in({}, kShortestPeriod) + 1);
 }
 
 wire::Birth Starter::choose_birth() const {
@@ -465,7 +465,9 @@ std::optional<Launch> Starter::launch() {
   if (lost_) {
     const std::int64_t periods =
         (std::max(restored.age, Duration()) + kRestartMargin) / spec.period + 1;
-    cycle = std::max({cycle + periods, reach, last_applied_ + 1});
+    cycle = std::max(cycle + periods, reach);
+    if (stored) cycle += resumes_between(stored.epoch, start_) * kResumeCycles;
+    cycle = std::max(cycle, last_applied_ + 1);
   }
   ledger.run_began = calendar;
   ledger.run_from = cycle;
