@@ -100,9 +100,8 @@ bool is_vacant(const std::optional<HostReport>& host, const plant::Controller& c
 
 /// Whether its seat has found that the controller does not start from what its disk has.
 bool has_spoken(const HostReport& host, const plant::Controller& controller) {
-  const auto seat = std::ranges::find(host.seats, controller.id, [](const SeatReport& each) {
-    return each.status.controller;
-  });
+  const auto seat = std::ranges::find(
+      host.seats, controller.id, [](const SeatReport& each) { return each.status.controller; });
   if (seat != host.seats.end()) return seat->status.role != Role::starting;
   return !host.vacant ||
          std::ranges::count(*host.vacant, controller.id, &VacantSeat::controller) > 0;

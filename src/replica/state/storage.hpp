@@ -60,7 +60,8 @@ class Storage {
   /// An epoch of the latest run that this seat knows of.
   [[nodiscard]] Epoch latest_run() const { return std::max(started(), offered_.scan.epoch); }
   [[nodiscard]] bool start_confirmed() const {
-    return !is_under_test_ && confirmed_start_.started == started() && confirmed_start_.birth == birth();
+    return !is_under_test_ && confirmed_start_.started == started() &&
+           confirmed_start_.birth == birth();
   }
 
  private:
