@@ -1,10 +1,18 @@
 # Beside a dead host, a doubted log stops writes
 
-Open, as `KnownBugCopiedLog.AWriteIsConfirmedBesideADeadHost`.
+**Narrowed.** A `chown` or `chmod` after a clean stop no longer does it.
 
 - **Found by** a model tester of the disks: `chmod_of_log_refuses_writes`.
 - **How it showed.** One host of three was dead. Another was stopped, and its folder given a `chown`. The controller was `protected` with no alarm, but confirmed no write and drove no rebooted coupler.
 - **Cause.** A `chown` moves the log's `ctime`, so the log [may be an old one](n1-bad-disk-restarts-old-run.md). It may then have forgotten a resume that it made with the silent host, and the owner has no proof that its run is the latest. A new or torn log is in the same place.
-- **Done.** After some 2 s the host has an alarm that names the silent one. Bringing that back or removing it ends the wait.
-- **Why the rule stays.** `cp -p` of an old log over the present one leaves the same inode, an `mtime` that fits the stamp and a later `ctime`, just as `chown` does. To trust both would confirm writes in a run that a resume has replaced.
-- **To try next.** An owner that has been paired with that seat until just before it restarted knows more than its disk does.
+- **Fix.** A host that stops makes a new file, `retained.seal`. It names the log's last write, its own inode and time of birth, and the folder's `mtime`. While all three hold, the log is the latest, whatever its `ctime`.
+  The host replaces the seal before its next write, so an old one that is copied back names another birth, and one that is moved back changes the folder.
+- **Test.** `CopiedLog.*`, and `test_touched_logs`.
+- **Cost.** One sync of the folder at each start.
+- **Not chosen.** The log's own birth, inode or generation: `cp -p` over the present log keeps all three, just as `chown` does. An extended attribute, which `cp -a` copies. The stored owner and mode, which miss a `chown` to the same owner.
+
+## Open
+
+- A log that is new, torn or really copied may have forgotten a resume, so the wait is right by what the disks know. After some 2 s the host has an alarm that names the silent one. Bringing that back or removing it ends the wait.
+  `KnownBugCopiedLog.AWriteIsConfirmedBesideADeadHost` shows it. To try next: an owner that has been paired with that seat until just before it restarted knows more than its disk does.
+- A host that crashed has left no seal: `KnownBugCopiedLog.IsNotOneWhoseModeHasChangedAfterACrash`. A seal after each write would cost each a new file and another sync.

@@ -13,23 +13,27 @@
 - **Fix.** Each write stores the file system's time. A copy or a move of the file itself cannot keep its `ctime`, so a log whose `ctime` is later was put there by somebody else.
   Its memory is `copied`: it vouches for nothing while a seat is silent, until it has caught up. Once all answer it counts, so a plant that has moved to new disks starts by itself.
 - **Test.** `CopiedLog.*`, on real files and in the simulator. `boot` and `revenant` now put an old file back on a host of a bare majority.
-- **Cost.** Some 10 bytes and three system calls for each write, on the store's thread. After a `chown` or `chmod` of a stopped host's log, a start may wait for a silent host too.
+- **Cost.** Some 10 bytes and three system calls for each write, on the store's thread. After a `chown` or `chmod` of a crashed host's log, a start may wait for a silent host too.
 - **Not chosen.** The inode, which `cp` over the old file keeps. A second file with the exact `ctime`, which most power cuts would leave behind, so that a host doubted itself for nothing.
   Couplers already refute an old run while they have power, and forget with it.
 
-## Open: a folder that is renamed back, and a log of 0.4.0
+## A folder that is renamed back, and a log of 0.4.0
 
-A model tester showed three ways round the rule, in `old_log_put_back_starts_old_run`. Each started the old run, without a confirmed write.
+A model tester showed three ways round the rule, in `old_log_put_back_starts_old_run`: the original folder was renamed back after a move, so was a copy made within 250 ms of a save, and a log of format 1 has no time in it.
 
-- The original folder is kept after a move to a new disk, and is renamed back or shows through a failed mount. Renaming a folder leaves its files' `ctime` alone.
-- So is a copy of a running host's folder that was made within 250 ms of a save.
-- A log of format 1 has no time in it.
+- **Cause.** Renaming a folder leaves its files' `ctime` alone.
+- **Fix.** A rename changes the folder's `ctime` and not its `mtime`, and modifies its parent. A file that comes or goes changes both times, and a `chown` leaves the parent alone.
+  At a start the host looks for that pattern since its last write, in its folder and each one above, up to the mount.
+  A log of format 1 goes by its `mtime` for that. It is also doubted if it was born after its `mtime`, or lies beside [a seal](doubted-log-beside-a-dead-host.md), which only a later release leaves.
+- **Test.** `CopiedLog.*`, and `test_touched_logs`.
+- **Cost.** A data folder that was only renamed is doubted, as a copied one is. So is one below a folder that got another owner or mode while its parent gained or lost a file.
+- **Not chosen.** The folder's `ctime` alone, since the host replaces other files there. For format 1, a `ctime` later than the `mtime`, since a `chown` at the upgrade would then stop writes beside a dead host.
 
-`KnownBugCopiedLog.IsKnownIfItsFolderWasRenamedBack` shows the first. No fix was built. These were weighed:
+### Open
 
-- The folder's `ctime` shows a rename. But the host makes and replaces other files there, so sound logs would be doubted, which [can stop writes](doubted-log-beside-a-dead-host.md). To try next: a folder for the log alone, which still misses a rename of its parent.
-- A stored inode shows only the second, since the original folder keeps its own.
-- For format 1, the last `saved_at` is by another clock, and a start's record has none.
+- A file that comes or goes in the renamed folder before the start wipes out the pattern. `KnownBugCopiedLog.IsKnownIfAFileWasAddedAfterItsFolderWasRenamedBack` shows it.
+- A mount or a symbolic link changes no time of the folder. Both are often made anew at each boot, so their own times say nothing.
+- A log of format 1 that is copied with a new date, or over another, in a folder with no seal. It has the bytes and times of one that 0.4.0 has just written, or that was given another owner.
 
 ## No fix: a whole disk that is rolled back
 
@@ -39,7 +43,7 @@ A snapshot of a volume or a virtual machine brings `ctime` back too. Hosts a and
 2. The plant stops cleanly. Hosts b and c run it, and confirm a write. All lose power, and b is rolled back. Hosts a and b boot, and c does later. They must not start.
 
 A longer wait only moves the moment at which c is too late. Host c's state is not overwritten: it stays in its log or is set aside.
-Open, as `KnownBugDiskPutBack.ItVouchesForAnOldRunWhileAHostIsLate`. A log of release 0.4.0 has no time in it, and is taken for whole as well.
+Open, as `KnownBugDiskPutBack.ItVouchesForAnOldRunWhileAHostIsLate`.
 
 ## Checked by a second model
 

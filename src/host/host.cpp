@@ -153,6 +153,7 @@ struct Host::Parts {
     // Lanes and the flusher call each other, so both stop before either is destroyed.
     for (auto& [number, lane] : lanes) lane.stop();
     flusher.reset();
+    log.close();
   }
 
   /// Only while there is no flusher, since it reads the log.

@@ -33,6 +33,13 @@ class Disk {
   /// that clock. Zero: not known.
   virtual Duration now() { return {}; }
   virtual Duration changed_at() { return {}; }
+  /// Whether anything but `changed_at` shows that the file has been put in place since its last
+  /// write. `stamp` is the time of that, and nothing for a file of a format that has none.
+  virtual bool was_put_back(std::optional<Duration> /*stamp*/) { return false; }
+  /// Notes that the write of that time was the last. The next write undoes this.
+  virtual void seal(Duration /*stamp*/) {}
+  /// If so, the file is the latest, whatever has happened to its owner or mode.
+  virtual bool is_sealed(Duration /*stamp*/) { return false; }
   /// Writes another file beside it, which is never read.
   virtual std::error_code set_aside(const std::string& name, ByteView bytes) = 0;
 };

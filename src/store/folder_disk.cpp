@@ -7,6 +7,8 @@
 
 #include <utility>
 
+#include "store/file_times.hpp"
+
 namespace vplc::store {
 namespace {
 
@@ -29,13 +31,6 @@ bool write_all(const os::Descriptor& file, ByteView bytes) {
 os::Descriptor open_folder(const std::filesystem::path& path) {
   return os::Descriptor(
       os::checked(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path.native()));
-}
-
-/// Unlike the time of modification, no tool that copies files can keep this one.
-Duration change_time(const os::Descriptor& file) {
-  struct stat status {};
-  if (fstat(file.get(), &status) != 0) return {};
-  return std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
 }
 
 /// A new folder survives a power cut only once its parent has been synced.
@@ -83,6 +78,7 @@ std::optional<Bytes> FolderDisk::read() {
 }
 
 std::error_code FolderDisk::append(ByteView bytes) {
+  seal_.lift();
   if (!write_all(log_, bytes) || fdatasync(log_.get()) != 0) return last_error();
   log_bytes_ += bytes.size();
   return check();
@@ -100,11 +96,30 @@ std::error_code FolderDisk::check() {
 
 /// A file server has a clock of its own.
 Duration FolderDisk::now() {
-  return futimens(folder_.get(), nullptr) == 0 ? change_time(folder_) : Duration();
+  return futimens(folder_.get(), nullptr) == 0 ? times_of(folder_).changed : Duration();
 }
 
 Duration FolderDisk::changed_at() {
-  return change_time(log_);
+  return times_of(log_).changed;
+}
+
+bool FolderDisk::was_put_back(std::optional<Duration> stamp) {
+  if (stamp) return *stamp != Duration() && was_renamed_since(path_, *stamp);
+  // Only a copy that kept its date was born after its last write.
+  const FileTimes log = times_of(log_);
+  return seal_.exists() || log.born > log.modified || was_renamed_since(path_, log.modified);
+}
+
+std::string FolderDisk::name_of_write(Duration stamp) const {
+  return fmt::format("{} {}", stamp.count(), log_bytes_);
+}
+
+void FolderDisk::seal(Duration stamp) {
+  if (!check()) seal_.set(name_of_write(stamp));
+}
+
+bool FolderDisk::is_sealed(Duration stamp) {
+  return seal_.holds(name_of_write(stamp));
 }
 
 std::error_code FolderDisk::set_aside(const std::string& name, ByteView bytes) {
@@ -116,8 +131,13 @@ std::error_code FolderDisk::set_aside(const std::string& name, ByteView bytes) {
 }
 
 std::error_code FolderDisk::replace(const Pieces& pieces) {
+  seal_.lift();
   const std::error_code error = write_replacement(pieces);
-  if (error) unlinkat(folder_.get(), kReplacementName, 0);
+  if (error) {
+    unlinkat(folder_.get(), kReplacementName, 0);
+  } else {
+    seal_.create();
+  }
   return error;
 }
 

@@ -4,6 +4,7 @@
 
 #include "os/descriptor.hpp"
 #include "store/disk.hpp"
+#include "store/seal.hpp"
 
 namespace vplc::store {
 
@@ -12,6 +13,8 @@ class FolderDisk final : public Disk {
  public:
   /// Creates the folder if need be, and locks it. Throws if another process has it.
   explicit FolderDisk(std::filesystem::path folder);
+  FolderDisk(const FolderDisk&) = delete;
+  FolderDisk& operator=(const FolderDisk&) = delete;
 
   [[nodiscard]] std::string name() const override;
   std::optional<Bytes> read() override;
@@ -20,13 +23,18 @@ class FolderDisk final : public Disk {
   std::error_code check() override;
   Duration now() override;
   Duration changed_at() override;
+  bool was_put_back(std::optional<Duration> stamp) override;
+  void seal(Duration stamp) override;
+  bool is_sealed(Duration stamp) override;
   std::error_code set_aside(const std::string& name, ByteView bytes) override;
 
  private:
   std::error_code write_replacement(const Pieces& pieces);
+  [[nodiscard]] std::string name_of_write(Duration stamp) const;
 
   std::filesystem::path path_;
   os::Descriptor folder_;
+  Seal seal_{folder_};
   os::Descriptor log_;
   std::uint64_t log_bytes_ = 0;
 };

@@ -143,7 +143,7 @@ Log::Log(Disk& disk, std::size_t slack_bytes)
   generation_ = found.generation;
   condition_ = sensible ? found.condition : Condition::damaged;
   const bool is_intact = condition_ == Condition::intact;
-  if (is_intact && !is_newer_than_stamp()) {
+  if (is_intact && !may_be_old(found.version)) {
     if (found.version == kFormatVersion) file_bytes_ = file->size();
     return;
   }
@@ -163,6 +163,17 @@ Log::Log(Disk& disk, std::size_t slack_bytes)
 
 bool Log::is_newer_than_stamp() const {
   return stamp_ != Duration() && disk_.changed_at() > stamp_ + kStampSlack;
+}
+
+bool Log::may_be_old(std::uint32_t version) const {
+  return disk_.was_put_back(version == kOldestFormatVersion ? std::nullopt
+                                                            : std::optional(stamp_)) ||
+         (is_newer_than_stamp() && !disk_.is_sealed(stamp_));
+}
+
+void Log::close() {
+  // Otherwise the file may be an old one that has yet to be replaced.
+  if (file_bytes_) disk_.seal(stamp_);
 }
 
 bool Log::replay(ByteView records) {

@@ -5,7 +5,7 @@
 // - After a `flush` with no error, a crash loses nothing that was put before it.
 // - If any byte of the file is unaccounted for, no state reads back as final: what is missing may
 //   have been a later start. Nor is any memory whole, until its seat says so again.
-// - Nor is any whole if the file has changed since its last write, as when it is put back.
+// - Nor is any whole if the file may have been put back since its last write.
 // - A state is replaced by one of another birth only once it is in a file of its own.
 #pragma once
 
@@ -58,6 +58,8 @@ class Log {
   /// Makes everything put so far durable, with one write to the disk or none. After an error,
   /// call it again later: nothing is forgotten, and memory does not grow.
   std::error_code flush();
+  /// After the last flush. A change of the file's owner or mode then does not pass for a copy.
+  void close();
 
  private:
   /// False if the records make no sense, or follow a state that is missing.
@@ -66,6 +68,7 @@ class Log {
   Entry& entry_of(std::uint32_t controller, wire::Birth birth);
   /// Whether the file has changed later than its last frame says that it was written.
   [[nodiscard]] bool is_newer_than_stamp() const;
+  [[nodiscard]] bool may_be_old(std::uint32_t version) const;
   std::error_code write_aside();
   std::error_code write_batch();
   std::error_code rewrite();

@@ -1,0 +1,75 @@
+"""What an operator's tools do to the data folder of a stopped host."""
+
+import shutil
+import subprocess
+import time
+
+from test_behind import AlarmCase
+
+# Longer than a write may take to follow its stamp.
+PAUSE = 0.5
+
+
+class TouchedLogTest(AlarmCase):
+    def setUp(self):
+        super().setUp()
+        self.start_apart()
+        self.wait_until_whole()
+        self.data = self.folder / "data"
+
+    def start_host(self, name):
+        self.servers[name] = self.start("host", self.plant, name)
+
+    def test_writes_are_confirmed_beside_a_dead_host_after_a_chmod(self):
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "1")
+        self.kill("c")
+        self.wait_for(lambda: self.runs_on("ab"), "a and b to run it")
+        self.interrupt(self.servers["b"])
+        time.sleep(PAUSE)
+        subprocess.run(["chmod", "-R", "g+r", self.data / "b"], check=True)
+        self.start_host("b")
+
+        def confirmed():
+            write = ("write", self.plant, "steady", "Setpoint", "2")
+            return self.run_vplc(*write, statuses=(0, 1)).returncode == 0
+
+        self.wait_for(confirmed, "a write")
+
+    def test_a_folder_that_is_renamed_back_starts_no_old_run(self):
+        self.interrupt(self.servers.pop("c"))
+        self.wait_for(lambda: self.runs_on("ab"), "a and b to run it")
+        self.stop_hosts()
+        # Host b moves to a new disk. It and c then have a run that a misses.
+        (self.data / "b").rename(self.data / "b.old")
+        subprocess.run(["cp", "-a", self.data / "b.old", self.data / "b"], check=True)
+        self.servers = {}
+        for name in "bc":
+            self.start_host(name)
+
+        def resumed():
+            self.run_vplc("resume", self.plant, "steady", "--force", statuses=(0, 1))
+            return self.runs_on("bc")
+
+        self.wait_for(resumed, "b and c to run it")
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
+        self.stop_hosts()
+        self.interrupt(self.field)
+        shutil.rmtree(self.data / "b")
+        (self.data / "b.old").rename(self.data / "b")
+        self.field = self.start("field", self.plant, "field")
+        for name in "ab":
+            self.start_host(name)
+
+        def verdict():
+            status = self.status()
+            alarms = str([each.get("alarms") for each in status["hosts"].values()])
+            found = status["controllers"]["steady"]
+            is_lost = found["state"] == "lost" and all(status["hosts"][name]["up"] for name in "ab")
+            return found["primary"] or is_lost or "cannot start without c" in alarms
+
+        self.wait_for(verdict, "a verdict")
+        self.assertFalse(self.status()["controllers"]["steady"]["primary"])
+
+    def runs_on(self, hosts):
+        found = self.status()["controllers"]["steady"]
+        return {found["primary"], *found["standbys"]} == set(hosts)
