@@ -1,9 +1,19 @@
-# With its last disk lost and no etcd, a controller begins afresh unasked
+# With its last disk lost and no etcd, a controller began afresh unasked
 
-**Open.** 0.4.0 has it too.
+**Narrowed.** 0.4.0 has it too.
 
 - **Found by** a model tester of the fixes to revisions: `last_disk_without_etcd`.
-- **How it shows.** One host of two is replaced, the other's disk is lost before the new one was ever up, the field restarts, and the plant boots before etcd. The controller begins from initial values, and that run goes on once etcd is back.
-- **Cause.** Neither host has a revision, so both run from their files, as a new plant does. The mark [`have_run`](removed-host-leaves-one-disk.md) is in the revision.
-- **Tried.** Nothing yet. Next: a host with an empty disk starts nothing until etcd has answered once. A new plant could then not start before its etcd.
-- **Test.** `TwoHostsTest` in `test_replaced_hosts`, an expected failure.
+- **How it showed.** One host of two was replaced, the other's disk was lost before the new one was ever up, the field restarted, and the plant booted before etcd. The controller began from initial values, and that run went on once etcd was back.
+- **Cause.** Neither host had a revision, so both ran from their files, as a new plant does. The mark [`have_run`](removed-host-leaves-one-disk.md) is in the revision.
+- **Fix.** A deploy leaves `revisions-ID.deployed` in the keys folder, from which a new host gets its keys, and a host leaves it in its cache. A host with no revision, no log and either mark waits for etcd.
+  It stays down, and does not just hold its own starts: a first run needs all hosts, so one mark on one machine stops all of them.
+- **Test.** `TwoHostsTest` in `test_replaced_hosts`.
+- **Cost.** A plant that is rebuilt needs its empty etcd first, or the marks deleted. So does a host with a new disk in a plant that has gone back to files.
+
+## Open: machines that have nothing from after the first deploy
+
+If every host has an empty data folder, no cache and keys from before the first deploy, then each holds just what a host of a new plant does, and etcd is silent for both.
+So no rule on the hosts can start the one and not the other. `test_machines_with_keys_from_before_the_first_deploy_and_no_cache` is the expected failure.
+
+- A field's cache has the revision, but hosts hear a field only as couplers, and a first run does not wait for those. A field that boots late would tell nothing.
+- To wait for etcd at every first run would end the bug, but a new plant could no longer start before its etcd.

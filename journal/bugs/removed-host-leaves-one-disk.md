@@ -19,7 +19,7 @@ In 85000629 that disk was damaged instead, and the resume lost a write.
 - **Wrong guess.** This was first written off as having no fix, since a plant that is rebuilt from a backup looks the same and must start. A second model pointed out that they differ once the revision says more.
 - **Fix.** A deploy that leaves a controller one of its hosts names it in `have_run`, until a later deploy sees it on two disks. With no state it is then `lost`, and the resume says that all retained values are lost.
   A backup's `NUMBER.started` cancels that, so a rebuilt plant starts by itself.
-  Two ways past the mark are open: [a boot without etcd](last-disk-without-etcd.md), and [two stopped deploys](last-disk-after-two-stopped-deploys.md).
+  There were two ways past the mark: [a boot without etcd](last-disk-without-etcd.md), and [two stopped deploys](last-disk-after-two-stopped-deploys.md).
 - **Tests.** `test_last_disk`, and `LastDisk.*`. The rule only forbids a start, and the model has no revisions, so `spec/` is as it was.
 - **Cost.** One resume if such a change was made with `--stopped` to a plant that had never run, or if all disks are emptied on purpose before the next deploy.
   That resume numbers cycles from the start, as nothing is left that dates the first run.

@@ -9,6 +9,7 @@
 #include "cli/session.hpp"
 #include "deploy/ancestry.hpp"
 #include "deploy/archive.hpp"
+#include "deploy/deployed_mark.hpp"
 #include "deploy/difference.hpp"
 #include "deploy/former_hosts.hpp"
 #include "deploy/fresh_faults.hpp"
@@ -551,6 +552,7 @@ int run() {
   std::vector<std::string> absent = rollout.absent();
   std::map<std::string, std::string> out_of_reach = rollout.out_of_reach();
   if (plant::has_host_key(after)) plant::create_keys(after);
+  deploy::mark_deployed(local, local.keys_folder);
   // Amid an upgrade, the earlier release's command may yet be needed, and it signs nothing.
   if (!rollout.has_earlier_release()) require_signatures(*archive);
   if (changes) {
@@ -563,7 +565,8 @@ int run() {
     if (rollback) wanted.rollback_goal = number + 1;
     keep_safe(change, running, number + 1, wanted);
     note_unseated(before, after, running, number + 1, wanted);
-    wanted.have_run = deploy::left_on_one_disk(before, after);
+    wanted.have_run = deploy::left_on_one_disk(before, after, running.newcomers);
+    wanted.newcomers = deploy::newcomers_after(before, after, running.newcomers);
     for (const std::string& name : deploy::known_to_have_run(newest, local.revisions_folder)) {
       if (running.have_run.contains(name) && wanted.controllers.contains(name))
         wanted.have_run.insert(name);

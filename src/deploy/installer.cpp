@@ -1,6 +1,6 @@
 #include "deploy/installer.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <malloc.h>
 
 #include <utility>
@@ -8,6 +8,7 @@
 #include "base/bits.hpp"
 #include "base/error.hpp"
 #include "deploy/ancestry.hpp"
+#include "deploy/deployed_mark.hpp"
 #include "deploy/last_start.hpp"
 #include "deploy/packing.hpp"
 #include "deploy/peers.hpp"
@@ -29,6 +30,18 @@ std::filesystem::path data_folder_of(const plant::Plant& local, const std::strin
   const plant::Plant plant =
       known ? local : plant_of(newest_or_kept(local), local, plant::seated_on({}));
   return plant.hosts[plant.host_index(host_name)].data_folder;
+}
+
+/// For a host that has no revision, and cannot ask for one. A first run needs all of its hosts, so
+/// one that stays down keeps the others from it too.
+void require_new_plant(const plant::Plant& local, const std::filesystem::path& data_folder,
+                       const std::string& trouble) {
+  const std::vector<std::string> marks = deployed_marks(local);
+  if (marks.empty() || exists(data_folder / "retained.log")) return;
+  throw ArchiveDown(fmt::format(
+      "its data folder is empty, and the plant has revisions, which it cannot get: {}. If they are "
+      "gone for good, and controllers may begin from initial values, delete {}",
+      trouble, fmt::join(marks, " and ")));
 }
 
 std::string advice_on(const plant::Plant& now, const plant::Plant& next, std::uint32_t running,
@@ -85,6 +98,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
   }
   if (revision.description.empty()) {
     join_running_plant();
+    if (began_without_archive_ && number_ == 0) require_new_plant(local_, data_folder_, trouble_);
     if (borrowed_) {
       borrow_programs(revision);
       plant_ = plant_for(revision);
@@ -533,6 +547,7 @@ std::set<std::string> Installer::code_in_use() const {
 
 void Installer::take_up(const Revision& revision, bool with_predecessor) {
   const std::uint64_t number = revision.number;
+  if (number > 0) mark_deployed(local_, local_.cache_folder);
   unseated_ = revision.unseated;
   departed_ = revision.departed;
   reshape(revision);

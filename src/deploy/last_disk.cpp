@@ -4,22 +4,59 @@
 #include <map>
 
 namespace vplc::deploy {
+namespace {
 
-std::set<std::string> left_on_one_disk(const plant::Plant& before, const plant::Plant& after) {
-  std::map<std::string, const plant::Controller*> old;
-  for (const plant::Controller& each : before.controllers) old[each.name] = &each;
-  std::set<std::string> names;
-  for (const plant::Controller& controller : after.controllers) {
-    const auto found = old.find(controller.name);
-    if (found == old.end() || found->second->seats.size() < 2) continue;
-    const auto stays = [&](std::uint32_t host) {
-      return std::ranges::any_of(controller.seats, [&](std::uint32_t other) {
-        return after.hosts[other].name == before.hosts[host].name;
-      });
-    };
-    if (std::ranges::count_if(found->second->seats, stays) == 1) names.insert(controller.name);
+using Names = std::set<std::string>;
+
+/// By the controller's name.
+std::map<std::string, Names> hosts_in(const plant::Plant& plant) {
+  std::map<std::string, Names> hosts;
+  for (const plant::Controller& controller : plant.controllers) {
+    Names& names = hosts[controller.name];
+    for (const std::uint32_t host : controller.seats) names.insert(plant.hosts[host].name);
+  }
+  return hosts;
+}
+
+bool is_among(const Newcomers& newcomers, const std::string& controller, const std::string& host) {
+  const auto found = newcomers.find(controller);
+  return found != newcomers.end() && found->second.contains(host);
+}
+
+}  // namespace
+
+std::set<std::string> left_on_one_disk(const plant::Plant& before, const plant::Plant& after,
+                                       const Newcomers& newcomers) {
+  const auto old = hosts_in(before);
+  Names names;
+  for (const auto& [controller, hosts] : hosts_in(after)) {
+    const auto had = old.find(controller);
+    if (had == old.end()) continue;
+    std::size_t staying = 0;
+    std::size_t knowing = 0;
+    for (const std::string& host : had->second) {
+      if (!hosts.contains(host)) continue;
+      ++staying;
+      if (!is_among(newcomers, controller, host)) ++knowing;
+    }
+    if (staying > 0 && staying < had->second.size() && knowing <= 1) names.insert(controller);
   }
   return names;
+}
+
+Newcomers newcomers_after(const plant::Plant& before, const plant::Plant& after,
+                          const Newcomers& newcomers) {
+  const auto old = hosts_in(before);
+  Newcomers next;
+  for (const auto& [controller, hosts] : hosts_in(after)) {
+    const auto had = old.find(controller);
+    if (had == old.end()) continue;
+    for (const std::string& host : hosts) {
+      if (!had->second.contains(host) || is_among(newcomers, controller, host))
+        next[controller].insert(host);
+    }
+  }
+  return next;
 }
 
 }  // namespace vplc::deploy

@@ -4,11 +4,17 @@
 
 #include <set>
 
-#include "plant/plant.hpp"
+#include "deploy/revision.hpp"
 
 namespace vplc::deploy {
 
-/// The controllers of both plants that lose a host, and keep exactly one of those that they had.
-std::set<std::string> left_on_one_disk(const plant::Plant& before, const plant::Plant& after);
+/// The controllers of both plants that lose a host, and keep some, of which at most one is no
+/// newcomer.
+std::set<std::string> left_on_one_disk(const plant::Plant& before, const plant::Plant& after,
+                                       const Newcomers& newcomers = {});
+
+/// Those of `newcomers` that keep their seats, and the hosts that join a controller of both plants.
+Newcomers newcomers_after(const plant::Plant& before, const plant::Plant& after,
+                          const Newcomers& newcomers);
 
 }  // namespace vplc::deploy

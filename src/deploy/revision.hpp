@@ -46,6 +46,9 @@ struct Placement {
   void prefer(const std::vector<std::string>& hosts);
 };
 
+/// By the name of a controller, the names of some of its hosts.
+using Newcomers = std::map<std::string, std::set<std::string>>;
+
 struct Revision {
   /// Counts from 1. 0: not recorded.
   std::uint64_t number = 0;
@@ -74,6 +77,8 @@ struct Revision {
   /// The running controllers that a change of hosts has left with one disk that knows of their run,
   /// until they have been seen protected. Empty disks do not make their next run a first one.
   std::set<std::string> have_run;
+  /// The hosts that have joined a controller, until they have been seen to know of its run.
+  Newcomers newcomers;
   /// A digest of the time of each revision before it, the latest last, as far back as is known. See
   /// ancestry.hpp.
   std::vector<std::string> ancestors;

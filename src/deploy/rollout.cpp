@@ -161,6 +161,20 @@ bool Rollout::has_run_since(std::uint32_t controller, std::uint64_t revision) co
   return primary && status_.hosts[*primary] && status_.hosts[*primary]->revision >= revision;
 }
 
+std::set<std::string> Rollout::still_newcomers(std::uint32_t controller,
+                                               const Revision& newest) const {
+  const auto found = newest.newcomers.find(plant_.controllers[controller].name);
+  if (found == newest.newcomers.end()) return {};
+  std::set<std::string> names = found->second;
+  if (!has_run_since(controller, newest.number) || status_.controllers[controller].unaware)
+    return names;
+  for (const std::uint32_t host : plant_.controllers[controller].seats) {
+    const std::optional<client::HostReport>& report = status_.hosts[host];
+    if (report && report->revision >= newest.number) names.erase(plant_.hosts[host].name);
+  }
+  return names;
+}
+
 Revision Rollout::running(const Revision& newest) const {
   for (const auto& [host, holdings] : holdings_) {
     if (holdings.revision <= newest.number) continue;
@@ -195,6 +209,8 @@ Revision Rollout::running(const Revision& newest) const {
         has_run_since(index, newest.number) && !seen.standbys.empty() && !seen.writes_unsaved;
     if (newest.have_run.contains(controller.name) && !is_on_two_disks)
       running.have_run.insert(controller.name);
+    if (auto hosts = still_newcomers(index, newest); !hosts.empty())
+      running.newcomers[controller.name] = std::move(hosts);
     if (newest.controllers.contains(controller.name)) {
       running.take(newest, controller.name);
       continue;
