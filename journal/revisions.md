@@ -34,7 +34,7 @@ A host that finds others running another shape takes their description. Refusing
 ## The number of seats
 
 It changes as a period does: every seat is dropped, and the controller is resumed from its disks. The stop is a confirmed write, the primary must have saved it, and all hosts must have heard of the run.
-Hosts that stay are at least half of the new seats, so every majority knows of the last start. No rule of the protocol changes. It is not in the model, but 16,000 histories of the simulator's family `resize` kept every promise.
+Hosts that stay are at least half of the new seats, so every majority knows of the last start. No rule of the protocol changes. `spec/starts` models it, and 16,000 histories of the simulator's family `resize` kept every promise.
 
 A stopped controller is not resized by just any deploy, since it would lose its unretained values unasked.
 

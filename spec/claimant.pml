@@ -7,6 +7,8 @@ inline claim(c) {
   printf("seat %d claims epoch %d\n", c, choice);
   seat_of[choice] = c;
   protected = protected && (GROUPS || !SEVERAL(copy[c].rivals));
+  /* Owner::claim. No rival has a voter either, so none can win. */
+  copy[c].rivals = (LACKS_FIRST_VOTERS(c) -> 0 : copy[c].rivals);
   if
   :: copy[c].rivals == 0 -> own_epoch(c, choice)
   :: else ->

@@ -20,9 +20,11 @@
 
 #define MAY_SCAN(c) (copy[c].role == OWNING && used.scans <= SCANS && MAY_RELEASE(c))
 #define MAY_CHANGE_ROSTER(c) \
-  (used.rosters < ROSTERS && copy[c].old_roster == 0 && copy[c].paired == copy[c].rivals && \
-   (!SEVERAL(copy[c].rivals) || SEVERAL(copy[c].informed) || !KEEPS(one_change_at_a_time) || \
-    !KEEPS(roster_if_informed)))
+  (used.rosters < ROSTERS && copy[c].old_roster == 0 && \
+   (LACKS_FIRST_VOTERS(c) || \
+    (copy[c].paired == copy[c].rivals && \
+     (!SEVERAL(copy[c].rivals) || SEVERAL(copy[c].informed) || !KEEPS(one_change_at_a_time) || \
+      !KEEPS(roster_if_informed)))))
 
 #define MAY_ABSTAIN(v) (ABSTENTIONS && HAS(choice, v) && SEVERAL(COUNTED(choice)))
 
@@ -53,6 +55,7 @@ inline run_scan(c) {
   if
   :: choice != ROSTER(c) ->
      used.rosters++;
+     starter_lacks_voters = starter_lacks_voters && !KEEPS(alone_before_voters);
      copy[c].old_roster = (IS_SEALED(c) -> 0 : ROSTER(c))
   :: else
   fi;

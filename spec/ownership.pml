@@ -108,7 +108,7 @@ proctype coupler(byte v) {
 }
 
 /* Seat 0 owns epoch 1 and is paired with the next STANDBYS seats. All hold scan 1, as do the
- * voters. */
+ * voters, unless it has JUST_STARTED. */
 init {
   byte n;
   atomic {
@@ -116,15 +116,16 @@ init {
       used.scans = 1;
       scan[1].cycle = 1;
       scan[1].history = BIT(1);
-      scan[1].roster = ALL_OF(VOTERS);
+      scan[1].roster = (JUST_STARTED -> 0 : ALL_OF(VOTERS));
+      starter_lacks_voters = JUST_STARTED;
       scan[1].shared = true;
       powered = ALL_OF(VOTERS + SPARE_VOTERS);
       for (i : 0 .. LAST_EPOCH) { seat_of[i] = (i == 1 -> 0 : NO_SEAT) };
       for (i : 0 .. VOTER_LIVES - 1) { voter[i].heir = NO_SEAT };
       for (i : 0 .. VOTERS - 1) {
-        voter[i].promised = 1;
-        voter[i].committed = 1;
-        voter[i].applied = 1
+        voter[i].promised = !JUST_STARTED;
+        voter[i].committed = !JUST_STARTED;
+        voter[i].applied = !JUST_STARTED
       };
       for (i : 0 .. SEATS - 1) {
         copy[i].life = i;

@@ -109,6 +109,12 @@
 #define WAITS 0
 #endif
 
+/* Whether the run has only just started, so that no scan has had a voter. No copy can win then, so
+ * it needs CHECKS_WINNERS=0. */
+#ifndef JUST_STARTED
+#define JUST_STARTED 0
+#endif
+
 /* With 0 a broken variant has to do worse than leave no copy able to win. */
 #ifndef CHECKS_WINNERS
 #define CHECKS_WINNERS 1
@@ -124,7 +130,7 @@ mtype = {
   keep_with_base,
   joint_quorum, joint_frames, joint_seal, one_change_at_a_time, abstainers_in_rescue,
   owner_releases_for_two, wait_after_swap,
-  answer_if_applied, applied_by_owner, heir_keeps_up, member_majority,
+  answer_if_applied, applied_by_owner, heir_keeps_up, member_majority, alone_before_voters,
   wait_for_uninformed, duty_if_informed, informed_by_version, informed_if_new, rising_versions,
   sibling_with_scan, secure_for_all, wait_for_stayer, grow_after_roster,
   roster_if_informed, roster_for_both, member_joint_quorum, joint_through_repeats,

@@ -64,7 +64,8 @@ inline check_unflagged(s) {
   (KEEPS(abstainers_in_rescue) -> MEMBERS(ROSTER(c) | OLD_ROSTER(c)) : \
                                   COUNTED(ROSTER(c)) | COUNTED(OLD_ROSTER(c)))
 #define MAY_RESCUE(c, granted, unmatched) \
-  ((KEEPS(every_voter) -> WITHIN(EVERY_VOTER(c), granted) : MAJORITY_IN_BOTH(c, granted)) && \
+  (EVERY_VOTER(c) != 0 && \
+   (KEEPS(every_voter) -> WITHIN(EVERY_VOTER(c), granted) : MAJORITY_IN_BOTH(c, granted)) && \
    (!KEEPS(newest_scan) || (unmatched & EVERY_VOTER(c)) == 0))
 #define MAY_PROCEED(c, granted, ahead, unmatched, proven) \
   (((proven) && MAJORITY_IN_BOTH(c, granted & ~(KEEPS(base_check) -> ahead : 0))) || \

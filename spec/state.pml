@@ -124,6 +124,10 @@ typedef Used {
 }
 Used used;
 
+/* Copy::lacks_first_voters: seat 0 has owned the run since its start, and no scan has had a voter. */
+bool starter_lacks_voters;
+#define LACKS_FIRST_VOTERS(c) ((c) == 0 && starter_lacks_voters)
+
 /* What the current step has picked. Both are 0 between steps. */
 int message;
 byte choice;
@@ -140,6 +144,7 @@ inline clear_votes(c) {
 
 inline enter(c, new_role) {
   copy[c].role = new_role;
+  starter_lacks_voters = starter_lacks_voters && (c != 0 || new_role == OWNING);
   copy[c].heir = NO_SEAT;
   copy[c].paired = 0;
   copy[c].acknowledged = 0;

@@ -8,7 +8,7 @@
   - The ledger counts how long the stop has stood, through takeovers and starts from disk. From that a new primary works out the latest time at which it can have been given, allowing a sixteenth for clocks and three periods for beats.
   - An overtaken call is refused and changes nothing. A mark for its id enters the ring, so its repeats are refused too.
   - A stop enters that mark for the start that is open at its host, since an HTTP client's repeat has no age.
-- **Test.** `OvertakenStart.*` in the simulator, which has kills, freezes, drains and restarts with drifting clocks. `RunningPlant.AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop`, `OnceTest.AStopNamesTheStartThatIsOpenAtItsHost` and `ListenerTest.ARequestIsKnownToBeAsOldAsItsLastByte`. The Spin model has no time, and no clients' writes.
+- **Test.** `OvertakenStart.*` in the simulator, which has kills, freezes, drains and restarts with drifting clocks. `RunningPlant.AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop`, `OnceTest.AStopNamesTheStartThatIsOpenAtItsHost` and `ListenerTest.ARequestIsKnownToBeAsOldAsItsLastByte`. `spec/stops` models the age.
 - **Cost.** A stopped controller's scan changes one more word. If the primary changes during a start that came just after a stop, the operator is told to start again. The ledger was full, so its revision now has 32 bits.
 - **What failed.** The start's anchor was first taken as proof that no stop had come since. But a start gets its anchor when it reaches a primary, which may be after the stop.
 - **No fix** for a client that repeats a start with no `Vplc-Age`, if its first attempt reached no primary. A client that gave its start only after the stop sends the same bytes, and must be obeyed. The time that the network holds up one attempt is likewise unknown.

@@ -14,7 +14,7 @@
 - **Cause.** With no voters no copy can win a claim. The first scan had none, and a silent member kept the second from admitting any.
 - **Fix.** The starter asks the couplers at its launch, and its first roster waits for no member. So a standby that holds a scan can take over.
   Until there is a roster, no rival has one either, and none can win. So a starter whose standby falls silent goes on in a new epoch, with no claim.
-- **Test.** `FirstScan.*`, which kills each host after each datagram of a start.
+- **Test.** `FirstScan.*`, which kills each host after each datagram of a start, and `first-voters` in the model.
 - **Cost.** One probe for each segment at a start. The program runs a period sooner.
 - **What failed.** Asking the couplers early, with a stuck starter abandoning its start: a silent member still kept the voters out.
 - A starter that dies before its first scan, with a torn log or before every seat has its start, still needs a resume. See [KB19](kb19-resume-with-no-copy-destroyed.md).
