@@ -96,7 +96,6 @@ With pauses of 10 to 40 ms, none of the trips fell in the first second, in which
 | `resume` needed with no copy destroyed (`reshape` 71002309) | The owner ran alone when its only coupler rebooted, and its heir was frozen and then lost its seat. Nobody was left to rule that heir out |
 | Two copies that wake into a field whose round trip is longer than a period can still take 14 periods to settle | The first long round is not believed, so one rival fences the winner once more |
 | An owner wakes in the middle of a record, just as the first member claims (`links` 74001438) | The second member takes the record and the claimant does not, so the two differ and the next scan is flagged |
-| Moving back after a cut degrades a controller (`links` 74003607) | Not looked into. Release 0.4.0 fails that seed too |
 | A lossy host becomes second member again, in 4 `grey` histories of 20,000 | Its takeovers had the healthy owner shunned, and a shunned owner tries nobody out. [That rule](lag.md) keeps two standbys under noise, which is far commoner |
 
 ## Controllers that did not start

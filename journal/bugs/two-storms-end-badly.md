@@ -1,13 +1,18 @@
-# Open: two simulated storms end badly
+# Open: a simulated storm ends badly
 
-**Found by** 54,000 fresh histories, of which only these failed. Neither has a wrong value. What follows is read from their traces, and no fix was tried.
+**Found by** 54,000 fresh histories, of which two failed. Neither has a wrong value.
 
-| History | What happens |
-|---|---|
-| `storm` 97100749 | Hosts are parted while two standbys claim, and both couplers reboot. The owner had gone on alone, and yields its later scan to a claimant that lacks it. That one is granted every promise, but cannot prove that it has all released scans. Outputs stay safe until a resume, though no copy was destroyed |
-| `vital` 97101699 | A host of two crashes with a spoilt disk, and late datagrams of its claim outbid the survivor. Both seats say `lost`. The survivor claims again 530 ms after the last fault, and runs on |
+## `storm` 97100749 needs a resume, though no copy was destroyed
 
-The second is like [KB10](kb10-lost-goes-on-by-itself.md). The simulator goes by the seats' roles, and `vplc status` weighs more, so whether an operator would read `lost` is not known.
+- **Cause.** Owner A has members B and C. B wins an epoch with C as its heir, and so forgets A. Then C begins to commit, both couplers reboot, and B gives up to C.
+  C now needs only A to give up. A has two rivals, so it first asks B. But B tells only the rivals that it had, and A waits for ever. The outputs stay safe.
+- **Not built.** B could tell A too. That is safe only if the copy that B gave up to is A's other rival, which B cannot see, and a host of 0.4.0 would not check.
+  Two earlier forms of such second-hand word gave two sealed owners ([three-copies-model.md](../three-copies-model.md)). So it needs a new message and searches with four seats.
+- **A wrong guess.** That B yielded released scans, and C lacked proof. No coupler had applied them.
+- **Test.** `KnownBugStorm.AControllerThatLostNoCopyComesBack`.
 
-- **To try next.** For the first, let an owner that has released scans alone yield only to a claim that has won. For the second, script it, and judge it by the status.
-- **Test.** `KnownBugStorm.AControllerThatLostNoCopyComesBack` and `KnownBugStorm.SeatsThatAllSayLostDoNotGoOn`, expected failures.
+## `vital` 97101699 was a fault of the simulator
+
+Late datagrams of a dead host's claim outbid the survivor, which waited half a second and then went on. The family took it for lost, since every seat had that role.
+But the survivor said that it was stranded, so `vplc status` would have shown `unknown`. The family now waits for such a seat, within the same limit, and demands as much afterwards.
+`Storm.SeatsThatAllSayLostWithNoHopeDoNotGoOn` has that history.

@@ -16,15 +16,14 @@ TEST(KnownBugStorm, AControllerThatLostNoCopyComesBack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "did not come back");
 }
 
-TEST(KnownBugStorm, SeatsThatAllSayLostDoNotGoOn) {
-  const History history = run_history(family_named("vital"), 97101699);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "neither recovered");
+TEST(Storm, SeatsThatAllSayLostWithNoHopeDoNotGoOn) {
+  EXPECT_THAT(run_history(family_named("vital"), 97101699).failures, IsEmpty());
 }
 
 // one-fault-degrades-a-scan.md
 TEST(KnownBugProtection, OneFaultDegradesNoScan) {
   for (const auto& [family, seed] :
-       {std::pair{"deploy", 75007798}, {"links", 74001438}, {"links", 74003607}}) {
+       {std::pair{"deploy", 75007798}, {"links", 74001438}}) {
     const History history = run_history(family_named(family), seed);
     EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "degraded");
   }

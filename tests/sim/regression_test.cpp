@@ -469,5 +469,29 @@ TEST(Regression, ALearnerThatNeverHeardOfItsPairingCanStillBeDismissed) {
   EXPECT_TRUE(plant.becomes_healthy());
 }
 
+TEST(Regression, AFormerOwnersPromiseAtItsOwnWitnessDegradesNoScan) {
+  std::uint64_t claims = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario plant({.controllers = 2,
+                    .standbys = 2,
+                    .clients = 0,
+                    .linking = Linking::flagged,
+                    .coordinator = true},
+                   seed);
+    World& world = plant.world;
+    world.excuse_deadlines();
+    world.run_for(100ms);
+    const std::uint32_t owner = world.owner(1).value();
+    world.cut(world.between_hosts(owner, (owner + 1 + seed % 2) % 3), 100ms);
+    world.run_for(99ms);
+    const std::uint64_t alone = plant.count(Milestone::went_on_alone);
+    const std::uint64_t claimed = plant.count(Milestone::claimed);
+    world.run_for(1s);
+    EXPECT_EQ(plant.count(Milestone::went_on_alone), alone) << seed;
+    claims += plant.count(Milestone::claimed) - claimed;
+  }
+  EXPECT_GT(claims, 0U);
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -439,7 +439,7 @@ void Storm::recover() {
     const auto steady = [&] {
       return healthy() && !world_.run_until([&] { return !healthy(); }, trial_.periods(25));
     };
-    world_.run_until([&] { return steady() || world_.lost(i); }, patience);
+    world_.run_until([&] { return steady() || (world_.lost(i) && !world_.stranded(i)); }, patience);
     if (healthy()) continue;
     if (trial_.outwait_late_revision(i) && world_.run_until(healthy, trial_.reprotection()))
       continue;

@@ -97,6 +97,12 @@ bool World::lost(std::uint32_t controller) const {
   });
 }
 
+bool World::stranded(std::uint32_t controller) const {
+  return std::ranges::any_of(layout_->controllers[controller].seats, [&](std::uint32_t host) {
+    return hosts_[host]->status(controller).stranded;
+  });
+}
+
 void World::let_claimants_retry() {
   const Duration from = now();
   for (std::uint32_t i = 0; i < controller_count(); ++i) {

@@ -36,6 +36,8 @@ class World {
                                                   std::uint32_t controller) const;
   /// All its seats say so.
   [[nodiscard]] bool lost(std::uint32_t controller) const;
+  /// A seat says that its copy may go on by itself, so people would not be told that it is lost.
+  [[nodiscard]] bool stranded(std::uint32_t controller) const;
   /// A stuck claimant says so too. If any controller is lost, this runs until such a one has tried
   /// again.
   void let_claimants_retry();

@@ -293,6 +293,10 @@ void Group::choose_heir(SeatIndex fencer) {
     const bool claimed_alone = members_ > 1 && seat_at(place) == fencer;
     if (!member(place).vouches() || claimed_alone) copy_.planner.strike(seat_at(place));
   }
+  // A third copy's promise casts no doubt on the only member.
+  if (members_ == 1 && fencer != wire::kNoSeat && fencer != seat_at(0) && member(0).vouches()) {
+    copy_.ready_heir = member(0).peer().life;
+  }
   if (members_ < kMostMembers) return;
   const auto doubts = [&](const Link& link) {
     const SeatIndex seat = link.peer().seat;
