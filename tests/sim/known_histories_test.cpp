@@ -22,8 +22,7 @@ TEST(Storm, SeatsThatAllSayLostWithNoHopeDoNotGoOn) {
 
 // one-fault-degrades-a-scan.md
 TEST(KnownBugProtection, OneFaultDegradesNoScan) {
-  for (const auto& [family, seed] :
-       {std::pair{"deploy", 75007798}, {"links", 74001438}}) {
+  for (const auto& [family, seed] : {std::pair{"deploy", 75007798}, {"links", 74001438}}) {
     const History history = run_history(family_named(family), seed);
     EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "degraded");
   }
