@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "os/clock.hpp"
 #include "store/file_times.hpp"
 
 namespace vplc::store {
@@ -104,7 +105,13 @@ Duration FolderDisk::changed_at() {
 }
 
 bool FolderDisk::was_put_back(std::optional<Duration> stamp) {
-  if (stamp) return *stamp != Duration() && was_renamed_since(path_, *stamp);
+  if (stamp == Duration()) return false;
+  if (stamp) {
+    // `now` has given the folder the stamp's time, so a rename by a wrong clock shows too.
+    const FileTimes folder = times_of(folder_);
+    const bool is_misdated = folder.changed < *stamp || folder.changed > os::calendar_now();
+    return (is_misdated && folder.changed != folder.modified) || was_renamed_since(path_, *stamp);
+  }
   // Only a copy that kept its date was born after its last write.
   const FileTimes log = times_of(log_);
   return seal_.exists() || log.born > log.modified || was_renamed_since(path_, log.modified);

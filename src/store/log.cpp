@@ -161,14 +161,17 @@ Log::Log(Disk& disk, std::size_t slack_bytes)
   }
 }
 
-bool Log::is_newer_than_stamp() const {
-  return stamp_ != Duration() && disk_.changed_at() > stamp_ + kStampSlack;
+bool Log::belies_stamp() const {
+  if (stamp_ == Duration()) return false;
+  // It is earlier if the file was copied by a clock that was behind.
+  const Duration changed_at = disk_.changed_at();
+  return changed_at != Duration() && std::chrono::abs(changed_at - stamp_) > kStampSlack;
 }
 
 bool Log::may_be_old(std::uint32_t version) const {
   return disk_.was_put_back(version == kOldestFormatVersion ? std::nullopt
                                                             : std::optional(stamp_)) ||
-         (is_newer_than_stamp() && !disk_.is_sealed(stamp_));
+         (belies_stamp() && !disk_.is_sealed(stamp_));
 }
 
 void Log::close() {
@@ -282,7 +285,7 @@ std::error_code Log::write_aside() {
 }
 
 std::error_code Log::write_batch() {
-  if (batch_.size() == kFrameHeaderBytes && !is_newer_than_stamp()) return disk_.check();
+  if (batch_.size() == kFrameHeaderBytes && !belies_stamp()) return disk_.check();
   const Duration before = std::exchange(stamp_, disk_.now());
   if (stamp_ != before) append_stamp(batch_, stamp_);
   seal_frame(batch_, *file_bytes_, generation_);

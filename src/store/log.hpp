@@ -66,8 +66,8 @@ class Log {
   bool replay(ByteView records);
   /// The controller's entry, which is a new one if it had another birth.
   Entry& entry_of(std::uint32_t controller, wire::Birth birth);
-  /// Whether the file has changed later than its last frame says that it was written.
-  [[nodiscard]] bool is_newer_than_stamp() const;
+  /// Whether the file last changed at another time than its last frame says that it was written.
+  [[nodiscard]] bool belies_stamp() const;
   [[nodiscard]] bool may_be_old(std::uint32_t version) const;
   std::error_code write_aside();
   std::error_code write_batch();

@@ -4,9 +4,11 @@
 #include <fstream>
 #include <thread>
 
+#include "os/clock.hpp"
 #include "plant/scratch.hpp"
 #include "store/folder_disk.hpp"
 #include "store/log.hpp"
+#include "store/memory_disk.hpp"
 
 namespace vplc::store {
 namespace {
@@ -203,6 +205,30 @@ TEST_F(CopiedLog, IsKnownIfAFolderFromBeforeTheUpgradeWasRenamedBack) {
   go_back_to_0_4_0();
   rename_away_and_back(data_);
   EXPECT_EQ(memory_at_a_start(), Memory::copied);
+}
+
+struct DiskWithClock final : MemoryDisk {
+  Duration now() override { return time; }
+  Duration changed_at() override { return time; }
+
+  Duration time = std::chrono::hours(48);
+};
+
+TEST(CopiedLogAndClock, IsKnownIfTheClockWasBehindAtTheCopy) {
+  DiskWithClock disk;
+  Log log(disk);
+  log.put_start(1, {.started = wire::Epoch{8}, .memory = Memory::whole});
+  ASSERT_FALSE(log.flush());
+  disk.time -= std::chrono::hours(24);
+  EXPECT_EQ(Log(disk).find(1)->on_disk.start.memory, Memory::copied);
+  // A host that runs while its clock is set back stamps the file again.
+  ASSERT_FALSE(log.flush());
+  EXPECT_EQ(Log(disk).find(1)->on_disk.start.memory, Memory::whole);
+}
+
+TEST_F(CopiedLog, IsKnownIfTheClockWasBehindAtARename) {
+  rename_away_and_back(data_);
+  EXPECT_TRUE(FolderDisk(data_).was_put_back(os::calendar_now() + std::chrono::hours(24)));
 }
 
 using KnownBugCopiedLog = CopiedLog;

@@ -22,7 +22,7 @@ void Disk::replace(Contents contents) {
 }
 
 void Disk::copy_in(Contents contents) {
-  medium_.file = std::move(contents);
+  medium_.file = medium_.copied = std::move(contents);
   medium_.copied_at = timeline_.now();
 }
 

@@ -61,11 +61,12 @@ class Disk {
     std::error_code append(ByteView bytes) override;
     std::error_code replace(const Pieces& pieces) override;
     Duration now() override { return timeline.now(); }
-    Duration changed_at() override { return copied_at; }
+    Duration changed_at() override { return file == copied ? copied_at : Duration(); }
 
     const Timeline& timeline;
-    /// When the file was last changed by anybody but its log.
+    /// When the file was last changed by anybody but its log, and to what.
     Duration copied_at{};
+    Contents copied;
     std::optional<std::size_t> appended_at;
     std::optional<Contents> replaced;
   };
