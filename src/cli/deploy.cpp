@@ -498,6 +498,7 @@ int run() {
   const plant::Plant before = deploy::plant_of(base, local, plant::every_controller);
   deploy::Rollout rollout(before);
   Revision running = rollout.running(base);
+  deploy::heed_backup(newest, local.revisions_folder, running);
   rollout.require_agreement(newest);
 
   const std::uint64_t goal = rollback ? goal_of_rollback(*archive, newest) : 0;
@@ -567,9 +568,8 @@ int run() {
     note_unseated(before, after, running, number + 1, wanted);
     wanted.have_run = deploy::left_on_one_disk(before, after, running.newcomers);
     wanted.newcomers = deploy::newcomers_after(before, after, running.newcomers);
-    for (const std::string& name : deploy::known_to_have_run(newest, local.revisions_folder)) {
-      if (running.have_run.contains(name) && wanted.controllers.contains(name))
-        wanted.have_run.insert(name);
+    for (const std::string& name : running.have_run) {
+      if (wanted.controllers.contains(name)) wanted.have_run.insert(name);
     }
     record(*archive, wanted, ++number);
     shipment.discard_the_rest();

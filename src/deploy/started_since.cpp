@@ -51,4 +51,11 @@ std::set<std::string> known_to_have_run(const Revision& revision,
   return is_backup ? std::set<std::string>() : revision.have_run;
 }
 
+void heed_backup(const Revision& revision, const std::filesystem::path& folder, Revision& next) {
+  const auto stopped = still_stopped_by(revision, folder);
+  const auto have_run = known_to_have_run(revision, folder);
+  std::erase_if(next.stopped_by, [&](const auto& each) { return !stopped.contains(each.first); });
+  std::erase_if(next.have_run, [&](const std::string& name) { return !have_run.contains(name); });
+}
+
 }  // namespace vplc::deploy

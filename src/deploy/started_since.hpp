@@ -19,4 +19,7 @@ std::map<std::string, std::uint64_t> still_stopped_by(const Revision& revision,
 std::set<std::string> known_to_have_run(const Revision& revision,
                                         const std::filesystem::path& folder);
 
+/// Takes from `next`, which carries on the marks of `revision`, those that such a backup cancels.
+void heed_backup(const Revision& revision, const std::filesystem::path& folder, Revision& next);
+
 }  // namespace vplc::deploy

@@ -41,6 +41,16 @@ class RebuildTest(AlarmCase):
             self.assert_rebuilds()
 
     def test_only_a_controller_that_still_waited_for_its_start_begins_stopped(self):
+        self.check_who_begins_stopped(lambda: None)
+
+    def test_so_it_is_if_the_plant_is_given_other_addresses_first(self):
+        def move():
+            self.plant.write_text(self.plant.read_text().replace(":4100", ":4150"))
+            self.assertIn("address of a", self.run_vplc("deploy", self.plant, "--stopped").stdout)
+
+        self.check_who_begins_stopped(move)
+
+    def check_who_begins_stopped(self, before_the_boot):
         self.lines["waiting"] = {"port": 2}
         self.describe()
         self.run_vplc("check", self.plant)
@@ -54,6 +64,7 @@ class RebuildTest(AlarmCase):
             self.run_vplc("resume", self.plant, "waiting")
 
         self.back_up_and_lose_everything(change_periods)
+        before_the_boot()
         self.assert_rebuilds()
         self.assertNotIn("operator", self.status_of("steady").get("halts", []))
         self.assertIn("operator", self.status_of("waiting")["halts"])
