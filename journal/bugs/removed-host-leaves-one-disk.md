@@ -17,17 +17,26 @@ In 85000629 that disk was damaged instead, and the resume lost a write.
 
 - **Cause.** Two empty disks, couplers that know nothing and a revision are also all that a new controller has.
 - **Wrong guess.** This was first written off as having no fix, since a plant that is rebuilt from a backup looks the same and must start. A second model pointed out that they differ once the revision says more.
-- **Fix.** A deploy that leaves a controller one of its hosts names it in `have_run`, until a later deploy sees it on two disks. With no state it is then `lost`, and the resume says that all retained values are lost.
+- **Fix.** A deploy that leaves a controller one of its hosts names it in `have_run`, until a later deploy sees it on two disks. With no state it is then `lost`, and a forced resume says that all retained values are lost.
   A backup's `NUMBER.started` cancels that, so a rebuilt plant starts by itself.
   There were two ways past the mark: [a boot without etcd](last-disk-without-etcd.md), and [two stopped deploys](last-disk-after-two-stopped-deploys.md).
 - **Tests.** `test_last_disk`, and `LastDisk.*`. The rule only forbids a start, and the model has no revisions, so `spec/` is as it was.
-- **Cost.** One resume if such a change was made with `--stopped` to a plant that had never run, or if all disks are emptied on purpose before the next deploy.
+- **Cost.** One forced resume if such a change was made with `--stopped` to a plant that had never run, or if all disks are emptied on purpose before the next deploy.
   That resume numbers cycles from the start, as nothing is left that dates the first run.
 
-### Open: the write
+### The write
 
-Until the new host has a copy, confirmed writes are on one disk, as are all that the last host of two confirms. If that fails they are lost, and the resume names the disk. The removed host's `retained.log` still has what it held.
-Seed 85000629 passes now only because its history has changed. `KnownBugLastDisk` shows the loss.
+Until the new host has a copy, the plant has confirmed writes on one disk. If that failed, a resume went on without them, although the removed host's log had them.
 
-Not built: a third seat for the length of the change, so that the new host has a copy before the old one leaves. A running controller's number of seats cannot change, since majorities count it.
-Nor would it help where the old host is dead, and a host of two cannot be drained. Refusing the change would be for good.
+- **No handover is possible.** A host of two cannot be drained, and one in service cannot be removed: `test_a_host_of_two_is_removed_only_once_it_is_down`. So the old host is down before the deploy begins, and can be asked for nothing.
+  A deploy that waited for the new host would not shorten the time on one disk, which begins with that stop.
+- **Fix.** A resume treats the removed host as it does a silent one. While `have_run` is set and no seat has a state on a sound disk, it is refused unless forced, and says to give the new host the old one's log.
+  It then restores every write that two disks had confirmed. Those that the last host confirmed alone go with its disk, as the promise says.
+- **Tests.** `LastDisk.AWriteOutlivesItWhileTheNewHostHasNoCopy`, and `test_a_resume_keeps_the_writes_that_the_removed_host_has`.
+  The rule only refuses a resume, and the model has no revisions, so `spec/` is as it was. The simulator's operator forces such a resume, and is judged as if it had not.
+- **Not built.** A third seat for the length of the change. A running controller's number of seats cannot change, since majorities count it.
+
+### Open: a last log that is cut or put back
+
+Such a log looks like one after a power cut, or like one that was moved. The resume restores its older state, and says only that writes may be lost. `KnownBugLastDisk` shows it.
+To refuse there too would make every resume after a power cut a forced one, from the change until the next deploy.

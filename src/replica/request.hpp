@@ -38,6 +38,8 @@ enum class Outcome : std::uint8_t {
   too_few_hosts,
   /// For `restart`: the disk of a seat in `silent_seats` may have a confirmed write. See `force`.
   state_on_silent_host,
+  /// For `restart`: so may that of a host that was removed, and no sound disk has a state.
+  state_on_removed_host,
   /// For `restart`: too few disks took a test write in time. Nothing was done.
   too_few_disks,
   /// For `restart`: see StartLeave.

@@ -52,9 +52,14 @@ class LastDiskCase(AlarmCase):
         self.wait_for(verdicts, "a verdict")
         return verdicts()[0]
 
+    def assert_resume_is_refused(self):
+        refused = self.run_vplc("resume", self.plant, "steady", statuses=(1,))
+        self.assertIn("a host that was removed may have its confirmed writes", refused.stderr)
+
     def assert_needs_a_resume(self):
         self.assertEqual(self.first_verdict(), "lost")
-        said = self.run_vplc("resume", self.plant, "steady").stdout
+        self.assert_resume_is_refused()
+        said = self.run_vplc("resume", self.plant, "steady", "--force").stdout
         self.assertIn("All retained values are lost", said)
         self.wait_for_state("protected")
 
@@ -78,6 +83,31 @@ class LastDiskTest(LastDiskCase):
         self.deploy("--stopped", "--accept-loss")
         self.boot_with_no_state()
         self.assert_needs_a_resume()
+
+    def test_a_host_of_two_is_removed_only_once_it_is_down(self):
+        refused = self.run_vplc("drain", self.plant, "b", statuses=(1,))
+        self.assertIn("would have no standby", refused.stdout + refused.stderr)
+        self.hosts = {"a": 1, "c": 3}
+        self.assertIn("Empty it first", self.deploy(status=1))
+
+    def test_a_resume_keeps_the_writes_that_the_removed_host_has(self):
+        def is_on_both_disks():
+            return not self.run_vplc("write", self.plant, "steady", "Setpoint", "4712").stderr
+
+        self.wait_for(is_on_both_disks, "a write with a standby")
+        self.replace_b_while_it_runs()
+        self.stop_hosts()
+        self.boot_with_no_state()
+        self.assertEqual(self.first_verdict(), "lost")
+        self.assert_resume_is_refused()
+        self.interrupt(self.servers["c"])
+        shutil.copy(self.folder / "data" / "b" / "retained.log", self.folder / "data" / "c")
+        self.servers["c"] = self.start("host", self.plant, "c")
+        self.wait_for_hosts()
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "steady")
+        self.wait_for_state("protected")
+        self.assertEqual(self.read("steady", "Setpoint"), 4712)
 
     def test_a_plant_that_is_rebuilt_from_its_backup_starts_by_itself(self):
         self.rebuild()

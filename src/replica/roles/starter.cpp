@@ -254,6 +254,13 @@ void Starter::judge(SeatIndex newest, Instant now) {
   says_lost_ = lost_ && (says_lost_ || seen_run_ || !(is_early || waits_for_hosts));
 }
 
+bool Starter::has_lost_last_disk() const {
+  const auto is_sound = [](const wire::Report& each) {
+    return each.stored && each.disk.memory != wire::Memory::damaged;
+  };
+  return context_.editions.newest().provenance.has_run && census_.where(is_sound) == 0;
+}
+
 bool Starter::is_repeat() const {
   if (request_ == nullptr || request_->id == 0 || !census_[context_.spec.seat].stored) return false;
   const std::optional<Restored> found = context_.services.platform.restore(context_.spec.id);
@@ -282,6 +289,9 @@ void Starter::conclude(Instant now) {
   if (lost_ && !was_lost && request_ == nullptr) return pause(now, Outcome::busy);
   if (lost_ && needs_every_seat() && missed_ != 0) {
     return pause(now + kLostPause, Outcome::state_on_silent_host);
+  }
+  if (request_ != nullptr && !request_->force && has_lost_last_disk()) {
+    return pause(now + kLostPause, Outcome::state_on_removed_host);
   }
   if (newest != own) {
     if (request_ != nullptr) request_->seat = newest;

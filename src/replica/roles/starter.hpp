@@ -68,6 +68,8 @@ class Starter {
   /// The highest cycle that any run of its birth can have reached.
   [[nodiscard]] Cycle reach_since_birth(Duration calendar) const;
   [[nodiscard]] wire::Birth choose_birth() const;
+  /// A change of hosts left it on one disk, which is now empty or damaged.
+  [[nodiscard]] bool has_lost_last_disk() const;
   /// Whether this very request has restarted the controller before.
   [[nodiscard]] bool is_repeat() const;
   /// Forgets what it has heard, and ignores late answers.
