@@ -1,6 +1,5 @@
 // The Modbus client against a gateway that misbehaves.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <sys/resource.h>
 
@@ -152,10 +151,7 @@ TEST_F(Gateway, KeepsNoQuickUnitWaitingByTheMeasureOfASlowDeadOne) {
   EXPECT_LT(os::now() - began, kLong / 2);
 }
 
-using KnownBugGateway = Gateway;
-
-// journal/bugs/units-that-die-together-trip-a-neighbour.md
-TEST_F(KnownBugGateway, IsLeftToAHealthyUnitBetweenTheFirstProbesOfUnitsThatDiedTogether) {
+TEST_F(Gateway, IsLeftToAHealthyUnitBetweenTheFirstProbesOfUnitsThatDiedTogether) {
   constexpr int kDead = 6;
   int in_a_row = 0;
   std::atomic<int> most_in_a_row = 0;
@@ -186,7 +182,7 @@ TEST_F(KnownBugGateway, IsLeftToAHealthyUnitBetweenTheFirstProbesOfUnitsThatDied
   std::vector<std::jthread> threads(kDead);
   for (int at = 0; at < kDead; ++at) threads[at] = std::jthread(die, at + 1);
   while (probed < kDead) healthy.feed_watchdog();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(most_in_a_row.load(), 1), "most_in_a_row");
+  EXPECT_EQ(most_in_a_row.load(), 1);
 }
 
 void silence_unit_1(Bytes& answer) {

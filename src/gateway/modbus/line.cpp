@@ -167,7 +167,8 @@ bool Line::await_probe(Lock& lock, Request& request, Duration patience) {
   wake();
   const auto has_missed = [this](std::uint8_t unit) { return misses_.contains(unit); };
   while (socket_ != nullptr && !std::ranges::all_of(users_, has_missed)) {
-    const Instant turn = probes_.front() == &request ? std::min(next_probe_, deadline) : deadline;
+    const Instant overdue = std::max(deadline, next_overdue_);
+    const Instant turn = probes_.front() == &request ? std::min(next_probe_, overdue) : overdue;
     if (turn == kNever) {
       request.changed.wait(lock);
     } else if (const Duration left = turn - os::now(); left > Duration()) {
@@ -180,6 +181,8 @@ bool Line::await_probe(Lock& lock, Request& request, Duration patience) {
   for (const Request* other : probes_) patience = std::min(patience, other->patience);
   // If no answer says otherwise, the gateway's timeout is taken to be within the patience.
   next_probe_ = os::now() + patience + kBetweenProbes;
+  // Units that died together are overdue together. A serial line takes only one at a time anyway.
+  if (may_be_alive && is_serial_) next_overdue_ = next_probe_;
   wake();
   return true;
 }
@@ -187,9 +190,11 @@ bool Line::await_probe(Lock& lock, Request& request, Duration patience) {
 void Line::judge(const Request& request, bool was_probe, Duration took) {
   if (request.answer && !is_from_gateway(*request.answer)) {
     misses_.erase(request.unit);
-    if (was_probe) next_probe_ = {};
+    if (was_probe) next_probe_ = next_overdue_ = {};
   } else {
-    ++misses_[request.unit];
+    if (request.answer) is_serial_ = true;
+    if (++misses_[request.unit] == 2 && request.answer)
+      next_overdue_ = os::now() + std::min(took, kBetweenProbes);
     if (request.answer && was_probe) next_probe_ = os::now() + std::max(took, kBetweenProbes);
   }
   wake();
@@ -307,7 +312,7 @@ void Line::close(const std::string& cause) {
 
 void Line::wake() {
   if (!unsent_.empty()) unsent_.front()->changed.notify_one();
-  if (!probes_.empty()) probes_.front()->changed.notify_one();
+  for (Request* request : probes_) request->changed.notify_one();
   for (Request* request : unanswered_) request->changed.notify_one();
 }
 

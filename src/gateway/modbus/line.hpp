@@ -38,8 +38,9 @@ class Line {
 
     /// Sends a function code with its data, and gives those of the answer, or nothing if the
     /// request was no longer wanted. It waits at most `patience` for its turn, and makes that 0 if
-    /// it does run out. A probe waits for the earlier probes first, but no longer than `patience`
-    /// if its unit has missed only once. Throws Failure.
+    /// it does run out. A probe waits for the earlier probes first. If its unit has missed only
+    /// once, it waits no longer than `patience`, except for other such probes on a serial line.
+    /// Throws Failure.
     std::optional<Bytes> ask(ByteView request, Duration& patience, const Wanted& wanted);
 
    private:
@@ -99,6 +100,10 @@ class Line {
   /// The probes that wait, and when the first of them may go.
   std::list<Request*> probes_;
   Instant next_probe_{};
+  /// When one may go whose patience has run out.
+  Instant next_overdue_{};
+  /// A gateway has answered for a unit that it waited for in vain.
+  bool is_serial_ = false;
   bool receiving_ = false;
   Bytes received_;
   std::uint64_t sent_ = 0;
