@@ -9,4 +9,4 @@
 - **Test.** `AssignedInput.*`, `AssignedInputs.AreCarriedToAnotherProgramAsTheCouplerGaveThem` and `Inputs.OnlyAProgramThatMayAssignOneKeepsItsDifferences`.
 - **Cost.** Such a program's `%I` counts twice, and each scan passes over it three times. Taking an input's address counts as assigning it. Others keep their ids.
   A stored revision keeps the bug until the next deploy ([why](../language-rules.md#the-third-rules)).
-  A write to `%I` through a pointer that was moved there from another variable is not seen.
+  Following any pointer counts too, since one can be moved there from another variable.

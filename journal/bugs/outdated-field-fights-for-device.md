@@ -1,6 +1,6 @@
 # A field without etcd goes on writing to a device that has moved
 
-**Open.** A fix was undone.
+**Open** for a controller that moves to another field.
 
 - **Found by:** A model tester of clients: `outdated_field_fights_for_moved_device`.
 - **Shows as:** The old field writes `safe` between the new field's outputs, so a motor is sent 011011011, and feeds its watchdog.
@@ -11,5 +11,5 @@
 - **Why it was undone:** This bug takes a deploy that moves a device away from a field that is alive but cut off, and the operator can stop that field first. The new ones took only an outage of hosts and etcd, which nobody plans.
 - **Notes:** A check in the deploy cannot do this. A field that is cut off looks like a dead one, and a dead field is the best reason to move a controller.
   Nor can silence: a field that restarts with no etcd and hears no host cannot tell a device that has moved from one that its own crash left on, and the second needs `safe`. A second model confirmed that.
-- **Next:** Let a field give up a device only on a signed revision, which hosts or the new field pass on to it.
-- **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field` and `test_it_leaves_a_device_that_a_running_controller_has_given_up`, as expected failures.
+- **Fix, for a device that a controller gives up:** Its owner's `wire::Notice` names the couplers that are removed and vote no more. A field that cannot read the revisions lets go of those, until another notice or a revision says otherwise.
+- **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field`, an expected failure, and `test_it_leaves_a_device_that_a_running_controller_has_given_up`.

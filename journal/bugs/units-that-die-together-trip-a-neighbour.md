@@ -1,12 +1,11 @@
-# Units that die together trip a healthy neighbour
+# Units that died together tripped a healthy neighbour
 
-- **Open.** The neighbour's outputs go to `safe`.
 - **Found by:** A model tester of the latest fixes: `field/dead_units_trip_neighbour_again`.
-- **Shows as:** Six units of a serial gateway with a timeout of 50 ms lose power together. A pump beside them, with a `watchdog` of 500 ms, drops to `safe`.
+- **Showed as:** Six units of a serial gateway with a timeout of 50 ms lost power together. A pump beside them, with a `watchdog` of 500 ms, dropped to `safe`.
 - **Cause:** Since [an earlier fix](safe-waits-for-dead-neighbour.md), a unit that has missed once waits for other probes at most a quarter of its `watchdog`
-  (`Line::await_probe`). For units that died together that wait ends together, so each costs the line two timeouts with hardly a pause.
-- **Test:** `KnownBugGateway.IsLeftToAHealthyUnitBetweenTheFirstProbesOfUnitsThatDiedTogether`, an expected failure.
-- **Considered, not built:** Spacing out those probes too. Any of the units may be alive with an output on, and would get `safe` one pause later for each
-  that is ahead of it. An output that stays on is worse than one that goes safe.
-- **To try next:** Between two such probes, let each healthy unit that waits have one turn, with no fixed pause. `await_turn` must then not send a probe
-  whose patience has run out ahead of them.
+  (`Line::await_probe`). For units that died together that wait ended together, so each cost the line two timeouts with hardly a pause.
+- **Fix:** Once a gateway has answered for a dead unit, such probes go one at a time, and each leaves the line to the others for as long as it took.
+  On real processes the pump tripped in 5 of 5 such cuts before, also with 0.4.0, and in none after.
+- **Test:** `Gateway.IsLeftToAHealthyUnitBetweenTheFirstProbesOfUnitsThatDiedTogether`.
+- **Cost:** A live unit that misses a request just then gets `safe` two timeouts later for each probe ahead of it, where it was one.
+- **Notes:** A gateway that never answers for a dead unit is treated as before. The units' first failing requests cannot be told from sound ones, and can still come in a row.

@@ -148,7 +148,9 @@ class HostBackend final : public Backend {
     if (seat.fault) report.fault = loaded->program->describe(seat.fault);
     report.silent_links = st::senders_of(*loaded->program, seat.silent_feeds);
     const IoMap& io = *wiring_.at(seat.controller);
-    for (const std::size_t index : Bits(io.driven_by(loaded->rewired) & ~seat.valid_couplers)) {
+    // A start must wait for one that only reads too, or it would cost that one its permit.
+    const CouplerSet ready = seat.valid_couplers & ~seat.activity.reading_couplers;
+    for (const std::size_t index : Bits(io.driven_by(loaded->rewired) & ~ready)) {
       report.silent_couplers.push_back(io.couplers[index].name);
     }
     for (const std::size_t index :

@@ -39,6 +39,8 @@ inline constexpr std::size_t kMaxSeats = 8;
 inline constexpr std::uint8_t kStatusValid = 1;    ///< Its inputs are current.
 inline constexpr std::uint8_t kStatusSafe = 2;     ///< Its outputs were at their safe values.
 inline constexpr std::uint8_t kStatusTripped = 4;  ///< Its watchdog expired since the last scan.
+/// It is set to stay safe, and its device is still another coupler's. No program sees this bit.
+inline constexpr std::uint8_t kStatusOnlyReads = 8;
 
 /// The status byte in a scan that has no new sample. A trip is told once.
 constexpr std::uint8_t late_status(std::uint8_t last, bool valid) {

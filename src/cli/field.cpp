@@ -54,6 +54,7 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
            deploy::FieldSigns& signs, const os::Descriptor& stop) {
   deploy::Revision newest = watch.first();
   bool pending = false;
+  bool cut_off = false;
   Instant look_up_at = os::now() + kLookUpEvery;
   // A start with no trouble needs no line.
   for (std::string said = field.troubles().empty() ? describe(field, newest.number) : "";;) {
@@ -61,10 +62,14 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
         {{stop.get(), POLLIN}, {panel ? panel->descriptor() : -1, POLLIN}}};
     poll(sources.data(), sources.size(), kLookEveryMs);
     if (sources[0].revents != 0) return;
+    const bool is_failing = watch.is_failing();
     if (std::optional<deploy::Revision> news = watch.take()) {
       newest = std::move(*news);
       pending = true;
     }
+    // Until it has taken up what it missed.
+    cut_off = is_failing || (cut_off && pending);
+    field.set_cut_off(cut_off);
     std::string line;
     try {
       if (sources[1].revents != 0) panel->serve_one();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bits.hpp"
+#include "base/coupler_identity.hpp"
 #include "base/error.hpp"
 #include "base/random.hpp"
 
@@ -14,11 +15,8 @@ namespace {
 constexpr Duration kLongestHarmlessWait = std::chrono::seconds(2);
 /// Latched edges wait for a controller that is silent this long past the watchdog's time.
 constexpr Duration kLongestTakeover = std::chrono::seconds(1);
-
-/// Outputs computed from old inputs are stale, however new their cycle is.
-bool is_current(const wire::Frame& frame, const CouplerMap& map, Duration period, Instant arrived) {
-  return frame.sampled >= arrived - (map.watchdog + period);
-}
+/// No description has such a period.
+constexpr Duration kAbsurdPeriod = std::chrono::hours(1);
 
 }  // namespace
 
@@ -56,6 +54,7 @@ void Segment::copy_from(const Segment& other) {
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
   newest_frame_ = other.newest_frame_;
+  told_ = other.told_;
   copy_used(couplers_, used_, other.couplers_, other.used_);
   copy_used(latches_, used_latches_, other.latches_, other.used_latches_);
 }
@@ -105,6 +104,13 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
     if (frame->listener.port != 0) reply(wiring, frame->listener, replies, replies.answer);
     return receipt;
   }
+  if (parcel.kind == wire::Kind::notice) {
+    const auto notice = wire::decode<wire::Notice>(parcel.body);
+    if (!notice || notice->period <= Duration() || notice->period > kAbsurdPeriod)
+      return wire::Receipt::malformed;
+    heed(wiring, *notice, arrived);
+    return receipt;
+  }
   const auto claim = wire::decode<wire::Claim>(parcel.body);
   if (parcel.kind != wire::Kind::claim || !claim) return wire::Receipt::malformed;
   const Question question{claim->held.cycle, claim->ticket, claim->claimant};
@@ -120,12 +126,36 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
   return receipt;
 }
 
+Duration Segment::watchdog(const Wiring& wiring, std::size_t coupler) const {
+  const Duration described = wiring.couplers[coupler].watchdog;
+  return described == kWatchdogPeriods * wiring.period ? kWatchdogPeriods * period(wiring)
+                                                       : described;
+}
+
+bool Segment::is_current(const Wiring& wiring, std::size_t index, const wire::Frame& frame,
+                         Instant arrived) const {
+  return frame.sampled >= arrived - (watchdog(wiring, index) + period(wiring));
+}
+
+void Segment::heed(const Wiring& wiring, const wire::Notice& notice, Instant arrived) {
+  for (const std::size_t i : Bits(powered_)) {
+    if (notice.epoch < couplers_[i].arbiter.promised()) return;
+  }
+  const bool is_new_period = notice.period != period(wiring);
+  told_ = {notice, arrived};
+  if (!is_new_period) return;
+  for (const std::size_t i : Bits(powered_)) {
+    if (!is_driven_at(i, arrived)) continue;
+    couplers_[i].expires = std::max(arrived, couplers_[i].followed_at + watchdog(wiring, i));
+  }
+}
+
 /// A segment that is behind must not spend its time on answers that nobody can use, or the
 /// repeats that its lateness draws would keep it behind for good.
 bool Segment::will_answer(const Wiring& wiring, const Question& question, Instant arrived,
                           Instant now) {
   const bool crossed_its_answer = arrived < last_sample_ && question == last_question_;
-  if (crossed_its_answer || now - arrived > 2 * wiring.period) return false;
+  if (crossed_its_answer || now - arrived > 2 * period(wiring)) return false;
   last_question_ = question;
   return true;
 }
@@ -165,7 +195,7 @@ bool Segment::take(const Wiring& wiring, const wire::Frame& frame, Instant arriv
     entries(life);
     const ByteView outputs = entries.raw(map.outputs.size);
     if (!has_bit(powered_, i) || life != couplers_[i].life) continue;
-    if (is_current(frame, map, wiring.period, arrived) && couplers_[i].arbiter.take(frame)) {
+    if (is_current(wiring, i, frame, arrived) && couplers_[i].arbiter.take(frame)) {
       drive(wiring, i, outputs, frame, arrived, terminals);
     }
   }
@@ -181,7 +211,7 @@ void Segment::hear(const Wiring& wiring, const wire::Frame& frame, Instant arriv
         couplers_[i].touched_at != Instant() && is_out_of_touch(wiring, i, arrived)) {
       permit(i);
     }
-    if (is_stopped || (!is_powered(i) && is_current(frame, map, wiring.period, arrived)))
+    if (is_stopped || (!is_powered(i) && is_current(wiring, i, frame, arrived)))
       use(i).touched_at = arrived;
   }
   if (!is_stopped) permits_ = 0;
@@ -190,7 +220,7 @@ void Segment::hear(const Wiring& wiring, const wire::Frame& frame, Instant arriv
 
 bool Segment::is_out_of_touch(const Wiring& wiring, std::size_t index, Instant now) const {
   const Instant last = couplers_[index].touched_at;
-  return last == Instant() || now - last > wiring.couplers[index].watchdog + kLongestHarmlessWait;
+  return last == Instant() || now - last > watchdog(wiring, index) + kLongestHarmlessWait;
 }
 
 void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
@@ -217,7 +247,7 @@ void Segment::drive(const Wiring& wiring, std::size_t index, ByteView outputs,
   if (frame.sampled >= coupler.trip_shown) coupler.trip_unseen = false;
   if (coupler.locked) return;
   coupler.driving = true;
-  coupler.expires = arrived + wiring.couplers[index].watchdog;
+  coupler.expires = arrived + watchdog(wiring, index);
   terminals.apply(index, outputs, frame, arrived);
 }
 
@@ -264,7 +294,9 @@ wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant no
     answer.applied = std::max(answer.applied, coupler.arbiter.applied().cycle);
     if (coupler.trip_unseen) coupler.trip_shown = std::min(coupler.trip_shown, last_sample_);
     const bool safe = !coupler.driving && terminals.are_safe(i);
+    const bool lacks_permit = map.stay_safe && terminals.only_reads(i);
     writer(coupler.life, static_cast<std::uint8_t>(kStatusValid | (safe ? kStatusSafe : 0) |
+                                                   (lacks_permit ? kStatusOnlyReads : 0) |
                                                    (coupler.trip_unseen ? kStatusTripped : 0)));
     const ByteSpan inputs = writer.reserve(map.inputs.size);
     terminals.sense(i, inputs, last_sample_);
@@ -277,7 +309,9 @@ wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant no
   answer.present = powered_;
   answer.entries = writer.written();
   answer.identities = wiring.identities;
-  answer.takes_old_key = wiring.spare_key && !wiring.identities.empty();
+  if (wiring.identities.empty()) return answer;
+  answer.period_tag = wire::tag_of(period(wiring));
+  answer.takes_old_key = wiring.spare_key.has_value();
   return answer;
 }
 
@@ -290,7 +324,7 @@ void Segment::drop_stale_edges(const Wiring& wiring, std::size_t coupler, Instan
   Coupler& state = couplers_[coupler];
   if (state.followed_at == Instant()) state.followed_at = now;
   if (state.halted != wire::kNotHalted ||
-      now - state.followed_at > wiring.couplers[coupler].watchdog + kLongestTakeover) {
+      now - state.followed_at > watchdog(wiring, coupler) + kLongestTakeover) {
     latches_[coupler].catch_up();
   }
 }

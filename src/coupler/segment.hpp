@@ -41,6 +41,8 @@ class Terminals {
   virtual void sense(std::size_t coupler, ByteSpan inputs, Instant now) = 0;
   /// For a coupler that is not driven: whether its outputs have followed, as a device's may not.
   [[nodiscard]] virtual bool are_safe(std::size_t /*coupler*/) const { return true; }
+  /// Its device is still another coupler's.
+  [[nodiscard]] virtual bool only_reads(std::size_t /*coupler*/) const { return false; }
 };
 
 /// Replies to one datagram. They are valid until the next call.
@@ -57,6 +59,12 @@ class Segment {
   struct Heard {
     wire::Cycle cycle = 0;
     wire::Halt halted = wire::kNotHalted;
+  };
+
+  struct Told {
+    wire::Notice notice;
+    /// Instant() if none has come.
+    Instant at;
   };
 
   /// All couplers are on, and safe. `seed` must differ from one start to the next.
@@ -112,6 +120,9 @@ class Segment {
   }
   /// Of the frames that it has heard, whether or not they named a coupler.
   [[nodiscard]] Heard newest_frame() const { return newest_frame_; }
+  [[nodiscard]] const Told& told() const { return told_; }
+  /// A default watchdog follows the period that the owner runs at.
+  [[nodiscard]] Duration watchdog(const Wiring& wiring, std::size_t coupler) const;
 
   // The steps of `receive`, for a witness, whose messages travel in its host's datagrams.
 
@@ -152,6 +163,13 @@ class Segment {
     bool operator==(const Question&) const = default;
   };
 
+  [[nodiscard]] Duration period(const Wiring& wiring) const {
+    return told_.at == Instant() ? wiring.period : told_.notice.period;
+  }
+  /// Outputs computed from old inputs are stale, however new their cycle is.
+  [[nodiscard]] bool is_current(const Wiring& wiring, std::size_t index, const wire::Frame& frame,
+                                Instant arrived) const;
+  void heed(const Wiring& wiring, const wire::Notice& notice, Instant arrived);
   bool will_answer(const Wiring& wiring, const Question& question, Instant arrived, Instant now);
   wire::Life new_life();
   Coupler& use(std::size_t coupler);
@@ -179,6 +197,7 @@ class Segment {
   Instant last_sample_;
   Question last_question_;
   Heard newest_frame_;
+  Told told_;
   /// Any other coupler or latch is as it was made.
   wire::CouplerMask used_ = 0;
   wire::CouplerMask used_latches_ = 0;

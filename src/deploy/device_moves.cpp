@@ -42,4 +42,13 @@ std::vector<std::string> device_moves(const plant::Plant& from, const plant::Pla
   return lines;
 }
 
+bool passes_on_a_device(const plant::Plant& plant, const plant::Controller& controller) {
+  return std::ranges::any_of(controller.io.devices, [&](const ModbusDevice& device) {
+    return has_bit(controller.io.removed, device.coupler) &&
+           std::ranges::any_of(uses_of(plant), [&](const Use& use) {
+             return use.controller != controller.name && use.device->is_same_unit(device);
+           });
+  });
+}
+
 }  // namespace vplc::deploy

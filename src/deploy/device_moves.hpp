@@ -8,4 +8,7 @@ namespace vplc::deploy {
 /// not hear of each other, so it would have two masters for a time.
 std::vector<std::string> device_moves(const plant::Plant& from, const plant::Plant& to);
 
+/// Another controller has the device of one of its removed couplers.
+bool passes_on_a_device(const plant::Plant& plant, const plant::Controller& controller);
+
 }  // namespace vplc::deploy

@@ -14,7 +14,18 @@ namespace {
 constexpr Duration kPatience = std::chrono::seconds(5);
 /// A coupler is asked, is admitted, and then gives inputs.
 constexpr int kPatiencePeriods = 3;
+/// One that is set to stay safe counts as silent until the coupler that it replaces has left.
+constexpr int kHandOverPeriods = 10;
 constexpr Duration kLookEvery = std::chrono::milliseconds(200);
+
+Duration patience_for(const plant::Controller& controller, CouplerSet couplers) {
+  int periods = kPatiencePeriods;
+  for (const std::size_t number : Bits(couplers)) {
+    if (controller.io.couplers[number].stay_safe && controller.io.removed != 0)
+      periods = kPatiencePeriods + kHandOverPeriods;
+  }
+  return kPatience + controller.period * periods;
+}
 
 /// Empty if all of the couplers have answered.
 std::string trouble_of(const plant::Plant& plant, const plant::Controller& controller,
@@ -52,7 +63,7 @@ std::vector<std::string> call_roll(const plant::Plant& plant,
       const plant::Controller& controller = plant.controllers[index];
       std::string trouble = trouble_of(plant, controller, status.controllers[index], bits);
       if (trouble.empty()) return true;
-      if (waited < kPatience + controller.period * kPatiencePeriods) return false;
+      if (waited < patience_for(controller, bits)) return false;
       lines.push_back(std::move(trouble));
       return true;
     });

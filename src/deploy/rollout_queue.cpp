@@ -3,11 +3,17 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "deploy/device_moves.hpp"
+
 namespace vplc::deploy {
 
 RolloutQueue::RolloutQueue(const plant::Plant& plant, const std::set<std::uint32_t>& controllers,
                            const client::PlantStatus& status)
     : plant_(plant), waiting_(controllers.begin(), controllers.end()) {
+  // The change of the one that gets the device may wait for it, and would keep the hosts busy.
+  std::stable_partition(waiting_.begin(), waiting_.end(), [&](std::uint32_t index) {
+    return passes_on_a_device(plant, plant.controllers[index]);
+  });
   follow(status);
 }
 

@@ -98,19 +98,20 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
       // An archive may have been replaced while it did not answer.
       const std::uint64_t before = std::exchange(seen, 0);
       const std::uint64_t newest = archive->newest();
-      if (newest == before || newest == 0) {
-        seen = newest;
-        return;
+      if (newest != before && newest != 0) {
+        Revision revision = archive->get(newest);
+        if (supersedes(revision, number, time)) {
+          keep(local_, revision);
+          number = newest;
+          time = revision.time;
+          const std::scoped_lock lock(mutex_);
+          news_ = std::move(revision);
+        }
       }
-      Revision revision = archive->get(newest);
       seen = newest;
-      if (!supersedes(revision, number, time)) return;
-      keep(local_, revision);
-      number = newest;
-      time = revision.time;
-      const std::scoped_lock lock(mutex_);
-      news_ = std::move(revision);
+      failing_ = false;
     } catch (const std::exception& error) {
+      failing_ = true;
       if (is_outage(error) || std::exchange(said, error.what()) == error.what()) return;
       os::log(fmt::format("vplc: staying at revision {}: {}", number, said));
     }

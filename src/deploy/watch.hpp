@@ -2,6 +2,7 @@
 // the cache folder, and go by that while etcd is down.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -31,12 +32,15 @@ class Watch {
   [[nodiscard]] const Revision& first() const { return first_; }
   /// The newest, if there has been another since the last call. Never waits for the archive.
   std::optional<Revision> take();
+  /// Its last look failed. Once this is false again, `take` has any news.
+  [[nodiscard]] bool is_failing() const { return failing_; }
 
  private:
   plant::Plant local_;
   Revision first_;
   std::mutex mutex_;
   std::optional<Revision> news_;
+  std::atomic<bool> failing_ = false;
   std::jthread thread_;
 };
 

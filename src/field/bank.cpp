@@ -17,6 +17,8 @@ constexpr int kDevicePriority = 60;
 constexpr Duration kLongestHandOver = std::chrono::seconds(5);
 /// And how many of that one's scans on top, since it stays for some after its program's change.
 constexpr int kScansOfHandOver = 10;
+/// Then a notice no longer says what is driven.
+constexpr int kNoticesToMiss = 4;
 
 std::uint64_t fresh_seed() {
   std::random_device device;
@@ -69,7 +71,8 @@ std::optional<std::size_t> Bank::rig_of(std::uint32_t controller_id) const {
 }
 
 CouplerSet Bank::unserved(std::size_t rig) const {
-  return services_[rig].retired ? 0 : io_of(rig).in_use() & ~services_[rig].couplers;
+  const Service& service = services_[rig];
+  return service.retired ? 0 : io_of(rig).in_use() & ~service.couplers & ~service.gone;
 }
 
 void Bank::note_machines(const plant::Controller& controller) {
@@ -93,6 +96,29 @@ void Bank::serve(const DeviceTest& held, Troubles& troubles) {
     }
   }
   crews_.settle();
+}
+
+void Bank::heed_notices(StillDriven& driven) {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    Service& service = services_[rig];
+    if (service.retired) continue;
+    const plant::Controller& controller = rigs_.spec(rig).controller;
+    const auto [notice, at] = operator_draft_.told(rig);
+    if (os::now() - at < kNoticesToMiss * (wire::kNoticeEvery + notice.period))
+      driven[controller.id] |= notice.driven;
+    // Silence undoes nothing: the device may have another master by now.
+    service.gone = notice.gone & controller.io.in_use();
+    const CouplerSet leaving = service.gone & service.couplers;
+    for (const std::size_t number : Bits(leaving)) {
+      os::log(fmt::format("{}/{} is switched off, since the hosts say that a deploy removed it",
+                          controller.name, controller.io.couplers[number].name));
+    }
+    if (leaving != 0) take_out_of_service(rig, leaving);
+  }
+}
+
+void Bank::ignore_notices() {
+  for (Service& service : services_) service.gone = 0;
 }
 
 void Bank::keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& troubles) {

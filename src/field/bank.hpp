@@ -49,6 +49,11 @@ class Bank {
   /// Puts into service what it can of the couplers in use, and notes why it cannot do more. A
   /// device for which `held` holds has to wait, or is only read.
   void serve(const DeviceTest& held, Troubles& troubles);
+  /// For a field that cannot read the revisions: goes by the owners' notices. It lets go of the
+  /// couplers that are gone, and adds those that are driven to `driven`.
+  void heed_notices(StillDriven& driven);
+  /// The couplers that were gone may come into service again.
+  void ignore_notices();
   /// Keeps those in service, and puts them back unless `taken` holds for their device.
   void keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& troubles);
   /// Takes the removed couplers out of service that their controllers have left behind.
@@ -83,6 +88,8 @@ class Bank {
     /// with. The hosts' word is the slower.
     CouplerSet wanted = 0;
     CouplerSet passed_over = 0;
+    /// Those that a revision which this field has missed has removed.
+    CouplerSet gone = 0;
     /// Those that only read their device so far, since the coupler that they replace still has it.
     CouplerSet successors = 0;
     /// All by coupler.

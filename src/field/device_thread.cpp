@@ -30,6 +30,8 @@ constexpr int kQuickExchangesPerWatchdog = 3;
 constexpr int kQuickExchangesToReturn = 3;
 /// A wait for a silent unit on the same connection must leave time for the rest of the exchange.
 constexpr int kWaitsPerWatchdog = 4;
+/// If the hosts have shortened the watchdog, `poll` was chosen for a longer one.
+constexpr int kPollsPerWatchdog = 4;
 
 }  // namespace
 
@@ -136,7 +138,7 @@ std::unique_ptr<modbus::Client> DeviceThread::connect() {
 Instant DeviceThread::exchange(modbus::Client& client, bool writes, const std::stop_token& stop) {
   const Instant began = os::now();
   const Duty before = tend(std::nullopt);
-  Reading reading{.stale_at = began + coupler_.watchdog};
+  Reading reading{.stale_at = began + before.watchdog, .only_reads = !writes};
   const ByteView outputs = ByteView(before.outputs).first(coupler_.outputs.size);
   const bool safe = std::ranges::equal(outputs, coupler_.safe_outputs);
   const auto wanted = [&] {
@@ -152,7 +154,7 @@ Instant DeviceThread::exchange(modbus::Client& client, bool writes, const std::s
     if (written) client.feed_watchdog(wanted);
     client.read(ByteSpan(reading.inputs).first(coupler_.inputs.size));
   }
-  const bool quick = os::now() - began <= coupler_.watchdog / kQuickExchangesPerWatchdog;
+  const bool quick = os::now() - began <= before.watchdog / kQuickExchangesPerWatchdog;
   quick_exchanges_ = before.absent && quick ? quick_exchanges_ + 1 : 0;
   reading.steady = quick_exchanges_ >= kQuickExchangesToReturn;
   const Duty after = tend(reading);
@@ -160,12 +162,15 @@ Instant DeviceThread::exchange(modbus::Client& client, bool writes, const std::s
     report("in service");
   } else if (!quick) {
     report(fmt::format("absent: an exchange takes over a third of the coupler's watchdog of {}",
-                       format_duration(coupler_.watchdog)));
+                       format_duration(before.watchdog)));
   } else if (reported_ == "in service") {
     report("absent: the field was late in asking it");
   }
   if (writes && (!written || after.outputs != before.outputs)) return began;
-  return std::min(began + device_.poll, after.watchdog_due);
+  const Duration poll = after.watchdog < coupler_.watchdog
+                            ? std::min(device_.poll, after.watchdog / kPollsPerWatchdog)
+                            : device_.poll;
+  return std::min(began + poll, after.watchdog_due);
 }
 
 Duty DeviceThread::tend(const std::optional<Reading>& reading) {

@@ -133,8 +133,10 @@ void Field::serve() {
     return std::ranges::any_of(banks_, [&](const Bank& bank) { return bank.has(device); });
   };
   unserved_.clear();
+  StillDriven driven = still_driven_;
+  for (Bank& bank : banks_) cut_off_ ? bank.heed_notices(driven) : bank.ignore_notices();
   // First, since a coupler that is to succeed one of these must wait for its device.
-  for (Bank& bank : banks_) bank.keep(still_driven_, taken, unserved_);
+  for (Bank& bank : banks_) bank.keep(driven, taken, unserved_);
   for (Bank& bank : banks_) bank.serve(held, unserved_);
 }
 

@@ -293,6 +293,15 @@ CouplerSet Draft::switched_off(std::size_t rig) {
   return off;
 }
 
+coupler::Segment::Told Draft::told(std::size_t rig) {
+  coupler::Segment::Told latest;
+  for (std::size_t post = 0; post < rigs_.spec(rig).wirings.size(); ++post) {
+    const coupler::Segment::Told& told = look_at(rig, post).told();
+    if (told.at > latest.at) latest = told;
+  }
+  return latest;
+}
+
 // A device's thread is one more writer of the rig. So neither it nor a worker ever waits for the
 // other, and it sees outputs only in the order in which they were published.
 Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Reading>& reading,
@@ -322,6 +331,7 @@ Duty Draft::tend(std::size_t rig, std::size_t coupler, const std::optional<Readi
                             io.couplers[coupler].safe_outputs)) {
       version_->readings[coupler].safe = false;
     }
+    duty.watchdog = segment_->watchdog(wiring, here);
     duty.absent = has_bit(state.absent, here);
     duty.watchdog_due = segment_->check_watchdogs(wiring, state.time, *this);
     return true;
@@ -382,6 +392,11 @@ void Draft::go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when)
 bool Draft::are_safe(std::size_t coupler) const {
   const std::size_t number = wiring_->numbers[coupler];
   return !has_bit(spec_->device_couplers, number) || version_->readings[number].safe;
+}
+
+bool Draft::only_reads(std::size_t coupler) const {
+  const std::size_t number = wiring_->numbers[coupler];
+  return has_bit(spec_->device_couplers, number) && version_->readings[number].only_reads;
 }
 
 void Draft::sense(std::size_t coupler, ByteSpan inputs, Instant now) {

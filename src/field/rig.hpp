@@ -48,12 +48,15 @@ struct Reading {
   std::array<std::uint8_t, kMaxCouplerBytes> inputs{};
   /// The device has accepted the safe values, and has been sent no others since.
   bool safe = false;
+  /// Another coupler still writes to the device.
+  bool only_reads = false;
 
   /// As an assignment, but only of the inputs that the device has.
   void take(const Reading& other, std::size_t input_bytes) {
     stale_at = other.stale_at;
     steady = other.steady;
     safe = other.safe;
+    only_reads = other.only_reads;
     std::copy_n(other.inputs.begin(), input_bytes, inputs.begin());
   }
 };
@@ -62,6 +65,8 @@ struct Reading {
 struct Duty {
   std::array<std::uint8_t, kMaxCouplerBytes> outputs{};
   bool absent = false;
+  /// As Segment::watchdog.
+  Duration watchdog{};
   /// The outputs may go safe then.
   Instant watchdog_due = kNever;
 };
@@ -170,6 +175,8 @@ class Draft final : private coupler::Terminals {
   /// These two count couplers from the controller's first.
   coupler::Standing standing_of(std::size_t rig, std::size_t coupler);
   CouplerSet switched_off(std::size_t rig);
+  /// The latest that any of its segments has had.
+  coupler::Segment::Told told(std::size_t rig);
 
   /// For the thread of the device behind `coupler`, which counts from the controller's first. An
   /// empty Reading says that a request has failed.
@@ -195,6 +202,7 @@ class Draft final : private coupler::Terminals {
   void go_safe(std::size_t coupler, coupler::SafeCause cause, Instant when) override;
   void sense(std::size_t coupler, ByteSpan inputs, Instant now) override;
   [[nodiscard]] bool are_safe(std::size_t coupler) const override;
+  [[nodiscard]] bool only_reads(std::size_t coupler) const override;
 
   Rigs& rigs_;
   record::Sink* sink_;

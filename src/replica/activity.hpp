@@ -49,7 +49,9 @@ struct Activity {
   /// Not a total: the couplers that go on reporting safe outputs while the program runs, as one
   /// with `stay_safe` does after a trip.
   CouplerSet locked_couplers = 0;
-  /// By coupler, how many such samples have come in a row.
+  /// Not a total: the couplers that last said kStatusOnlyReads.
+  CouplerSet reading_couplers = 0;
+  /// By coupler, how many samples with safe outputs have come in a row.
   std::array<std::uint8_t, kMaxCouplersPerController> safe_samples{};
   /// Not a total: the couplers that their field last took for others than this host does.
   CouplerSet mismatched_couplers = 0;
@@ -59,6 +61,10 @@ struct Activity {
   void note_trip(std::size_t coupler) {
     ++trips;
     ++trips_of[coupler];
+  }
+
+  void note_reading(std::size_t coupler, bool only_reads) {
+    if (has_bit(reading_couplers, coupler) != only_reads) reading_couplers ^= only(coupler);
   }
 
   void note_outputs(std::size_t coupler, bool safe) {

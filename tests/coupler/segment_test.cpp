@@ -438,10 +438,39 @@ TEST(FullSegment, ItsAnswerHasRoomForTheIdentities) {
   for (std::size_t couplers = 1; couplers <= kMaxCouplersPerSegment; ++couplers) {
     const Longest full{couplers};
     const std::size_t length_and_count = 2;
-    const std::size_t takes_old_key = 1;
-    EXPECT_LE(full.answer() + length_and_count + takes_old_key + couplers * CouplerIdentity::kBytes,
+    const std::size_t tag_and_takes_old_key = 2 + 1;
+    EXPECT_LE(full.answer() + length_and_count + tag_and_takes_old_key +
+                  couplers * CouplerIdentity::kBytes,
               wire::kMaxPayloadBytes);
   }
+}
+
+TEST_F(OneCoupler, FollowsItsOwnersPeriodWithADefaultWatchdog) {
+  release(1);
+  const Instant released = now;
+  deliver(wire::Notice{kEpoch, 1ms});
+  wait(3ms);
+  EXPECT_THAT(went_safe, ElementsAre(Pair(SafeCause::watchdog, released + 2ms)));
+  deliver(wire::Notice{kEpoch, 10ms});
+  ask();
+  release(2);
+  wait(19ms);
+  EXPECT_FALSE(segment.is_safe(0));
+  wait(2ms);
+  EXPECT_TRUE(segment.is_safe(0));
+}
+
+TEST_F(OneCoupler, KeepsAStatedWatchdogWhateverItsOwnersPeriod) {
+  map.watchdog = 7ms;
+  deliver(wire::Notice{kEpoch, 1ms});
+  EXPECT_EQ(segment.watchdog(wiring, 0), 7ms);
+}
+
+TEST_F(OneCoupler, HeedsNoNoticeOfAnOldOwnerOrWithoutAPeriod) {
+  release(1);
+  deliver(wire::Notice{wire::Epoch{7}, 1s});
+  EXPECT_EQ(deliver(wire::Notice{kEpoch, 0s}), wire::Receipt::malformed);
+  EXPECT_EQ(segment.watchdog(wiring, 0), 4ms);
 }
 
 TEST_F(OneCoupler, SendsTheVoteApartIfTheSegmentIsFull) {

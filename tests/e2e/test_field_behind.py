@@ -19,10 +19,12 @@ modbus = {{ address = "{ip}:5022", watchdog_register = "none", write = [{block}]
 
 
 class WatchedDevice(Device):
-    written_at = 0.0
+    written_at = off_at = 0.0
 
     def answer(self, request: bytes) -> bytes:
         self.written_at = time.monotonic()
+        if request[6] == 0:
+            self.off_at = self.written_at
         return super().answer(request)
 
 
@@ -69,8 +71,7 @@ class FieldBehindTest(PlantCase):
         time.sleep(WATCH_SECONDS)
         before = device.written_at
         time.sleep(WATCH_SECONDS)
-        with known_bug("outdated-field-fights-for-device", "still written"):
-            self.assertEqual(device.written_at, before, "still written")
+        self.assertEqual(device.written_at, before, "still written")
 
     def test_it_leaves_a_device_that_has_moved_to_another_field(self) -> None:
         self.start_field_without_etcd()
@@ -80,7 +81,8 @@ class FieldBehindTest(PlantCase):
         self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
         self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
         self.rebuild()
-        self.assert_left_alone(self.device)
+        with known_bug("outdated-field-fights-for-device", "still written"):
+            self.assert_left_alone(self.device)
         self.assertEqual(self.device.outputs(), OFF)
 
     def test_it_leaves_a_device_that_a_running_controller_has_given_up(self) -> None:
@@ -92,8 +94,40 @@ class FieldBehindTest(PlantCase):
         self.run_vplc("deploy", self.plant)
         self.edit(lamps, "")
         self.run_vplc("deploy", self.plant)
+        self.wait_for(lambda: "switched off" in (self.folder / "errors.log").read_text(), "its end")
         self.assert_left_alone(given_up)
-        self.assertEqual(self.device.outputs(), ON)
+        self.assertEqual((self.device.outputs(), given_up.outputs()), (ON, OFF))
+        self.run_vplc("deploy", self.plant, "--rollback")
+        late = time.monotonic()
+        self.wait_for(lambda: given_up.written_at > late, "a request after the rollback")
+        self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "its answer")
+
+    def follow_missed_period(self, before: str, after: str) -> None:
+        self.edit('period = "50ms"\nwatchdog = "500ms"', f'period = "{before}"')
+        self.start_field_without_etcd()
+        self.run_vplc("deploy", self.plant)
+        self.edit(before, after)
+        self.rebuild()
+        self.run_vplc("resume", self.plant, "line")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: self.device.outputs() == ON, "outputs")
+        scans = self.read("line", "Scans")
+        self.wait_for(lambda: self.read("line", "Scans") > scans + 2, "more scans")
+
+    def test_its_default_watchdog_follows_a_shorter_period(self) -> None:
+        self.follow_missed_period("1000ms", "100ms")
+        self.wait_for(lambda: self.device.outputs() == ON, "outputs")
+        for host in self.hosts:
+            host.kill()
+        died = time.monotonic()
+        self.wait_for(lambda: self.device.off_at > died, "its safe values")
+        self.assertLess(self.device.off_at - died, 1.5, "the old watchdog takes 2 s")
+
+    def test_its_default_watchdog_follows_a_longer_period(self) -> None:
+        self.follow_missed_period("100ms", "1000ms")
+        began, scans = time.monotonic(), self.read("line", "Scans")
+        self.wait_for(lambda: self.read("line", "Scans") > scans + 2, "more scans")
+        self.assertLess(self.device.off_at, began, "it trips between two frames")
 
     def test_it_keeps_a_device_safe_until_its_hosts_return(self) -> None:
         self.start_field_without_etcd()

@@ -5,7 +5,6 @@ import socket
 import types
 
 import test_field
-from known_bug import known_bug
 from test_field import LOCKING
 
 READ = 'read = [{{ table = "input_registers", first = 0, count = {} }}]\n'
@@ -86,8 +85,7 @@ class SuccessionTest(test_field.FieldCase):
         self.wait_for(lambda: len(self.press.values) > count + 15, "more requests")
         self.wait_for(lambda: 22 in self.press.values[count:]
                       or self.status_of("line").get("locked_couplers"), "a start or a lock")
-        with known_bug("replaced-stay-safe-coupler-is-locked", "22 not found"):
-            self.assertIn(22, self.press.values[count:])
+        self.assertIn(22, self.press.values[count:])
 
     def start_two(self):
         """Returns the second controller's device, and what describes both."""
@@ -108,6 +106,14 @@ class SuccessionTest(test_field.FieldCase):
         self.deploy(*parts("new", saw, self.press))
         self.wait_until_sent(saw, 22)
         self.wait_until_sent(self.press, 11)
+
+    def test_a_device_passes_to_a_controller_that_is_described_earlier(self):
+        other = (self.controller("other"), self.segment(4201), self.coupler("fan", self.two, 2))
+        self.start_all(self.lamp, *other, self.coupler("press", self.press, 0), READ.format(1))
+        self.wait_until_sent(self.press, 11)
+        self.run_vplc("deploy", self.plant)
+        self.deploy(self.lamp, self.reading("press", 1), *other)
+        self.wait_until_sent(self.press, 22)
 
     def test_a_coupler_that_does_not_get_its_device_falls_silent(self):
         saw, parts = self.start_two()

@@ -2,20 +2,21 @@
 
 import signal
 
+import test_deploy
 import test_rewire
 from plant_case import PlantCase, own_network
 
 FIRST = test_rewire.FIRST
 
 
-class UnfinishedRemovalTest(PlantCase):
+class RemovalCase(PlantCase):
     write_plant = test_rewire.RewireTest.write_plant
     describe = test_rewire.RewireTest.describe
     deploy = test_rewire.RewireTest.deploy
     echo = test_rewire.RewireTest.echo
     wait_until_driven = test_rewire.RewireTest.wait_until_driven
 
-    def test_a_field_that_restarts_has_it_until_the_program_changes(self):
+    def restart_field_amid_a_removal(self, meanwhile=lambda: None):
         field = self.start("field", self.plant, "field")
         hosts = [self.start("host", self.plant, f"host{i}") for i in (1, 2, 3)]
         self.wait_until_whole()
@@ -27,11 +28,17 @@ class UnfinishedRemovalTest(PlantCase):
             host.send_signal(signal.SIGSTOP)
         self.describe([["head"], []])
         self.deploy(statuses=(1,))
+        meanwhile()
         field.kill()
         field.wait()
         self.start("field", self.plant, "field")
         for host in hosts:
             host.send_signal(signal.SIGCONT)
+
+
+class UnfinishedRemovalTest(RemovalCase):
+    def test_a_field_that_restarts_has_it_until_the_program_changes(self):
+        self.restart_field_amid_a_removal()
         self.wait_for(lambda: "with an older program" in str(self.status()), "the alarm")
         self.wait_for_state("protected")
         self.wait_until_driven(FIRST)
@@ -45,3 +52,27 @@ class UnfinishedRemovalTest(PlantCase):
         address = bytes(map(int, f"{own_network(self.folder)}9".split(".")))
         with open("/proc/net/udp") as sockets:
             return f" {address[::-1].hex().upper()}:{port:04X} " in sockets.read()
+
+
+class WithoutEtcdTest(RemovalCase):
+    start_etcd = test_deploy.EtcdCase.start_etcd
+    healthy = test_deploy.EtcdCase.healthy
+
+    def describe(self, segments):
+        super().describe(segments)
+        ip = own_network(self.folder) + "9"
+        self.clients, self.peers = [f"http://{ip}:2379"], [f"http://{ip}:2380"]
+        self.rewrite_plant(f'name = "mill"\netcd = ["{self.clients[0]}"]\n{self.plant.read_text()}')
+
+    def test_the_primary_says_that_it_is_still_driven(self):
+        (etcd,) = self.start_etcd()
+
+        def lose_etcd():
+            log = self.folder / "errors.log"
+            self.wait_for(lambda: "couplers of revision 2" in log.read_text(), "the revision")
+            etcd.kill()
+            etcd.wait()
+
+        self.restart_field_amid_a_removal(lose_etcd)
+        self.wait_for_state("protected")
+        self.wait_until_driven(FIRST)

@@ -133,6 +133,8 @@ TEST(Inputs, OnlyAProgramThatMayAssignOneKeepsItsDifferences) {
   };
   EXPECT_FALSE(keeps("m := n + %IW0;"));
   EXPECT_FALSE(keeps("n := 1;", kReleased));
+  EXPECT_TRUE(keeps("p := ADR(m) - 64; p^ := 1;"));
+  EXPECT_TRUE(keeps("p := ADR(m); p[-32] := 1;"));
   for (const char* body : {"n := 1;", "n.3 := TRUE;", "%IB1 := 1;", "F(n);", "p := ADR(n);",
                            "c(CV => n);", "FOR n := 1 TO 2 DO END_FOR;", "%IX0.0 S= TRUE;"})
     EXPECT_TRUE(keeps(body)) << body;

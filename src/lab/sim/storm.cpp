@@ -149,7 +149,8 @@ void Storm::partition(std::uint32_t /*host*/) {
 }
 
 void Storm::lose_one_kind(std::uint32_t /*host*/) {
-  const auto kind = static_cast<wire::Kind>(random_.below(static_cast<int>(wire::Kind::last) + 1));
+  const auto kind =
+      static_cast<wire::Kind>(random_.below(static_cast<int>(wire::Kind::values) + 1));
   world_.network().impair({.affects = carrying(kind),
                            .until = world_.now() + draw_length(),
                            .loss = one_of(random_, {0.5, 1.0})});

@@ -129,11 +129,13 @@ bool InputCheck::put_refreshed(const record::Scanned& scan, std::size_t segment,
   for (const std::size_t i : Bits(present)) {
     const CouplerMap& coupler = case_.coupler(i);
     entries.raw(sizeof(wire::Life));
-    const ByteView status = entries.raw(1);
+    std::uint8_t status = 0;
+    entries(status);
+    status &= ~kStatusOnlyReads;
     const ByteView inputs = entries.raw(coupler.inputs.size);
     if (!has_bit(refreshed, i)) continue;
     put(area, coupler.inputs.offset, inputs);
-    if (coupler.status_offset) put(area, *coupler.status_offset, status);
+    if (coupler.status_offset) put(area, *coupler.status_offset, {&status, 1});
   }
   used_[segment] = time;
   if (segment == 0) field_life_ = sample->field_life;

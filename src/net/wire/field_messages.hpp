@@ -70,16 +70,41 @@ struct Answer {
   /// Says which coupler is meant by each place: see coupler/identities.hpp. Without it, the host
   /// takes the segment to be wired as described.
   ByteView identities{};
-  /// It also takes the key that is being replaced. This needs `identities` before it.
+  /// Of the period that it goes by. Unless 0, it takes a Notice. This needs `identities` before it.
+  std::uint16_t period_tag = 0;
+  /// It also takes the key that is being replaced. This needs `period_tag` before it.
   bool takes_old_key = false;
 
   static void fields(auto& m, auto& io) {
     io(m.post, m.clock, m.sampled, m.asked, m.promised, m.committed, m.applied, m.needed_repeat,
        m.present, m.entries);
     io.trailer(m.identities);
+    io.trailer(m.period_tag);
     io.trailer(m.takes_old_key);
   }
 };
+
+/// A full segment has room for two bytes. No two periods of whole milliseconds under 16 s share a
+/// tag.
+constexpr std::uint16_t tag_of(Duration period) {
+  constexpr std::int64_t kPrime = 16'381;
+  return static_cast<std::uint16_t>(period.count() % kPrime + 1);
+}
+
+/// What the owner runs, for a field that may have missed a revision. It gets no reply.
+struct Notice {
+  static constexpr Kind kKind = Kind::notice;
+  Epoch epoch{};
+  Duration period{};
+  /// By their numbers in the controller: the couplers of the running program, and those that a
+  /// deploy has removed and that no longer vote.
+  CouplerSet driven = 0;
+  CouplerSet gone = 0;
+
+  static void fields(auto& m, auto& io) { io(m.epoch, m.period, m.driven, m.gone); }
+};
+/// While a coupler is silent or gone.
+inline constexpr Duration kNoticeEvery = std::chrono::milliseconds(500);
 
 enum class Step : std::uint8_t { promise, commit, last = commit };
 

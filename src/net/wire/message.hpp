@@ -21,7 +21,8 @@ enum class Kind : std::uint8_t {
   word,
   want,
   values,
-  last = values,
+  notice,
+  last = notice,
 };
 
 /// A message whose body is not decoded yet.

@@ -357,7 +357,8 @@ CouplerSet Samples::take_sample(Image& image, const Edition& edition, wire::Post
     if (!image.roster().has(i, life)) continue;
     context_.activity.note_outputs(i, (status & kStatusSafe) != 0 && !ledger.halted());
     put_inputs(image, area, coupler.inputs.offset, inputs);
-    put_status(image, area, coupler, status);
+    context_.activity.note_reading(i, (status & kStatusOnlyReads) != 0);
+    put_status(image, area, coupler, status & ~kStatusOnlyReads);
     image.set(image.valid_for(i), validity_[i]);
     refreshed |= only(i);
   }

@@ -471,6 +471,7 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     const bool none_came = answer.needed_repeat && copy_.releaser.heard() == 0;
     if (none_came && group_.size() > 1 && sender_ != wire::kNoSeat) group_.note_failure(sender_);
     copy_.releaser.on_answer(answer);
+    notifier_.on_answer(copy_.context, copy_.image, copy_.epoch, answer);
     if (frames_ == Frames::withheld && detector_.waiting()) defer_to_members();
     if (group_.size() == 0 && !group_.sealed()) recruiter_.write_off_silent_heir();
     // A witness is about to be needed. On a member's seat, one death would take a voter and a

@@ -5,6 +5,7 @@
 //  - Clients see only secure scans.
 #pragma once
 
+#include "replica/io/notifier.hpp"
 #include "replica/roles/roll_call.hpp"
 #include "replica/roles/succession.hpp"
 #include "replica/status.hpp"
@@ -111,6 +112,7 @@ class Owner {
   std::size_t change_bytes_ = 0;
   /// The newest cycle that a voter has applied.
   Cycle applied_ = 0;
+  Notifier notifier_;
   RollCall roll_call_{copy_};
 };
 

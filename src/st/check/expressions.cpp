@@ -166,6 +166,7 @@ Expression Checker::bare(const syntax::Expression& source, const Type* hint) {
       return index(source);
     case Form::dereference:
       if (is_own(source, "THIS")) return own_instance(source.position);
+      module_.follows_pointers = true;
       return dereference(expression(source.operands[0], nullptr));
     case Form::call:
       return call(source, hint);
@@ -392,6 +393,7 @@ Expression Checker::index(const syntax::Expression& source) {
   for (std::size_t next = 1; next < source.operands.size();) {
     const Type& type = *array.type;
     if (type.is(Kind::pointer) && !type.is_interface()) {
+      module_.follows_pointers = true;
       array = pointed_element(std::move(array), expression(source.operands[next++], nullptr));
       continue;
     }

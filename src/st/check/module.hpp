@@ -168,8 +168,9 @@ struct Module {
   /// Sets references and calls each FB_init. `scan` runs only this, if the image asks for it.
   Pou start;
   std::deque<Dispatch> dispatches;
-  bool has_references = false;  ///< Some type is a REFERENCE TO or an interface.
-  bool counts_scans = false;    ///< Some task is not due in every scan.
+  bool has_references = false;    ///< Some type is a REFERENCE TO or an interface.
+  bool follows_pointers = false;  ///< With `^` or an index.
+  bool counts_scans = false;      ///< Some task is not due in every scan.
   /// `scan` and all that it can reach, each after those that it calls. Those of a cycle are
   /// together.
   std::vector<const Pou*> call_order;

@@ -48,6 +48,8 @@ ImagePlan plan_image(Module& module) {
     area.size = std::max(area.size, variable.location.offset + variable.type->size);
     plan.assigns_inputs |= variable.location.area == Area::input && may_be_assigned(variable);
   });
+  // A pointer may be moved there from any other variable.
+  plan.assigns_inputs |= plan.inputs.size > 0 && module.follows_pointers;
   std::uint32_t end = kLineBytes;
   for (Region* area : {&plan.inputs, &plan.outputs, &plan.memory}) {
     area->offset = end;
