@@ -43,9 +43,8 @@ bool Port::receive(Arrival& arrival, os::CalendarOffset& calendar) const {
   if (first == nullptr || first->cmsg_type != SCM_TIMESTAMPNS) return true;
   timespec stamp{};
   std::memcpy(&stamp, CMSG_DATA(first), sizeof stamp);
-  arrival.arrived =
-      std::min(calendar.to_instant(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec)),
-               arrival.taken);
+  arrival.arrived = calendar.to_instant(
+      std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec), arrival.taken);
   return true;
 }
 

@@ -40,10 +40,22 @@ Instant CalendarOffset::refresh() {
     const Instant before = now();
     const Duration calendar = calendar_now();
     const Instant after = now();
-    if (to_instant(calendar) >= before && to_instant(calendar) <= after) return after;
-    offset_ = calendar - (before + (after - before) / 2).time_since_epoch();
-    if (after - before <= kTight || attempt == kAttempts) return after;
+    const Instant converted(calendar - offset_);
+    if (converted >= before && converted <= after) return after;
+    if (after - before > kTight && attempt < kAttempts) continue;
+    set(calendar - (before + (after - before) / 2).time_since_epoch(), after);
+    return after;
   }
+}
+
+void CalendarOffset::set(Duration offset, Instant present) {
+  // A mere correction must not make it forget a step.
+  constexpr Duration kLeastStep = std::chrono::microseconds(50);
+  if (offset_ != Duration() && std::chrono::abs(offset - offset_) >= kLeastStep) {
+    former_offset_ = offset_;
+    step_noticed_at_ = present;
+  }
+  offset_ = offset;
 }
 
 }  // namespace vplc::os

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <ctime>
 
 #include "base/time.hpp"
@@ -29,10 +30,21 @@ class CalendarOffset {
  public:
   /// Notices a step. Returns the present.
   Instant refresh();
-  [[nodiscard]] Instant to_instant(Duration calendar) const { return Instant(calendar - offset_); }
+  /// Takes that distance between the clocks, which was measured at `present`.
+  void set(Duration offset, Instant present);
+  /// For a stamp that was made before `refresh` returned `present`, on either side of the last
+  /// step. In doubt it gives the later time, so that a step makes no datagram look old.
+  [[nodiscard]] Instant to_instant(Duration calendar, Instant present) const {
+    const Instant since(calendar - offset_);
+    const Instant until(calendar - former_offset_);
+    if (until > step_noticed_at_) return std::min(since, present);
+    return since > present ? until : std::max(since, until);
+  }
 
  private:
   Duration offset_{};
+  Duration former_offset_{};
+  Instant step_noticed_at_ = Instant::min();
 };
 
 }  // namespace vplc::os

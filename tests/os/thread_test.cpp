@@ -50,9 +50,26 @@ TEST(CalendarOffset, ConvertsToTheMonotonicClock) {
   CalendarOffset offset;
   offset.refresh();
   const Instant before = now();
-  const Instant converted = offset.to_instant(calendar_now());
+  const Instant converted = offset.to_instant(calendar_now(), kNever);
   EXPECT_GE(converted, before - 1ms);
   EXPECT_LE(converted, now() + 1ms);
+}
+
+TEST(CalendarOffset, DatesStampsFromBothSidesOfAStep) {
+  constexpr Duration kOffset = 1000h;
+  constexpr Instant kStep(1h);
+  for (const Duration step : {Duration(1s), Duration(-1s), Duration(24h), Duration(-24h)}) {
+    CalendarOffset offset;
+    offset.set(kOffset, Instant(1s));
+    offset.set(kOffset + step, kStep + 5ms);
+    offset.set(kOffset + step, kStep + 6ms);
+    const auto dated = [&](Instant time, Duration distance) {
+      return offset.to_instant(time.time_since_epoch() + distance, std::max(time, kStep + 6ms));
+    };
+    EXPECT_EQ(dated(kStep - 1ms, kOffset), kStep - 1ms);
+    for (const Instant time : {kStep + 1ms, kStep + 500ms, kStep + 10s, kStep + 48h})
+      EXPECT_EQ(dated(time, kOffset + step), time);
+  }
 }
 
 TEST(Seqlock, NeverShowsHalfAValue) {
