@@ -121,6 +121,36 @@ void Bank::ignore_notices() {
   for (Service& service : services_) service.gone = 0;
 }
 
+std::vector<ModbusDevice> Bank::devices_due_back(const StillDriven& couplers) const {
+  std::vector<ModbusDevice> devices;
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    const Service& service = services_[rig];
+    const auto found = couplers.find(rigs_.spec(rig).controller.id);
+    if (found == couplers.end() || service.retired) continue;
+    const CouplerSet due =
+        found->second & io_of(rig).removed & ~service.couplers & ~service.passed_over;
+    for (const std::size_t number : Bits(due)) {
+      const IoMap& io = io_of(rig);
+      if (io.segments[io.segment_of(number)].address.is_unresolved()) continue;
+      if (const ModbusDevice* device = io.device_of(number)) devices.push_back(*device);
+    }
+  }
+  return devices;
+}
+
+void Bank::give_back(const ModbusDevice& device) {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    CouplerSet early = 0;
+    for (const auto& [number, other] : services_[rig].devices) {
+      if (has_bit(io_of(rig).in_use(), number) && other.described.is_same_unit(device) &&
+          other.work->may_write() && operator_draft_.standing_of(rig, number).applied == 0) {
+        early |= only(number);
+      }
+    }
+    if (early != 0) take_out_of_service(rig, early);
+  }
+}
+
 void Bank::keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& troubles) {
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
     const plant::Controller& controller = rigs_.spec(rig).controller;

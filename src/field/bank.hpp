@@ -54,6 +54,10 @@ class Bank {
   void heed_notices(StillDriven& driven);
   /// The couplers that were gone may come into service again.
   void ignore_notices();
+  /// The devices of those removed couplers that are to be put back into service.
+  [[nodiscard]] std::vector<ModbusDevice> devices_due_back(const StillDriven& couplers) const;
+  /// Takes it from a coupler that has it but has never followed a frame.
+  void give_back(const ModbusDevice& device);
   /// Keeps those in service, and puts them back unless `taken` holds for their device.
   void keep(const StillDriven& couplers, const DeviceTest& taken, Troubles& troubles);
   /// Takes the removed couplers out of service that their controllers have left behind.

@@ -135,6 +135,12 @@ void Field::serve() {
   unserved_.clear();
   StillDriven driven = still_driven_;
   for (Bank& bank : banks_) cut_off_ ? bank.heed_notices(driven) : bank.ignore_notices();
+  // A field that starts without word from the hosts gives them to the new couplers.
+  for (const Bank& former : banks_) {
+    for (const ModbusDevice& device : former.devices_due_back(driven)) {
+      for (Bank& bank : banks_) bank.give_back(device);
+    }
+  }
   // First, since a coupler that is to succeed one of these must wait for its device.
   for (Bank& bank : banks_) bank.keep(driven, taken, unserved_);
   for (Bank& bank : banks_) bank.serve(held, unserved_);

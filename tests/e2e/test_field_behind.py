@@ -1,5 +1,6 @@
 """A field that cannot read the revisions, judged by what its Modbus device is sent."""
 
+import signal
 import socket
 import time
 
@@ -101,6 +102,35 @@ class FieldBehindTest(PlantCase):
         late = time.monotonic()
         self.wait_for(lambda: given_up.written_at > late, "a request after the rollback")
         self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "its answer")
+
+    def test_a_restart_leaves_a_device_to_the_coupler_of_the_old_program(self) -> None:
+        block = '{ table = "coils", first = 0, count = 8 }'
+        self.rewrite_plant(self.plant.read_text() + SECOND_DEVICE.format(ip=self.ip, block=block))
+        self.edit("outputs_at = 8", "outputs_at = 4")
+        program = PROGRAM.replace("Scans :", "Lamps AT %QB4 : BYTE := 9; Scans :", 1)
+        (self.folder / "line.st").write_text(program)
+        lamps = WatchedDevice(self.enterContext(socket.create_server((self.ip, 5022))))
+        field = self.start("field", self.plant, "field")
+        self.start_hosts()
+        self.wait_until_whole()
+        self.run_vplc("deploy", self.plant)
+        # The deploy cannot see the force, which then holds up the change.
+        self.run_vplc("force", self.plant, "line", "First", "255")
+        for host in self.hosts:
+            host.send_signal(signal.SIGSTOP)
+        self.edit('"lamps"\noutputs_at = 4', '"signs"\noutputs_at = 8')
+        self.run_vplc("deploy", self.plant, statuses=(1,))
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: "couplers of revision 2" in log.read_text(), "the revision")
+        for process in (self.etcd, field):
+            process.kill()
+            process.wait()
+        self.start("field", self.plant, "field")
+        self.wait_for(lambda: "line/signs at" in log.read_text(), "the new coupler")
+        for host in self.hosts:
+            host.send_signal(signal.SIGCONT)
+        lamps.blocks = list(OFF)
+        self.wait_for(lambda: lamps.outputs()[0] == 9, "the old program's outputs")
 
     def follow_missed_period(self, before: str, after: str) -> None:
         self.edit('period = "50ms"\nwatchdog = "500ms"', f'period = "{before}"')
