@@ -196,8 +196,8 @@ void UdpSocket::unpack(mmsghdr& header, Instant present, ReceiveBuffer& buffer) 
       step = value_of<int>(control);
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto stamp = value_of<timespec>(control);
-      arrived =
-          buffer.calendar_.to_instant(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec), present);
+      arrived = buffer.calendar_.to_instant(
+          std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec), present);
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
       const auto total = value_of<std::uint32_t>(control);
       if (std::exchange(counters_.overflows, total) != total) counters_.last_overflow = present;
