@@ -19,6 +19,7 @@
 #include "client/json.hpp"
 #include "deploy/base64.hpp"
 #include "deploy/drain.hpp"
+#include "deploy/holder_signature.hpp"
 #include "deploy/installer.hpp"
 #include "history/calls.hpp"
 #include "plant/signature.hpp"
@@ -230,6 +231,15 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
                    "this command is of an earlier release, and would put the programs back under "
                    "its own rules of the language. Upgrade it");
   }
+  if (call.verb == client::Verb::sign && !grant.administers) {
+    call.token = token_in(request);
+    // Every deploy with a named token asks so before it stores anything.
+    if (call.value.empty() && !plant_.etcd.empty() && request.header(client::kRulesHeader).empty()) {
+      return respond(client::Result::refused,
+                     "this command is of an earlier release, and could not read what a host now "
+                     "signs for a named token. Upgrade it");
+    }
+  }
   check(call);
   client::Reply reply;
   try {
@@ -293,8 +303,10 @@ client::Reply Service::sign(const client::Call& call) {
   // The first line says what it is, and the rest is compressed.
   logged.value = call.value.substr(0, call.value.find('\n'));
   return audit_.record(logged, [&] {
-    return client::Reply{.result = client::Result::done,
-                         .values = {deploy::to_base64(plant::sign(plant_, call.value))}};
+    const std::string signature = call.token.empty()
+                                      ? plant::sign(plant_, call.value)
+                                      : deploy::sign_for(plant_, call.token, call.value);
+    return client::Reply{.result = client::Result::done, .values = {deploy::to_base64(signature)}};
   });
 }
 

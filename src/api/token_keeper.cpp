@@ -130,7 +130,7 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
       registrars_(plant),
       credentials_(client::credentials_of(plant, plant::Access::operate)),
       memory_(memory ? std::move(memory)
-                     : std::make_shared<Memory>(plant.hosts[host].data_folder / "tokens.json")) {
+                     : std::make_shared<Memory>(client::token_file(plant.hosts[host]))) {
   const std::scoped_lock lock(memory_->mutex);
   TokenNews& own = memory_->own;
   // No other host could tell it that its disk is an old one.

@@ -13,6 +13,8 @@
 #include "client/revocations.hpp"
 #include "client/token_round.hpp"
 #include "deploy/etcd_revocations.hpp"
+#include "deploy/holder_signature.hpp"
+#include "deploy/shipping.hpp"
 #include "os/clock.hpp"
 
 namespace vplc::cli {
@@ -190,6 +192,39 @@ void note_for_trust(const plant::Plant& plant, const client::TokenList& list) {
   }
 }
 
+/// Throws std::runtime_error if this machine's archive may not be the one that the hosts go by.
+std::vector<std::string> stored_signatures(const plant::Plant& plant, std::uint64_t running) {
+  const std::unique_ptr<deploy::Archive> archive = deploy::archive_of(plant);
+  if (archive->newest() < running) {
+    throw std::runtime_error(
+        fmt::format("{} lacks revision {}, which the hosts run", archive->place(), running));
+  }
+  std::vector<std::string> all = archive->signatures();
+  std::ranges::move(deploy::code_signatures(plant, *archive), std::back_inserter(all));
+  return all;
+}
+
+/// For tokens that no host signs for any more. A repeat adds nothing to what an earlier command has
+/// found, since the holder may have stored more since. Throws std::runtime_error.
+void void_unused_signatures(const plant::Plant& plant, Register& hosts) {
+  client::TokenList open = held_in(hosts.list);
+  std::erase_if(open, [](const auto& each) { return !each.second.grant.deploys || each.second.used; });
+  if (open.empty()) return;
+  std::uint64_t running = 0;
+  for (const auto& report : client::Client(plant, plant::Access::operate).status().hosts) {
+    if (report) running = std::max(running, report->revision);
+  }
+  // A host may take what is stored before it has heard of this, so that must count too.
+  for (;;) {
+    const std::vector<std::string> signatures = stored_signatures(plant, running);
+    for (auto& [digest, entry] : open) entry.used = deploy::used_among(signatures, digest);
+    if (merge(hosts.list, open).empty()) return;
+    const bool holds = hosts.spread(held_in(hosts.list));
+    note_for_trust(plant, hosts.list);
+    if (!holds) throw std::runtime_error("too few hosts answered: " + hosts.failures());
+  }
+}
+
 void revoke(const plant::Plant& plant) {
   Register hosts(plant);
   if (std::ranges::none_of(hosts.list, is_held)) {
@@ -216,6 +251,14 @@ void revoke(const plant::Plant& plant) {
         "every token of {} that the answering hosts know is revoked. But they have not caught up, "
         "so there may be another. Repeat this when more are back: {}",
         holder, hosts.failures()));
+  }
+  try {
+    void_unused_signatures(plant, hosts);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr,
+               "warning: until you repeat this, {} can store a revision that was signed before: "
+               "{}\n",
+               holder, error.what());
   }
 }
 

@@ -17,15 +17,27 @@ TokenList revoked_in(TokenList list) {
   return list;
 }
 
-}  // namespace
-
-TokenList read_revocations(const plant::Plant& plant) {
+TokenList revoked_in_file(const std::filesystem::path& file) {
   try {
-    const auto news = decode_token_news(read_file(file_of(plant), kMaxValueBytes));
+    const auto news = decode_token_news(read_file(file, kMaxValueBytes));
     return news ? revoked_in(news->entries) : TokenList();
   } catch (const InputError&) {
     return {};
   }
+}
+
+}  // namespace
+
+TokenList read_revocations(const plant::Plant& plant) {
+  return revoked_in_file(file_of(plant));
+}
+
+TokenList read_revocations(const plant::Host& host) {
+  return revoked_in_file(token_file(host));
+}
+
+std::filesystem::path token_file(const plant::Host& host) {
+  return host.data_folder / "tokens.json";
 }
 
 void keep_revocations(const plant::Plant& plant, const TokenList& list) {

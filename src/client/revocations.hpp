@@ -9,6 +9,9 @@ namespace vplc::client {
 
 /// None if the file is missing or cannot be read.
 TokenList read_revocations(const plant::Plant& plant);
+/// The same of the list that a host keeps in `token_file`.
+TokenList read_revocations(const plant::Host& host);
+std::filesystem::path token_file(const plant::Host& host);
 /// Adds the revoked entries of `list`. Throws std::system_error.
 void keep_revocations(const plant::Plant& plant, const TokenList& list);
 

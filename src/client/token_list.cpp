@@ -55,6 +55,14 @@ bool covers_tag(std::string_view listed, std::string_view tag) {
   return tag.size() == listed.size() || tag[listed.size()] == '.' || tag[listed.size()] == '[';
 }
 
+/// True if that has changed `into`.
+bool add_used(TokenEntry& into, const TokenEntry& other) {
+  if (!other.used || (into.used && std::ranges::includes(*into.used, *other.used))) return false;
+  if (!into.used) into.used.emplace();
+  into.used->insert(other.used->begin(), other.used->end());
+  return true;
+}
+
 Json describe(const Signed& step) {
   return {{"time", step.time}, {"by", step.by}};
 }
@@ -149,16 +157,19 @@ TokenList merge(TokenList& into, const TokenList& other) {
   TokenList changed;
   for (const auto& [digest, entry] : other) {
     const auto [own, added] = into.try_emplace(digest, entry);
-    if (!added && (own->second.revoked || !entry.revoked)) continue;
-    own->second.revoked = entry.revoked;
-    changed.insert(*own);
+    const bool revokes = entry.revoked && !own->second.revoked;
+    if (revokes) own->second.revoked = entry.revoked;
+    if (add_used(own->second, entry) || added || revokes) changed.insert(*own);
   }
   return changed;
 }
 
 std::string summary_of(const TokenList& list) {
   std::string text;
-  for (const auto& [digest, entry] : list) text += digest + (entry.revoked ? '-' : '+');
+  for (const auto& [digest, entry] : list) {
+    text += digest + (entry.revoked ? '-' : '+');
+    if (entry.used) text += fmt::format("({})", fmt::join(*entry.used, " "));
+  }
   return digest_of_token(text);
 }
 
@@ -171,6 +182,7 @@ std::string encode(const TokenNews& news) {
                                    {"deploys", entry.grant.deploys},
                                    {"issued", describe(entry.issued)}};
     if (entry.revoked) json["revoked"] = describe(*entry.revoked);
+    if (entry.used) json["used"] = *entry.used;
   }
   return Json{{"summary", news.summary}, {"tokens", std::move(tokens)}, {"complete", news.complete},
               {"saved", news.saved},     {"blank", news.blank},         {"keepers", news.keepers},
@@ -193,6 +205,7 @@ std::optional<TokenNews> decode_token_news(std::string_view text) {
       check(entry.grant);
       entry.issued = signed_of(each.at("issued"));
       if (each.contains("revoked")) entry.revoked = signed_of(each.at("revoked"));
+      if (entry.revoked && each.contains("used")) each.at("used").get_to(entry.used.emplace());
     }
     return news;
   } catch (const Json::exception&) {

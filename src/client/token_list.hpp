@@ -54,6 +54,9 @@ struct TokenEntry {
   Grant grant;
   Signed issued;
   std::optional<Signed> revoked;
+  /// Of a revoked deployer, once it is known: the signatures for it that the archive had. It only
+  /// grows. See deploy/holder_signature.hpp.
+  std::optional<std::set<std::string>> used{};
 };
 
 /// By `digest_of_token`. It holds no secret.
@@ -64,7 +67,7 @@ std::string new_token();
 bool is_named_token(std::string_view token);
 std::string digest_of_token(std::string_view token);
 
-/// Returns the entries of `into` that this has added or revoked.
+/// Returns the entries of `into` that this has added or changed.
 TokenList merge(TokenList& into, const TokenList& other);
 /// Equal for lists that have the same tokens and the same revocations.
 std::string summary_of(const TokenList& list);

@@ -35,6 +35,15 @@ class FolderArchive final : public Archive {
     if (guard_ && !guard_->lacks_mark()) guard_->trust({text});
   }
 
+  [[nodiscard]] std::vector<std::string> signatures() const override {
+    std::vector<std::string> all;
+    for (const std::uint64_t number : numbers()) {
+      if (!guard_) break;
+      if (auto signature = guard_->signature_of(number, read(number))) all.push_back(*signature);
+    }
+    return all;
+  }
+
   void require_signatures() override {
     if (!guard_ || !guard_->lacks_mark()) return;
     std::vector<std::string> texts;

@@ -4,11 +4,13 @@
 // default.
 #include <fmt/core.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "deploy/archive.hpp"
 #include "deploy/base64.hpp"
 #include "deploy/etcd_gateway.hpp"
+#include "deploy/holder_signature.hpp"
 #include "deploy/signer.hpp"
 #include "plant/signature.hpp"
 
@@ -82,6 +84,20 @@ class EtcdArchive final : public Archive {
 
   void sign(const Revision& revision) override {
     store(revision.number, encode(revision), Json::array());
+  }
+
+  [[nodiscard]] std::vector<std::string> signatures() const override {
+    std::vector<std::string> all;
+    const Json range = ask("range", range_of(signatures_, 0, UINT64_MAX));
+    for (const Json& entry : range.value("kvs", Json::array())) {
+      const std::string name = from_base64(entry.at("key").get<std::string>());
+      std::uint64_t number = 0;
+      std::from_chars(name.data() + signatures_.size(), name.data() + name.size(), number);
+      const std::string text = first_of(ask("range", {{"key", key_of(prefix_, number)}}), "value");
+      std::string signature = from_base64(entry.value("value", ""));
+      if (is_genuine(keys_, signed_part(number, text), signature)) all.push_back(std::move(signature));
+    }
+    return all;
   }
 
   [[nodiscard]] std::string get_code(const std::string& id) const override {
@@ -173,9 +189,10 @@ class EtcdArchive final : public Archive {
     const std::string signature = value(1);
     if (text.empty())
       throw std::runtime_error(fmt::format("{} has no revision {}", place(), number));
-    if (policy_ == Unsigned::accept ||
-        plant::is_signed(keys_, signed_part(number, text), signature)) {
-      return text;
+    if (policy_ == Unsigned::accept) return text;
+    if (is_genuine(keys_, signed_part(number, text), signature)) {
+      if (!is_void(keys_, signature)) return text;
+      throw std::runtime_error(fmt::format("revision {} in {} {}", number, place(), kWhyVoid));
     }
     const std::string cause =
         signature.empty()
@@ -213,7 +230,7 @@ class EtcdArchive final : public Archive {
   }
 
   EtcdGateway gateway_;
-  /// Only its folder is set.
+  /// Only its keys folder and hosts are set.
   plant::Plant keys_;
   Unsigned policy_;
   std::string prefix_;

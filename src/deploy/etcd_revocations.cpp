@@ -41,6 +41,8 @@ client::TokenList noted_revocations(const plant::Plant& plant) {
   }
   // Nothing here is signed, so it may take a token away, and never give one.
   std::erase_if(list, [](const auto& each) { return !each.second.revoked; });
+  // Nor may it make a signature good.
+  for (auto& [digest, entry] : list) entry.used.reset();
   return list;
 }
 

@@ -6,6 +6,7 @@
 #include "base/digest.hpp"
 #include "base/file.hpp"
 #include "deploy/base64.hpp"
+#include "deploy/holder_signature.hpp"
 #include "deploy/signer.hpp"
 #include "os/synced_file.hpp"
 #include "plant/signature.hpp"
@@ -43,15 +44,6 @@ fs::path mark_of(const plant::Plant& plant) {
          fmt::format("revisions-{}.known", hex_digest(way.native()).substr(0, kDigits));
 }
 
-bool is_signed(const plant::Plant& keys, std::uint64_t number, std::string_view text) {
-  if (!text.starts_with(kBeforeSignature)) return false;
-  text.remove_prefix(kBeforeSignature.size());
-  const std::size_t end = text.find(kAfterSignature);
-  return end != std::string_view::npos &&
-         plant::is_signed(keys, signed_part(number, text.substr(end + kAfterSignature.size())),
-                          from_base64(std::string(text.substr(0, end))));
-}
-
 }  // namespace
 
 FolderGuard::FolderGuard(const plant::Plant& plant)
@@ -61,6 +53,22 @@ std::string FolderGuard::sign(std::uint64_t number, const std::string& text) con
   const std::string_view members = std::string_view(text).substr(1);
   const std::string signature = Signer(keys_).sign(signed_part(number, members));
   return fmt::format("{}{}{}{}", kBeforeSignature, to_base64(signature), kAfterSignature, members);
+}
+
+std::optional<std::string> FolderGuard::signature_of(std::uint64_t number,
+                                                     std::string_view text) const {
+  if (!text.starts_with(kBeforeSignature)) return std::nullopt;
+  text.remove_prefix(kBeforeSignature.size());
+  const std::size_t end = text.find(kAfterSignature);
+  if (end == std::string_view::npos) return std::nullopt;
+  std::string signature;
+  try {
+    signature = from_base64(std::string(text.substr(0, end)));
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+  const std::string message = signed_part(number, text.substr(end + kAfterSignature.size()));
+  return is_genuine(keys_, message, signature) ? std::optional(signature) : std::nullopt;
 }
 
 bool FolderGuard::has_mark() const {
@@ -73,8 +81,11 @@ bool FolderGuard::lacks_mark() const {
 }
 
 void FolderGuard::require_trusted(std::uint64_t number, std::string_view text) const {
-  if (!has_mark() || is_signed(keys_, number, text)) return;
+  if (!has_mark()) return;
+  const std::optional<std::string> signature = signature_of(number, text);
+  if (signature && !is_void(keys_, *signature)) return;
   if (read_file(mark_, kMaxMarkBytes).find(digest_of(text)) != std::string::npos) return;
+  if (signature) throw std::runtime_error(fmt::format("it {}", kWhyVoid));
   throw std::runtime_error(
       "it is not signed with a key that this machine knows. If it is this plant's, run `vplc "
       "deploy --sign` with its files, and otherwise delete it");

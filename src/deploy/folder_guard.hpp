@@ -13,7 +13,10 @@ class FolderGuard {
 
   /// An encoded revision, with a signature as the first member of its JSON.
   [[nodiscard]] std::string sign(std::uint64_t number, const std::string& text) const;
-  /// Throws if there is a mark, and the text is neither signed nor listed.
+  /// Nothing, unless it has a genuine one.
+  [[nodiscard]] std::optional<std::string> signature_of(std::uint64_t number,
+                                                        std::string_view text) const;
+  /// Throws if there is a mark that does not list the text, and it has no signature or a void one.
   void require_trusted(std::uint64_t number, std::string_view text) const;
 
   /// There is no mark, and this is a keys folder that hosts go by.

@@ -1,13 +1,12 @@
 #include "deploy/shipping.hpp"
 
 #include <fmt/core.h>
-#include <sodium.h>
 
 #include "base/file.hpp"
 #include "base/parallel.hpp"
+#include "deploy/holder_signature.hpp"
 #include "deploy/packing.hpp"
 #include "deploy/signer.hpp"
-#include "plant/signature.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
 namespace vplc::deploy {
@@ -26,15 +25,15 @@ std::string wrap(const plant::Plant& plant, const Signer& signer, const st::Mach
   return signer.sign(signed_part(plant, code.id, packed)) + packed;
 }
 
+bool is_sound(const plant::Plant& plant, const std::string& id, std::string_view parcel) {
+  const std::string_view signature = signature_in(parcel);
+  return is_genuine(plant, signed_part(plant, id, parcel.substr(signature.size())), signature);
+}
+
 std::optional<std::string> unwrap(const plant::Plant& plant, const std::string& id,
                                   std::string_view parcel) {
-  if (parcel.size() < crypto_sign_BYTES) return std::nullopt;
-  const std::string_view packed = parcel.substr(crypto_sign_BYTES);
-  if (!plant::is_signed(plant, signed_part(plant, id, packed),
-                        parcel.substr(0, crypto_sign_BYTES))) {
-    return std::nullopt;
-  }
-  return unpack(packed);
+  if (!is_sound(plant, id, parcel)) return std::nullopt;
+  return unpack(parcel.substr(signature_in(parcel).size()));
 }
 
 /// Returns why it failed, if it did.
@@ -79,12 +78,22 @@ void Shipment::discard_the_rest() {
   if (failure_.empty()) attempt([&] { archive_.keep_only_code(ids_); });
 }
 
+std::vector<std::string> code_signatures(const plant::Plant& plant, const Archive& archive) {
+  std::vector<std::string> all;
+  for (const std::string& id : archive.code_ids()) {
+    const std::string parcel = archive.get_code(id);
+    if (is_sound(plant, id, parcel)) all.emplace_back(signature_in(parcel));
+  }
+  return all;
+}
+
 std::optional<std::string> CodeReceiver::find(const std::string& id) const {
   std::optional<std::string> library;
   attempt([&] { library = unwrap(signer_, id, kept_.get_code(id)); });
   if (library || !archive_up_) return library;
   std::string parcel;
   if (!attempt([&] { parcel = archive_.get_code(id); }).empty()) archive_up_ = false;
+  if (is_void(signer_, signature_in(parcel))) return std::nullopt;
   // Code that cannot be kept still runs.
   attempt([&] {
     library = unwrap(signer_, id, parcel);

@@ -26,13 +26,16 @@ class Shipment {
   std::string failure_;
 };
 
+/// As Archive::signatures, for its machine code.
+std::vector<std::string> code_signatures(const plant::Plant& plant, const Archive& archive);
+
 /// A host's side. Thread-safe.
 class CodeReceiver {
  public:
   /// The archives must outlive it. `kept` is on the host's own disk, and gets a copy of each
   /// parcel.
   CodeReceiver(const plant::Plant& plant, const Archive& archive, Archive& kept)
-      : signer_{.name = plant.name, .keys_folder = plant.keys_folder},
+      : signer_{.name = plant.name, .keys_folder = plant.keys_folder, .hosts = plant.hosts},
         archive_(archive),
         kept_(kept) {}
 
@@ -43,7 +46,7 @@ class CodeReceiver {
   void note_archive_up() { archive_up_ = true; }
 
  private:
-  /// Only its name and its keys folder are set.
+  /// Only its name, keys folder and hosts are set.
   plant::Plant signer_;
   const Archive& archive_;
   Archive& kept_;

@@ -1,11 +1,5 @@
 """Writing to a `revisions` folder is not enough to choose the programs."""
 
-import hashlib
-import json
-import tomllib
-import urllib.request
-
-from known_bug import known_bug
 from test_access import PROGRAM, TokenCase
 
 
@@ -53,24 +47,3 @@ class SignedFolderTest(TokenCase):
         self.wait_for(lambda: self.read("line", "Version") == 2, "the newest revision")
         self.run_vplc("deploy", self.plant, "--rollback")
         self.assertEqual(self.read("line", "Version"), 1)
-
-    def test_a_signature_does_not_outlast_the_token_unused(self):
-        self.up()
-        self.deploy(1)
-        token = self.issue("dana", "--deploy")
-        members = self.unsigned(1).replace(b'"number":1', b'"number":2')[1:]
-        address = tomllib.loads(self.plant.read_text())["host"][0]["address"]
-        request = urllib.request.Request(
-            f"http://{address}/v1/hosts/host1/signature",
-            f"revision 2\n{hashlib.blake2b(members, digest_size=32).hexdigest()}".encode(),
-            {"Authorization": f"Bearer {token}"},
-            method="PUT",
-        )
-        self.wait_for_answer("host1", token, 200)
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
-            (signature,) = json.load(answer)["values"]
-        self.run_vplc("token", self.plant, "revoke", "dana")
-        self.store(2, f'{{"signature":"{signature}",'.encode() + members)
-        listed = self.run_vplc("revisions", self.plant, statuses=(0, 1))
-        with known_bug("kb34-revisions-folder-is-unsigned", "it is believed"):
-            self.assertEqual(listed.returncode, 1, "it is believed")

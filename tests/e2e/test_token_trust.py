@@ -9,7 +9,7 @@ from plant_case import own_network
 from test_access import HOSTS
 
 
-class EtcdTest(test_token_lists.LostRevocationCase):
+class EtcdCase(test_token_lists.LostRevocationCase):
     start_etcd = test_deploy.EtcdCase.start_etcd
     healthy = test_deploy.EtcdCase.healthy
 
@@ -36,6 +36,8 @@ class EtcdTest(test_token_lists.LostRevocationCase):
         (self.folder / "hidden").rename(self.folder / "etcd0")
         self.start_etcd()
 
+
+class EtcdTest(EtcdCase):
     def test_it_waits_for_etcd_and_keeps_what_was_revoked_elsewhere(self):
         stayer = self.issue("stayer")
         leaver = self.lose_revocation(self.hide_etcd)
