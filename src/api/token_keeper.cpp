@@ -31,6 +31,24 @@ constexpr Duration kRoutinePause = 2s;
 constexpr Duration kIdlePause = 10s;
 /// Hosts that start together are not yet an alarm.
 constexpr Duration kTimeToCatchUp = 10s;
+/// For a comparison that a caller waits for, or while etcd is known to fail.
+constexpr Duration kTimeForEtcd = 400ms;
+
+/// Whether the hosts that confirmed a revocation may have lost it since, by what they answer: they
+/// have restarted, or differ on a token that one side takes for good.
+bool casts_doubt(const client::TokenRound& round, const TokenNews& own,
+                 const client::TokenList& list) {
+  const auto has_good_beyond = [](const client::TokenList& one, const client::TokenList& other) {
+    return std::ranges::any_of(
+        one, [&](const auto& each) { return !each.second.revoked && !other.contains(each.first); });
+  };
+  return std::ranges::any_of(round.answers, [&](const auto& each) {
+    const TokenNews& answer = each.second;
+    if ((!own.complete || !answer.complete) && has_good_beyond(list, {})) return true;
+    return answer.summary != own.summary &&
+           (has_good_beyond(list, answer.entries) || has_good_beyond(answer.entries, list));
+  });
+}
 
 }  // namespace
 
@@ -56,12 +74,29 @@ struct TokenKeeper::Memory {
     if (std::exchange(own.blank, false)) file_is_behind = true;
   }
 
+  /// Needs `mutex`. Has etcd asked for its revocations, unless that is under way.
+  void ask_etcd(const plant::Plant& plant) {
+    asks_etcd = true;
+    etcd_news.notify_all();
+    if (etcd_reader.joinable()) return;
+    etcd_reader =
+        std::jthread([this, plant](const std::stop_token& stop) { heed_etcd(plant, stop); });
+  }
+
   /// Needs `mutex`. Only the first call with tokens and an etcd does anything, and is true.
   bool begin_to_heed_etcd(const plant::Plant& plant) {
     if (plant.etcd.empty() || list.empty() || etcd_reader.joinable()) return false;
-    etcd_reader =
-        std::jthread([this, plant](const std::stop_token& stop) { heed_etcd(plant, stop); });
+    ask_etcd(plant);
     return true;
+  }
+
+  /// False if etcd's word is worth waiting for longer. With a `stop`, the caller has time for that.
+  bool consult_etcd(const plant::Plant& plant, const std::stop_token& stop) {
+    std::unique_lock lock(mutex);
+    if (plant.etcd.empty() || now() < etcd_asked + client::kTokenLease) return true;
+    ask_etcd(plant);
+    const Duration patience = stop.stop_possible() && !etcd_failed ? kLongestPause : kTimeForEtcd;
+    return etcd_news.wait_for(lock, stop, patience, [&] { return !asks_etcd; }) || etcd_failed;
   }
 
   /// Needs `mutex`. Nothing in etcd is signed, so it must not be able to fill the list.
@@ -71,10 +106,9 @@ struct TokenKeeper::Memory {
     return found;
   }
 
-  /// Its disk may be an old one, and so may those of all the hosts that it can ask. It tries until
-  /// etcd has answered once.
+  /// Its disk may be an old one, and so may those of all the hosts that it can ask. Each time that it
+  /// is asked to, it tries until etcd has answered.
   void heed_etcd(const plant::Plant& plant, const std::stop_token& stop) {
-    std::condition_variable_any never;
     while (!stop.stop_requested()) {
       std::optional<client::TokenList> noted;
       try {
@@ -83,12 +117,18 @@ struct TokenKeeper::Memory {
         // Named tokens work without etcd.
       }
       std::unique_lock lock(mutex);
-      awaits_etcd = false;
+      awaits_etcd = asks_etcd = false;
+      etcd_asked = now();
+      etcd_failed = !noted;
+      etcd_news.notify_all();
+      const auto is_asked = [&] { return asks_etcd; };
       if (noted) {
         noted_in_etcd = std::move(*noted);
-        return add_revocations(noted_among(list));
+        add_revocations(noted_among(list));
+        etcd_news.wait(lock, stop, is_asked);
+      } else {
+        etcd_news.wait_for(lock, stop, kLongestPause, is_asked);
       }
-      never.wait_for(lock, stop, kLongestPause, [] { return false; });
     }
   }
 
@@ -117,6 +157,11 @@ struct TokenKeeper::Memory {
   Instant lease_end = Instant::min();
   /// The first try of `heed_etcd` has not ended.
   bool awaits_etcd = false;
+  bool asks_etcd = false;
+  /// When the last try ended, and how.
+  Instant etcd_asked = Instant::min();
+  bool etcd_failed = false;
+  std::condition_variable_any etcd_news;
   /// Also of tokens that the list lacks, which a host that missed the revocation may yet bring.
   client::TokenList noted_in_etcd;
   std::jthread etcd_reader;
@@ -209,9 +254,17 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
       client::kStatusTimeout, [&](const auto& so_far) {
         return stop.stop_requested() || (!hear_all && own.complete && suffices(so_far));
       });
+  lock.lock();
+  const bool in_doubt = casts_doubt(round, own, memory.list);
+  lock.unlock();
+  // Before it takes a token from them, or goes on with one of its own.
+  const bool is_sure = !in_doubt || memory.consult_etcd(plant_, stop);
   for (const auto& [host, answer] : round.answers) {
-    if (!answer.entries.empty()) take(answer.entries);
+    client::TokenList entries = answer.entries;
+    if (!is_sure) std::erase_if(entries, [](const auto& each) { return !each.second.revoked; });
+    if (!entries.empty()) take(entries);
   }
+  if (!is_sure) return;
   const std::string of_no_tokens = client::summary_of({});
   lock.lock();
   // The plant has changed meanwhile, and another keeper has taken over.

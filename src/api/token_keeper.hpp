@@ -27,7 +27,7 @@ class TokenKeeper {
   TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog& audit,
               std::shared_ptr<Memory> memory);
 
-  /// May wait for other hosts, for less than a second.
+  /// May wait for other hosts and etcd, for about a second.
   Verdict look_up(std::string_view token);
   /// The answer to Verb::tokens. Unless `may_change`, it only compares. Throws InputError.
   client::Reply exchange(std::string_view body, bool may_change = true);

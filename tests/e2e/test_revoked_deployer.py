@@ -8,6 +8,7 @@ import tomllib
 import urllib.request
 
 import test_token_trust
+from known_bug import known_bug
 from test_access import HOSTS, PROGRAM
 from test_token_lists import ListCase
 
@@ -90,6 +91,17 @@ class FolderTest(Deployer, ListCase):
 
         return store
 
+    def test_a_machine_that_has_not_heard_of_it_refuses_it_too(self):
+        store = self.put_by()
+        self.revoke("dana")
+        self.kill(*HOSTS)
+        store()
+        shutil.rmtree(self.folder / "data")
+        (self.folder / "keys/revoked.json").unlink()
+        listed = self.run_vplc("revisions", self.plant, statuses=(0, 1))
+        with known_bug("kb34-revisions-folder-is-unsigned", "it is believed"):
+            self.assertEqual(listed.returncode, 1, "it is believed")
+
     def test_a_machine_without_the_revisions_voids_none(self):
         (self.folder / "revisions").rename(self.folder / "away")
         self.assertIn("lacks revision 3", self.revoke("dana").stderr)
@@ -101,6 +113,8 @@ class FolderTest(Deployer, ListCase):
         # This signs the same code anew.
         self.run_vplc("deploy", self.plant)
         self.revoke("dana")
+        parcels = {file: old for file, old in parcels.items() if old != file.read_bytes()}
+        self.assertTrue(parcels)
         for file, parcel in parcels.items():
             file.write_bytes(parcel)
         self.kill("host3")

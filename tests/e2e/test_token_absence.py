@@ -5,13 +5,14 @@ import subprocess
 import time
 
 import test_token_lists
+import test_token_trust
 import test_unheard_hosts
 from plant_case import own_network
 
 setUpModule = test_unheard_hosts.setUpModule
 
 
-class AbsenceTest(test_token_lists.ListCase):
+class Cable:
     def unplug(self, address):
         rules = f"""table ip cut {{ chain in {{ type filter hook input priority 0;
             ip saddr {address} drop; ip daddr {address} drop; }}; }}"""
@@ -21,6 +22,8 @@ class AbsenceTest(test_token_lists.ListCase):
     def plug_in(self):
         subprocess.run(["nft", "flush", "ruleset"], check=True)
 
+
+class AbsenceTest(Cable, test_token_lists.ListCase):
     def test_having_outlived_a_host_together_proves_nothing_after_a_trust(self):
         leaver = self.issue("leaver")
         self.kill("host3")
@@ -47,3 +50,31 @@ class AbsenceTest(test_token_lists.ListCase):
         self.bring_back("host3")
         for host in ("host1", "host2", "host3"):
             self.refuses(host, leaver)
+
+
+class EtcdTest(Cable, test_token_trust.EtcdCase):
+    """Only etcd has kept the revocation that host3 has missed."""
+
+    def returns_to_old_disks(self, old):
+        leaver = self.issue("leaver")
+        self.wait_for_answer("host3", leaver, 200)
+        self.unplug(own_network(self.folder) + "3")
+        self.signal_host("host3", signal.SIGSTOP)
+        self.revoke("leaver")
+        self.kill("host1", "host2")
+        for host, text in old.items():
+            (self.folder / "data" / host / "tokens.json").write_text(text)
+        self.bring_back("host1", "host2")
+        for host in old:
+            self.wait_for(lambda: self.call(host, leaver) in (401, 503), "an answer")
+        self.plug_in()
+        self.signal_host("host3", signal.SIGCONT)
+        for host in ("host3", "host1", "host2"):
+            self.refuses(host, leaver)
+
+    def test_a_host_that_returns_to_older_lists_asks_it(self):
+        self.issue("early")
+        self.returns_to_old_disks({host: self.list_of(host) for host in ("host1", "host2")})
+
+    def test_a_host_that_returns_to_empty_lists_asks_it(self):
+        self.returns_to_old_disks({"host1": "", "host2": ""})
