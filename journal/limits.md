@@ -78,7 +78,7 @@ Three open bugs have no test of their own, since none is known that fails reliab
 | | In 0.4.0 | Now |
 |---|---|---|
 | X41 | Panels and MQTT write with no token, under a token's name | The name is **fixed:** `test_panel_writes.py`. **Limit** for the rest: Modbus has no login, the broker has its own, and only listed tags are writable |
-| X42 | A folder's writer chooses the programs | **Fixed:** `test_signed_folder`. **Open** for [a signature that was put by](bugs/kb34-revisions-folder-is-unsigned.md). **Limit:** what a deployer has deployed must go on running |
+| X42 | A folder's writer chooses the programs | **Fixed:** `test_signed_folder`. **Narrowed** for [a signature that was put by](bugs/kb34-revisions-folder-is-unsigned.md). **Limit:** what a deployer has deployed must go on running |
 | X43 | Whoever reaches etcd can read, block and withdraw | **Limit:** client certificates keep them out. A field that goes back drives no wrong device: `test_a_field_on_another_map_drives_nothing_and_raises_an_alarm` |
 | X44 | `trust` or an old disk revives a token | **Fixed** wherever a record is left: `test_token_trust`, `test_token_lists.py`. **Open** [with none](bugs/kb35-trust-revives-a-token.md) |
 | X45 | Ports can be crowded, and little is secret | **Fixed:** `ListenerTest.AMachineThatFloodsThePortCrowdsOutOnlyItself`. **Open** for [the time that a flood takes](bugs/kb37-flood-and-large-writes.md). **Limit** for the rest: no secrecy is promised, and the certificate is pinned |

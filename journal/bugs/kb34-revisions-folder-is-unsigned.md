@@ -1,6 +1,6 @@
 # KB34: whoever could write to a `revisions` folder chose the programs
 
-Fixed for the folder. A signature that a deployer has put by is **Open**.
+Fixed for the folder. A signature that a deployer has put by is fixed wherever the revocation is known, and **Open** elsewhere.
 
 - **Found by** the feature's author, as a stated limit.
 - **Cause.** Only revisions in etcd were signed.
@@ -9,8 +9,18 @@ Fixed for the folder. A signature that a deployer has put by is **Open**.
 - **Tests.** `test_signed_folder`, and `RevisionsFolderTest` in tests/e2e/test_own_tokens.py.
 - **Cost.** After the mark, a revision that an earlier release's command records needs `vplc deploy --sign`. No mark is made while a host of such a release answers.
   A backup that is restored beside keys from before the token's replacement needs it too.
-- **Open.** A holder of `--deploy` can have a host sign a later number, and store that revision after the token is revoked. That takes write access to etcd or the folder, and the audit log has each signature.
-  Not tried. Signing only the next number would still leave one. Refusing revisions whose signer has gone would keep hosts from restarting on the newest.
-  Having a revocation record the newest number, and the signature name its holder, was designed and not built. The host signs a digest, so the holder's name needs a new form of signature.
-  Fields and commands check signatures too and hold no list of tokens, and the revocations in etcd can be deleted by the very writer in question. So they need a signed list in their keys folder.
-  Meanwhile, [replacing `operate.token` and ending the trust in the old one](../../docs/deploy.md#who-can-choose-the-programs) voids such a signature. `test_a_signature_does_not_outlast_the_token_unused` is expected to fail.
+
+## A signature that was put by
+
+- **How it showed.** A holder of `--deploy` had a host sign a later number, and stored that revision after the token was revoked. The same worked for machine code.
+- **Fix.** What a host signs for a named token names that token. Once the revocation holds, `revoke` lists that token's genuine signatures in the archive, and spreads the list with the revocation.
+  It reads the archive again until nothing is new, since a host may have taken what was stored meanwhile. All others are void. A repeat adds none, and etcd's unsigned copy of the revocation carries none.
+  If the archive is down or lacks the revision that the hosts run, it voids nothing and warns: an empty list would void the running revision.
+- **Tests.** tests/e2e/test_revoked_deployer.py, with a folder and with etcd.
+- **Cost.** About 27 bytes in the list of tokens for each stored revision and program of a revoked deployer. A second round of `revoke` for deployers. 0.4.0 cannot check such a signature in etcd.
+  A deleted revision of a revoked deployer that comes back from a backup needs `vplc deploy --sign`.
+- **Weighed and not built.** Signing only the next number, which `revoke` then uses up. The writer can delete that revision, a rollback would go to it, and one deploy records several numbers ahead of the hosts.
+- **Open.** A process goes by the revocations on its own machine. So a field or a command with no host beside it and no copy of `revoked.json` believes such a revision, as does a host that missed the revocation and reads the archive before it has caught up.
+  The archive cannot tell them, since its writer can put it back to what an honest deploy before the revocation would have left. They would have to wait for the hosts' lists, and a new host needs the revision to find the other hosts.
+  `test_a_machine_that_has_not_heard_of_it_refuses_it_too` is expected to fail.
+  What 0.4.0 signed names no token. [Replacing `operate.token` and ending the trust in the old one](../../docs/deploy.md#who-can-choose-the-programs) voids all of these.

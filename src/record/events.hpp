@@ -95,11 +95,18 @@ struct Reached {
   wire::Epoch epoch{};
   wire::Cycle cycle = 0;
   Instant time;
+  /// Only where they have changed, and not in a recording of release 0.4.0 or earlier.
+  replica::Standbys standbys{};
 
   [[nodiscard]] bool is(replica::Milestone other) const {
     return milestone == static_cast<std::uint8_t>(other);
   }
-  static void fields(auto& m, auto& io) { io(m.milestone, m.epoch, m.cycle, m.time); }
+  static void fields(auto& m, auto& io) {
+    io(m.milestone, m.epoch, m.cycle, m.time);
+    if constexpr (requires { io.more(); }) {
+      if (io.more()) io(m.standbys[0], m.standbys[1]);
+    }
+  }
 };
 
 /// Some couplers applied one frame.

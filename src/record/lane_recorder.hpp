@@ -14,7 +14,7 @@ class LaneRecorder final : public replica::Observer {
                const IoMap& io) override;
   void scanned(const replica::ScanInput& input) override;
   void reached(std::uint32_t controller, replica::Milestone milestone, wire::Epoch epoch,
-               wire::Cycle cycle, Instant time) override;
+               wire::Cycle cycle, Instant time, const replica::Standbys& standbys) override;
 
  private:
   Sink& sink_;

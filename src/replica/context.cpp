@@ -124,11 +124,11 @@ std::uint64_t Context::posts_of(CouplerSet voters) const {
   return posts;
 }
 
-void Context::note(Milestone milestone, Epoch epoch, Cycle cycle) {
+void Context::note(Milestone milestone, Epoch epoch, Cycle cycle, const Standbys& standbys) {
   ++services.counters.milestones[static_cast<std::size_t>(milestone)];
   if (milestone == Milestone::faulted) ++activity.faults;
   if (services.observer != nullptr) {
-    services.observer->reached(spec.id, milestone, epoch, cycle, now());
+    services.observer->reached(spec.id, milestone, epoch, cycle, now(), standbys);
   }
 }
 

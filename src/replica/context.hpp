@@ -107,7 +107,7 @@ class Context {
   /// Seats have other hosts or ranks now. Their number stays.
   void move_seats(const std::vector<SeatPlace>& seats);
 
-  void note(Milestone milestone, Epoch epoch, Cycle cycle);
+  void note(Milestone milestone, Epoch epoch, Cycle cycle, const Standbys& standbys = {});
 
   /// Only `take_offer` and `move_seats` change these two.
   Spec spec;

@@ -71,6 +71,14 @@ enum class Milestone : std::uint8_t {
 };
 inline constexpr std::size_t kMilestones = 18;
 
+/// The lanes of an owner's standbys. Port 0 where it has none, or the milestone does not say.
+using Standbys = std::array<Address, 2>;
+
+constexpr bool names_standbys(Milestone milestone) {
+  return milestone == Milestone::paired || milestone == Milestone::complete ||
+         milestone == Milestone::handed_over || milestone == Milestone::regrouped;
+}
+
 class Observer {
  public:
   virtual ~Observer() = default;
@@ -79,7 +87,7 @@ class Observer {
                        const IoMap& io) = 0;
   virtual void scanned(const ScanInput& input) = 0;
   virtual void reached(std::uint32_t controller, Milestone milestone, Epoch epoch, Cycle cycle,
-                       Instant time) = 0;
+                       Instant time, const Standbys& standbys) = 0;
 };
 
 }  // namespace vplc::replica

@@ -2,7 +2,6 @@
 #include "lab/verify/monitor.hpp"
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -275,21 +274,19 @@ TEST_F(Recorded, AStandbyThatIsNotRecordedIsAHoleButOneThatLacksAScanIsAViolatio
 TEST_F(Recorded, AnUnrecordedStandbyExcusesOnlyTheScansOfItsTime) {
   Monitor monitor(plant_, keeping("all"));
   use_rings(folder_ / "rings-all", folder_ / "rings-all");
-  const auto pair_anew = [&] {
+  const auto pair_anew = [&](std::uint32_t host) {
     beats(3, {.held = false, .degraded = true});
-    reach(owner_, replica::Milestone::paired, now_);
+    pair_with(host);
   };
   start();
-  // The spare records at first, and is then started by hand.
-  reach(2, replica::Milestone::yielded, now_);
   for (const bool again : {true, false}) {
     beats(20);
     beats(10, {.held = false});
     beats(20);
     if (!again) break;
-    pair_anew();
+    pair_anew(2);
     beats(50, {.held = false});
-    pair_anew();
+    pair_anew(standby_);
   }
   monitor.finish(now_);
   const Report report = check({folder_ / "all"});
@@ -299,7 +296,7 @@ TEST_F(Recorded, AnUnrecordedStandbyExcusesOnlyTheScansOfItsTime) {
   EXPECT_THAT(report.holes, testing::Contains(HasSubstr("no standby's record shows")));
 }
 
-TEST_F(Recorded, ALearnerDoesNotPassForTheUnrecordedStandby) {
+TEST_F(Recorded, ALearnerDoesNotPassForAnUnrecordedStandbyThatIsNotNamed) {
   for (const bool spare_records : {true, false}) {
     const MonitorOptions options = keeping(fmt::format("spare-{}", spare_records));
     Monitor monitor(plant_, options);
@@ -319,23 +316,57 @@ TEST_F(Recorded, ALearnerDoesNotPassForTheUnrecordedStandby) {
   }
 }
 
-using KnownBugRecorded = Recorded;
+TEST_F(Recorded, ALearnerDoesNotPassForAStandbyThatRecordedOnlyEarlier) {
+  const MonitorOptions options = keeping("part");
+  Monitor monitor(plant_, options);
+  use_rings(options.ring_folder, options.ring_folder);
+  start();
+  reach(2, replica::Milestone::yielded, now_);
+  beats(20);
+  beats(3, {.degraded = true});
+  pair_with(2);
+  beats(20);
+  beats(10, {.held = false});
+  beats(50);
+  monitor.finish(now_);
+  EXPECT_EQ(check({options.keep_folder}).verdict(), Verdict::not_shown);
+}
 
-// learner-passes-for-unrecorded-standby.md
-TEST_F(KnownBugRecorded, AnIdleSpareThatRecordsExcusesNoEarlyRelease) {
+TEST_F(Recorded, AStandbyWhoseRecorderStopsIsAHoleButOneThatStopsHoldingIsAViolation) {
+  for (const bool stops : {true, false}) {
+    const MonitorOptions own = keeping(fmt::format("own-{}", stops));
+    const MonitorOptions rest = keeping(fmt::format("rest-{}", stops));
+    Monitor of_standby(plant_, own);
+    Monitor of_rest(plant_, rest);
+    use_rings(rest.ring_folder, rest.ring_folder);
+    hosts_[standby_] = &rings_.emplace_back(
+        own.ring_folder, record::Source{record::Role::host, standby_, 1}, 1 << 20);
+    sequence_ = 0;
+    start(scan_.cycle);
+    pair_with(standby_);
+    beats(50);
+    const Instant midway = now_;
+    beats(100, {.held = false});
+    of_standby.finish(stops ? midway : now_);
+    of_rest.finish(now_);
+    EXPECT_EQ(check({own.keep_folder, rest.keep_folder}).verdict(),
+              stops ? Verdict::not_shown : Verdict::broken);
+  }
+}
+
+TEST_F(Recorded, AnIdleSpareThatRecordsExcusesNoEarlyRelease) {
   const MonitorOptions options = keeping("idle");
   Monitor monitor(plant_, options);
   use_rings(options.ring_folder, options.ring_folder);
   start();
   beats(20);
   beats(3, {.degraded = true});
-  reach(owner_, replica::Milestone::paired, now_);
+  pair_with(standby_);
   beats(20);
   beats(10, {.held = false});
   beats(50);
   monitor.finish(now_);
-  const Verdict verdict = check({options.keep_folder}).verdict();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::not_shown), "not_shown");
+  EXPECT_EQ(check({options.keep_folder}).verdict(), Verdict::broken);
 }
 
 TEST_F(Recorded, AHoleInAnotherControllersRecordExcusesNoEarlyRelease) {

@@ -156,7 +156,14 @@ void Script::swap_roles() {
 void Script::reach(std::uint32_t host, Milestone milestone, Instant time) {
   const wire::Epoch epoch = milestone == Milestone::held ? scan_.epoch : epoch_;
   record::LaneRecorder(*hosts_[host])
-      .reached(plant_.controllers[0].id, milestone, epoch, scan_.cycle, time);
+      .reached(plant_.controllers[0].id, milestone, epoch, scan_.cycle, time, {});
+}
+
+void Script::pair_with(std::uint32_t host) {
+  const plant::Controller& controller = plant_.controllers[0];
+  record::LaneRecorder(*hosts_[owner_])
+      .reached(controller.id, Milestone::paired, epoch_, scan_.cycle, now_,
+               {plant::lane_address(plant_.hosts[host], controller)});
 }
 
 void Script::release(std::size_t segment, Instant time, bool degraded) {

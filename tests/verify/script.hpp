@@ -46,6 +46,8 @@ class Script : public plant::Scratch {
   /// The standby becomes the owner of a new epoch.
   void swap_roles();
   void reach(std::uint32_t host, replica::Milestone milestone, Instant time);
+  /// The owner names that host as its standby.
+  void pair_with(std::uint32_t host);
   /// Has a segment apply the last scan at `time`.
   void release(std::size_t segment, Instant time, bool degraded = false);
   void sample(std::size_t segment, Instant time);

@@ -72,7 +72,7 @@ class Worker final : Socket, replica::Platform, replica::Observer {
                const IoMap& io) override;
   void scanned(const replica::ScanInput& input) override;
   void reached(std::uint32_t controller, replica::Milestone milestone, wire::Epoch epoch,
-               wire::Cycle cycle, Instant time) override;
+               wire::Cycle cycle, Instant time, const replica::Standbys& standbys) override;
 
   Host& host_;
   Timeline& timeline_;

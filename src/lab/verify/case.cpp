@@ -119,10 +119,7 @@ const Fault* Case::cause_of(Interval time, std::span<const std::uint32_t> hosts)
 }
 
 std::uint32_t Case::host_at(Address lane) const {
-  for (const std::uint32_t host : controller.seats) {
-    if (plant::lane_address(subject.plant->hosts[host], controller) == lane) return host;
-  }
-  return kNoHost;
+  return subject.host_at(lane).value_or(kNoHost);
 }
 
 std::uint32_t Case::host_of(record::Source source) const {

@@ -39,11 +39,18 @@ struct Survey {
   std::optional<record::Reached> secured;
   std::uint32_t secured_in = 0;
 
-  void add(const record::Reached& event, std::uint32_t host, std::uint32_t file,
-           std::size_t copies) {
+  /// By file and source, the last milestone.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, record::Reached> last_events;
+
+  void add(const Subject& subject, const record::Reached& event, std::uint32_t source,
+           std::uint32_t file) {
     using replica::Milestone;
     last_cycles[file] = std::max(last_cycles[file], event.cycle);
-    unrecorded.add(event, host, copies);
+    // Older recordings number the hosts.
+    if (source < subject.plant->hosts.size())
+      source = record::source_id(subject.plant->hosts[source].name);
+    unrecorded.add(subject, event, source);
+    last_events[{file, source}] = event;
     if (event.is(Milestone::secured) && (!secured || event.cycle > secured->cycle)) {
       secured = event;
       secured_in = file;
@@ -53,19 +60,25 @@ struct Survey {
 
 Survey survey_of(const Subject& subject, const record::Recording& recording) {
   Survey survey;
-  const std::size_t copies =
-      std::min<std::size_t>(1 + subject.controller->standbys, subject.controller->seats.size());
   recording.read(subject.controller->id, [&](const record::Batch& batch, std::uint32_t file) {
     if (batch.source.role == record::Role::host) {
       survey.hosts.insert(batch.source.index);
       wire::Reader reader(batch.bytes);
       std::variant<record::Reached> event;
       if (record::read_event(reader, event))
-        survey.add(std::get<0>(event), batch.source.index, file, copies);
+        survey.add(subject, std::get<0>(event), batch.source.index, file);
     } else if (record::FieldEvent event; record::FieldEvents(batch.bytes).next(event)) {
       survey.by_file[file].cover({record::time_of(event), record::time_of(event)});
     }
   });
+  for (const auto& [place, event] : survey.last_events) {
+    const std::optional<Instant> end = recording.end_of(place.first);
+    // A file that has the couplers' events too ends with what is judged.
+    if (end && !survey.by_file.contains(place.first) &&
+        *end - event.time <= kRaggedEnd + 2 * subject.controller->period) {
+      survey.unrecorded.add_end(place.second, event.cycle);
+    }
+  }
   return survey;
 }
 

@@ -20,6 +20,13 @@ void Subject::add_edition(const plant::Loaded& loaded) {
   if (find_edition(edition.id) == nullptr) editions.push_back(std::move(edition));
 }
 
+std::optional<std::uint32_t> Subject::host_at(Address lane) const {
+  for (const std::uint32_t host : controller->seats) {
+    if (plant::lane_address(plant->hosts[host], *controller) == lane) return host;
+  }
+  return std::nullopt;
+}
+
 const Edition* Subject::find_edition(std::uint64_t id) const {
   const auto found = id == 0 ? editions.begin() : std::ranges::find(editions, id, &Edition::id);
   return found == editions.end() ? nullptr : &*found;

@@ -15,6 +15,8 @@ struct Subject {
   void add_edition(const plant::Loaded& loaded);
   /// Null if it is not known. 0 stands for the description's.
   [[nodiscard]] const Edition* find_edition(std::uint64_t id) const;
+  /// The host of the seat with that lane.
+  [[nodiscard]] std::optional<std::uint32_t> host_at(Address lane) const;
 
   /// Both must outlive the subject.
   const plant::Plant* plant = nullptr;

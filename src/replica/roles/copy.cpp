@@ -150,6 +150,13 @@ void Copy::note_echo(schedule::Detector& detector, const wire::Answer& answer) c
   }
 }
 
+Standbys Copy::standbys() const {
+  Standbys lanes{};
+  std::ranges::transform(rivals.all(), lanes.begin(),
+                         [&](const Rival& rival) { return context.spec.seats[rival.seat].lane; });
+  return lanes;
+}
+
 void Copy::pass_on(const wire::Dismiss& dismiss) {
   if (!rivals.has_one_besides(dismiss.sender_life) || dismiss.base <= base) return;
   const Rival other = rivals.all()[rivals.first().life == dismiss.sender_life ? 1 : 0];

@@ -107,7 +107,10 @@ struct Copy {
   [[nodiscard]] Duration grace() const {
     return context.timing.grace + context.timing.lead / 2 + 4 * context.lag();
   }
-  void note(Milestone milestone) { context.note(milestone, epoch, held.cycle); }
+  void note(Milestone milestone) {
+    context.note(milestone, epoch, held.cycle, names_standbys(milestone) ? standbys() : Standbys{});
+  }
+  [[nodiscard]] Standbys standbys() const;
   [[nodiscard]] RosterView roster() const { return image.roster(); }
   void learn_of(Epoch other) { highest = std::max(highest, other); }
 
