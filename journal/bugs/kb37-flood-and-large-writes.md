@@ -9,4 +9,8 @@
 - **Rejected.** `malloc_trim`, which would lock the lanes' heaps and drop the pages that they have touched in advance.
 - **Open.** To refuse a request takes reading it, so a flood still costs time at the API's low priority (`KnownBugListener.AMachineThatIsDeniedAgainAndAgainStopsTakingThreads`). Shutting such a machine out was rejected:
   one stale token behind a shared address would shut out an operator's stop. And each API thread keeps the copies of a large body that it has freed (`test_the_hosts_give_their_memory_back`). The peak during
-  a parse is as before. Next to try: read large bodies on the thread that parses them.
+  a parse is as before.
+- **Tried and taken out.** Each API thread gave its pages back after a large body. In that test three hosts then grew by 28 MB and not 55 MB, where 8 MB is asked. About 1 MB of fragments stayed with each thread,
+  and 16 MB with a parser that shared the main thread's heap. Smaller pieces did no better. Threads can share a lane's heap too, so this could also drop pages that the lane has touched in advance.
+  With it, three more rounds of writes added under 4 MB. Next to try: bodies and the parser's memory in mappings of their own.
+- **Weighed for the flood.** Repeating a refusal without a thread would pass the test, but a flood need only vary its token.

@@ -82,7 +82,7 @@ std::vector<CycleSpan> UnrecordedCopies::spans(bool lacks_host) const {
     if (now != 0) copies = now;
     const CycleSpan soon{cycle + kLagCycles, cycle + 2 * kLagCycles};
     if (standbys.empty() ? !lacks_host && 1 + others_reporting(owner, soon) >= copies
-                         : all_report(change->second, soon))
+                         : all_report(change->second, {cycle, soon.last}))
       continue;
     const auto next = std::next(change);
     // The new standby may be the only one to hold the scans just before.
