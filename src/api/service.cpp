@@ -234,7 +234,8 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   if (call.verb == client::Verb::sign && !grant.administers) {
     call.token = token_in(request);
     // Every deploy with a named token asks so before it stores anything.
-    if (call.value.empty() && !plant_.etcd.empty() && request.header(client::kRulesHeader).empty()) {
+    if (call.value.empty() && !plant_.etcd.empty() &&
+        request.header(client::kRulesHeader).empty()) {
       return respond(client::Result::refused,
                      "this command is of an earlier release, and could not read what a host now "
                      "signs for a named token. Upgrade it");

@@ -106,8 +106,8 @@ struct TokenKeeper::Memory {
     return found;
   }
 
-  /// Its disk may be an old one, and so may those of all the hosts that it can ask. Each time that it
-  /// is asked to, it tries until etcd has answered.
+  /// Its disk may be an old one, and so may those of all the hosts that it can ask. Each time that
+  /// it is asked to, it tries until etcd has answered.
   void heed_etcd(const plant::Plant& plant, const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       std::optional<client::TokenList> noted;

@@ -208,7 +208,8 @@ std::vector<std::string> stored_signatures(const plant::Plant& plant, std::uint6
 /// found, since the holder may have stored more since. Throws std::runtime_error.
 void void_unused_signatures(const plant::Plant& plant, Register& hosts) {
   client::TokenList open = held_in(hosts.list);
-  std::erase_if(open, [](const auto& each) { return !each.second.grant.deploys || each.second.used; });
+  std::erase_if(open,
+                [](const auto& each) { return !each.second.grant.deploys || each.second.used; });
   if (open.empty()) return;
   std::uint64_t running = 0;
   for (const auto& report : client::Client(plant, plant::Access::operate).status().hosts) {

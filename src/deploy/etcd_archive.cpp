@@ -95,7 +95,8 @@ class EtcdArchive final : public Archive {
       std::from_chars(name.data() + signatures_.size(), name.data() + name.size(), number);
       const std::string text = first_of(ask("range", {{"key", key_of(prefix_, number)}}), "value");
       std::string signature = from_base64(entry.value("value", ""));
-      if (is_genuine(keys_, signed_part(number, text), signature)) all.push_back(std::move(signature));
+      if (is_genuine(keys_, signed_part(number, text), signature))
+        all.push_back(std::move(signature));
     }
     return all;
   }

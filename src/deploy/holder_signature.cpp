@@ -19,7 +19,8 @@ constexpr std::size_t kNamedBytes = kPlainBytes + kFor.size() + kDigestDigits;
 
 /// Empty for a plain one.
 std::string_view digest_in(std::string_view signature) {
-  if (signature.size() != kNamedBytes || !signature.substr(kPlainBytes).starts_with(kFor)) return {};
+  if (signature.size() != kNamedBytes || !signature.substr(kPlainBytes).starts_with(kFor))
+    return {};
   return signature.substr(kPlainBytes + kFor.size());
 }
 
@@ -42,7 +43,8 @@ std::string sign_for(const plant::Plant& plant, std::string_view token, std::str
 }
 
 std::string_view signature_in(std::string_view bytes) {
-  return bytes.substr(0, digest_in(bytes.substr(0, kNamedBytes)).empty() ? kPlainBytes : kNamedBytes);
+  return bytes.substr(0,
+                      digest_in(bytes.substr(0, kNamedBytes)).empty() ? kPlainBytes : kNamedBytes);
 }
 
 bool is_genuine(const plant::Plant& plant, std::string_view message, std::string_view signature) {

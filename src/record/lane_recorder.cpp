@@ -54,7 +54,8 @@ void LaneRecorder::scanned(const replica::ScanInput& input) {
 }
 
 void LaneRecorder::reached(std::uint32_t controller, replica::Milestone milestone,
-                           wire::Epoch epoch, wire::Cycle cycle, Instant time, const replica::Standbys& standbys) {
+                           wire::Epoch epoch, wire::Cycle cycle, Instant time,
+                           const replica::Standbys& standbys) {
   write_batch(sink_, controller, 0, [&](wire::Writer& writer) {
     writer(Reached::kKind, Reached{static_cast<std::uint8_t>(milestone), epoch, cycle, time});
     if (standbys[0].port != 0) writer(standbys[0], standbys[1]);

@@ -330,7 +330,8 @@ void Worker::scanned(const replica::ScanInput& input) {
 void Worker::reached(std::uint32_t controller, replica::Milestone milestone, wire::Epoch epoch,
                      wire::Cycle cycle, Instant time, const replica::Standbys& standbys) {
   const Running simulator(false);
-  record::LaneRecorder(*sink_).reached(controller, milestone, epoch, cycle, true_time(time), standbys);
+  record::LaneRecorder(*sink_).reached(controller, milestone, epoch, cycle, true_time(time),
+                                       standbys);
   if (milestone < replica::Milestone::claimed) return;
   affect([=, this] {
     host_.around_.auditor.reached(host_.index_, controller, milestone, {epoch, cycle});

@@ -58,15 +58,18 @@ bool UnrecordedCopies::all_report(const Change& change, CycleSpan span) const {
 }
 
 std::size_t UnrecordedCopies::others_reporting(std::uint32_t owner, CycleSpan span) const {
-  return std::ranges::count_if(
-      reported_, [&](const auto& host) { return host.first != owner && reports(host.first, span); });
+  return std::ranges::count_if(reported_, [&](const auto& host) {
+    return host.first != owner && reports(host.first, span);
+  });
 }
 
 CycleSpan UnrecordedCopies::span_after_end(std::uint32_t source, wire::Cycle cycle) const {
   CycleSpan span{cycle - std::min(cycle, kLagCycles)};
-  if (const auto next = changes_.upper_bound(cycle); next != changes_.end()) span.last = next->first;
+  if (const auto next = changes_.upper_bound(cycle); next != changes_.end())
+    span.last = next->first;
   for (const CycleSpan each : reported_.at(source)) {
-    if (each.last > cycle) span.last = std::min(span.last, std::max(each.first, cycle + kLagCycles));
+    if (each.last > cycle)
+      span.last = std::min(span.last, std::max(each.first, cycle + kLagCycles));
   }
   return span;
 }
