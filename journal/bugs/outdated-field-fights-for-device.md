@@ -1,6 +1,6 @@
 # A field without etcd goes on writing to a device that has moved
 
-**Open** for a controller that moves to another field.
+**Open** while nobody can tell the old field: the new one cannot reach it, or the controller was removed, so that no other has its key.
 
 - **Found by:** A model tester of clients: `outdated_field_fights_for_moved_device`.
 - **Shows as:** The old field writes `safe` between the new field's outputs, so a motor is sent 011011011, and feeds its watchdog.
@@ -12,4 +12,7 @@
 - **Notes:** A check in the deploy cannot do this. A field that is cut off looks like a dead one, and a dead field is the best reason to move a controller.
   Nor can silence: a field that restarts with no etcd and hears no host cannot tell a device that has moved from one that its own crash left on, and the second needs `safe`. A second model confirmed that.
 - **Fix, for a device that a controller gives up:** Its owner's `wire::Notice` names the couplers that are removed and vote no more. A field that cannot read the revisions lets go of those, until another notice or a revision says otherwise.
-- **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field`, an expected failure, and `test_it_leaves_a_device_that_a_running_controller_has_given_up`.
+- **Fix, for a controller that moves:** The revision keeps its former segments, and the new field's `Herald` tells them its revision's number. Only a field that is stuck at a lower one heeds that,
+  so an outdated field cannot dismiss a newer one.
+- **Cost:** Two datagrams a second to each former address. An old field that restarts writes `safe` until the next. After a rollback it needs etcd or a restart.
+- **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field`, an expected failure with no new field, `test_it_leaves_a_device_once_the_new_field_reaches_it`, and `test_it_leaves_a_device_that_a_running_controller_has_given_up`.

@@ -10,6 +10,7 @@
 #include "deploy/ancestry.hpp"
 #include "deploy/archive.hpp"
 #include "deploy/deployed_mark.hpp"
+#include "deploy/device_moves.hpp"
 #include "deploy/difference.hpp"
 #include "deploy/former_hosts.hpp"
 #include "deploy/fresh_faults.hpp"
@@ -566,6 +567,7 @@ int run() {
     if (rollback) wanted.rollback_goal = number + 1;
     keep_safe(change, running, number + 1, wanted);
     note_unseated(before, after, running, number + 1, wanted);
+    deploy::note_former_segments(before, after, newest, wanted);
     wanted.have_run = deploy::left_on_one_disk(before, after, running.newcomers);
     wanted.newcomers = deploy::newcomers_after(before, after, running.newcomers);
     for (const std::string& name : running.have_run) {

@@ -10,6 +10,7 @@
 #include "deploy/field_signs.hpp"
 #include "deploy/own_description.hpp"
 #include "deploy/watch.hpp"
+#include "field/herald.hpp"
 #include "field/panel.hpp"
 #include "os/clock.hpp"
 #include "os/log.hpp"
@@ -51,10 +52,11 @@ std::string describe(const field::Field& field, std::uint64_t revision) {
 }
 
 void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watch& watch,
-           deploy::FieldSigns& signs, const os::Descriptor& stop) {
+           deploy::FieldSigns& signs, field::Herald& herald, const os::Descriptor& stop) {
   deploy::Revision newest = watch.first();
   bool pending = false;
   bool cut_off = false;
+  std::uint64_t taken_up = newest.number;
   Instant look_up_at = os::now() + kLookUpEvery;
   // A start with no trouble needs no line.
   for (std::string said = field.troubles().empty() ? describe(field, newest.number) : "";;) {
@@ -69,7 +71,7 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
     }
     // Until it has taken up what it missed.
     cut_off = is_failing || (cut_off && pending);
-    field.set_cut_off(cut_off);
+    field.set_stuck_at(cut_off ? std::optional(taken_up) : std::nullopt);
     std::string line;
     try {
       if (sources[1].revents != 0) panel->serve_one();
@@ -81,9 +83,12 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
         plant::Plant plant = deploy::plant_of(newest, watch.local(), plant::every_controller);
         plant::set_addresses(plant, plant::resolve_again(plant));
         signs.follow(plant);
+        herald.follow(plant, newest.number, newest.former_segments);
         take_up(plant, field, panel);
+        taken_up = newest.number;
         pending = false;
       }
+      herald.tell();
       line = describe(field, newest.number);
     } catch (const std::exception& error) {
       line =
@@ -116,7 +121,9 @@ int run_field() {
   for (const std::string& shortfall : field.shortfalls()) {
     os::log(fmt::format("{} runs without {}", name, shortfall));
   }
-  serve(field, panel, watch, signs, stop);
+  field::Herald herald(name, loopback_only);
+  herald.follow(plant, watch.first().number, watch.first().former_segments);
+  serve(field, panel, watch, signs, herald, stop);
   const field::Counters counters = field.counters();
   if (counters.dropped() > 0) {
     os::log(fmt::format("{} dropped {} malformed, {} forged and {} replayed datagrams", name,

@@ -83,11 +83,16 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
   if (receipt == wire::Receipt::forged && wiring.spare_key) {
     receipt = wire::verify(datagram, *envelope, *wiring.spare_key, wiring.address, replays_);
   }
-  if (receipt != wire::Receipt::accepted || powered_ == 0) return receipt;
+  if (receipt != wire::Receipt::accepted) return receipt;
 
   wire::Reader reader(wire::payload_of(datagram));
   const wire::Parcel parcel = wire::read_parcel(reader);
   if (!reader.complete() || parcel.controller != wiring.controller) return wire::Receipt::malformed;
+  if (parcel.kind == wire::Kind::notice) {
+    const auto notice = wire::decode<wire::Notice>(parcel.body);
+    return notice && heed(wiring, *notice, arrived) ? receipt : wire::Receipt::malformed;
+  }
+  if (powered_ == 0) return receipt;
 
   if (parcel.kind == wire::Kind::frame) {
     const auto frame = wire::decode<wire::Frame>(parcel.body);
@@ -102,13 +107,6 @@ wire::Receipt Segment::receive(const Wiring& wiring, ByteView datagram, Instant 
     replies.answer.needed_repeat = frame->repeat && is_news;
     reply(wiring, frame->owner, replies, replies.answer);
     if (frame->listener.port != 0) reply(wiring, frame->listener, replies, replies.answer);
-    return receipt;
-  }
-  if (parcel.kind == wire::Kind::notice) {
-    const auto notice = wire::decode<wire::Notice>(parcel.body);
-    if (!notice || notice->period <= Duration() || notice->period > kAbsurdPeriod)
-      return wire::Receipt::malformed;
-    heed(wiring, *notice, arrived);
     return receipt;
   }
   const auto claim = wire::decode<wire::Claim>(parcel.body);
@@ -137,17 +135,21 @@ bool Segment::is_current(const Wiring& wiring, std::size_t index, const wire::Fr
   return frame.sampled >= arrived - (watchdog(wiring, index) + period(wiring));
 }
 
-void Segment::heed(const Wiring& wiring, const wire::Notice& notice, Instant arrived) {
+bool Segment::heed(const Wiring& wiring, const wire::Notice& notice, Instant arrived) {
+  told_.moved_by = std::max(told_.moved_by, notice.moved_by);
+  if (notice.moved_by != 0) return true;
+  if (notice.period <= Duration() || notice.period > kAbsurdPeriod) return false;
   for (const std::size_t i : Bits(powered_)) {
-    if (notice.epoch < couplers_[i].arbiter.promised()) return;
+    if (notice.epoch < couplers_[i].arbiter.promised()) return true;
   }
   const bool is_new_period = notice.period != period(wiring);
-  told_ = {notice, arrived};
-  if (!is_new_period) return;
+  told_.notice = notice;
+  told_.at = arrived;
   for (const std::size_t i : Bits(powered_)) {
-    if (!is_driven_at(i, arrived)) continue;
+    if (!is_new_period || !is_driven_at(i, arrived)) continue;
     couplers_[i].expires = std::max(arrived, couplers_[i].followed_at + watchdog(wiring, i));
   }
+  return true;
 }
 
 /// A segment that is behind must not spend its time on answers that nobody can use, or the

@@ -65,6 +65,8 @@ class Segment {
     wire::Notice notice;
     /// Instant() if none has come.
     Instant at;
+    /// The highest Notice::moved_by.
+    std::uint64_t moved_by = 0;
   };
 
   /// All couplers are on, and safe. `seed` must differ from one start to the next.
@@ -169,7 +171,8 @@ class Segment {
   /// Outputs computed from old inputs are stale, however new their cycle is.
   [[nodiscard]] bool is_current(const Wiring& wiring, std::size_t index, const wire::Frame& frame,
                                 Instant arrived) const;
-  void heed(const Wiring& wiring, const wire::Notice& notice, Instant arrived);
+  /// False if it makes no sense.
+  bool heed(const Wiring& wiring, const wire::Notice& notice, Instant arrived);
   bool will_answer(const Wiring& wiring, const Question& question, Instant arrived, Instant now);
   wire::Life new_life();
   Coupler& use(std::size_t coupler);

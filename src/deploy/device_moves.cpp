@@ -51,4 +51,28 @@ bool passes_on_a_device(const plant::Plant& plant, const plant::Controller& cont
   });
 }
 
+void note_former_segments(const plant::Plant& from, const plant::Plant& to, const Revision& earlier,
+                          Revision& next) {
+  auto& former = next.former_segments = earlier.former_segments;
+  for (const plant::Controller& old : from.controllers) {
+    if (old.io.devices.empty()) continue;
+    const auto now = std::ranges::find(to.controllers, old.id, &plant::Controller::id);
+    if (now == to.controllers.end()) {
+      former.erase(old.name);
+    } else if (to.fields[now->field].name != from.fields[old.field].name) {
+      for (const SegmentMap& segment : old.io.segments) {
+        if (!segment.address.is_unresolved())
+          former[old.name].emplace(segment.address.ip, segment.address.port);
+      }
+    }
+  }
+  for (auto& [name, places] : former) {
+    for (const plant::Controller& controller : to.controllers) {
+      for (const SegmentMap& segment : controller.io.segments)
+        places.erase({segment.address.ip, segment.address.port});
+    }
+  }
+  std::erase_if(former, [](const auto& each) { return each.second.empty(); });
+}
+
 }  // namespace vplc::deploy

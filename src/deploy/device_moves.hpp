@@ -1,6 +1,6 @@
 #pragma once
 
-#include "plant/plant.hpp"
+#include "deploy/revision.hpp"
 
 namespace vplc::deploy {
 
@@ -10,5 +10,10 @@ std::vector<std::string> device_moves(const plant::Plant& from, const plant::Pla
 
 /// Another controller has the device of one of its removed couplers.
 bool passes_on_a_device(const plant::Plant& plant, const plant::Controller& controller);
+
+/// Gives `next` the former segments of `earlier`, and those that controllers with devices leave
+/// behind as they change fields. An address that is in use again is none.
+void note_former_segments(const plant::Plant& from, const plant::Plant& to, const Revision& earlier,
+                          Revision& next);
 
 }  // namespace vplc::deploy

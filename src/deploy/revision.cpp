@@ -104,6 +104,7 @@ Json head_of(const Revision& revision, int format) {
   if (!revision.stopped_by.empty()) head["stopped_by"] = revision.stopped_by;
   if (!revision.unseated.empty()) head["unseated"] = revision.unseated;
   if (!revision.departed.empty()) head["departed"] = revision.departed;
+  if (!revision.former_segments.empty()) head["former_segments"] = revision.former_segments;
   if (!revision.have_run.empty()) head["have_run"] = revision.have_run;
   if (!revision.newcomers.empty()) head["newcomers"] = revision.newcomers;
   if (!revision.ancestors.empty()) head["ancestors"] = revision.ancestors;
@@ -124,6 +125,7 @@ void read_head(const Json& json, Revision& revision) {
   if (json.contains("stopped_by")) json["stopped_by"].get_to(revision.stopped_by);
   if (json.contains("unseated")) json["unseated"].get_to(revision.unseated);
   if (json.contains("departed")) json["departed"].get_to(revision.departed);
+  if (json.contains("former_segments")) json["former_segments"].get_to(revision.former_segments);
   if (json.contains("have_run")) json["have_run"].get_to(revision.have_run);
   if (json.contains("newcomers")) json["newcomers"].get_to(revision.newcomers);
   if (json.contains("ancestors")) json["ancestors"].get_to(revision.ancestors);

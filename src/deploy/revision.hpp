@@ -74,6 +74,9 @@ struct Revision {
   /// The IP address and port of each of those that has left the plant, until all controllers have
   /// been seen to run without it.
   std::map<std::string, std::pair<std::uint32_t, std::uint16_t>> departed;
+  /// By controller, the IP address and port of each segment that it has left behind at another
+  /// field, which may not know. See field/herald.hpp.
+  std::map<std::string, std::set<std::pair<std::uint32_t, std::uint16_t>>> former_segments;
   /// The running controllers that a change of hosts has left with one disk that knows of their run,
   /// until they have been seen protected. Empty disks do not make their next run a first one.
   std::set<std::string> have_run;

@@ -98,20 +98,22 @@ void Bank::serve(const DeviceTest& held, Troubles& troubles) {
   crews_.settle();
 }
 
-void Bank::heed_notices(StillDriven& driven) {
+void Bank::heed_notices(std::uint64_t revision, StillDriven& driven) {
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
     Service& service = services_[rig];
     if (service.retired) continue;
     const plant::Controller& controller = rigs_.spec(rig).controller;
-    const auto [notice, at] = operator_draft_.told(rig);
-    if (os::now() - at < kNoticesToMiss * (wire::kNoticeEvery + notice.period))
+    const auto [notice, at, moved_by] = operator_draft_.told(rig);
+    const bool has_moved = moved_by > revision;
+    if (!has_moved && os::now() - at < kNoticesToMiss * (wire::kNoticeEvery + notice.period))
       driven[controller.id] |= notice.driven;
     // Silence undoes nothing: the device may have another master by now.
-    service.gone = notice.gone & controller.io.in_use();
+    service.gone = has_moved ? controller.io.all() : notice.gone & controller.io.in_use();
     const CouplerSet leaving = service.gone & service.couplers;
     for (const std::size_t number : Bits(leaving)) {
-      os::log(fmt::format("{}/{} is switched off, since the hosts say that a deploy removed it",
-                          controller.name, controller.io.couplers[number].name));
+      os::log(fmt::format(
+          "{}/{} is switched off, since a deploy that this field has missed took it away",
+          controller.name, controller.io.couplers[number].name));
     }
     if (leaving != 0) take_out_of_service(rig, leaving);
   }

@@ -49,9 +49,9 @@ class Bank {
   /// Puts into service what it can of the couplers in use, and notes why it cannot do more. A
   /// device for which `held` holds has to wait, or is only read.
   void serve(const DeviceTest& held, Troubles& troubles);
-  /// For a field that cannot read the revisions: goes by the owners' notices. It lets go of the
+  /// For a field that is stuck at `revision`: goes by the notices. It lets go of the
   /// couplers that are gone, and adds those that are driven to `driven`.
-  void heed_notices(StillDriven& driven);
+  void heed_notices(std::uint64_t revision, StillDriven& driven);
   /// The couplers that were gone may come into service again.
   void ignore_notices();
   /// The devices of those removed couplers that are to be put back into service.

@@ -134,7 +134,8 @@ void Field::serve() {
   };
   unserved_.clear();
   StillDriven driven = still_driven_;
-  for (Bank& bank : banks_) cut_off_ ? bank.heed_notices(driven) : bank.ignore_notices();
+  for (Bank& bank : banks_)
+    stuck_at_ ? bank.heed_notices(*stuck_at_, driven) : bank.ignore_notices();
   // A field that starts without word from the hosts gives them to the new couplers.
   for (const Bank& former : banks_) {
     for (const ModbusDevice& device : former.devices_due_back(driven)) {

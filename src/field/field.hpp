@@ -26,8 +26,8 @@ class Field {
   void sweep();
   /// From the next `sweep` on, those stay in service, or come back.
   void keep(StillDriven still_driven) { still_driven_ = std::move(still_driven); }
-  /// While it cannot read the revisions, the hosts' notices say which couplers stay and go.
-  void set_cut_off(bool cut_off) { cut_off_ = cut_off; }
+  /// While it cannot read the revisions, notices say which couplers stay and go.
+  void set_stuck_at(std::optional<std::uint64_t> revision) { stuck_at_ = revision; }
   /// Some coupler's outputs follow a host's frames.
   [[nodiscard]] bool is_driven() const { return std::ranges::any_of(banks_, &Bank::is_driven); }
 
@@ -74,7 +74,7 @@ class Field {
   /// The devices that are in use, at any field.
   std::vector<std::pair<ModbusDevice, coupler::Claim>> devices_;
   StillDriven still_driven_;
-  bool cut_off_ = false;
+  std::optional<std::uint64_t> stuck_at_;
   Troubles awaited_;
   Troubles unserved_;
 };

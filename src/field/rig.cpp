@@ -297,7 +297,9 @@ coupler::Segment::Told Draft::told(std::size_t rig) {
   coupler::Segment::Told latest;
   for (std::size_t post = 0; post < rigs_.spec(rig).wirings.size(); ++post) {
     const coupler::Segment::Told& told = look_at(rig, post).told();
+    const std::uint64_t moved_by = std::max(latest.moved_by, told.moved_by);
     if (told.at > latest.at) latest = told;
+    latest.moved_by = moved_by;
   }
   return latest;
 }

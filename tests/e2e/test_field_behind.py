@@ -74,7 +74,7 @@ class FieldBehindTest(PlantCase):
         time.sleep(WATCH_SECONDS)
         self.assertEqual(device.written_at, before, "still written")
 
-    def test_it_leaves_a_device_that_has_moved_to_another_field(self) -> None:
+    def move_to_another_field(self) -> None:
         self.start_field_without_etcd()
         self.run_vplc("deploy", self.plant)
         self.run_vplc("stop", self.plant, "line")
@@ -82,8 +82,25 @@ class FieldBehindTest(PlantCase):
         self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
         self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
         self.rebuild()
+
+    def test_it_leaves_a_device_that_has_moved_to_another_field(self) -> None:
+        self.move_to_another_field()
         with known_bug("outdated-field-fights-for-device", "still written"):
             self.assert_left_alone(self.device)
+        self.assertEqual(self.device.outputs(), OFF)
+
+    def test_it_leaves_a_device_once_the_new_field_reaches_it(self) -> None:
+        self.move_to_another_field()
+        # A later revision still names the old place.
+        self.rewrite_plant(self.plant.read_text() + "# Moved.\n")
+        self.run_vplc("deploy", self.plant)
+        west = self.start("field", self.plant, "west")
+        self.wait_for(lambda: "switched off" in (self.folder / "errors.log").read_text(), "its end")
+        self.run_vplc("resume", self.plant, "line")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: self.device.outputs() == ON, "outputs")
+        self.assertEqual(self.interrupt(west), 0)
+        self.assert_left_alone(self.device)
         self.assertEqual(self.device.outputs(), OFF)
 
     def test_it_leaves_a_device_that_a_running_controller_has_given_up(self) -> None:

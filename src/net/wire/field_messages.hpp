@@ -100,8 +100,11 @@ struct Notice {
   /// deploy has removed and that no longer vote.
   CouplerSet driven = 0;
   CouplerSet gone = 0;
+  /// Unless 0, it comes from the controller's new field, and says only that this revision has no
+  /// segment of the controller at this address.
+  std::uint64_t moved_by = 0;
 
-  static void fields(auto& m, auto& io) { io(m.epoch, m.period, m.driven, m.gone); }
+  static void fields(auto& m, auto& io) { io(m.epoch, m.period, m.driven, m.gone, m.moved_by); }
 };
 /// While a coupler is silent or gone.
 inline constexpr Duration kNoticeEvery = std::chrono::milliseconds(500);
