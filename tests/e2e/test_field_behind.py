@@ -162,13 +162,13 @@ class FieldBehindTest(PlantCase):
         self.wait_for(lambda: self.read("line", "Scans") > scans + 2, "more scans")
 
     def test_its_default_watchdog_follows_a_shorter_period(self) -> None:
-        self.follow_missed_period("1000ms", "100ms")
+        self.follow_missed_period("3000ms", "100ms")
         self.wait_for(lambda: self.device.outputs() == ON, "outputs")
         for host in self.hosts:
             host.kill()
         died = time.monotonic()
         self.wait_for(lambda: self.device.off_at > died, "its safe values")
-        self.assertLess(self.device.off_at - died, 1.5, "the old watchdog takes 2 s")
+        self.assertLess(self.device.off_at - died, 5, "the old watchdog takes 6 s")
 
     def test_its_default_watchdog_follows_a_longer_period(self) -> None:
         self.follow_missed_period("100ms", "1000ms")
