@@ -306,6 +306,12 @@ void Rollout::look_behind_firewalls(std::uint64_t revision) {
       out_of_reach_.try_emplace(plant_.controllers[index].name,
                                 plant_.hosts[host].name + " runs, but a firewall turns calls away");
     }
+    if (const auto host = doubted_refusal(plant_, plant_.controllers[index], status_)) {
+      out_of_reach_.try_emplace(plant_.controllers[index].name,
+                                plant_.hosts[*host].name +
+                                    " refuses connections, but so may a firewall. If every host "
+                                    "is stopped, add --stopped");
+    }
   }
 }
 

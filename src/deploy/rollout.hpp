@@ -55,8 +55,8 @@ class Rollout {
   [[nodiscard]] const std::map<std::string, std::string>& out_of_reach() const {
     return out_of_reach_;
   }
-  /// Adds to those the ones with a host that runs, although its port refused connections. This may
-  /// take some seconds.
+  /// Adds to those the ones with a host that may run, although its port refused connections. This
+  /// may take some seconds.
   void look_behind_firewalls(std::uint64_t revision);
   /// By name, the controllers that wait for consent to lose retained values, with those values.
   [[nodiscard]] std::map<std::string, std::vector<std::string>> unaccepted_losses() const;

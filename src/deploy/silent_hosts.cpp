@@ -6,6 +6,7 @@
 
 #include "client/fetch.hpp"
 #include "deploy/signs.hpp"
+#include "net/tcp_port.hpp"
 #include "os/clock.hpp"
 
 namespace vplc::deploy {
@@ -37,12 +38,13 @@ std::vector<std::string> frozen_hosts(const plant::Plant& plant,
 }
 
 /// Those that outlast any of a process that has ended, unless they are `explained` meanwhile.
-Signs lasting(const plant::Plant& plant, Signs signs,
+/// `shown` gives those of them that are there now.
+Signs lasting(Signs signs, const std::function<Signs(const Signs&)>& shown,
               const std::function<bool(const std::string&)>& explained) {
   const Instant until = os::now() + kSignsLinger;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
     const bool is_last = os::now() >= until;
-    signs = shown_of(plant, std::move(signs));
+    signs = shown(signs);
     std::erase_if(signs, explained);
     if (signs.empty() || is_last) return signs;
   }
@@ -64,7 +66,8 @@ std::vector<std::string> signs_of_running(const plant::Plant& plant,
   }
   Signs asked;
   for (const auto& [sign, meaning] : meanings) asked.insert(sign);
-  for (const std::string& sign : lasting(plant, asked, [](const std::string&) { return false; })) {
+  const auto shown = [&](const Signs& signs) { return shown_of(plant, signs); };
+  for (const std::string& sign : lasting(asked, shown, [](const std::string&) { return false; })) {
     lines.push_back(meanings.at(sign));
   }
   return lines;
@@ -77,12 +80,32 @@ std::set<std::uint32_t> behind_firewalls(const plant::Plant& plant, std::set<std
   for (const std::uint32_t host : hosts) {
     holders[*signs.insert(sign_of_host(plant.hosts[host].name)).first] = host;
   }
+  const auto shown = [&](const Signs& asked) {
+    Signs found = shown_of(plant, asked);
+    for (const std::string& sign : asked) {
+      if (net::use_of_port(plant.hosts[holders[sign]].address) == net::PortUse::taken) {
+        found.insert(sign);
+      }
+    }
+    return found;
+  };
   signs =
-      lasting(plant, signs, [&](const std::string& sign) { return has_started(holders[sign]); });
+      lasting(signs, shown, [&](const std::string& sign) { return has_started(holders[sign]); });
   std::erase_if(hosts, [&](std::uint32_t host) {
     return !signs.contains(sign_of_host(plant.hosts[host].name));
   });
   return hosts;
+}
+
+std::optional<std::uint32_t> doubted_refusal(const plant::Plant& plant,
+                                             const plant::Controller& controller,
+                                             const client::PlantStatus& status) {
+  const auto refused = [&](std::uint32_t host) { return status.not_running.contains(host); };
+  if (!std::ranges::all_of(controller.seats, refused)) return std::nullopt;
+  for (const std::uint32_t host : controller.seats) {
+    if (net::use_of_port(plant.hosts[host].address) == net::PortUse::not_known) return host;
+  }
+  return std::nullopt;
 }
 
 }  // namespace vplc::deploy

@@ -29,4 +29,15 @@ os::Descriptor listen_on(Address& address, bool shared) {
   return port;
 }
 
+PortUse use_of_port(Address address) {
+  const os::Descriptor port(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  setsockopt(port.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  const sockaddr_in local = to_sockaddr(address);
+  if (bind(port.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0) {
+    return PortUse::free;
+  }
+  return errno == EADDRINUSE ? PortUse::taken : PortUse::not_known;
+}
+
 }  // namespace vplc::net

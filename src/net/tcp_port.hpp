@@ -9,4 +9,10 @@ namespace vplc::net {
 /// If `shared`, this user's other processes may listen there too. Throws std::system_error.
 os::Descriptor listen_on(Address& address, bool shared = false);
 
+enum class PortUse : std::uint8_t { free, taken, not_known };
+
+/// Whether a process listens there, whatever a firewall says. That is known only of this machine's
+/// own addresses. It keeps nobody from beginning to listen.
+PortUse use_of_port(Address address);
+
 }  // namespace vplc::net

@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import os
 import shutil
 import subprocess
 import unittest
@@ -9,7 +10,7 @@ import unittest
 import test_deploy
 import test_reshape
 from known_bug import known_bug
-from plant_case import own_network
+from plant_case import VPLC, own_network
 from test_behind import AlarmCase
 
 CLONE_NEWNET = 0x40000000
@@ -28,6 +29,15 @@ class FirewallCase(AlarmCase):
         self.wait_until_whole()
         self.deploy()
         (self.folder / "counter.st").write_text(test_reshape.PROGRAM.replace("Run + 1", "Run + 2"))
+
+    def run_with_no_signs(self):
+        """Returns the options that part a process from the command's revisions."""
+        self.stop_hosts()
+        apart = ("--revisions", shutil.copytree(self.folder / "revisions", self.folder / "apart"))
+        self.start_hosts(*apart)
+        self.wait_until_whole()
+        self.wait_for_couplers("steady")
+        return apart
 
     def block_calls(self, verdict):
         chain = f"type filter hook input priority 0; tcp dport 4100 {verdict};"
@@ -49,13 +59,15 @@ class FolderTest(FirewallCase):
     def test_hosts_behind_a_firewall_that_rejects_are_not_taken_for_stopped(self):
         self.assert_firewall_is_noticed()
 
+    def test_hosts_on_this_machine_are_noticed_behind_a_firewall_with_no_signs(self):
+        self.begin()
+        self.run_with_no_signs()
+        self.block_calls("reject with tcp reset")
+        self.assertRegex(self.deploy(status=1), r"steady: \w runs, but a firewall")
+
     def test_hosts_that_are_cut_off_are_noticed_by_their_field_alone(self):
         self.begin()
-        self.stop_hosts()
-        apart = ("--revisions", shutil.copytree(self.folder / "revisions", self.folder / "apart"))
-        self.start_hosts(*apart)
-        self.wait_until_whole()
-        self.wait_for_couplers("steady")
+        apart = self.run_with_no_signs()
         self.block_calls("drop")
         self.assertIn("field 'field' are being driven", self.deploy("--stopped", status=1))
 
@@ -65,6 +77,45 @@ class FolderTest(FirewallCase):
         self.assertNotIn("in effect", done.stdout)
         with known_bug("kb9-deploy-succeeds-with-old-program-alive", "is recorded"):
             self.assertEqual(done.returncode, 1, done.stdout)
+
+
+class OtherMachineTest(FirewallCase):
+    """The plant is at 10.9.0.0/24, and the desk that deploys has a network of its own."""
+
+    def rewrite_plant(self, text):
+        super().rewrite_plant(text.replace(own_network(self.folder), "10.9.0."))
+
+    def setUp(self):
+        self.desk = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
+        self.addCleanup(self.desk.wait)
+        self.addCleanup(self.desk.kill)
+        network = f"/proc/{self.desk.pid}/ns/net"
+        self.wait_for(lambda: os.readlink(network) != os.readlink("/proc/self/ns/net"), "the desk")
+        self.at_desk = ["nsenter", f"--net={network}"]
+        here = [f"link add plant type veth peer name desk netns {self.desk.pid}",
+                "link set plant up",
+                *(f"address add 10.9.0.{number}/24 dev plant" for number in (1, 2, 3, 100))]
+        there = ["link set desk up", "address add 10.9.0.250/24 dev desk"]
+        for prefix, lines in (([], here), (self.at_desk, there)):
+            subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(lines), text=True,
+                           check=True)
+        super().setUp()
+
+    def deploy_from_desk(self, *options):
+        return subprocess.run([*self.at_desk, VPLC, "deploy", self.plant, *options], text=True,
+                              capture_output=True, check=False)
+
+    def test_a_refused_connection_is_no_proof_that_a_host_is_stopped(self):
+        self.begin()
+        self.run_with_no_signs()
+        self.block_calls("reject with tcp reset")
+        done = self.deploy_from_desk()
+        self.assertEqual(done.returncode, 1, done.stdout)
+        self.assertRegex(done.stderr, r"steady: \w refuses connections.*--stopped")
+
+        self.stop_hosts()
+        done = self.deploy_from_desk("--stopped")
+        self.assertEqual(done.returncode, 0, done.stderr)
 
 
 class EtcdTest(FirewallCase):
