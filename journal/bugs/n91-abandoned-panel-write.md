@@ -41,5 +41,26 @@ Letting the write pass only if B has died would spare the failover, but not a pa
 
 Quicker probes would shorten only a whole cut's 2 s, never to nothing, and one lost probe resets an idle panel already.
 
-**Not tried,** for direct connections: before B confirms a write, it has the other hosts probe their connections from that address. The panel's acknowledgement shows data
-outstanding in the first history alone. That needs TCP's sequence numbers, and costs each write a round among the hosts.
+## Tried, for direct connections: asking TCP
+
+Both were prototypes on real sockets with the server's options, on Linux 7.3 and loopback, with nftables dropping the request. Neither went into the program.
+
+**`TCP_INFO` of the host's own connection.** A request that was lost for 1.7 s was compared with one that was sent 1.7 s later. Only round-trip times, rates and a microsecond's noise differed.
+The counts of segments, retransmissions and packets out of order were the same, since a receiver never sees a packet that is lost.
+
+**A probe before B confirms a write.** A panel's answer to a keep-alive has the sequence number of all that it has sent. A's socket had the first number from `TCP_SAVED_SYN`,
+and a socket filter that counted answers beyond the last byte read. B waited for the verdict. Each row ran twice.
+
+| The panel | B waited | Verdict |
+|---|---|---|
+| Is healthy, and has just polled A | 0.92 s | Nothing is outstanding |
+| Loses one packet, and turns to B after 0.1 s | 0.1 s | **None:** the request came before any probe |
+| Loses packets for 0.5 s, and turns after 0.3 s | 0.55 s | **None,** the same |
+| Loses packets for 3 s, and turns after 0.5 s | 0.45 s | A request is outstanding |
+
+- Linux sends no probe until a connection has been idle for a second. `TCP_KEEPIDLE` refuses 0, and setting the options anew brought none sooner. A panel's TCP sends again after 0.2 s, so the commonest case wins the race.
+  That request looks like a healthy panel's next one, and to refuse it is the fix that was taken out.
+- Each write of a healthy panel with two connections would wait up to a second for its answer, which is a common timeout.
+- That kernel refuses a filter on a TCP socket to a user with no privilege, and the packaged host has only `CAP_NET_BIND_SERVICE`.
+
+The filter alone could reset a connection whose request is 2 s overdue. That mends only the last row, and drops a "stop" that is merely late and that nothing has overtaken.
