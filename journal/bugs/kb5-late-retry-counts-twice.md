@@ -26,17 +26,30 @@
 
 **Cost.** While a host with no copy is frozen, such a change waits a second, and while its machine is off, 250 ms. While a standby's API is out of the primary's reach, such a change fails, and the answer names the host.
 
+## After a start from disk, and after every host had restarted
+
+- **Cause.** Old ids were in memory alone, and were keyed by the run.
+- **Fix.** The store's thread compares the ring of each state with that of the one before. The ids that have left go into `retained.log`, in the same frame (`store::ForgottenIds`).
+  It goes from the oldest slot to the first that both rings share, so a change that a takeover or a resume undid is not kept, and its repeat is made. If they share none, it notes a gap.
+  A primary whose lane may lack ids looks on its disk. It asks the other hosts only if that has the id, or a gap. They look on their disks too, and so does the resume of a lost controller.
+- **The answer is `unknown`,** and not `done`, if only a disk has the id. The present run may have begun from a state without that change, and to confirm it would lose a write.
+- **Tests.** `ForgetfulPlant.*`, `ForgottenIdsTest.*`, `Retry.IsOnTheirDisksOnceEveryHostThatSawItForgottenHasRestarted`.
+- **Cost.** 8 bytes of log for each change, and up to 1 MB in a rewrite. Up to 2.1 MB of memory for each host. In a run that began with a full ring, a change with a client's own id takes one more scan.
+  A gap now outlasts the run, and so do the questions to other hosts. But a host that has missed under 480 changes no longer asks any.
+- **Not chosen.** Keeping an id when it enters the ring: the repeat of a change that was undone would never be made. Asking the other hosts after every start from disk: any frozen host would hold such changes up.
+
 ## Open
 
-An id of the client's own, sent without its anchor, still counts twice once no host that is asked remembers it: after 131,072 changes in the lane, after a start from disk,
-when only a host with no copy does that is [silent](silent-spare-throttles-writes.md) or has [another token](spare-with-old-token-blocks-changes.md), or when all have restarted. `KnownBugRetry.IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted` shows the last.
+An id of the client's own, sent without its anchor, still counts twice once no host that is asked remembers it:
+
+- After 131,072 changes on those hosts, or if release 0.4.0 forgot it.
+- When every disk that had it has been replaced. `KnownBugOldId.IsNotKnownOnceEveryDiskThatHadItIsReplaced` shows that. Copying old ids between hosts is not tried.
+- When only a host with no copy has it that is down, [silent](silent-spare-throttles-writes.md), or has [another token](spare-with-old-token-blocks-changes.md).
+
+A stop is never answered `unknown` by a disk, since outputs should go safe. So its late repeat stops the controller again. The resume of a lost controller asks no other host.
 
 **No fix** for the first. Take two histories that leave a finite memory the same, one with the id and one without. The same request must be dropped in one and made in the other.
-To answer `unknown` in both would refuse every new id of a client's own for good, from the first that is forgotten.
+To answer `unknown` in both would refuse every new id of a client's own for good, from the first that is forgotten. A second model checked this. That the number is 131,072 is a choice.
 
 **Tried** for the others: refusing unknown ids while a primary's memory is young. Every restart of a host would fail new writes for a while, and a client that repeats until
-it is confirmed would outwait it. Waiting for a silent host with no copy would fail every such write until a dead machine is replaced. Keeping old ids on disk, and copying them between hosts, would narrow these to the first.
-
-## Checked by a second model
-
-**It holds** for some number of changes. That this is 131,072, and that a restart forgets, are choices, as the last sentence says.
+it is confirmed would outwait it. Waiting for a silent host with no copy would fail every such write until a dead machine is replaced.

@@ -7,8 +7,10 @@
 #include "base/bits.hpp"
 #include "base/number.hpp"
 #include "client/json.hpp"
+#include "host/host.hpp"
 #include "os/clock.hpp"
 #include "replica/state/stop_order.hpp"
+#include "store/forgotten_ids.hpp"
 
 namespace vplc::api {
 namespace {
@@ -20,18 +22,37 @@ using replica::Request;
 constexpr Duration kPatience = std::chrono::seconds(1);
 /// A machine that has not taken the connection by then is off, or cut off.
 constexpr Duration kTimeToConnect = std::chrono::milliseconds(250);
-/// To a silent host. Longer than the wait for it, so that changes in a row do not all wait.
-constexpr Duration kBetweenQuestions = 2 * kPatience;
+/// A host may be passed over for so long after it has let a question run out.
+constexpr Duration kSilenceHolds = 2 * kPatience;
+/// To such a host, so that changes in a row do not all wait. The next runs out within that time.
+constexpr Duration kBetweenQuestions = std::chrono::milliseconds(750);
 
-/// The run, the id and each alias.
-std::vector<std::string> words_of(const Request& request) {
+/// The run, the id, each alias and the birth.
+std::vector<std::string> words_of(const Request& request, wire::Birth birth) {
   std::vector<std::string> words{std::to_string(request.run.value_or(Duration()).count()),
                                  std::to_string(request.id)};
   for (const std::uint64_t alias : request.aliases) words.push_back(std::to_string(alias));
+  words.push_back(std::to_string(birth));
   return words;
 }
 
-/// What the controller's other hosts know of an id, all together.
+/// Whether this host's disk has the id or an alias, from this run or an earlier one.
+bool is_stored(const Backend& backend, std::uint32_t controller, wire::Birth birth,
+               const Request& request) {
+  const auto has = [&](std::uint64_t id) {
+    return backend.host()->forgotten_ids().has(controller, birth, id);
+  };
+  return backend.host() != nullptr &&
+         (has(request.id) || std::ranges::any_of(request.aliases, has));
+}
+
+bool is_stored_as_overtaken(const Backend& backend, std::uint32_t controller, wire::Birth birth,
+                            std::uint64_t id) {
+  return backend.host() != nullptr &&
+         backend.host()->forgotten_ids().has(controller, birth, replica::mark_of_overtaken(id));
+}
+
+/// What the controller's hosts know of an id, all together.
 struct Memory {
   bool made = false;
   bool perhaps_made = false;
@@ -55,33 +76,42 @@ struct Memory {
   }
 };
 
-/// A host that has let a question run out is asked only now and then, until it answers. If every
+/// A host that has just let a question run out is asked only now and then. If every
 /// change waited for it, they would use up the turns of a relay. Thread-safe.
 class SilentHosts {
  public:
   bool take_turn_to_ask(const plant::Host& host) {
     const std::scoped_lock lock(mutex_);
-    const auto next = next_question_.find(format_address(host.address));
-    if (next == next_question_.end()) return true;
-    if (os::now() < next->second) return false;
-    next->second = os::now() + kBetweenQuestions;
+    const Instant now = os::now();
+    const auto found = silences_.find(format_address(host.address));
+    if (found == silences_.end() || now >= found->second.holds_until) return true;
+    if (now < found->second.next_question) return false;
+    found->second.next_question = now + kBetweenQuestions;
     return true;
   }
 
   void add(const plant::Host& host) {
     const std::scoped_lock lock(mutex_);
-    next_question_.try_emplace(format_address(host.address), os::now());
+    const Instant now = os::now();
+    const auto [silence, is_first] = silences_.try_emplace(format_address(host.address));
+    // One lost packet is soon forgotten.
+    silence->second = {now + kSilenceHolds, is_first ? now : now + kBetweenQuestions};
   }
 
   void remove(const plant::Host& host) {
     const std::scoped_lock lock(mutex_);
-    next_question_.erase(format_address(host.address));
+    silences_.erase(format_address(host.address));
   }
 
  private:
+  struct Silence {
+    Instant holds_until;
+    Instant next_question;
+  };
+
   std::mutex mutex_;
   /// By address, which outlasts a revision.
-  std::map<std::string, Instant> next_question_;
+  std::map<std::string, Silence> silences_;
 };
 
 /// Hosts with no copy are asked too, since they may have had one. Those may be down for weeks, so
@@ -126,6 +156,26 @@ Memory ask_others(const Backend& backend, const plant::Plant& plant,
   return memory;
 }
 
+/// The primary's own disk, and the other hosts unless that shows the id to be new.
+Memory search(const Backend& backend, const plant::Plant& plant,
+              const client::Credentials& credentials, std::uint32_t subject,
+              const Request& request) {
+  const std::uint32_t controller = plant.controllers[subject].id;
+  const replica::SeatStatus seat = backend.seat(controller);
+  const bool is_complete =
+      backend.host() != nullptr &&
+      backend.host()->forgotten_ids().is_complete(controller, seat.birth, request.gap_ends);
+  Memory memory;
+  if (!is_complete || is_stored(backend, controller, seat.birth, request)) {
+    memory = ask_others(
+        backend, plant, credentials,
+        {.verb = client::Verb::recall, .subject = subject, .tags = words_of(request, seat.birth)});
+  }
+  memory.perhaps_made |= is_stored(backend, controller, seat.birth, request);
+  memory.overtaken |= is_stored_as_overtaken(backend, controller, seat.birth, request.id);
+  return memory;
+}
+
 /// `words` are the run, and then the ids to look for.
 std::shared_ptr<host::Call> recall_of(const std::vector<std::string>& words) {
   auto request = std::make_shared<host::Call>();
@@ -147,11 +197,13 @@ Performed perform_recalling(Backend& backend, const plant::Plant& plant,
                             const std::shared_ptr<host::Call>& request) {
   const std::uint32_t controller = plant.controllers[subject].id;
   const Instant began = os::now();
+  if (request->kind == Request::Kind::restart && request->can_recall &&
+      is_stored(backend, controller, backend.seat(controller).birth, *request)) {
+    return {Outcome::forgotten};
+  }
   Outcome outcome = backend.perform(controller, request);
   if (outcome != Outcome::forgotten || !request->run) return {outcome};
-  const Memory memory =
-      ask_others(backend, plant, credentials,
-                 {.verb = client::Verb::recall, .subject = subject, .tags = words_of(*request)});
+  const Memory memory = search(backend, plant, credentials, subject, *request);
   if (!memory.made) {
     if (memory.perhaps_made) return {Outcome::forgotten};
     request->overtaken = memory.overtaken && request->command != replica::RunCommand::none;
@@ -185,6 +237,11 @@ client::Reply answer_recall(Backend& backend, const plant::Controller& controlle
   client::Reply reply{.result = client::Result::done,
                       .forgotten = of_change == Outcome::forgotten,
                       .overtaken = mark->repeated || of_mark == Outcome::forgotten};
+  if (const std::size_t at = 2 + change->aliases.size(); at < call.tags.size()) {
+    const wire::Birth birth = parse_number<wire::Birth>(call.tags[at]).value_or(0);
+    reply.forgotten |= is_stored(backend, controller.id, birth, *change);
+    reply.overtaken |= is_stored_as_overtaken(backend, controller.id, birth, change->id);
+  }
   if (change->repeated) reply.values = {"made"};
   return reply;
 }

@@ -1,5 +1,6 @@
-// A primary that was down, or had no copy, has missed the ids that the ledger forgot meanwhile. So
-// before it takes a client's own id for new, it asks the other hosts whether they saw it.
+// A primary's lane lacks the ids that the ledger forgot before it got its copy. So before a
+// client's own id is taken for new, it is looked for on the disk. If that has missed some too, the
+// other hosts are asked whether they saw it.
 #pragma once
 
 #include "api/backend.hpp"

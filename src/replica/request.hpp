@@ -105,12 +105,14 @@ class Request {
   /// Write and restart: a SeatStatus::anchor from before the first attempt with this id.
   std::optional<std::uint64_t> anchor;
   /// Write: other hosts can be asked for its id. So if this copy has missed ids that the ledger
-  /// forgot, it ends as `forgotten`, with `run` set.
+  /// forgot, it ends as `forgotten`, with `run` and `gap_ends` set.
   bool can_recall = false;
   /// Write: another host knows that an earlier attempt was made.
   bool recalled = false;
   /// A Ledger::run_began.
   std::optional<Duration> run;
+  /// See WriteDates::gap_ends.
+  Cycle gap_ends = 0;
   /// Write and restart: it is not made unless it has entered a scan, or been begun, by then.
   Instant enter_by = kNever;
   RunCommand command = RunCommand::none;

@@ -492,6 +492,7 @@ SeatStatus Seat::status() const {
     status.epoch = copy_->epoch;
     status.cycle = copy_->held.cycle;
   }
+  status.birth = storage_.birth();
   status.edition = running_edition();
   if (live() && copy_->has_base()) {
     const Ledger& ledger = copy_->ledger();

@@ -48,6 +48,8 @@ struct SeatStatus {
   /// For a standby or learner, the seat that it follows.
   SeatIndex owner = wire::kNoSeat;
   Activity activity;
+  /// The wire::Birth of its stored state.
+  std::uint64_t birth = 0;
 
   /// The Edition of its copy, or else the newest.
   std::uint64_t edition = 0;

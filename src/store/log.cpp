@@ -26,7 +26,8 @@ struct Record {
     start,
     whole,
     stamp,
-    last = stamp
+    ids,
+    last = ids
   };
 
   Kind kind = Kind::start;
@@ -35,13 +36,14 @@ struct Record {
   std::uint64_t serial = 0;
   Duration saved_at{};
   ByteView layout;
-  /// The state, or a run of wire::Patch.
+  /// The state, a run of wire::Patch, or keys of ForgottenIds.
   ByteView bytes;
   replica::StartRecord start;
 
   static void fields(auto& m, auto& io) {
     io(m.kind, m.controller);
     if (m.kind == Kind::stamp) return io(m.saved_at);
+    if (m.kind == Kind::ids) return io(m.bytes);
     if (m.kind == Kind::old_start) return io(m.start.started);
     if (m.kind == Kind::start) {
       return io(m.start.started, m.start.abandoned, m.start.birth, m.start.memory, m.start.seats);
@@ -93,10 +95,32 @@ void append_stamp(Bytes& batch, Duration stamp) {
   append(batch, {.kind = Record::Kind::stamp, .saved_at = stamp});
 }
 
+void append_ids(Bytes& batch, const ForgottenIds::Keys& keys) {
+  if (keys.empty()) return;
+  const ByteView bytes(reinterpret_cast<const std::uint8_t*>(keys.data()),
+                       keys.size() * sizeof(keys[0]));
+  append(batch, {.kind = Record::Kind::ids, .bytes = bytes});
+}
+
+ForgottenIds::Keys keys_in(ByteView bytes) {
+  ForgottenIds::Keys keys(bytes.size() / sizeof(std::uint64_t));
+  copy_bytes(bytes.first(keys.size() * sizeof(keys[0])),
+             reinterpret_cast<std::uint8_t*>(keys.data()));
+  return keys;
+}
+
+/// An empty one, if the state is too short.
+replica::Ledger ledger_in(ByteView state) {
+  replica::Ledger ledger;
+  if (state.size() >= sizeof ledger) std::memcpy(&ledger, state.data(), sizeof ledger);
+  return ledger;
+}
+
 /// Adds a frame with all of the entry, if there is one, to a piece of a file that begins at
 /// `offset`.
 void append_frame(Bytes& piece, std::uint64_t offset, std::uint32_t generation,
-                  std::uint32_t controller, const Entry* entry, Duration stamp = {}) {
+                  std::uint32_t controller, const Entry* entry, Duration stamp = {},
+                  const ForgottenIds::Keys& ids = {}) {
   const std::size_t start = piece.size();
   piece.resize(start + kFrameHeaderBytes);
   if (entry != nullptr) {
@@ -104,6 +128,7 @@ void append_frame(Bytes& piece, std::uint64_t offset, std::uint32_t generation,
     append(piece, whole_record(controller, *entry));
   }
   if (stamp != Duration()) append_stamp(piece, stamp);
+  append_ids(piece, ids);
   seal_frame(ByteSpan(piece).subspan(start), offset + start, generation);
 }
 
@@ -142,6 +167,12 @@ Log::Log(Disk& disk, std::size_t slack_bytes)
       *file, disk_.name(), [&](ByteView records) { sensible = replay(records) && sensible; });
   generation_ = found.generation;
   condition_ = sensible ? found.condition : Condition::damaged;
+  for (const auto& [controller, entry] : entries_) {
+    const bool has_forgotten = ledger_in(entry.state).writes.front() != 0;
+    if (has_forgotten && (condition_ == Condition::damaged || found.version != kFormatVersion)) {
+      forgotten_ids_.note_gap(controller, entry.on_disk.start.birth);
+    }
+  }
   const bool is_intact = condition_ == Condition::intact;
   if (is_intact && !may_be_old(found.version)) {
     if (found.version == kFormatVersion) file_bytes_ = file->size();
@@ -189,6 +220,10 @@ bool Log::replay(ByteView records) {
     if (!reader.ok()) return false;
     if (record.kind == Kind::stamp) {
       stamp_ = record.saved_at;
+      continue;
+    }
+    if (record.kind == Kind::ids) {
+      forgotten_ids_.add(keys_in(record.bytes));
       continue;
     }
     Entry& entry = entries_[record.controller];
@@ -259,6 +294,13 @@ void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpo
                   patches_});
 }
 
+void Log::put_forgotten_ids(std::uint32_t controller, const replica::Checkpoint& checkpoint,
+                            ByteView state) {
+  const Entry& entry = entry_of(controller, checkpoint.birth);
+  append_ids(batch_, forgotten_ids_.follow(controller, checkpoint, ledger_in(entry.state),
+                                           ledger_in(state)));
+}
+
 void Log::put_start(std::uint32_t controller, const replica::StartRecord& record) {
   Entry& entry = entry_of(controller, record.birth);
   take_start(entry, record);
@@ -294,7 +336,7 @@ std::error_code Log::write_batch() {
 }
 
 std::error_code Log::flush() {
-  std::size_t limit = slack_bytes_;
+  std::size_t limit = slack_bytes_ + forgotten_ids_.size() * sizeof(std::uint64_t);
   for (const auto& [controller, entry] : entries_) {
     limit += kGrowthBeforeRewrite * (entry.state.size() + entry.layout.size());
   }
@@ -311,13 +353,13 @@ std::error_code Log::rewrite() {
   stamp_ = disk_.now();
   std::uint64_t offset = 0;
   auto next = entries_.begin();
-  // The preamble and a frame with the stamp, then a frame for each controller, so that damage to
-  // one spares the others.
+  // The preamble and a frame with the stamp and the ids, then a frame for each controller, so that
+  // damage to one spares the others.
   const std::error_code error = disk_.replace([&]() -> ByteView {
     if (offset != 0 && next == entries_.end()) return {};
     if (offset == 0) {
       batch_ = preamble();
-      append_frame(batch_, offset, generation_, 0, nullptr, stamp_);
+      append_frame(batch_, offset, generation_, 0, nullptr, stamp_, forgotten_ids_.all());
     } else {
       const auto& [controller, entry] = *next++;
       batch_.clear();

@@ -166,6 +166,7 @@ void Slot::collect(Log& log) {
   if (!turn_.compare_exchange_strong(expected, Turn::collecting)) return;
   const Entry* const entry = log.find(controller_);
   if (entry != nullptr && is_passed_over(*entry, state_)) log.set_aside(controller_);
+  log.put_forgotten_ids(controller_, checkpoint_, state_);
   log.put_state(controller_, checkpoint_, *saved_at_, program_.load()->layout(), state_);
   collected_ = checkpoint_;
   turn_ = Turn::idle;

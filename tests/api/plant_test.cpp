@@ -1,4 +1,6 @@
 // The API in front of real hosts and a real field, all in this process and on wall-clock time.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "api/server.hpp"
@@ -264,6 +266,106 @@ TEST_F(RunningPlant, APrimaryThatWasDownWhileAnIdWasForgottenAsksItsStandbys) {
   EXPECT_TRUE(repeat.done() || repeat.forgotten) << repeat.message;
   EXPECT_TRUE(write("Order", "7", "new").done());
   EXPECT_THAT(read({"Delivered"}), ElementsAre("12"));
+}
+
+class ForgetfulPlant : public RunningPlant {
+ protected:
+  void turn_the_ring() {
+    const auto write_other = [&](std::size_t /*number*/) {
+      EXPECT_TRUE(eventually([&] { return write("Target", "1").done(); }));
+    };
+    in_parallel(replica::kRememberedWrites + 10, write_other, 12);
+  }
+
+  void await_all_at_home() {
+    ASSERT_TRUE(eventually([&] {
+      return becomes(client::State::protected_) && seen_.primary == 0 && seen_.standbys.size() == 2;
+    }));
+  }
+
+  void black_out() {
+    for (std::uint32_t host = 0; host < 3; ++host) kill(host);
+    for (std::uint32_t host = 0; host < 3; ++host) start(host);
+    ASSERT_TRUE(becomes(client::State::lost));
+  }
+
+  client::Reply resume(const std::string& id) {
+    client::Caller caller(plant_, plant::Access::operate);
+    client::Reply reply;
+    EXPECT_TRUE(eventually([&] {
+      reply = caller.call({.verb = client::Verb::resume, .id = id}, kPatient);
+      return reply.done() || reply.forgotten;
+    }));
+    return reply;
+  }
+
+  /// Of an order of 5 with the id "mine".
+  void expect_repeat_to_change_nothing() {
+    const client::Reply repeat = write("Order", "5", "mine");
+    EXPECT_TRUE(repeat.done() || repeat.forgotten) << repeat.message;
+    EXPECT_TRUE(write("Order", "7", "new").done());
+    EXPECT_THAT(read({"Delivered"}), ElementsAre("12"));
+  }
+};
+
+TEST_F(ForgetfulPlant, AnOldIdIsKnownAfterAStartFromDisk) {
+  ASSERT_TRUE(write("Order", "5", "mine").done());
+  turn_the_ring();
+  black_out();
+  ASSERT_TRUE(resume("first").done());
+  expect_repeat_to_change_nothing();
+}
+
+TEST_F(ForgetfulPlant, AnOldIdIsKnownOnceEveryHostHasRestarted) {
+  ASSERT_TRUE(write("Order", "5", "mine").done());
+  turn_the_ring();
+  for (std::uint32_t host = 0; host < 3; ++host) {
+    kill(host);
+    ASSERT_TRUE(eventually([&] { return write("Target", "1").done(); }));
+    start(host);
+    await_all_at_home();
+  }
+  expect_repeat_to_change_nothing();
+}
+
+TEST_F(ForgetfulPlant, AnOldIdThatThePrimarysDiskMissedIsFoundOnAnother) {
+  kill(0);
+  ASSERT_TRUE(eventually([&] { return write("Order", "5", "mine").done(); }));
+  turn_the_ring();
+  start(0);
+  await_all_at_home();
+  black_out();
+  ASSERT_TRUE(resume("first").done());
+  await_all_at_home();
+  expect_repeat_to_change_nothing();
+}
+
+TEST_F(ForgetfulPlant, AnOldResumeDoesNotRestartAControllerThatIsLostAgain) {
+  black_out();
+  ASSERT_TRUE(resume("first").done());
+  await_all_at_home();
+  turn_the_ring();
+  black_out();
+  EXPECT_TRUE(resume("first").forgotten);
+  EXPECT_TRUE(becomes(client::State::lost));
+  EXPECT_TRUE(resume("second").done());
+}
+
+// journal/bugs/kb5-late-retry-counts-twice.md
+using KnownBugOldId = ForgetfulPlant;
+TEST_F(KnownBugOldId, IsNotKnownOnceEveryDiskThatHadItIsReplaced) {
+  ASSERT_TRUE(write("Order", "5", "mine").done());
+  turn_the_ring();
+  for (std::uint32_t host = 0; host < 3; ++host) {
+    kill(host);
+    std::filesystem::remove(plant_.hosts[host].data_folder / "retained.log");
+    ASSERT_TRUE(eventually([&] { return write("Target", "1").done(); }));
+    start(host);
+    await_all_at_home();
+  }
+  ASSERT_TRUE(write("Order", "5", "mine").done());
+  const std::string delivered = read({"Delivered"}).at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered, "5"), "\"10\"");
 }
 
 TEST_F(RunningPlant, ARepeatMayAddOrDropTheNameOfTheProgram) {

@@ -1,6 +1,11 @@
 // A primary that has missed ids takes one for new only if no host that is up may know it.
 #include "api/recall.hpp"
 
+#include <gtest/gtest-spi.h>
+
+#include <future>
+#include <thread>
+
 #include "api/one_request.hpp"
 #include "api/served_plant.hpp"
 #include "base/parallel.hpp"
@@ -120,6 +125,84 @@ TEST_F(RecallTest, NotEveryChangeWaitsForASilentSpareAndItIsHeardWhenItIsBack) {
   answer_as(kSpare, {.result = Result::done, .values = {"made"}});
   const auto is_heard = [&] { return !start().unsure_host && request_->recalled; };
   EXPECT_TRUE(eventually([&] { return is_heard() && is_heard() && is_heard(); }));
+}
+
+TEST_F(RecallTest, ASpareThatWasSilentLongAgoIsAskedByEveryChange) {
+  constexpr std::size_t kChanges = 6;
+  // On a stalled machine, its answers may come too late.
+  EXPECT_TRUE(eventually([&] {
+    others_[kSpare].reset();
+    freeze(kSpare);
+    start();
+    frozen_.clear();
+    std::atomic<std::size_t> asked = 0;
+    // It answers none before all have asked.
+    const auto answer = [&](const HttpRequest& request) {
+      asked += request.path.find("/recall/") != std::string::npos ? 1 : 0;
+      const Instant until = os::now() + std::chrono::milliseconds(500);
+      while (asked < kChanges && os::now() < until) std::this_thread::yield();
+      return HttpResponse{.body =
+                              encode(client::Reply{.result = Result::done, .values = {"made"}})};
+    };
+    const Listener spare(plant_, plant_.hosts[kSpare], answer);
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+    std::atomic<std::size_t> recalled = 0;
+    const auto change = [&](std::size_t /*number*/) {
+      Primary primary;
+      const auto request = std::make_shared<host::Call>();
+      request->kind = Request::Kind::write;
+      request->can_recall = true;
+      perform_recalling(primary, plant_, caller_.credentials(), kMixer, request);
+      recalled += request->recalled ? 1 : 0;
+    };
+    in_parallel(kChanges, change, kChanges);
+    return recalled == kChanges;
+  }));
+}
+
+// journal/bugs/silent-spare-throttles-writes.md
+class KnownBugRecall : public RecallTest {
+ protected:
+  /// Through host b, twenty a second. One more than it relays at once.
+  bool is_any_write_refused() {
+    std::vector<std::future<std::string>> answers;
+    for (std::ptrdiff_t count = 0; count <= client::kMaxRelayedCalls; ++count) {
+      const std::string text = fmt::format(
+          "PUT /v1/controllers/mixer/tags/Target HTTP/1.1\r\nAuthorization: Bearer {}\r\n"
+          "Idempotency-Key: mine-{}\r\nContent-Length: 1\r\n\r\n1",
+          caller_.token(), ++ids_);
+      answers.push_back(std::async(std::launch::async, [this, text] {
+        RawClient client(plant_.hosts[kStandby].address);
+        client.send(text);
+        return client.read_answer();
+      }));
+      answers.back().wait_for(std::chrono::milliseconds(50));
+    }
+    return std::ranges::any_of(
+        answers, [](auto& answer) { return answer.get().starts_with("HTTP/1.1 429"); });
+  }
+
+  int ids_ = 0;
+};
+
+TEST_F(KnownBugRecall, ARelayRefusesNoChangeWhenASpareFreezes) {
+  with_mixer([](FakeController& mixer) {
+    mixer.on_request = [&mixer](const Request& request) {
+      if (!request.can_recall) return;
+      const_cast<Request&>(request).run = Duration(1);
+      mixer.outcomes = {Outcome::forgotten};
+    };
+  });
+  // On a stalled machine, the writes may be spread over more than the wait for the spare.
+  const bool refused = eventually([&] {
+    frozen_.clear();
+    answer_as(kSpare, {.result = Result::done, .values = {"made"}});
+    if (start().unsure_host || !request_->recalled || is_any_write_refused()) return false;
+    others_[kSpare].reset();
+    freeze(kSpare);
+    return is_any_write_refused();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(refused) << "it got 429", "it got 429");
 }
 
 TEST_F(RecallTest, AStartThatAnotherHostSawOvertakenIsNotMade) {

@@ -1,6 +1,4 @@
 // Writes that are repeated with the same id.
-#include <gtest/gtest-spi.h>
-
 #include "replica/state/old_ids.hpp"
 #include "sim/outage.hpp"
 
@@ -75,6 +73,19 @@ TEST(Retry, IsKnownLongAfterTheLedgerHasForgottenItEvenByTheStandby) {
   EXPECT_FALSE(write(plant, 4).repeated);
 }
 
+TEST(Retry, IsKnownInTheScanThatPushesItsIdOutOfTheRing) {
+  Scenario plant({.clients = 0});
+  for (std::uint64_t id = 1; id <= replica::kRememberedWrites; ++id) write(plant, id);
+  const auto prepare = [](Request& request) {
+    request.kind = Request::Kind::write;
+    request.id = 1000;
+  };
+  const wire::Cycle before = plant.world.status(0).cycle;
+  plant.host(0).submit({0, prepare, 1s, [](Outcome /*outcome*/, const Request& /*request*/) {}});
+  ASSERT_EQ(plant.world.status(0).cycle, before);
+  EXPECT_TRUE(write(plant, 1).repeated);
+}
+
 TEST(Retry, IsNotMadeAgainByAPrimaryThatWasFrozenWhileItWasForgotten) {
   Scenario plant({.clients = 0});
   write(plant, 2);
@@ -121,8 +132,7 @@ TEST(Retry, APrimaryThatWasDownWhileItWasForgottenHasItRecalled) {
   EXPECT_FALSE(recalls(1, 6));
 }
 
-// journal/bugs/kb5-late-retry-counts-twice.md
-TEST(KnownBugRetry, IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted) {
+TEST(Retry, IsOnTheirDisksOnceEveryHostThatSawItForgottenHasRestarted) {
   Scenario plant({.clients = 0});
   write(plant, 2);
   turn_the_ring(plant);
@@ -132,8 +142,17 @@ TEST(KnownBugRetry, IsNotKnownOnceEveryHostThatSawItForgottenHasRestarted) {
     plant.host(host).start();
     ASSERT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 60s));
   }
-  const bool repeated = write(plant, 2).repeated;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repeated) << "it counted twice", "it counted twice");
+  EXPECT_EQ(attempt(plant, 2, [](Request& request) { request.can_recall = true; }),
+            Outcome::forgotten);
+  const replica::SeatStatus seat = plant.world.status(0);
+  // The third had no copy then.
+  for (const std::uint32_t host : {0, 1}) {
+    store::MemoryDisk disk;
+    disk.file = plant.host(host).disk().contents();
+    const store::Log log(disk);
+    EXPECT_TRUE(log.forgotten_ids().has(seat.controller, seat.birth, 2)) << host;
+    EXPECT_FALSE(log.forgotten_ids().has(seat.controller, seat.birth, 4)) << host;
+  }
 }
 
 TEST(Retry, OfAResumeIsNotMadeOnceItsIdMayHaveBeenForgotten) {

@@ -20,12 +20,6 @@ using Past = WriteDates::Past;
 constexpr std::int64_t kLeastTicksPerGain = 16;
 constexpr std::int64_t kMostPeriodsOffBeat = 3;
 
-void remember(Image& image, std::uint64_t id) {
-  const Ledger& ledger = image.ledger();
-  image.set(ledger.write_count, ledger.write_count + 1);
-  image.set(ledger.writes[ledger.write_count % ledger.writes.size()], id);
-}
-
 bool fits(const Request& request, const Ledger& ledger) {
   if (request.change) return request.change->to == ledger.edition;
   return request.edition == 0 || request.edition == ledger.edition;
@@ -53,11 +47,6 @@ std::optional<std::size_t> slot_of(const Request& request, const Ledger& ledger)
     if (found != ledger.writes.end()) return found - ledger.writes.begin();
   }
   return std::nullopt;
-}
-
-Past past_of(const Request& request, Image& image) {
-  if (request.recalled || slot_of(request, image.ledger())) return Past::made;
-  return image.write_dates().past_of(request);
 }
 
 ScanId first_entry_of(const Request& request, Image& image) {
@@ -183,6 +172,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
   const Ledger& ledger = image.ledger();
   const Duration stop_age = stop_age_of(ledger);
   std::size_t applied = 0;
+  pushed_out_count_ = 0;
   for (Entry& entry : entries()) {
     Request& request = *entry.request;
     if (entry.stage != Stage::waiting || request.kind != Request::Kind::write) continue;
@@ -193,6 +183,7 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
     if (past == Past::unseen && !entry.refusal && request.can_recall &&
         image.write_dates().has_gap()) {
       request.run = ledger.run_began;
+      request.gap_ends = image.write_dates().gap_ends();
       entry.refusal = Outcome::forgotten;
     }
     if (entry.refusal) continue;
@@ -218,12 +209,34 @@ std::span<const ByteView> Clients::apply_writes(Image& image) {
   return {applied_.data(), applied};
 }
 
+void Clients::remember(Image& image, std::uint64_t id) {
+  const Ledger& ledger = image.ledger();
+  image.set(ledger.write_count, ledger.write_count + 1);
+  const std::uint64_t& slot = ledger.writes[ledger.write_count % ledger.writes.size()];
+  pushed_out_[pushed_out_count_++] = slot;
+  image.set(slot, id);
+}
+
+bool Clients::was_pushed_out(std::uint64_t id) const {
+  return id != 0 && std::ranges::count(std::span(pushed_out_).first(pushed_out_count_), id) > 0;
+}
+
+Past Clients::past_of(const Request& request, Image& image) const {
+  if (request.recalled || slot_of(request, image.ledger())) return Past::made;
+  if (was_pushed_out(request.id) ||
+      std::ranges::any_of(request.aliases, [&](std::uint64_t id) { return was_pushed_out(id); })) {
+    return Past::made;
+  }
+  return image.write_dates().past_of(request);
+}
+
 /// A stop waits for no other call, so it may have got ahead of a start that was given before it.
 bool Clients::is_overtaken(const Request& request, Image& image) const {
   if (request.command == RunCommand::none || request.command == RunCommand::stop) return false;
   const Ledger& ledger = image.ledger();
   return ((ledger.stopped & kStoppedByOperator) != 0 && request.asked < last_stop_asked_) ||
          std::ranges::count(ledger.writes, mark_of_overtaken(request.id)) > 0 ||
+         was_pushed_out(mark_of_overtaken(request.id)) ||
          image.write_dates().past_of(mark_of_overtaken(request.id)) != Past::unseen;
 }
 

@@ -64,6 +64,9 @@ class Clients {
   [[nodiscard]] std::span<const Entry> entries() const { return {entries_.data(), count_}; }
   /// Finishes each request for which `outcome_of` gives an outcome.
   void finish_where(auto&& outcome_of);
+  void remember(Image& image, std::uint64_t id);
+  [[nodiscard]] bool was_pushed_out(std::uint64_t id) const;
+  [[nodiscard]] WriteDates::Past past_of(const Request& request, Image& image) const;
   [[nodiscard]] bool is_overtaken(const Request& request, Image& image) const;
   void obey(const Request& request, Image& image);
 
@@ -71,8 +74,12 @@ class Clients {
   /// No stop was asked for later than this.
   Instant last_stop_asked_ = Instant::min();
   std::size_t count_ = 0;
+  std::size_t pushed_out_count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples> entries_{};
   std::array<ByteView, kMostWaiting + kRoomForStops> applied_{};
+  /// The ids that this scan has pushed out of the ring, of which WriteDates hears only afterwards.
+  /// A stop may push out two.
+  std::array<std::uint64_t, 2 * (kMostWaiting + kRoomForStops)> pushed_out_{};
 };
 
 }  // namespace vplc::replica

@@ -8,7 +8,7 @@
 namespace vplc::replica {
 
 /// The latest keys that were added, for all the controllers of one lane. They must be random. It
-/// takes up memory only as it fills, and neither call allocates.
+/// takes up memory only as it fills, and neither `add` nor `has` allocates.
 class OldIds {
  public:
   /// At a host's limit of changes, that is over two minutes.
@@ -21,7 +21,7 @@ class OldIds {
   }
 
   [[nodiscard]] bool has(std::uint64_t key) const {
-    const std::uint64_t kept = std::min<std::uint64_t>(added_, kKept);
+    const std::uint64_t kept = size();
     std::uint32_t number = newest_[key % kChains];
     for (std::uint32_t last_age = 0;;) {
       const std::uint32_t age = static_cast<std::uint32_t>(added_) - number;
@@ -31,6 +31,18 @@ class OldIds {
       number = entry.older;
       last_age = age;
     }
+  }
+
+  [[nodiscard]] std::size_t size() const { return std::min<std::uint64_t>(added_, kKept); }
+
+  /// Oldest first.
+  [[nodiscard]] std::vector<std::uint64_t> all() const {
+    std::vector<std::uint64_t> keys;
+    keys.reserve(size());
+    for (std::uint64_t number = added_ - size(); number < added_; ++number) {
+      keys.push_back(entries_[number % kKept].key);
+    }
+    return keys;
   }
 
  private:

@@ -9,9 +9,6 @@ namespace {
 
 using Past = WriteDates::Past;
 
-/// So many scans cannot turn the ring.
-constexpr Cycle kFewScans = 4;
-
 /// With the run, since the next may begin from a state that lacks the write.
 std::uint64_t key_of(std::uint32_t controller, Duration run_began, std::uint64_t id, Past past) {
   const std::array<std::uint64_t, 4> parts{id, controller,
@@ -32,10 +29,10 @@ Past look_up(const OldIds& old_ids, std::uint32_t controller, Duration run_began
 
 void WriteDates::take_news(const Ledger& ledger, ScanId scan, bool is_next) {
   if (ledger.run_began == run_began_) {
-    keep_forgotten(ledger, is_next);
+    keep_forgotten(ledger, scan.cycle, is_next);
   } else {
     // The first slot is the last to be filled.
-    has_gap_ = ledger.writes.front() != 0 && scan.cycle > ledger.run_from + kFewScans;
+    gap_ends_ = ledger.writes.front() != 0 ? std::optional(scan.cycle) : std::nullopt;
   }
   run_began_ = ledger.run_began;
   write_count_ = ledger.write_count;
@@ -48,12 +45,12 @@ void WriteDates::take_news(const Ledger& ledger, ScanId scan, bool is_next) {
   }
 }
 
-void WriteDates::keep_forgotten(const Ledger& ledger, bool is_next) {
+void WriteDates::keep_forgotten(const Ledger& ledger, Cycle cycle, bool is_next) {
   // A takeover may have undone the ids after the anchor. While that stands, none was forgotten.
   const std::size_t newest = write_count_ % kRememberedWrites;
   const std::size_t anchor = (newest + kRememberedWrites - kAnchorDepth) % kRememberedWrites;
   const bool anchor_stands = dates_[anchor].id == ledger.writes[anchor];
-  has_gap_ = has_gap_ || (!is_next && !anchor_stands && ledger.writes.front() != 0);
+  if (!is_next && !anchor_stands && ledger.writes.front() != 0) gap_ends_ = cycle;
   for (std::size_t slot = 0; slot < dates_.size(); ++slot) {
     const std::uint64_t id = dates_[slot].id;
     if (id == ledger.writes[slot] || id == 0) continue;

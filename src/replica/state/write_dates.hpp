@@ -30,8 +30,10 @@ class WriteDates {
   [[nodiscard]] Past past_of(const Request& request) const {
     return recall(*old_ids_, controller_, run_began_, request);
   }
-  /// The ledger may have forgotten ids of this run that this copy never saw.
-  [[nodiscard]] bool has_gap() const { return has_gap_; }
+  /// The ledger may have forgotten ids that this copy never saw, in this run or an earlier one.
+  [[nodiscard]] bool has_gap() const { return gap_ends_.has_value(); }
+  /// It has seen all that were forgotten after this cycle.
+  [[nodiscard]] Cycle gap_ends() const { return gap_ends_.value_or(0); }
 
   /// From what any of the lane's copies has seen, even one that is gone.
   static Past recall(const OldIds& old_ids, std::uint32_t controller, Duration run_began,
@@ -44,12 +46,12 @@ class WriteDates {
   };
 
   void take_news(const Ledger& ledger, ScanId scan, bool is_next);
-  void keep_forgotten(const Ledger& ledger, bool is_next);
+  void keep_forgotten(const Ledger& ledger, Cycle cycle, bool is_next);
 
   std::uint64_t write_count_ = 0;
   OldIds* old_ids_ = nullptr;
   std::uint32_t controller_ = 0;
-  bool has_gap_ = false;
+  std::optional<Cycle> gap_ends_;
   Duration run_began_{};
   std::array<Date, kRememberedWrites> dates_{};
 };

@@ -1,0 +1,48 @@
+// The ids of changes that have left the ledgers of a host's stored states. They outlast a restart
+// of the host, and the run. A later run may have begun from a state that lacks such a change, so
+// all that they say is that it may have been made.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "replica/state/ledger.hpp"
+#include "replica/state/old_ids.hpp"
+
+namespace vplc::store {
+
+/// Thread-safe. It has the latest OldIds::kKept keys, of all controllers together.
+class ForgottenIds {
+ public:
+  using Keys = std::vector<std::uint64_t>;
+
+  [[nodiscard]] bool has(std::uint32_t controller, wire::Birth birth, std::uint64_t id) const;
+  /// It has missed none that the ledger forgot up to that cycle.
+  [[nodiscard]] bool is_complete(std::uint32_t controller, wire::Birth birth,
+                                 wire::Cycle cycle) const;
+
+  /// `next` is being stored in place of `old`, which is empty if there was none of its birth.
+  /// Returns the keys that this has added.
+  Keys follow(std::uint32_t controller, const replica::Checkpoint& checkpoint,
+              const replica::Ledger& old, const replica::Ledger& next);
+  /// Some of the controller's ids may be missing.
+  void note_gap(std::uint32_t controller, wire::Birth birth);
+
+  void add(std::span<const std::uint64_t> keys);
+  /// Oldest first.
+  [[nodiscard]] Keys all() const;
+  [[nodiscard]] std::size_t size() const;
+
+ private:
+  [[nodiscard]] bool has_key(std::uint64_t key) const;
+
+  mutable std::mutex mutex_;
+  /// Made for the first key.
+  std::optional<replica::OldIds> keys_;
+  /// By controller, the last that was followed.
+  std::map<std::uint32_t, replica::Checkpoint> followed_;
+};
+
+}  // namespace vplc::store
