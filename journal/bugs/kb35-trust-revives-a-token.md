@@ -11,7 +11,8 @@ A host that starts with tokens on its disk asks etcd which of them are revoked. 
 whose revocation etcd had. A model tester of access found that (`old_disk_revives_token_that_etcd_has`).
 A host keeps etcd's answer in memory and applies it to tokens that arrive later, and one that starts with none asks when it gets its first. At first it dropped the revocations of tokens that it lacked,
 so a host that had been cut off revived one for good. A model tester of the fix found that (`acc/cut_off_host_revives_token_that_etcd_has`).
-The host that had missed the revocation still took the token for about 1 s once it was back in reach, since it never asked etcd itself. Now a host asks etcd before it takes tokens from a comparison or renews its lease,
+The host that had missed the revocation still took the token for about 1 s once it was back in reach, since it never asked etcd again. If it was no registrar it did so for good, since nobody fetches its list.
+A model tester of clients found that (`non_registrar_keeps_token_that_etcd_revoked`). Now a host asks etcd before it takes tokens from a comparison or renews its lease,
 if a host in that comparison has not caught up, or one side has a good token that the other lacks. Asking whenever a lease has run out was rejected: that is every first call to a host that is no registrar.
 What is in etcd is not signed, so it can only revoke.
 
