@@ -440,7 +440,7 @@ class SeatCall {
   [[nodiscard]] std::string describe_displaced(const replica::Request& request) const {
     if (request.displaced_seats == 0) return "";
     return fmt::format(
-        " The states on {} go back to an earlier start from initial "
+        " The states on {} go back to another start from initial "
         "values, and are set aside in their data folders.",
         hosts_at(request.displaced_seats));
   }
@@ -616,6 +616,14 @@ class SeatCall {
                         "in `vplc status`");
         reply.settled = true;
         break;
+      case Outcome::two_births:
+        return failure(
+            client::Result::refused,
+            fmt::format("has a state on {} that does not descend from the same first run as that "
+                        "on {}. One is another plant's, or from before a rebuild. Bring back any "
+                        "host that is down. Or stop the host with the wrong one, move its "
+                        "retained.log away, and start it again",
+                        hosts_at(bit(request->seat)), hosts_at(request->displaced_seats)));
       case Outcome::behind:
         return failure(client::Result::unavailable,
                        "has its newest state on a host that lacks the newest revision. See "

@@ -409,6 +409,49 @@ TEST(ForeignDisk, AtAColdStartItNeedsAResume) {
   EXPECT_EQ(plant.host(1).disk().states_set_aside() + plant.host(2).disk().states_set_aside(), 1);
 }
 
+/// Host 2's disk in a plant whose first run began later than any other's.
+Disk::Contents disk_of_a_younger_plant() {
+  const Shape shape{.hosts = 3, .standbys = 2, .clients = 0};
+  World other(small_plant(shape, 7));
+  other.run_for(1h);
+  other.start_hosts();
+  EXPECT_TRUE(other.run_until([&] { return other.all_complete(); }, 3s));
+  EXPECT_EQ(write_tag(other, 0, "BatchTarget", 111), Outcome::done);
+  EXPECT_TRUE(other.stop_cleanly());
+  return other.host(2).disk().contents();
+}
+
+TEST(ForeignDisk, AYoungerOneWinsNoResumeOverAMajority) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  plant.judged = false;
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  stop_plant(plant);
+  plant.host(2).disk().replace(disk_of_a_younger_plant());
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.world.resume(0));
+  plant.world.run_for(2s);
+  EXPECT_TRUE(plant.world.all_complete());
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
+  EXPECT_EQ(plant.host(2).disk().states_set_aside(), 1);
+}
+
+TEST(ForeignDisk, WithNoMajorityNotEvenAForcedResumeChooses) {
+  for (const std::uint32_t hosts : {2, 3}) {
+    Scenario plant({.hosts = hosts, .clients = 0});
+    plant.judged = false;
+    ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+    black_out(plant);
+    plant.host(1).disk().replace(disk_of_a_younger_plant());
+    for (const std::uint32_t host : {0, 1}) plant.host(host).start();
+    EXPECT_FALSE(plant.world.resume(0, true, 5s)) << hosts;
+    plant.host(1).crash();
+    plant.host(1).disk().replace({});
+    plant.host(1).start();
+    ASSERT_TRUE(plant.world.resume(0, true));
+    EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U) << hosts;
+  }
+}
+
 TEST(KnownBugSupersededPair, ItDrivesTheCouplersThatItKeptThoughItConfirmsNoWrite) {
   Scenario plant({.hosts = 5, .clients = 0});
   plant.judged = false;

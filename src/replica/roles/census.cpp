@@ -41,11 +41,24 @@ wire::Birth Census::latest_birth() const {
   return latest;
 }
 
+bool Census::prevails(wire::Birth birth) const {
+  // A host of release 0.4.0 calls even an empty disk whole.
+  const std::uint64_t aware =
+      where([](const Report& report) { return report.stored || report.started != Epoch::none; });
+  return 2 * std::popcount(whole(birth) & aware) > std::ssize(context_.spec.seats);
+}
+
+std::uint64_t Census::disputing(SeatIndex seat) const {
+  const wire::Birth birth = reports_[seat].disk.birth;
+  if (prevails(birth)) return 0;
+  return where([&](const Report& report) { return report.stored && report.disk.birth != birth; });
+}
+
 SeatIndex Census::newest(std::uint64_t preferred) const {
   const auto merit = [&](SeatIndex seat) {
     const Report& report = reports_[seat];
     const bool has_state = static_cast<bool>(report.stored);
-    return std::tuple(has_state, has_state ? report.disk.birth : 0, report.stored,
+    return std::tuple(has_state, has_state && prevails(report.disk.birth), has_state ? report.disk.birth : 0, report.stored,
                       report.stored_final, report.stored_epoch, has_bit(preferred, seat));
   };
   SeatIndex best = *Bits(reported_);

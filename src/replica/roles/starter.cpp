@@ -293,6 +293,11 @@ void Starter::conclude(Instant now) {
   if (request_ != nullptr && !request_->force && has_lost_last_disk()) {
     return pause(now + kLostPause, Outcome::state_on_removed_host);
   }
+  if (request_ != nullptr && census_.disputing(newest) != 0) {
+    request_->seat = newest;
+    request_->displaced_seats = census_.disputing(newest);
+    return pause(now + kLostPause, Outcome::two_births);
+  }
   if (newest != own) {
     if (request_ != nullptr) request_->seat = newest;
     const bool is_idle = !lost_ && census_[newest].starting;
