@@ -137,11 +137,13 @@ void from_json(const Json& json, SeatReport& seat) {
 
 void to_json(Json& json, const VacantSeat& seat) {
   json = {{"controller", seat.controller}};
+  if (seat.has_copy) json["has_copy"] = true;
   put_totals(json, seat.totals);
 }
 
 void from_json(const Json& json, VacantSeat& seat) {
   json.at("controller").get_to(seat.controller);
+  take_if_present(json, "has_copy", seat.has_copy);
   take_totals(json, seat.totals);
 }
 

@@ -92,10 +92,10 @@ bool has_moved(const plant::Controller& controller, const std::vector<Witness>& 
   });
 }
 
-/// A seat whose copy has lost touch is so until it has surveyed the others.
-bool is_vacant(const std::optional<HostReport>& host, const plant::Controller& controller) {
-  return host && host->vacant &&
-         std::ranges::count(*host->vacant, controller.id, &VacantSeat::controller) > 0;
+bool has_idle_copy(const std::optional<HostReport>& host, const plant::Controller& controller) {
+  return host && host->vacant && std::ranges::any_of(*host->vacant, [&](const VacantSeat& seat) {
+           return seat.controller == controller.id && seat.has_copy;
+         });
 }
 
 /// Whether its seat has found that the controller does not start from what its disk has.
@@ -120,7 +120,7 @@ bool may_go_on(const plant::Controller& controller, const replica::SeatStatus& s
     const auto said = std::ranges::find(witnesses, *host, &Witness::host);
     const bool may_have_copy = said != witnesses.end()
                                    ? said->seat->status.epoch != wire::Epoch::none
-                                   : is_vacant(plant.hosts[*host], controller);
+                                   : has_idle_copy(plant.hosts[*host], controller);
     if (may_have_copy) copies |= bit(seat);
   }
   return stuck.stranded || (stuck.awaited_witnesses & up) != 0 ||
@@ -149,13 +149,17 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
   }
 
   ControllerStatus status{.standbys_wanted = plant::usual_standbys(controller)};
+  bool has_heir = false;
   for (const Witness& each : witnesses) {
     status.epoch = std::max(status.epoch, each.seat->status.epoch);
     status.cycle = std::max(status.cycle, each.seat->status.cycle);
-    if (may_go_on(controller, each.seat->status, witnesses, plant))
+    if (each.seat->status.role == Role::learner) {
+      has_heir = has_heir || each.seat->status.stranded;
+    } else if (may_go_on(controller, each.seat->status, witnesses, plant)) {
       status.stranded.push_back(each.host);
+    }
   }
-  if (newest(Role::claimant) != nullptr || newest(Role::standby) != nullptr ||
+  if (newest(Role::claimant) != nullptr || newest(Role::standby) != nullptr || has_heir ||
       has_moved(controller, witnesses, plant)) {
     status.state = State::degraded;
   } else if (newest(Role::starting) != nullptr && newest(Role::lost) == nullptr) {

@@ -30,6 +30,8 @@ struct Totals {
 struct VacantSeat {
   std::uint32_t controller = 0;
   Totals totals;
+  /// It has one after all, which has lost touch, and it has yet to survey the others.
+  bool has_copy = false;
 };
 
 struct SeatReport {

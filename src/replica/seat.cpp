@@ -508,15 +508,16 @@ SeatStatus Seat::status() const {
     status.unrun = copy_->ledger().unrun != 0;
   } else if (!live()) {
     const auto* claimant = std::get_if<Claimant>(&role_);
-    const bool stuck = starter_.lost() || claimant != nullptr;
     const auto* follower = std::get_if<Follower>(&role_);
     status.stranded = follower != nullptr && follower->will_claim();
+    const bool stuck = starter_.lost() || claimant != nullptr || status.stranded;
     if (claimant != nullptr) claimant->describe_hopes(status);
     status.misses_seats = claimant != nullptr || (stuck && starter_.misses_seats());
     status.role = stuck ? Role::lost : starter_.starting() ? Role::starting : Role::vacant;
     status.awaited = starter_.awaited();
   } else if (const auto* follower = std::get_if<Follower>(&role_)) {
     status.role = follower->is_standby() ? Role::standby : Role::learner;
+    status.stranded = status.role == Role::learner && follower->will_claim();
     status.owner = wire::seat_of(copy_->epoch);
   } else {
     status.role = Role::claimant;

@@ -64,6 +64,7 @@ struct SeatStatus {
   /// Silent seats that a start has been waiting for, or for a live copy, its disk to catch up.
   std::uint8_t awaited = 0;
   /// For Role::lost: its copy may go on by itself, once couplers answer that are silent now.
+  /// For Role::learner: it is its owner's heir, and claims if that falls silent.
   bool stranded = false;
   /// So it may once it hears the witness at any of these seats, or the copies at all of those. It
   /// cannot tell whether they are out of reach or gone.

@@ -196,9 +196,19 @@ TEST_F(StatusTest, NorIsItWhileTheHostsThatACopyWaitsForAreUp) {
   reports[2]->seats.clear();
   reports[2]->vacant =
       std::vector<client::VacantSeat>{{.controller = plant_.controllers[kMixer].id}};
-  client::PlantStatus status = merge(plant_, reports);
-  mark_unknown(plant_, status);
-  EXPECT_EQ(status.controllers[kMixer].state, client::State::unknown);
+  for (const bool has_copy : {true, false}) {
+    reports[2]->vacant->front().has_copy = has_copy;
+    reports[2] = client::decode_report(encode(*reports[2]));
+    client::PlantStatus status = merge(plant_, reports);
+    mark_unknown(plant_, status);
+    EXPECT_EQ(status.controllers[kMixer].state,
+              has_copy ? client::State::unknown : client::State::lost);
+  }
+}
+
+TEST_F(StatusTest, NorIsItWhileAnHeirCanTakeOver) {
+  const SeatStatus heir{.role = Role::learner, .owner = 2, .stranded = true};
+  EXPECT_EQ(seen_as({heir}).controllers[kMixer].state, client::State::degraded);
 }
 
 TEST_F(StatusTest, AHostKeyThatMostHostsDoNotShareIsAnAlarm) {

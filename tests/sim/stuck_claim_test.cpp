@@ -22,6 +22,42 @@ TEST(StuckClaim, ItIsStrandedWhileSilentCouplersCouldStillElectIt) {
   EXPECT_TRUE(goes_on(plant));
 }
 
+TEST(StuckClaim, AnHeirSaysThatItMayTakeOverUntilItDoes) {
+  Scenario plant({.hosts = 2, .period = 100ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).freeze(plant.periods(2));
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.count(Milestone::went_on_alone) > 0; }, 1s));
+  plant.world.run_for(1ms);
+  plant.host(0).crash();
+  bool was_heir = false;
+  EXPECT_TRUE(plant.world.run_until(
+      [&] {
+        const replica::SeatStatus seat = plant.host(1).status(0);
+        was_heir = was_heir || seat.role == Role::learner;
+        EXPECT_TRUE(seat.role >= Role::standby || seat.stranded);
+        return seat.role == Role::owner;
+      },
+      2s));
+  EXPECT_TRUE(was_heir);
+}
+
+TEST(StuckClaim, AStandbyThatThawsLateIsStrandedUntilItClaims) {
+  Scenario plant({.period = 500ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.host(1).freeze(3s);
+  plant.host(0).crash();
+  plant.world.run_for(3s);
+  bool was_stranded = false;
+  for (int ms = 0; ms < 3000 && plant.world.owner(0) != 1U; ++ms) {
+    const replica::SeatStatus seat = plant.host(1).status(0);
+    ASSERT_NE(seat.role, Role::vacant) << ms;
+    was_stranded = was_stranded || seat.stranded;
+    plant.world.run_for(1ms);
+  }
+  EXPECT_TRUE(was_stranded);
+  EXPECT_EQ(plant.world.owner(0), 1U);
+}
+
 TEST(StuckClaim, ItIsNotOnceMostOfThemHaveRebooted) {
   Scenario plant({.hosts = 2, .clients = 0});
   plant.world.excuse_deadlines();

@@ -508,6 +508,7 @@ components:
             type: object
             properties:
               controller: {type: integer}
+              has_copy: {type: boolean, description: It still has one that has lost touch}
               scan_ns: *total
               late_gaps: *total
               trips: *total
@@ -524,7 +525,7 @@ components:
         standby: *seat
         second_standby: *seat
         members: {type: integer, description: "From the owner: a bit for each standby's place, in sync or not"}
-        stranded: {type: boolean, description: "If lost: it may go on once silent couplers answer"}
+        stranded: {type: boolean, description: "If lost: it may go on once silent couplers answer. If a learner: it may still take over"}
         awaited_witnesses: {type: integer, description: "If lost: a bit for each place whose vote may let it go on"}
         awaited_copies: {type: integer, description: "If lost: the places whose copies together may let it go on"}
         witnesses: {type: integer, description: "From the owner: a bit for each place that votes instead of couplers"}
