@@ -91,7 +91,8 @@ class HostBackend final : public Backend {
     add_start_alarm(plant_, snapshot.seats, report);
     for (const SeatStatus& seat : snapshot.seats) {
       if (seat.role == replica::Role::vacant) {
-        report.vacant->push_back({seat.controller, totals_of(seat.activity), seat.epoch != wire::Epoch::none});
+        report.vacant->push_back(
+            {seat.controller, totals_of(seat.activity), seat.epoch != wire::Epoch::none});
       } else {
         report.seats.push_back(explain(seat));
         add_wiring_alarm(seat, report);

@@ -42,8 +42,8 @@ enum class Outcome : std::uint8_t {
   state_on_removed_host,
   /// For `restart`: too few disks took a test write in time. Nothing was done.
   too_few_disks,
-  /// For `restart`: the states at `seat` and at `displaced_seats` descend from different first runs,
-  /// and nothing shows which is this plant's.
+  /// For `restart`: the states at `seat` and at `displaced_seats` descend from different first
+  /// runs, and nothing shows which is this plant's.
   two_births,
   /// For `restart`: see StartLeave.
   needs_consent,

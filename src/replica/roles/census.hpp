@@ -44,8 +44,8 @@ class Census {
   /// The seats with a state of another birth than this one's, unless this one's prevails.
   [[nodiscard]] std::uint64_t disputing(SeatIndex seat) const;
 
-  /// The seat with the newest state of the birth that prevails, or else of the latest. Among equals,
-  /// the first of `preferred`.
+  /// The seat with the newest state of the birth that prevails, or else of the latest. Among
+  /// equals, the first of `preferred`.
   [[nodiscard]] SeatIndex newest(std::uint64_t preferred) const;
 
   /// Whether the state at a seat, or its lack of one, is where the last run ended.
