@@ -33,11 +33,11 @@ bool xdp = false;
 bool loopback_only = false;
 std::vector<std::string> words;
 
-/// The panel is opened anew, since it is named after the field's first address.
+/// The panel follows, since it is named after the field's first address.
 void take_up(const plant::Plant& plant, field::Field& field, std::optional<field::Panel>& panel) {
   field.reshape(plant);
-  panel.reset();
-  if (std::ranges::count(plant.fields, name, &plant::Field::name) == 0) return;
+  if (std::ranges::count(plant.fields, name, &plant::Field::name) == 0) return panel.reset();
+  if (panel) return panel->follow(plant, plant.field_index(name));
   panel.emplace(plant, plant.field_index(name), field);
 }
 

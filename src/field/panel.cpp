@@ -96,12 +96,21 @@ std::optional<Outcome> call(const plant::Plant& plant, std::uint32_t field, cons
 }  // namespace
 
 Panel::Panel(const plant::Plant& plant, std::uint32_t index, Field& field) : field_(field) {
+  follow(plant, index);
+}
+
+void Panel::follow(const plant::Plant& plant, std::uint32_t index) {
   const std::optional<sockaddr_un> address = address_of(plant, index);
+  if (address && name_ == &address->sun_path[1]) return;
+  listener_ = {};
+  name_.clear();
   if (!address) return;
-  listener_ = open_socket(SOCK_NONBLOCK);
-  os::checked(bind(descriptor(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address),
+  os::Descriptor listener = open_socket(SOCK_NONBLOCK);
+  os::checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address),
               "cannot open the field's panel");
-  os::checked(listen(descriptor(), kBacklog), "listen");
+  os::checked(listen(listener.get(), kBacklog), "listen");
+  listener_ = std::move(listener);
+  name_ = &address->sun_path[1];
 }
 
 void Panel::serve_one() {

@@ -12,6 +12,9 @@ class Panel {
   /// Does nothing for a field with no couplers.
   Panel(const plant::Plant& plant, std::uint32_t index, Field& field);
 
+  /// Takes the name that another plant gives it. If that is the same, callers that wait stay.
+  void follow(const plant::Plant& plant, std::uint32_t index);
+
   /// Readable when a caller is waiting.
   [[nodiscard]] int descriptor() const { return listener_.get(); }
   void serve_one();
@@ -19,6 +22,8 @@ class Panel {
  private:
   Field& field_;
   os::Descriptor listener_;
+  /// Empty unless it listens.
+  std::string name_;
 };
 
 /// Throws InputError, which suggests a near name.

@@ -141,6 +141,20 @@ class RightMachineTest(FieldCase):
         self.assert_locked("b", self.two)
         self.assertNotIn(22, self.two.values)
 
+    def test_a_deploy_does_not_drop_callers_of_the_field(self):
+        def listeners():
+            name = f"@vplc-field-{socket.inet_aton(self.ip).hex()}-4200"
+            with open("/proc/net/unix") as sockets:
+                rows = [line.split() for line in sockets if name in line]
+            return [row[6] for row in rows if row[3] == "00010000"]
+
+        self.start_all(self.coupler("lamp", self.one, 0))
+        self.wait_for(listeners, "its panel")
+        before = listeners()
+        self.run_vplc("deploy", self.plant)
+        self.wait_for_log("couplers of revision 1")
+        self.assertEqual(listeners(), before)
+
     def test_a_lock_follows_its_machine(self):
         lamp = self.coupler("lamp", self.one, 0)
         self.start_all(lamp, self.coupler("press", self.two, 2, LOCKING))
