@@ -179,7 +179,8 @@ struct Host::Parts {
   store::FolderDisk disk;
   store::Log log;
   Standing standing;
-  /// Whoever changes the seats, slots, lanes or flusher holds it alone. Lanes never take it.
+  /// Whoever changes the seats, slots, lanes or flusher holds it alone. Lanes never take it. A stop
+  /// needs it, so nobody may wait for the disk with it held.
   std::shared_mutex mutex;
   std::map<std::uint32_t, store::Slot> slots;
   std::map<std::uint32_t, Seated> seated;
@@ -187,6 +188,8 @@ struct Host::Parts {
   std::unique_ptr<net::xdp::Device> xdp;
   std::map<std::uint32_t, LaneThread> lanes;
   std::optional<store::Flusher> flusher;
+  /// Null while the flusher is being replaced.
+  const store::Flusher* flusher_for_lanes = nullptr;
   std::optional<net::NeighbourKeeper> neighbour_keeper;
   os::Shortfalls shortfalls;
   std::vector<std::string> retained_losses;
@@ -252,7 +255,7 @@ void Host::Parts::start_flusher(const plant::Plant& plant) {
   std::vector<LaneThread*> all_lanes;
   all_lanes.reserve(lanes.size());
   for (auto& [number, lane] : lanes) all_lanes.push_back(&lane);
-  flusher.emplace(log, std::move(all_slots), [all_lanes] {
+  flusher_for_lanes = &flusher.emplace(log, std::move(all_slots), [all_lanes] {
     for (LaneThread* lane : all_lanes) lane->notify();
   });
 }
@@ -271,7 +274,8 @@ void Host::Parts::hand_out_keys() {
   ids.reserve(seated.size());
   for (const auto& [id, seat] : seated) ids.push_back(id);
   std::unique_ptr<replica::KeyRing> ring = make_key_ring(keys, ids);
-  for (auto& [number, lane] : lanes) lane.reseat({.keys = ring.get(), .flusher = &*flusher});
+  for (auto& [number, lane] : lanes)
+    lane.reseat({.keys = ring.get(), .flusher = flusher_for_lanes});
   key_ring = std::move(ring);
 }
 
@@ -354,19 +358,22 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
   }
   load_programs(plant, arriving);
 
-  const std::scoped_lock lock(parts.mutex);
+  std::unique_lock lock(parts.mutex);
   // The flusher's slots are fixed, so it is replaced. Its last flush has what the dropped seats
   // saved.
   std::set<std::uint32_t> removed;
   for (auto& [number, lane] : parts.lanes) {
     for (const std::uint32_t id : lane.reseat(changes[number])) removed.insert(id);
   }
-  parts.flusher.reset();
+  for (const std::uint32_t id : removed) parts.seated.erase(id);
+  parts.flusher_for_lanes = nullptr;
+  lock.unlock();
+  parts.flusher->stop();
+  lock.lock();
   std::exception_ptr failure;
   for (auto& [number, change] : changes) {
     for (const std::uint32_t id : change.removed) {
       if (removed.contains(id)) {
-        parts.seated.erase(id);
         parts.slots.erase(id);
       } else {
         failure = std::make_exception_ptr(InService(id));

@@ -30,7 +30,8 @@ Flusher::Flusher(Log& log, std::vector<Slot*> slots, std::function<void()> on_co
       on_confirmed_(std::move(on_confirmed)),
       thread_([this] { run(); }) {}
 
-Flusher::~Flusher() {
+void Flusher::stop() {
+  if (!thread_.joinable()) return;
   stopping_ = true;
   hurry();
   thread_.join();

@@ -13,8 +13,10 @@ class Flusher {
  public:
   /// `on_confirmed` is called on that thread, when a slot has something for its lane to take.
   Flusher(Log& log, std::vector<Slot*> slots, std::function<void()> on_confirmed);
-  /// Flushes once more.
-  ~Flusher();
+  ~Flusher() { stop(); }
+
+  /// Flushes once more, and waits for that. The rest of its calls still work afterwards.
+  void stop();
 
   /// Flushes now instead of at the next interval. Never blocks.
   void hurry() const { wakeup_.ring(); }
