@@ -23,6 +23,8 @@ class AuditFile {
   void append(const std::string& lines);
   /// Returns once all that is appended would outlive a loss of power, unless the disk hangs.
   void sync();
+  /// The same, but returns at once.
+  void sync_soon() { syncer_.ask(); }
   [[nodiscard]] bool failing() const;
 
  private:

@@ -28,7 +28,7 @@ void AuditLog::record_done(const std::vector<client::Call>& calls) {
     lines += encode_audit(plant_, format_utc(os::calendar_now()), call, &done);
   if (lines.empty()) return;
   file_->append(lines);
-  file_->sync();
+  file_->sync_soon();
 }
 
 }  // namespace vplc::api

@@ -19,8 +19,11 @@ class AuditLog {
   /// hangs raises an alarm, but must not keep an operator from stopping a machine.
   client::Reply record(const client::Call& call, const std::function<client::Reply()>& change);
 
-  /// One line each, for changes that were made elsewhere and have now reached this host.
+  /// One line each, for changes that were made elsewhere and have now reached this host. It does
+  /// not wait for them to be synced.
   void record_done(const std::vector<client::Call>& calls);
+  /// Returns once all lines so far are on disk, unless that hangs.
+  void sync() { file_->sync(); }
 
   [[nodiscard]] bool failing() const { return file_->failing(); }
 

@@ -13,6 +13,7 @@
 #include "client/revocations.hpp"
 #include "client/status.hpp"
 #include "deploy/etcd_revocations.hpp"
+#include "os/chore.hpp"
 #include "os/clock.hpp"
 #include "os/synced_file.hpp"
 
@@ -33,6 +34,8 @@ constexpr Duration kIdlePause = 10s;
 constexpr Duration kTimeToCatchUp = 10s;
 /// For a comparison that a caller waits for, or while etcd is known to fail.
 constexpr Duration kTimeForEtcd = 400ms;
+/// For the list to be saved. After that the host says that it has not saved it.
+constexpr Duration kTimeForDisk = 10s;
 
 /// Whether the hosts that confirmed a revocation may have lost it since, by what they answer: they
 /// have restarted, or differ on a token that one side takes for good.
@@ -139,12 +142,34 @@ struct TokenKeeper::Memory {
     file_is_behind = true;
   }
 
+  /// Needs `mutex`.
+  [[nodiscard]] bool needs_saving() const {
+    return !list.empty() && (!own.saved || file_is_behind);
+  }
+
+  void save() {
+    std::unique_lock lock(mutex);
+    if (!needs_saving()) return;
+    file_is_behind = false;
+    const std::uint64_t written = version;
+    const TokenNews news{.entries = list, .blank = own.blank, .keepers = own.keepers};
+    lock.unlock();
+    bool failed = false;
+    try {
+      replace_file(file, encode(news), os::sync_file);
+      os::sync_folder(file.parent_path());
+    } catch (const std::exception&) {
+      failed = true;
+    }
+    lock.lock();
+    save_failed = failed;
+    own.saved = !failed && written == version;
+  }
+
   const std::filesystem::path file;
   /// Held for a whole comparison that a caller waits for, and guards `next_comparison`.
   std::mutex comparing;
   Instant next_comparison;
-  /// Held from a change of the list until it is on disk.
-  std::mutex saving;
   /// Guards the rest.
   mutable std::mutex mutex;
   client::TokenList list;
@@ -152,6 +177,9 @@ struct TokenKeeper::Memory {
   TokenNews own{.saved = true, .blank = true};
   /// The file lacks a change that no caller waits for, such as one of `own.keepers`.
   bool file_is_behind = false;
+  /// Counts the changes that `own.saved` speaks of.
+  std::uint64_t version = 0;
+  bool save_failed = false;
   std::set<std::string> registrars;
   Instant behind_since;
   Instant lease_end = Instant::min();
@@ -164,6 +192,7 @@ struct TokenKeeper::Memory {
   std::condition_variable_any etcd_news;
   /// Also of tokens that the list lacks, which a host that missed the revocation may yet bring.
   client::TokenList noted_in_etcd;
+  os::Chore saver{kTimeForDisk, [this] { save(); }};
   std::jthread etcd_reader;
 };
 
@@ -280,32 +309,30 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
 
 void TokenKeeper::take(const client::TokenList& entries) {
   Memory& memory = *memory_;
-  const std::scoped_lock saving(memory.saving);
   std::unique_lock lock(memory.mutex);
   client::TokenList changes = client::merge(memory.list, entries);
   merge(changes, merge(memory.list, memory.noted_among(changes)));
   memory.begin_to_heed_etcd(plant_);
-  if (memory.list.empty() || (changes.empty() && memory.own.saved && !memory.file_is_behind))
-    return;
   if (!changes.empty()) {
     memory.own.saved = false;
     memory.own.summary = client::summary_of(memory.list);
+    ++memory.version;
   }
-  memory.file_is_behind = false;
-  const std::string text = encode(
-      TokenNews{.entries = memory.list, .blank = memory.own.blank, .keepers = memory.own.keepers});
-  lock.unlock();
-  bool saved = true;
-  try {
-    replace_file(memory.file, text, os::sync_file);
-    os::sync_folder(memory.file.parent_path());
-  } catch (const std::system_error&) {
-    saved = false;
-  }
-  lock.lock();
-  memory.own.saved = saved;
+  if (memory.needs_saving()) memory.saver.ask();
   lock.unlock();
   record(changes);
+}
+
+void TokenKeeper::await_disk() {
+  audit_.sync();
+  std::unique_lock lock(memory_->mutex);
+  // Again if another change has come during the save.
+  while (memory_->needs_saving()) {
+    lock.unlock();
+    if (!memory_->saver.run()) return;
+    lock.lock();
+    if (memory_->save_failed) return;
+  }
 }
 
 void TokenKeeper::record(const client::TokenList& changes) {
@@ -330,13 +357,17 @@ client::Reply TokenKeeper::exchange(std::string_view body, bool may_change) {
   if (!may_change && (news->complete || !news->entries.empty())) {
     return {.result = client::Result::denied, .message = "that token has been replaced"};
   }
-  if (!news->entries.empty()) take(news->entries);
+  if (!news->entries.empty()) {
+    take(news->entries);
+    await_disk();
+  }
   std::unique_lock lock(memory_->mutex);
   if (news->complete) memory_->count_as_complete();
   // Its next try may be seconds away, and a new token must outlast a host that fails before then.
   if (!news->entries.empty() && !memory_->own.complete && registrars_.include(host_)) {
     lock.unlock();
     compare(true);
+    await_disk();
     lock.lock();
   }
   TokenNews own = memory_->own;
@@ -368,9 +399,8 @@ void TokenKeeper::keep_up(const std::stop_token& stop) {
 }
 
 std::string TokenKeeper::alarm() const {
-  const std::unique_lock saving(memory_->saving, std::try_to_lock);
   const std::scoped_lock lock(memory_->mutex);
-  if (saving && !memory_->own.saved) return "its list of tokens cannot be written";
+  if (memory_->save_failed || memory_->saver.stuck()) return "its list of tokens cannot be written";
   if (memory_->own.complete || memory_->list.empty() || !registrars_.include(host_) ||
       now() < memory_->behind_since + kTimeToCatchUp) {
     return "";

@@ -41,7 +41,10 @@ class TokenKeeper {
   void renew_if_due();
   /// With `hear_all`, it goes on listening once it has heard enough.
   void compare(bool hear_all, const std::stop_token& stop = {});
+  /// Has what is new saved, and does not wait for that, since a stop's look-up may be the caller.
   void take(const client::TokenList& entries);
+  /// Until what has been taken is on disk, or the disk has failed or hangs.
+  void await_disk();
   void record(const client::TokenList& changes);
   /// In the background, so that a registrar has the list by the time that another loses its own.
   void keep_up(const std::stop_token& stop);

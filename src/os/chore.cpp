@@ -13,11 +13,20 @@ Chore::~Chore() {
   if (thread_.joinable()) thread_.join();
 }
 
+std::uint64_t Chore::take_ticket() {
+  if (!thread_.joinable()) thread_ = std::thread([this] { serve(); });
+  changed_.notify_all();
+  return ++asked_;
+}
+
+void Chore::ask() {
+  const std::lock_guard lock(mutex_);
+  take_ticket();
+}
+
 bool Chore::run() {
   std::unique_lock lock(mutex_);
-  if (!thread_.joinable()) thread_ = std::thread([this] { serve(); });
-  const std::uint64_t ticket = ++asked_;
-  changed_.notify_all();
+  const std::uint64_t ticket = take_ticket();
   while (done_ < ticket) {
     const Instant time = now();
     if (time >= stuck_at_) return false;

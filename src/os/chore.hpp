@@ -21,10 +21,14 @@ class Chore {
 
   /// Has the work done. Returns false, and leaves it to be done later, once it is stuck.
   bool run();
+  /// Has the work done, and does not wait for it.
+  void ask();
   /// A run has lasted for longer than the patience.
   [[nodiscard]] bool stuck() const;
 
  private:
+  /// Needs `mutex_`.
+  std::uint64_t take_ticket();
   void serve();
 
   const Duration patience_;

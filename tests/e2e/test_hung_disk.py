@@ -1,0 +1,120 @@
+"""A stop gets past a disk that hangs. A preloaded library holds up the syncs of chosen files."""
+
+import os
+import re
+import subprocess
+import time
+from unittest import mock
+
+from plant_case import PlantCase, own_network
+
+# While the file HANGS holds the start of a path, syncs under it hang, and make the file HUNG.
+LIBRARY = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int hangs(int file) {
+  char link[64], path[1024] = "", start[1024] = "";
+  const int order = open(HANGS, O_RDONLY | O_CLOEXEC);
+  if (order < 0) return 0;
+  const ssize_t size = read(order, start, sizeof start - 1);
+  close(order);
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  return size > 0 && readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, start, size);
+}
+
+static int sync_in_time(long call, int file) {
+  while (hangs(file)) {
+    close(open(HUNG, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    usleep(10000);
+  }
+  return syscall(call, file);
+}
+
+int fsync(int file) { return sync_in_time(SYS_fsync, file); }
+int fdatasync(int file) { return sync_in_time(SYS_fdatasync, file); }
+"""
+
+
+class HungDiskTest(PlantCase):
+    def write_plant(self):
+        self.write_small_plant(
+            "PROGRAM Line VAR RETAIN Scans : DINT; END_VAR Scans := Scans + 1; END_PROGRAM",
+            'period = "100ms"\n' + self.segment(9),
+        )
+
+    def segment(self, machine):
+        address = f"{own_network(self.folder)}{machine}:4200"
+        return f'[[controller.segment]]\naddress = "{address}"\ncouplers = "1/1"\n'
+
+    def setUp(self):
+        super().setUp()
+        self.hangs, self.hung = self.folder / "hangs", self.folder / "hung"
+        library = self.folder / "hang.so"
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", f'-DHANGS="{self.hangs}"', f'-DHUNG="{self.hung}"',
+             "-o", library, "-xc", "-"],
+            input=LIBRARY, text=True, check=True,
+        )
+        self.start("field", self.plant, "field")
+        sanitizer = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(library), ASAN_OPTIONS=sanitizer):
+            for name in ("host1", "host2", "host3"):
+                self.start("host", self.plant, name)
+        self.wait_until_whole()
+
+    def hang(self, host, name):
+        self.hangs.write_text(str(self.folder.resolve() / "data" / host / name))
+
+    def hosts_with_new_revision(self):
+        log = (self.folder / "errors.log").read_text()
+        return set(re.findall(r'host="(\w+)" event=revision number=(?![01]\b)', log))
+
+    def test_a_host_that_takes_up_a_revision_still_stops_a_line(self):
+        self.run_vplc("deploy", self.plant)
+        primary = self.primary_of("line", seat=0)
+        self.hang(primary, "retained.")
+        self.wait_for(self.hung.exists, "the store to hang")
+        self.rewrite_plant(
+            self.plant.read_text()
+            + '[[controller]]\nname = "new"\nprogram = "line.st"\nperiod = "100ms"\n'
+            + self.segment(10)
+        )
+        self.start("deploy", self.plant)
+
+        def others_have_it():
+            return len(self.hosts_with_new_revision() - {primary}) == 2
+
+        self.wait_for(others_have_it, "the other hosts to take up the revision")
+        # Nothing tells when it begins to wait for its store, and it looks every second.
+        for _ in range(30):
+            self.read("line", "Scans")
+            time.sleep(0.1)
+        # The stop cannot be saved, so its outcome may be unknown.
+        self.run_vplc("stop", self.plant, "line", statuses=(0, 1))
+        self.wait_for_state("stopped")
+        self.hangs.unlink()
+        self.wait_for(lambda: primary in self.hosts_with_new_revision(), "it to catch up")
+
+    def test_a_named_token_stops_a_line_while_new_tokens_cannot_be_saved(self):
+        token = self.folder / "operator"
+        self.run_vplc("token", self.plant, "issue", "operator", "--operate", "--file", token)
+        primary = self.primary_of("line", seat=0)
+        self.hang(primary, "tokens.")
+        for holder in ("second", "third"):
+            self.run_vplc("token", self.plant, "issue", holder, "--file", self.folder / holder)
+        self.assertTrue(self.hung.exists())
+        with mock.patch.dict(os.environ, VPLC_TOKEN_FILE=str(token)):
+            self.run_vplc("stop", self.plant, "line")
+        self.wait_for_state("stopped")
+
+        def alarmed():
+            return "tokens cannot be written" in str(self.status()["hosts"][primary])
+
+        self.wait_for(alarmed, "an alarm")
+        self.hangs.unlink()
+        self.wait_for(lambda: not alarmed(), "the alarm to end")
+        self.assertIn("third", (self.folder / "data" / primary / "tokens.json").read_text())
