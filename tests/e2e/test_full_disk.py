@@ -4,6 +4,7 @@ import resource
 import subprocess
 import unittest
 
+from known_bug import known_bug
 from plant_case import PATIENCE_SECONDS, VPLC, PlantCase, own_network
 
 HOSTS = ("host1", "host2", "host3")
@@ -33,6 +34,18 @@ class FullDiskTest(PlantCase):
         self.wait_for_state("protected")
         self.assertEqual(self.interrupt(self.hosts["host2"]), 0)
         self.assertEqual(self.interrupt(self.hosts["host3"]), 1)
+
+    def test_writes_go_on_while_two_hosts_of_three_have_room(self):
+        self.run_vplc("drain", self.plant, "host1")
+        resource.prlimit(self.hosts["host1"].pid, resource.RLIMIT_FSIZE, (0, 0))
+        self.run_vplc("drain", self.plant, "host1", "--undo")
+        self.wait_for(lambda: "refuses writes" in str(self.status()["hosts"]["host1"]), "an alarm")
+        # A fix will keep the copy away from that host, and must drop this wait.
+        self.wait_for(lambda: self.primary_of("line") == "host1", "it to take the primary back")
+        with known_bug("full-disk-keeps-its-copies", "a disk has not confirmed"):
+            # Several, since one may get through while a stall has cost that host its copy.
+            for value in range(10):
+                self.run_vplc("write", self.plant, "line", "Scans", str(value))
 
     def test_a_host_with_no_room_for_a_revision_waits_for_it(self):
         self.run_vplc("deploy", self.plant)
