@@ -29,6 +29,8 @@ std::string describe_failed_disks(const plant::Plant& plant, const client::Crede
     if (!report) continue;
     if (report->disk_damaged) {
       troubles[answer->host] = "started with a damaged disk";
+    } else if (report->disk_new_ms > 0 && age < Duration()) {
+      troubles[answer->host] = "started with an empty disk, perhaps since";
     } else if (report->disk_new_ms > 0 && std::chrono::milliseconds(report->disk_new_ms) < age) {
       troubles[answer->host] = "has started with an empty disk since";
     } else {

@@ -42,7 +42,7 @@ struct Restored {
   /// The runtime's bytes as saved, then the image of the present program after a warm restart:
   /// retained variables as saved, and the rest at their initial values.
   Bytes state;
-  /// Time since it was saved, by the calendar.
+  /// Time since it was saved, by the calendar. Negative if that is behind the state's date.
   Duration age{};
 };
 

@@ -145,7 +145,7 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
 
 std::optional<replica::Restored> Slot::restore(Duration time) const {
   if (!has_state()) return std::nullopt;
-  return replica::Restored{warm(nullptr), std::max(Duration{}, time - *saved_at_)};
+  return replica::Restored{warm(nullptr), time - *saved_at_};
 }
 
 void Slot::save_start(const replica::StartRecord& record) {

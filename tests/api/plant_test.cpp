@@ -3,11 +3,14 @@
 
 #include <thread>
 
+#include "api/failed_disks.hpp"
 #include "api/server.hpp"
 #include "api/small_plant.hpp"
 #include "base/parallel.hpp"
 #include "client/caller.hpp"
 #include "client/client.hpp"
+#include "client/credentials.hpp"
+#include "eventually.hpp"
 #include "field/field.hpp"
 #include "host/host.hpp"
 
@@ -129,6 +132,16 @@ TEST_F(RunningPlant, ALostControllerResumesWithItsConfirmedWrites) {
   ASSERT_TRUE(reply.done()) << reply.message;
   EXPECT_THAT(reply.message, HasSubstr(fmt::format("Restored cycle {},", reply.scan.cycle)));
   EXPECT_THAT(read({"Target"}), ElementsAre("99"));
+}
+
+TEST_F(RunningPlant, AStateOfUnknownAgeMayBeOlderThanAnyEmptyDisk) {
+  const client::Credentials credentials = client::credentials_of(plant_, plant::Access::read_only);
+  const auto names_empty_disk = [&](Duration age) {
+    return describe_failed_disks(plant_, credentials, plant_.controllers[kMixer], age)
+               .find("with an empty disk") != std::string::npos;
+  };
+  EXPECT_TRUE(eventually([&] { return names_empty_disk(-1h); }));
+  EXPECT_FALSE(names_empty_disk(0s));
 }
 
 TEST_F(RunningPlant, ARestartNeitherStartsAStoppedProgramNorClearsAFault) {

@@ -98,7 +98,7 @@ TEST_F(SlotTest, RestoresOnlyWhatIsRetainedAfterARestart) {
   EXPECT_EQ(restored("Scratch"), "3");
   EXPECT_EQ(slot_->restore(25s)->state[kLedgerBytes - 1], 1);
   EXPECT_EQ(slot_->restore(25s)->age, 15s);
-  EXPECT_EQ(slot_->restore(5s)->age, 0s);
+  EXPECT_EQ(slot_->restore(5s)->age, -5s);
 }
 
 TEST_F(SlotTest, AStateOfAnEarlierProgramGivesWayToTheNextSave) {
