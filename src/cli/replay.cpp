@@ -23,11 +23,13 @@ int run() {
   const std::uint32_t index = plant.controller_index(controller_name);
   verify::Subject subject{&plant, &plant.controllers[index], index};
   subject.add_edition(plant::load_programs(plant, {index}).front());
-  fmt::print(stderr, "{}", verify::add_recorded_editions({&subject, 1}, recording, paths));
   std::vector<IoMap> wirings;
   for (const auto& [whose, io] : recorded.lineage().later_wirings) {
-    if (whose == index) wirings.push_back(io);
+    if (whose != index) continue;
+    wirings.push_back(io);
+    subject.later_couplers |= io.all();
   }
+  fmt::print(stderr, "{}", verify::add_recorded_editions({&subject, 1}, recording, paths));
   const verify::Replayed replayed =
       verify::replay(recording, subject, cycle != 0 ? std::optional(cycle) : std::nullopt, wirings);
   if (replayed.later_run) {

@@ -133,6 +133,9 @@ class FolderArchive final : public Archive {
       os::sync_file(draft);
       // Unlike a rename, this never replaces a file.
       fs::create_hard_link(draft, file_of(number), error);
+      // A backup may go to a file system without links, such as FAT. No deploy races for a copy.
+      if (error && error != std::errc::file_exists && !owner_)
+        fs::rename(draft, file_of(number), error);
     } catch (const std::system_error& failure) {
       error = failure.code();
     }

@@ -80,6 +80,12 @@ Rollout::Rollout(const plant::Plant& plant, const Rollout& earlier)
   }
   survey();
   count_in_those_that_answer();
+  // At the address of a host that it replaces, that one still answers in a new host's stead.
+  std::erase_if(holdings_, [&](const auto& each) {
+    const plant::Host& host = plant.hosts[each.first];
+    return std::ranges::count(earlier.plant_.hosts, host.name, &plant::Host::name) == 0 &&
+           std::ranges::count(earlier.plant_.hosts, host.address, &plant::Host::address) > 0;
+  });
 }
 
 void Rollout::count_in_those_that_answer() {

@@ -1,10 +1,31 @@
 """Where `vplc backup` may write, and what it does in a folder that is behind the plant."""
 
+import ctypes
+import errno
+import platform
 import shutil
+import struct
+import subprocess
 
-from plant_case import PlantCase
+from plant_case import VPLC, PlantCase
 
 PROGRAM = "PROGRAM Line VAR RETAIN Speed : DINT := 1; END_VAR Speed := Speed; END_PROGRAM"
+
+
+def refuse_hard_links():
+    """From now on this process gets the answer that FAT gives, by a seccomp filter."""
+    load, jump_if_equal, give = 0x20, 0x15, 0x06
+    code = struct.pack("HBBI", load, 0, 0, 0)
+    for call in {"x86_64": (86, 265), "aarch64": (37,)}[platform.machine()]:
+        code += struct.pack("HBBI", jump_if_equal, 0, 1, call)
+        code += struct.pack("HBBI", give, 0, 0, 0x50000 | errno.EPERM)
+    code += struct.pack("HBBI", give, 0, 0, 0x7FFF0000)
+    buffer = ctypes.create_string_buffer(code)
+    program = struct.pack("HP", len(code) // 8, ctypes.addressof(buffer))
+    no_new_privileges, set_seccomp = 38, 22
+    prctl = ctypes.CDLL(None).prctl
+    if prctl(no_new_privileges, 1, 0, 0, 0) or prctl(set_seccomp, 2, program, 0, 0):
+        raise OSError("no seccomp filter")
 
 
 class BackupPlacesTest(PlantCase):
@@ -35,6 +56,20 @@ class BackupPlacesTest(PlantCase):
         self.assertEqual((target.stat().st_ino, target.parent.stat().st_mtime_ns), before)
         self.assertEqual(list(target.glob("vplc-*")), [])
         self.run_vplc("restore", self.plant, "--all", target)
+
+    def test_it_needs_no_hard_links(self):
+        self.run_vplc("deploy", self.plant)
+        target = self.folder / "stick"
+        words = [VPLC, "backup", self.plant, "--all", target]
+        done = subprocess.run(words, capture_output=True, preexec_fn=refuse_hard_links)
+        self.assertEqual(done.returncode, 0, done)
+        name = "revisions/1.json"
+        self.assertEqual((target / name).read_bytes(), (self.folder / name).read_bytes())
+
+    def test_a_programs_folder_does_not_take_it_in(self):
+        self.rewrite_plant(self.plant.read_text().replace('"line.st"', '"."'))
+        self.run_vplc("backup", self.plant, "--all", self.folder / "backups/monday")
+        self.run_vplc("check", self.plant)
 
     def test_a_folder_that_is_behind_saves_the_values_and_fails(self):
         self.run_vplc("deploy", self.plant)

@@ -34,7 +34,7 @@ class AlarmCase(test_reshape.ReshapeCase):
         self.servers = {name: self.start("host", self.plant, name, *options) for name in self.hosts}
 
 
-class EtcdTest(AlarmCase):
+class AlarmEtcdCase(AlarmCase):
     start_etcd = test_deploy.EtcdCase.start_etcd
     healthy = test_deploy.EtcdCase.healthy
 
@@ -54,6 +54,8 @@ class EtcdTest(AlarmCase):
         self.etcd.kill()
         self.etcd.wait()
 
+
+class EtcdTest(AlarmEtcdCase):
     def test_a_host_that_missed_a_rollback_neither_changes_nor_starts_the_program(self):
         (self.folder / "counter.st").write_text(WITHDRAWN)
         self.deploy("--accept-loss")

@@ -23,6 +23,11 @@ VAR RETAIN Scans : DINT; Setpoint : DINT; END_VAR
     Ticks := Ticks + 1;
 END_PROGRAM
 """
+TASKS = """CONFIGURATION Mill RESOURCE Cpu ON PLC
+TASK Slow(INTERVAL := T#400ms, PRIORITY := 1);
+PROGRAM Counter WITH Slow : Counter;
+END_RESOURCE END_CONFIGURATION
+"""
 
 
 class ReshapeCase(PlantCase):
@@ -188,6 +193,19 @@ class UpTest(ReshapeCase):
         self.assertIn("d", hosts)
         self.assertLessEqual(hosts, {"a", "b", "c", "d"})
 
+    def test_a_new_host_takes_the_address_of_the_one_that_it_replaces(self):
+        self.start_apart()
+        self.deploy()
+        self.drain("c")
+        self.hosts["d"] = self.hosts.pop("c")
+        self.assertIn("Start d with", self.deploy())
+        self.wait_for(lambda: self.servers["c"].poll() is not None, "c to end")
+        self.start("host", self.plant, "d")
+        self.wait_for_state("protected")
+        self.wait_for(lambda: self.status()["hosts"]["d"]["up"], "d")
+        self.assertIn("No changes", self.deploy())
+        self.assert_steady_never_restarted()
+
     def test_a_controller_that_gets_another_period_leaves_a_hole_and_no_finding(self):
         up = self.record_a_change_of_period()
         self.revive("steady")
@@ -201,6 +219,26 @@ class UpTest(ReshapeCase):
         replayed = self.run_vplc("replay", self.plant, "steady", self.folder / "record")
         self.assertIn(f"after cycle {rows[-1]['cycle']},", replayed.stdout)
         self.assertNotIn("another run", replayed.stderr)
+
+    def test_a_replay_follows_a_coupler_that_is_added_after_a_change_of_period(self):
+        up = self.record_a_change_of_period()
+        self.revive("steady")
+        self.lines["steady"]["couplers"] = 2
+        self.deploy()
+        self.assert_a_replay_reaches_the_end(up)
+
+    def test_a_replay_follows_tasks_to_another_period(self):
+        (self.folder / "counter.st").write_text(PROGRAM + TASKS)
+        up = self.record_a_change_of_period()
+        self.revive("steady")
+        self.assert_a_replay_reaches_the_end(up)
+
+    def assert_a_replay_reaches_the_end(self, up):
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
+        self.wait_for_couplers("steady")
+        self.assertEqual(self.interrupt(up), 0)
+        replayed = self.run_vplc("replay", self.plant, "steady", self.folder / "record").stdout
+        self.assertIn("Setpoint := 4711;", replayed)
 
     def test_a_replay_says_so_if_a_later_run_gave_no_output(self):
         up = self.record_a_change_of_period()

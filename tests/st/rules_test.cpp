@@ -362,6 +362,22 @@ TEST(VendorsForms, AreTakenOrNamed) {
               HasSubstr("needs square brackets"));
 }
 
+TEST(Folder, LeavesOutAWholeBackupButNoFolderThatOnlyLooksLikeOne) {
+  const TemporaryFolder folder;
+  const auto put = [&](const std::string& name, std::string_view text = "") {
+    std::filesystem::create_directories((folder.path() / name).parent_path());
+    write_file(folder.path() / name, text);
+    return folder.path() / name;
+  };
+  for (const std::string each : {"backup", "line"})
+    put(each + "/retained-values/tank.st", "// Retained values of tank, after cycle 4, at noon.");
+  for (const char* each : {"backup/plant.toml", "backup/p.st", "vplc-a1B2c3/draft/p.st", "own/plant.toml"})
+    put(each);
+  const std::vector kept{put("line/p.st"), put("own/retained-values/recipes.st")};
+  EXPECT_EQ(expand_folders({folder.path()}), kept);
+  EXPECT_THAT(expand_folders({folder.path() / "backup"}), ElementsAre(folder.path() / "backup/p.st"));
+}
+
 TEST(Folder, LeavesOutBackupsAndAHostsCopies) {
   const TemporaryFolder folder;
   const std::filesystem::path copies = folder.path() / "data/a/revisions" / std::string(32, 'e');

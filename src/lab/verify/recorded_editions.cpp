@@ -6,6 +6,7 @@
 
 #include "base/parallel.hpp"
 #include "deploy/archive.hpp"
+#include "deploy/layout.hpp"
 #include "host/spec.hpp"
 #include "lab/verify/chronicle.hpp"
 #include "record/events.hpp"
@@ -47,7 +48,11 @@ class Search {
       number = archive.newest();
     });
     for (; number > 0 && number >= oldest && !wants_.empty(); --number) {
-      attempt([&] { take(archive.get(number)); });
+      attempt([&] {
+        const deploy::Revision revision = archive.get(number);
+        attempt([&] { take(revision); });
+        if (!wants_.empty()) take_with_own_periods(revision);
+      });
     }
   }
 
@@ -88,10 +93,27 @@ class Search {
     return indexes;
   }
 
-  void take(const deploy::Revision& revision) {
+  /// A program's tasks are compiled for its period, which a later revision may have changed.
+  void take_with_own_periods(const deploy::Revision& revision) {
+    plant::Plant plant = *wants_.front().subject->plant;
+    const plant::Plant later = deploy::plant_of(revision, plant, plant::seated_on({}));
+    bool differs = false;
+    for (const std::uint32_t index : wanting()) {
+      plant::Controller& ours = plant.controllers[index];
+      const auto found = std::ranges::find(later.controllers, ours.id, &plant::Controller::id);
+      if (found == later.controllers.end() || found->period == ours.period) continue;
+      ours.period = found->period;
+      differs = true;
+    }
+    if (differs) take(revision, plant);
+  }
+
+  void take(const deploy::Revision& revision) { take(revision, *wants_.front().subject->plant); }
+
+  void take(const deploy::Revision& revision, const plant::Plant& plant) {
     const st::TemporaryFolder sources;
     const std::map<std::string, plant::Loaded> programs =
-        deploy::compile(*wants_.front().subject->plant, revision, wanting(), sources.path());
+        deploy::compile(plant, revision, wanting(), sources.path());
     for (Want& want : wants_) {
       const auto found = programs.find(want.subject->controller->name);
       if (found == programs.end()) continue;

@@ -8,7 +8,7 @@
 namespace vplc::verify {
 
 void Subject::add_edition(const plant::Loaded& loaded) {
-  if ((loaded.rewired & ~controller->io.all()) != 0) return;
+  if ((loaded.rewired & ~(controller->io.all() | later_couplers)) != 0) return;
   if (const st::Links* links = loaded.program->links(); links != nullptr && link_board) {
     for (const st::Feed& feed : links->feeds) {
       LinkPost& post = link_board->posts[feed.sender];

@@ -30,6 +30,8 @@ struct Subject {
   /// See Lineage.
   bool added = false;
   bool rebuilt = false;
+  /// Those that it had once it was rebuilt. Only a replay follows it there.
+  CouplerSet later_couplers = 0;
   bool removed = false;
   /// All subjects of a plant share it. With links, a subject therefore serves only one run. Null
   /// for one that serves no checker.

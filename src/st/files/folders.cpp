@@ -40,6 +40,18 @@ bool is_program_file(const fs::path& file) {
          (ending == ".XML" && is_plcopen(file));
 }
 
+/// What `vplc backup --all` has made or is making: a description, and a folder of backups alone.
+bool is_whole_backup(const fs::path& folder) {
+  const std::string parent = folder.parent_path().filename();
+  if (folder.filename() == "draft" && parent.starts_with("vplc-") && parent.size() == 11)
+    return true;
+  const fs::path values = folder / "retained-values";
+  if (std::error_code unknown; !is_directory(values, unknown)) return false;
+  const auto is_description = [](const fs::path& file) { return file.extension() == ".toml"; };
+  return std::ranges::any_of(fs::directory_iterator(folder), is_description) &&
+         std::ranges::none_of(fs::directory_iterator(values), is_program_file);
+}
+
 /// Hidden, a folder of vplc's own copies of programs, or the text that OpenPLC's editor makes of
 /// plc.xml.
 bool is_passed_over(const fs::path& path) {
@@ -51,7 +63,7 @@ bool is_passed_over(const fs::path& path) {
   const std::string name = path.filename();
   const bool is_copy = path.parent_path().filename() == "revisions" && name.size() == 32 &&
                        name.find_first_not_of("0123456789abcdef") == std::string::npos;
-  return name.starts_with('.') || is_copy ||
+  return name.starts_with('.') || is_copy || is_whole_backup(path) ||
          (path.filename() == "build" && exists(path.parent_path() / "plc.xml"));
 }
 
