@@ -60,16 +60,18 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder) {
   note_started_since(plant, revision, revisions);
   plant::Locations locations{.programs = copy_programs(plant, revision, folder)};
   if (newest > 0 && local.etcd.empty()) locations.revisions = revisions.lexically_relative(folder);
-  write_file(folder / local.file.filename(),
-             plant::relocate(local.file,
-                             revision.description.empty() ? own.text : revision.description,
-                             locations));
+  write_file(
+      folder / local.file.filename(),
+      plant::relocate(local.file, revision.description.empty() ? own.text : revision.description,
+                      locations));
   std::string text =
       newest > 0 ? fmt::format("The description and programs are those of revision {}.", newest)
                  : "The description and programs are those that the hosts started with: it was "
                    "never deployed.";
   if (exists(folder / kOtherPrograms)) {
-    text += fmt::format(" Those that are not beside the description, or whose folder is not known here, are in {}.", kOtherPrograms);
+    text += fmt::format(
+        " Those that are not beside the description, or whose folder is not known here, are in {}.",
+        kOtherPrograms);
   }
   return {std::move(plant), std::move(text)};
 }

@@ -78,7 +78,8 @@ class LayoutTest(AlarmCase):
 
     def test_an_absolute_path_leads_to_the_copy(self):
         self.run_programs(one=[str(self.folder / "counter.st")])
-        self.assertIn('program = "counter.st"\n', (self.back_up(self.folder) / "plant.toml").read_text())
+        text = (self.back_up(self.folder) / "plant.toml").read_text()
+        self.assertIn('program = "counter.st"\n', text)
 
     def test_revisions_from_outside_the_folder_are_found(self):
         self.heading += 'revisions = "../shared" # On the file server.\n'
@@ -100,7 +101,8 @@ class EtcdLayoutTest(test_behind.AlarmEtcdCase):
     def test_a_rebuild_keeps_the_couplers_places(self):
         def deploy(*numbers):
             couplers = ", ".join(
-                f'{{name = "c{n}", inputs = 2, outputs = 2, inputs_at = {2 * n}, outputs_at = {2 * n}}}'
+                f'{{name = "c{n}", inputs = 2, outputs = 2, '
+                f"inputs_at = {2 * n}, outputs_at = {2 * n}}}"
                 for n in numbers
             )
             text = self.plant.read_text()

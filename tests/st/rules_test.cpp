@@ -371,11 +371,13 @@ TEST(Folder, LeavesOutAWholeBackupButNoFolderThatOnlyLooksLikeOne) {
   };
   for (const std::string each : {"backup", "line"})
     put(each + "/retained-values/tank.st", "// Retained values of tank, after cycle 4, at noon.");
-  for (const char* each : {"backup/plant.toml", "backup/p.st", "vplc-a1B2c3/draft/p.st", "own/plant.toml"})
+  for (const char* each :
+       {"backup/plant.toml", "backup/p.st", "vplc-a1B2c3/draft/p.st", "own/plant.toml"})
     put(each);
   const std::vector kept{put("line/p.st"), put("own/retained-values/recipes.st")};
   EXPECT_EQ(expand_folders({folder.path()}), kept);
-  EXPECT_THAT(expand_folders({folder.path() / "backup"}), ElementsAre(folder.path() / "backup/p.st"));
+  EXPECT_THAT(expand_folders({folder.path() / "backup"}),
+              ElementsAre(folder.path() / "backup/p.st"));
 }
 
 TEST(Folder, LeavesOutBackupsAndAHostsCopies) {
