@@ -33,6 +33,11 @@ Force force_on(const st::Tag& tag) {
 }
 
 Force force_on(const st::Program& program, const st::Tag& tag, std::string_view value) {
+  if (tag.of_subrange) {
+    throw InputError(fmt::format(
+        "{} cannot be forced: one bit could take a subrange out of its range. Force the number",
+        tag.name));
+  }
   Force force = force_on(tag);
   std::memcpy(force.value.data(), bytes_of(program, st::at_address(tag), value).data(), force.size);
   return force;

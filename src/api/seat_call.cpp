@@ -18,6 +18,7 @@
 #include "host/spec.hpp"
 #include "net/wire/patch.hpp"
 #include "os/clock.hpp"
+#include "replica/shown_forces.hpp"
 #include "st/links.hpp"
 
 namespace vplc::api {
@@ -182,10 +183,12 @@ class SeatCall {
     }
     client::check_tag_bytes(bytes);
     request->bytes.resize(bytes);
+    if (!tags.empty() && !tags.front().twins.empty()) request->forces.resize(replica::kMaxForces);
     client::Reply reply = perform(request);
     if (!reply.done()) return reply;
-    ByteView rest = request->bytes;
+    ByteSpan rest = request->bytes;
     for (const st::Tag& tag : tags) {
+      replica::show_forces(request->forces, tag, rest);
       reply.values.push_back(program_.format(tag, rest.first(tag.region.size)));
       rest = rest.subspan(tag.region.size);
     }

@@ -69,6 +69,8 @@ struct Tag {
   bool of_block = false;
   /// All of the program's, which owns them.
   std::span<const Twin> twins;
+  /// One bit of a subrange, which could take the number out of its range.
+  bool of_subrange = false;
 };
 
 /// The place of a member's address, if a VAR_CONFIG gives it one, and otherwise the tag itself.
@@ -106,6 +108,9 @@ struct Piece {
 std::vector<Piece> pieces_of(const Tag& tag, const Parts& parts);
 /// Adds what keeps both places of each twin equal.
 void add_twins(std::vector<Piece>& pieces, std::span<const Twin> twins);
+
+/// Gives `value`, a copy of the tag's region, what `piece` puts at the addresses of its members.
+void show_in_members(const Piece& piece, const Tag& tag, ByteSpan value);
 
 /// A program as the processor runs it.
 struct MachineCode {

@@ -9,6 +9,7 @@
 #include "client/limits.hpp"
 #include "host/spec.hpp"
 #include "os/clock.hpp"
+#include "replica/shown_forces.hpp"
 #include "stream/values.hpp"
 
 namespace vplc::stream {
@@ -130,6 +131,11 @@ Quality Selection::quality_of(const Chosen& chosen, const replica::Request& requ
 
 Sample Selection::compare(replica::Request& request) {
   Sample sample{.scan = request.scan, .whole = request.scan.epoch != last_epoch_};
+  for (const Chosen& chosen : chosen_) {
+    if (!chosen.problem.empty()) continue;
+    if (chosen.places.size() > 1 || chosen.places[0].region.offset != chosen.tag.region.offset)
+      replica::show_forces(request.forces, chosen.tag, ByteSpan(request.bytes).subspan(chosen.at));
+  }
   const auto differs = [&](const Chosen& chosen) {
     if (!chosen.problem.empty()) return false;
     const std::uint8_t* now = request.bytes.data() + chosen.at;

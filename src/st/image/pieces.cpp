@@ -30,6 +30,14 @@ std::optional<Piece> twin_of(const Piece& piece, const Twin& twin) {
       twin.member.offset, 0xff, {static_cast<std::uint8_t>((in_member->bytes[0] & mask) != 0)}};
 }
 
+void put_piece(const Piece& piece, ByteSpan bytes) {
+  std::uint8_t* target = &bytes[piece.offset];
+  for (const std::uint8_t byte : piece.bytes) {
+    *target = (*target & ~piece.mask) | (byte & piece.mask);
+    ++target;
+  }
+}
+
 }  // namespace
 
 Tag at_address(Tag tag) {
@@ -53,6 +61,14 @@ void add_twins(std::vector<Piece>& pieces, std::span<const Twin> twins) {
   std::ranges::move(added, std::back_inserter(pieces));
 }
 
+void show_in_members(const Piece& piece, const Tag& tag, ByteSpan value) {
+  for (const Twin& twin : tag.twins) {
+    const std::optional<Piece> other = twin_of(piece, twin);
+    const std::optional<Piece> own = other ? moved(*other, tag.region, 0) : std::nullopt;
+    if (own) put_piece(*own, value);
+  }
+}
+
 std::vector<Piece> pieces_of(const Tag& tag, const Parts& parts) {
   std::vector<Piece> pieces;
   for (const Region& part : parts.given) {
@@ -68,13 +84,7 @@ std::vector<Piece> pieces_of(const Tag& tag, const Parts& parts) {
 }
 
 void put_parts(const Tag& tag, const Parts& parts, ByteSpan image) {
-  for (const Piece& piece : pieces_of(tag, parts)) {
-    std::uint8_t* target = &image[piece.offset];
-    for (const std::uint8_t byte : piece.bytes) {
-      *target = (*target & ~piece.mask) | (byte & piece.mask);
-      ++target;
-    }
-  }
+  for (const Piece& piece : pieces_of(tag, parts)) put_piece(piece, image);
 }
 
 void put_value(const Tag& tag, ByteView value, ByteSpan image) {

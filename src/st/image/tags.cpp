@@ -126,8 +126,8 @@ class PathFinder {
   static Tag bit(Tag tag, Integer number) {
     if (!tag.type->is_integer() || number >= 8 * tag.type->size)
       fail({}, "{} has no bit {}", tag.name, number);
-    // One bit could take the number out of its range.
-    tag.writable = tag.writable && !tag.type->is_subrange();
+    tag.of_subrange = tag.type->is_subrange();
+    tag.writable = tag.writable && !tag.of_subrange;
     tag.name += fmt::format(".{}", number);
     tag.bit = static_cast<std::uint8_t>(number % 8);
     set_type(tag, elementary("BOOL"), tag.region.offset + static_cast<std::uint32_t>(number / 8));
