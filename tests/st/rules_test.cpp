@@ -51,6 +51,77 @@ TEST(MixedSigns, GoByValueInChoicesAndDifferences) {
   expect_refused(program_of(variables, "r := SEL(no, huge, trim);"), "no type holds both");
 }
 
+TEST(Shifts, OfAValueWithNoTypeLoseNoBitsToTheirContext) {
+  const std::string variables =
+      "b : BYTE := 200; i : INT := 5; r : REAL := 4660.0; x : BOOL; n : INT := 8;";
+  for (const auto& [body, expected] :
+       {std::pair{"x := b < SHL(1, 8);", "200 5 TRUE"},
+        {"x := i < SHL(1, n + 7);", "200 5 TRUE"},
+        {"b := SHR(TRUNC(r), 8);", "18 5 FALSE"},
+        {"b := SHR(TRUNC(r) * 2, n);", "36 5 FALSE"},
+        {"b := SHR(SHL(1, n) - 1, 4);", "15 5 FALSE"},
+        {"b := SHR(SHL(1, n), 4);", "16 5 FALSE"},
+        {"i := SHL(1, 16) / 1024;", "200 64 FALSE"},
+        {"i := 0; FOR b := 0 TO SHL(1, 8) / 2 DO i := i + 1; END_FOR;", "129 129 FALSE"}}) {
+    EXPECT_EQ(after_scans(program_of(variables, body), "b i x"), expected) << body;
+  }
+  expect_mended(program_of(variables, "x := b < SHL(1, 8);"), "x", "TRUE");
+  for (const auto& [body, expected] : {std::pair{"b := SHL(1, n);", "0"},
+                                       {"b := SHR(SHL(b, 1), 1);", "72"},
+                                       {"b := ROL(129, 1);", "3"},
+                                       {"b := b AND NOT SHL(1, n - 1);", "72"},
+                                       {"b := b OR SHL(1, n - 7);", "202"}}) {
+    EXPECT_EQ(after_scans(program_of(variables, body), "b"), expected) << body;
+  }
+}
+
+TEST(BitOperators, WrapOnlyWhenTheResultIsStored) {
+  const std::string variables =
+      "hi : BYTE := 200; lo : BYTE := 1; i : INT := 300; w : WORD; d : DINT;";
+  expect_mended(program_of(variables, "w := (hi * 16) OR lo;"), "w", "3201");
+  expect_mended(program_of(variables, "w := XOR(lo, hi * 16, 2);"), "w", "3203");
+  expect_mended(program_of(variables, "d := (i * 1000) OR 1;"), "d", "300001");
+  expect_mended(program_of(variables, "d := (i * 1000) AND (i * 1000);"), "d", "300000");
+  EXPECT_EQ(after_scans(program_of(variables, "lo := (hi * 16) OR lo;"), "lo"), "129");
+}
+
+TEST(Conversions, KeepToWhatTheResultCanShow) {
+  expect_mended(program_of("d : DATE := D#2027-01-07; same : BOOL;", "same := d + T#5h = d;"),
+                "same", "TRUE");
+  expect_mended(
+      program_of("d : DATE := D#1969-01-07 - T#5h; same : BOOL;", "same := d = D#1969-01-06;"),
+      "same", "TRUE");
+  expect_mended(program_of("r : LREAL := 3e9; same : BOOL;", "r := TRUNC(r); same := r = 3e9;"),
+                "same", "TRUE");
+  expect_mended(program_of("a, b : REAL;",
+                           "a := STRING_TO_REAL('1_000.5'); b := WSTRING_TO_REAL(\"-2_0.2_5\");"),
+                "a b", "1000.5 -20.25");
+}
+
+TEST(WiredMemory, GetsOnlyWhatItsMemberChanged) {
+  expect_mended(
+      "FUNCTION_BLOCK Horn VAR Alarms AT %M* : WORD; END_VAR Alarms.0 := TRUE; END_FUNCTION_BLOCK "
+      "PROGRAM Main VAR H : Horn; Jam AT %MX0.3 : BOOL; END_VAR Jam := TRUE; H(); END_PROGRAM "
+      "VAR_CONFIG Main.H.Alarms AT %MW0 : WORD; END_VAR",
+      "Jam H.Alarms", "TRUE 9", 2);
+  expect_mended(
+      "TYPE S : STRUCT n : ARRAY[1..2] OF INT; r : REAL; on : BOOL; s : STRING[3]; END_STRUCT "
+      "END_TYPE FUNCTION_BLOCK F VAR v AT %M* : S; END_VAR v.n[1] := v.n[1] + 1; v.s := 'ab'; "
+      "v.on := NOT v.on; END_FUNCTION_BLOCK "
+      "PROGRAM Main VAR x : F; first AT %MW0 : INT; second AT %MW2 : INT; r AT %MD4 : REAL; "
+      "on AT %MX8.0 : BOOL; END_VAR second := second + 2; x(); r := r + 0.5; END_PROGRAM "
+      "VAR_CONFIG Main.x.v AT %MB0 : S; END_VAR",
+      "first second r on x.v.r x.v.s", "3 6 1.5 TRUE 1.5 'ab'", 3);
+}
+
+TEST(WiredOutput, DrawsAWarningIfItIsCopiedOverAnAssignedVariable) {
+  EXPECT_THAT(compile_text("FUNCTION_BLOCK F VAR o AT %Q* : WORD; END_VAR END_FUNCTION_BLOCK "
+                           "PROGRAM Main VAR x : F; Lamp AT %QX0.3 : BOOL; END_VAR Lamp := TRUE; "
+                           "x(); END_PROGRAM VAR_CONFIG Main.x.o AT %QW0 : WORD; END_VAR")
+                  ->warnings(),
+              ElementsAre(HasSubstr("'Lamp' is assigned, but after each scan")));
+}
+
 TEST(MixedSigns, AgreeWithWholeNumbersForEveryPairOfTypes) {
   const std::vector<std::pair<std::string, std::vector<std::int64_t>>> types{
       {"SINT", {-128, 5}},      {"USINT", {3, 255}},          {"INT", {-32768, 7}},

@@ -18,6 +18,7 @@ Expression apply_with(std::string_view name, const Type& type, Expression value,
 Expression cast(Expression value, const Type& to) {
   value.narrow_type = nullptr;
   value.goes_negative = false;
+  value.narrowed_by_hint = false;
   return &value.type->root() == &to.root() ? value : apply("CAST", to.root(), std::move(value));
 }
 

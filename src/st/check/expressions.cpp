@@ -302,6 +302,7 @@ std::vector<Expression> Checker::evaluate_first(std::vector<Expression*> operand
     later.value.integer = ++early_values_;
     later.narrow_type = operand->narrow_type;
     later.goes_negative = operand->goes_negative;
+    later.narrowed_by_hint = operand->narrowed_by_hint;
     first.push_back(
         make_node(Op::early, *later.type, later.position, list_of(std::move(*operand))));
     first.back().value = later.value;
@@ -332,8 +333,8 @@ Expression Checker::binary(const syntax::Expression& source, const Type* hint) {
   if (left.type->is_time() || right.type->is_time()) {
     if (sign == "+" || sign == "*") first = evaluate_first({&left, &right});
   }
-  return after(std::move(first),
-               apply_binary(sign, source.position, std::move(left), std::move(right), hint));
+  return after(std::move(first), apply_binary(sign, source.position, std::move(left),
+                                              std::move(right), hint, dialect_.is_present()));
 }
 
 Expression Checker::member(const syntax::Expression& source) {

@@ -67,6 +67,8 @@ struct Expression {
   bool can_fault = false;
   /// Its `narrow_type` is unsigned, but what is carried may be less than zero.
   bool goes_negative = false;
+  /// It has no type of its own, and its `narrow_type` is only what the context wants.
+  bool narrowed_by_hint = false;
 
   [[nodiscard]] const Type& declared_type() const {
     return narrow_type != nullptr ? *narrow_type : *type;

@@ -18,8 +18,9 @@ bool carries_negative(const Expression& value) {
   if (value.is_constant() || value.type->root().low == 0) return may_be_negative(value);
   if (value.op == Op::select)
     return std::ranges::any_of(std::span(value.operands).subspan(1), carries_negative);
-  static const std::set<std::string_view> keep_sign{"CAST", "ADD", "MUL",      "DIV",      "MOD",
-                                                    "MIN",  "MAX", "QUOTIENT", "REMAINDER"};
+  static const std::set<std::string_view> keep_sign{"CAST",      "ADD", "MUL", "DIV",
+                                                    "MOD",       "MIN", "MAX", "QUOTIENT",
+                                                    "REMAINDER", "AND", "OR",  "XOR"};
   return value.name != "ABS" &&
          (!keep_sign.contains(value.name) || std::ranges::any_of(value.operands, carries_negative));
 }
@@ -51,8 +52,8 @@ Expression divide_or_apply(std::string_view name, const Type& type,
                         name == "DIV" ? Op::checked : Op::intrinsic);
 }
 
-std::optional<Expression> time_arithmetic(std::string_view name,
-                                          std::vector<Expression>& operands) {
+std::optional<Expression> time_arithmetic(std::string_view name, std::vector<Expression>& operands,
+                                          bool by_present_rules) {
   const bool commutes = name == "ADD" || name == "MUL";
   if (commutes && (operands[0].type->is_number() ||
                    (operands[0].type->is(Kind::duration) && operands[1].type->is_time() &&
@@ -74,6 +75,10 @@ std::optional<Expression> time_arithmetic(std::string_view name,
   if (!left.is_time() || (name != "ADD" && name != "SUB")) return std::nullopt;
   if (right.is(Kind::duration)) {
     Expression sum = make_intrinsic(name, left, std::move(operands));
+    if (left.is(Kind::date) && by_present_rules) {
+      if (!sum.is_constant()) return make_intrinsic("DATE_PART", left, list_of(std::move(sum)));
+      sum.value.integer -= (sum.value.integer % kDay + kDay) % kDay;
+    }
     if (!left.is(Kind::time_of_day)) return sum;
     return make_intrinsic("CLOCK_PART", left, list_of(std::move(sum)));
   }
@@ -82,9 +87,9 @@ std::optional<Expression> time_arithmetic(std::string_view name,
 }
 
 std::optional<Expression> arithmetic(std::string_view name, std::vector<Expression>& operands,
-                                     const Type* hint) {
+                                     const Type* hint, bool by_present_rules) {
   if (operands[0].type->is_time() || operands[1].type->is_time()) {
-    return time_arithmetic(name, operands);
+    return time_arithmetic(name, operands, by_present_rules);
   }
   for (Expression& operand : operands) {
     if (operand.type->is(Kind::pointer)) operand = convert(std::move(operand), elementary("DWORD"));
@@ -132,10 +137,19 @@ std::optional<Expression> compare(std::string_view name, std::vector<Expression>
 }
 
 std::optional<Expression> logic(std::string_view sign, std::vector<Expression>& operands,
-                                const Type* hint) {
+                                const Type* hint, bool by_present_rules) {
   const std::string_view name = kLogic.at(sign);
-  if (const Type& common = common_type(operands, hint); common.is(Kind::any_integer)) {
-    return make_intrinsic(name, common, std::move(operands));
+  const Type& common = common_type(operands, hint);
+  if (common.is(Kind::any_integer)) return make_intrinsic(name, common, std::move(operands));
+  if (by_present_rules && carries_more(common, operands)) {
+    const Type& working = working_type(common, operands);
+    for (Expression& operand : operands) {
+      if (operand.narrow_type == nullptr) operand = convert_explicitly(std::move(operand), common);
+    }
+    convert_all(operands, working);
+    Expression result = make_intrinsic(name, working, std::move(operands));
+    if (&working != &common) result.narrow_type = &common;
+    return result;
   }
   const Type& type = unify(operands, hint);
   if (!type.is(Kind::boolean) && !type.is_integer()) return std::nullopt;
@@ -177,6 +191,12 @@ bool may_be_negative(const Expression& value) {
 void note_sign(Expression& value) {
   if (value.narrow_type != nullptr && value.narrow_type->low == 0)
     value.goes_negative = carries_negative(value);
+}
+
+bool carries_more(const Type& common, const std::vector<Expression>& operands) {
+  return common.is_integer() && std::ranges::any_of(operands, [&](const Expression& operand) {
+           return operand.narrow_type != nullptr && operand.type->size > common.size;
+         });
 }
 
 const Type& working_type(const Type& common, const std::vector<Expression>& operands) {
@@ -223,22 +243,26 @@ Expression apply_unary(std::string_view sign, Expression operand, const Type* hi
 }
 
 Expression apply_binary(std::string_view sign, Position position, Expression left, Expression right,
-                        const Type* hint) {
+                        const Type* hint, bool by_present_rules) {
   if (sign == "**") return power(std::move(left), std::move(right), hint);
   const Type& left_type = left.declared_type();
   const Type& right_type = right.declared_type();
   std::vector<Expression> operands = list_of(std::move(left), std::move(right));
+  const bool has_no_type = std::ranges::all_of(operands, [](const Expression& operand) {
+    return operand.type->is_untyped() || operand.narrowed_by_hint;
+  });
   std::optional<Expression> result;
   if (kArithmetic.contains(sign)) {
-    result = arithmetic(kArithmetic.at(sign), operands, hint);
+    result = arithmetic(kArithmetic.at(sign), operands, hint, by_present_rules);
   } else if (is_comparison(sign)) {
     result = compare(kComparisons.at(sign), operands);
   } else {
-    result = logic(sign, operands, hint);
+    result = logic(sign, operands, hint, by_present_rules);
   }
   if (!result) {
     fail(position, "'{}' cannot be applied to {} and {}", sign, left_type.name, right_type.name);
   }
+  result->narrowed_by_hint = has_no_type && result->narrow_type != nullptr;
   return std::move(*result);
 }
 

@@ -12,6 +12,8 @@ struct Extent {
   std::uint32_t first;
   std::uint32_t end;
   bool is_named;
+  /// A member is copied over all of it after each scan.
+  bool is_wired_output;
 };
 
 /// Of the globals and of the code that can run, each before those that lie within it.
@@ -32,7 +34,8 @@ std::vector<Extent> extents_in(const Module& module, Area area, Dialect dialect)
       if (variable.storage != Storage::located || location.area != area) continue;
       const std::uint32_t first = 8 * location.offset + location.bit.value_or(0);
       extents.push_back({&variable, first, first + (location.bit ? 1 : 8 * variable.type->size),
-                         !variable.name.starts_with('%') || wired.contains(&variable)});
+                         !variable.name.starts_with('%') || wired.contains(&variable),
+                         area == Area::output && wired.contains(&variable)});
     }
   };
   add(module.globals);
@@ -72,7 +75,11 @@ Finding judge(const Extent& outer, const Extent& inner, Addresses addresses) {
   if (outer.first == inner.first && outer.end == inner.end) {
     return {both_set ? both + " have one address, and both are assigned" : ""};
   }
-  if (addresses == Addresses::bytes || !other.type->is_scalar()) return {};
+  if (addresses == Addresses::bytes || !other.type->is_scalar()) {
+    if (!outer.is_wired_output || one.writes == 0) return {};
+    return {fmt::format("'{}' is assigned, but after each scan a member is copied over all of {}",
+                        one.name, other.name)};
+  }
   // OpenPLC has a table for each size, so its %QX0.0 and %QW0 have nothing in common.
   const std::string_view cause = "addresses of all sizes are in one memory here, unlike OpenPLC's";
   if (both_set) {

@@ -45,6 +45,68 @@ void check_area(const syntax::Declaration& declared, const syntax::Wire& wire) {
   }
 }
 
+Expression add_local(Pou& scope, const Type& type, Position position) {
+  return make_variable(scope.variables.add({fmt::format("(wire {})", scope.variables.size()),
+                                            position, &type, Section::temporary, Storage::local}),
+                       position);
+}
+
+/// A member at %M, its address, and what both held before the scan. Or the same part of each.
+struct Copies {
+  Expression member;
+  Expression address;
+  Expression before;
+
+  template <typename Select>
+  [[nodiscard]] Copies part(const Select& select) const {
+    return {select(member), select(address), select(before)};
+  }
+};
+
+/// Gives the address only what changed in the member, since other variables may lie there too.
+void copy_changes(Pou& scan, const Copies& copies, Block& into) {
+  const auto& [member, address, before] = copies;
+  const Type& type = member.type->root();
+  const Position position = member.position;
+  const auto apply = [&](std::string_view sign, const Expression& left, const Expression& right) {
+    return apply_binary(sign, position, left, right, nullptr);
+  };
+  if (type.is(Kind::array)) {
+    const Type& number = elementary("DINT");
+    const Expression counter = add_local(scan, number, position);
+    Statement loop{StatementKind::for_loop, position,
+                   list_of(counter, make_constant(number, {type.low}, position),
+                           make_constant(number, {type.high}, position),
+                           make_constant(number, {1}, position))};
+    const auto element = [&](const Expression& array) {
+      return make_node(Op::index, *type.element, position, list_of(array, counter));
+    };
+    copy_changes(scan, copies.part(element), loop.body);
+    loop.size += size_of(loop.body);
+    into.push_back(std::move(loop));
+  } else if (type.fields != nullptr) {
+    for (const Variable& field : *type.fields) {
+      const auto select = [&](const Expression& whole) { return make_member(whole, field); };
+      if (field.storage == Storage::member) copy_changes(scan, copies.part(select), into);
+    }
+  } else if (type.is_integer() && !member.type->is_subrange()) {
+    const Expression changed = apply("XOR", member, before);
+    into.push_back(assign(
+        address, apply("XOR", address, apply("AND", apply("XOR", address, member), changed))));
+  } else {
+    Statement copy{StatementKind::if_then, position};
+    Branch& branch = copy.branches.emplace_back();
+    branch.condition = apply("<>", member, before);
+    if (type.is_real()) {  // A not-a-number differs even from itself.
+      branch.condition = apply("AND", *branch.condition,
+                               apply("OR", apply("=", member, member), apply("=", before, before)));
+    }
+    branch.body.push_back(assign(address, member));
+    copy.size += branch.condition->size + size_of(branch.body);
+    into.push_back(std::move(copy));
+  }
+}
+
 }  // namespace
 
 void Checker::index_wires(const std::vector<syntax::Wire>& wires) {
@@ -142,6 +204,7 @@ void Checker::warn_of_unwired_instances() {
 
 void Checker::connect_wires() {
   Block inputs;
+  Block last;
   for (const auto& entry : wires_) {
     const syntax::Wire& wire = *entry.second;
     diagnostics_.attempt([&] {
@@ -162,12 +225,19 @@ void Checker::connect_wires() {
       if (located.location.area != Area::output) {
         inputs.push_back(assign(place, convert(address, *place.type)));
       }
-      if (located.location.area != Area::input) {
+      if (located.location.area == Area::memory && dialect_.is_present()) {
+        const Expression before = add_local(module_.scan, *place.type, wire.path.position);
+        inputs.push_back(assign(before, address));
+        ++located.writes;
+        copy_changes(module_.scan, {place, address, before}, module_.scan.body);
+        last.push_back(assign(place, address));
+      } else if (located.location.area != Area::input) {
         module_.scan.body.push_back(assign(located, std::move(place)));
       }
     });
   }
   module_.scan.body.insert(module_.scan.body.begin(), inputs.begin(), inputs.end());
+  module_.scan.body.insert(module_.scan.body.end(), last.begin(), last.end());
   for (const auto& [position, name] : unwired_) diagnostics_.warn(position, no_address(name));
   warn_of_unwired_instances();
 }

@@ -95,7 +95,9 @@ std::string Emitter::intrinsic(const Expression& source) {
     arguments += ", " + (may_change ? hold(text, *operand->type) : text);
     if (operand->type->is(Kind::string)) routine_.cost += operand->type->size;
   }
-  if (source.name == "FIRST_WORD" || source.name == "DURATION_WORDS") reads_words_ = true;
+  if (source.name == "FIRST_WORD" || source.name == "DURATION_WORDS" ||
+      source.name == "JOINED_DIGITS")
+    reads_words_ = true;
   if (source.name == kCalendarIntrinsic) reads_calendar_ = true;
   if (source.name == "FIND") {
     routine_.cost +=

@@ -1,5 +1,5 @@
-// Added only for a program that reads a time or a truth value from a string, since the C of the
-// others must stay as it was released.
+// Added only for a program that reads a time, a real or a truth value from a string, since the C of
+// the others must stay as it was released.
 
 static inline int ends_word(u32 code) {
   return code <= ' ' || code == ',' || code == ';';
@@ -33,5 +33,17 @@ static inline text duration_words(text room, text from) {
   return view(room.start, length, room.width);
 }
 
+// Without the underscores that follow a digit, as in 1_000.5.
+static inline text joined_digits(text room, text from) {
+  int length = 0;
+  for (int at = 0; at < from.length && length < room.length; ++at) {
+    const u32 code = character(from, at);
+    if (code != '_' || at == 0 || character(from, at - 1) - '0' >= 10)
+      set_character(room, length++, code);
+  }
+  return view(room.start, length, room.width);
+}
+
+#define JOINED_DIGITS(T, room, a) joined_digits(room, a)
 #define FIRST_WORD(T, a) first_word(a)
 #define DURATION_WORDS(T, room, a) duration_words(room, a)

@@ -65,6 +65,8 @@ Expression check_conversion(StandardCall& call) {
       value = make_intrinsic("DURATION_WORDS", given, list_of(std::move(value)), Op::buffered);
     } else if (given.is(Kind::string) && (to->is_time() || to->is(Kind::boolean))) {
       value = make_intrinsic("FIRST_WORD", given, list_of(std::move(value)));
+    } else if (given.is(Kind::string) && to->is_real()) {
+      value = make_intrinsic("JOINED_DIGITS", given, list_of(std::move(value)), Op::buffered);
     }
   }
   if (method == Method::value) return convert_explicitly(std::move(value), *to);
@@ -73,13 +75,15 @@ Expression check_conversion(StandardCall& call) {
                           list_of(require_integer(std::move(value), "IN")));
   }
   const bool hinted =
-      call.hint != nullptr && call.hint->is(Kind::signed_integer) && call.hint->size > 4;
+      call.hint != nullptr && ((call.hint->is(Kind::signed_integer) && call.hint->size > 4) ||
+                               (call.by_present_rules && call.hint->is(Kind::real)));
   const Type& type = to != nullptr ? *to : elementary(hinted ? "LINT" : "DINT");
   Expression result =
       make_intrinsic("TRUNC", type, list_of(require_real(std::move(value), nullptr)));
   if (to == nullptr && call.hint != nullptr && call.hint->is_integer() &&
       call.hint->size < type.size) {
     result.narrow_type = &call.hint->root();
+    result.narrowed_by_hint = true;
   }
   return result;
 }

@@ -18,7 +18,7 @@ Expression check_operator(StandardCall& call) {
   Expression result = std::move(call.operands[0]);
   for (std::size_t at = 1; at < call.operands.size(); ++at) {
     result = apply_binary(sign_of(call.name), call.position, std::move(result),
-                          std::move(call.operands[at]), call.hint);
+                          std::move(call.operands[at]), call.hint, call.by_present_rules);
     if (call.by_present_rules) note_sign(result);
   }
   return result;
@@ -59,12 +59,23 @@ Expression check_absolute(StandardCall& call) {
 }
 
 Expression check_shift(StandardCall& call) {
-  Expression value = settle(std::move(call.operands[0]), call.hint);
+  const Expression& given = call.operands[0];
+  const bool has_no_type = given.type->is_untyped() || given.narrowed_by_hint;
+  Expression value = settle(given, call.hint);
   const Type& type = value.type->root();
   if (!type.is_integer()) fail(value.position, "{} needs a bit string or an integer", call.name);
-  return make_intrinsic(call.name, type,
-                        list_of(std::move(value), require_integer(std::move(call.operands[1]),
-                                                                  "the number of places")));
+  // A rotation needs the width that the context gives. A shift would only lose bits by it.
+  const bool widens =
+      call.by_present_rules && call.name.starts_with("SH") && has_no_type && type.size < 4;
+  const Type& working = widens ? elementary("DINT") : type;
+  if (widens) value = convert_explicitly(given, working);
+  Expression result =
+      make_intrinsic(call.name, working,
+                     list_of(std::move(value),
+                             require_integer(std::move(call.operands[1]), "the number of places")));
+  if (widens) result.narrow_type = &type;
+  result.narrowed_by_hint = widens;
+  return result;
 }
 
 /// No type holds both a ULINT and a negative number. But their least is a LINT, and their greatest
@@ -123,13 +134,6 @@ Expression check_limit(StandardCall& call) {
   call.operands.pop_back();
   return extreme("MIN", list_of(extreme("MAX", std::move(call.operands), call), std::move(high)),
                  call);
-}
-
-/// Some choice is worked out in more bits than that type has, and wraps only when it is stored.
-bool carries_more(const Type& common, const std::vector<Expression>& choices) {
-  return common.is_integer() && std::ranges::any_of(choices, [&](const Expression& choice) {
-           return choice.narrow_type != nullptr && choice.type->size > common.size;
-         });
 }
 
 Expression check_selection(StandardCall& call) {
