@@ -19,10 +19,13 @@ All runs are `vplc generate p && vplc drill p/plant.toml`, alternated with 0.4.0
 | | Trips | 191, 9, 71, 0 | 3,394, 112, 0, 0 |
 
 The first three pairs were all worse, which suggested that a mend had slowed takeovers. Seven more pairs did not bear that out: each release held in five.
-With 20 kills, though, eb99a457 tripped more in five pairs of six. Its longest gaps, where they were kept, came with hosts that stalled for 2 to 4 ms. The cause is not known.
+With 20 kills, though, eb99a457 tripped more in five pairs of six. Its longest gaps, where they were kept, came with hosts that stalled for 2 to 4 ms. [The alarm for a long scan](#which-mend-it-is) is the cause.
+
+In twelve more pairs, of 5d9ee5f6 with 36 s and 12 kills, 0.4.0 held the bound in seven and 0.5.0 in two. In the first pair the machine withheld over 240 s of CPU from each run, and neither plant recovered.
 
 One set, of 0fc6c12, met a machine that withheld 16 to 95 s of CPU from each run. No drill of 0fc6c12 gave a report there, and only one of four of 0.4.0.
-That one had gaps of 15 periods, and **its checker counted one wrong output**. The finding's text was not kept, so it is unknown whether 0.5.0 mends it.
+That one had gaps of 15 periods, and **its checker counted one wrong output**. The finding's text was not kept.
+In the starved pair of 5d9ee5f6, 0.4.0 did so again, and 0.5.0 did not: "the scan time moved 640.000 ms in 560.723 ms". That counts as a wrong output, and is what [N82](bugs/n82-timers-run-ahead.md) looks like, which 0.5.0 mends.
 
 To look for it, a real-time process on each CPU took about 4 ms in every 24, during a drill of 25 s with 4 kills. No run had a wrong output, an order violation or a lost count.
 One of 0.4.0 was `broken` for another reason, which was not kept. This release tripped more:
@@ -31,6 +34,27 @@ One of 0.4.0 was `broken` for another reason, which was not kept. This release t
 |---|---|---|
 | Trips at 2 ms, in millions | 1.68, 0.97, 1.06 | 1.60, 1.58, 2.14 |
 | At 10 ms | 0.70, 0.20, 0.41 | 0.52, 0.67, 0.95 |
+
+## Which mend it is
+
+A build of 5d9ee5f6 had a switch for each of two suspects. The drills took 15 s, with no kills, in three rounds. The machine grew quieter from each round to the next.
+
+| At 2 ms | Overhead, µs | Gaps of over 1.2 periods | Takeovers with no fault | Trips |
+|---|---|---|---|---|
+| 0.4.0 | 42.5, 40.6, 37.7 | 13,309, 4,591, 978 | 281, 114, 15 | 177, 0, 0 |
+| 0.5.0 | 49.4, 46.4, 41.8 | 67,378, 45,435, 19,297 | 933, 364, 66 | 3,953, 794, 3 |
+| Without the standbys' probes | 50.9, 42.0, 41.1 | 97,469, 27,140, 11,711 | 1,328, 154, 46 | 1,722, 82, 0 |
+| Without the alarm | 44.3, 39.8, 38.8 | 13,914, 1,147, 1,675 | 265, 9, 8 | 206, 0, 0 |
+
+The gaps are counted up to two periods, once for each coupler. So the alarm is most of the overhead that was added, and all of the jitter that these runs can show. Our first guess, the probes, was wrong.
+Setting and clearing a near timer reprograms the CPU's timer, which on a virtual machine is the hypervisor's work. That probably explains the stalls, and was not measured. Real servers were not tried.
+
+The alarm stays, since without it [one endless loop stalls every host](bugs/n30-endless-loop-stalls-every-host.md). These were weighed and not built:
+
+- Setting it only after a takeover lets a loop stall two hosts in place of one.
+- Leaving it set makes it ring between rounds, which costs an interrupt and a signal.
+- Leaving it out for programs that cannot run long needs a bound on their time, and estimates are out by a factor of ten.
+- One watching thread for each host must wake several times in 2 ms. On a CPU of its own it would cost the lanes nothing, so it is the one to try.
 
 ## Where the time goes
 

@@ -34,6 +34,7 @@ Until the new host has a copy, the plant has confirmed writes on one disk. If th
   It then restores every write that two disks had confirmed. Those that the last host confirmed alone go with its disk, as the promise says.
 - **Tests.** `LastDisk.AWriteOutlivesItWhileTheNewHostHasNoCopy`, and `test_a_resume_keeps_the_writes_that_the_removed_host_has`.
   The rule only refuses a resume, and the model has no revisions, so `spec/` is as it was. The simulator's operator forces such a resume, and is judged as if it had not.
+  So `resize` 99500965 fails its family: there the operator forces it, and the write is on the removed host's disk.
 - **Not built.** A third seat for the length of the change. A running controller's number of seats cannot change, since majorities count it.
 
 ### Open: a last log that is cut or put back
