@@ -624,10 +624,10 @@ class SeatCall {
       case Outcome::two_births:
         return failure(
             client::Result::refused,
-            fmt::format("has a state on {} that does not descend from the same first run as that "
-                        "on {}. One is another plant's, or from before a rebuild. Bring back any "
-                        "host that is down. Or stop the host with the wrong one, move its "
-                        "retained.log away, and start it again",
+            fmt::format("has a state on {} that descends from a later first run than that on {}. "
+                        "The later is another plant's, or the earlier is from before a rebuild or "
+                        "a move. Bring back any host that is down. Or stop each host with the "
+                        "wrong one, move its retained.log away, and start it again",
                         hosts_at(bit(request->seat)), hosts_at(request->displaced_seats)));
       case Outcome::behind:
         return failure(client::Result::unavailable,

@@ -398,6 +398,13 @@ TEST(ForeignDisk, ItIsSetAsideAndDisturbsNoRun) {
 TEST(ForeignDisk, AtAColdStartItNeedsAResume) {
   Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
   plant.judged = false;
+  // A rebuild makes this plant the younger one.
+  stop_plant(plant);
+  for (const std::uint32_t host : {0, 1, 2}) plant.host(host).disk().replace({});
+  plant.world.run_for(1h);
+  plant.world.start_hosts();
+  ASSERT_TRUE(plant.becomes_healthy());
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
   stop_plant(plant);
   plant.host(2).disk().replace(disk_of_another_plant());
   plant.world.start_hosts();
@@ -406,7 +413,8 @@ TEST(ForeignDisk, AtAColdStartItNeedsAResume) {
   ASSERT_TRUE(plant.world.resume(0));
   plant.world.run_for(2s);
   EXPECT_TRUE(plant.world.all_complete());
-  EXPECT_EQ(plant.host(1).disk().states_set_aside() + plant.host(2).disk().states_set_aside(), 1);
+  EXPECT_EQ(plant.host(2).disk().states_set_aside(), 1);
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
 }
 
 /// Host 2's disk in a plant whose first run began later than any other's.
@@ -421,6 +429,12 @@ Disk::Contents disk_of_a_younger_plant() {
   return other.host(2).disk().contents();
 }
 
+void move_log_away(Scenario& plant, std::uint32_t host) {
+  plant.host(host).crash();
+  plant.host(host).disk().replace({});
+  plant.host(host).start();
+}
+
 TEST(ForeignDisk, AYoungerOneWinsNoResumeOverAMajority) {
   Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
   plant.judged = false;
@@ -428,11 +442,23 @@ TEST(ForeignDisk, AYoungerOneWinsNoResumeOverAMajority) {
   stop_plant(plant);
   plant.host(2).disk().replace(disk_of_a_younger_plant());
   plant.world.start_hosts();
-  ASSERT_TRUE(plant.world.resume(0));
-  plant.world.run_for(2s);
-  EXPECT_TRUE(plant.world.all_complete());
+  EXPECT_FALSE(plant.world.resume(0, true, 5s));
+  move_log_away(plant, 2);
+  EXPECT_TRUE(plant.becomes_healthy());
   EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
-  EXPECT_EQ(plant.host(2).disk().states_set_aside(), 1);
+}
+
+TEST(ForeignDisk, OldOnesDoNotOutvoteARebuiltPlant) {
+  Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+  plant.judged = false;
+  ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+  stop_plant(plant);
+  plant.host(2).disk().replace(disk_of_a_younger_plant());
+  plant.world.start_hosts();
+  for (const bool force : {false, true}) ASSERT_FALSE(plant.world.resume(0, force, 5s));
+  for (const std::uint32_t host : {0, 1}) move_log_away(plant, host);
+  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 111U);
 }
 
 TEST(ForeignDisk, WithNoMajorityNotEvenAForcedResumeChooses) {
@@ -444,9 +470,7 @@ TEST(ForeignDisk, WithNoMajorityNotEvenAForcedResumeChooses) {
     plant.host(1).disk().replace(disk_of_a_younger_plant());
     for (const std::uint32_t host : {0, 1}) plant.host(host).start();
     EXPECT_FALSE(plant.world.resume(0, true, 5s)) << hosts;
-    plant.host(1).crash();
-    plant.host(1).disk().replace({});
-    plant.host(1).start();
+    move_log_away(plant, 1);
     ASSERT_TRUE(plant.world.resume(0, true));
     EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U) << hosts;
   }

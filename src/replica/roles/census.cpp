@@ -58,9 +58,8 @@ SeatIndex Census::newest(std::uint64_t preferred) const {
   const auto merit = [&](SeatIndex seat) {
     const Report& report = reports_[seat];
     const bool has_state = static_cast<bool>(report.stored);
-    return std::tuple(has_state, has_state && prevails(report.disk.birth),
-                      has_state ? report.disk.birth : 0, report.stored, report.stored_final,
-                      report.stored_epoch, has_bit(preferred, seat));
+    return std::tuple(has_state, has_state ? report.disk.birth : 0, report.stored,
+                      report.stored_final, report.stored_epoch, has_bit(preferred, seat));
   };
   SeatIndex best = *Bits(reported_);
   for (const SeatIndex seat : Bits(reported_)) {

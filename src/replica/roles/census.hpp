@@ -38,14 +38,13 @@ class Census {
   [[nodiscard]] Epoch latest_start(std::uint64_t seats) const;
   [[nodiscard]] wire::Birth latest_birth() const;
 
-  /// Whether a majority of all seats have whole memories of a run of that birth. Every first run is
-  /// recorded by a majority, so a later birth beside it is another plant's.
+  /// Whether a majority of all seats have whole memories of a run of that birth. That settles it
+  /// only against earlier births: old disks can be a majority beside a rebuilt plant's.
   [[nodiscard]] bool prevails(wire::Birth birth) const;
   /// The seats with a state of another birth than this one's, unless this one's prevails.
   [[nodiscard]] std::uint64_t disputing(SeatIndex seat) const;
 
-  /// The seat with the newest state of the birth that prevails, or else of the latest. Among
-  /// equals, the first of `preferred`.
+  /// The seat with the newest state of the latest birth. Among equals, the first of `preferred`.
   [[nodiscard]] SeatIndex newest(std::uint64_t preferred) const;
 
   /// Whether the state at a seat, or its lack of one, is where the last run ended.
