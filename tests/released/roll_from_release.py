@@ -11,7 +11,7 @@ from plant_case import PATIENCE_SECONDS, PlantCase
 
 RELEASED = os.environ["RELEASED"]
 STRETCH = os.environ.get("STRETCH", "1")
-# Other tenants can make any deadline be missed.
+# Other tenants can stall any thread for as long as they like.
 SHARED_MACHINE = "CI" in os.environ
 
 
@@ -68,6 +68,15 @@ class RollFromRelease(PlantCase):
     def owns_a_controller(self, host):
         return any(each["primary"] == host for each in self.status()["controllers"].values())
 
+    def assert_on_time(self, report) -> None:
+        """On a shared machine, a miss passes if a thread of the plant stood still during it."""
+        self.assertEqual(report["controllers_lost"], 0)
+        episodes = [each for period in report["periods"] for each in period["episodes"]]
+        if not (SHARED_MACHINE and episodes):
+            self.assertEqual(report["verdict"], "held", episodes)
+        for each in episodes:
+            self.assertGreater(each["lanes_stalled"] + each["field_threads_stalled"], 0, each)
+
     def runTest(self):
         rings, recording = self.folder / "rings", self.folder / "recording"
         record = ("--record", rings)
@@ -104,9 +113,7 @@ class RollFromRelease(PlantCase):
         self.wait_until_whole()
         for process in [*hosts.values(), *fields]:
             process.send_signal(signal.SIGINT)
-        report = self.judge("verify", recording, "--from", str(began))
-        if not SHARED_MACHINE:
-            self.assertEqual(report["verdict"], "held")
+        self.assert_on_time(self.judge("verify", recording, "--from", str(began)))
 
 
 if __name__ == "__main__":
