@@ -67,18 +67,23 @@ void expect_as_released(const Released& released, std::uint64_t rewired = 0,
       << released.file << " would not pair with a released host. See tests/released/README.md";
 }
 
+/// These use what the third rules have mended, which gives them other C with the same results.
+std::optional<std::string> id_since_third_rules(const std::string& file) {
+  if (file == "tests/released/language.st") return "79b57975f9df23cd";
+  if (file == "tests/released/conversions.st") return "3cbeabbb64acd459";
+  if (file == "bench/st/earlier/shift_report.st") return "5a544f3b6c1807ab";
+  return std::nullopt;
+}
+
 using ReleasedProgram = testing::TestWithParam<Released>;
 
 TEST_P(ReleasedProgram, KeepsItsIdAndItsResults) {
   const Released& released = GetParam();
   for (const st::Rules stored : {st::Rules::first, st::Rules::second})
     expect_as_released(released, 0, stored);
-  // These use what the present rules have mended, which gives them other C.
-  const auto is_it = [&](std::string_view name) { return released.file.ends_with(name); };
-  if (std::ranges::none_of(std::array{"/language.st", "/conversions.st", "/shift_report.st"},
-                           is_it))
-    return expect_as_released(released);
-  EXPECT_EQ(results_of(*st::compile({fs::path(VPLC_ROOT) / released.file}, {})), released.results);
+  Released present = released;
+  if (const auto id = id_since_third_rules(released.file)) present.id = *id;
+  expect_as_released(present);
 }
 
 INSTANTIATE_TEST_SUITE_P(Table, ReleasedProgram, testing::ValuesIn(released_programs()));
