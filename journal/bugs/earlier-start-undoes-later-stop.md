@@ -28,7 +28,7 @@ A digest of the count and the newest id would match by chance just as often. No 
 `AStartFromBeforeATakeoverWorksIfNothingCameAfterIt` once gave its start at once after the stop, and passed because the start's anchor was taken as proof, which was the bug. It cannot be that strict again.
 Take a start that is given a millisecond after a stop, and one that is given a millisecond before it. Neither reaches the primary, which dies a second later. The new primary has the same ledger in both,
 and the two ages differ by less than its clock may differ from the old one's. One must be refused, so both are. On real hosts the doubt also has the takeover's length, which a loaded machine stretches,
-so that test waits 3 s. `OvertakenStart.IsNotOneThatCameAFewPeriodsAfterTheStopAndBeforeATakeover` holds the same history to ten periods, on the simulator's clock.
+so that test waits for 20 scans. If the start is refused, the scans that were counted and the time that has passed must explain that, and it goes again with twice as many. `OvertakenStart.IsNotOneThatCameAFewPeriodsAfterTheStopAndBeforeATakeover` holds the same history to ten periods, on the simulator's clock.
 
 ## Checked by a second model
 

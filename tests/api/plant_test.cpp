@@ -235,19 +235,43 @@ TEST_F(RunningPlant, AStartFromBeforeATakeoverEndsNoStopThatCameAfterIt) {
 }
 
 TEST_F(RunningPlant, AStartFromBeforeATakeoverWorksIfNothingCameAfterIt) {
+  const Duration period = plant_.controllers[kMixer].period;
   client::Caller caller(plant_, plant::Access::operate);
-  ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
-  ASSERT_TRUE(becomes(client::State::stopped));
-  // A new primary knows the stop's time only to some periods and the length of its takeover, which
-  // a stalled machine stretches. The simulator's OvertakenStart tests hold this gap to ten periods.
-  std::this_thread::sleep_for(3s);
-  client::Call call{.verb = client::Verb::start, .id = client::new_id()};
-  call.asked = Instant::clock::now();
-  std::this_thread::sleep_for(1s);
-  call.anchor = caller.call({.verb = client::Verb::primary}, kPatient).anchor;
-  ASSERT_TRUE(call.anchor);
-  kill(*seen_.primary);
-  EXPECT_THAT(caller.call(call, kPatient).message, HasSubstr("Started"));
+  // A new primary dates the stop by the scans since, so time without scans makes it seem later.
+  // Only a refusal that this machine's stalls explain gets another round, with more scans.
+  for (wire::Cycle scans = 20;; scans *= 2) {
+    const auto await_scans = [&, this] {
+      const wire::Cycle last = seen_.cycle + scans;
+      return eventually([&] {
+        return becomes(client::State::stopped) && seen_.cycle >= last && seen_.standbys.size() == 2;
+      });
+    };
+    ASSERT_TRUE(client_.stop(kMixer, kPatient).done());
+    ASSERT_TRUE(becomes(client::State::stopped));
+    const wire::Cycle stopped_at = seen_.cycle;
+    ASSERT_TRUE(await_scans());
+    client::Call call{.verb = client::Verb::start, .id = client::new_id()};
+    const Instant asked = Instant::clock::now();
+    call.asked = asked;
+    ASSERT_TRUE(await_scans());
+    call.anchor = caller.call({.verb = client::Verb::primary}, kPatient).anchor;
+    ASSERT_TRUE(call.anchor);
+    const std::uint32_t dead = *seen_.primary;
+    kill(dead);
+    const std::string said = caller.call(call, kPatient).message;
+    if (said.find("Started") != std::string::npos) return;
+
+    ASSERT_THAT(said, HasSubstr("mixer is stopped"));
+    ASSERT_TRUE(becomes(client::State::stopped));
+    const Duration counted = period * static_cast<std::int64_t>(seen_.cycle - stopped_at);
+    // It allows a sixteenth for clocks, and three periods for beats. One more is the scan under
+    // way.
+    ASSERT_GE(Instant::clock::now() - counted * 15 / 16 + 4 * period, asked) << said;
+    start(dead);
+    ASSERT_TRUE(client_.start(kMixer, kPatient).done());
+    ASSERT_TRUE(eventually(
+        [&] { return becomes(client::State::protected_) && seen_.standbys.size() == 2; }));
+  }
 }
 
 TEST_F(RunningPlant, AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop) {
