@@ -12,6 +12,8 @@
 #include "lab/faults/faulty_transport.hpp"
 #include "net/wire/patch.hpp"
 #include "plant/scratch.hpp"
+#include "record/events.hpp"
+#include "record/ring.hpp"
 #include "store/folder_disk.hpp"
 #include "store/log.hpp"
 
@@ -39,12 +41,16 @@ class HostsWithNoField : public plant::Scratch {
 
   void start(std::uint32_t index) {
     hosts_[index] = std::make_unique<Host>(
-        plant_, index, Options{.wrap_transport = faults::obeying(board(index))});
+        plant_, index,
+        Options{.record_folder = rings(index), .wrap_transport = faults::obeying(board(index))});
   }
 
   void start_all() {
     for (std::uint32_t index = 0; index < kHosts; ++index) start(index);
   }
+
+  /// Empty: that host does not record.
+  [[nodiscard]] virtual std::filesystem::path rings(std::uint32_t /*index*/) const { return {}; }
 
   [[nodiscard]] std::filesystem::path board(std::uint32_t index) const {
     return folder_ / ("board" + std::to_string(index));
@@ -116,6 +122,58 @@ class HostTest : public HostsWithNoField {
 
   field::Field field_{plant_, 0, {}};
 };
+
+class RecordingHosts : public HostTest {
+ protected:
+  using Lanes = std::set<Address>;
+
+  [[nodiscard]] std::filesystem::path rings(std::uint32_t index) const override {
+    const std::filesystem::path folder = folder_ / ("rings" + std::to_string(index));
+    std::filesystem::create_directories(folder);
+    return folder;
+  }
+
+  /// The standbys in the last change of them that this host has recorded.
+  [[nodiscard]] Lanes named_by(std::uint32_t index) const {
+    Lanes named;
+    for (const auto& file : std::filesystem::directory_iterator(rings(index))) {
+      if (file.path().extension() != record::kRingExtension) continue;
+      const record::RingReader ring(file.path());
+      for (std::uint64_t batch = 0; batch < ring.written(); ++batch) {
+        wire::Reader reader(ring.bytes_of(batch));
+        std::variant<record::Reached> event;
+        if (ring.controller_of(batch) != id_ || !record::read_event(reader, event)) continue;
+        const record::Reached& reached = std::get<0>(event);
+        if (!replica::names_standbys(static_cast<replica::Milestone>(reached.milestone))) continue;
+        named = {reached.standbys.begin(), reached.standbys.end()};
+        named.erase(Address{});
+      }
+    }
+    return named;
+  }
+
+  [[nodiscard]] Lanes lanes_up_besides(std::uint32_t owner) const {
+    Lanes lanes;
+    for (std::uint32_t index = 0; index < kHosts; ++index) {
+      if (index != owner && hosts_[index])
+        lanes.insert(plant::lane_address(plant_.hosts[index], plant_.controllers[0]));
+    }
+    return lanes;
+  }
+
+  bool owner_names_the_others() {
+    return eventually([&] {
+      const std::uint32_t owner = protected_owner();
+      return named_by(owner) == lanes_up_besides(owner);
+    });
+  }
+};
+
+TEST_F(RecordingHosts, AnOwnerNamesItsStandbysAsTheyChange) {
+  EXPECT_TRUE(owner_names_the_others());
+  hosts_[protected_owner()].reset();
+  EXPECT_TRUE(owner_names_the_others());
+}
 
 TEST_F(HostTest, ACleanStopAndStartLosesNothing) {
   write_target(target_);
