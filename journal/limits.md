@@ -11,7 +11,7 @@ Another model, which wrote none of the mends, went through that list against 0.5
 
 The brief promises right values through **one** host's failure, and safe outputs beyond it. It has a controller with no standby run on, flagged. Several limits follow from those two.
 
-Three open bugs have no test of their own, since none is known that fails reliably: [misses at 2 ms](bugs/kb26-bound-at-2-ms.md), [a start that is short of CPU](bugs/n9-start-collapses-on-few-cpus.md), and [three failures that were seen once](bugs/kb25-seen-once.md).
+Two open bugs have no test of their own, since none is known that fails reliably: [a start that is short of CPU](bugs/n9-start-collapses-on-few-cpus.md), and [three failures that were seen once](bugs/kb25-seen-once.md).
 
 ## Losses
 

@@ -8,4 +8,5 @@
   A first deploy compiles and stores all code before that, at low priority, so one that is cut short on a crowded machine leaves none. That would fit, but was not shown.
   A thawed host gets its primary back only once it has the program and the lane has datagrams to spare, and neither wait is without end. The drill ran on a busy hypervisor, and was given up after 40 s.
 - **To try next.** Keep the logs and a stack of each process when one recurs.
-- **Test.** None, since nothing is known to make them fail.
+- **Test.** None. No cause or trigger is known for any of the three, so a test could only repeat the operation, and would pass. One that was made to fail would show a fault of its own making.
+  The simulator has neither the deploy command nor the Ethernet drill, and has not shown the third.

@@ -1,7 +1,7 @@
 // Open bugs. Each test names its file in journal/bugs, and fails once the bug is gone.
 #include <gtest/gtest-spi.h>
 
-#include "sim/scenario.hpp"
+#include "sim/lone_faults.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -155,7 +155,26 @@ void slow_all_hosts(Trial& plant, double factor) {
   }
 }
 
-// kb27-slow-spell.md, kb26-bound-at-2-ms.md
+// kb26-bound-at-2-ms.md
+TEST(KnownBugDeadlines, StallsThatAreHarmlessTogetherTripNothingWhenTheyComeApart) {
+  // Every fifth period, each host stands still for three quarters of one, within `spread` of all.
+  const auto trips_of_stalls = [](double spread) {
+    return trips_of_busy_plant(2, 1, [&](Trial& plant) {
+      World& world = plant.world;
+      for (int round = 0; round < 20; ++round) {
+        for (std::uint32_t host = 0; host < plant.shape.hosts; ++host) {
+          world.timeline().after(plant.periods(spread * world.random().fraction()),
+                                 [&, host] { world.host(host).freeze(plant.periods(0.75)); });
+        }
+        plant.run_periods(5);
+      }
+    });
+  };
+  ASSERT_EQ(trips_of_stalls(0), 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trips_of_stalls(3), 0U), "trips_of_stalls");
+}
+
+// kb27-slow-spell.md
 TEST(KnownBugDeadlines, ASlowSpellTripsNoMoreWithTwoStandbysThanWithOne) {
   const auto spell = [](Trial& plant) { slow_all_hosts(plant, 4.5); };
   const std::uint64_t with_one = trips_of_busy_plant(1, 1, spell);
@@ -166,15 +185,8 @@ TEST(KnownBugDeadlines, ASlowSpellTripsNoMoreWithTwoStandbysThanWithOne) {
 // kb28-many-couplers.md
 TEST(KnownBugDeadlines, OneFaultCostsAControllerOfTheMostSegmentsNoDeadline) {
   const Shape shape{.hosts = 4, .couplers = 128, .segment = 4, .tuning = {.lead = 0}};
-  const bool missed = happens(6000, [&](std::uint64_t seed) {
-    Trial plant(shape, small_plant(shape, seed));
-    plant.start();
-    plant.demand_deadlines();
-    plant.world.cut(plant.world.to(0), plant.periods(1 + plant.world.random().fraction()));
-    plant.run_periods(12);
-    plant.finish();
-    return !plant.world.auditor().failures().empty();
-  });
+  const bool missed = happens(
+      6000, [&](std::uint64_t seed) { return !failures_of_deaf_owner(shape, seed).empty(); });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(missed), "missed");
 }
 
@@ -220,17 +232,8 @@ TEST(KnownBugDeadlines, AKillOnAJitteryNetworkTripsNothing) {
 // kb31-lossy-host-returns.md
 TEST(KnownBugPlacement, ALossyHostDoesNotBecomeAStandbyAgainEvenOnce) {
   const bool returned = happens(30, [](std::uint64_t seed) {
-    Scenario plant({.standbys = 2, .period = 10ms, .clients = 0}, seed);
-    World& world = plant.world;
-    world.excuse_deadlines();
-    // The sound hosts are taken over until they are shunned, as a lossy one's claims can make them.
-    for (int stall = 0; stall < 14; ++stall) {
-      world.host(world.owner(0).value_or(0)).freeze(plant.periods(2.5));
-      plant.run_periods(6);
-    }
-    world.network().impair({.affects = world.around(bit(2)), .loss = 0.4});
-    const auto has_it = [&] { return world.owner(0) == 2U || has_bit(world.status(0).members, 2); };
-    return world.run_until([&] { return !has_it(); }, 2s) && world.run_until(has_it, 1s);
+    LossyAmongShunned plant(seed);
+    return plant.comes_to(false, 2s) && plant.comes_to(true, 1s);
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(returned), "returned");
 }

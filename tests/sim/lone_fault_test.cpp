@@ -1,6 +1,6 @@
 // Single faults that strike a plant which has little to spare.
 #include "lab/sim/history.hpp"
-#include "sim/scenario.hpp"
+#include "sim/lone_faults.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -38,29 +38,15 @@ TEST(TwoHosts, TheOneThatWouldLoseACutIsInTimeForADeath) {
 TEST(ManySegments, AnOwnerThatWasDeafKeepsItsDeadlineWithNoLead) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     const Shape shape{.hosts = 4, .couplers = 125, .segment = 5, .tuning = {.lead = 0}};
-    Trial plant(shape, small_plant(shape, seed));
-    plant.start();
-    plant.demand_deadlines();
-    plant.world.cut(plant.world.to(0), plant.periods(1 + plant.world.random().fraction()));
-    plant.run_periods(12);
-    plant.finish();
-    EXPECT_THAT(plant.world.auditor().failures(), testing::IsEmpty()) << "seed " << seed;
+    EXPECT_THAT(failures_of_deaf_owner(shape, seed), testing::IsEmpty()) << "seed " << seed;
   }
 }
 
 TEST(LossyHost, IsKeptOutThoughTheSoundOnesAreShunned) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
-    Scenario plant({.standbys = 2, .period = 10ms, .clients = 0}, seed);
-    World& world = plant.world;
-    world.excuse_deadlines();
-    for (int stall = 0; stall < 14; ++stall) {
-      world.host(world.owner(0).value_or(0)).freeze(plant.periods(2.5));
-      plant.run_periods(6);
-    }
-    world.network().impair({.affects = world.around(bit(2)), .loss = 0.4});
-    world.run_for(1s);
-    const auto has_it = [&] { return world.owner(0) == 2U || has_bit(world.status(0).members, 2); };
-    EXPECT_FALSE(world.run_until(has_it, 2s)) << "seed " << seed;
+    LossyAmongShunned plant(seed);
+    plant.world.run_for(1s);
+    EXPECT_FALSE(plant.comes_to(true, 2s)) << "seed " << seed;
   }
 }
 
