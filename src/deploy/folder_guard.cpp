@@ -1,11 +1,11 @@
 #include "deploy/folder_guard.hpp"
 
 #include <fmt/ranges.h>
-#include <sodium.h>
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
 #include "deploy/base64.hpp"
+#include "deploy/blake2b.hpp"
 #include "deploy/holder_signature.hpp"
 #include "deploy/signer.hpp"
 #include "os/synced_file.hpp"
@@ -21,10 +21,7 @@ constexpr std::string_view kAfterSignature = R"(",)";
 constexpr std::size_t kMaxMarkBytes = 64U << 20;
 
 std::string digest_of(std::string_view text) {
-  std::array<std::uint8_t, crypto_generichash_BYTES> hash{};
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
-                     text.size(), nullptr, 0);
-  return fmt::format("{:02x}", fmt::join(hash, ""));
+  return blake2b<crypto_generichash_BYTES>(text);
 }
 
 /// `members` is the unsigned text after its opening brace. The plant's name is left out, since it

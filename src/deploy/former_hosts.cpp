@@ -8,19 +8,25 @@
 
 namespace vplc::deploy {
 
-std::vector<std::string> unseated_hosts(const plant::Plant& before, const plant::Plant& after) {
+std::vector<LostSeat> lost_seats(const plant::Plant& before, const plant::Plant& after) {
   std::map<std::uint32_t, const plant::Controller*> staying;
   for (const plant::Controller& each : after.controllers) staying[each.id] = &each;
-  std::set<std::string> names;
+  std::vector<LostSeat> lost;
   for (const plant::Controller& controller : before.controllers) {
     const auto next = staying.find(controller.id);
     if (next == staying.end()) continue;
     for (const std::uint32_t host : controller.seats) {
       const std::string& name = before.hosts[host].name;
       const auto is_it = [&](std::uint32_t other) { return after.hosts[other].name == name; };
-      if (std::ranges::none_of(next->second->seats, is_it)) names.insert(name);
+      if (std::ranges::none_of(next->second->seats, is_it)) lost.push_back({controller.name, name});
     }
   }
+  return lost;
+}
+
+std::vector<std::string> unseated_hosts(const plant::Plant& before, const plant::Plant& after) {
+  std::set<std::string> names;
+  for (const LostSeat& seat : lost_seats(before, after)) names.insert(seat.host);
   return {names.begin(), names.end()};
 }
 

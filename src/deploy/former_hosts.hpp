@@ -14,6 +14,13 @@ struct FormerHost {
   bool runs_it = false;
 };
 
+struct LostSeat {
+  std::string controller;
+  std::string host;
+};
+
+/// Of the controllers that stay, in the order of `before`.
+std::vector<LostSeat> lost_seats(const plant::Plant& before, const plant::Plant& after);
 /// The hosts that lose a seat, whether they stay in the plant or not.
 std::vector<std::string> unseated_hosts(const plant::Plant& before, const plant::Plant& after);
 

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "deploy/former_hosts.hpp"
 #include "deploy/packing.hpp"
 #include "os/synced_file.hpp"
 
@@ -153,21 +154,10 @@ std::optional<std::string> deserted_data_folder(const plant::Plant& local, const
 }
 
 std::optional<std::string> stranded_values(const plant::Plant& before, const plant::Plant& after) {
-  std::map<std::uint32_t, const plant::Controller*> staying;
-  for (const plant::Controller& controller : after.controllers)
-    staying[controller.id] = &controller;
-  for (const plant::Controller& controller : before.controllers) {
-    const auto next = staying.find(controller.id);
-    if (next == staying.end()) continue;
-    for (const std::uint32_t host : controller.seats) {
-      const std::string& name = before.hosts[host].name;
-      const auto is_it = [&](std::uint32_t other) { return after.hosts[other].name == name; };
-      if (std::ranges::any_of(next->second->seats, is_it)) continue;
-      return fmt::format("{} loses its seat on {}, which may have its newest retained values",
-                         controller.name, name);
-    }
-  }
-  return std::nullopt;
+  const std::vector<LostSeat> lost = lost_seats(before, after);
+  if (lost.empty()) return std::nullopt;
+  return fmt::format("{} loses its seat on {}, which may have its newest retained values",
+                     lost.front().controller, lost.front().host);
 }
 
 }  // namespace vplc::deploy

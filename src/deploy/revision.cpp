@@ -1,7 +1,6 @@
 #include "deploy/revision.hpp"
 
 #include <fmt/ranges.h>
-#include <sodium.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -10,6 +9,7 @@
 
 #include "base/file.hpp"
 #include "deploy/base64.hpp"
+#include "deploy/blake2b.hpp"
 #include "deploy/io_map_json.hpp"
 #include "deploy/links_json.hpp"
 #include "deploy/packing.hpp"
@@ -31,10 +31,7 @@ constexpr int kFirstFormat = 1;
 constexpr std::size_t kMaxFileBytes = 16U << 20;
 
 std::string digest_of(std::string_view text) {
-  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
-                     text.size(), nullptr, 0);
-  return fmt::format("{:02x}", fmt::join(hash, ""));
+  return blake2b<crypto_generichash_BYTES_MIN>(text);
 }
 
 /// A file's name may be in any encoding, and JSON takes only one.
