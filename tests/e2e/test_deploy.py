@@ -8,10 +8,10 @@ import shutil
 import signal
 import socket
 import subprocess
-import urllib.request
 
 import revision_file
 from plant_case import PATIENCE_SECONDS, VPLC, PlantCase
+from with_etcd import WithEtcd
 
 PROGRAM = """PROGRAM Counter
 VAR
@@ -256,7 +256,7 @@ class FolderTest(DeployCase):
         self.assert_runs(3)
 
 
-class EtcdCase(DeployCase):
+class EtcdCase(WithEtcd, DeployCase):
     def setUp(self):
         super().setUp()
         with socket.socket() as probe:
@@ -266,28 +266,6 @@ class EtcdCase(DeployCase):
         self.clients = [f"http://{net}.{member + 1}:{port}" for member in range(3)]
         self.peers = [f"http://{net}.{member + 11}:{port}" for member in range(3)]
         self.plant.write_text(f"etcd = {json.dumps(self.clients)}\n{self.plant.read_text()}")
-
-    def start_etcd(self, *options):
-        cluster = ",".join(f"m{member}={url}" for member, url in enumerate(self.peers))
-        members = []
-        for member, (client, peer) in enumerate(zip(self.clients, self.peers)):
-            words = ["etcd", "--name", f"m{member}", "--data-dir", self.folder / f"etcd{member}"]
-            words += ["--listen-client-urls", client, "--advertise-client-urls", client]
-            words += ["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]
-            words += ["--initial-cluster", cluster, *options]
-            members.append(subprocess.Popen(words, stderr=subprocess.DEVNULL))
-            self.addCleanup(members[-1].wait)
-            self.addCleanup(members[-1].kill)
-        self.wait_for(lambda: all(map(self.healthy, self.clients)), "etcd")
-        return members
-
-    def healthy(self, url, *handlers):
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), *handlers)
-        try:
-            with direct.open(f"{url}/health", timeout=5) as answer:
-                return json.load(answer)["health"] == "true"
-        except OSError:
-            return False
 
 
 class EtcdTest(EtcdCase):

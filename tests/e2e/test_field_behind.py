@@ -4,10 +4,10 @@ import signal
 import socket
 import time
 
-import test_deploy
 from known_bug import known_bug
 from plant_case import PlantCase, own_network
 from test_safe_outputs import CONTROLLER, OFF, ON, PROGRAM, Device
+from with_etcd import WithEtcd
 
 # Longer than a field takes to notice both that etcd and that the hosts are gone.
 WATCH_SECONDS = 5
@@ -29,15 +29,11 @@ class WatchedDevice(Device):
         return super().answer(request)
 
 
-class FieldBehindTest(PlantCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class FieldBehindTest(WithEtcd, PlantCase):
     def write_plant(self) -> None:
         self.ip = own_network(self.folder) + "9"
         self.write_small_plant(PROGRAM, CONTROLLER.format(ip=self.ip, stay_safe="false"))
-        self.clients, self.peers = [f"http://{self.ip}:2379"], [f"http://{self.ip}:2380"]
-        self.rewrite_plant(f'name = "mill"\netcd = ["{self.clients[0]}"]\n{self.plant.read_text()}')
+        self.rewrite_plant(f'name = "mill"\n{self.place_etcd(self.ip)}{self.plant.read_text()}')
         self.run_vplc("check", self.plant)
 
     def setUp(self) -> None:

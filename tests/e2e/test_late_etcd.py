@@ -1,22 +1,15 @@
 """A plant that was changed while it was stopped, and an etcd that is late or begun afresh."""
 
-import json
 import shutil
 
-import test_deploy
-from plant_case import own_network
 from test_behind import AlarmCase
+from with_etcd import WithEtcd
 
 
-class LateEtcdTest(AlarmCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class LateEtcdTest(WithEtcd, AlarmCase):
     def setUp(self):
         super().setUp()
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.heading += self.place_etcd()
         self.hosts["d"] = 4
         self.lines["steady"]["hosts"] = ["a", "b"]
         self.describe()

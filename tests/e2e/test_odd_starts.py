@@ -1,13 +1,12 @@
 """Hosts that start on a moved folder, with earlier keys, or beside something at an old place."""
 
-import json
 import shutil
 import socketserver
 import threading
 
-import test_deploy
 from plant_case import own_network
 from test_behind import AlarmCase
+from with_etcd import WithEtcd
 
 
 class Greeter(socketserver.BaseRequestHandler):
@@ -16,10 +15,7 @@ class Greeter(socketserver.BaseRequestHandler):
         self.request.sendall(b"220 ready for mail\r\n")
 
 
-class OddStartTest(AlarmCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class OddStartTest(WithEtcd, AlarmCase):
     def begin(self) -> None:
         self.start_apart()
         self.wait_until_whole()
@@ -66,9 +62,7 @@ class OddStartTest(AlarmCase):
         self.assertEqual(self.read("steady", "Version"), 2)
 
     def test_a_former_host_that_starts_nothing_holds_up_no_boot(self) -> None:
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.heading += self.place_etcd()
         self.hosts["d"] = 4
         self.lines["steady"]["hosts"] = ["a", "b", "c"]
         (etcd,) = self.start_etcd()

@@ -1,11 +1,9 @@
 """Commands that speak for the whole plant, on a machine whose description is out of date."""
 
-import json
 import shutil
 
-import test_deploy
 import test_reshape
-from plant_case import own_network
+from with_etcd import WithEtcd
 
 
 class DeskCase(test_reshape.ReshapeCase):
@@ -19,15 +17,10 @@ class DeskCase(test_reshape.ReshapeCase):
         self.wait_for_state("lost")
 
 
-class EtcdDownTest(DeskCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class EtcdDownTest(WithEtcd, DeskCase):
     def setUp(self):
         super().setUp()
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.heading += self.place_etcd()
         self.describe()
         (self.etcd,) = self.start_etcd()
         self.start_apart()

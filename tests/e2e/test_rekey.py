@@ -1,13 +1,12 @@
 """`vplc rekey` on a running plant."""
 
-import json
 import shutil
 import signal
 import time
 
-import test_deploy
 import test_reshape
-from plant_case import PlantCase, own_network
+from plant_case import PlantCase
+from with_etcd import WithEtcd
 
 
 class RekeyTest(PlantCase):
@@ -102,14 +101,9 @@ class RekeyTest(PlantCase):
         self.require_couplers()
 
 
-class EtcdDownTest(test_reshape.ReshapeCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class EtcdDownTest(WithEtcd, test_reshape.ReshapeCase):
     def test_keys_are_replaced_with_or_without_a_copy_of_the_revision(self):
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.heading += self.place_etcd()
         self.describe()
         (etcd,) = self.start_etcd()
         self.start_apart()

@@ -1,24 +1,17 @@
 """The boot of a plant some of whose hosts were replaced."""
 
-import json
 import shutil
 
-import test_deploy
 from known_bug import known_bug
-from plant_case import own_network
 from test_last_disk import LastDiskCase
+from with_etcd import WithEtcd
 
 BEGINS_AFRESH = "'owner' != 'lost'"
 
 
-class EtcdCase(LastDiskCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class EtcdCase(WithEtcd, LastDiskCase):
     def lay_out(self):
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.heading += self.place_etcd()
         (self.etcd,) = self.start_etcd()
 
     def kill_etcd(self):

@@ -1,23 +1,16 @@
 """Revocations that the hosts have lost, in a plant with etcd."""
 
-import json
 import shutil
 
-import test_deploy
 import test_token_lists
-from plant_case import own_network
 from test_access import HOSTS
+from with_etcd import WithEtcd
 
 
-class EtcdCase(test_token_lists.LostRevocationCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class EtcdCase(WithEtcd, test_token_lists.LostRevocationCase):
     def write_plant(self):
         super().write_plant()
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        heading = f'name = "mill"\netcd = {json.dumps(self.clients)}\n'
+        heading = f'name = "mill"\n{self.place_etcd()}'
         self.plant.write_text(heading + self.plant.read_text())
         (self.etcd,) = self.start_etcd()
 

@@ -2,9 +2,9 @@
 
 import signal
 
-import test_deploy
 import test_rewire
 from plant_case import PlantCase, own_network
+from with_etcd import WithEtcd
 
 FIRST = test_rewire.FIRST
 
@@ -54,15 +54,11 @@ class UnfinishedRemovalTest(RemovalCase):
             return f" {address[::-1].hex().upper()}:{port:04X} " in sockets.read()
 
 
-class WithoutEtcdTest(RemovalCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class WithoutEtcdTest(WithEtcd, RemovalCase):
     def describe(self, segments):
         super().describe(segments)
         ip = own_network(self.folder) + "9"
-        self.clients, self.peers = [f"http://{ip}:2379"], [f"http://{ip}:2380"]
-        self.rewrite_plant(f'name = "mill"\netcd = ["{self.clients[0]}"]\n{self.plant.read_text()}')
+        self.rewrite_plant(f'name = "mill"\n{self.place_etcd(ip)}{self.plant.read_text()}')
 
     def test_the_primary_says_that_it_is_still_driven(self):
         (etcd,) = self.start_etcd()

@@ -1,17 +1,16 @@
 """A deploy does not take hosts for stopped that only give it no answer."""
 
 import ctypes
-import json
 import os
 import shutil
 import subprocess
 import unittest
 
-import test_deploy
 import test_reshape
 from known_bug import known_bug
 from plant_case import VPLC, own_network
 from test_behind import AlarmCase
+from with_etcd import WithEtcd
 
 CLONE_NEWNET = 0x40000000
 
@@ -118,14 +117,9 @@ class OtherMachineTest(FirewallCase):
         self.assertEqual(done.returncode, 0, done.stderr)
 
 
-class EtcdTest(FirewallCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class EtcdTest(WithEtcd, FirewallCase):
     def test_hosts_behind_a_firewall_that_rejects_are_not_taken_for_stopped(self):
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.heading += self.place_etcd()
         self.describe()
         self.start_etcd()
         self.assert_firewall_is_noticed()

@@ -5,7 +5,20 @@
 namespace vplc::plant {
 namespace {
 
-using Unwired = Scratch;
+class Unwired : public Scratch {
+ protected:
+  /// For a controller of p.st with these further keys.
+  std::string warning(const std::string& keys) {
+    const Plant plant = described(R"(
+      host = [{ name = "a", address = "127.0.0.1:4100" }]
+      [[controller]]
+      name = "tank"
+      period = "10ms"
+      program = "p.st"
+      )" + keys);
+    return warn_of_unwired(plant.controllers[0], *check_programs(plant)[0]);
+  }
+};
 
 TEST_F(Unwired, NamesOnlyVariablesThatNoCouplerReachesAndNumbersThatAreCut) {
   write_file(folder_ / "p.st", R"(PROGRAM P VAR
@@ -13,50 +26,32 @@ TEST_F(Unwired, NamesOnlyVariablesThatNoCouplerReachesAndNumbersThatAreCut) {
     Pump AT %QX0.0 : BOOL; Valve AT %QW2 : INT; Marker AT %MW40 : INT; Plain : INT;
     Cut AT %IW8 : INT;
     END_VAR END_PROGRAM)");
-  const Plant plant = described(R"(
-    host = [{ name = "a", address = "127.0.0.1:4100" }]
-    [[controller]]
-    name = "tank"
-    period = "10ms"
-    program = "p.st"
+  const std::string said = warning(R"(
     status_at = "%IB8"
     segment = [{ address = "127.0.0.1:4200", couplers = "2/2" }])");
-  EXPECT_EQ(warn_of_unwired(plant.controllers[0], *check_programs(plant)[0]),
-            "tank has no coupler for Door (%IB9), Valve (%QB2), Cut (%IB9)");
+  EXPECT_EQ(said, "tank has no coupler for Door (%IB9), Valve (%QB2), Cut (%IB9)");
 }
 
 TEST_F(Unwired, NamesABitPastTheLastOfADevicesBlock) {
   write_file(folder_ / "p.st",
              "PROGRAM P VAR Last AT %IX1.1 : BOOL; Past AT %IX1.2 : BOOL; END_VAR END_PROGRAM");
-  const Plant plant = described(R"(
-    host = [{ name = "a", address = "127.0.0.1:4100" }]
-    [[controller]]
-    name = "tank"
-    period = "10ms"
-    program = "p.st"
+  const std::string said = warning(R"(
     [[controller.segment]]
     address = "127.0.0.1:4200"
     [[controller.segment.couplers]]
     [controller.segment.couplers.modbus]
     address = "127.0.0.1:5020"
     read = [{ table = "discrete_inputs", first = 0, count = 10 }])");
-  EXPECT_EQ(warn_of_unwired(plant.controllers[0], *check_programs(plant)[0]),
-            "tank has no coupler for Past (%IX1.2)");
+  EXPECT_EQ(said, "tank has no coupler for Past (%IX1.2)");
 }
 
 TEST_F(Unwired, SeesTheLocatedVariablesOfBlocks) {
   write_file(folder_ / "p.st",
              "FUNCTION_BLOCK Tank VAR Level AT %IW8 : INT; END_VAR END_FUNCTION_BLOCK "
              "PROGRAM P VAR t : Tank; END_VAR t(); END_PROGRAM");
-  const Plant plant = described(R"(
-    host = [{ name = "a", address = "127.0.0.1:4100" }]
-    [[controller]]
-    name = "tank"
-    period = "10ms"
-    program = "p.st"
+  const std::string said = warning(R"(
     segment = [{ address = "127.0.0.1:4200", couplers = "2/2" }])");
-  EXPECT_EQ(warn_of_unwired(plant.controllers[0], *check_programs(plant)[0]),
-            "tank has no coupler for Tank.Level (%IB8)");
+  EXPECT_EQ(said, "tank has no coupler for Tank.Level (%IB8)");
 }
 
 TEST_F(Unwired, AGeneratedPlantHasNone) {
