@@ -1,15 +1,14 @@
 """A host that lacks the plant's revision, or a sound copy of it, does no harm."""
 
-import json
 import os
 import resource
 import shutil
 import subprocess
 import time
 
-import test_deploy
 import test_reshape
-from plant_case import VPLC, own_network
+from plant_case import VPLC
+from with_etcd import WithEtcd
 
 GOOD = test_reshape.PROGRAM
 WITHDRAWN = GOOD.replace("Setpoint", "Mistake")
@@ -34,15 +33,10 @@ class AlarmCase(test_reshape.ReshapeCase):
         self.servers = {name: self.start("host", self.plant, name, *options) for name in self.hosts}
 
 
-class AlarmEtcdCase(AlarmCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class AlarmEtcdCase(WithEtcd, AlarmCase):
     def setUp(self):
         super().setUp()
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.heading += self.place_etcd()
         self.lines["steady"]["hosts"] = ["a", "b", "c"]
         self.describe()
         (self.etcd,) = self.start_etcd()

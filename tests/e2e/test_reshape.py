@@ -12,8 +12,8 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import revision_file
-import test_deploy
 from plant_case import VPLC, PlantCase, own_network
+from with_etcd import WithEtcd
 
 PROGRAM = """PROGRAM Counter
 VAR Echo AT %IW0 : UINT; Ticks AT %QW0 : UINT; Run : DINT; END_VAR
@@ -543,14 +543,9 @@ class ApartTest(ReshapeCase):
         self.wait_for_couplers("added")
 
 
-class EtcdTest(ReshapeCase):
-    start_etcd = test_deploy.EtcdCase.start_etcd
-    healthy = test_deploy.EtcdCase.healthy
-
+class EtcdTest(WithEtcd, ReshapeCase):
     def test_a_changed_plant_runs_and_restarts_without_etcd(self):
-        net = own_network(self.folder)
-        self.clients, self.peers = [f"http://{net}200:2379"], [f"http://{net}200:2380"]
-        self.heading += f"etcd = {json.dumps(self.clients)}\n"
+        self.heading += self.place_etcd()
         self.describe()
         first = self.plant.read_text()
         (etcd,) = self.start_etcd()
