@@ -128,7 +128,7 @@ class RecordingHosts : public HostTest {
   using Lanes = std::set<Address>;
 
   [[nodiscard]] std::filesystem::path rings(std::uint32_t index) const override {
-    const std::filesystem::path folder = folder_ / ("rings" + std::to_string(index));
+    std::filesystem::path folder = folder_ / ("rings" + std::to_string(index));
     std::filesystem::create_directories(folder);
     return folder;
   }
