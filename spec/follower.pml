@@ -243,3 +243,20 @@ inline drop_copy(c) {
   start_afresh(c);
   used.dismissals++
 }
+
+/* Seat::resign_if_departing. A learner does as when it drops its copy. */
+#define MAY_DEPART(c) \
+  (DEPARTS && used.dismissals < DISMISSALS && copy[c].role == FOLLOWING && copy[c].base != 0 && \
+   seat_of[copy[c].followed] != c && !SEVERAL(copy[c].rivals) && \
+   (copy[c].rivals & LIVES_AT(seat_of[copy[c].followed])) != 0)
+
+inline depart(c) {
+  for (peer : 0 .. LAST_LIFE) {
+    if
+    :: HAS(copy[c].rivals, peer) ->
+       message = DISMISS_OF(copy[c].followed, copy[c].followed, copy[c].life, peer, false)
+    :: else
+    fi
+  };
+  answer_dismissal(c)
+}

@@ -46,6 +46,9 @@ proctype host(byte c) {
           fi
        :: d_step { used.restarts < RESTARTS -> restart(c) }
        :: d_step { MAY_DROP_COPY(c) -> drop_copy(c) }
+#if DEPARTS
+       :: d_step { MAY_DEPART(c) -> depart(c) }
+#endif
 
        :: MAY_CLAIM(c) -> pick_epoch(c, c); d_step { claim(c) }
        :: d_step { MAY_GIVE_UP_CLAIM(c) -> give_up_claim(c) }

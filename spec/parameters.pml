@@ -99,6 +99,11 @@
 #define DROPS 0
 #endif
 
+/* Whether a copy may give up to its owner unasked, as its host exits. That counts as a dismissal. */
+#ifndef DEPARTS
+#define DEPARTS 0
+#endif
+
 /* Whether a change of roster may have voters abstain. */
 #ifndef ABSTENTIONS
 #define ABSTENTIONS 0

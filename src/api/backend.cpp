@@ -116,7 +116,7 @@ class HostBackend final : public Backend {
   }
 
   void set_draining(bool draining) override {
-    if (host_.presence() == Presence::shutting_down) return;
+    if (is_stopping(host_.presence())) return;
     host_.set_presence(draining ? Presence::draining : Presence::serving);
   }
 

@@ -34,6 +34,7 @@ constexpr Duration kLogEvery = 50ms;
 constexpr Duration kReadKeysEvery = 500ms;
 constexpr Duration kTryEvery = 1s;
 constexpr Duration kLongestShutdown = 3s;
+constexpr Duration kLongestDeparture = 1s;
 /// For the log and the API: below every lane.
 constexpr int kBackgroundNice = 10;
 
@@ -49,15 +50,37 @@ std::uint32_t polled_classes = 0;
 bool demo = false;
 bool accept_loss = false;
 
-/// Returns whether every copy was handed over or ended in time.
-bool shut_down(host::Host& host) {
-  host.set_presence(replica::Presence::shutting_down);
+void await_vacancy(host::Host& host, replica::Presence presence, Duration longest) {
+  host.set_presence(presence);
   // Counted in steps, so that a stall of this host does not use up the time for its handovers.
   constexpr Duration kStep = 5ms;
-  for (Duration waited{}; !host.vacated() && waited < kLongestShutdown; waited += kStep) {
+  for (Duration waited{}; !host.vacated() && waited < longest; waited += kStep) {
     os::sleep_until(os::now() + kStep);
   }
+}
+
+/// Returns whether every copy was handed over, given up or ended in time.
+bool shut_down(host::Host& host) {
+  await_vacancy(host, replica::Presence::shutting_down, kLongestShutdown);
+  await_vacancy(host, replica::Presence::departing, kLongestDeparture);
   return host.vacated();
+}
+
+void tell_of_unended_runs(const host::Snapshot& last, const plant::Plant& plant) {
+  for (const replica::SeatStatus& seat : last.seats) {
+    const bool is_stuck =
+        seat.role == replica::Role::lost &&
+        (seat.stranded || seat.awaited_copies != 0 || seat.awaited_witnesses != 0);
+    if (!is_stuck && seat.role != replica::Role::owner && seat.role != replica::Role::claimant)
+      continue;
+    const auto found =
+        std::ranges::find(plant.controllers, seat.controller, &plant::Controller::id);
+    if (found == plant.controllers.end()) continue;
+    os::log(fmt::format(
+        "vplc: {0} could neither hand {1} over nor end its run. Unless another host runs it, it "
+        "will need `vplc resume {1}`",
+        host_name, found->name));
+  }
 }
 
 void require_ends_stored(const host::Snapshot& last) {
@@ -195,6 +218,7 @@ int run() {
   keep_log(log, recorder, alarms, host, installer, logged_plant, stop);
   const bool vacated = shut_down(host);
   recorder.look(log.update());
+  tell_of_unended_runs(host.snapshot(), *installer.plant());
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");
   history.close(installer.dismissed() ? "was removed from the plant"
                 : vacated             ? "stopped"

@@ -32,7 +32,7 @@ void change_all(const Installer& installer) {
   std::map<std::uint32_t, std::optional<client::HostReport>> reports;
   const std::uint64_t revision = installer.number();
   for (const Laggard& each : installer.laggards()) {
-    if (installer.attended() || installer.host().presence() == replica::Presence::shutting_down) {
+    if (installer.attended() || is_stopping(installer.host().presence())) {
       return;
     }
     const std::uint32_t index = plant->controller_index(each.name);

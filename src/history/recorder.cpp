@@ -121,8 +121,7 @@ void Recorder::alarm(std::string_view name, bool raised, std::string_view cause)
 void Recorder::look_for_losses() try {
   std::map<std::string, Time> before = std::exchange(missing_, {});
   // When a whole plant stops, its controllers end with their hosts.
-  if (surveys_left_ <= 0 || installer_.host().presence() == replica::Presence::shutting_down)
-    return;
+  if (surveys_left_ <= 0 || is_stopping(installer_.host().presence())) return;
   if (os::now() < rest_until_) return;
   --surveys_left_;
   const Time time = time_now();

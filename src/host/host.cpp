@@ -599,7 +599,7 @@ void Host::submit(std::uint32_t controller, const std::shared_ptr<Call>& call) {
 
 void Host::set_presence(replica::Presence presence) {
   const std::scoped_lock lock(parts_->mutex);
-  if (parts_->presence == replica::Presence::shutting_down) return;
+  if (is_stopping(parts_->presence) && presence <= parts_->presence) return;
   parts_->presence = presence;
   for (auto& [number, lane] : parts_->lanes) lane.set_presence(presence);
 }

@@ -124,7 +124,7 @@ class Host {
     return call->wait();
   }
 
-  /// `shutting_down` cannot be undone.
+  /// A stop cannot be undone.
   void set_presence(replica::Presence presence);
   [[nodiscard]] replica::Presence presence() const;
   /// Every lane has seen the present `presence`, and no controller depends on it any more.

@@ -39,6 +39,7 @@ class Context {
   [[nodiscard]] std::size_t standbys() const { return standbys_; }
   /// This seat would take a copy, and keep the one that it has.
   [[nodiscard]] bool serving() const { return services.presence == Presence::serving && !closed(); }
+  [[nodiscard]] bool departing() const { return services.presence == Presence::departing; }
 
   // A post is where voters are reached: a segment, or a witness. See wire::PostIndex.
 

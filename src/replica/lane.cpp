@@ -233,8 +233,13 @@ void Lane::on_start_saved(std::uint32_t controller, const StartRecord& record) {
 
 void Lane::set_presence(Presence presence) {
   if (services_->presence == presence) return;
+  if (!is_stopping(services_->presence)) services_->presence_since = services_->platform.now();
   services_->presence = presence;
-  services_->presence_since = services_->platform.now();
+  if (presence != Presence::departing) return;
+  for (std::uint32_t index = 0; index < seats_.size(); ++index) {
+    seats_[index]->resign_if_departing();
+    note_turn(index);
+  }
 }
 
 bool Lane::vacated() const {

@@ -35,7 +35,14 @@ enum class Presence : std::uint8_t {
   draining,
   /// The same, and ends each run that no other host can take.
   shutting_down,
+  /// The same, in its last moments. It leaves no copy behind that others would have to vote out,
+  /// since their voters may be stopping too.
+  departing,
 };
+
+constexpr bool is_stopping(Presence presence) {
+  return presence >= Presence::shutting_down;
+}
 
 class Seat;
 struct Services;

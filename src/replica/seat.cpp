@@ -146,7 +146,8 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   // If it has paired this copy just now, though, silence would cost it a claim.
   const bool is_paired =
       copy_ && sync.life == copy_->life && sync.standing == wire::Standing::paired;
-  if (context_.closed() && !(copy_ && copy_->has_base()) && !is_paired) return;
+  const bool takes_no_copy = context_.closed() || context_.departing();
+  if (takes_no_copy && !(copy_ && copy_->has_base()) && !is_paired) return;
   // And this. An owner may remember this seat from before a revision rebuilt it.
   if (!copy_ && has_bit(built_otherwise_, wire::seat_of(sync.epoch))) {
     return context_.to_seat(wire::seat_of(sync.epoch), wire::Survey{context_.spec.seat});
@@ -169,6 +170,20 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   take(std::get<Follower>(role_).on_sync(sync, arrived));
   in_run_ = true;
   if (starter_.active() && live()) starter_.rest();
+  resign_if_departing();
+}
+
+void Seat::resign_if_departing() {
+  const auto* follower = std::get_if<Follower>(&role_);
+  if (!context_.departing() || follower == nullptr || copy_->rivals.empty()) return;
+  // A learner gives up unasked on the terms of `idle_until`.
+  if (!copy_->has_base() && (!follower->caught_up() || resignation_.became(copy_->life))) return;
+  const Rival owner = copy_->rivals.first();
+  if (owner.seat != wire::seat_of(copy_->epoch) || owner.seat == context_.spec.seat) return;
+  // The owner counts on this copy of the final state.
+  if (copy_->ledger().final != 0 && copy_->base == copy_->epoch) return;
+  on(wire::Dismiss{copy_->epoch, copy_->epoch, owner.life, copy_->life, Epoch::none},
+     context_.now());
 }
 
 void Seat::on(const wire::Ack& ack, Instant arrived) {
@@ -223,6 +238,13 @@ void Seat::on(const wire::Dismissed& dismissed, Instant /*arrived*/) {
     auto* claimant = std::get_if<Claimant>(&role_);
     if (claimant != nullptr && is_other_seat(dismissed.to.seat)) claimant->follow_up(dismissed);
     return;
+  }
+  // Its last member has departed. The claim that would follow is won already.
+  const auto* const offerer = std::get_if<Follower>(&role_);
+  const auto* const leader = std::get_if<Owner>(&role_);
+  if (copy_->rivals.only(dismissed.life) && copy_->has_base() &&
+      (leader != nullptr ? leader->has_members() : offerer != nullptr && offerer->offers())) {
+    role_.emplace<Claimant>(*copy_);
   }
   if (auto* claimant = std::get_if<Claimant>(&role_)) {
     return take(claimant->on_dismissed(dismissed.life));

@@ -32,6 +32,8 @@ class Seat {
   void set_coupler_key(const Key& key) { context_.spec.coupler_key = key; }
   void move_seats(const std::vector<SeatPlace>& seats) { context_.move_seats(seats); }
   void move_senders(const Senders& senders);
+  /// A copy on a host that departs gives up to its owner, as if that had asked.
+  void resign_if_departing();
 
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] SeatStatus status() const;

@@ -34,6 +34,8 @@ class Follower {
   [[nodiscard]] bool will_claim() const { return copy_.has_base() && detector_.waiting(); }
   /// Its owner may have paired it, even if it has not heard so.
   [[nodiscard]] bool caught_up() const { return adopted_; }
+  /// It was the owner, and has heard of no successor yet.
+  [[nodiscard]] bool offers() const { return offer_again_at_ != kNever; }
   void outline(Outline& lines) const;
 
  private:

@@ -261,6 +261,10 @@ void Group::on_dismissed(Life life) {
     if (find(copy_.rivals.first().seat) != nullptr) drop(copy_.rivals.first().seat);
     return become_sealed();
   }
+  // A learner that has given up must not be paired.
+  for (std::size_t index = members_; index < links_.size() && links_[index]; ++index) {
+    if (life != 0 && links_[index]->peer().life == life) return remove(index);
+  }
   if (members_ < kMostMembers) return;
   const std::size_t place = member(0).peer().life == life ? 0 : 1;
   if (member(place).peer().life != life) return;

@@ -98,7 +98,9 @@ bool Owner::lacks_inputs_after_gap(Instant now) const {
 
 bool Owner::should_end_run(Instant now) const {
   const Services& services = copy_.context.services;
-  if (services.presence != Presence::shutting_down || copy_.ledger().final != 0) return false;
+  if (!is_stopping(services.presence) || copy_.ledger().final != 0) return false;
+  // A seat that is willing has no copy yet, and it is too late to give it one.
+  if (copy_.context.departing() && group_.size() == 0) return true;
   const auto stays = [&](const Link& link) {
     return link.paired() && !link.leaving() && !has_bit(copy_.planner.cut_off(), link.peer().seat);
   };
@@ -378,8 +380,7 @@ Turn Owner::check_secure() {
 std::uint8_t Owner::disks_needed() const {
   const Context& context = copy_.context;
   const int hosts = std::popcount(hosted_seats(context));
-  const bool is_stopping = context.services.presence == Presence::shutting_down;
-  return hosts > 2 || (hosts == 2 && is_stopping) ? 2 : 1;
+  return hosts > 2 || (hosts == 2 && is_stopping(context.services.presence)) ? 2 : 1;
 }
 
 void Owner::confirm_writes() {
@@ -578,6 +579,7 @@ Turn Owner::poll(Instant drained) {
     if (frames_ == Frames::early) release(drained);
     if (drained >= regroup_at() && drained < scan_at()) return claim();
     const bool ending = should_end_run(drained);
+    if (!ending && copy_.context.departing()) succession_.choose_at_once(drained);
     if (ending && group_.size() > 1) recruiter_.narrow_to(group_.seat_at(0), drained);
     if (ending && group_.size() <= 1) copy_.due = std::min(copy_.due, drained);
     if ((ending && group_.size() <= 1) || drained >= scan_at()) {

@@ -32,6 +32,7 @@ class Owner {
     return !group_.awaited() && drained >= scan_at();
   }
   [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] bool has_members() const { return group_.size() > 0; }
   void describe(SeatStatus& status) const;
   void outline(Outline& lines) const;
 

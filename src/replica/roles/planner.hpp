@@ -67,10 +67,10 @@ class Planner {
   void retry_cut_off(Instant now);
   /// The seats that could not take over for that reason.
   [[nodiscard]] std::uint64_t cut_off() const { return cut_off_; }
-
- private:
   /// The willing seats that are not closed. The host of a closed one may not know it.
   [[nodiscard]] std::uint64_t candidates() const;
+
+ private:
   [[nodiscard]] std::size_t rank(SeatIndex seat) const;
   [[nodiscard]] bool unfit(SeatIndex seat, const Others& others) const;
   [[nodiscard]] Duration shun_time(std::uint64_t count) const;

@@ -327,7 +327,11 @@ void Starter::conclude(Instant now) {
     return pause(now + kLostPause, Outcome::forgotten);
   }
   if (doubts_disks()) return test_disks(now);
-  if (request_ != nullptr || (!lost_ && context_.serving())) return begin_recording(now);
+  // No seat that serves has as new a state. The drain then moves the controller on.
+  const bool has_no_choice =
+      context_.services.presence == Presence::draining && !context_.closed() && census_[own].stored;
+  if (request_ != nullptr || (!lost_ && (context_.serving() || has_no_choice)))
+    return begin_recording(now);
   pause(now + std::max(backoff(now), lost() ? kLostPause : 0ms), Outcome::busy);
 }
 
@@ -413,7 +417,7 @@ std::optional<Launch> Starter::go_on_recording(Instant now) {
   const bool is_superseded =
       storage_.birth() == birth_ && supersedes(storage_.latest_run(), start_);
   if (now >= give_up_at_ || is_superseded || (request_ != nullptr && now >= request_->deadline) ||
-      context_.services.presence == Presence::shutting_down) {
+      is_stopping(context_.services.presence)) {
     pause(now + Duration(context_.services.random.below(kLostPause.count())), Outcome::timed_out);
     return std::nullopt;
   }

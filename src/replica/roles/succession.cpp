@@ -55,6 +55,21 @@ bool Succession::on_ack(const wire::Ack& ack, Instant arrived) {
   return true;
 }
 
+void Succession::choose_at_once(Instant now) {
+  if (group_.dismissing() || copy_.ledger().final != 0) return;
+  const std::uint64_t willing = copy_.planner.candidates() & ~copy_.planner.cut_off();
+  std::uint64_t able = 0;
+  for (const Link& link : group_.links()) {
+    const std::uint64_t seat = bit(link.peer().seat);
+    // The other member is dismissed, so one that has fallen silent will not do.
+    const bool will_do = group_.size() == 1 || link.leaving() || (willing & seat) != 0;
+    if (link.paired() && link.vouches() && will_do) able |= seat;
+  }
+  if (able == 0) return;
+  successor_ = *Bits((able & willing) != 0 ? able & willing : able);
+  recruiter_.narrow_to(successor_, now);
+}
+
 bool Succession::must_resign(Instant now) {
   if (now < resign_at_) return false;
   resign_at_ = kNever;

@@ -25,6 +25,8 @@ class Succession {
   bool review(Instant now, bool urgent);
   /// True if this reports a probe that makes its sender the successor.
   bool on_ack(const wire::Ack& ack, Instant arrived);
+  /// Picks a member with no probe, as this host is about to exit.
+  void choose_at_once(Instant now);
   /// True, once, if no swap can be made because the third copy is silent too. The member that hears
   /// more couplers then has to claim.
   bool must_resign(Instant now);

@@ -1,0 +1,10 @@
+# A clean stop with delays between the hosts left controllers `lost`
+
+- **Found by** a model tester of the core: `clean_stop_loses_coordinator` and `x_stop_orders`.
+- **How it showed.** Two hosts got SIGTERM together, and the third 3.5 s or more later. All exited with 0, and controllers with no couplers then needed `vplc resume`. So did those whose field had stopped first, and those with a period of 2 s when hosts were 3 to 4 s apart.
+- **Cause.** After its 3 s a host exited with whatever it still held, which to the others was a crash. The copy that was left needed a vote, from witnesses or couplers that had stopped too. With a long period it had not even begun to claim when its own time ran out.
+- **Fix.** A last step, `Presence::departing`, which needs no voter and waits for no scan. A follower gives up to its owner unasked, and the owner is then sealed. An owner offers the controller to a member at once, or ends the run if it has none. No message is new. A host that still holds a run after that names it in its log.
+- **What failed.** At first a departing owner chose only a member that would stay. With two that were both stopping it chose none, and a willing spare kept it from ending the run.
+- **Test.** `StaggeredStop.*` in the simulator, and the model's `depart` and `group-depart`.
+- **Cost.** A stop takes a few milliseconds more, and at most 1 s. A standby that gives up sends the frames that it holds at once, so one scan's outputs can be early.
+- **Limits.** The word is repeated only until the host exits. If it is lost, or the owner is of release 0.4.0, the owner needs a vote as before. The exit status stays 0 when a run could not be ended, since another host may be running it.

@@ -1,0 +1,89 @@
+// Hosts that are stopped cleanly, but not at the same moment.
+#include <algorithm>
+
+#include "sim/scenario.hpp"
+
+namespace vplc::sim {
+namespace {
+
+using replica::Presence;
+
+/// Does to each host what `vplc host` does at a signal, which comes at the time given for it.
+void stop_at(Scenario& plant, std::span<const Duration> times) {
+  constexpr Duration kStep = 5ms;
+  std::vector<Duration> departed_at(times.size(), Duration::max());
+  for (Duration now{}; now <= std::ranges::max(times) + 4s; now += kStep) {
+    for (std::uint32_t index = 0; index < times.size(); ++index) {
+      Host& host = plant.host(index);
+      if (!host.up() || now < times[index]) continue;
+      if (now == times[index]) {
+        host.set_presence(Presence::shutting_down);
+      } else if (departed_at[index] < now) {
+        if (host.vacated() || now >= departed_at[index] + 1s) host.stop();
+      } else if (host.vacated() || now >= times[index] + 3s) {
+        host.set_presence(Presence::departing);
+        departed_at[index] = now;
+      }
+    }
+    plant.world.run_for(kStep);
+  }
+}
+
+bool starts_unasked(Scenario& plant) {
+  plant.world.start_hosts();
+  return plant.world.run_until([&] { return plant.world.all_healthy(); }, 5s + plant.periods(20));
+}
+
+/// With `cut`, the field stops too, until the next start.
+void try_orders(Shape shape, bool cut = false) {
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
+    shape.hosts = 2 + seed % 3;
+    shape.standbys = shape.coordinators_standbys = shape.hosts > 2 ? 1 + seed / 3 % 2 : 1;
+    Scenario plant(shape, seed);
+    plant.world.excuse_deadlines();
+    std::vector<Duration> times;
+    for (std::uint32_t host = 0; host < shape.hosts; ++host) {
+      times.push_back(
+          one_of<Duration>(plant.world.random(), {0s, 0s, 0s, 100ms, 1s, 3s, 3500ms, 7s}));
+    }
+    const auto field_stops = one_of<Duration>(plant.world.random(), {0s, 2990ms, 3990ms});
+    const Duration outage = std::ranges::max(times) + 4s - field_stops;
+    for (std::uint32_t host = 0; cut && host < shape.hosts; ++host) {
+      plant.world.timeline().after(field_stops, [&plant, host, outage] {
+        plant.world.cut(plant.world.between_host_and_field(host), outage);
+      });
+    }
+    stop_at(plant, times);
+    std::string story;
+    for (const Duration time : times) story += " " + std::to_string(to_ms(time));
+    EXPECT_TRUE(starts_unasked(plant)) << "seed " << seed << ", stopped at" << story;
+  }
+}
+
+TEST(StaggeredStop, AControllerWithNoCouplersStartsAgain) {
+  try_orders({.controllers = 2, .period = 50ms, .clients = 0, .coordinator = true});
+}
+
+TEST(StaggeredStop, AControllerWhoseFieldStopsTooStartsAgain) {
+  try_orders({.period = 50ms, .clients = 0}, true);
+}
+
+TEST(StaggeredStop, AControllerWithALongPeriodStartsAgain) {
+  try_orders({.period = 2s, .clients = 0});
+}
+
+TEST(StaggeredStop, ADrainedHostStartsWhatNoOtherCan) {
+  Scenario plant({.hosts = 4, .period = 50ms, .clients = 0});
+  plant.world.excuse_deadlines();
+  ASSERT_TRUE(plant.world.stop_cleanly());
+  plant.world.start_hosts();
+  for (const std::uint32_t host : {0, 1}) plant.host(host).set_presence(Presence::draining);
+  EXPECT_TRUE(plant.world.run_until(
+      [&] {
+        return plant.world.all_healthy() && plant.host(0).vacated() && plant.host(1).vacated();
+      },
+      10s));
+}
+
+}  // namespace
+}  // namespace vplc::sim
