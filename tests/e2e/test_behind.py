@@ -34,10 +34,13 @@ class AlarmCase(test_reshape.ReshapeCase):
 
 
 class AlarmEtcdCase(WithEtcd, AlarmCase):
+    def lay_out(self):
+        self.lines["steady"]["hosts"] = ["a", "b", "c"]
+
     def setUp(self):
         super().setUp()
         self.heading += self.place_etcd()
-        self.lines["steady"]["hosts"] = ["a", "b", "c"]
+        self.lay_out()
         self.describe()
         (self.etcd,) = self.start_etcd()
         self.start_apart()

@@ -2,25 +2,13 @@
 
 import shutil
 
-from test_behind import AlarmCase
-from with_etcd import WithEtcd
+from test_behind import AlarmEtcdCase
 
 
-class LateEtcdTest(WithEtcd, AlarmCase):
-    def setUp(self):
-        super().setUp()
-        self.heading += self.place_etcd()
+class LateEtcdTest(AlarmEtcdCase):
+    def lay_out(self):
         self.hosts["d"] = 4
         self.lines["steady"]["hosts"] = ["a", "b"]
-        self.describe()
-        (self.etcd,) = self.start_etcd()
-        self.start_apart()
-        self.wait_until_whole()
-        self.deploy()
-
-    def kill_etcd(self):
-        self.etcd.kill()
-        self.etcd.wait()
 
     def test_new_hosts_wait_until_the_run_on_the_old_ones_is_stopped(self):
         self.stop_hosts()
