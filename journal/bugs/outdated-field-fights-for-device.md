@@ -14,5 +14,6 @@
 - **Fix, for a device that a controller gives up:** Its owner's `wire::Notice` names the couplers that are removed and vote no more. A field that cannot read the revisions lets go of those, until another notice or a revision says otherwise.
 - **Fix, for a controller that moves:** The revision keeps its former segments, and the new field's `Herald` tells them its revision's number. Only a field that is stuck at a lower one heeds that,
   so an outdated field cannot dismiss a newer one.
+- **Also open:** A field that goes by a file with [other numbers](notice-switches-off-wrong-coupler.md) than the hosts' heeds no owner.
 - **Cost:** Two datagrams a second to each former address. An old field that restarts writes `safe` until the next. After a rollback it needs etcd or a restart.
 - **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field`, an expected failure with no new field, `test_it_leaves_a_device_once_the_new_field_reaches_it`, and `test_it_leaves_a_device_that_a_running_controller_has_given_up`.

@@ -1,5 +1,6 @@
 #include "base/coupler_identity.hpp"
 
+#include "base/bits.hpp"
 #include "base/random.hpp"
 
 namespace vplc {
@@ -51,6 +52,16 @@ CouplerIdentity identity_of(const IoMap& io, std::size_t coupler, Duration perio
   const ModbusDevice* device = io.device_of(coupler);
   return {digest_of(io.couplers[coupler], device, period, false),
           digest_of(io.couplers[coupler], device, period, true)};
+}
+
+std::uint32_t numbering_of(const IoMap& io, Duration period) {
+  std::uint64_t digest = 0;
+  for (const std::size_t coupler : Bits(io.original())) {
+    digest = Random(digest + io.segment_of(coupler)).next();
+    for (const std::uint8_t byte : identity_of(io, coupler, period).as_written)
+      digest = Random(digest + byte).next();
+  }
+  return static_cast<std::uint32_t>(digest);
 }
 
 }  // namespace vplc

@@ -28,4 +28,8 @@ struct CouplerIdentity {
 
 CouplerIdentity identity_of(const IoMap& io, std::size_t coupler, Duration period);
 
+/// A digest of the couplers that the controller was built with. Two maps with the same one mean the
+/// same coupler by a number.
+std::uint32_t numbering_of(const IoMap& io, Duration period);
+
 }  // namespace vplc

@@ -34,8 +34,9 @@ bool loopback_only = false;
 std::vector<std::string> words;
 
 /// The panel follows, since it is named after the field's first address.
-void take_up(const plant::Plant& plant, field::Field& field, std::optional<field::Panel>& panel) {
-  field.reshape(plant);
+void take_up(const plant::Plant& plant, std::uint64_t revision, field::Field& field,
+             std::optional<field::Panel>& panel) {
+  field.reshape(plant, revision);
   if (std::ranges::count(plant.fields, name, &plant::Field::name) == 0) return panel.reset();
   if (panel) return panel->follow(plant, plant.field_index(name));
   panel.emplace(plant, plant.field_index(name), field);
@@ -84,7 +85,7 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
         plant::set_addresses(plant, plant::resolve_again(plant));
         signs.follow(plant);
         herald.follow(plant, newest.number, newest.former_segments);
-        take_up(plant, field, panel);
+        take_up(plant, newest.number, field, panel);
         taken_up = newest.number;
         pending = false;
       }
@@ -116,7 +117,7 @@ int run_field() {
        data_folder.empty() ? watch.local().file.parent_path() / "data" / ("field-" + name)
                            : std::filesystem::path(data_folder),
        xdp, loopback_only},
-      signs.still_driven());
+      signs.still_driven(), watch.first().number);
   std::optional<field::Panel> panel(std::in_place, plant, index, field);
   for (const std::string& shortfall : field.shortfalls()) {
     os::log(fmt::format("{} runs without {}", name, shortfall));

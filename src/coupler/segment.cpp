@@ -136,14 +136,18 @@ bool Segment::is_current(const Wiring& wiring, std::size_t index, const wire::Fr
 }
 
 bool Segment::heed(const Wiring& wiring, const wire::Notice& notice, Instant arrived) {
-  told_.moved_by = std::max(told_.moved_by, notice.moved_by);
-  if (notice.moved_by != 0) return true;
+  if (notice.moved_by != 0) {
+    if (notice.moved_by >= told_.moved_by) told_.moved_at = arrived;
+    told_.moved_by = std::max(told_.moved_by, notice.moved_by);
+    return true;
+  }
   if (notice.period <= Duration() || notice.period > kAbsurdPeriod) return false;
   for (const std::size_t i : Bits(powered_)) {
     if (notice.epoch < couplers_[i].arbiter.promised()) return true;
   }
   const bool is_new_period = notice.period != period(wiring);
   told_.notice = notice;
+  if (notice.numbering != wiring.numbering) told_.notice.driven = told_.notice.gone = 0;
   told_.at = arrived;
   for (const std::size_t i : Bits(powered_)) {
     if (!is_new_period || !is_driven_at(i, arrived)) continue;

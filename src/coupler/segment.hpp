@@ -23,6 +23,8 @@ struct Wiring {
   std::optional<Key> spare_key;
   /// For wire::Answer::identities.
   Bytes identities{};
+  /// As wire::Notice::numbering.
+  std::uint32_t numbering = 0;
 };
 
 Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std::size_t segment,
@@ -65,8 +67,9 @@ class Segment {
     wire::Notice notice;
     /// Instant() if none has come.
     Instant at;
-    /// The highest Notice::moved_by.
+    /// The highest Notice::moved_by, and when it last came.
     std::uint64_t moved_by = 0;
+    Instant moved_at;
   };
 
   /// All couplers are on, and safe. `seed` must differ from one start to the next.

@@ -103,12 +103,17 @@ void Bank::heed_notices(std::uint64_t revision, StillDriven& driven) {
     Service& service = services_[rig];
     if (service.retired) continue;
     const plant::Controller& controller = rigs_.spec(rig).controller;
-    const auto [notice, at, moved_by] = operator_draft_.told(rig);
-    const bool has_moved = moved_by > revision;
+    const auto [notice, at, moved_by, moved_at] = operator_draft_.told(rig);
+    const bool has_moved = moved_by > revision && moved_at > current_at_;
     if (!has_moved && os::now() - at < kNoticesToMiss * (wire::kNoticeEvery + notice.period))
       driven[controller.id] |= notice.driven;
     // Silence undoes nothing: the device may have another master by now.
-    service.gone = has_moved ? controller.io.all() : notice.gone & controller.io.in_use();
+    service.gone = at > current_at_ ? notice.gone & controller.io.in_use() : 0;
+    if (has_moved) service.gone = controller.io.all();
+    // Frames outrank any notice.
+    for (const std::size_t number : Bits(service.gone & service.couplers)) {
+      if (operator_draft_.standing_of(rig, number).driven) service.gone &= ~only(number);
+    }
     const CouplerSet leaving = service.gone & service.couplers;
     for (const std::size_t number : Bits(leaving)) {
       os::log(fmt::format(
@@ -116,10 +121,13 @@ void Bank::heed_notices(std::uint64_t revision, StillDriven& driven) {
           controller.name, controller.io.couplers[number].name));
     }
     if (leaving != 0) take_out_of_service(rig, leaving);
+    // Their machines may trip at another field.
+    for (const std::size_t number : Bits(leaving)) permits_.use_up(service.machines[number]);
   }
 }
 
 void Bank::ignore_notices() {
+  current_at_ = os::now();
   for (Service& service : services_) service.gone = 0;
 }
 

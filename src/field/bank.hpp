@@ -52,7 +52,7 @@ class Bank {
   /// For a field that is stuck at `revision`: goes by the notices. It lets go of the
   /// couplers that are gone, and adds those that are driven to `driven`.
   void heed_notices(std::uint64_t revision, StillDriven& driven);
-  /// The couplers that were gone may come into service again.
+  /// The couplers that were gone may come into service again, and no notice so far takes one away.
   void ignore_notices();
   /// The devices of those removed couplers that are to be put back into service.
   [[nodiscard]] std::vector<ModbusDevice> devices_due_back(const StillDriven& couplers) const;
@@ -126,6 +126,8 @@ class Bank {
 
   Permits& permits_;
   bool loopback_only_;
+  /// When the field last had the newest revision.
+  Instant current_at_;
   Rigs rigs_;
   Rings rings_;
   Rings::Ring operator_ring_;

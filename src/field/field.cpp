@@ -29,7 +29,7 @@ std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& co
 }  // namespace
 
 Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
-             StillDriven still_driven)
+             StillDriven still_driven, std::uint64_t revision)
     : name_(plant.fields[index].name),
       key_file_(plant::field_key_file(plant.keys_folder, name_)),
       later_options_{.record_folder = options.record_folder,
@@ -37,6 +37,7 @@ Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& opti
       permits_(options.data_folder),
       still_driven_(std::move(still_driven)) {
   try {
+    permits_.follow(revision, true);
     note_devices(plant);
     const std::exception_ptr missing_key = take_up(plant, options);
     serve();
@@ -60,7 +61,7 @@ void Field::stop() {
   permits_.store();
 }
 
-void Field::reshape(const plant::Plant& plant) {
+void Field::reshape(const plant::Plant& plant, std::uint64_t revision) {
   std::set<std::uint32_t> staying;
   awaited_.clear();
   for (const plant::Controller& controller : plant.controllers) {
@@ -81,6 +82,7 @@ void Field::reshape(const plant::Plant& plant) {
       each = served_.erase(each);
     }
   }
+  permits_.follow(revision, stuck_at_.has_value());
   note_devices(plant);
   take_up(plant, later_options_);
   sweep();

@@ -13,14 +13,14 @@ class Field {
   /// Opens a socket for each segment, and starts serving. Throws only if it can serve nothing of
   /// what it should.
   Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
-        StillDriven still_driven = {});
+        StillDriven still_driven = {}, std::uint64_t revision = 0);
   /// Sends the real devices safe, all at once.
   ~Field();
 
   /// Takes up the couplers that another plant gives this field, and switches off those that it
   /// does not. A controller whose lasting build stays the same, and whose map is only extended,
   /// carries on. New segments get threads that do not spin. If this throws, it may be called again.
-  void reshape(const plant::Plant& plant);
+  void reshape(const plant::Plant& plant, std::uint64_t revision);
   /// Call now and then. It switches off the couplers that a running controller has lost, tries
   /// again those that had to wait, and takes up the next step of a replacement from its key file.
   void sweep();

@@ -12,6 +12,8 @@ namespace vplc::field {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kRevisionLine = "revision ";
+
 std::string machine_of(const plant::Controller& controller, std::size_t coupler) {
   const auto as_written = [](const NamedAddress& address) {
     return fmt::format("{}:{}", address.machine.empty() ? format_ip(address.ip) : address.machine,
@@ -30,7 +32,13 @@ Permits::Permits(const fs::path& folder) : file_(fs::absolute(folder / "permits"
   std::ifstream file(file_);
   if (!file) return;
   // A line that was cut short could name another machine.
-  for (std::string line; std::getline(file, line) && !file.eof();) machines_.insert(line);
+  for (std::string line; std::getline(file, line) && !file.eof();) {
+    if (line.starts_with(kRevisionLine)) {
+      revision_ = std::strtoull(&line[kRevisionLine.size()], nullptr, 10);
+    } else {
+      machines_.insert(line);
+    }
+  }
   try {
     fs::remove(file_);
     os::sync_folder(file_.parent_path());
@@ -40,10 +48,17 @@ Permits::Permits(const fs::path& folder) : file_(fs::absolute(folder / "permits"
   }
 }
 
+void Permits::follow(std::uint64_t revision, bool was_away) {
+  if (revision_ && revision == 0) return;
+  if (was_away && revision_ && revision != *revision_ && revision != *revision_ + 1)
+    machines_.clear();
+  revision_ = revision;
+}
+
 void Permits::store() const noexcept {
   if (machines_.empty()) return;
   try {
-    std::string text;
+    std::string text = revision_ ? fmt::format("{}{}\n", kRevisionLine, *revision_) : "";
     for (const std::string& machine : machines_) text += machine + '\n';
     fs::create_directories(file_.parent_path());
     replace_file(file_, text, os::sync_file);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -22,12 +23,18 @@ class Permits {
   void grant(const std::string& machine) { machines_.insert(machine); }
   /// Whether it had one.
   bool use_up(const std::string& machine) { return machines_.erase(machine) > 0; }
+  /// Call with each revision that the field takes up, or 0 if it knows of none. If it `was_away`
+  /// and has skipped one, all permits are void: that one may have had the machines at another
+  /// field.
+  void follow(std::uint64_t revision, bool was_away);
   /// For a field that will drive nothing any more.
   void store() const noexcept;
 
  private:
   std::filesystem::path file_;
   std::set<std::string> machines_;
+  /// Release 0.4.0 stored none.
+  std::optional<std::uint64_t> revision_;
 };
 
 }  // namespace vplc::field

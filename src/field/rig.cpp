@@ -26,9 +26,11 @@ RigSpec make_spec(const plant::Controller& controller, const Key& key) {
                 .phase = controller.phase,
                 .io = with_outputs_apart(controller.io)}};
   const IoMap& io = spec.controller.io;
+  const std::uint32_t numbering = numbering_of(controller.io, controller.period);
   for (std::size_t post = 0; post < io.segments.size(); ++post) {
     spec.wirings.push_back(coupler::wiring_of(controller.id, controller.period, io, post, key));
     spec.wirings.back().identities = coupler::identities_of(controller.io, post, controller.period);
+    spec.wirings.back().numbering = numbering;
   }
   spec.model =
       model::make_model(controller.model.kind, controller.model.seed, io, controller.period);
@@ -297,9 +299,14 @@ coupler::Segment::Told Draft::told(std::size_t rig) {
   coupler::Segment::Told latest;
   for (std::size_t post = 0; post < rigs_.spec(rig).wirings.size(); ++post) {
     const coupler::Segment::Told& told = look_at(rig, post).told();
-    const std::uint64_t moved_by = std::max(latest.moved_by, told.moved_by);
-    if (told.at > latest.at) latest = told;
-    latest.moved_by = moved_by;
+    if (told.at > latest.at) {
+      latest.notice = told.notice;
+      latest.at = told.at;
+    }
+    if (told.moved_at > latest.moved_at) {
+      latest.moved_by = told.moved_by;
+      latest.moved_at = told.moved_at;
+    }
   }
   return latest;
 }

@@ -40,6 +40,7 @@ Context::Context(Spec controller_spec, Services& lane_services)
 void Context::follow_wiring() {
   wiring_.clear();
   wiring_.reserve(spec.io.couplers.size());
+  numbering = numbering_of(spec.io, spec.period);
   identities_.clear();
   for (const CouplerMap& coupler : spec.io.couplers) {
     identities_.push_back(identity_of(spec.io, wiring_.size(), spec.period));

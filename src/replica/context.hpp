@@ -121,6 +121,9 @@ class Context {
   /// The seat's. Null unless the controller has links, or no couplers.
   Exchange* exchange = nullptr;
 
+  /// For wire::Notice::numbering.
+  std::uint32_t numbering = 0;
+
  private:
   [[nodiscard]] Edition wired(Edition edition) const;
   void follow_wiring();

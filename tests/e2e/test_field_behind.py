@@ -44,12 +44,15 @@ class FieldBehindTest(WithEtcd, PlantCase):
     def start_hosts(self) -> None:
         self.hosts = [self.start("host", self.plant, f"host{number}") for number in (1, 2, 3)]
 
-    def start_field_without_etcd(self) -> None:
+    def start_cut_off(self) -> None:
         """It has the same description, but nothing answers where it looks for the revisions."""
         own = self.folder / "cut-off.toml"
         text = self.plant.read_text().replace(":2379", ":2399")
         own.write_text('cache = "cut-off-cache"\n' + text)
         self.field = self.start("field", own, "field")
+
+    def start_field_without_etcd(self) -> None:
+        self.start_cut_off()
         self.start_hosts()
         self.wait_until_whole()
         self.wait_for(lambda: self.device.outputs() == ON, "outputs")
@@ -100,10 +103,7 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.assertEqual(self.device.outputs(), OFF)
 
     def test_it_leaves_a_device_that_a_running_controller_has_given_up(self) -> None:
-        block = '{ table = "coils", first = 0, count = 8 }'
-        lamps = SECOND_DEVICE.format(ip=self.ip, block=block)
-        self.rewrite_plant(self.plant.read_text() + lamps)
-        given_up = WatchedDevice(self.enterContext(socket.create_server((self.ip, 5022))))
+        lamps, given_up = self.add_lamps()
         self.start_field_without_etcd()
         self.run_vplc("deploy", self.plant)
         self.edit(lamps, "")
@@ -115,6 +115,105 @@ class FieldBehindTest(WithEtcd, PlantCase):
         late = time.monotonic()
         self.wait_for(lambda: given_up.written_at > late, "a request after the rollback")
         self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "its answer")
+
+    def add_lamps(self) -> tuple[str, WatchedDevice]:
+        block = '{ table = "coils", first = 0, count = 8 }'
+        lamps = SECOND_DEVICE.format(ip=self.ip, block=block)
+        self.rewrite_plant(self.plant.read_text() + lamps)
+        return lamps, WatchedDevice(self.enterContext(socket.create_server((self.ip, 5022))))
+
+    def start_and_deploy(self) -> None:
+        self.field = self.start("field", self.plant, "field")
+        self.start_hosts()
+        self.wait_until_whole()
+        self.run_vplc("deploy", self.plant)
+
+    def assert_nothing_is_switched_off(self, device: WatchedDevice) -> None:
+        time.sleep(WATCH_SECONDS)
+        self.assertNotIn("switched off, since", (self.folder / "errors.log").read_text())
+        late = time.monotonic()
+        self.wait_for(lambda: device.written_at > late, "a later request")
+
+    def test_an_outage_of_etcd_leaves_a_coupler_that_was_removed_and_came_back(self) -> None:
+        lamps, device = self.add_lamps()
+        self.start_and_deploy()
+        self.edit(lamps, "")
+        self.run_vplc("deploy", self.plant)
+        self.wait_for(lambda: time.monotonic() > device.written_at + 2, "its end")
+        late = time.monotonic()
+        self.run_vplc("deploy", self.plant, "--rollback")
+        self.wait_for(lambda: device.written_at > late, "a request after the rollback")
+        self.etcd.kill()
+        self.assert_nothing_is_switched_off(device)
+
+    def test_a_rollback_gets_back_a_coupler_whose_inputs_it_waits_for(self) -> None:
+        gauge = '\n[[controller.segment.couplers]]\nname = "gauge"\ninputs = 1\n'
+        self.rewrite_plant(self.plant.read_text() + gauge)
+        self.start_field_without_etcd()
+        self.run_vplc("deploy", self.plant)
+        self.edit(gauge, "")
+        self.run_vplc("deploy", self.plant)
+        self.wait_for(lambda: "switched off" in (self.folder / "errors.log").read_text(), "its end")
+        self.run_vplc("deploy", self.plant, "--rollback")
+        self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "its answer")
+
+    def test_it_keeps_a_coupler_to_which_its_file_gives_a_removed_ones_number(self) -> None:
+        old = '\n[[controller.segment.couplers]]\nname = "old"\noutputs = 1\noutputs_at = 6\n'
+        segment = f'\n[[controller.segment]]\naddress = "{self.ip}:4201"\n'
+        self.rewrite_plant(self.plant.read_text() + old + segment)
+        _, device = self.add_lamps()
+        self.start_and_deploy()
+        self.edit(old, "")
+        self.run_vplc("deploy", self.plant)
+        self.assertEqual(self.interrupt(self.field), 0)
+        self.start_cut_off()
+        self.assert_nothing_is_switched_off(device)
+
+    def move_away_and_back(self) -> None:
+        """While its field is down, which has a permit for the machine."""
+        self.edit("stay_safe = false", "stay_safe = true")
+        self.start_and_deploy()
+
+        def runs_after_reset() -> bool:
+            self.run_vplc("coupler", self.plant, "line", "reset", statuses=(0, 1))
+            return self.device.outputs() == ON
+
+        self.wait_for(runs_after_reset, "outputs")
+        self.run_vplc("stop", self.plant, "line")
+        self.assertEqual(self.interrupt(self.field), 0)
+        at_home = self.plant.read_text()
+        self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
+        self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
+        for text in (self.plant.read_text(), at_home):
+            self.rewrite_plant(text)
+            self.run_vplc("check", self.plant)
+            self.run_vplc("deploy", self.plant)
+
+    def assert_begins_locked(self) -> None:
+        self.wait_for_state("lost")
+        self.device.written_at = 0.0
+        self.wait_for(lambda: self.device.written_at, "a request")
+        self.run_vplc("resume", self.plant, "line")
+        self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "its answer")
+        self.run_vplc("start", self.plant, "line")
+
+        def has_verdict() -> bool:
+            return self.read("line", "Scans") > scans + 40 or self.device.outputs() == ON
+
+        scans = self.read("line", "Scans")
+        self.wait_for(has_verdict, "scans or outputs")
+        self.assertEqual(self.device.outputs(), OFF, "started with no reset")
+
+    def test_a_machine_that_has_been_at_another_field_meanwhile_needs_a_reset(self) -> None:
+        self.move_away_and_back()
+        self.start("field", self.plant, "field")
+        self.assert_begins_locked()
+
+    def test_it_needs_that_reset_also_if_the_field_still_lacks_the_revisions(self) -> None:
+        self.move_away_and_back()
+        self.start_cut_off()
+        with known_bug("lock-is-lost-on-return-to-a-field", "started with no reset"):
+            self.assert_begins_locked()
 
     def test_a_restart_leaves_a_device_to_the_coupler_of_the_old_program(self) -> None:
         block = '{ table = "coils", first = 0, count = 8 }'

@@ -1,6 +1,8 @@
 // What lets a coupler come into service, and unlocked.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "field/bank.hpp"
 #include "field/bench.hpp"
 #include "own_network.hpp"
@@ -20,6 +22,31 @@ TEST_F(StoredPermits, ServeOneStartOnly) {
   EXPECT_TRUE(killed.use_up("press"));
   EXPECT_FALSE(killed.use_up("press"));
   EXPECT_FALSE(Permits(folder_ / "field").use_up("saw"));
+}
+
+TEST_F(StoredPermits, AreVoidIfTheFieldHasSkippedARevision) {
+  const auto survives = [&](std::initializer_list<std::uint64_t> revisions, bool was_away = true) {
+    Permits ending(folder_);
+    ending.follow(4, true);
+    ending.grant("press");
+    ending.store();
+    Permits next(folder_);
+    for (const std::uint64_t revision : revisions) next.follow(revision, was_away);
+    return next.use_up("press");
+  };
+  EXPECT_TRUE(survives({4}));
+  EXPECT_TRUE(survives({0, 5, 6}));
+  EXPECT_TRUE(survives({6}, false));
+  EXPECT_FALSE(survives({6}));
+  EXPECT_FALSE(survives({0, 6}));
+  EXPECT_FALSE(survives({1}));
+}
+
+TEST_F(StoredPermits, HoldIfTheirFileNamesNoRevision) {
+  std::ofstream(folder_ / "permits") << "press\n";
+  Permits permits(folder_);
+  permits.follow(9, true);
+  EXPECT_TRUE(permits.use_up("press"));
 }
 
 using LoopbackOnly = OwnNetwork;

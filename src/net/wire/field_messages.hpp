@@ -100,13 +100,16 @@ struct Notice {
   /// deploy has removed and that no longer vote.
   CouplerSet driven = 0;
   CouplerSet gone = 0;
+  /// The `numbering_of` the owner's map. A field with another makes nothing of those two.
+  std::uint32_t numbering = 0;
   /// Unless 0, it comes from the controller's new field, and says only that this revision has no
   /// segment of the controller at this address.
   std::uint64_t moved_by = 0;
 
-  static void fields(auto& m, auto& io) { io(m.epoch, m.period, m.driven, m.gone, m.moved_by); }
+  static void fields(auto& m, auto& io) {
+    io(m.epoch, m.period, m.driven, m.gone, m.numbering, m.moved_by);
+  }
 };
-/// While a coupler is silent or gone.
 inline constexpr Duration kNoticeEvery = std::chrono::milliseconds(500);
 
 enum class Step : std::uint8_t { promise, commit, last = commit };

@@ -12,10 +12,8 @@ void Notifier::on_answer(Context& context, const Image& image, Epoch epoch,
   const CouplerSet driven = context.edition_of(image.ledger()).couplers;
   const CouplerSet kept = driven | context.editions.newest().couplers | image.roster().members();
   const CouplerSet gone = context.spec.io.all() & ~kept;
-  bool misses_one = false;
-  for (const std::size_t coupler : Bits(driven)) misses_one |= image.valid_for(coupler) == 0;
-  if (has_period && gone == 0 && !misses_one) return;
-  context.to_posts(bit(answer.post), wire::Notice{epoch, context.spec.period, driven, gone});
+  context.to_posts(bit(answer.post),
+                   wire::Notice{epoch, context.spec.period, driven, gone, context.numbering});
 }
 
 }  // namespace vplc::replica

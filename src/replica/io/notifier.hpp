@@ -6,7 +6,7 @@
 
 namespace vplc::replica {
 
-/// For an owner. It sends nothing while the field has its period, and all couplers are driven.
+/// For an owner. It also sends when all is well, since it cannot know what the field was last told.
 class Notifier {
  public:
   void on_answer(Context& context, const Image& image, Epoch epoch, const wire::Answer& answer);
