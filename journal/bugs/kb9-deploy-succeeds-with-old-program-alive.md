@@ -1,6 +1,6 @@
 # A deploy could succeed with the old program alive
 
-Fixed, apart from `--stopped` for a plant that is cut off from etcd too, which is **Open**.
+Fixed, apart from `--stopped` for a plant that is cut off from etcd too, which is **Open**, as is a first deploy to such a plant.
 
 - **Found by** the list of known limits, as KB9.
 - **How it showed.** With `--stopped` while hosts were only frozen or cut off, or behind a firewall that rejects connections, the deploy exited with 0. The old program ran until the hosts read the revision.
@@ -18,9 +18,23 @@ Fixed, apart from `--stopped` for a plant that is cut off from etcd too, which i
 
 - **Found by** that second model. We had argued that such a plant looks like one whose processes were killed. It does, but both can be refused until the operator gives `--stopped`.
 - **Cause.** A refused connection passed for proof that a host is not running.
-- **Fix.** For an address of its own machine, the command asks the kernel whether the port is taken. If all of a controller's hosts refuse, and one is on another machine, a change of its program is not confirmed:
+- **Fix.** For an address of its own machine, the command asks the kernel whether the port is taken. If no copy of a controller is seen, and one of its hosts on another machine refuses, a change of its program is not confirmed:
   the revision is recorded, and the command exits with 1, as it does for machines that are off.
 - **Tests.** `test_a_refused_connection_is_no_proof_that_a_host_is_stopped`, `test_hosts_on_this_machine_are_noticed_behind_a_firewall_with_no_signs`.
 - **Cost.** A deploy that changes a program of a stopped plant on other machines needs `--stopped`. A first deploy does not.
 - **Not chosen.** A farewell in etcd at a clean stop. The host may have started again since, out of etcd's reach.
-- **Left.** If one of the controller's hosts answers, has no copy and sees no primary, the refusals of the others are still believed. That needs the firewall, the loss of etcd, and a cut between the hosts.
+
+## Three holes in that fix
+
+A model tester of the fix found the first two. The third was left by its author. All tests are in `OtherMachineTest`.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `nonlocal_bind_makes_refusals_proof`: with `ip_nonlocal_bind`, the deploy exited with 0 | A bind that worked passed for "my address, and free" | The address must be an interface's, or loopback | `test_a_desk_that_may_bind_any_address_doubts_it_too` |
+| `first_deploy_to_stopped_plant_fails`: a first deploy, and one with no changes, exited with 1 | Every refusal was doubted | A first deploy believes refusals again. One with no changes doubts them only if the newest revision has `unheard`: it was recorded without `--stopped` while a controller was not seen | `test_a_first_deploy_and_one_with_no_changes_need_no_option` |
+| One host answered with no copy, and the others' refusals were believed | Only a controller whose hosts all refused was doubted | One refusal is enough | `test_a_host_with_no_copy_does_not_speak_for_those_that_refuse` |
+
+**Cost.** A change to a controller that does not run, while one of its hosts on another machine is stopped, is recorded and exits with 1, as if that machine were off.
+
+**Open.** A plant that has run only from its files, behind a firewall that rejects and with no signs, looks like a new one. To refuse both broke every first deploy of 0.4.0's docs, which was worse.
+`test_a_first_deploy_notices_a_plant_that_runs_from_its_files` is expected to fail. A repeat also believes refusals if the firewall and the loss of etcd came only after the revision was recorded.

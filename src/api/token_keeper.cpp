@@ -260,11 +260,23 @@ void TokenKeeper::renew_if_due() {
   if (!lock && lease_left() > kPause) return;
   if (!lock) lock.lock();
   if (lease_left() > client::kTokenLease / 2 || now() < memory_->next_comparison) return;
-  compare(false);
+  if (!compare(false)) catch_up_once();
   memory_->next_comparison = now() + kPause;
 }
 
-void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
+void TokenKeeper::catch_up_once() {
+  if (registrars_.include(host_) || catching_up_.exchange(true)) return;
+  background_ = std::jthread([this](const std::stop_token& stop) {
+    try {
+      compare(true, stop);
+    } catch (const std::runtime_error&) {
+      // The next caller tries again.
+    }
+    catching_up_ = false;
+  });
+}
+
+bool TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
   Memory& memory = *memory_;
   const Instant began = now();
   std::unique_lock lock(memory.mutex);
@@ -293,18 +305,20 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
     if (!is_sure) std::erase_if(entries, [](const auto& each) { return !each.second.revoked; });
     if (!entries.empty()) take(entries);
   }
-  if (!is_sure) return;
+  if (!is_sure) return false;
   const std::string of_no_tokens = client::summary_of({});
   lock.lock();
   // The plant has changed meanwhile, and another keeper has taken over.
-  if (memory.registrars != registrars_.names) return;
+  if (memory.registrars != registrars_.names) return true;
   for (const auto& [host, answer] : round.answers) {
     if (answer.blank || !answer.saved || answer.summary == of_no_tokens) continue;
     if (memory.own.keepers.insert(plant_.hosts[host].name).second) memory.file_is_behind = true;
   }
-  if (!suffices(round) || memory.awaits_etcd) return;
+  if (!suffices(round)) return true;
+  if (memory.awaits_etcd) return false;
   memory.count_as_complete();
   memory.lease_end = std::max(memory.lease_end, began + client::kTokenLease);
+  return true;
 }
 
 void TokenKeeper::take(const client::TokenList& entries) {

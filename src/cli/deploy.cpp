@@ -550,7 +550,10 @@ int run() {
   std::size_t changed = number > 0 && !(rollback && changes) && !consents
                             ? finish_base(rollout, *archive, number)
                             : 0;
-  if (!stopped && !changes && !unrecorded) rollout.look_behind_firewalls(number);
+  if (!stopped && !changes && !unrecorded) {
+    rollout.look_behind_firewalls(number);
+    if (newest.unheard) rollout.doubt_refusals();
+  }
   std::vector<std::string> absent = rollout.absent();
   std::map<std::string, std::string> out_of_reach = rollout.out_of_reach();
   if (plant::has_host_key(after)) plant::create_keys(after);
@@ -573,11 +576,15 @@ int run() {
     for (const std::string& name : running.have_run) {
       if (wanted.controllers.contains(name)) wanted.have_run.insert(name);
     }
+    // A plant with no revision, of which nothing is seen to run, is taken for a new one.
+    const bool may_run = !stopped && number > 0;
+    wanted.unheard = may_run && !rollout.has_seen_all();
     record(*archive, wanted, ++number);
     shipment.discard_the_rest();
     deploy::Rollout next(after, rollout);
     changed = finish(next, number, change, before);
     if (!stopped) next.look_behind_firewalls(number);
+    if (may_run) next.doubt_refusals();
     absent = next.absent();
     out_of_reach = next.out_of_reach();
     plant::remove_other_keys(after, [&] { return archive->newest() == number; });

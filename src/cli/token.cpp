@@ -14,6 +14,8 @@
 #include "client/token_round.hpp"
 #include "deploy/etcd_revocations.hpp"
 #include "deploy/holder_signature.hpp"
+#include "deploy/installer.hpp"
+#include "deploy/shared_folder.hpp"
 #include "deploy/shipping.hpp"
 #include "os/clock.hpp"
 
@@ -192,14 +194,29 @@ void note_for_trust(const plant::Plant& plant, const client::TokenList& list) {
   }
 }
 
+/// A copy, such as a backup, may lack older revisions. Throws std::runtime_error.
+void require_folder_of_hosts(const plant::Plant& plant, const client::Client& hosts,
+                             const client::PlantStatus& status) {
+  const deploy::Probe probe(plant.revisions_folder);
+  for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
+    if (!status.hosts[host]) continue;
+    const client::Reply reply = hosts.programs(host);
+    if (reply.done() && deploy::decode_holdings(reply.values.at(0)).probes.contains(probe.name()))
+      return;
+  }
+  throw std::runtime_error(
+      fmt::format("no host that answers shares {}", plant.revisions_folder.string()));
+}
+
 /// Throws std::runtime_error if this machine's archive may not be the one that the hosts go by.
-std::vector<std::string> stored_signatures(const plant::Plant& plant, std::uint64_t running) {
+std::vector<deploy::StoredSignature> stored_signatures(const plant::Plant& plant,
+                                                       std::uint64_t running) {
   const std::unique_ptr<deploy::Archive> archive = deploy::archive_of(plant);
   if (archive->newest() < running) {
     throw std::runtime_error(
         fmt::format("{} lacks revision {}, which the hosts run", archive->place(), running));
   }
-  std::vector<std::string> all = archive->signatures();
+  std::vector<deploy::StoredSignature> all = archive->signatures();
   std::ranges::move(deploy::code_signatures(plant, *archive), std::back_inserter(all));
   return all;
 }
@@ -212,12 +229,15 @@ void void_unused_signatures(const plant::Plant& plant, Register& hosts) {
                 [](const auto& each) { return !each.second.grant.deploys || each.second.used; });
   if (open.empty()) return;
   std::uint64_t running = 0;
-  for (const auto& report : client::Client(plant, plant::Access::operate).status().hosts) {
+  const client::Client client(plant, plant::Access::operate);
+  const client::PlantStatus status = client.status();
+  for (const auto& report : status.hosts) {
     if (report) running = std::max(running, report->revision);
   }
   // A host may take what is stored before it has heard of this, so that must count too.
   for (;;) {
-    const std::vector<std::string> signatures = stored_signatures(plant, running);
+    const auto signatures = stored_signatures(plant, running);
+    if (plant.etcd.empty()) require_folder_of_hosts(plant, client, status);
     for (auto& [digest, entry] : open) entry.used = deploy::used_among(signatures, digest);
     if (merge(hosts.list, open).empty()) return;
     const bool holds = hosts.spread(held_in(hosts.list));

@@ -35,11 +35,13 @@ class FolderArchive final : public Archive {
     if (guard_ && !guard_->lacks_mark()) guard_->trust({text});
   }
 
-  [[nodiscard]] std::vector<std::string> signatures() const override {
-    std::vector<std::string> all;
+  [[nodiscard]] std::vector<StoredSignature> signatures() const override {
+    std::vector<StoredSignature> all;
     for (const std::uint64_t number : numbers()) {
       if (!guard_) break;
-      if (auto signature = guard_->signature_of(number, read(number))) all.push_back(*signature);
+      const std::string text = read(number);
+      StoredSignature signature = guard_->signature_of(number, text);
+      if (signature.genuine || !guard_->lists(text)) all.push_back(std::move(signature));
     }
     return all;
   }
@@ -172,14 +174,18 @@ Revision Archive::copy_to(Archive& other, std::uint64_t number) const {
 }
 
 Revision Archive::decode(std::uint64_t number, std::string_view text) const {
+  const auto why = [&](const std::runtime_error& error) {
+    return fmt::format("revision {} in {} cannot be used: {}", number, place(), error.what());
+  };
   try {
     Revision revision = decode_revision(text);
     require_own(revision, text);
     if (revision.number == number) return revision;
     throw std::runtime_error("it has another number");
+  } catch (const VoidRevision& error) {
+    throw VoidRevision(why(error));
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(
-        fmt::format("revision {} in {} cannot be used: {}", number, place(), error.what()));
+    throw std::runtime_error(why(error));
   }
 }
 

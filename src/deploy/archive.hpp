@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "deploy/holder_signature.hpp"
 #include "deploy/revision.hpp"
 
 namespace vplc::deploy {
@@ -39,8 +40,8 @@ class Archive {
   /// Stores a revision that was read here again, signed, so that the signature is for what the
   /// caller has seen. For a folder it goes on the list of folder_guard.hpp instead.
   virtual void sign(const Revision& revision) = 0;
-  /// Those of its revisions that are genuine, whether void or not. See holder_signature.hpp.
-  [[nodiscard]] virtual std::vector<std::string> signatures() const = 0;
+  /// Those that its revisions go by, whether void or not.
+  [[nodiscard]] virtual std::vector<StoredSignature> signatures() const = 0;
   /// From now on a folder's revisions must be signed, apart from those that it has.
   virtual void require_signatures() {}
 

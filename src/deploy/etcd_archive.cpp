@@ -86,17 +86,18 @@ class EtcdArchive final : public Archive {
     store(revision.number, encode(revision), Json::array());
   }
 
-  [[nodiscard]] std::vector<std::string> signatures() const override {
-    std::vector<std::string> all;
+  [[nodiscard]] std::vector<StoredSignature> signatures() const override {
+    std::vector<StoredSignature> all;
     const Json range = ask("range", range_of(signatures_, 0, UINT64_MAX));
     for (const Json& entry : range.value("kvs", Json::array())) {
       const std::string name = from_base64(entry.at("key").get<std::string>());
       std::uint64_t number = 0;
       std::from_chars(name.data() + signatures_.size(), name.data() + name.size(), number);
       const std::string text = first_of(ask("range", {{"key", key_of(prefix_, number)}}), "value");
-      std::string signature = from_base64(entry.value("value", ""));
-      if (is_genuine(keys_, signed_part(number, text), signature))
-        all.push_back(std::move(signature));
+      if (text.empty()) continue;
+      const std::string signature = from_base64(entry.value("value", ""));
+      all.push_back({signature, is_genuine(keys_, signed_part(number, text), signature),
+                     fmt::format("revision {}", number)});
     }
     return all;
   }
@@ -193,7 +194,7 @@ class EtcdArchive final : public Archive {
     if (policy_ == Unsigned::accept) return text;
     if (is_genuine(keys_, signed_part(number, text), signature)) {
       if (!is_void(keys_, signature)) return text;
-      throw std::runtime_error(fmt::format("revision {} in {} {}", number, place(), kWhyVoid));
+      throw VoidRevision(fmt::format("revision {} in {} {}", number, place(), kWhyVoid));
     }
     const std::string cause =
         signature.empty()

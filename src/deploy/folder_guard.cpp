@@ -52,20 +52,23 @@ std::string FolderGuard::sign(std::uint64_t number, const std::string& text) con
   return fmt::format("{}{}{}{}", kBeforeSignature, to_base64(signature), kAfterSignature, members);
 }
 
-std::optional<std::string> FolderGuard::signature_of(std::uint64_t number,
-                                                     std::string_view text) const {
-  if (!text.starts_with(kBeforeSignature)) return std::nullopt;
+StoredSignature FolderGuard::signature_of(std::uint64_t number, std::string_view text) const {
+  if (!text.starts_with(kBeforeSignature)) return {};
   text.remove_prefix(kBeforeSignature.size());
   const std::size_t end = text.find(kAfterSignature);
-  if (end == std::string_view::npos) return std::nullopt;
+  if (end == std::string_view::npos) return {};
   std::string signature;
   try {
     signature = from_base64(std::string(text.substr(0, end)));
   } catch (const std::runtime_error&) {
-    return std::nullopt;
+    return {};
   }
   const std::string message = signed_part(number, text.substr(end + kAfterSignature.size()));
-  return is_genuine(keys_, message, signature) ? std::optional(signature) : std::nullopt;
+  return {signature, is_genuine(keys_, message, signature), fmt::format("revision {}", number)};
+}
+
+bool FolderGuard::lists(std::string_view text) const {
+  return has_mark() && read_file(mark_, kMaxMarkBytes).find(digest_of(text)) != std::string::npos;
 }
 
 bool FolderGuard::has_mark() const {
@@ -79,10 +82,10 @@ bool FolderGuard::lacks_mark() const {
 
 void FolderGuard::require_trusted(std::uint64_t number, std::string_view text) const {
   if (!has_mark()) return;
-  const std::optional<std::string> signature = signature_of(number, text);
-  if (signature && !is_void(keys_, *signature)) return;
-  if (read_file(mark_, kMaxMarkBytes).find(digest_of(text)) != std::string::npos) return;
-  if (signature) throw std::runtime_error(fmt::format("it {}", kWhyVoid));
+  const StoredSignature signature = signature_of(number, text);
+  if (signature.genuine && !is_void(keys_, signature.bytes)) return;
+  if (lists(text)) return;
+  if (signature.genuine) throw VoidRevision(fmt::format("it {}", kWhyVoid));
   throw std::runtime_error(
       "it is not signed with a key that this machine knows. If it is this plant's, run `vplc "
       "deploy --sign` with its files, and otherwise delete it");

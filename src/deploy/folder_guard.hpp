@@ -3,7 +3,7 @@
 // of those that were there before, and only once it is there are all others refused.
 #pragma once
 
-#include "plant/plant.hpp"
+#include "deploy/holder_signature.hpp"
 
 namespace vplc::deploy {
 
@@ -13,9 +13,10 @@ class FolderGuard {
 
   /// An encoded revision, with a signature as the first member of its JSON.
   [[nodiscard]] std::string sign(std::uint64_t number, const std::string& text) const;
-  /// Nothing, unless it has a genuine one.
-  [[nodiscard]] std::optional<std::string> signature_of(std::uint64_t number,
-                                                        std::string_view text) const;
+  /// An empty one if it has none.
+  [[nodiscard]] StoredSignature signature_of(std::uint64_t number, std::string_view text) const;
+  /// Whether there is a mark that lists the text.
+  [[nodiscard]] bool lists(std::string_view text) const;
   /// Throws if there is a mark that does not list the text, and it has no signature or a void one.
   void require_trusted(std::uint64_t number, std::string_view text) const;
 

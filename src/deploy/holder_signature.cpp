@@ -68,11 +68,18 @@ bool is_void(const plant::Plant& plant, std::string_view signature) {
          });
 }
 
-std::set<std::string> used_among(const std::vector<std::string>& signatures,
+std::set<std::string> used_among(const std::vector<StoredSignature>& signatures,
                                  std::string_view digest) {
   std::set<std::string> ids;
-  for (const std::string& signature : signatures) {
-    if (digest_in(signature) == digest) ids.insert(id_of(signature));
+  for (const StoredSignature& signature : signatures) {
+    if (digest_in(signature.bytes) != digest) continue;
+    if (!signature.genuine) {
+      throw std::runtime_error(
+          fmt::format("{} is not signed with a key that this machine knows. Copy revisions.pub "
+                      "from a host's keys folder, or delete it if it is forged",
+                      signature.of));
+    }
+    ids.insert(id_of(signature.bytes));
   }
   return ids;
 }

@@ -312,11 +312,16 @@ void Rollout::look_behind_firewalls(std::uint64_t revision) {
       out_of_reach_.try_emplace(plant_.controllers[index].name,
                                 plant_.hosts[host].name + " runs, but a firewall turns calls away");
     }
+  }
+}
+
+void Rollout::doubt_refusals() {
+  for (const std::uint32_t index : unseen(false)) {
     if (const auto host = doubted_refusal(plant_, plant_.controllers[index], status_)) {
       out_of_reach_.try_emplace(plant_.controllers[index].name,
                                 plant_.hosts[*host].name +
-                                    " refuses connections, but so may a firewall. If every host "
-                                    "is stopped, add --stopped");
+                                    " refuses connections, but so may a firewall. Start it, or "
+                                    "if every host is stopped, add --stopped");
     }
   }
 }

@@ -78,11 +78,12 @@ void Shipment::discard_the_rest() {
   if (failure_.empty()) attempt([&] { archive_.keep_only_code(ids_); });
 }
 
-std::vector<std::string> code_signatures(const plant::Plant& plant, const Archive& archive) {
-  std::vector<std::string> all;
+std::vector<StoredSignature> code_signatures(const plant::Plant& plant, const Archive& archive) {
+  std::vector<StoredSignature> all;
   for (const std::string& id : archive.code_ids()) {
     const std::string parcel = archive.get_code(id);
-    if (is_sound(plant, id, parcel)) all.emplace_back(signature_in(parcel));
+    all.push_back(
+        {std::string(signature_in(parcel)), is_sound(plant, id, parcel), "the code " + id});
   }
   return all;
 }

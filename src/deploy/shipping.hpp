@@ -27,7 +27,7 @@ class Shipment {
 };
 
 /// As Archive::signatures, for its machine code.
-std::vector<std::string> code_signatures(const plant::Plant& plant, const Archive& archive);
+std::vector<StoredSignature> code_signatures(const plant::Plant& plant, const Archive& archive);
 
 /// A host's side. Thread-safe.
 class CodeReceiver {

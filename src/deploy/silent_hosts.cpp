@@ -100,9 +100,8 @@ std::set<std::uint32_t> behind_firewalls(const plant::Plant& plant, std::set<std
 std::optional<std::uint32_t> doubted_refusal(const plant::Plant& plant,
                                              const plant::Controller& controller,
                                              const client::PlantStatus& status) {
-  const auto refused = [&](std::uint32_t host) { return status.not_running.contains(host); };
-  if (!std::ranges::all_of(controller.seats, refused)) return std::nullopt;
   for (const std::uint32_t host : controller.seats) {
+    if (!status.not_running.contains(host)) continue;
     if (net::use_of_port(plant.hosts[host].address) == net::PortUse::not_known) return host;
   }
   return std::nullopt;

@@ -16,7 +16,7 @@ std::vector<std::string> signs_of_running(const plant::Plant& plant,
 std::set<std::uint32_t> behind_firewalls(const plant::Plant& plant, std::set<std::uint32_t> hosts,
                                          const std::function<bool(std::uint32_t)>& has_started);
 
-/// If the ports of all of its hosts refused a connection, one of those on another machine. A
+/// One of its hosts on another machine whose port refused a connection, if there is any. A
 /// firewall may have spoken for it, and it leaves no sign if it is cut off from etcd too.
 std::optional<std::uint32_t> doubted_refusal(const plant::Plant& plant,
                                              const plant::Controller& controller,

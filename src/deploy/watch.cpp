@@ -53,12 +53,22 @@ bool supersedes(const Revision& archived, std::uint64_t number, const std::strin
   return archived.number > number || archived.time > time;
 }
 
+/// The hosts have refused a void one, and run the one before it.
+Revision newest_not_void(const Archive& archive) {
+  for (std::uint64_t number = archive.newest();; --number) {
+    try {
+      return archive.get(number);
+    } catch (const VoidRevision& error) {
+      os::log(fmt::format("vplc: {}", error.what()));
+    }
+  }
+}
+
 }  // namespace
 
 Revision newest_or_kept(const plant::Plant& local) {
   try {
-    const std::unique_ptr<Archive> archive = archive_of(local);
-    Revision revision = archive->get(archive->newest());
+    Revision revision = newest_not_void(*archive_of(local));
     keep(local, revision);
     return revision;
   } catch (const std::runtime_error& error) {

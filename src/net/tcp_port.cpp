@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include "net/interface.hpp"
 #include "net/udp_socket.hpp"
 
 namespace vplc::net {
@@ -30,6 +31,8 @@ os::Descriptor listen_on(Address& address, bool shared) {
 }
 
 PortUse use_of_port(Address address) {
+  // With ip_nonlocal_bind, another machine's address can be bound too.
+  if (!is_loopback(address) && Interface(address.ip).name().empty()) return PortUse::not_known;
   const os::Descriptor port(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int on = 1;
   setsockopt(port.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);

@@ -55,6 +55,29 @@ class Deployer:
         shutil.rmtree(self.folder / "data")
         self.assertIn(VOID, self.run_vplc("revisions", self.plant, statuses=(1,)).stderr)
 
+    def test_a_void_revision_sends_nobody_to_the_file(self):
+        store = self.put_by()
+        self.revoke("dana")
+        store()
+        self.plant.write_text(self.plant.read_text().replace('"lamp"', '"other"'))
+        for copy in self.folder.glob("cache/**/revision.json"):
+            copy.unlink()
+        self.run_vplc("coupler", self.plant, "line", "lamp", "on")
+
+    def test_a_machine_without_the_old_key_voids_none(self):
+        file = self.folder / "keys/operate.token"
+        old = file.read_text().strip()
+        file.unlink()
+        self.run_vplc("check", self.plant)
+        for host in HOSTS:
+            self.wait_for_answer(host, old, 401)
+        signers = self.folder / "keys/revisions.pub"
+        signers.rename(self.folder / "away")
+        self.assertIn("until you repeat this", self.revoke("dana").stderr)
+        (self.folder / "away").rename(signers)
+        self.assertNotIn("warning", self.revoke("dana").stderr)
+        self.run_vplc("revisions", self.plant)
+
     def test_it_is_good_while_the_token_is(self):
         store = self.put_by()
         self.issue("dirk", "--deploy")
@@ -106,6 +129,18 @@ class FolderTest(Deployer, ListCase):
         (self.folder / "revisions").rename(self.folder / "away")
         self.assertIn("lacks revision 3", self.revoke("dana").stderr)
         (self.folder / "away").rename(self.folder / "revisions")
+        self.run_vplc("revisions", self.plant)
+
+    def test_a_machine_with_a_copy_of_the_newest_revisions_voids_none(self):
+        desk = self.folder / "desk"
+        desk.mkdir()
+        for name in ("keys", "revisions"):
+            shutil.copytree(self.folder / name, desk / name)
+        for name in ("plant.toml", "line.st"):
+            shutil.copy(self.folder / name, desk)
+        (desk / "revisions/2.json").unlink()
+        done = self.run_vplc("token", desk / "plant.toml", "revoke", "dana")
+        self.assertIn("no host that answers shares", done.stderr)
         self.run_vplc("revisions", self.plant)
 
     def test_code_that_was_put_by_is_not_loaded(self):

@@ -1,8 +1,12 @@
 """A host that was cut off for a revocation does not vouch for one that has lost it."""
 
+import contextlib
+import http.server
 import signal
 import subprocess
+import threading
 import time
+import urllib.request
 
 import test_token_lists
 import test_token_trust
@@ -78,3 +82,48 @@ class EtcdTest(Cable, test_token_trust.EtcdCase):
 
     def test_a_host_that_returns_to_empty_lists_asks_it(self):
         self.returns_to_old_disks({"host1": "", "host2": ""})
+
+
+class SlowEtcdTest(test_token_trust.EtcdCase):
+    """Of eight hosts, host8 is no registrar."""
+
+    delay = 0
+
+    def write_plant(self):
+        super().write_plant()
+        case, direct = self, urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        class Relay(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                time.sleep(case.delay)
+                with (contextlib.suppress(OSError),
+                      direct.open(case.clients[0] + self.path, body) as answer):
+                    self.send_response_only(200)
+                    self.end_headers()
+                    self.wfile.write(answer.read())
+
+        relay = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay)
+        threading.Thread(target=relay.serve_forever).start()
+        self.addCleanup(relay.server_close)
+        self.addCleanup(relay.shutdown)
+        text = self.plant.read_text().replace(self.clients[0],
+                                              f"http://127.0.0.1:{relay.server_port}")
+        for number in range(4, 9):
+            address = f"{own_network(self.folder)}{10 + number}:4100"
+            text += f'[[host]]\nname = "host{number}"\naddress = "{address}"\n'
+        self.plant.write_text(text)
+
+    def bring_back(self, *hosts):
+        super().bring_back(*hosts, *(f"host{number}" for number in range(4, 9)))
+
+    def test_a_host_that_is_no_registrar_catches_up_between_rare_calls(self):
+        token = self.issue("anna")
+        self.wait_for_answer("host1", token, 200)
+        self.delay = 0.6
+
+        def is_taken():
+            time.sleep(3.5)  # By then etcd's last word is too old.
+            return self.call("host8", token) == 200
+
+        self.wait_for(is_taken, "host8 to take the token")

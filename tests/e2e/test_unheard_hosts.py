@@ -104,13 +104,54 @@ class OtherMachineTest(FirewallCase):
         return subprocess.run([*self.at_desk, VPLC, "deploy", self.plant, *options], text=True,
                               capture_output=True, check=False)
 
+    def assert_refusal_is_doubted(self):
+        done = self.deploy_from_desk()
+        self.assertEqual(done.returncode, 1, done.stdout)
+        self.assertRegex(done.stderr, r"steady: \w refuses connections.*--stopped")
+
+    def test_a_desk_that_may_bind_any_address_doubts_it_too(self):
+        subprocess.run([*self.at_desk, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind"],
+                       check=True)
+        self.begin()
+        self.stop_hosts()
+        self.assert_refusal_is_doubted()
+
+    def test_a_host_with_no_copy_does_not_speak_for_those_that_refuse(self):
+        self.begin()
+        self.stop_hosts()
+        self.start("host", self.plant, "a")
+        self.wait_for(lambda: self.status()["hosts"]["a"]["up"], "the host")
+        self.assert_refusal_is_doubted()
+
+    def test_a_first_deploy_and_one_with_no_changes_need_no_option(self):
+        self.start_apart()
+        self.wait_until_whole()
+        self.stop_hosts()
+        for _ in range(2):
+            done = self.deploy_from_desk()
+            self.assertEqual(done.returncode, 0, done.stderr)
+        (self.folder / "counter.st").write_text(test_reshape.PROGRAM.replace("Run + 1", "Run + 2"))
+        for options in (["--stopped"], []):
+            done = self.deploy_from_desk(*options)
+            self.assertEqual(done.returncode, 0, done.stderr)
+
+    def test_a_first_deploy_notices_a_plant_that_runs_from_its_files(self):
+        self.start_apart()
+        self.wait_until_whole()
+        (self.folder / "revisions").mkdir(exist_ok=True)
+        self.run_with_no_signs()
+        self.block_calls("reject with tcp reset")
+        (self.folder / "counter.st").write_text(test_reshape.PROGRAM.replace("Run + 1", "Run + 2"))
+        done = self.deploy_from_desk()
+        with known_bug("kb9-deploy-succeeds-with-old-program-alive", "is in effect"):
+            self.assertEqual(done.returncode, 1, done.stdout)
+
     def test_a_refused_connection_is_no_proof_that_a_host_is_stopped(self):
         self.begin()
         self.run_with_no_signs()
         self.block_calls("reject with tcp reset")
-        done = self.deploy_from_desk()
-        self.assertEqual(done.returncode, 1, done.stdout)
-        self.assertRegex(done.stderr, r"steady: \w refuses connections.*--stopped")
+        for _ in range(2):
+            self.assert_refusal_is_doubted()
 
         self.stop_hosts()
         done = self.deploy_from_desk("--stopped")
