@@ -24,3 +24,5 @@ A controller that was `lost` started when a host came back that had stopped it c
 - **Weighed: a `lost` that binds.** A seat that had said so would refuse a's start. Then that ordinary boot would need an operator, against the promise of a clean stop. Nor does it help when no seat is up to be bound.
 - **Weighed: ruling a clean end out.** A coupler that has tripped makes one unlikely, but a host can end a run while it reaches no coupler. No evidence was found that excludes it.
 - **A wrong guess.** This was first called unfixable, because b and c cannot tell the histories apart. A second model saw that they need not: `unknown` is true in both.
+- **A script that is wrong about this fix.** `stress/history_stays_lost_after_stall` waits for `lost` while both hosts are dead, so it can no longer set its case up. A second model confirmed that `unknown` is the true state there.
+  Its copy of the script, which waits for `unknown` with both hosts awaited, passed 29 of 30 runs. The other ended in its set-up, and printed no reason.
