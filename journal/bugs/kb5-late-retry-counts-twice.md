@@ -38,12 +38,22 @@
   A gap now outlasts the run, and so do the questions to other hosts. But a host that has missed under 480 changes no longer asks any.
 - **Not chosen.** Keeping an id when it enters the ring: the repeat of a change that was undone would never be made. Asking the other hosts after every start from disk: any frozen host would hold such changes up.
 
+## After every disk had hung
+
+- **Found by** a model tester of that fix: `repeat_after_hung_disks_counts_twice`. Every disk hung through 500 changes. After a clean restart, a repeat counted twice.
+- **Cause.** The store's thread saw no state that had the id, since a waiting state is replaced by the next.
+- **Fix.** The lane keeps the ids that leave a state which it replaces, up to 8,192, and the store takes them with the next state.
+- **Test.** `HungWriter.GetsTheIdsThatCameAndWentMeanwhile`.
+- **Cost.** Up to 64 KB for each seat, touched only as it fills. A save that replaces a waiting state after a change copies two ledgers more.
+- **Not chosen.** Taking no change that would push out an id which no disk has. Hung disks would then keep operators from a running line.
+
 ## Open
 
 An id of the client's own, sent without its anchor, still counts twice once no host that is asked remembers it:
 
 - After 131,072 changes on those hosts, or if release 0.4.0 forgot it.
 - When every disk that had it has been replaced. `KnownBugOldId.IsNotKnownOnceEveryDiskThatHadItIsReplaced` shows that. Copying old ids between hosts is not tried.
+- When every disk hung through more than 8,192 changes, and every host has restarted since: `KnownBugHungWriter.GetsOnlySoManyIds`.
 - When only a host with no copy has it that is down, [silent](silent-spare-throttles-writes.md), or has [another token](spare-with-old-token-blocks-changes.md).
 
 A stop is never answered `unknown` by a disk, since outputs should go safe. So its late repeat stops the controller again. The resume of a lost controller asks no other host.

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <cstring>
+
 namespace vplc::store {
 namespace {
 
@@ -15,6 +17,12 @@ std::uint64_t key_of(std::uint32_t controller, wire::Birth birth, std::uint64_t 
 }
 
 }  // namespace
+
+replica::Ledger ledger_in(ByteView state) {
+  replica::Ledger ledger;
+  if (state.size() >= sizeof ledger) std::memcpy(&ledger, state.data(), sizeof ledger);
+  return ledger;
+}
 
 bool ForgottenIds::has_key(std::uint64_t key) const {
   const std::scoped_lock lock(mutex_);
@@ -36,23 +44,19 @@ bool ForgottenIds::is_complete(std::uint32_t controller, wire::Birth birth,
 
 ForgottenIds::Keys ForgottenIds::follow(std::uint32_t controller,
                                         const replica::Checkpoint& checkpoint,
-                                        const replica::Ledger& old, const replica::Ledger& next) {
+                                        const replica::Ledger& old, const replica::Ledger& next,
+                                        std::span<const std::uint64_t> between) {
   constexpr std::size_t kSlots = replica::kRememberedWrites;
   Keys added;
   const auto keep = [&](std::uint64_t id) {
     const std::uint64_t key = key_of(controller, checkpoint.birth, id);
     if (id != 0 && !has_key(key) && std::ranges::count(added, key) == 0) added.push_back(key);
   };
-  // From the oldest, up to one that both have. Any that differ after it were undone.
-  std::size_t gone = 0;
-  for (; gone < kSlots; ++gone) {
-    const std::size_t slot = (old.write_count + 1 + gone) % kSlots;
-    if (old.writes[slot] == next.writes[slot]) break;
-    keep(old.writes[slot]);
-  }
+  const bool overlap = for_each_forgotten(old, next, keep);
+  std::ranges::for_each(between, keep);
   // A resume pushes this one out, before any state of its run is stored.
   keep(next.writes[(next.write_count + 1) % kSlots]);
-  if (gone == kSlots) added.push_back(key_of(controller, checkpoint.birth, kGap));
+  if (!overlap) added.push_back(key_of(controller, checkpoint.birth, kGap));
   add(added);
   const std::scoped_lock lock(mutex_);
   followed_[controller] = checkpoint;

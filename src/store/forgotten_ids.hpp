@@ -13,6 +13,20 @@
 
 namespace vplc::store {
 
+/// An empty one, if the state is too short.
+replica::Ledger ledger_in(ByteView state);
+
+/// Visits the ids of `old` from the oldest, up to one that `next` has too. Any that differ after it
+/// were undone. False if they share none.
+bool for_each_forgotten(const replica::Ledger& old, const replica::Ledger& next, auto&& visit) {
+  for (std::size_t age = 0; age < old.writes.size(); ++age) {
+    const std::size_t slot = (old.write_count + 1 + age) % old.writes.size();
+    if (old.writes[slot] == next.writes[slot]) return true;
+    if (old.writes[slot] != 0) visit(old.writes[slot]);
+  }
+  return false;
+}
+
 /// Thread-safe. It has the latest OldIds::kKept keys, of all controllers together.
 class ForgottenIds {
  public:
@@ -24,9 +38,10 @@ class ForgottenIds {
                                  wire::Cycle cycle) const;
 
   /// `next` is being stored in place of `old`, which is empty if there was none of its birth.
-  /// Returns the keys that this has added.
+  /// `between` are ids that states between the two forgot. Returns the keys that this has added.
   Keys follow(std::uint32_t controller, const replica::Checkpoint& checkpoint,
-              const replica::Ledger& old, const replica::Ledger& next);
+              const replica::Ledger& old, const replica::Ledger& next,
+              std::span<const std::uint64_t> between);
   /// Some of the controller's ids may be missing.
   void note_gap(std::uint32_t controller, wire::Birth birth);
 

@@ -109,13 +109,6 @@ ForgottenIds::Keys keys_in(ByteView bytes) {
   return keys;
 }
 
-/// An empty one, if the state is too short.
-replica::Ledger ledger_in(ByteView state) {
-  replica::Ledger ledger;
-  if (state.size() >= sizeof ledger) std::memcpy(&ledger, state.data(), sizeof ledger);
-  return ledger;
-}
-
 /// Adds a frame with all of the entry, if there is one, to a piece of a file that begins at
 /// `offset`.
 void append_frame(Bytes& piece, std::uint64_t offset, std::uint32_t generation,
@@ -295,10 +288,10 @@ void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpo
 }
 
 void Log::put_forgotten_ids(std::uint32_t controller, const replica::Checkpoint& checkpoint,
-                            ByteView state) {
+                            ByteView state, std::span<const std::uint64_t> between) {
   const Entry& entry = entry_of(controller, checkpoint.birth);
   append_ids(batch_, forgotten_ids_.follow(controller, checkpoint, ledger_in(entry.state),
-                                           ledger_in(state)));
+                                           ledger_in(state), between));
 }
 
 void Log::put_start(std::uint32_t controller, const replica::StartRecord& record) {

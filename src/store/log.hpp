@@ -52,7 +52,7 @@ class Log {
                  std::string_view layout, ByteView state);
   /// Call just before `put_state`, so that the state and the ids that it drops are in one frame.
   void put_forgotten_ids(std::uint32_t controller, const replica::Checkpoint& checkpoint,
-                         ByteView state);
+                         ByteView state, std::span<const std::uint64_t> between = {});
   void put_start(std::uint32_t controller, const replica::StartRecord& record);
   /// Copies the controller's state, if it has one, to a file of its own.
   void set_aside(std::uint32_t controller);

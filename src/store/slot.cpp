@@ -41,6 +41,7 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   const st::Program& present = *program_;
   st::warm_restart(present, present);
   state_.reserve(state_bytes() + kRoomToGrow);
+  skipped_ids_.reserve(kMostSkippedIds);
   const Entry* const entry = log.find(controller);
   if (entry == nullptr) {
     if (log.condition() != Condition::damaged) return;
@@ -124,6 +125,15 @@ Bytes Slot::warm(std::vector<std::string>* losses) const {
   return result;
 }
 
+void Slot::keep_skipped_ids(ByteView next) {
+  constexpr std::size_t kCount = offsetof(replica::Ledger, write_count);
+  if (std::memcmp(&state_[kCount], &next[kCount], sizeof(replica::Ledger::write_count)) == 0)
+    return;
+  for_each_forgotten(ledger_in(state_), ledger_in(next), [&](std::uint64_t id) {
+    if (skipped_ids_.size() < kMostSkippedIds) skipped_ids_.push_back(id);
+  });
+}
+
 bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
   std::uint64_t id = 0;
   std::memcpy(&id, &state[offsetof(replica::Ledger, edition)], sizeof id);
@@ -134,6 +144,11 @@ bool Slot::save(const Checkpoint& checkpoint, ByteView state, Duration time) {
   if (state.size() != kLedgerBytes + edition.initial_image->size()) return false;
   Turn turn = turn_;
   if (turn == Turn::collecting || !turn_.compare_exchange_strong(turn, Turn::filling)) return false;
+  if (checkpoint.birth != checkpoint_.birth) {
+    skipped_ids_.clear();
+  } else if (turn == Turn::waiting) {
+    keep_skipped_ids(state);
+  }
   state_.assign(state.data(), state.data() + state.size());
   program_ = edition.program.get();
   checkpoint_ = checkpoint;
@@ -166,7 +181,8 @@ void Slot::collect(Log& log) {
   if (!turn_.compare_exchange_strong(expected, Turn::collecting)) return;
   const Entry* const entry = log.find(controller_);
   if (entry != nullptr && is_passed_over(*entry, state_)) log.set_aside(controller_);
-  log.put_forgotten_ids(controller_, checkpoint_, state_);
+  log.put_forgotten_ids(controller_, checkpoint_, state_, skipped_ids_);
+  skipped_ids_.clear();
   log.put_state(controller_, checkpoint_, *saved_at_, program_.load()->layout(), state_);
   collected_ = checkpoint_;
   turn_ = Turn::idle;
