@@ -23,6 +23,7 @@
 #include "deploy/relinking.hpp"
 #include "deploy/roll_call.hpp"
 #include "deploy/rollout.hpp"
+#include "deploy/saved_places.hpp"
 #include "deploy/seat_count.hpp"
 #include "deploy/shipping.hpp"
 #include "deploy/silent_hosts.hpp"
@@ -496,10 +497,14 @@ int run() {
   std::uint64_t number = archive->newest();
   const Revision newest = archive->get(number);
   const Revision base = with_description(newest, local, text);
-  const plant::Plant before = deploy::plant_of(base, local, plant::every_controller);
+  const deploy::SavedPlaces places =
+      number == 0 ? deploy::saved_places(local) : deploy::SavedPlaces();
+  const plant::Plant before =
+      deploy::with_places(deploy::plant_of(base, local, plant::every_controller), places);
   deploy::Rollout rollout(before);
   Revision running = rollout.running(base);
   deploy::heed_backup(newest, local.revisions_folder, running);
+  deploy::require_places(places, running, local);
   rollout.require_agreement(newest);
 
   const std::uint64_t goal = rollback ? goal_of_rollback(*archive, newest) : 0;
@@ -513,6 +518,10 @@ int run() {
   deploy::Rebalancing plan =
       deploy::plan_rebalancing(change, before, after, rollout.settled_status(), takers());
   change.text += deploy::describe(plan.moves);
+  for (const auto& [name, io] : places) {
+    if (change.maps.contains(name))
+      change.text += fmt::format("> controller {}: its couplers keep the backup's places\n", name);
+  }
   wanted = narrowed(wanted, after);
   change.settle(wanted);
   if (!stopped) change.relinked = deploy::changed_vital_links(before, running, after, wanted);
@@ -580,6 +589,7 @@ int run() {
     const bool may_run = !stopped && number > 0;
     wanted.unheard = may_run && !rollout.has_seen_all();
     record(*archive, wanted, ++number);
+    if (!places.empty()) deploy::forget_places(local);
     shipment.discard_the_rest();
     deploy::Rollout next(after, rollout);
     changed = finish(next, number, change, before);

@@ -30,7 +30,8 @@ void put_by(const Placement& placement, const auto& index_of_host, plant::Contro
   controller.phase = Duration(placement.phase_ns);
 }
 
-/// A name that had no address when the map was stored may have one now.
+}  // namespace
+
 IoMap with_addresses(IoMap stored, const IoMap& described) {
   for_each_address(stored, [&](NamedAddress& address) {
     for_each_address(described, [&](const NamedAddress& known) {
@@ -39,8 +40,6 @@ IoMap with_addresses(IoMap stored, const IoMap& described) {
   });
   return stored;
 }
-
-}  // namespace
 
 Placement placement_of(const plant::Plant& plant, const plant::Controller& controller) {
   Placement placement{.period_class = controller.period_class,

@@ -10,6 +10,9 @@ Placement placement_of(const plant::Plant& plant, const plant::Controller& contr
 /// Throws std::runtime_error if the plant lacks one of its hosts.
 void put(const Placement& placement, const plant::Plant& plant, plant::Controller& controller);
 
+/// A name that had no address when the map was stored may have one now.
+IoMap with_addresses(IoMap stored, const IoMap& described);
+
 /// What the files of a plant that was just loaded say. It has no number. Throws InputError.
 Revision revision_of_files(const plant::Plant& plant);
 

@@ -8,6 +8,7 @@
 #include "deploy/own_description.hpp"
 #include "deploy/program_copy.hpp"
 #include "deploy/rollout.hpp"
+#include "deploy/saved_places.hpp"
 #include "deploy/started_since.hpp"
 #include "plant/relocate.hpp"
 
@@ -58,6 +59,7 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder) {
   plant::Plant plant =
       newest > 0 ? plant_of(revision, local, plant::every_controller) : ask_hosts(local, revision);
   note_started_since(plant, revision, revisions);
+  save_places(revision, local, folder);
   plant::Locations locations{.programs = copy_programs(plant, revision, folder)};
   if (newest > 0 && local.etcd.empty()) locations.revisions = revisions.lexically_relative(folder);
   write_file(

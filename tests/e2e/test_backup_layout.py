@@ -4,7 +4,6 @@ import json
 import shutil
 
 import test_behind
-from known_bug import known_bug
 from test_behind import AlarmCase
 
 
@@ -81,6 +80,28 @@ class LayoutTest(AlarmCase):
         text = (self.back_up(self.folder) / "plant.toml").read_text()
         self.assertIn('program = "counter.st"\n', text)
 
+    def test_a_machines_own_folders_stay_where_they_are(self):
+        """A host that is given the backup's description must still find its retained values."""
+        self.heading += f'keys = "{self.folder}/keys"\ncache = "{self.folder}/cache"\n'
+        self.describe()
+        text = self.plant.read_text()
+        for host in self.hosts:
+            name = f'name = "{host}"\n'
+            text = text.replace(name, f'{name}data = "{self.folder}/disk-{host}"\n')
+        self.rewrite_plant(text)
+        self.start_apart()
+        self.run_vplc("deploy", self.plant)
+        backup = self.folder / "new"
+        self.run_vplc("backup", self.plant, "--all", backup)
+        self.assertEqual((backup / "plant.toml").read_text(), text)
+        self.stop_hosts()
+        self.interrupt(self.field)
+        for host in self.hosts:
+            shutil.rmtree(self.folder / f"disk-{host}")
+        self.plant = backup / "plant.toml"
+        self.start_apart()
+        self.run_vplc("restore", self.plant, "--all", backup)
+
     def test_revisions_from_outside_the_folder_are_found(self):
         self.heading += 'revisions = "../shared" # On the file server.\n'
         self.plant = self.folder / "old/plant.toml"
@@ -98,19 +119,17 @@ class LayoutTest(AlarmCase):
 
 
 class EtcdLayoutTest(test_behind.AlarmEtcdCase):
-    def test_a_rebuild_keeps_the_couplers_places(self):
-        def deploy(*numbers):
-            couplers = ", ".join(
-                f'{{name = "c{n}", inputs = 2, outputs = 2, '
-                f"inputs_at = {2 * n}, outputs_at = {2 * n}}}"
-                for n in numbers
-            )
-            text = self.plant.read_text()
-            self.rewrite_plant(text[: text.index("couplers = ")] + f"couplers = [{couplers}]\n")
-            return self.run_vplc("deploy", self.plant).stdout
+    def deploy_couplers(self, *numbers):
+        couplers = ", ".join(
+            f'{{name = "c{n}", inputs = 2, outputs = 2, '
+            f"inputs_at = {2 * n}, outputs_at = {2 * n}}}"
+            for n in numbers
+        )
+        text = self.plant.read_text()
+        self.rewrite_plant(text[: text.index("couplers = ")] + f"couplers = [{couplers}]\n")
+        return self.run_vplc("deploy", self.plant).stdout
 
-        self.assertRegex(deploy(0, 1), "c1 at .*, place 1")
-        self.assertRegex(deploy(0, 2), "c2 at .*, place 2")
+    def lose_all_but_a_backup(self):
         backup = self.folder / "new"
         self.run_vplc("backup", self.plant, "--all", backup)
         self.stop_hosts()
@@ -122,8 +141,36 @@ class EtcdLayoutTest(test_behind.AlarmEtcdCase):
         shutil.copytree(self.folder / "keys", backup / "keys")
         self.plant = backup / "plant.toml"
         self.start_etcd()
+
+    def replace_a_coupler(self):
+        self.assertRegex(self.deploy_couplers(0, 1), "c1 at .*, place 1")
+        self.assertRegex(self.deploy_couplers(0, 2), "c2 at .*, place 2")
+
+    def assert_places_are_kept(self):
+        self.run_vplc("deploy", self.plant, "--stopped")
+        self.assertEqual(list(self.plant.parent.glob("*.places.json")), [])
+        self.start_apart()
+        self.run_vplc("restore", self.plant, "--all", self.plant.parent)
+        self.assertRegex(self.deploy_couplers(0, 2, 3), "c3 at .*, place 3")
+
+    def test_a_rebuild_keeps_the_couplers_places(self):
+        self.replace_a_coupler()
+        self.lose_all_but_a_backup()
+        self.assert_places_are_kept()
+
+    def test_hosts_that_were_started_first_must_stop_to_get_them(self):
+        self.replace_a_coupler()
+        self.lose_all_but_a_backup()
+        self.start_apart()
+        refused = self.run_vplc("deploy", self.plant, statuses=(1,))
+        self.assertIn("do not have the places", refused.stderr)
+        self.stop_hosts()
+        self.interrupt(self.field)
+        self.assert_places_are_kept()
+
+    def test_they_need_not_if_the_description_gives_the_same_places(self):
+        self.deploy_couplers(0, 1)
+        self.lose_all_but_a_backup()
         self.start_apart()
         self.run_vplc("deploy", self.plant)
-        said = deploy(0, 2, 3)
-        with known_bug("rebuild-with-etcd-renumbers-places", "c3 at .*, place 2"):
-            self.assertRegex(said, "c3 at .*, place 3")
+        self.assertRegex(self.deploy_couplers(0, 1, 2), "c2 at .*, place 2")
