@@ -4,8 +4,8 @@
 - **How it showed.** A bit that the program set within the word of a block's member was FALSE after every scan.
 - **Cause.** The whole member was copied back after the scan, changed or not.
 - **Fix.** Only the bits of integers, and the other single values, that changed in the member are copied back. The member then gets the result.
-  An output member is still copied whole, and draws a warning if it covers an assigned variable.
-- **Test.** `WiredMemory.GetsOnlyWhatItsMemberChanged` and `WiredOutput.DrawsAWarningIfItIsCopiedOverAnAssignedVariable`.
+  Output members have [a fix of their own](wired-output-covers-variable.md).
+- **Test.** `WiredMemory.GetsOnlyWhatItsMemberChanged`.
 - **Cost.** Two more copies and a comparison of each such member in a scan. A bit that every scan sets by one name and clears by the other
   now alternates, where the member used to win. A real that changes only between 0.0 and -0.0 counts as unchanged.
   A stored revision keeps the old meaning until the next deploy ([why](../language-rules.md#the-third-rules)).

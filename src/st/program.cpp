@@ -31,7 +31,7 @@ class CompiledProgram final : public Program {
         causes_(std::move(translation.emitted.causes)),
         warnings_(std::move(translation.warnings)),
         code_(translation.emitted.code, options),
-        image_(st::initial_image(*module_, translation.emitted.image_size)),
+        image_(st::initial_image(*module_, translation.plan, translation.emitted.image_size)),
         twins_(list_twins(*module_)),
         step_budget_(options.step_budget),
         marks_writes_(options.mark_writes) {
@@ -65,6 +65,7 @@ class CompiledProgram final : public Program {
   [[nodiscard]] bool marks_writes() const override { return marks_writes_; }
   [[nodiscard]] std::uint64_t fingerprint() const override { return fingerprint_; }
   [[nodiscard]] const MachineCode& machine_code() const override { return code_.machine_code(); }
+  [[nodiscard]] std::span<const Twin> twins() const override { return twins_; }
   [[nodiscard]] std::vector<Tag> tags() const override {
     std::vector<Tag> tags = tags_.all();
     for (Tag& tag : tags) complete(tag);

@@ -153,6 +153,7 @@ class Program {
   /// The PROGRAM's variables and the globals, in order of declaration, and then the located
   /// variables of blocks and functions.
   [[nodiscard]] virtual std::vector<Tag> tags() const = 0;
+  [[nodiscard]] virtual std::span<const Twin> twins() const = 0;
   /// Any letter case. Throws InputError, which suggests a near name.
   [[nodiscard]] virtual Tag find_tag(std::string_view path) const = 0;
   /// The same with no suggestion, for which every name must be looked at.

@@ -24,6 +24,7 @@ class WrappedProgram : public Program {
   [[nodiscard]] std::string describe(Fault fault) const override {
     return program_->describe(fault);
   }
+  [[nodiscard]] std::span<const Twin> twins() const override { return program_->twins(); }
   [[nodiscard]] std::vector<Tag> tags() const override { return program_->tags(); }
   [[nodiscard]] Tag find_tag(std::string_view path) const override {
     return program_->find_tag(path);

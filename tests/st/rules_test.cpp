@@ -114,12 +114,66 @@ TEST(WiredMemory, GetsOnlyWhatItsMemberChanged) {
       "first second r on x.v.r x.v.s", "3 6 1.5 TRUE 1.5 'ab'", 3);
 }
 
-TEST(WiredOutput, DrawsAWarningIfItIsCopiedOverAnAssignedVariable) {
-  EXPECT_THAT(compile_text("FUNCTION_BLOCK F VAR o AT %Q* : WORD; END_VAR END_FUNCTION_BLOCK "
-                           "PROGRAM Main VAR x : F; Lamp AT %QX0.3 : BOOL; END_VAR Lamp := TRUE; "
-                           "x(); END_PROGRAM VAR_CONFIG Main.x.o AT %QW0 : WORD; END_VAR")
-                  ->warnings(),
-              ElementsAre(HasSubstr("'Lamp' is assigned, but after each scan")));
+std::string with_wired_word(std::string_view block, std::string_view variables,
+                            std::string_view body) {
+  return fmt::format(
+      "FUNCTION_BLOCK F VAR o AT %Q* : WORD; END_VAR {} END_FUNCTION_BLOCK PROGRAM Main VAR x : F; "
+      "all AT %QW0 : WORD; seen : WORD; END_VAR {} {} END_PROGRAM "
+      "VAR_CONFIG Main.x.o AT %QW0 : WORD; END_VAR",
+      block, variables, body);
+}
+
+TEST(WiredOutput, SharesItsMemoryWithAssignedVariables) {
+  const std::string_view lamp = "VAR Lamp AT %QX0.3 : BOOL; END_VAR";
+  for (const int scans : {1, 2, 3}) {
+    expect_mended(with_wired_word("o.0 := TRUE;", lamp, "Lamp := TRUE; x();"), "Lamp all x.o",
+                  "TRUE 9 9", scans);
+    expect_mended(with_wired_word("o := 1;", lamp, "x(); Lamp := TRUE; seen := all;"), "all seen",
+                  "9 9", scans);
+    expect_mended(with_wired_word("o := 1;", "", "x(); %QB1 := 2;"), "all", "513", scans);
+    EXPECT_EQ(after_scans(with_wired_word("o := 1;", lamp, "Lamp := TRUE; x();"), "all", scans),
+              "1");
+  }
+  expect_mended(with_wired_word("o.0 := TRUE;", "VAR Lamp AT %QX0.3 : BOOL := TRUE; END_VAR",
+                                "x(); IF seen > 0 THEN Lamp := FALSE; END_IF;"),
+                "all", "9");
+}
+
+TEST(WiredOutput, SharesOneBitAndLeavesANarrowerMemberItsOwn) {
+  const std::string blocks =
+      "FUNCTION_BLOCK F VAR o AT %Q* : WORD := 1; END_VAR END_FUNCTION_BLOCK "
+      "FUNCTION_BLOCK G VAR on AT %Q* : BOOL; END_VAR END_FUNCTION_BLOCK ";
+  expect_mended(blocks +
+                    "PROGRAM Main VAR a : G; x : F; all AT %QW0 : WORD; END_VAR %QX0.3 := TRUE; "
+                    "END_PROGRAM VAR_CONFIG Main.a.on AT %QX0.3 : BOOL; Main.x.o AT %QW0 : WORD; "
+                    "END_VAR",
+                "all a.on", "9 TRUE");
+}
+
+TEST(WiredOutput, DrawsAWarningOnlyIfItCoversARetainedVariable) {
+  const auto warnings = [](std::string_view variables) {
+    return compile_text(with_wired_word("", variables, "Lamp := TRUE; x();"))->warnings();
+  };
+  EXPECT_THAT(warnings("VAR Lamp AT %QX0.3 : BOOL; END_VAR"), ElementsAre());
+  EXPECT_THAT(warnings("VAR RETAIN Lamp AT %QX0.3 : BOOL; END_VAR"),
+              ElementsAre(HasSubstr("'Lamp' is only retained if")));
+}
+
+TEST(Shifts, OfALiteralMeanTheSameOnBothSides) {
+  const std::string variables =
+      "l : LINT := 5; bits : LWORD := 16#10000000000; d : DWORD := 16#80000000; b : BYTE := 3; "
+      "n : INT := 40; left, right : BOOL;";
+  for (const char* body : {"left := SHL(1, 40) > l; right := l < SHL(1, 40);",
+                           "left := SHL(IN := 1, N := n) - 1 > l; right := l < SHL(1, n) - 1;",
+                           "left := (SHL(1, n) AND bits) <> 0; right := (bits AND SHL(1, n)) <> 0;",
+                           "left := ROL(129, 1) = b; right := b = ROL(129, 1);"}) {
+    expect_mended(program_of(variables, body), "left right", "TRUE TRUE");
+  }
+  for (const char* body : {"left := SHL(1, 31) = d; right := d = SHL(1, 31);",
+                           "left := SHL(1, 9) > b; right := SHL(300, 1) > b;",
+                           "left := SHL(1, 20) > n; right := SHL(1, 20) = 1048576;"}) {
+    EXPECT_EQ(after_scans(program_of(variables, body), "left right"), "TRUE TRUE") << body;
+  }
 }
 
 TEST(MixedSigns, AgreeWithWholeNumbersForEveryPairOfTypes) {

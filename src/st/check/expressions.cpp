@@ -112,6 +112,32 @@ Expression pointed_element(Expression pointer, Expression index) {
       make_intrinsic("CAST", type, list_of(clamp(std::move(offset), 0, UINT32_MAX))));
 }
 
+/// Whether it is a shift or rotation of a number, or made only of those and numbers.
+bool shifts_literal(const syntax::Expression& source) {
+  static const std::set<std::string, std::less<>> shifts{"SHL", "SHR", "ROL", "ROR"};
+  const auto has_no_type = [](const syntax::Expression& operand) {
+    return operand.form == Form::number || shifts_literal(operand);
+  };
+  if (source.form == Form::unary || source.form == Form::binary) {
+    bool any = false;
+    for (const syntax::Expression& operand : source.operands) {
+      if (!has_no_type(operand)) return false;
+      any |= operand.form != Form::number;
+    }
+    return any;
+  }
+  if (source.form != Form::call || source.operands.size() != 3 ||
+      source.operands[0].form != Form::name || !shifts.contains(upper(source.operands[0].text))) {
+    return false;
+  }
+  for (const syntax::Expression& argument : std::span(source.operands).subspan(1)) {
+    if (argument.form != Form::input) return has_no_type(argument);
+    if (upper(argument.text) == "IN")
+      return !argument.operands.empty() && has_no_type(argument.operands[0]);
+  }
+  return false;
+}
+
 }  // namespace
 
 const Variable* root_variable(const Expression& place) {
@@ -325,9 +351,17 @@ Expression after(std::vector<Expression> first, Expression result) {
 Expression Checker::binary(const syntax::Expression& source, const Type* hint) {
   const std::string sign = upper(source.text);
   if (is_comparison(sign)) hint = nullptr;
-  Expression left = expression(source.operands[0], hint);
+  // A shifted literal takes its width from the other operand, on whichever side that is.
+  std::optional<Expression> typed;
+  if (hint == nullptr && dialect_.is_present() && sign != "**" &&
+      shifts_literal(source.operands[0]) && !shifts_literal(source.operands[1]))
+    typed = expression(source.operands[1], &elementary("DINT"));
+  const bool is_guided = typed && typed->type->is_integer() && !typed->type->is_untyped() &&
+                         (is_comparison(sign) || typed->declared_type().size >= 4);
+  Expression left = expression(source.operands[0], is_guided ? &typed->declared_type() : hint);
   const bool guides = hint == nullptr && !left.type->is_untyped();
-  Expression right = expression(source.operands[1], guides ? &left.declared_type() : hint);
+  Expression right = typed ? std::move(*typed)
+                           : expression(source.operands[1], guides ? &left.declared_type() : hint);
   warn_of_operands(source, left, right, hint);
   std::vector<Expression> first;
   if (left.type->is_time() || right.type->is_time()) {

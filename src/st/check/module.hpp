@@ -163,6 +163,8 @@ struct Module {
   std::map<const Variable*, std::string> lists;
   /// The members that a VAR_CONFIG names, each with the variable at its address.
   std::vector<std::pair<Expression, const Variable*>> wires;
+  /// See ImagePlan::in_members.
+  bool shares_wired_outputs = false;
   /// The instances of the PROGRAMs that run.
   Variables instances;
   /// One scan: calls each instance that is due.

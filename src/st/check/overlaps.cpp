@@ -75,11 +75,7 @@ Finding judge(const Extent& outer, const Extent& inner, Addresses addresses) {
   if (outer.first == inner.first && outer.end == inner.end) {
     return {both_set ? both + " have one address, and both are assigned" : ""};
   }
-  if (addresses == Addresses::bytes || !other.type->is_scalar()) {
-    if (!outer.is_wired_output || one.writes == 0) return {};
-    return {fmt::format("'{}' is assigned, but after each scan a member is copied over all of {}",
-                        one.name, other.name)};
-  }
+  if (addresses == Addresses::bytes || !other.type->is_scalar()) return {};
   // OpenPLC has a table for each size, so its %QX0.0 and %QW0 have nothing in common.
   const std::string_view cause = "addresses of all sizes are in one memory here, unlike OpenPLC's";
   if (both_set) {
@@ -104,6 +100,12 @@ void Checker::check_overlaps(Area area) {
       diagnostics_.attempt([&] { fail(position, "{}", found.message); });
     } else if (!found.message.empty()) {
       diagnostics_.warn(position, found.message);
+    }
+    if (extent.variable->retained && extent.variable->writes > 0 && !extent.is_wired_output &&
+        std::ranges::any_of(around, &Extent::is_wired_output)) {
+      diagnostics_.warn(position,
+                        fmt::format("'{}' is only retained if the member that covers it is",
+                                    extent.variable->name));
     }
     around.push_back(extent);
   }

@@ -2,6 +2,8 @@
 //
 // A global or a variable of a PROGRAM is simply located. A member of an instance or a structure
 // cannot be, so an input is copied to it before each scan, and an output from it afterwards.
+#include <algorithm>
+
 #include "st/check/checker.hpp"
 #include "st/check/operations.hpp"
 
@@ -205,6 +207,7 @@ void Checker::warn_of_unwired_instances() {
 void Checker::connect_wires() {
   Block inputs;
   Block last;
+  std::vector<std::pair<Expression, const Variable*>> outputs;
   for (const auto& entry : wires_) {
     const syntax::Wire& wire = *entry.second;
     diagnostics_.attempt([&] {
@@ -231,11 +234,20 @@ void Checker::connect_wires() {
         ++located.writes;
         copy_changes(module_.scan, {place, address, before}, module_.scan.body);
         last.push_back(assign(place, address));
+      } else if (located.location.area == Area::output && dialect_.is_present()) {
+        outputs.emplace_back(std::move(place), &located);
       } else if (located.location.area != Area::input) {
         module_.scan.body.push_back(assign(located, std::move(place)));
       }
     });
   }
+  // The widest comes first, so that it does not cover a member that lies within it.
+  std::ranges::stable_sort(outputs, std::greater{}, [](const auto& output) {
+    return output.second->location.bit ? 0 : output.second->type->size;
+  });
+  for (auto& [place, located] : outputs)
+    module_.scan.body.push_back(assign(*located, std::move(place)));
+  module_.shares_wired_outputs = dialect_.is_present();
   module_.scan.body.insert(module_.scan.body.begin(), inputs.begin(), inputs.end());
   module_.scan.body.insert(module_.scan.body.end(), last.begin(), last.end());
   for (const auto& [position, name] : unwired_) diagnostics_.warn(position, no_address(name));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "st/image/variables.hpp"
 #include "st/program.hpp"
 
 namespace vplc::st {
@@ -33,6 +34,39 @@ bool may_be_assigned(const Variable& variable) {
   while (innermost->is(Kind::array)) innermost = innermost->element;
   return variable.writes > 0 || variable.address_taken || innermost->is(Kind::block) ||
          variable.section == Section::input;
+}
+
+bool lies_within(const Variable& variable, const Twin& twin) {
+  if (twin.bit) return variable.offset == twin.address && variable.location.bit == twin.bit;
+  return variable.offset >= twin.address &&
+         variable.offset + variable.type->size <= twin.address + twin.member.size;
+}
+
+/// Where members lie within each other, a variable is in the narrowest, which is copied last.
+void place_in_members(const Module& module, ImagePlan& plan) {
+  std::vector<Twin> twins = list_twins(module);
+  std::ranges::stable_sort(twins, std::greater{},
+                           [](const Twin& twin) { return twin.bit ? 0 : twin.member.size; });
+  std::set<const Variable*> wired;
+  for (const auto& [place, located] : module.wires) wired.insert(located);
+  std::vector<const Variable*> outputs;
+  for_each_located(module, [&](const Variable& variable) {
+    if (variable.location.area == Area::output && !wired.contains(&variable))
+      outputs.push_back(&variable);
+  });
+  for (const Twin& twin : twins) {
+    std::vector<const Variable*> within;
+    std::ranges::copy_if(outputs, std::back_inserter(within),
+                         [&](const Variable* variable) { return lies_within(*variable, twin); });
+    const bool is_shared = std::ranges::any_of(
+        within, [](const Variable* variable) { return may_be_assigned(*variable); });
+    for (const Variable* variable : within) {
+      plan.in_members.erase(variable);
+      if (!is_shared) continue;
+      plan.in_members[variable] = {twin.member.offset + (variable->offset - twin.address),
+                                   twin.bit ? 0 : variable->location.bit};
+    }
+  }
 }
 
 }  // namespace
@@ -70,10 +104,11 @@ ImagePlan plan_image(Module& module) {
     end = align_up(end, kLineBytes);
   }
   plan.scratch = end;
+  if (module.shares_wired_outputs) place_in_members(module, plan);
   return plan;
 }
 
-Bytes initial_image(const Module& module, std::uint32_t size) {
+Bytes initial_image(const Module& module, const ImagePlan& plan, std::uint32_t size) {
   Bytes image(size);
   for (const Variables* variables : {&module.globals, &module.instances}) {
     for (const Variable& variable : *variables) {
@@ -83,10 +118,12 @@ Bytes initial_image(const Module& module, std::uint32_t size) {
   }
   // Located variables may overlap, so each only sets bits.
   for_each_located(module, [&](const Variable& variable) {
-    std::uint32_t at = variable.offset;
-    for (const std::uint8_t byte : initial_bytes(variable)) {
-      image[at++] |= byte << variable.location.bit.value_or(0);
-    }
+    const auto set = [&](ImagePlan::Spot spot) {
+      for (const std::uint8_t byte : initial_bytes(variable))
+        image[spot.offset++] |= byte << spot.bit.value_or(0);
+    };
+    set({variable.offset, variable.location.bit});
+    if (plan.in_members.contains(&variable)) set(plan.in_members.at(&variable));
   });
   return image;
 }

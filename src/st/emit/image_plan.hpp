@@ -21,6 +21,13 @@ struct ImagePlan {
   std::uint32_t scratch = 0;
   /// Some code may write to %I.
   bool assigns_inputs = false;
+  struct Spot {
+    std::uint32_t offset = 0;
+    std::optional<std::uint8_t> bit;
+  };
+  /// An output member that a VAR_CONFIG wires is copied over its address after each scan. So if
+  /// variables within that address are assigned, the code has them in the member, at these spots.
+  std::map<const Variable*, Spot> in_members;
 
   [[nodiscard]] Region area(Area which) const {
     return which == Area::input ? inputs : which == Area::output ? outputs : memory;
@@ -31,6 +38,6 @@ struct ImagePlan {
 ImagePlan plan_image(Module& module);
 
 /// The image before the first scan.
-Bytes initial_image(const Module& module, std::uint32_t size);
+Bytes initial_image(const Module& module, const ImagePlan& plan, std::uint32_t size);
 
 }  // namespace vplc::st

@@ -78,6 +78,11 @@ Emitter::Place Emitter::variable_place(const Variable& variable) {
     // Then no instance has it, and the call faults.
     if (offset + type.size > area.end()) return scratch(type);
   }
+  std::optional<std::uint8_t> bit = variable.location.bit;
+  if (const auto shared = plan_.in_members.find(&variable); shared != plan_.in_members.end()) {
+    offset = shared->second.offset;
+    bit = shared->second.bit;
+  }
   Place result{"", &type, Marking::in_image, {offset, type.size}};
   if (variable.storage == Storage::member) {
     result.lvalue = types_.member("(*s)", *pou_->instance_type, variable);
@@ -88,9 +93,9 @@ Emitter::Place Emitter::variable_place(const Variable& variable) {
   VPLC_INVARIANT(offset >= kLineBytes);
   result.lvalue = fmt::format("AT({}, {})", types_.stored(type), offset);
   result.aligned = offset % type.alignment == 0;
-  if (variable.location.bit) {
+  if (bit) {
     result.whole = &elementary("BYTE");
-    result.first_bit = *variable.location.bit;
+    result.first_bit = *bit;
   }
   return result;
 }
