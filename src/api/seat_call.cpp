@@ -236,8 +236,12 @@ class SeatCall {
 
   client::Reply back_up() {
     Bytes image;
-    client::Reply reply = fetch_image(image);
+    std::vector<replica::Force> forces(replica::kMaxForces);
+    client::Reply reply = fetch_image(image, &forces);
     if (!reply.done()) return reply;
+    const st::Tag all{.region = {0, static_cast<std::uint32_t>(image.size())},
+                      .twins = program_.twins()};
+    replica::show_forces(forces, all, image);
     reply.values = {format_backup(program_, image)};
     if (seat_.forces > 0) reply.message = "It has forces. A forced value is saved like any other";
     return reply;
@@ -479,18 +483,22 @@ class SeatCall {
     return false;
   }
 
-  client::Reply fetch(Region region, Bytes& memory) {
+  /// `forces` has room for those of the same scan, and gets them.
+  client::Reply fetch(Region region, Bytes& memory, std::vector<replica::Force>* forces = nullptr) {
     if (seat_.role != Role::owner) return elsewhere();
     const auto request = new_request(Kind::read);
     request->region = region;
     request->bytes.resize(region.size);
+    if (forces != nullptr) request->forces = *forces;
     client::Reply reply = perform(request);
-    if (reply.done()) memory = std::move(request->bytes);
+    if (!reply.done()) return reply;
+    memory = std::move(request->bytes);
+    if (forces != nullptr) *forces = std::move(request->forces);
     return reply;
   }
 
-  client::Reply fetch_image(Bytes& image) {
-    return fetch({0, static_cast<std::uint32_t>(loaded_.initial_image->size())}, image);
+  client::Reply fetch_image(Bytes& image, std::vector<replica::Force>* forces = nullptr) {
+    return fetch({0, static_cast<std::uint32_t>(loaded_.initial_image->size())}, image, forces);
   }
 
   client::Reply change(Bytes patches, RunCommand command) {

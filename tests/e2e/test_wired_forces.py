@@ -4,7 +4,7 @@ from plant_case import PlantCase, own_network
 from scada_case import Subscriber, addresses_of
 
 PROGRAM = """FUNCTION_BLOCK Valve
-VAR Flow AT %Q* : INT; Open AT %Q* : BOOL; END_VAR
+VAR RETAIN Flow AT %Q* : INT; Open AT %Q* : BOOL; END_VAR
 Flow := 10; Open := FALSE;
 END_FUNCTION_BLOCK
 PROGRAM Line
@@ -48,6 +48,11 @@ class WiredForcesTest(PlantCase):
         expect(4000, True)
         self.run_vplc("force", self.plant, "line", "--release-all")
         expect(10, False)
+
+    def test_a_backup_has_the_forced_value(self):
+        self.run_vplc("force", self.plant, "line", "V.Flow", "4000")
+        self.run_vplc("backup", self.plant, "line", self.folder / "saved.st")
+        self.assertIn("Flow := 4000", (self.folder / "saved.st").read_text())
 
     def test_one_bit_of_a_subrange_cannot_be_forced(self):
         refused = self.run_vplc("force", self.plant, "line", "Speed.14", "TRUE", statuses=(1, 2))
