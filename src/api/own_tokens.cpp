@@ -9,8 +9,6 @@
 namespace vplc::api {
 namespace {
 
-constexpr Duration kReadEvery = std::chrono::seconds(1);
-
 /// Whatever its mode. A file that is missing for a moment, or a want of descriptors, is no sign.
 bool may_hold_another(const std::filesystem::path& file, const std::string& token) {
   if (access(file.c_str(), R_OK) != 0) return errno == EACCES;
@@ -23,22 +21,17 @@ bool may_hold_another(const std::filesystem::path& file, const std::string& toke
 }  // namespace
 
 bool OwnTokens::replaced() {
-  std::unique_lock lock(mutex_);
-  const Instant now = Instant::clock::now();
-  if (now < read_at_ + kReadEvery) return false;
-  read_at_ = now;
-  lock.unlock();
   std::string fault;
   try {
     const std::string operate = plant::read_token(plant_, plant::Access::operate);
     const std::string read_only = plant::read_token(plant_, plant::Access::read_only);
     if (operate != operate_ || read_only != read_only_) return true;
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     fault = error.what();
   }
   const bool withdrawn =
       !fault.empty() && may_hold_another(plant_.keys_folder / "operate.token", operate_);
-  lock.lock();
+  const std::scoped_lock lock(mutex_);
   withdrawn_ = withdrawn;
   fault_ = std::move(fault);
   return false;

@@ -14,7 +14,7 @@ class OwnTokens {
   OwnTokens(const plant::Plant& plant, std::string read_only, std::string operate)
       : plant_(plant), read_only_(std::move(read_only)), operate_(std::move(operate)) {}
 
-  /// Whether the files have other tokens that can be taken up. It reads them once a second.
+  /// Whether the files have other tokens that can be taken up. It reads them.
   bool replaced();
   /// Another file has taken the place of `operate.token`, though it could not be taken up.
   [[nodiscard]] bool operate_withdrawn() const;
@@ -26,7 +26,6 @@ class OwnTokens {
   const std::string read_only_;
   const std::string operate_;
   mutable std::mutex mutex_;
-  Instant read_at_ = Instant::clock::now();
   bool withdrawn_ = false;
   std::string fault_;
 };

@@ -38,6 +38,10 @@ Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Ba
   if (installer == nullptr) return;
   follower_ =
       deploy::repeat(std::chrono::seconds(1), [this, installer] { follow_address(*installer); });
+  token_watcher_ = deploy::repeat(std::chrono::milliseconds(500), [this] {
+    if (const std::shared_ptr<Term> term = last_term(); term->service.tokens_replaced())
+      renew(term);
+  });
 }
 
 HttpHandler Server::handler() {
@@ -72,21 +76,34 @@ client::Result Server::judge(const std::string& token) {
   }
 }
 
-std::shared_ptr<Server::Term> Server::present_term() {
+std::shared_ptr<Server::Term> Server::last_term() {
   const std::scoped_lock lock(mutex_);
-  deploy::Installer* const installer = term_->backend->installer();
-  const std::shared_ptr<const plant::Plant> plant = installer ? installer->plant() : nullptr;
-  if (!plant) return term_;
-  try {
-    if (plant.get() == &term_->plant && !term_->service.tokens_replaced()) return term_;
-    term_ = std::make_shared<Term>(*plant, plant->host_index(host_name_),
-                                   backend_of(*plant, installer->host(), installer), demo_,
-                                   lasting_, &term_->service);
-    term_->owner = plant;
-  } catch (const std::exception&) {
-    // Its tokens cannot be read just now. The old term serves until they can.
-  }
   return term_;
+}
+
+std::shared_ptr<Server::Term> Server::present_term() {
+  std::shared_ptr<Term> term = last_term();
+  const deploy::Installer* const installer = term->backend->installer();
+  const std::shared_ptr<const plant::Plant> plant = installer ? installer->plant() : nullptr;
+  if (!plant || plant.get() == &term->plant) return term;
+  renew(term);
+  return last_term();
+}
+
+void Server::renew(const std::shared_ptr<Term>& old) try {
+  const std::scoped_lock renewal(renewal_mutex_);
+  const std::shared_ptr<Term> last = last_term();
+  deploy::Installer* const installer = last->backend->installer();
+  const std::shared_ptr<const plant::Plant> plant = installer->plant();
+  if (!plant || (last != old && plant.get() == &last->plant)) return;
+  auto next = std::make_shared<Term>(*plant, plant->host_index(host_name_),
+                                     backend_of(*plant, installer->host(), installer), demo_,
+                                     lasting_, &last->service);
+  next->owner = plant;
+  const std::scoped_lock lock(mutex_);
+  term_ = std::move(next);
+} catch (const std::exception&) {
+  // Its tokens cannot be read just now. The old term serves until they can.
 }
 
 }  // namespace vplc::api

@@ -20,7 +20,10 @@ class Server {
  private:
   struct Term;
 
+  std::shared_ptr<Term> last_term();
   std::shared_ptr<Term> present_term();
+  /// Makes a term for the plant in effect and the token files, unless `old` has such a successor.
+  void renew(const std::shared_ptr<Term>& old);
   client::Result judge(const std::string& token);
   HttpHandler handler();
   /// A host that runs keeps its address, but commands go by the newest revision. So if that gives
@@ -30,6 +33,8 @@ class Server {
   std::string host_name_;
   bool demo_;
   Lasting lasting_;
+  std::mutex renewal_mutex_;
+  /// Every request takes it, so no file is read under it.
   std::mutex mutex_;
   std::shared_ptr<Term> term_;
   std::optional<Subscriptions> subscriptions_;
@@ -38,6 +43,8 @@ class Server {
   std::optional<Listener> next_listener_;
   std::uint64_t followed_ = 0;
   std::jthread follower_;
+  /// The keys folder may hang, so requests do not look at the token files.
+  std::jthread token_watcher_;
 };
 
 }  // namespace vplc::api

@@ -9,10 +9,13 @@ from unittest import mock
 from plant_case import PlantCase, own_network
 
 # While the file HANGS holds the start of a path, syncs under it hang, and make the file HUNG.
+# So does a look at a token file there.
 LIBRARY = r"""
+#define _GNU_SOURCE
 #include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -32,6 +35,12 @@ static int sync_in_time(long call, int file) {
     usleep(10000);
   }
   return syscall(call, file);
+}
+
+int stat(const char* path, struct stat* status) {
+  const int file = strstr(path, ".token") ? open(path, O_PATH | O_CLOEXEC) : -1;
+  if (file >= 0) sync_in_time(SYS_getpid, file), close(file);
+  return fstatat(AT_FDCWD, path, status, 0);
 }
 
 int fsync(int file) { return sync_in_time(SYS_fsync, file); }
@@ -98,6 +107,15 @@ class HungDiskTest(PlantCase):
         self.wait_for_state("stopped")
         self.hangs.unlink()
         self.wait_for(lambda: primary in self.hosts_with_new_revision(), "it to catch up")
+
+    def test_a_line_is_stopped_while_the_keys_folder_hangs(self):
+        self.hangs.write_text(str(self.folder.resolve() / "keys"))
+        self.addCleanup(self.hangs.unlink)
+        self.wait_for(lambda: self.status() and self.hung.exists(), "a look at the tokens to hang")
+        # Each host looks at least once a second.
+        time.sleep(1.5)
+        self.run_vplc("stop", self.plant, "line")
+        self.wait_for_state("stopped")
 
     def test_a_named_token_stops_a_line_while_new_tokens_cannot_be_saved(self):
         token = self.folder / "operator"
