@@ -16,3 +16,5 @@
 - A log that is new, torn or really copied may have forgotten a resume, so the wait is right by what the disks know. After some 2 s the host has an alarm that names the silent one. Bringing that back or removing it ends the wait.
   `KnownBugCopiedLog.AWriteIsConfirmedBesideADeadHost` shows it. To try next: an owner that has been paired with that seat until just before it restarted knows more than its disk does.
 - A host that crashed has left no seal: `KnownBugCopiedLog.IsNotOneWhoseModeHasChangedAfterACrash`. A seal after each write would cost each a new file and another sync.
+- A `chown -R` of a folder whose parent has gained or lost a file leaves the same times as a rename and a `chown` do, so the log is doubted even after a clean stop. A model tester showed it with `x_matrix`.
+  `KnownBugCopiedLog.IsNotOneWhoseModeHasChangedBesideANewFolder` has it. To trust it would start an old run from a folder that was renamed back and given its owner.

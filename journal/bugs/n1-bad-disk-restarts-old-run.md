@@ -29,6 +29,18 @@ A model tester showed three ways round the rule, in `old_log_put_back_starts_old
 - **Cost.** A data folder that was only renamed is doubted, as a copied one is. So is one below a folder that got another owner or mode while its parent gained or lost a file.
 - **Not chosen.** The folder's `ctime` alone, since the host replaces other files there. For format 1, a `ctime` later than the `mtime`, since a `chown` at the upgrade would then stop writes beside a dead host.
 
+### Three ways past the sign of a rename
+
+A model tester of that fix found them. Each started the old run, without a confirmed write.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `rename_hidden_by_systemd_unit` | The unit mounts `/var/lib/vplc` on itself, and the search ended at any mount | It ends at another file system |
+| `host_wipes_sign_of_rename` | The host made `revisions` in the folder before it opened the log | It looks for a rename first, by the log's `mtime` |
+| `full_disk_wipes_sign_of_rename` | The host touched the folder, but could not write its doubt down | It gives a doubted log its own mode again. That moves the `ctime` as a copy does, and takes no room |
+
+The tests are `CopiedLog.IsKnownIfTheRenamedFolderIsMountedOnItself`, `CopiedLog.IsStillKnownAfterARename*` and `test_nor_does_one_from_before_the_first_deploy`. The first mounts the folder itself, with no systemd.
+
 ### Open
 
 - A file that comes or goes in the renamed folder before the start wipes out the pattern. `KnownBugCopiedLog.IsKnownIfAFileWasAddedAfterItsFolderWasRenamedBack` shows it.

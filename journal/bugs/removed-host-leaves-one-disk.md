@@ -37,7 +37,17 @@ Until the new host has a copy, the plant has confirmed writes on one disk. If th
   So `resize` 99500965 fails its family: there the operator forces it, and the write is on the removed host's disk.
 - **Not built.** A third seat for the length of the change. A running controller's number of seats cannot change, since majorities count it.
 
+### A host that returns with its old log
+
+- **Found by** a model tester of that fix: `returning_host_hides_removed_hosts_writes`.
+- **How it showed.** Host b was replaced by c, and later c by b. Host a's disk was lost. A plain resume ran on b's old state, though c had a confirmed write. If b had ended its run, that started unasked.
+- **Cause.** Any undamaged state counted as sound. Host b's memory was even whole, since it was down while it had no seat.
+- **Fix.** A revision says in `joined` when each newcomer got its seat. While `have_run` is set, a state from before the revision before that counts as none. A copied log still counts, since the refusal asks for one.
+- **Tests.** `test_a_host_that_returns_with_its_old_log_does_not_hide_them` and `test_nor_does_it_start_the_run_that_it_ended`. The rule only forbids a start, so `spec/` is as it was. The simulator's revisions have no `joined`.
+- **Cost.** A removed host's log that is torn, and that missed a deploy before the removal, needs `--force`.
+
 ### Open: a last log that is cut or put back
 
 Such a log looks like one after a power cut, or like one that was moved. The resume restores its older state, and says only that writes may be lost. `KnownBugLastDisk` shows it.
+A returning host's own old log that is copied back looks like the removed host's: `test_nor_does_one_whose_old_log_was_copied_back`.
 To refuse there too would make every resume after a power cut a forced one, from the change until the next deploy.

@@ -582,6 +582,7 @@ int run() {
     deploy::note_former_segments(before, after, newest, wanted);
     wanted.have_run = deploy::left_on_one_disk(before, after, running.newcomers);
     wanted.newcomers = deploy::newcomers_after(before, after, running.newcomers);
+    deploy::note_joins(running, number + 1, wanted);
     for (const std::string& name : running.have_run) {
       if (wanted.controllers.contains(name)) wanted.have_run.insert(name);
     }

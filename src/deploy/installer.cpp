@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "deploy/ancestry.hpp"
 #include "deploy/deployed_mark.hpp"
+#include "deploy/last_disk.hpp"
 #include "deploy/last_start.hpp"
 #include "deploy/packing.hpp"
 #include "deploy/peers.hpp"
@@ -18,6 +19,7 @@
 #include "deploy/watch.hpp"
 #include "host/spec.hpp"
 #include "os/log.hpp"
+#include "store/folder_disk.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -70,6 +72,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
       kept_(folder_archive(folder_)),
       accept_loss_(accept_loss),
       has_described_data_(data_folder.empty()) {
+  store::keep_sign_of_rename(data_folder_);
   if (const auto before = deserted_data_folder(local_, host_name_, data_folder_);
       before && has_described_data_ && !accept_loss_) {
     throw InputError(
@@ -645,7 +648,7 @@ void Installer::install(const Revision& revision, bool newest) {
     const auto stopped = stopped_by.find(name);
     host_->offer(plant::controller_id(name), target.loaded, newest,
                  {revision.number, stopped != stopped_by.end() ? stopped->second : 0,
-                  have_run.contains(name)});
+                  have_run.contains(name), joined_in(revision, name, host_name_)});
   }
   const std::scoped_lock lock(mutex_);
   earlier_targets_ = newest ? std::exchange(targets_, std::move(targets)) : std::move(targets);

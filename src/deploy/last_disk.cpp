@@ -59,4 +59,21 @@ Newcomers newcomers_after(const plant::Plant& before, const plant::Plant& after,
   return next;
 }
 
+void note_joins(const Revision& running, std::uint64_t number, Revision& next) {
+  next.joined.clear();
+  for (const auto& [controller, hosts] : next.newcomers) {
+    for (const std::string& host : hosts) {
+      const bool stays = is_among(running.newcomers, controller, host);
+      next.joined[controller][host] = stays ? joined_in(running, controller, host) : number;
+    }
+  }
+}
+
+std::uint64_t joined_in(const Revision& revision, const std::string& controller,
+                        const std::string& host) {
+  const auto hosts = revision.joined.find(controller);
+  return hosts != revision.joined.end() && hosts->second.contains(host) ? hosts->second.at(host)
+                                                                        : 0;
+}
+
 }  // namespace vplc::deploy

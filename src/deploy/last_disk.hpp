@@ -17,4 +17,11 @@ std::set<std::string> left_on_one_disk(const plant::Plant& before, const plant::
 Newcomers newcomers_after(const plant::Plant& before, const plant::Plant& after,
                           const Newcomers& newcomers);
 
+/// Fills in Revision::joined for the newcomers of `next`, which is to have that number.
+void note_joins(const Revision& running, std::uint64_t number, Revision& next);
+
+/// 0 if the host is no newcomer to that controller.
+std::uint64_t joined_in(const Revision& revision, const std::string& controller,
+                        const std::string& host);
+
 }  // namespace vplc::deploy

@@ -105,6 +105,7 @@ Json head_of(const Revision& revision, int format) {
   if (!revision.former_segments.empty()) head["former_segments"] = revision.former_segments;
   if (!revision.have_run.empty()) head["have_run"] = revision.have_run;
   if (!revision.newcomers.empty()) head["newcomers"] = revision.newcomers;
+  if (!revision.joined.empty()) head["joined"] = revision.joined;
   if (!revision.ancestors.empty()) head["ancestors"] = revision.ancestors;
   return head;
 }
@@ -127,6 +128,7 @@ void read_head(const Json& json, Revision& revision) {
   if (json.contains("former_segments")) json["former_segments"].get_to(revision.former_segments);
   if (json.contains("have_run")) json["have_run"].get_to(revision.have_run);
   if (json.contains("newcomers")) json["newcomers"].get_to(revision.newcomers);
+  if (json.contains("joined")) json["joined"].get_to(revision.joined);
   if (json.contains("ancestors")) json["ancestors"].get_to(revision.ancestors);
 }
 

@@ -199,6 +199,7 @@ Revision Rollout::running(const Revision& newest) const {
       running.unseated.erase(found);
   }
   running.departed = newest.departed;
+  running.joined = newest.joined;
   const auto runs = [&](std::uint32_t index) { return has_run_since(index, newest.number); };
   if (!running.departed.empty() && std::ranges::all_of(plant_.all_controllers(), runs)) {
     for (const auto& [name, address] : std::exchange(running.departed, {}))

@@ -16,6 +16,8 @@ struct Provenance {
   std::uint64_t stopped_by = 0;
   /// The controller has run, whatever its hosts' disks say.
   bool has_run = false;
+  /// The revision that gave this host its seat, while it is a newcomer.
+  std::uint64_t joined = 0;
 };
 
 /// A program with the initial values of one controller, and the couplers that it drives.

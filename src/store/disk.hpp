@@ -36,6 +36,8 @@ class Disk {
   /// Whether anything but `changed_at` shows that the file has been put in place since its last
   /// write. `stamp` is the time of that, and nothing for a file of a format that has none.
   virtual bool was_put_back(std::optional<Duration> /*stamp*/) { return false; }
+  /// Makes the next start doubt the file too, even if the disk is full until then.
+  virtual void keep_doubt() {}
   /// Notes that the write of that time was the last. The next write undoes this.
   virtual void seal(Duration /*stamp*/) {}
   /// If so, the file is the latest, whatever has happened to its owner or mode.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include "os/clock.hpp"
 
@@ -19,7 +20,7 @@ FileTimes times_at(int folder, const char* path) {
           .modified = since_1970(status.stx_mtime),
           .changed = since_1970(status.stx_ctime),
           .inode = status.stx_ino,
-          .is_mount_root = (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0};
+          .device = makedev(status.stx_dev_major, status.stx_dev_minor)};
 }
 
 }  // namespace
@@ -37,10 +38,11 @@ bool was_renamed_since(const std::filesystem::path& folder, Duration time) {
   for (auto path = canonical(folder, unknown); path.has_relative_path();
        path = path.parent_path()) {
     const FileTimes own = times_at(AT_FDCWD, path.c_str());
-    // What lies above a mount is often made anew at each boot.
-    if (own.is_mount_root) break;
-    if (is_since(own.changed) && own.changed != own.modified &&
-        is_since(times_at(AT_FDCWD, path.parent_path().c_str()).modified)) {
+    const FileTimes parent = times_at(AT_FDCWD, path.parent_path().c_str());
+    // What lies above another file system is often made anew at each boot. A folder that is mounted
+    // on itself, as by systemd, still has its true parent.
+    if (own.device != parent.device) break;
+    if (is_since(own.changed) && own.changed != own.modified && is_since(parent.modified)) {
       return true;
     }
   }

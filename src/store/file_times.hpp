@@ -15,7 +15,7 @@ struct FileTimes {
   Duration modified{};
   Duration changed{};
   std::uint64_t inode = 0;
-  bool is_mount_root = false;
+  std::uint64_t device = 0;
 };
 
 FileTimes times_of(const os::Descriptor& file);

@@ -42,7 +42,21 @@ void create_durably(const std::filesystem::path& folder) {
   os::checked(fsync(open_folder(folder.parent_path()).get()), folder.native());
 }
 
+/// Makes it look copied, which takes no room. One of 0.4.0 has no stamp, and goes by the seal.
+void mark_as_copied(const os::Descriptor& folder, const os::Descriptor& log) {
+  struct stat status {};
+  if (fstat(log.get(), &status) == 0 && fchmod(log.get(), status.st_mode & ALLPERMS) == 0)
+    fsync(log.get());
+  Seal(folder).create();
+}
+
 }  // namespace
+
+void keep_sign_of_rename(const std::filesystem::path& folder) {
+  const os::Descriptor parent(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const os::Descriptor log(openat(parent.get(), kLogName, O_RDONLY | O_CLOEXEC));
+  if (log && was_renamed_since(folder, times_of(log).modified)) mark_as_copied(parent, log);
+}
 
 FolderDisk::FolderDisk(std::filesystem::path folder) : path_(std::move(folder)) {
   create_durably(std::filesystem::absolute(path_));
@@ -115,6 +129,10 @@ bool FolderDisk::was_put_back(std::optional<Duration> stamp) {
   // Only a copy that kept its date was born after its last write.
   const FileTimes log = times_of(log_);
   return seal_.exists() || log.born > log.modified || was_renamed_since(path_, log.modified);
+}
+
+void FolderDisk::keep_doubt() {
+  mark_as_copied(folder_, log_);
 }
 
 std::string FolderDisk::name_of_write(Duration stamp) const {

@@ -24,6 +24,7 @@ class FolderDisk final : public Disk {
   Duration now() override;
   Duration changed_at() override;
   bool was_put_back(std::optional<Duration> stamp) override;
+  void keep_doubt() override;
   void seal(Duration stamp) override;
   bool is_sealed(Duration stamp) override;
   std::error_code set_aside(const std::string& name, ByteView bytes) override;
@@ -38,5 +39,8 @@ class FolderDisk final : public Disk {
   os::Descriptor log_;
   std::uint64_t log_bytes_ = 0;
 };
+
+/// Call before a host makes any file in its data folder, since that wipes out the sign of a rename.
+void keep_sign_of_rename(const std::filesystem::path& folder);
 
 }  // namespace vplc::store

@@ -171,6 +171,7 @@ Log::Log(Disk& disk, std::size_t slack_bytes)
     if (found.version == kFormatVersion) file_bytes_ = file->size();
     return;
   }
+  if (is_intact) disk_.keep_doubt();
   for (auto& [controller, entry] : entries_) {
     replica::StartRecord& start = entry.on_disk.start;
     if (is_intact) {

@@ -3,6 +3,7 @@
 import re
 import shutil
 
+from known_bug import known_bug
 from test_behind import AlarmCase
 
 
@@ -108,6 +109,40 @@ class LastDiskTest(LastDiskCase):
         self.run_vplc("resume", self.plant, "steady")
         self.wait_for_state("protected")
         self.assertEqual(self.read("steady", "Setpoint"), 4712)
+
+    def test_a_host_that_returns_with_its_old_log_does_not_hide_them(self):
+        self.bring_b_back_and_lose_a()
+        self.assert_resume_is_refused()
+
+    def test_nor_does_one_whose_old_log_was_copied_back(self):
+        self.bring_b_back_and_lose_a(copies=True)
+        resumed = self.run_vplc("resume", self.plant, "steady", statuses=(0, 1))
+        with known_bug("removed-host-leaves-one-disk", "0 != 1"):
+            self.assertEqual(resumed.returncode, 1)
+
+    def bring_b_back_and_lose_a(self, copies=False):
+        self.replace_b_while_it_runs()
+        self.servers["c"] = self.start("host", self.plant, "c")
+        self.wait_for_state("protected")
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4712")
+        self.stop_hosts()
+        self.hosts = {"a": 1, "b": 2}
+        self.deploy("--stopped", "--accept-loss")
+        if copies:
+            log = self.folder / "data" / "b" / "retained.log"
+            log.write_bytes(log.read_bytes())
+        self.boot_with_no_state()
+        self.assertEqual(self.first_verdict(), "lost")
+
+    def test_nor_does_it_start_the_run_that_it_ended(self):
+        self.interrupt(self.servers.pop("a"))
+        self.stop_hosts()
+        self.hosts = {"a": 1, "c": 3}
+        self.deploy("--stopped", "--accept-loss")
+        self.hosts = {"a": 1, "b": 2}
+        self.deploy("--stopped", "--accept-loss")
+        self.boot_with_no_state()
+        self.assertEqual(self.first_verdict(), "lost")
 
     def test_a_plant_that_is_rebuilt_from_its_backup_starts_by_itself(self):
         self.rebuild()

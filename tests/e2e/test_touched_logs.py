@@ -36,6 +36,12 @@ class TouchedLogTest(AlarmCase):
         self.wait_for(confirmed, "a write")
 
     def test_a_folder_that_is_renamed_back_starts_no_old_run(self):
+        self.rename_back(then_deploy=False)
+
+    def test_nor_does_one_from_before_the_first_deploy(self):
+        self.rename_back(then_deploy=True)
+
+    def rename_back(self, then_deploy):
         self.interrupt(self.servers.pop("c"))
         self.wait_for(lambda: self.runs_on("ab"), "a and b to run it")
         self.stop_hosts()
@@ -52,6 +58,8 @@ class TouchedLogTest(AlarmCase):
 
         self.wait_for(resumed, "b and c to run it")
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4711")
+        if then_deploy:
+            self.deploy()
         self.stop_hosts()
         self.interrupt(self.field)
         shutil.rmtree(self.data / "b")

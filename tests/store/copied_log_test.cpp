@@ -1,5 +1,7 @@
 // A real file that is put back, in each way that an operator's tools would do it.
 #include <gtest/gtest-spi.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include <fstream>
 #include <thread>
@@ -85,6 +87,7 @@ class CopiedLog : public plant::Scratch {
   }
 
   [[nodiscard]] Memory memory_at_a_start() const {
+    keep_sign_of_rename(data_);
     FolderDisk disk(file_.parent_path());
     Log log(disk);
     EXPECT_EQ(log.condition(), Condition::intact);
@@ -173,6 +176,45 @@ TEST_F(CopiedLog, IsKnownIfAFolderAboveWasRenamedBack) {
   EXPECT_EQ(memory_at_a_start(), Memory::copied);
 }
 
+TEST_F(CopiedLog, IsKnownIfTheRenamedFolderIsMountedOnItself) {
+  const fs::path site = folder_ / "site";
+  rename_away_and_back(site);
+  std::optional<Memory> found;
+  // The mount ends with the thread.
+  std::jthread([&] {
+    if (unshare(CLONE_NEWNS) == 0 &&
+        mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+        mount(site.c_str(), site.c_str(), nullptr, MS_BIND, nullptr) == 0) {
+      found = memory_at_a_start();
+    }
+  }).join();
+  if (!found) GTEST_SKIP() << "a mount needs root";
+  EXPECT_EQ(found, Memory::copied);
+}
+
+TEST_F(CopiedLog, IsStillKnownAfterARenameAndAStartThatCouldNotWrite) {
+  rename_away_and_back(data_);
+  {
+    FolderDisk disk(data_);
+    Log log(disk);
+    fs::create_directory(data_ / "retained.new");
+    ASSERT_TRUE(log.flush());
+    log.close();
+  }
+  fs::remove(data_ / "retained.new");
+  EXPECT_EQ(memory_at_a_start(), Memory::copied);
+}
+
+TEST_F(CopiedLog, IsStillKnownAfterARenameIfTheHostAddsAFileFirst) {
+  for (const bool is_of_0_4_0 : {false, true}) {
+    if (is_of_0_4_0) go_back_to_0_4_0();
+    rename_away_and_back(data_);
+    keep_sign_of_rename(data_);
+    fs::create_directory(data_ / "revisions");
+    EXPECT_EQ(memory_at_a_start(), Memory::copied) << is_of_0_4_0;
+  }
+}
+
 TEST_F(CopiedLog, IsKnownIfItsModeChangedAfterARename) {
   rename_away_and_back(data_);
   change_modes();
@@ -243,6 +285,13 @@ TEST_F(KnownBugCopiedLog, IsKnownIfAFileWasAddedAfterItsFolderWasRenamedBack) {
 // journal/bugs/doubted-log-beside-a-dead-host.md
 TEST_F(KnownBugCopiedLog, IsNotOneWhoseModeHasChangedAfterACrash) {
   run(wire::Epoch{24}, true);
+  change_modes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(memory_at_a_start(), Memory::whole), "memory_at_a_start");
+}
+
+TEST_F(KnownBugCopiedLog, IsNotOneWhoseModeHasChangedBesideANewFolder) {
+  wait();
+  fs::create_directory(data_.parent_path() / "backup");
   change_modes();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(memory_at_a_start(), Memory::whole), "memory_at_a_start");
 }

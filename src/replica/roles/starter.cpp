@@ -241,7 +241,7 @@ bool Starter::gives_way(Instant now) {
 void Starter::judge(SeatIndex newest, Instant now) {
   const Census::Verdict verdict = census_.judge(newest);
   const bool is_forgotten =
-      !census_[newest].stored && context_.editions.newest().provenance.has_run;
+      (!census_[newest].stored || is_from_earlier_tenure()) && has_lost_last_disk();
   const bool refuted = verdict.refuted || last_applied_ > census_[newest].stored.cycle;
   const bool was_lost = lost_;
   lost_ = refuted || is_forgotten || verdict.unproven || verdict.starters != 0;
@@ -258,7 +258,21 @@ bool Starter::has_lost_last_disk() const {
   const auto is_sound = [](const wire::Report& each) {
     return each.stored && each.disk.memory != wire::Memory::damaged;
   };
-  return context_.editions.newest().provenance.has_run && census_.where(is_sound) == 0;
+  const std::uint64_t outdated = is_from_earlier_tenure() ? bit(context_.spec.seat) : 0;
+  return context_.editions.newest().provenance.has_run &&
+         (census_.where(is_sound) & ~outdated) == 0;
+}
+
+bool Starter::is_from_earlier_tenure() const {
+  const Provenance& provenance = context_.editions.newest().provenance;
+  const wire::Report& own = census_[context_.spec.seat];
+  // It may have been given the log of the host that it replaced, which left as this one joined.
+  if (!provenance.has_run || provenance.joined == 0 || !own.stored ||
+      own.disk.memory == wire::Memory::copied) {
+    return false;
+  }
+  const std::optional<Restored> found = context_.services.platform.restore(context_.spec.id);
+  return found && ledger_of(*found).revision + 1 < provenance.joined;
 }
 
 bool Starter::is_repeat() const {

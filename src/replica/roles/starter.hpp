@@ -70,6 +70,8 @@ class Starter {
   [[nodiscard]] wire::Birth choose_birth() const;
   /// A change of hosts left it on one disk, which is now empty or damaged.
   [[nodiscard]] bool has_lost_last_disk() const;
+  /// Its own state is from a time before another host had the seat.
+  [[nodiscard]] bool is_from_earlier_tenure() const;
   /// Whether this very request has restarted the controller before.
   [[nodiscard]] bool is_repeat() const;
   /// Forgets what it has heard, and ignores late answers.
