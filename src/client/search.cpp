@@ -163,12 +163,21 @@ void Search::attempt(Place& place, const Reply& invitation) {
   send_call(place);
 }
 
+std::optional<std::size_t> Search::named_by(const Reply& reply) const {
+  if (!reply.ask || subject_of(call_.verb) != Subject::controller) return std::nullopt;
+  const auto found =
+      std::ranges::find(hosts_, plant_.controllers[call_.subject].host_at(*reply.ask));
+  return found != hosts_.end() ? std::optional<std::size_t>(found - hosts_.begin()) : std::nullopt;
+}
+
+const Search::Place& Search::last_word(const Place& place) const {
+  const std::optional<std::size_t> named = named_by(place.failure);
+  const bool gave_reason = named && places_[*named].weight == Weight::no_copy;
+  return is_restart(call_.verb) && gave_reason ? places_[*named] : place;
+}
+
 void Search::remember(Reply reply, bool from_host) {
-  if (reply.ask && subject_of(call_.verb) == Subject::controller) {
-    const std::optional<std::uint32_t> host = plant_.controllers[call_.subject].host_at(*reply.ask);
-    const std::size_t named = std::ranges::find(hosts_, host) - hosts_.begin();
-    if (host && !asked_lately(named)) next_ = named;
-  }
+  if (const auto named = named_by(reply); named && !asked_lately(*named)) next_ = *named;
   if (reply.result == Result::unknown) doubt_ = reply.message;
   Place& place = places_[answered_];
   place.settled = reply.settled || is_refusal(reply.result);
@@ -187,7 +196,7 @@ bool Search::asked_lately(std::size_t place) const {
 Reply Search::give_up() {
   if (!doubt_ && is_attempting() && transport_.any_sent()) doubt_ = silent_host();
   if (doubt_) return {.result = Result::unknown, .message = *doubt_};
-  const Place& best = *std::ranges::max_element(places_, {}, &Place::weight);
+  const Place& best = last_word(*std::ranges::max_element(places_, {}, &Place::weight));
   if (best.weight == Weight::none) return {.message = silent_host()};
   if (best.weight == Weight::unreachable && subject_of(call_.verb) != Subject::host) {
     return {.message = fmt::format("cannot reach any host of {}, so the plant may be stopped. {}",
@@ -196,9 +205,12 @@ Reply Search::give_up() {
   const auto unasked = std::ranges::find(places_, false, &Place::accounted_for);
   if (best.weight == Weight::no_copy && best.accounted_for &&
       best.failure.result == Result::unavailable && unasked != places_.end()) {
-    return {.message = fmt::format("{} runs on no host that answers, but {} could not be asked",
+    // A host with a seat has said why it made no restart.
+    const bool has_reason = is_restart(call_.verb) && best.ahead;
+    return {.message = fmt::format("{} runs on no host that answers, but {} could not be asked{}",
                                    plant_.controllers[call_.subject].name,
-                                   plant_.hosts[hosts_[unasked - places_.begin()]].name)};
+                                   plant_.hosts[hosts_[unasked - places_.begin()]].name,
+                                   has_reason ? ". " + best.failure.message : "")};
   }
   return {.result = best.failure.result, .message = best.failure.message};
 }

@@ -55,6 +55,10 @@ class Search {
   [[nodiscard]] Reply interpret(const Answer& answer, bool of_attempt) const;
   [[nodiscard]] bool invites_change(const Reply& to_question) const;
   void attempt(Place& place, const Reply& invitation);
+  /// The place of the host that the reply says to ask.
+  [[nodiscard]] std::optional<std::size_t> named_by(const Reply& reply) const;
+  /// The host that has the newest state knows best why a restart failed.
+  [[nodiscard]] const Place& last_word(const Place& place) const;
   void remember(Reply reply, bool from_host);
   Reply give_up();
 

@@ -3,6 +3,7 @@
 import resource
 import subprocess
 import unittest
+from signal import SIGKILL, SIGSTOP
 
 from known_bug import known_bug
 from plant_case import PATIENCE_SECONDS, VPLC, PlantCase, own_network
@@ -34,6 +35,23 @@ class FullDiskTest(PlantCase):
         self.wait_for_state("protected")
         self.assertEqual(self.interrupt(self.hosts["host2"]), 0)
         self.assertEqual(self.interrupt(self.hosts["host3"]), 1)
+
+    def test_a_resume_says_that_disks_refuse_writes(self):
+        # So that host1 has a newer state than host2.
+        self.interrupt(self.hosts.pop("host2"))
+        self.wait_for_state("protected")
+        self.run_vplc("write", self.plant, "line", "Scans", "1")
+        for signal in (SIGSTOP, SIGKILL):
+            for host in self.hosts.values():
+                host.send_signal(signal)
+        for host in self.hosts.values():
+            host.wait()
+        self.hosts = {name: self.start("host", self.plant, name) for name in HOSTS[:2]}
+        self.wait_for(lambda: all(self.status()["hosts"][name]["up"] for name in self.hosts), "hosts")
+        for host in self.hosts.values():
+            resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        refused = self.run_vplc("resume", self.plant, "line", "--force", statuses=(1,))
+        self.assertIn("disks take writes", refused.stderr)
 
     def test_writes_go_on_while_two_hosts_of_three_have_room(self):
         self.run_vplc("drain", self.plant, "host1")
