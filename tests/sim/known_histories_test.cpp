@@ -28,5 +28,10 @@ TEST(KnownBugProtection, OneFaultDegradesNoScan) {
   }
 }
 
+TEST(KnownBugProtection, NoOwnerClaimsAgainOnceACutIsOver) {
+  const History history = run_history(family_named("links"), 74003607);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "moving back degraded");
+}
+
 }  // namespace
 }  // namespace vplc::sim
