@@ -47,7 +47,8 @@ class FullDiskTest(PlantCase):
         for host in self.hosts.values():
             host.wait()
         self.hosts = {name: self.start("host", self.plant, name) for name in HOSTS[:2]}
-        self.wait_for(lambda: all(self.status()["hosts"][name]["up"] for name in self.hosts), "hosts")
+        for name in self.hosts:
+            self.wait_for(lambda name=name: self.status()["hosts"][name]["up"], name)
         for host in self.hosts.values():
             resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
         refused = self.run_vplc("resume", self.plant, "line", "--force", statuses=(1,))
