@@ -30,7 +30,7 @@
 
 - **Cause.** Old ids were in memory alone, and were keyed by the run.
 - **Fix.** The store's thread compares the ring of each state with that of the one before. The ids that have left go into `retained.log`, in the same frame (`store::ForgottenIds`).
-  It goes from the oldest slot to the first that both rings share, so a change that a takeover or a resume undid is not kept, and its repeat is made. If they share none, it notes a gap.
+  It goes from the oldest slot to the first that both rings share, so a change that a takeover or a resume undid is not kept, and its repeat is made, [unless it had left the ring](undone-write-stays-unknown.md). If they share none, it notes a gap.
   A primary whose lane may lack ids looks on its disk. It asks the other hosts only if that has the id, or a gap. They look on their disks too, and so does the resume of a lost controller.
 - **The answer is `unknown`,** and not `done`, if only a disk has the id. The present run may have begun from a state without that change, and to confirm it would lose a write.
 - **Tests.** `ForgetfulPlant.*`, `ForgottenIdsTest.*`, `Retry.IsOnTheirDisksOnceEveryHostThatSawItForgottenHasRestarted`.
@@ -56,7 +56,7 @@ An id of the client's own, sent without its anchor, still counts twice once no h
 - When every disk hung through more than 8,192 changes, and every host has restarted since: `KnownBugHungWriter.GetsOnlySoManyIds`.
 - When only a host with no copy has it that is down, [silent](silent-spare-throttles-writes.md), or has [another token](spare-with-old-token-blocks-changes.md).
 
-A stop is never answered `unknown` by a disk, since outputs should go safe. So its late repeat stops the controller again. The resume of a lost controller asks no other host.
+A stop is never answered `unknown` by a disk, since outputs should go safe. So its late repeat can [stop the controller again](late-repeat-of-a-stop.md). The resume of a lost controller asks no other host.
 
 **No fix** for the first. Take two histories that leave a finite memory the same, one with the id and one without. The same request must be dropped in one and made in the other.
 To answer `unknown` in both would refuse every new id of a client's own for good, from the first that is forgotten. A second model checked this. That the number is 131,072 is a choice.

@@ -405,6 +405,47 @@ TEST_F(KnownBugOldId, IsNotKnownOnceEveryDiskThatHadItIsReplaced) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered, "5"), "\"10\"");
 }
 
+// journal/bugs/undone-write-stays-unknown.md
+TEST_F(KnownBugOldId, OfAWriteThatAForcedResumeUndidStaysUnknown) {
+  turn_the_ring();
+  kill(1);
+  ASSERT_TRUE(eventually([&] { return write("Order", "5", "mine").done(); }));
+  turn_the_ring();
+  kill(0);
+  kill(2);
+  std::filesystem::remove(plant_.hosts[2].data_folder / "retained.log");
+  start(1);
+  start(2);
+  ASSERT_TRUE(becomes(client::State::lost));
+  ASSERT_TRUE(eventually([&] { return client_.force_restart(kMixer, kPatient).done(); }));
+  start(0);
+  await_all_at_home();
+  ASSERT_THAT(read({"Delivered"}), ElementsAre("0"));
+  const client::Reply repeat = write("Order", "5", "mine");
+  ASSERT_TRUE(repeat.done() || repeat.forgotten) << repeat.message;
+  EXPECT_THAT(read({"Delivered"}), ElementsAre(repeat.done() ? "5" : "0"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(repeat.forgotten), "repeat.forgotten");
+}
+
+// journal/bugs/late-repeat-of-a-stop.md
+TEST_F(KnownBugOldId, OfAStopStopsTheControllerAgain) {
+  client::Caller caller(plant_, plant::Access::operate);
+  const auto stop = [&] {
+    return caller.call({.verb = client::Verb::stop, .id = "mine"}, kPatient);
+  };
+  ASSERT_TRUE(stop().done());
+  ASSERT_TRUE(eventually([&] { return client_.start(kMixer, kPatient).done(); }));
+  turn_the_ring();
+  black_out();
+  ASSERT_TRUE(resume("first").done());
+  await_all_at_home();
+  const client::Reply repeat = stop();
+  ASSERT_TRUE(repeat.done() || repeat.forgotten) << repeat.message;
+  const std::string scans = read({"Scans"}).at(0);
+  const bool stands_still = read({"Scans"}).at(0) == scans;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stands_still), "stands_still");
+}
+
 TEST_F(RunningPlant, ARepeatMayAddOrDropTheNameOfTheProgram) {
   for (const char* tag : {"Mixer.Order", "Order", "order"})
     ASSERT_TRUE(write(tag, "5", "a").done());
