@@ -1,6 +1,6 @@
 # The repeat of a write that a forced resume undid stays `unknown`. Open
 
-- **Found by** a model tester of [old ids on disk](kb5-late-retry-counts-twice.md): `ids.py force 600`. It came with that fix, and was in no release.
+- **Found by** a model tester of [old ids on disk](kb5-late-retry-counts-twice.md): `ids`, run with `force 600`. It came with that fix, and was in no release.
 - **How it showed.** Two hosts took a write with the client's own id, and 600 more. Both died, and `resume --force` began from the third's older state. One of the two came back.
   Each repeat of the write got `unknown` with `forgotten`, and was not made, also after a restart of all hosts. With 40 later writes it was made.
 - **Cause.** The id had left the ledger, so the host that came back has it on disk. A stored id names no run and no scan, and a ledger names only the start of its latest run.
