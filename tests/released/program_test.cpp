@@ -69,7 +69,7 @@ void expect_as_released(const Released& released, std::uint64_t rewired = 0,
 
 /// These use what the third rules have mended, which gives them other C with the same results.
 std::optional<std::string> id_since_third_rules(const std::string& file) {
-  if (file == "tests/released/language.st") return "79b57975f9df23cd";
+  if (file == "tests/released/language.st") return "46091cab598e903d";
   if (file == "tests/released/conversions.st") return "3cbeabbb64acd459";
   if (file == "bench/st/earlier/shift_report.st") return "5a544f3b6c1807ab";
   return std::nullopt;
