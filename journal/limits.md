@@ -36,7 +36,7 @@ Two open bugs have no test of their own, since none is known that fails reliably
 |---|---|---|
 | X13 | An old run outlives a forced resume | **Fixed** for writes and for empty or copied logs: `ForgetfulDisk.ItDoesNotVouchForASupersededRun`. **Open** in [three cases](bugs/kb2-old-run-after-forced-resume.md) |
 | X14 | Two owners beside 0.3.0 | **Fixed:** `OldRelease.NoCopyFollowsAnOwnerWithAnOddLife` |
-| X15 | Rising cycles need a state and true calendars | **Fixed** with no state: `ForgetfulDisk.CyclesRiseThroughResumesThatFindNoState`. **Open** for [calendars that go back](bugs/cycles-repeat-after-a-clock-is-set-back.md). **Limit** for two couplers on different epochs: frames arrive one by one, and the promise is for each coupler |
+| X15 | Rising cycles need a state and true calendars | **Fixed** with no state: `ForgetfulDisk.CyclesRiseThroughResumesThatFindNoState`. **Fixed** for [calendars that go back](bugs/cycles-repeat-after-a-clock-is-set-back.md) too. **Limit** for two couplers on different epochs: frames arrive one by one, and the promise is for each coupler |
 | X16 | A Modbus device can hold, delay, skip or tear outputs | **Limit:** nothing reaches a device whose cable is cut. Modbus has no expiry, and function 6 carries one register. What the field could do is **fixed:** `Gateway.GetsNoRequestThatIsNoLongerWanted` |
 | X17 | An empty folder unlocks `stay_safe` | **Fixed:** `test_a_lock_follows_its_machine` |
 | X18 | Machines restart by themselves, and a watchdog may be long | **Limit:** the brief wants lines to keep running, and `stay_safe` is for those that must not. The default watchdog is its two periods |
@@ -78,7 +78,7 @@ Two open bugs have no test of their own, since none is known that fails reliably
 | | In 0.4.0 | Now |
 |---|---|---|
 | X41 | Panels and MQTT write with no token, under a token's name | The name is **fixed:** `test_panel_writes.py`. **Limit** for the rest: Modbus has no login, the broker has its own, and only listed tags are writable |
-| X42 | A folder's writer chooses the programs | **Fixed:** `test_signed_folder`. **Narrowed** for [a signature that was put by](bugs/kb34-revisions-folder-is-unsigned.md). **Limit:** what a deployer has deployed must go on running |
+| X42 | A folder's writer chooses the programs | **Fixed:** `test_signed_folder`. **Open** for [a signature that was put by](bugs/kb34-revisions-folder-is-unsigned.md), where its revocation is not known. **Limit:** what a deployer has deployed must go on running |
 | X43 | Whoever reaches etcd can read, block and withdraw | **Limit:** client certificates keep them out. A field that goes back drives no wrong device: `test_a_field_on_another_map_drives_nothing_and_raises_an_alarm` |
 | X44 | `trust` or an old disk revives a token | **Fixed** wherever a record is left: `test_token_trust`, `test_token_lists.py`. **Open** [with none](bugs/kb35-trust-revives-a-token.md) |
 | X45 | Ports can be crowded, and little is secret | **Fixed:** `ListenerTest.AMachineThatFloodsThePortCrowdsOutOnlyItself`. **Open** for [the time that a flood takes](bugs/kb37-flood-and-large-writes.md). **Limit** for the rest: no secrecy is promised, and the certificate is pinned |
@@ -96,7 +96,7 @@ Two open bugs have no test of their own, since none is known that fails reliably
 | | In 0.4.0 | Now |
 |---|---|---|
 | Y1 | "Never a wrong value", against X1, X13, X14 and X16 | The sentence stays, and what falls short of it is called a bug. See those rows |
-| Y2 | `lost` stays safe, or goes on by itself | **Fixed** for a copy that waits: `StuckClaim.*`. **Open** for [a host that is down](bugs/kb10-lost-goes-on-by-itself.md) |
+| Y2 | `lost` stays safe, or goes on by itself | **Fixed** for a copy that waits: `StuckClaim.*`. **Fixed** for [a host that is down](bugs/kb10-lost-goes-on-by-itself.md): `test_late_host.py` |
 | Y3 | A rack stops nothing, but for controllers with no couplers | X29. Both pages now name the witness |
 | Y4 | No value goes back, but for a resume | X24. All four pages now say so |
 | Y5 | No client sees an older value, but panels sample | **Limit:** the audit's panels connect anew for each read, which the manual promises. It now says that |
@@ -124,6 +124,7 @@ Two open bugs have no test of their own, since none is known that fails reliably
 | A first run waits for all hosts. A start, a write and a rebooted coupler need half of the disks whole | **Necessary:** an empty disk [looks like one that saw no run](bugs/kb4-first-run-beside-a-silent-state.md) |
 | A run waits for `hold_inputs` couplers, and a deploy for a new coupler that it needs | **Necessary:** there are no inputs to hold, and [zeros passed for them](bugs/n80-old-inputs-after-a-gap.md) |
 | A death in a long scan can miss the deadline | **Necessary for the end of such a scan,** and **open** as [a bug](bugs/death-in-a-longer-scan.md). Otherwise no long scan lands |
+| Cycles rise past rebooted couplers only if a disk knows of the last start | **The cost of [the leap at a resume](bugs/cycles-repeat-after-a-clock-is-set-back.md),** which needs no true calendar. 0.4.0 needed true calendars and any stored state. It matters only if every disk has forgotten resumes. That was read from the code, and not run |
 | Some changes in the number of hosts need a controller stopped | **Not shown necessary.** 0.4.0 took them, and [one death then stopped the controller](bugs/n72-seat-count-after-growing-or-shrinking.md). A change of the number under a running controller would keep both promises, and was not tried |
 | No rolling upgrade from 0.3.0, nor for a few programs | **Necessary:** [0.3.0 allows two owners](bugs/kb3-two-owners-beside-0-3-0.md), and those programs crashed hosts or lost values |
 | A replaced edge node's write may still arrive, and a panel's late write is refused only by the same primary | A write on its way cannot be called back, so the new node [waits for it](bugs/replaced-node-write-undoes-later-command.md). The panel's case is **open**, as X23 |

@@ -1,6 +1,6 @@
 # With a clock that is behind, a resume said "saved 0.0 s ago", and did not name an empty disk
 
-- **Found by** a model tester of the core: `core3/resume_hides_loss_when_clock_is_behind`.
+- **Found by** a model tester of the core: `resume_hides_loss_when_clock_is_behind`.
 - **How it showed.** After a power cut one host of two had lost its disk, and the other's clock was an hour behind. A stale state passed for fresh, and nothing named the disk that had the lost write.
 - **Cause.** `Slot::restore` turned a negative age into 0, and an empty disk is named only if it is younger than the state.
 - **Fix.** The age stays negative. The resume then says that it is unknown, and names every host that started with an empty disk.

@@ -1,6 +1,6 @@
 # A deploy on a slow disk kept `vplc stop` from stopping the machine
 
-- **Found by** a model tester of the core: `core3/slow_disk_and_deploy_block_stop`, also with `--hang`.
+- **Found by** a model tester of the core: `slow_disk_and_deploy_block_stop`, also with `--hang`.
 - **How it showed.** The primary's syncs took 3 s, and a deploy added another controller. That host's whole API blocked, and a stop left the outputs driven for 4 s. If the disk then hung, the stop was never made.
 - **Cause.** `Host::reshape` waited for the store's last flush while it held the lock that every call and report needs.
 - **Fix.** It waits with the lock released. The seats that it drops are unlisted first, and the ending flusher still gives the alarms. A change of keys in that time hands the lanes no flusher.

@@ -2,7 +2,7 @@
 
 Open.
 
-- **Found by** a model tester of the core, as a lead: `core3/x_full`.
+- **Found by** a model tester of the core, as a lead: `x_full`.
 - **How it shows.** A host whose disk refuses writes stays a primary or a standby, and takes the primary back after a drain or a restart. Writes to those controllers end as `unknown`, though two other hosts have room. Scans go on, and the host has the alarm `disk_full`.
 - **Cause.** A write waits for the disk of every copy that keeps pace (`Group::saved`). `Planner::unfit` and a report's `willing` know nothing of disks.
 - **Meanwhile.** Make room, or `vplc drain` that host.

@@ -5,4 +5,4 @@
 - **Cause:** The [rule](outdated-field-fights-for-device.md) that a field without etcd leaves its devices. It read on a new connection without `setup`, and only a host's frame ended it.
 - **Fix:** The rule is gone.
 - **Test:** `test_it_keeps_a_device_safe_until_its_hosts_return`.
-- **Cost:** The bug that the rule was for is open again.
+- **Cost:** The bug that the rule was for came back, and has [another fix](outdated-field-fights-for-device.md) in part.
