@@ -537,7 +537,7 @@ int run() {
   }
 
   if (changes) rollout.require_one_release();
-  rollout.require_shared_folder(number);
+  rollout.require_shared_folder(number, changes);
   running.origin = wanted.origin = deploy::origin_of(local);
   // Also with no changes, for a host that could not get its code the last time.
   deploy::Shipment shipment(*archive);

@@ -327,11 +327,12 @@ void Rollout::doubt_refusals() {
   }
 }
 
-void Rollout::require_shared_folder(std::uint64_t newest) {
+void Rollout::require_shared_folder(std::uint64_t newest, bool changes) {
   const auto has_newest = [&](const auto& each) {
     return newest > 0 && each.second.revision == newest;
   };
-  if (!plant_.etcd.empty() || std::ranges::all_of(holdings_, has_newest)) return;
+  if (!plant_.etcd.empty() || holdings_.empty()) return;
+  if (!changes && std::ranges::all_of(holdings_, has_newest)) return;
   const Probe probe(plant_.revisions_folder);
   const std::string refusals =
       ask_hosts([&](std::uint32_t host) { return client_.programs(host); });
@@ -344,7 +345,8 @@ void Rollout::require_shared_folder(std::uint64_t newest) {
   if (names.empty()) return;
   throw std::runtime_error(fmt::format(
       "nothing was changed, since these hosts do not share {}: {}. Hosts on several machines need "
-      "etcd",
+      "etcd, or one folder that all of them mount: move this one there, name it as `revisions` in "
+      "every copy of the description, and restart the hosts and fields one by one",
       plant_.revisions_folder.string(), fmt::join(names, ", ")));
 }
 

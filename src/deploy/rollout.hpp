@@ -35,8 +35,8 @@ class Rollout {
   /// Throws if a host is past it, since a number must never stand for two revisions.
   [[nodiscard]] Revision running(const Revision& newest) const;
   /// Throws if a host that answers would not find a revision that is put in this machine's folder.
-  /// One that has `newest` has shown that it does.
-  void require_shared_folder(std::uint64_t newest);
+  /// One that has `newest` may have it from a copy, which is enough only if nothing `changes`.
+  void require_shared_folder(std::uint64_t newest, bool changes);
   /// Throws if a host that answers has yet to be upgraded.
   void require_one_release() const;
   [[nodiscard]] bool has_earlier_release() const;

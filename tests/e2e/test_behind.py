@@ -161,6 +161,18 @@ class FolderTest(AlarmCase):
         self.assertRegex(self.deploy(status=1), "do not share .*: c. ")
         self.assertEqual(self.revisions(), [])
 
+    def test_a_copy_of_the_revisions_does_not_pass_for_the_shared_folder(self):
+        self.deploy("--stopped")
+        shutil.copytree(self.folder / "revisions", self.folder / "copy")
+        self.start_apart()
+        self.interrupt(self.servers["c"])
+        self.start("host", self.plant, "c", "--revisions", self.folder / "copy")
+        self.wait_until_whole()
+        before = self.revisions()
+        (self.folder / "counter.st").write_text(GOOD.replace("Run + 1", "Run + 2"))
+        self.assertRegex(self.deploy(status=1), "do not share .*: c. ")
+        self.assertEqual(self.revisions(), before)
+
     def test_the_revisions_of_another_plant_in_the_folder_are_not_taken(self):
         self.deploy("--stopped")
         other = self.folder / "other.toml"
