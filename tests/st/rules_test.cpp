@@ -1,5 +1,6 @@
 // Results that release 0.4.0 got wrong. What it stored keeps its meaning until the next deploy.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/error.hpp"
 #include "base/file.hpp"
@@ -112,6 +113,88 @@ TEST(WiredMemory, GetsOnlyWhatItsMemberChanged) {
       "on AT %MX8.0 : BOOL; END_VAR second := second + 2; x(); r := r + 0.5; END_PROGRAM "
       "VAR_CONFIG Main.x.v AT %MB0 : S; END_VAR",
       "first second r on x.v.r x.v.s", "3 6 1.5 TRUE 1.5 'ab'", 3);
+}
+
+std::string with_wired_memory(std::string_view member, std::string_view block,
+                              std::string_view variables, std::string_view body) {
+  return fmt::format(
+      "FUNCTION_BLOCK F VAR_INPUT m AT %M* : {}; END_VAR {} END_FUNCTION_BLOCK PROGRAM Main VAR "
+      "x : F; {} END_VAR {} END_PROGRAM VAR_CONFIG Main.x.m AT {}; END_VAR",
+      member.substr(member.find(':') + 1), block, variables, body, member);
+}
+
+TEST(WiredMemory, HoldsWhatItsMemberIsAssignedInEveryScan) {
+  const std::string_view alarms = "Alarms AT %MW0 : WORD;";
+  const std::string_view bit = "%MX0.3 : BOOL";
+  for (const int scans : {1, 2, 3}) {
+    for (const std::string& source :
+         {with_wired_memory(bit, "m := TRUE;", alarms, "Alarms := 1; x();"),
+          with_wired_memory(bit, "", alarms, "Alarms := 1; x.m := TRUE;"),
+          with_wired_memory(bit, "", alarms, "Alarms := 1; x(m := TRUE);")}) {
+      EXPECT_EQ(after_scans(source, "Alarms", scans), "9") << source;
+      EXPECT_THAT(compile_text(source)->warnings(),
+                  ElementsAre(HasSubstr("is copied over its part of 'Alarms'")));
+    }
+    EXPECT_EQ(after_scans(with_wired_memory("%MW2 : INT", "m := 500;",
+                                            "s AT %MB0 : ARRAY[0..3] OF INT;", "s[1] := 3; x();"),
+                          "s[1]", scans),
+              "500");
+    EXPECT_EQ(after_scans(with_wired_memory("%MW0 : WORD", "m := 0;", "Jam AT %MX0.3 : BOOL;",
+                                            "x(); Jam := TRUE;"),
+                          "Jam x.m", scans),
+              "TRUE 8");
+  }
+}
+
+TEST(WiredMemory, LosesNoEventOfAHandshake) {
+  EXPECT_EQ(after_scans(
+                with_wired_memory("%MX0.3 : BOOL", "m := TRUE;", "Event AT %MX0.3 : BOOL; n : INT;",
+                                  "x(); IF Event THEN n := n + 1; Event := FALSE; END_IF;"),
+                "n Event", 3),
+            "3 FALSE");
+}
+
+TEST(WiredMemory, IsLeftAloneByAMemberThatIsOnlyRead) {
+  const std::string source =
+      with_wired_memory("%MX0.3 : BOOL", "", "Alarms AT %MW0 : WORD;", "Alarms := 9; x();");
+  expect_mended(source, "Alarms x.m", "9 TRUE", 2);
+  EXPECT_THAT(compile_text(source)->warnings(), ElementsAre());
+}
+
+TEST(WiredMemory, GetsWhatAPointerPutsInItsMember) {
+  const std::string_view variables = "n AT %MW0 : INT; p : POINTER TO INT;";
+  EXPECT_EQ(
+      after_scans(with_wired_memory("%MW0 : INT", "", variables, "p := ADR(x.m); p^ := p^ + 2;"),
+                  "n", 3),
+      "6");
+}
+
+TEST(WiredMemory, KeepsTheInitialValuesOfVariablesWithinIt) {
+  EXPECT_EQ(after_scans(with_wired_memory("%MD0 : DWORD", "m.31 := TRUE;",
+                                          "a AT %MB0 : BYTE := 5; "
+                                          "b AT %MB1 : BYTE := 7;",
+                                          "a := a + 1; b := b + 1; x();"),
+                        "a b", 2),
+            "7 9");
+}
+
+TEST(WiredMemory, IsCopiedOutsideTheBudgetOfSteps) {
+  CompileOptions options;
+  options.step_budget = 1000;
+  for (const std::string_view block : {"m[1] := 1;", ""}) {
+    EXPECT_EQ(after_scans(with_wired_memory("%MB0 : ARRAY[1..2000] OF INT", block, "n : INT;",
+                                            "x(); n := n + 1;"),
+                          "n", 2, options),
+              "2");
+  }
+}
+
+TEST(KnownBugWiredMemory, IsClearedByAWiderVariable) {
+  const std::string alarms = after_scans(
+      with_wired_memory("%MX0.3 : BOOL", "m := TRUE;", "Alarms AT %MW0 : WORD; began : BOOL;",
+                        "IF began THEN Alarms := 0; ELSE x(); END_IF; began := TRUE;"),
+      "Alarms", 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarms, "0"), "\"8\"");
 }
 
 std::string with_wired_word(std::string_view block, std::string_view variables,

@@ -301,6 +301,7 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
   Expression result = make_node(is_output ? Op::output : Op::argument, type, argument.position,
                                 std::move(operands));
   result.variable = &parameter;
+  if (!is_output) parameter.assigned_as_member = true;
   return result;
 }
 

@@ -244,6 +244,7 @@ Expression Checker::require_writable(Expression value, Position position) {
       ++variable->writes;
       break;
     }
+    variable->assigned_as_member = true;
     if (step->operands[0].type->is(Kind::block) && variable->section != Section::input) {
       fail(position, "only the inputs of a function block can be set from outside it");
     }

@@ -97,6 +97,7 @@ struct Statement {
   bool assigns_counter = false;  ///< The body of this FOR changes the counter.
   bool exits = false;            ///< Holds an EXIT or CONTINUE of an enclosing loop.
   bool returns = false;          ///< Holds a RETURN.
+  bool is_charged = true;        ///< The rounds of this FOR count towards the budget of steps.
 };
 
 inline std::uint32_t size_of(std::span<const Statement> body) {
@@ -163,8 +164,9 @@ struct Module {
   std::map<const Variable*, std::string> lists;
   /// The members that a VAR_CONFIG names, each with the variable at its address.
   std::vector<std::pair<Expression, const Variable*>> wires;
-  /// See ImagePlan::in_members.
-  bool shares_wired_outputs = false;
+  /// Those of these addresses that get all of their member after each scan, and share its memory:
+  /// see ImagePlan::in_members.
+  std::set<const Variable*> covered;
   /// The instances of the PROGRAMs that run.
   Variables instances;
   /// One scan: calls each instance that is due.

@@ -13,7 +13,8 @@ struct Extent {
   std::uint32_t end;
   bool is_named;
   /// A member is copied over all of it after each scan.
-  bool is_wired_output;
+  bool is_covered;
+  bool is_wired;
 };
 
 /// Of the globals and of the code that can run, each before those that lie within it.
@@ -35,7 +36,7 @@ std::vector<Extent> extents_in(const Module& module, Area area, Dialect dialect)
       const std::uint32_t first = 8 * location.offset + location.bit.value_or(0);
       extents.push_back({&variable, first, first + (location.bit ? 1 : 8 * variable.type->size),
                          !variable.name.starts_with('%') || wired.contains(&variable),
-                         area == Area::output && wired.contains(&variable)});
+                         module.covered.contains(&variable), wired.contains(&variable)});
     }
   };
   add(module.globals);
@@ -49,6 +50,15 @@ std::vector<Extent> extents_in(const Module& module, Area area, Dialect dialect)
 
 bool is_named_and_set(const Extent& extent) {
   return extent.is_named && extent.variable->writes > 0;
+}
+
+/// One that the program assigns, and that cannot share the memory of the member at `inner`.
+const Extent* assigned_around(const Extent& inner, const std::vector<Extent>& around) {
+  const auto found = std::ranges::find_if(around, [&](const Extent& outer) {
+    if (outer.is_wired) return outer.is_covered;
+    return outer.variable->writes > 0 && outer.end - outer.first > inner.end - inner.first;
+  });
+  return found == around.end() ? nullptr : &*found;
 }
 
 struct Finding {
@@ -101,8 +111,17 @@ void Checker::check_overlaps(Area area) {
     } else if (!found.message.empty()) {
       diagnostics_.warn(position, found.message);
     }
-    if (extent.variable->retained && extent.variable->writes > 0 && !extent.is_wired_output &&
-        std::ranges::any_of(around, &Extent::is_wired_output)) {
+    if (area == Area::memory && extent.is_covered && found.message.empty()) {
+      if (const Extent* outer = assigned_around(extent, around)) {
+        diagnostics_.warn(
+            position,
+            fmt::format("the member at {} is copied over its part of '{}' after each scan, which "
+                        "undoes assignments to that part by the other name",
+                        extent.variable->name, outer->variable->name));
+      }
+    }
+    if (area == Area::output && extent.variable->retained && extent.variable->writes > 0 &&
+        !extent.is_covered && std::ranges::any_of(around, &Extent::is_covered)) {
       diagnostics_.warn(position,
                         fmt::format("'{}' is only retained if the member that covers it is",
                                     extent.variable->name));

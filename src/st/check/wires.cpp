@@ -65,7 +65,13 @@ struct Copies {
   }
 };
 
-/// Gives the address only what changed in the member, since other variables may lie there too.
+/// Whether some code names the member as a target, in any instance.
+bool is_assigned(const Variable& member) {
+  return member.writes > 0 || member.assigned_as_member;
+}
+
+/// For a member that only a pointer or a copy of its owner can change. Gives the address only the
+/// values that changed, since other variables may lie there too.
 void copy_changes(Pou& scan, const Copies& copies, Block& into) {
   const auto& [member, address, before] = copies;
   const Type& type = member.type->root();
@@ -85,16 +91,13 @@ void copy_changes(Pou& scan, const Copies& copies, Block& into) {
     };
     copy_changes(scan, copies.part(element), loop.body);
     loop.size += size_of(loop.body);
+    loop.is_charged = false;
     into.push_back(std::move(loop));
   } else if (type.fields != nullptr) {
     for (const Variable& field : *type.fields) {
       const auto select = [&](const Expression& whole) { return make_member(whole, field); };
       if (field.storage == Storage::member) copy_changes(scan, copies.part(select), into);
     }
-  } else if (type.is_integer() && !member.type->is_subrange()) {
-    const Expression changed = apply("XOR", member, before);
-    into.push_back(assign(
-        address, apply("XOR", address, apply("AND", apply("XOR", address, member), changed))));
   } else {
     Statement copy{StatementKind::if_then, position};
     Branch& branch = copy.branches.emplace_back();
@@ -206,6 +209,7 @@ void Checker::warn_of_unwired_instances() {
 
 void Checker::connect_wires() {
   Block inputs;
+  Block changes;
   Block last;
   std::vector<std::pair<Expression, const Variable*>> outputs;
   for (const auto& entry : wires_) {
@@ -229,11 +233,15 @@ void Checker::connect_wires() {
         inputs.push_back(assign(place, convert(address, *place.type)));
       }
       if (located.location.area == Area::memory && dialect_.is_present()) {
-        const Expression before = add_local(module_.scan, *place.type, wire.path.position);
-        inputs.push_back(assign(before, address));
-        ++located.writes;
-        copy_changes(module_.scan, {place, address, before}, module_.scan.body);
         last.push_back(assign(place, address));
+        if (is_assigned(*place.variable)) {
+          outputs.emplace_back(std::move(place), &located);
+        } else {
+          const Expression before = add_local(module_.scan, *place.type, wire.path.position);
+          inputs.push_back(assign(before, address));
+          ++located.writes;
+          copy_changes(module_.scan, {place, address, before}, changes);
+        }
       } else if (located.location.area == Area::output && dialect_.is_present()) {
         outputs.emplace_back(std::move(place), &located);
       } else if (located.location.area != Area::input) {
@@ -245,9 +253,11 @@ void Checker::connect_wires() {
   std::ranges::stable_sort(outputs, std::greater{}, [](const auto& output) {
     return output.second->location.bit ? 0 : output.second->type->size;
   });
-  for (auto& [place, located] : outputs)
+  for (auto& [place, located] : outputs) {
     module_.scan.body.push_back(assign(*located, std::move(place)));
-  module_.shares_wired_outputs = dialect_.is_present();
+    module_.covered.insert(located);
+  }
+  module_.scan.body.insert(module_.scan.body.end(), changes.begin(), changes.end());
   module_.scan.body.insert(module_.scan.body.begin(), inputs.begin(), inputs.end());
   module_.scan.body.insert(module_.scan.body.end(), last.begin(), last.end());
   for (const auto& [position, name] : unwired_) diagnostics_.warn(position, no_address(name));

@@ -44,14 +44,18 @@ bool lies_within(const Variable& variable, const Twin& twin) {
 
 /// Where members lie within each other, a variable is in the narrowest, which is copied last.
 void place_in_members(const Module& module, ImagePlan& plan) {
-  std::vector<Twin> twins = list_twins(module);
+  std::vector<Twin> twins;
+  const std::vector<Twin> all = list_twins(module);
+  for (std::size_t at = 0; at < all.size(); ++at) {
+    if (module.covered.contains(module.wires[at].second)) twins.push_back(all[at]);
+  }
   std::ranges::stable_sort(twins, std::greater{},
                            [](const Twin& twin) { return twin.bit ? 0 : twin.member.size; });
   std::set<const Variable*> wired;
   for (const auto& [place, located] : module.wires) wired.insert(located);
   std::vector<const Variable*> outputs;
   for_each_located(module, [&](const Variable& variable) {
-    if (variable.location.area == Area::output && !wired.contains(&variable))
+    if (variable.location.area != Area::input && !wired.contains(&variable))
       outputs.push_back(&variable);
   });
   for (const Twin& twin : twins) {
@@ -104,7 +108,7 @@ ImagePlan plan_image(Module& module) {
     end = align_up(end, kLineBytes);
   }
   plan.scratch = end;
-  if (module.shares_wired_outputs) place_in_members(module, plan);
+  if (!module.covered.empty()) place_in_members(module, plan);
   return plan;
 }
 

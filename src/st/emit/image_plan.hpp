@@ -25,8 +25,9 @@ struct ImagePlan {
     std::uint32_t offset = 0;
     std::optional<std::uint8_t> bit;
   };
-  /// An output member that a VAR_CONFIG wires is copied over its address after each scan. So if
-  /// variables within that address are assigned, the code has them in the member, at these spots.
+  /// A wired member at %Q, or an assigned one at %M, is copied over its address after each scan. So
+  /// if variables within that address are assigned, the code has them in the member, at these
+  /// spots.
   std::map<const Variable*, Spot> in_members;
 
   [[nodiscard]] Region area(Area which) const {

@@ -250,12 +250,12 @@ void Emitter::for_loop(const Statement& source) {
   }
   const bool runs_to_end = is_private && is_steady && !source.returns &&
                            !std::ranges::any_of(source.body, &Statement::exits);
-  if (runs_to_end) {
+  if (runs_to_end && source.is_charged) {
     line("if {} CHARGE({}, {} * {});", heading.goes_on, site(source.position), heading.rounds,
          steps);
   }
   line("for (; {}; {} += {}) {{", heading.goes_on, count, heading.step);
-  if (!runs_to_end) line("CHARGE({}, {});", site(source.position), steps);
+  if (!runs_to_end && source.is_charged) line("CHARGE({}, {});", site(source.position), steps);
   if (const Type& range = *counter.type; range.is_subrange() && options_.dialect.is_present()) {
     line("IN_RANGE(i128, {}, {}, {}, {});", site(source.position), count,
          c_constant(type, {range.low}), c_constant(type, {range.high}));

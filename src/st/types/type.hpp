@@ -70,6 +70,7 @@ struct Variable {
   bool starts_late = false;
   /// What the checker learns from the statements that use the variable.
   mutable bool address_taken = false;
+  mutable bool assigned_as_member = false;  ///< As `owner.name`, or as the input of a call.
   mutable std::uint32_t writes = 0;
 };
 
