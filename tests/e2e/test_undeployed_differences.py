@@ -1,5 +1,6 @@
 """Hosts and commands that have another description, or other rules, than the plant runs."""
 
+import contextlib
 import json
 import signal
 import urllib.error
@@ -57,7 +58,9 @@ class UndeployedDifferencesTest(AlarmCase):
         self.wait_for(lambda: self.writes_register("3"), "a write after the deploy")
 
     def writes_register(self, host_number: str) -> bool:
-        with panel_at(own_network(self.folder) + host_number, 5020) as panel:
+        """False also if the port is closed, as it is while the host has another map."""
+        address = own_network(self.folder) + host_number
+        with contextlib.closing(panel_at(address, 5020)) as panel:
             return panel.connect() and not panel.write_register(0, 77).isError()
 
     def ask_as_the_earlier_command(self) -> str:
