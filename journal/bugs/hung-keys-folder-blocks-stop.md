@@ -6,4 +6,5 @@
 - **Fix.** A thread of its own reads them twice a second, and no file is read under that lock.
 - **Test.** `test_a_line_is_stopped_while_the_keys_folder_hangs`.
 - **Cost.** One more thread in a host, for which its exit waits.
-- **Limit.** The first request after a host has taken up a new revision still reads the token files. Requests wait if the folder begins to hang just then.
+- **Open.** The first request after a host has taken up a changed description still reads the token files, and all requests wait while those hang. `test_so_it_is_after_a_deploy` is an expected failure.
+  No fix was tried. Next: hand the new term the old one's tokens, and leave the files to the thread.

@@ -6,6 +6,7 @@ import subprocess
 import time
 from unittest import mock
 
+from known_bug import known_bug
 from plant_case import PlantCase, own_network
 
 # While the file HANGS holds the start of a path, syncs under it hang, and make the file HUNG.
@@ -78,6 +79,13 @@ class HungDiskTest(PlantCase):
     def hang(self, host, name):
         self.hangs.write_text(str(self.folder.resolve() / "data" / host / name))
 
+    def add_a_controller(self):
+        self.rewrite_plant(
+            self.plant.read_text()
+            + '[[controller]]\nname = "new"\nprogram = "line.st"\nperiod = "100ms"\n'
+            + self.segment(10)
+        )
+
     def hosts_with_new_revision(self):
         log = (self.folder / "errors.log").read_text()
         return set(re.findall(r'host="(\w+)" event=revision number=(?![01]\b)', log))
@@ -87,11 +95,7 @@ class HungDiskTest(PlantCase):
         primary = self.primary_of("line", seat=0)
         self.hang(primary, "retained.")
         self.wait_for(self.hung.exists, "the store to hang")
-        self.rewrite_plant(
-            self.plant.read_text()
-            + '[[controller]]\nname = "new"\nprogram = "line.st"\nperiod = "100ms"\n'
-            + self.segment(10)
-        )
+        self.add_a_controller()
         self.start("deploy", self.plant)
 
         def others_have_it():
@@ -116,6 +120,18 @@ class HungDiskTest(PlantCase):
         time.sleep(1.5)
         self.run_vplc("stop", self.plant, "line")
         self.wait_for_state("stopped")
+
+    def test_so_it_is_after_a_deploy(self):
+        self.run_vplc("deploy", self.plant)
+        self.hangs.write_text(str(self.folder.resolve() / "keys" / "operate.token"))
+        self.addCleanup(self.hangs.unlink)
+        self.wait_for(self.hung.exists, "a look at the tokens to hang")
+        self.add_a_controller()
+        self.start("deploy", self.plant)
+        self.wait_for(lambda: len(self.hosts_with_new_revision()) == 3, "the hosts to take it up")
+        stop = self.run_vplc("stop", self.plant, "line", statuses=(0, 1))
+        with known_bug("hung-keys-folder-blocks-stop", "did not answer"):
+            self.assertEqual(stop.returncode, 0, stop.stderr)
 
     def test_a_named_token_stops_a_line_while_new_tokens_cannot_be_saved(self):
         token = self.folder / "operator"
