@@ -1,7 +1,7 @@
 # What the mends of 0.5.0 cost
 
 All runs are `vplc generate p && vplc drill p/plant.toml`, alternated with 0.4.0 on a virtual machine with 32 cores and other tenants.
-[Performance](../docs/performance.md#what-the-mends-of-050-cost) has the latest, of eb99a457. These are the others.
+[Performance](../docs/performance.md#what-the-mends-of-050-cost) has the latest, of 85dfee50. These are the others.
 
 | Build and drill | | 0.4.0 | 0.5.0 |
 |---|---|---|---|
@@ -17,6 +17,9 @@ All runs are `vplc generate p && vplc drill p/plant.toml`, alternated with 0.4.0
 | ead3176, 30 s, 5 kills, busy in the first two pairs | Overhead | 43.8, 41.6, 37.2, 36.5 | 52.5, 46.1, 40.3, 42.0 |
 | | Longest gap | 3.55, 2.21, 2.35, 1.68 | 4.16, 2.93, 1.89, 1.88 |
 | | Trips | 191, 9, 71, 0 | 3,394, 112, 0, 0 |
+| eb99a457, 60 s, 20 kills, busy in pairs 1, 2 and 4 | Overhead | 46.5, 41.7, 37.8, 44.5, 39.2, 36.2 | 50.7, 45.7, 40.9, 46.6, 41.8, 38.4 |
+| | Longest gap | 3.47, 2.00, 1.85, 3.77, 1.86, 2.18 | 4.27, 3.16, 2.99, 3.29, 2.20, 1.87 |
+| | Trips | 1,462, 31, 0, 333, 0, 26 | 2,890, 488, 99, 512, 18, 0 |
 
 The first three pairs were all worse, which suggested that a mend had slowed takeovers. Seven more pairs did not bear that out: each release held in five.
 With 20 kills, though, eb99a457 tripped more in five pairs of six. Its longest gaps, where they were kept, came with hosts that stalled for 2 to 4 ms. [The alarm for a long scan](#which-mend-it-is) is the cause.
