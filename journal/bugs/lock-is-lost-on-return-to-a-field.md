@@ -5,9 +5,9 @@
 - **Found by:** A model tester of the fixes to fields: `lock_is_lost_on_return_to_a_field`, also with `--cut`. Release 0.4.0 has it.
 - **Showed as:** A field was stopped cleanly, and its controller moved to another, where a `stay_safe` coupler tripped. After the move back the machine started with no reset.
 - **Cause:** A field gave up a permit only on seeing a revision with the machine elsewhere. This one skipped that revision.
-- **Fix:** Permits are stored with the revision's number, and are void if the field skips one while it is down or cut off. A coupler that a notice takes away earns none.
-- **Tests:** `StoredPermits.AreVoidIfTheFieldHasSkippedARevision`, `test_a_machine_that_has_been_at_another_field_meanwhile_needs_a_reset`.
-- **Cost:** A reset after any two deploys that a stopped field has missed. A file of 0.4.0 names no revision, and holds.
+- **Fix:** Permits are stored with the revision's number, and are void if a revision that the field has skipped had the machine elsewhere. A coupler that a notice takes away earns none.
+- **Tests:** `StoredPermits.AreVoidIfASkippedRevisionHadTheMachineElsewhere`, `test_a_machine_that_has_been_at_another_field_meanwhile_needs_a_reset`.
+- **Cost:** A reset if [a skipped revision](permits-go-by-revision-numbers.md) cannot be read. A file of 0.4.0 names no revision, and holds.
 - **Open:** A field that starts without the revisions cannot know what it has skipped. One that ran all along, and that the other field never reached, keeps the coupler in service and unlocked.
   `test_it_needs_that_reset_also_if_the_field_still_lacks_the_revisions` is an expected failure.
 - **To try next:** Put the revision that built the controller in the owner's notice, and let a permit wait for one.

@@ -65,6 +65,7 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
         {{stop.get(), POLLIN}, {panel ? panel->descriptor() : -1, POLLIN}}};
     poll(sources.data(), sources.size(), kLookEveryMs);
     if (sources[0].revents != 0) return;
+    const bool has_read = watch.has_read();
     const bool is_failing = watch.is_failing();
     if (std::optional<deploy::Revision> news = watch.take()) {
       newest = std::move(*news);
@@ -89,7 +90,9 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
         taken_up = newest.number;
         pending = false;
       }
-      herald.tell();
+      // Without the revisions, it may be this field that has been left behind.
+      herald.tell(
+          [&](std::uint32_t id) { return (has_read && !cut_off) || field.hears_owner(id); });
       line = describe(field, newest.number);
     } catch (const std::exception& error) {
       line =
@@ -117,7 +120,10 @@ int run_field() {
        data_folder.empty() ? watch.local().file.parent_path() / "data" / ("field-" + name)
                            : std::filesystem::path(data_folder),
        xdp, loopback_only},
-      signs.still_driven(), watch.first().number);
+      signs.still_driven(), watch.first().number, [&watch](std::uint64_t number) {
+        return deploy::plant_of(deploy::archive_of(watch.local())->get(number), watch.local(),
+                                plant::every_controller);
+      });
   std::optional<field::Panel> panel(std::in_place, plant, index, field);
   for (const std::string& shortfall : field.shortfalls()) {
     os::log(fmt::format("{} runs without {}", name, shortfall));

@@ -120,6 +120,7 @@ Watch::Watch(plant::Plant local) : local_(std::move(local)) {
       }
       seen = newest;
       failing_ = false;
+      has_read_ = true;
     } catch (const std::exception& error) {
       failing_ = true;
       if (is_outage(error) || std::exchange(said, error.what()) == error.what()) return;

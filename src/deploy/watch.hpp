@@ -34,6 +34,8 @@ class Watch {
   std::optional<Revision> take();
   /// Its last look failed. Once this is false again, `take` has any news.
   [[nodiscard]] bool is_failing() const { return failing_; }
+  /// Some look has succeeded.
+  [[nodiscard]] bool has_read() const { return has_read_; }
 
  private:
   plant::Plant local_;
@@ -41,6 +43,7 @@ class Watch {
   std::mutex mutex_;
   std::optional<Revision> news_;
   std::atomic<bool> failing_ = false;
+  std::atomic<bool> has_read_ = false;
   std::jthread thread_;
 };
 

@@ -20,6 +20,10 @@ constexpr int kScansOfHandOver = 10;
 /// Then a notice no longer says what is driven.
 constexpr int kNoticesToMiss = 4;
 
+bool is_recent(const wire::Notice& notice, Instant arrived) {
+  return os::now() - arrived < kNoticesToMiss * (wire::kNoticeEvery + notice.period);
+}
+
 std::uint64_t fresh_seed() {
   std::random_device device;
   return std::uint64_t{device()} << 32 | device();
@@ -105,8 +109,7 @@ void Bank::heed_notices(std::uint64_t revision, StillDriven& driven) {
     const plant::Controller& controller = rigs_.spec(rig).controller;
     const auto [notice, at, moved_by, moved_at] = operator_draft_.told(rig);
     const bool has_moved = moved_by > revision && moved_at > current_at_;
-    if (!has_moved && os::now() - at < kNoticesToMiss * (wire::kNoticeEvery + notice.period))
-      driven[controller.id] |= notice.driven;
+    if (!has_moved && is_recent(notice, at)) driven[controller.id] |= notice.driven;
     // Silence undoes nothing: the device may have another master by now.
     service.gone = at > current_at_ ? notice.gone & controller.io.in_use() : 0;
     if (has_moved) service.gone = controller.io.all();
@@ -124,6 +127,11 @@ void Bank::heed_notices(std::uint64_t revision, StillDriven& driven) {
     // Their machines may trip at another field.
     for (const std::size_t number : Bits(leaving)) permits_.use_up(service.machines[number]);
   }
+}
+
+bool Bank::hears_owner(std::uint32_t controller_id) {
+  const coupler::Segment::Told told = operator_draft_.told(rig_of(controller_id).value());
+  return told.notice.period > Duration() && is_recent(told.notice, told.at);
 }
 
 void Bank::ignore_notices() {

@@ -54,6 +54,7 @@ class Bank {
   void heed_notices(std::uint64_t revision, StillDriven& driven);
   /// The couplers that were gone may come into service again, and no notice so far takes one away.
   void ignore_notices();
+  [[nodiscard]] bool hears_owner(std::uint32_t controller_id);
   /// The devices of those removed couplers that are to be put back into service.
   [[nodiscard]] std::vector<ModbusDevice> devices_due_back(const StillDriven& couplers) const;
   /// Takes it from a coupler that has it but has never followed a frame.

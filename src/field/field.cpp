@@ -29,15 +29,16 @@ std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& co
 }  // namespace
 
 Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
-             StillDriven still_driven, std::uint64_t revision)
+             StillDriven still_driven, std::uint64_t revision, PastPlant past)
     : name_(plant.fields[index].name),
       key_file_(plant::field_key_file(plant.keys_folder, name_)),
       later_options_{.record_folder = options.record_folder,
                      .loopback_only = options.loopback_only},
       permits_(options.data_folder),
+      past_(std::move(past)),
       still_driven_(std::move(still_driven)) {
   try {
-    permits_.follow(revision, true);
+    follow_permits(revision);
     note_devices(plant);
     const std::exception_ptr missing_key = take_up(plant, options);
     serve();
@@ -82,7 +83,7 @@ void Field::reshape(const plant::Plant& plant, std::uint64_t revision) {
       each = served_.erase(each);
     }
   }
-  permits_.follow(revision, stuck_at_.has_value());
+  follow_permits(revision);
   note_devices(plant);
   take_up(plant, later_options_);
   sweep();
@@ -109,6 +110,19 @@ void Field::note_devices(const plant::Plant& plant) {
       if (!here) permits_.use_up(machine_of(controller, number));
     }
   }
+}
+
+void Field::follow_permits(std::uint64_t revision) {
+  permits_.follow(revision, [this](std::uint64_t skipped) {
+    const plant::Plant plant = past_(skipped);
+    std::vector<std::string> machines;
+    for (const plant::Controller& controller : plant.controllers) {
+      if (plant.fields[controller.field].name == name_) continue;
+      for (const std::size_t number : Bits(controller.io.in_use()))
+        machines.push_back(machine_of(controller, number));
+    }
+    return machines;
+  });
 }
 
 void Field::sweep() {
@@ -193,6 +207,11 @@ Operated Field::operate(std::uint32_t controller_id, std::string_view coupler, S
   const auto found = served_.find(controller_id);
   if (found == served_.end()) return {};
   return found->second.bank->operate(controller_id, coupler, position);
+}
+
+bool Field::hears_owner(std::uint32_t controller_id) {
+  const auto found = served_.find(controller_id);
+  return found != served_.end() && found->second.bank->hears_owner(controller_id);
 }
 
 Troubles Field::troubles() const {

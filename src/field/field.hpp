@@ -7,13 +7,16 @@
 
 namespace vplc::field {
 
+/// The plant of an earlier revision. Throws if that cannot be read.
+using PastPlant = std::function<plant::Plant(std::uint64_t revision)>;
+
 /// For one thread.
 class Field {
  public:
   /// Opens a socket for each segment, and starts serving. Throws only if it can serve nothing of
   /// what it should.
   Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
-        StillDriven still_driven = {}, std::uint64_t revision = 0);
+        StillDriven still_driven = {}, std::uint64_t revision = 0, PastPlant past = {});
   /// Sends the real devices safe, all at once.
   ~Field();
 
@@ -30,6 +33,8 @@ class Field {
   void set_stuck_at(std::optional<std::uint64_t> revision) { stuck_at_ = revision; }
   /// Some coupler's outputs follow a host's frames.
   [[nodiscard]] bool is_driven() const { return std::ranges::any_of(banks_, &Bank::is_driven); }
+  /// The controller's owner has lately sent a notice here.
+  [[nodiscard]] bool hears_owner(std::uint32_t controller_id);
 
   /// As Bank::operate.
   Operated operate(std::uint32_t controller_id, std::string_view coupler, Switch position);
@@ -57,6 +62,7 @@ class Field {
   /// Notes it in `awaited_`, if so.
   bool awaits_name(const plant::Controller& controller);
   void note_devices(const plant::Plant& plant);
+  void follow_permits(std::uint64_t revision);
   void follow_keys();
   /// Gives the error, if a key is missing.
   std::exception_ptr take_up(const plant::Plant& plant, const Options& options);
@@ -68,6 +74,7 @@ class Field {
   /// For banks after the first.
   Options later_options_;
   Permits permits_;
+  PastPlant past_;
   std::list<Bank> banks_;
   /// By the controller's id.
   std::map<std::uint32_t, Served> served_;

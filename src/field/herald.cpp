@@ -21,12 +21,13 @@ void Herald::follow(const plant::Plant& plant, std::uint64_t revision,
     for (const auto& [ip, port] : found->second) {
       const Address address{ip, port};
       if (loopback_only_ && !is_loopback(address)) continue;
-      errands_.push_back({controller.name, {controller.id, address, std::random_device()()}});
+      errands_.push_back(
+          {controller.name, controller.id, {controller.id, address, std::random_device()()}});
     }
   }
 }
 
-void Herald::tell() {
+void Herald::tell(const std::function<bool(std::uint32_t)>& is_here) {
   if (errands_.empty() || os::now() < next_) return;
   next_ = os::now() + wire::kNoticeEvery;
   std::map<std::string, plant::CouplerKeys> keys;
@@ -36,9 +37,9 @@ void Herald::tell() {
     return;  // The field says so itself, and writes to no device without its key.
   }
   if (!socket_) socket_.emplace(Address{}, net::SocketOptions{.offload = false});
-  for (auto& [controller, envelope] : errands_) {
+  for (auto& [controller, id, envelope] : errands_) {
     const auto found = keys.find(controller);
-    if (found == keys.end()) continue;
+    if (found == keys.end() || !is_here(id)) continue;
     wire::Datagram datagram;
     wire::Writer writer(datagram.payload_room());
     wire::write_parcel(writer, envelope.key_name, wire::Notice{.moved_by = revision_});

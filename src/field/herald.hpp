@@ -2,6 +2,7 @@
 // moved. The controller's new field has its key too, and tells the old one.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -19,12 +20,13 @@ class Herald {
 
   /// Call with each new revision.
   void follow(const plant::Plant& plant, std::uint64_t revision, const FormerSegments& former);
-  /// Call now and then.
-  void tell();
+  /// Call now and then. It speaks only for the controllers, by id, that are known to be here.
+  void tell(const std::function<bool(std::uint32_t)>& is_here);
 
  private:
   struct Errand {
     std::string controller;
+    std::uint32_t id = 0;
     wire::Envelope envelope;
   };
 

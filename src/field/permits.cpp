@@ -13,6 +13,8 @@ namespace vplc::field {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kRevisionLine = "revision ";
+/// The field waits while they are read.
+constexpr std::uint64_t kMostSkipped = 16;
 
 std::string machine_of(const plant::Controller& controller, std::size_t coupler) {
   const auto as_written = [](const NamedAddress& address) {
@@ -48,11 +50,19 @@ Permits::Permits(const fs::path& folder) : file_(fs::absolute(folder / "permits"
   }
 }
 
-void Permits::follow(std::uint64_t revision, bool was_away) {
+void Permits::follow(std::uint64_t revision, const MachinesElsewhere& elsewhere) {
   if (revision_ && revision == 0) return;
-  if (was_away && revision_ && revision != *revision_ && revision != *revision_ + 1)
-    machines_.clear();
+  const std::uint64_t last = revision_.value_or(revision);
   revision_ = revision;
+  if (revision < last || revision - last > kMostSkipped + 1) machines_.clear();
+  try {
+    for (std::uint64_t skipped = last + 1; skipped < revision && !machines_.empty(); ++skipped) {
+      for (const std::string& machine : elsewhere(skipped)) machines_.erase(machine);
+    }
+  } catch (const std::exception& error) {
+    machines_.clear();
+    os::log(fmt::format("vplc: stay_safe couplers begin locked: {}", error.what()));
+  }
 }
 
 void Permits::store() const noexcept {

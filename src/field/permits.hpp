@@ -4,9 +4,11 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "plant/plant.hpp"
 
@@ -14,6 +16,9 @@ namespace vplc::field {
 
 /// What the coupler drives, whatever it is called: its device, or else its place at its segment.
 std::string machine_of(const plant::Controller& controller, std::size_t coupler);
+
+/// The machines that a revision has at other fields. Throws if that revision cannot be read.
+using MachinesElsewhere = std::function<std::vector<std::string>(std::uint64_t revision)>;
 
 class Permits {
  public:
@@ -23,10 +28,9 @@ class Permits {
   void grant(const std::string& machine) { machines_.insert(machine); }
   /// Whether it had one.
   bool use_up(const std::string& machine) { return machines_.erase(machine) > 0; }
-  /// Call with each revision that the field takes up, or 0 if it knows of none. If it `was_away`
-  /// and has skipped one, all permits are void: that one may have had the machines at another
-  /// field.
-  void follow(std::uint64_t revision, bool was_away);
+  /// Call with each revision that the field takes up, or 0 if it knows of none. A machine
+  /// loses its permit if a skipped revision had it `elsewhere`. All do if that cannot be found out.
+  void follow(std::uint64_t revision, const MachinesElsewhere& elsewhere);
   /// For a field that will drive nothing any more.
   void store() const noexcept;
 

@@ -1,5 +1,6 @@
 """A field that cannot read the revisions, judged by what its Modbus device is sent."""
 
+import shutil
 import signal
 import socket
 import time
@@ -77,10 +78,7 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.start_field_without_etcd()
         self.run_vplc("deploy", self.plant)
         self.run_vplc("stop", self.plant, "line")
-        self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
-        self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
-        self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
-        self.rebuild()
+        self.move_west()
 
     def test_it_leaves_a_device_that_has_moved_to_another_field(self) -> None:
         self.move_to_another_field()
@@ -169,8 +167,59 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.start_cut_off()
         self.assert_nothing_is_switched_off(device)
 
-    def move_away_and_back(self) -> None:
-        """While its field is down, which has a permit for the machine."""
+    def move_west(self) -> None:
+        self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
+        self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
+        self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
+        self.rebuild()
+
+    def test_a_field_that_has_missed_a_rollback_leaves_the_old_field_alone(self) -> None:
+        self.start_and_deploy()
+        at_home = self.plant.read_text()
+        self.run_vplc("stop", self.plant, "line")
+        self.assertEqual(self.interrupt(self.field), 0)
+        self.move_west()
+        shutil.copytree(self.folder / "keys", self.folder / "west-keys")
+        own = self.folder / "west.toml"
+        own.write_text('keys = "west-keys"\ncache = "west-cache"\n' + self.plant.read_text())
+        west = self.start("field", own, "west")
+        self.wait_for((self.folder / "west-cache" / "revision.json").exists, "its copy")
+        west.kill()
+        west.wait()
+        self.rewrite_plant(at_home)
+        self.run_vplc("check", self.plant)
+        self.run_vplc("deploy", self.plant, "--rollback")
+        self.start_cut_off()
+        late = time.monotonic()
+        self.wait_for(lambda: self.device.written_at > late + 1, "the old field")
+        own.write_text(own.read_text().replace(":2379", ":2399"))
+        self.start("field", own, "west")
+        self.assert_nothing_is_switched_off(self.device)
+
+    def test_a_restart_after_a_restore_of_etcd_leaves_a_device_that_has_moved(self) -> None:
+        self.start_and_deploy()
+        data, backup = self.folder / "etcd0", self.folder / "backup"
+        self.etcd.kill()
+        self.etcd.wait()
+        shutil.copytree(data, backup)
+        (self.etcd,) = self.start_etcd()
+        (self.folder / "at-home.toml").write_text(self.plant.read_text())
+        self.move_west()
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
+        self.assertIn("field has the couplers of revision", log.read_text())
+        self.etcd.kill()
+        self.etcd.wait()
+        shutil.rmtree(data)
+        backup.rename(data)
+        self.start_etcd()
+        self.assertEqual(self.interrupt(self.field), 0)
+        self.run_vplc("check", self.folder / "at-home.toml")
+        self.start("field", self.plant, "field")
+        with known_bug("field-goes-back-with-restored-etcd", "still written"):
+            self.assert_left_alone(self.device)
+
+    def stop_with_permit(self) -> None:
         self.edit("stay_safe = false", "stay_safe = true")
         self.start_and_deploy()
 
@@ -181,6 +230,23 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.wait_for(runs_after_reset, "outputs")
         self.run_vplc("stop", self.plant, "line")
         self.assertEqual(self.interrupt(self.field), 0)
+
+    def test_deploys_that_leave_the_machine_at_its_stopped_field_need_no_reset(self) -> None:
+        self.stop_with_permit()
+        for _ in range(2):
+            self.rewrite_plant(self.plant.read_text() + "# Edited.\n")
+            self.run_vplc("deploy", self.plant)
+        self.device.written_at = 0.0
+        log = self.folder / "errors.log"
+        before = log.read_text().count("stays safe until it is reset")
+        field = self.start("field", self.plant, "field")
+        self.wait_for(lambda: self.device.written_at, "a request")
+        self.assertEqual(self.interrupt(field), 0)
+        self.assertEqual(log.read_text().count("stays safe until it is reset"), before)
+
+    def move_away_and_back(self) -> None:
+        """While its field is down, which has a permit for the machine."""
+        self.stop_with_permit()
         at_home = self.plant.read_text()
         self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
         self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')

@@ -24,28 +24,35 @@ TEST_F(StoredPermits, ServeOneStartOnly) {
   EXPECT_FALSE(Permits(folder_ / "field").use_up("saw"));
 }
 
-TEST_F(StoredPermits, AreVoidIfTheFieldHasSkippedARevision) {
-  const auto survives = [&](std::initializer_list<std::uint64_t> revisions, bool was_away = true) {
+TEST_F(StoredPermits, AreVoidIfASkippedRevisionHadTheMachineElsewhere) {
+  const MachinesElsewhere elsewhere = [](std::uint64_t revision) {
+    if (revision == 9) throw std::runtime_error("unreadable");
+    return std::vector<std::string>{revision == 7 ? "press" : "saw"};
+  };
+  const auto survives = [&](std::uint64_t last, std::initializer_list<std::uint64_t> revisions) {
     Permits ending(folder_);
-    ending.follow(4, true);
+    ending.follow(last, elsewhere);
     ending.grant("press");
     ending.store();
     Permits next(folder_);
-    for (const std::uint64_t revision : revisions) next.follow(revision, was_away);
+    for (const std::uint64_t revision : revisions) next.follow(revision, elsewhere);
     return next.use_up("press");
   };
-  EXPECT_TRUE(survives({4}));
-  EXPECT_TRUE(survives({0, 5, 6}));
-  EXPECT_TRUE(survives({6}, false));
-  EXPECT_FALSE(survives({6}));
-  EXPECT_FALSE(survives({0, 6}));
-  EXPECT_FALSE(survives({1}));
+  EXPECT_TRUE(survives(4, {4}));
+  EXPECT_TRUE(survives(4, {0, 5, 6}));
+  EXPECT_TRUE(survives(4, {6}));
+  EXPECT_FALSE(survives(4, {8}));
+  EXPECT_FALSE(survives(4, {0, 8}));
+  EXPECT_FALSE(survives(4, {1}));
+  EXPECT_FALSE(survives(8, {10}));
+  EXPECT_TRUE(survives(10, {27}));
+  EXPECT_FALSE(survives(10, {28}));
 }
 
 TEST_F(StoredPermits, HoldIfTheirFileNamesNoRevision) {
   std::ofstream(folder_ / "permits") << "press\n";
   Permits permits(folder_);
-  permits.follow(9, true);
+  permits.follow(9, {});
   EXPECT_TRUE(permits.use_up("press"));
 }
 
