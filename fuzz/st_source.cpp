@@ -13,7 +13,8 @@ namespace {
 
 void run(const Translation& translation) {
   const NativeCode code(translation.emitted.code, {});
-  Bytes image = initial_image(*translation.module, translation.emitted.image_size);
+  Bytes image =
+      initial_image(*translation.module, translation.plan, translation.emitted.image_size);
   if (!translation.module->start.body.empty()) set_up(code, image, translation.plan.scratch);
   for (int scan = 0; scan < 4; ++scan) {
     std::fill_n(image.begin() + translation.plan.inputs.offset, translation.plan.inputs.size,
