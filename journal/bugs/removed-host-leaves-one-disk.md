@@ -44,7 +44,25 @@ Until the new host has a copy, the plant has confirmed writes on one disk. If th
 - **Cause.** Any undamaged state counted as sound. Host b's memory was even whole, since it was down while it had no seat.
 - **Fix.** A revision says in `joined` when each newcomer got its seat. While `have_run` is set, a state from before the revision before that counts as none. A copied log still counts, since the refusal asks for one.
 - **Tests.** `test_a_host_that_returns_with_its_old_log_does_not_hide_them` and `test_nor_does_it_start_the_run_that_it_ended`. The rule only forbids a start, so `spec/` is as it was. The simulator's revisions have no `joined`.
-- **Cost.** A removed host's log that is torn, and that missed a deploy before the removal, needs `--force`.
+- **Cost.** A removed host's log that is torn or linked into place, and that missed an earlier deploy than the one that removed it, needs `--force`. So can [a replacement that is undone](undone-replacement-needs-force.md).
+
+### Other seats took that old log for sound
+
+- **Found by** a model tester of that fix: `two_returning_hosts_vouch_for_each_other` and `returning_host_vouches_for_damaged_log`.
+- **How it showed.** Two hosts of three returned and the third disk was lost, or one of two returned and the other's log was damaged. A plain resume lost a confirmed write.
+- **Cause.** A starter discounted only its own old state.
+- **Fix.** A seat with such a state reports its memory as `damaged`. No format changes, and nothing is stored.
+- **Test.** `TwoReturningHostsTest`. The rule only forbids a start, so `spec/` is as it was.
+- **Cost.** Such a seat no longer vouches for a clean stop, just as an empty one does not.
+- **Not built.** Discounting every newcomer whose state is no newer than a damaged one. That would also discount a newcomer that has caught up.
+
+### The removed host's log was refused
+
+- **Found by** the same tester: `removed_hosts_log_is_refused`. It was a regression of the fix for a returning host, and lost nothing.
+- **How it showed.** After a live replacement, the new host was given the removed one's log, torn or linked. The resume still asked for that log.
+- **Cause.** Such a deploy makes two revisions, and `joined` was the second. A dead host misses both.
+- **Fix.** `joined` is the deploy's first revision.
+- **Test.** `test_so_it_does_if_that_log_is_torn`.
 
 ### Open: a last log that is cut or put back
 

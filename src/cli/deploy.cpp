@@ -574,6 +574,8 @@ int run() {
     rollout.survey();
     require_safety(change, before, balanced, rollout.settled_status(), true);
     require_no_forces(before, running, wanted, rollout);
+    // A host that is down misses the revision that vacates its seats too.
+    const std::uint64_t first = number + 1;
     vacate_seats(change, plan, before, after, running, *archive, number, rollout);
     deploy::carry_out(plan.moves, wanted.placements, after);
     if (rollback) wanted.rollback_goal = number + 1;
@@ -582,7 +584,7 @@ int run() {
     deploy::note_former_segments(before, after, newest, wanted);
     wanted.have_run = deploy::left_on_one_disk(before, after, running.newcomers);
     wanted.newcomers = deploy::newcomers_after(before, after, running.newcomers);
-    deploy::note_joins(running, number + 1, wanted);
+    deploy::note_joins(running, first, wanted);
     for (const std::string& name : running.have_run) {
       if (wanted.controllers.contains(name)) wanted.have_run.insert(name);
     }

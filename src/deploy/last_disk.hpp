@@ -17,7 +17,7 @@ std::set<std::string> left_on_one_disk(const plant::Plant& before, const plant::
 Newcomers newcomers_after(const plant::Plant& before, const plant::Plant& after,
                           const Newcomers& newcomers);
 
-/// Fills in Revision::joined for the newcomers of `next`, which is to have that number.
+/// Fills in Revision::joined for the newcomers of `next`, whose deploy began with that number.
 void note_joins(const Revision& running, std::uint64_t number, Revision& next);
 
 /// 0 if the host is no newcomer to that controller.

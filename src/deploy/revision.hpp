@@ -85,7 +85,7 @@ struct Revision {
   std::set<std::string> have_run;
   /// The hosts that have joined a controller, until they have been seen to know of its run.
   Newcomers newcomers;
-  /// By controller and host, the revision in which each of them joined.
+  /// By controller and host, the first revision of the deploy in which each of them joined.
   std::map<std::string, std::map<std::string, std::uint64_t>> joined;
   /// A digest of the time of each revision before it, the latest last, as far back as is known. See
   /// ancestry.hpp.

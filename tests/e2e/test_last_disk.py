@@ -65,6 +65,22 @@ class LastDiskCase(AlarmCase):
         self.wait_for_state("protected")
 
 
+class TwoReturningHostsTest(LastDiskCase):
+    def lay_out(self):
+        """It keeps all three hosts."""
+
+    def test_they_do_not_vouch_for_each_other(self):
+        self.stop_hosts()
+        first = self.hosts
+        for hosts in ({"a": 1, "d": 4, "e": 5}, first):
+            self.hosts = hosts
+            self.deploy("--stopped", "--accept-loss")
+        self.boot_with_no_state()
+        self.assertEqual(self.first_verdict(), "lost")
+        self.wait_for_hosts()
+        self.assert_resume_is_refused()
+
+
 class LastDiskTest(LastDiskCase):
     def test_it_waits_for_a_resume_also_after_another_deploy(self):
         self.replace_b_while_it_runs()
@@ -92,6 +108,12 @@ class LastDiskTest(LastDiskCase):
         self.assertIn("Empty it first", self.deploy(status=1))
 
     def test_a_resume_keeps_the_writes_that_the_removed_host_has(self):
+        self.resume_from_the_removed_log(torn=False)
+
+    def test_so_it_does_if_that_log_is_torn(self):
+        self.resume_from_the_removed_log(torn=True)
+
+    def resume_from_the_removed_log(self, torn):
         def is_on_both_disks():
             return not self.run_vplc("write", self.plant, "steady", "Setpoint", "4712").stderr
 
@@ -103,6 +125,9 @@ class LastDiskTest(LastDiskCase):
         self.assert_resume_is_refused()
         self.interrupt(self.servers["c"])
         shutil.copy(self.folder / "data" / "b" / "retained.log", self.folder / "data" / "c")
+        if torn:
+            with (self.folder / "data" / "c" / "retained.log").open("ab") as log:
+                log.write(b"\xff" * 5)
         self.servers["c"] = self.start("host", self.plant, "c")
         self.wait_for_hosts()
         self.wait_for_state("lost")
@@ -143,6 +168,20 @@ class LastDiskTest(LastDiskCase):
         self.deploy("--stopped", "--accept-loss")
         self.boot_with_no_state()
         self.assertEqual(self.first_verdict(), "lost")
+
+    def test_an_undone_replacement_costs_no_start(self):
+        self.interrupt(self.servers.pop("b"))
+        self.stop_hosts()
+        for hosts in ({"c": 3, "b": 2}, {"a": 1, "b": 2}, {"a": 1, "c": 3}):
+            self.hosts = hosts
+            self.deploy("--stopped", "--accept-loss")
+        self.start_hosts()
+        verdict = self.first_verdict()
+        if verdict == "lost":
+            self.wait_for_hosts()
+            self.wait_for_state("lost")
+        with known_bug("undone-replacement-needs-force", "'lost' != 'owner'"):
+            self.assertEqual(verdict, "owner")
 
     def test_a_plant_that_is_rebuilt_from_its_backup_starts_by_itself(self):
         self.rebuild()

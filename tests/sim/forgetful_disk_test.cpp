@@ -413,6 +413,7 @@ TEST(ForeignDisk, AtAColdStartItNeedsAResume) {
   ASSERT_TRUE(plant.world.resume(0));
   plant.world.run_for(2s);
   EXPECT_TRUE(plant.world.all_complete());
+  EXPECT_EQ(plant.host(1).disk().states_set_aside(), 0);
   EXPECT_EQ(plant.host(2).disk().states_set_aside(), 1);
   EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);
 }
@@ -443,6 +444,14 @@ TEST(ForeignDisk, AYoungerOneWinsNoResumeOverAMajority) {
   plant.host(2).disk().replace(disk_of_a_younger_plant());
   plant.world.start_hosts();
   EXPECT_FALSE(plant.world.resume(0, true, 5s));
+  const Call restart{0,
+                     [](auto& request) {
+                       request.kind = replica::Request::Kind::restart;
+                       request.force = true;
+                     },
+                     3s};
+  for (const std::uint32_t host : {0, 1, 2})
+    EXPECT_EQ(plant.world.call(host, restart), Outcome::two_births) << host;
   move_log_away(plant, 2);
   EXPECT_TRUE(plant.becomes_healthy());
   EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U);

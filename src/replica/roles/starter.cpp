@@ -258,17 +258,14 @@ bool Starter::has_lost_last_disk() const {
   const auto is_sound = [](const wire::Report& each) {
     return each.stored && each.disk.memory != wire::Memory::damaged;
   };
-  const std::uint64_t outdated = is_from_earlier_tenure() ? bit(context_.spec.seat) : 0;
-  return context_.editions.newest().provenance.has_run &&
-         (census_.where(is_sound) & ~outdated) == 0;
+  return context_.editions.newest().provenance.has_run && census_.where(is_sound) == 0;
 }
 
 bool Starter::is_from_earlier_tenure() const {
   const Provenance& provenance = context_.editions.newest().provenance;
-  const wire::Report& own = census_[context_.spec.seat];
   // It may have been given the log of the host that it replaced, which left as this one joined.
-  if (!provenance.has_run || provenance.joined == 0 || !own.stored ||
-      own.disk.memory == wire::Memory::copied) {
+  if (!provenance.has_run || provenance.joined == 0 || !storage_.offered().scan ||
+      storage_.start().memory == wire::Memory::copied) {
     return false;
   }
   const std::optional<Restored> found = context_.services.platform.restore(context_.spec.id);

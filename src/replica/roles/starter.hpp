@@ -49,6 +49,8 @@ class Starter {
   /// Whether this seat may answer as if its memory were whole. A starter of release 0.4.0 can read
   /// no other answer. It may hear fewer seats than this one, and start on this one's word.
   [[nodiscard]] bool may_omit_doubt(const wire::Survey& survey) const;
+  /// Its own state is from a time before another host had the seat.
+  [[nodiscard]] bool is_from_earlier_tenure() const;
   /// The silent seats that keep it from starting, once they have had time to boot.
   [[nodiscard]] std::uint8_t awaited() const;
 
@@ -70,8 +72,6 @@ class Starter {
   [[nodiscard]] wire::Birth choose_birth() const;
   /// A change of hosts left it on one disk, which is now empty or damaged.
   [[nodiscard]] bool has_lost_last_disk() const;
-  /// Its own state is from a time before another host had the seat.
-  [[nodiscard]] bool is_from_earlier_tenure() const;
   /// Whether this very request has restarted the controller before.
   [[nodiscard]] bool is_repeat() const;
   /// Forgets what it has heard, and ignores late answers.
