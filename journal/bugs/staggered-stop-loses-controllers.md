@@ -7,4 +7,4 @@
 - **What failed.** At first a departing owner chose only a member that would stay. With two that were both stopping it chose none, and a willing spare kept it from ending the run.
 - **Test.** `StaggeredStop.*` in the simulator, and the model's `depart` and `group-depart`.
 - **Cost.** A stop takes a few milliseconds more, and at most 1 s. A standby that gives up sends the frames that it holds at once, so one scan's outputs can be early.
-- **Limits.** The word is repeated only until the host exits. If it is lost, or the owner is of release 0.4.0, the owner needs a vote as before. The exit status stays 0 when a run could not be ended, since another host may be running it.
+- **Limits.** The word is repeated only until the host exits. If it is lost, or the owner is of release 0.4.0, the owner needs a vote as before. That is still open, and `KnownBugStaggeredStop` shows it. The exit status stays 0 when a run could not be ended, since another host may be running it.

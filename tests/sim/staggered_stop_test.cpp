@@ -1,4 +1,6 @@
 // Hosts that are stopped cleanly, but not at the same moment.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "sim/scenario.hpp"
@@ -72,6 +74,10 @@ TEST(StaggeredStop, AControllerWithALongPeriodStartsAgain) {
   try_orders({.period = 2s, .clients = 0});
 }
 
+TEST(StaggeredStop, AControllerThatNeedsAStandbyStartsAgain) {
+  try_orders({.period = 2s, .clients = 0, .stop_on_standby_loss = true});
+}
+
 TEST(StaggeredStop, ADrainedHostStartsWhatNoOtherCan) {
   Scenario plant({.hosts = 4, .period = 50ms, .clients = 0});
   plant.world.excuse_deadlines();
@@ -83,6 +89,55 @@ TEST(StaggeredStop, ADrainedHostStartsWhatNoOtherCan) {
         return plant.world.all_healthy() && plant.host(0).vacated() && plant.host(1).vacated();
       },
       10s));
+}
+
+TEST(StaggeredStop, TwoHostsOfThreeStartAgainBesideALeftoverLearner) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Shape shape{.hosts = 3, .period = 3s, .clients = 0};
+    shape.standbys = 1 + seed % 2;
+    Scenario plant(shape, seed);
+    plant.world.excuse_deadlines();
+    plant.world.run_for(150ms * (seed / 2));
+    stop_at(plant, std::array<Duration, 2>{});
+    for (const std::uint32_t host : {0, 1}) plant.host(host).start();
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_healthy(); }, plant.periods(20)))
+        << "seed " << seed;
+  }
+}
+
+TEST(StaggeredStop, ADepartureSkipsNoScanThatNeedsAStandby) {
+  for (Duration phase{}; phase < 12s; phase += 50ms) {
+    Scenario plant({.hosts = 3,
+                    .standbys = 2,
+                    .period = 12s,
+                    .latency = 10ms,
+                    .clients = 0,
+                    .stop_on_standby_loss = true});
+    plant.world.excuse_deadlines();
+    plant.world.run_for(phase);
+    stop_at(plant, std::array<Duration, 1>{});
+    plant.run_periods(3);
+    EXPECT_LT(plant.longest_gap(), 1.5) << "signal after " << to_ms(phase) << " ms";
+  }
+}
+
+/// Two hosts and the field stop together, and the third host after them.
+bool starts_after_last_words(bool lost) {
+  Scenario plant({.hosts = 3, .standbys = 2, .period = 2s, .clients = 0});
+  plant.world.excuse_deadlines();
+  plant.world.timeline().after(2990ms, [&] {
+    for (std::uint32_t host = 0; host < 3; ++host)
+      plant.world.cut(plant.world.between_host_and_field(host), 8s);
+    if (!lost) return;
+    for (const std::uint32_t host : {0, 1}) plant.world.cut(plant.world.between_hosts(host, 2), 2s);
+  });
+  stop_at(plant, std::array<Duration, 3>{0s, 0s, 7s});
+  return starts_unasked(plant);
+}
+
+TEST(KnownBugStaggeredStop, APlantStartsAgainThoughALastWordWasLost) {
+  ASSERT_TRUE(starts_after_last_words(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts_after_last_words(true)), "starts_after_last_words");
 }
 
 }  // namespace

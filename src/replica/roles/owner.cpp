@@ -12,6 +12,9 @@ constexpr Duration kFirstInputsWait = 2s;
 constexpr Duration kShutdownWait = 300ms;
 /// Long enough for surveys to show whether any other host would take the controller.
 constexpr Duration kLongestSearch = 200ms;
+/// Long enough for a successor to get a standby, and well within the time that a departure has.
+constexpr Duration kLongestPairing = 300ms;
+constexpr Duration kDepartureRetry = 20ms;
 
 Copy& enter_epoch(Copy& copy, Turn turn) {
   const bool was_owner = wire::seat_of(copy.epoch) == copy.context.spec.seat;
@@ -565,6 +568,16 @@ Turn Owner::claim() {
   return Turn::claim;
 }
 
+void Owner::depart(Instant now) {
+  // The successor has no standby for a moment, and would skip a scan that is due then.
+  const Duration margin = std::min(kLongestPairing, copy_.context.timing.period / 2);
+  if (copy_.context.spec.stop_on_standby_loss && group_.size() > 1 && copy_.due < now + margin) {
+    depart_at_ = now + kDepartureRetry;
+    return;
+  }
+  succession_.choose_at_once(now);
+}
+
 Turn Owner::poll(Instant drained) {
   clients_.expire(drained);
   if (copy_.suspects(detector_, group_.awaited_seat(), drained, group_.covers()) ||
@@ -579,7 +592,8 @@ Turn Owner::poll(Instant drained) {
     if (frames_ == Frames::early) release(drained);
     if (drained >= regroup_at() && drained < scan_at()) return claim();
     const bool ending = should_end_run(drained);
-    if (!ending && copy_.context.departing()) succession_.choose_at_once(drained);
+    depart_at_ = kNever;
+    if (!ending && copy_.context.departing()) depart(drained);
     if (ending && group_.size() > 1) recruiter_.narrow_to(group_.seat_at(0), drained);
     if (ending && group_.size() <= 1) copy_.due = std::min(copy_.due, drained);
     if ((ending && group_.size() <= 1) || drained >= scan_at()) {
@@ -599,7 +613,7 @@ Instant Owner::deadline() const {
   const Instant step = group_.awaited()                ? detector_.deadline()
                        : alone_from_ != Instant::min() ? alone_from_
                        : frames_ == Frames::early      ? own_frames_at_
-                                                       : std::min(scan_at(), regroup_at());
+                                                  : std::min({scan_at(), regroup_at(), depart_at_});
   return std::min({step, group_.deadline(), recruiter_.deadline(), copy_.releaser.deadline(),
                    succession_.deadline(), postpone_at_, outbid_at_, deaf_at_,
                    clients_.deadline()});

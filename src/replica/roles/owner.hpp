@@ -51,6 +51,8 @@ class Owner {
   Turn scan();
   void await_record(std::size_t bytes, Instant now);
   Turn proceed(Instant now);
+  /// Picks a successor, as this host is about to exit.
+  void depart(Instant now);
   void release(Instant now);
   [[nodiscard]] Instant scan_at() const;
   void defer_to_members();
@@ -108,6 +110,8 @@ class Owner {
   /// After a gap, the scan has asked for new inputs, and waits for them until then.
   Instant inputs_by_ = Instant::min();
   Instant postpone_at_ = kNever;
+  /// When it looks again whether it may pick a successor.
+  Instant depart_at_ = kNever;
   /// How much of the image the writes that wait for a scan may change, and a change of program.
   std::size_t work_bytes_ = 0;
   std::size_t change_bytes_ = 0;

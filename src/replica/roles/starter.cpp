@@ -222,8 +222,13 @@ bool Starter::is_enough(std::uint64_t recorded, std::uint64_t agreed) const {
 }
 
 bool Starter::gives_way(Instant now) {
-  const std::uint64_t running =
-      census_.where([](const wire::Report& each) { return each.live && !each.disk.recording; });
+  // A learner stays live for some periods after its run has ended, and will start nothing.
+  const Checkpoint& own = storage_.offered();
+  const std::uint64_t running = census_.where([&](const wire::Report& each) {
+    const bool is_left_over = own.final && each.disk.birth == storage_.birth() &&
+                              std::max(each.started, each.stored.epoch) <= own.epoch;
+    return each.live && !each.disk.recording && !is_left_over;
+  });
   if (running != 0) {
     // A host that comes back with an old disk must not forget that a run began.
     storage_.note_start(census_.latest_start(running & census_.born(storage_.birth())));
