@@ -13,3 +13,4 @@
 - **Still open.** An assigned member wins over a wider variable that it lies in, and over another member there, as in 0.4.0. That draws a warning. `KnownBugWiredMemory.IsClearedByAWiderVariable` shows it.
   A member that only a copy of its owner sets can still alternate with another name's assignment.
   The cure is for a block's code to reach the member through its address, which changes the layout of instances. It was not built.
+  A member also wins over the variables within it where [it cannot share its memory](shared-variable-leaves-its-area.md).

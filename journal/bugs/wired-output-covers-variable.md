@@ -8,3 +8,4 @@
 - **Test.** `WiredOutput.*`.
 - **Cost.** No more work in a scan. The program does not see a force of such a variable. It is retained only if the member is, and `RETAIN` on it draws a warning.
   A stored revision keeps the old meaning until the next deploy.
+- **Still open.** The member wins, with a warning, where [it cannot share its memory](shared-variable-leaves-its-area.md). `KnownBugWiredOutput.SharesItsMemoryWithinAWiderVariable` shows it.

@@ -189,6 +189,35 @@ TEST(WiredMemory, IsCopiedOutsideTheBudgetOfSteps) {
   }
 }
 
+TEST(WiredMemory, LeavesAPointerInTheAreaThatItWasTakenFrom) {
+  const std::string source = with_wired_memory(
+      "%MW0 : WORD", "m.0 := TRUE;",
+      "First AT %MB0 : BYTE; Count AT %MW2 : INT := 77; p : POINTER TO BYTE; i : INT;",
+      "p := ADR(First); FOR i := 0 TO 3 DO p[i] := 0; END_FOR; x();");
+  EXPECT_EQ(after_scans(source, "Count x.m", 2), "0 1");
+  EXPECT_THAT(compile_text(source)->warnings(),
+              ElementsAre(HasSubstr("is copied over its part of 'First'")));
+}
+
+TEST(WiredMemory, LetsAPointerFromOutsideSeeVariablesWithinIt) {
+  EXPECT_EQ(after_scans(
+                with_wired_memory("%MB1 : BYTE", "m := 0;",
+                                  "First AT %MB0 : BYTE; Next AT %MB1 : BYTE; p : POINTER TO BYTE; "
+                                  "seen : BYTE;",
+                                  "Next := 5; p := ADR(First); seen := p[1]; x();"),
+                "seen"),
+            "5");
+}
+
+TEST(WiredMemory, LetsAWiderVariableSeeVariablesWithinIt) {
+  const std::string source = with_wired_memory(
+      "%MB0 : BYTE", "m.0 := FALSE;", "Jam AT %MX0.3 : BOOL; Alarms AT %MW0 : WORD; Horn : BOOL;",
+      "x(); Jam := TRUE; Horn := Alarms <> 0; Jam := FALSE;");
+  EXPECT_EQ(after_scans(source, "Horn", 3), "TRUE");
+  EXPECT_THAT(compile_text(source)->warnings(),
+              ElementsAre(HasSubstr("is copied over its part of 'Jam'")));
+}
+
 TEST(KnownBugWiredMemory, IsClearedByAWiderVariable) {
   const std::string alarms = after_scans(
       with_wired_memory("%MX0.3 : BOOL", "m := TRUE;", "Alarms AT %MW0 : WORD; began : BOOL;",
@@ -227,10 +256,21 @@ TEST(WiredOutput, SharesOneBitAndLeavesANarrowerMemberItsOwn) {
       "FUNCTION_BLOCK F VAR o AT %Q* : WORD := 1; END_VAR END_FUNCTION_BLOCK "
       "FUNCTION_BLOCK G VAR on AT %Q* : BOOL; END_VAR END_FUNCTION_BLOCK ";
   expect_mended(blocks +
-                    "PROGRAM Main VAR a : G; x : F; all AT %QW0 : WORD; END_VAR %QX0.3 := TRUE; "
-                    "END_PROGRAM VAR_CONFIG Main.a.on AT %QX0.3 : BOOL; Main.x.o AT %QW0 : WORD; "
-                    "END_VAR",
-                "all a.on", "9 TRUE");
+                    "PROGRAM Main VAR a : G; x : F; low AT %QX0.0 : BOOL; Lamp AT %QX0.3 : BOOL; "
+                    "END_VAR %QX0.3 := TRUE; END_PROGRAM VAR_CONFIG Main.a.on AT %QX0.3 : BOOL; "
+                    "Main.x.o AT %QW0 : WORD; END_VAR",
+                "low Lamp a.on", "TRUE TRUE TRUE");
+}
+
+TEST(KnownBugWiredOutput, SharesItsMemoryWithinAWiderVariable) {
+  const std::string source =
+      with_wired_word("o.0 := TRUE;", "VAR Lamp AT %QX0.3 : BOOL; wide AT %QD0 : DWORD; END_VAR",
+                      "x(); Lamp := TRUE; seen := DWORD_TO_WORD(wide AND 8);");
+  EXPECT_EQ(after_scans(source, "seen"), "8");
+  EXPECT_THAT(compile_text(source)->warnings(),
+              ElementsAre(HasSubstr("is copied over its part of 'Lamp'")));
+  const std::string all = after_scans(source, "all");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(all, "9"), "\"1\"");
 }
 
 TEST(WiredOutput, DrawsAWarningOnlyIfItCoversARetainedVariable) {

@@ -167,6 +167,8 @@ struct Module {
   /// Those of these addresses that get all of their member after each scan, and share its memory:
   /// see ImagePlan::in_members.
   std::set<const Variable*> covered;
+  /// Those of the covered that cannot share, as a pointer or a wider variable reaches the address.
+  std::set<const Variable*> unshared;
   /// The instances of the PROGRAMs that run.
   Variables instances;
   /// One scan: calls each instance that is due.

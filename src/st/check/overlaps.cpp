@@ -61,6 +61,26 @@ const Extent* assigned_around(const Extent& inner, const std::vector<Extent>& ar
   return found == around.end() ? nullptr : &*found;
 }
 
+bool lies_within(const Extent& inner, const Extent& outer) {
+  return inner.first >= outer.first && inner.end <= outer.end;
+}
+
+/// Whether `other` would miss the variables within `member`, if those moved into the member.
+bool prevents_sharing(const Extent& other, const Extent& member, bool follows_pointers) {
+  if (other.is_wired) return false;
+  if (lies_within(other, member)) return other.variable->address_taken;
+  // A pointer may be moved there from any other variable of the area.
+  return (other.first < member.end && member.first < other.end) ||
+         (follows_pointers && other.variable->address_taken);
+}
+
+std::string undoes_assignments(const Extent& member, const Extent& other) {
+  return fmt::format(
+      "the member at {} is copied over its part of '{}' after each scan, which undoes assignments "
+      "to that part by the other name",
+      member.variable->name, other.variable->name);
+}
+
 struct Finding {
   std::string message;  ///< Empty if all is well.
   bool refused = false;
@@ -101,7 +121,8 @@ Finding judge(const Extent& outer, const Extent& inner, Addresses addresses) {
 
 void Checker::check_overlaps(Area area) {
   std::vector<Extent> around;
-  for (const Extent& extent : extents_in(module_, area, dialect_)) {
+  const std::vector<Extent> extents = extents_in(module_, area, dialect_);
+  for (const Extent& extent : extents) {
     while (!around.empty() && around.back().end <= extent.first) around.pop_back();
     const Finding found =
         around.empty() ? Finding{} : judge(around.back(), extent, dialect_.addresses);
@@ -113,11 +134,7 @@ void Checker::check_overlaps(Area area) {
     }
     if (area == Area::memory && extent.is_covered && found.message.empty()) {
       if (const Extent* outer = assigned_around(extent, around)) {
-        diagnostics_.warn(
-            position,
-            fmt::format("the member at {} is copied over its part of '{}' after each scan, which "
-                        "undoes assignments to that part by the other name",
-                        extent.variable->name, outer->variable->name));
+        diagnostics_.warn(position, undoes_assignments(extent, *outer));
       }
     }
     if (area == Area::output && extent.variable->retained && extent.variable->writes > 0 &&
@@ -127,6 +144,21 @@ void Checker::check_overlaps(Area area) {
                                     extent.variable->name));
     }
     around.push_back(extent);
+  }
+  for (const Extent& member : extents) {
+    if (!member.is_covered || std::ranges::none_of(extents, [&](const Extent& other) {
+          return prevents_sharing(other, member, module_.follows_pointers);
+        })) {
+      continue;
+    }
+    module_.unshared.insert(member.variable);
+    for (const Extent& other : extents) {
+      const Variable& variable = *other.variable;
+      if (!other.is_wired && lies_within(other, member) &&
+          (variable.writes > 0 || variable.address_taken)) {
+        diagnostics_.warn(variable.position, undoes_assignments(member, other));
+      }
+    }
   }
 }
 

@@ -47,7 +47,9 @@ void place_in_members(const Module& module, ImagePlan& plan) {
   std::vector<Twin> twins;
   const std::vector<Twin> all = list_twins(module);
   for (std::size_t at = 0; at < all.size(); ++at) {
-    if (module.covered.contains(module.wires[at].second)) twins.push_back(all[at]);
+    const Variable* address = module.wires[at].second;
+    if (module.covered.contains(address) && !module.unshared.contains(address))
+      twins.push_back(all[at]);
   }
   std::ranges::stable_sort(twins, std::greater{},
                            [](const Twin& twin) { return twin.bit ? 0 : twin.member.size; });
