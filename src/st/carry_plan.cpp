@@ -26,10 +26,15 @@ void CarryPlan::convert(Region from, Region to, Conversion conversion, std::stri
 }
 
 void CarryPlan::mirror(const Twin& twin) {
-  const auto sets_member = [&](const Step& step) {
-    return step.to.offset < twin.member.end() && twin.member.offset < step.to.end();
+  const auto sets = [](const Step& step, Region place) {
+    return step.to.offset < place.end() && place.offset < step.to.end();
   };
-  if (std::ranges::any_of(steps_, sets_member)) mirrors_.push_back(twin);
+  if (std::ranges::none_of(steps_, [&](const Step& step) { return sets(step, twin.member); }))
+    return;
+  mirrors_.push_back(twin);
+  for (std::size_t at = 0; at < steps_.size(); ++at) {
+    if (sets(steps_[at], {twin.address, twin.member.size})) over_mirrors_.insert(at);
+  }
 }
 
 void CarryPlan::lose(const std::string& loss) {
@@ -45,7 +50,7 @@ void CarryPlan::warn(const std::string& risk) {
 
 void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
                       std::vector<std::string>* losses) const {
-  for (const Step& step : steps_) {
+  const auto take = [&](const Step& step) {
     const ByteView from = old_image.subspan(step.from.offset, step.from.size);
     const ByteSpan to = new_image.subspan(step.to.offset, step.to.size);
     if (!step.conversion) {
@@ -54,7 +59,8 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
                std::ranges::find(*losses, step.loss) == losses->end()) {
       losses->push_back(step.loss);
     }
-  }
+  };
+  std::ranges::for_each(steps_, take);
   for (const Twin& twin : mirrors_) {
     const ByteView member = new_image.subspan(twin.member.offset, twin.member.size);
     std::uint8_t& first = new_image[twin.address];
@@ -64,6 +70,7 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
       copy_bytes(member, &first);
     }
   }
+  for (const std::size_t at : over_mirrors_) take(steps_[at]);
 }
 
 Bytes CarryPlan::bits_set(std::size_t image_bytes) const {

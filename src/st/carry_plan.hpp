@@ -21,7 +21,8 @@ class CarryPlan {
   void copy(Region from, std::uint32_t to);
   /// `loss` says what it means when the conversion returns false. Empty: nothing worth saying.
   void convert(Region from, Region to, Conversion conversion, std::string loss = {});
-  /// Call last. If the member is carried, its address gets the same value.
+  /// Call last. If the member is carried, its address gets the same value, except where a
+  /// variable that is carried lies there.
   void mirror(const Twin& twin);
   /// A loss that depends on no value.
   void lose(const std::string& loss);
@@ -47,6 +48,8 @@ class CarryPlan {
 
   std::vector<Step> steps_;
   std::vector<Twin> mirrors_;
+  /// The steps that set what a mirror does, and are taken again after it.
+  std::set<std::size_t> over_mirrors_;
   std::vector<std::string> risks_;
   std::set<std::string> warned_;
 };

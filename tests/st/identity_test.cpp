@@ -1,5 +1,6 @@
 // A variable is known by where it is declared, whatever else a change adds or renames.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -212,6 +213,66 @@ TEST(WiredMember, HasItsInitialValueAndItsRetainedOne) {
   restart(before, after);
   after.scan();
   EXPECT_EQ(after.get_all("F.Bottles F.Jam"), "503 TRUE");
+}
+
+/// A block reads the word at `address`.
+std::string with_reader_at(std::string_view address) {
+  return fmt::format(
+      "FUNCTION_BLOCK F VAR v AT %M* : INT; seen : INT; END_VAR seen := v; END_FUNCTION_BLOCK "
+      "PROGRAM Main VAR x : F; END_VAR VAR RETAIN Recipe AT %MW2 : INT; END_VAR x(); END_PROGRAM "
+      "VAR_CONFIG Main.x.v AT {} : INT; END_VAR",
+      address);
+}
+
+TEST(WiredMember, LeavesARetainedVariableItsValueInADeployBeforeTheFirstScan) {
+  Machine first(with_reader_at("%MW2"));
+  first.set("Recipe", "1234");
+  first.scan();
+  Machine restarted(with_reader_at("%MW2"));
+  restart(first, restarted);
+  Machine deployed(with_reader_at("%MW2") + " VAR_GLOBAL Added : INT; END_VAR");
+  deploy(restarted, deployed);
+  deployed.scan();
+  EXPECT_EQ(deployed.get_all("Recipe x.seen"), "1234 1234");
+}
+
+TEST(WiredMember, LeavesItsValueToAVariableThatItIsMovedTo) {
+  Machine before(with_reader_at("%MW8"));
+  before.set("Recipe", "1234");
+  before.scan();
+  Machine after(with_reader_at("%MW2"));
+  deploy(before, after);
+  after.scan();
+  EXPECT_EQ(after.get_all("Recipe x.seen"), "1234 1234");
+}
+
+const std::string kLatched =
+    "PROGRAM Main VAR go : BOOL; Pump AT %QX0.3 : BOOL; In AT %QB1 : SINT; seen : SINT; {} END_VAR "
+    "IF go THEN Pump := TRUE; go := FALSE; END_IF; seen := In; {} END_PROGRAM ";
+
+std::string with_output_member() {
+  return fmt::format(fmt::runtime(kLatched), "x : F;", "x();") +
+         "FUNCTION_BLOCK F VAR v AT %Q* : WORD; END_VAR v.0 := TRUE; END_FUNCTION_BLOCK "
+         "VAR_CONFIG Main.x.v AT %QW0 : WORD; END_VAR";
+}
+
+TEST(KnownBugWiredMember, KeepsALatchedOutputThatItIsPutOver) {
+  Machine before(fmt::format(fmt::runtime(kLatched), "", ""));
+  before.set("go", "TRUE");
+  before.scan();
+  ASSERT_EQ(before.get("Pump"), "TRUE");
+  Machine after(with_output_member());
+  deploy(before, after);
+  after.scan();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after.get("Pump"), "TRUE"), "\"FALSE\"");
+}
+
+TEST(KnownBugWiredMember, LetsTheProgramSeeALinkIntoAnOutputWithinIt) {
+  Machine machine(with_output_member());
+  // As a link does.
+  machine.image()[at_address(machine.program().find_tag("In")).region.offset] = 77;
+  machine.scan();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine.get("seen"), "77"), "\"0\"");
 }
 
 TEST(WiredMember, TakesAWriteByAnyOfItsNames) {
