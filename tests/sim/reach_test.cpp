@@ -72,23 +72,27 @@ TEST(Reach, ADrainKeepsTheOnlyStandbyThatHasIt) {
   EXPECT_TRUE(plant.machine().driven());
 }
 
-TEST(Reach, HostsAreDrainedInTurnWhileAllCouplersAreOff) {
+void drain_in_turn_with_couplers_off(std::uint64_t seed) {
   for (const std::uint32_t standbys : {1, 2}) {
     for (const std::uint32_t hosts : {3, 4}) {
-      Scenario plant({.hosts = hosts, .standbys = standbys, .period = 10ms, .clients = 0});
+      Scenario plant({.hosts = hosts, .standbys = standbys, .period = 10ms, .clients = 0}, seed);
       plant.world.excuse_deadlines();
       for (const std::size_t coupler : {0, 1, 2}) plant.machine().set_power(coupler, false);
       for (std::uint32_t host = 0; host < hosts; ++host) {
         plant.world.run_for(2s);
         plant.host(host).set_presence(replica::Presence::draining);
         ASSERT_TRUE(plant.world.run_until([&] { return plant.host(host).vacated(); }, 3s))
-            << standbys << " standbys, host " << host << " of " << hosts;
+            << standbys << " standbys, host " << host << " of " << hosts << ", seed " << seed;
         plant.host(host).stop();
         plant.host(host).start();
         plant.host(host).set_presence(replica::Presence::serving);
       }
     }
   }
+}
+
+TEST(Reach, HostsAreDrainedInTurnWhileAllCouplersAreOff) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) drain_in_turn_with_couplers_off(seed);
 }
 
 TEST(Reach, AClaimantWithoutItSaysThatItMayYetGoOn) {

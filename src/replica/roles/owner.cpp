@@ -479,10 +479,10 @@ Turn Owner::on_answer(const wire::Answer& answer) {
     if (frames_ == Frames::withheld && detector_.waiting()) defer_to_members();
     if (group_.size() == 0 && !group_.sealed()) recruiter_.write_off_silent_heir();
     // A witness is about to be needed. On a member's seat, one death would take a voter and a
-    // rival.
+    // rival. But a member that leaves has to go first, or it never would.
     if (answer.post == wire::kFirstWitness + group_.seat_at(1) && group_.holders() == 2 &&
         copy_.context.spec.seats.size() == 3 && copy_.releaser.couplers_heard() == 0 &&
-        !copy_.roster().has_several_witnesses()) {
+        !copy_.roster().has_several_witnesses() && !group_.member(0).leaving()) {
       recruiter_.narrow_to(group_.seat_at(0), copy_.context.now());
     }
   }
