@@ -5,11 +5,17 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/bits.hpp"
 #include "st/input_differences.hpp"
 #include "st/links.hpp"
 
 namespace vplc::st {
+namespace {
+
+std::uint8_t mask_of(std::optional<std::uint8_t> bit) {
+  return bit ? static_cast<std::uint8_t>(1U << *bit) : 0xff;
+}
+
+}  // namespace
 
 void CarryPlan::copy(Region from, std::uint32_t to) {
   Step* const last = steps_.empty() ? nullptr : &steps_.back();
@@ -25,16 +31,22 @@ void CarryPlan::convert(Region from, Region to, Conversion conversion, std::stri
   steps_.push_back({from, to, std::move(conversion), std::move(loss)});
 }
 
+void CarryPlan::keep(Region place, std::optional<std::uint8_t> bit) {
+  kept_.push_back({place, mask_of(bit)});
+}
+
 void CarryPlan::mirror(const Twin& twin) {
-  const auto sets = [](const Step& step, Region place) {
-    return step.to.offset < place.end() && place.offset < step.to.end();
+  const auto sets_member = [&](const Step& step) {
+    return step.to.offset < twin.member.end() && twin.member.offset < step.to.end();
   };
-  if (std::ranges::none_of(steps_, [&](const Step& step) { return sets(step, twin.member); }))
-    return;
-  mirrors_.push_back(twin);
-  for (std::size_t at = 0; at < steps_.size(); ++at) {
-    if (sets(steps_[at], {twin.address, twin.member.size})) over_mirrors_.insert(at);
+  if (std::ranges::none_of(steps_, sets_member)) return;
+  Bytes bits(twin.member.size, mask_of(twin.bit));
+  for (const auto& [place, mask] : kept_) {
+    const std::size_t end = std::min<std::size_t>(place.end(), twin.address + bits.size());
+    for (std::size_t at = std::max<std::size_t>(place.offset, twin.address); at < end; ++at)
+      bits[at - twin.address] &= ~mask;
   }
+  mirrors_.push_back({twin, std::move(bits)});
 }
 
 void CarryPlan::lose(const std::string& loss) {
@@ -50,7 +62,7 @@ void CarryPlan::warn(const std::string& risk) {
 
 void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
                       std::vector<std::string>* losses) const {
-  const auto take = [&](const Step& step) {
+  for (const Step& step : steps_) {
     const ByteView from = old_image.subspan(step.from.offset, step.from.size);
     const ByteSpan to = new_image.subspan(step.to.offset, step.to.size);
     if (!step.conversion) {
@@ -59,29 +71,23 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
                std::ranges::find(*losses, step.loss) == losses->end()) {
       losses->push_back(step.loss);
     }
-  };
-  std::ranges::for_each(steps_, take);
-  for (const Twin& twin : mirrors_) {
-    const ByteView member = new_image.subspan(twin.member.offset, twin.member.size);
-    std::uint8_t& first = new_image[twin.address];
-    if (twin.bit) {
-      first = with_flag(first, static_cast<std::uint8_t>(1U << *twin.bit), member[0] != 0);
-    } else {
-      copy_bytes(member, &first);
+  }
+  for (const auto& [twin, bits] : mirrors_) {
+    for (std::size_t at = 0; at < bits.size(); ++at) {
+      std::uint8_t value = new_image[twin.member.offset + at];
+      if (twin.bit && value != 0) value = 0xff;
+      std::uint8_t& byte = new_image[twin.address + at];
+      byte = (byte & ~bits[at]) | (value & bits[at]);
     }
   }
-  for (const std::size_t at : over_mirrors_) take(steps_[at]);
 }
 
 Bytes CarryPlan::bits_set(std::size_t image_bytes) const {
   Bytes bits(image_bytes);
   for (const Step& step : steps_) std::fill_n(bits.begin() + step.to.offset, step.to.size, 0xff);
-  for (const Twin& twin : mirrors_) {
-    if (twin.bit) {
-      bits[twin.address] |= 1U << *twin.bit;
-    } else {
-      std::fill_n(bits.begin() + twin.address, twin.member.size, 0xff);
-    }
+  for (const Mirror& mirror : mirrors_) {
+    for (std::size_t at = 0; at < mirror.bits.size(); ++at)
+      bits[mirror.twin.address + at] |= mirror.bits[at];
   }
   return bits;
 }

@@ -21,8 +21,9 @@ class CarryPlan {
   void copy(Region from, std::uint32_t to);
   /// `loss` says what it means when the conversion returns false. Empty: nothing worth saying.
   void convert(Region from, Region to, Conversion conversion, std::string loss = {});
-  /// Call last. If the member is carried, its address gets the same value, except where a
-  /// variable that is carried lies there.
+  /// A retained variable is carried to there, so no mirror may write over it.
+  void keep(Region place, std::optional<std::uint8_t> bit);
+  /// Call last. If the member is carried, its address gets the same value.
   void mirror(const Twin& twin);
   /// A loss that depends on no value.
   void lose(const std::string& loss);
@@ -46,10 +47,19 @@ class CarryPlan {
     std::string loss;
   };
 
+  struct Kept {
+    Region place;
+    std::uint8_t mask;
+  };
+  struct Mirror {
+    Twin twin;
+    /// For each byte of the address, those that it sets.
+    Bytes bits;
+  };
+
   std::vector<Step> steps_;
-  std::vector<Twin> mirrors_;
-  /// The steps that set what a mirror does, and are taken again after it.
-  std::set<std::size_t> over_mirrors_;
+  std::vector<Kept> kept_;
+  std::vector<Mirror> mirrors_;
   std::vector<std::string> risks_;
   std::set<std::string> warned_;
 };

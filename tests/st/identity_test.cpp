@@ -246,6 +246,24 @@ TEST(WiredMember, LeavesItsValueToAVariableThatItIsMovedTo) {
   EXPECT_EQ(after.get_all("Recipe x.seen"), "1234 1234");
 }
 
+TEST(WiredMember, KeepsItsValueWhenItsWireShiftsToItsNeighboursAddress) {
+  const auto wired_from = [](int at) {
+    return fmt::format(
+        "FUNCTION_BLOCK F VAR RETAIN v AT %M* : INT; END_VAR END_FUNCTION_BLOCK "
+        "PROGRAM Main VAR x, y : F; All AT %MW0 : ARRAY[0..7] OF INT; END_VAR x(); y(); "
+        "END_PROGRAM VAR_CONFIG Main.x.v AT %MW{} : INT; Main.y.v AT %MW{} : INT; END_VAR",
+        at, at + 2);
+  };
+  Machine before(wired_from(0));
+  before.set("x.v", "111");
+  before.set("y.v", "222");
+  before.scan();
+  Machine after(wired_from(2));
+  deploy(before, after);
+  after.scan();
+  EXPECT_EQ(after.get_all("x.v y.v"), "111 222");
+}
+
 const std::string kLatched =
     "PROGRAM Main VAR go : BOOL; Pump AT %QX0.3 : BOOL; In AT %QB1 : SINT; seen : SINT; {} END_VAR "
     "IF go THEN Pump := TRUE; go := FALSE; END_IF; seen := In; {} END_PROGRAM ";

@@ -214,6 +214,10 @@ class Carrier {
                   "{} was dropped: it is no longer a variable", name);
     }
     const Item target = item(new_types_, *to, new_whole);
+    if (owner.empty() && source.retained && target.retained) {
+      const auto bit = static_cast<std::uint8_t>(to->value("bit", 0U) % 8);
+      plan.keep(write(target), to->contains("bit") ? std::optional(bit) : std::nullopt);
+    }
     if (!from.contains("bit") && !to->contains("bit")) {
       // Each call sets a VAR_IN_OUT again, so its loss is not worth a word.
       value(source, target, from.contains("in_out") ? "" : name);
