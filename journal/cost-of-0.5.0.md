@@ -20,6 +20,10 @@ All runs are `vplc generate p && vplc drill p/plant.toml`, alternated with 0.4.0
 | eb99a457, 60 s, 20 kills, busy in pairs 1, 2 and 4 | Overhead | 46.5, 41.7, 37.8, 44.5, 39.2, 36.2 | 50.7, 45.7, 40.9, 46.6, 41.8, 38.4 |
 | | Longest gap | 3.47, 2.00, 1.85, 3.77, 1.86, 2.18 | 4.27, 3.16, 2.99, 3.29, 2.20, 1.87 |
 | | Trips | 1,462, 31, 0, 333, 0, 26 | 2,890, 488, 99, 512, 18, 0 |
+| 70f728b5, 36 s, 12 kills, with 31 to 336 s of CPU withheld from each run | Overhead | 46.2, no report, 74.3 | 60.2, 83.2, 99.7 |
+| | Longest gap | 12, no report, 60 | 15, 52, 27,544 |
+| | Trips | 6,856, no report, 543,732 | 47,062, 483,124, 4,320,139 |
+| | Controllers `lost` at the end | 0, no report, 600 | 0, 0, 2 |
 
 The first three pairs were all worse, which suggested that a mend had slowed takeovers. Seven more pairs did not bear that out: each release held in five.
 With 20 kills, though, eb99a457 tripped more in five pairs of six. Its longest gaps, where they were kept, came with hosts that stalled for 2 to 4 ms. [The alarm for a long scan](#which-mend-it-is) is the cause.
@@ -28,7 +32,7 @@ In twelve more pairs, of 5d9ee5f6 with 36 s and 12 kills, 0.4.0 held the bound i
 
 One set, of 0fc6c12, met a machine that withheld 16 to 95 s of CPU from each run. No drill of 0fc6c12 gave a report there, and only one of four of 0.4.0.
 That one had gaps of 15 periods, and **its checker counted one wrong output**. The finding's text was not kept.
-In the starved pair of 5d9ee5f6, 0.4.0 did so again, and 0.5.0 did not: "the scan time moved 640.000 ms in 560.723 ms". That counts as a wrong output, and is what [N82](bugs/n82-timers-run-ahead.md) looks like, which 0.5.0 mends.
+In the starved pair of 5d9ee5f6, 0.4.0 did so again, and 0.5.0 did not: "the scan time moved 640.000 ms in 560.723 ms". That counts as a wrong output, and is what [N82](bugs/n82-timers-run-ahead.md) looks like, which 0.5.0 mends. Beside 70f728b5 it did so a third time, with 128 ms in 114.7.
 
 To look for it, a real-time process on each CPU took about 4 ms in every 24, during a drill of 25 s with 4 kills. No run had a wrong output, an order violation or a lost count.
 One of 0.4.0 was `broken` for another reason, which was not kept. This release tripped more:

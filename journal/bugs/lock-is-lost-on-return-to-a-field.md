@@ -11,3 +11,9 @@
 - **Open:** A field that starts without the revisions cannot know what it has skipped. One that ran all along, and that the other field never reached, keeps the coupler in service and unlocked.
   `test_it_needs_that_reset_also_if_the_field_still_lacks_the_revisions` is an expected failure.
 - **To try next:** Put the revision that built the controller in the owner's notice, and let a permit wait for one.
+
+## Open: a device under another name
+
+A model tester of the last fix showed it with `alias_keeps_permit`. A permit names its device as the description does, so a skipped revision that has it at another field as `localhost`, and not `127.0.0.1`, leaves the permit good.
+0.4.0 has it too, and voiding all permits at any skip had hidden it. No fix was tried. Next: void a permit if a skipped revision has any device of that port and unit elsewhere.
+`test_it_needs_that_reset_also_if_the_other_field_had_it_by_name` is an expected failure.

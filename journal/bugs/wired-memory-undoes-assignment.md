@@ -14,3 +14,8 @@
   A member that only a copy of its owner sets can still alternate with another name's assignment.
   The cure is for a block's code to reach the member through its address, which changes the layout of instances. It was not built.
   A member also wins over the variables within it where [it cannot share its memory](shared-variable-leaves-its-area.md).
+
+## Open: the warning can be hidden
+
+A variable at the member's own address gets only the warning that two variables have one address, since a position keeps one warning. A model tester found it (`unshared_warning_is_hidden`).
+The value is as in 0.4.0. `KnownBugWiredMemory.IsSaidToWinOverAVariableAtItsOwnAddress` shows it.

@@ -244,12 +244,14 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.assertEqual(self.interrupt(field), 0)
         self.assertEqual(log.read_text().count("stays safe until it is reset"), before)
 
-    def move_away_and_back(self) -> None:
+    def move_away_and_back(self, address_there: str = "") -> None:
         """While its field is down, which has a permit for the machine."""
         self.stop_with_permit()
         at_home = self.plant.read_text()
         self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
         self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
+        if address_there:
+            self.edit(f"{self.ip}:5021", f"{address_there}:5021")
         for text in (self.plant.read_text(), at_home):
             self.rewrite_plant(text)
             self.run_vplc("check", self.plant)
@@ -274,6 +276,13 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.move_away_and_back()
         self.start("field", self.plant, "field")
         self.assert_begins_locked()
+
+    def test_it_needs_that_reset_also_if_the_other_field_had_it_by_name(self) -> None:
+        # The resolver takes this name for the same address.
+        self.move_away_and_back("0x" + socket.inet_aton(self.ip).hex())
+        self.start("field", self.plant, "field")
+        with known_bug("lock-is-lost-on-return-to-a-field", "started with no reset"):
+            self.assert_begins_locked()
 
     def test_it_needs_that_reset_also_if_the_field_still_lacks_the_revisions(self) -> None:
         self.move_away_and_back()

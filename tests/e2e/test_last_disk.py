@@ -81,6 +81,46 @@ class TwoReturningHostsTest(LastDiskCase):
         self.assert_resume_is_refused()
 
 
+class ReturnedSpareTest(LastDiskCase):
+    def lay_out(self):
+        # At so long a period, no stall of the machine gives the spare a copy.
+        self.lines["steady"].update(standbys=1, period="1s")
+
+    def roles(self):
+        status = self.status()["controllers"]["steady"]
+        (spare,) = set(self.hosts) - {status["primary"], *status["standbys"]}
+        return status["primary"], status["standbys"][0], spare
+
+    def test_it_vouches_for_a_clean_stop(self):
+        # Every host is to have a state on its disk.
+        for host in "bc":
+            self.run_vplc("drain", self.plant, host)
+            self.run_vplc("write", self.plant, "steady", "Setpoint", "4712")
+            self.run_vplc("drain", self.plant, host, "--undo")
+            self.wait_until_whole()
+        self.stop_hosts()
+        first = self.hosts
+        for hosts in ({"a": 1, "d": 4, "e": 5}, first):
+            self.hosts = hosts
+            self.deploy("--stopped", "--accept-loss")
+        self.start_hosts()
+        if self.first_verdict() == "lost":
+            self.wait_for_hosts()
+            self.run_vplc("resume", self.plant, "steady")
+        self.wait_for_state("protected")
+        primary, standby, spare = self.roles()
+        self.stop_hosts()
+        self.servers = {name: self.start("host", self.plant, name) for name in (primary, spare)}
+
+        def has_verdict():
+            said = self.run_vplc("status", self.plant, statuses=(0, 1)).stdout
+            return f"without {standby}" in said or " protected " in said
+
+        self.wait_for(has_verdict, "it to start or to give up")
+        with known_bug("returned-spare-never-vouches", "'protected'"):
+            self.assertEqual(self.status()["controllers"]["steady"]["state"], "protected")
+
+
 class LastDiskTest(LastDiskCase):
     def test_it_waits_for_a_resume_also_after_another_deploy(self):
         self.replace_b_while_it_runs()

@@ -51,6 +51,7 @@ class ReshapeCase(PlantCase):
             text += f'[[controller]]\nname = "{name}"\nprogram = "counter.st"\nmodel = "loopback"\n'
             text += f'period = "{line.get("period", "50ms")}"\n'
             text += f"hosts = {json.dumps(line['hosts'])}\n" if "hosts" in line else ""
+            text += f"standbys = {line['standbys']}\n" if "standbys" in line else ""
             text += f'[[controller.segment]]\naddress = "{net}100:{4200 + line["port"]}"\n'
             couplers = ["2/2"] * line.get("couplers", 1) + line.get("more", [])
             text += f"couplers = {json.dumps(couplers)}\n"

@@ -218,6 +218,16 @@ TEST(WiredMemory, LetsAWiderVariableSeeVariablesWithinIt) {
               ElementsAre(HasSubstr("is copied over its part of 'Jam'")));
 }
 
+TEST(KnownBugWiredMemory, IsSaidToWinOverAVariableAtItsOwnAddress) {
+  const std::string source =
+      with_wired_memory("%MX0.3 : BOOL", "m := FALSE;",
+                        "Lamp AT %MX0.3 : BOOL; View AT %MW0 : WORD;", "x(); Lamp := TRUE;");
+  ASSERT_EQ(after_scans(source, "Lamp"), "FALSE");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(compile_text(source)->warnings(), testing::Contains(HasSubstr("is copied over"))),
+      "one address");
+}
+
 TEST(KnownBugWiredMemory, IsClearedByAWiderVariable) {
   const std::string alarms = after_scans(
       with_wired_memory("%MX0.3 : BOOL", "m := TRUE;", "Alarms AT %MW0 : WORD; began : BOOL;",
