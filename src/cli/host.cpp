@@ -181,6 +181,7 @@ int run() {
   const plant::Plant& plant = *first_plant;
   const std::uint32_t index = plant.host_index(host_name);
   drill::follow_note(plant, index, options);
+  options.joined = installer.first_joined();
 
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});
   const os::BackgroundLog writer;

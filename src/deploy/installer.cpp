@@ -87,6 +87,8 @@ Installer::Installer(OwnDescription own, std::string host_name,
   began_with_news_ = fetched.has_value();
   const Revision revision = fetched ? std::move(*fetched) : kept_copy(kept_->newest());
   number_ = revision.number;
+  for (const std::string& name : known_to_have_run(revision, local_.revisions_folder))
+    first_joined_[plant::controller_id(name)] = joined_in(revision, name, host_name_);
   layout_ = layout_digest(revision);
   plant_ = plant_for(revision);
   if (!plant_) {

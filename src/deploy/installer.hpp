@@ -95,6 +95,10 @@ class Installer {
   void note_attendance() { attended_until_ = Instant::clock::now() + kAttendance; }
   [[nodiscard]] bool attended() const { return Instant::clock::now() < attended_until_.load(); }
   [[nodiscard]] std::uint64_t number() const { return number_; }
+  /// For host::Options::joined, by the revision that the host starts with.
+  [[nodiscard]] const std::map<std::uint32_t, std::uint64_t>& first_joined() const {
+    return first_joined_;
+  }
   /// It started with a revision that it had not had before.
   [[nodiscard]] bool began_with_news() const { return began_with_news_; }
   /// One of the two newest revisions has a program of its under the language's present rules.
@@ -200,6 +204,7 @@ class Installer {
   std::mutex work_mutex_;
   std::atomic<bool> starts_released_ = false;
   std::atomic<std::uint64_t> number_ = 0;
+  std::map<std::uint32_t, std::uint64_t> first_joined_;
   /// False if the host started from a revision, and its seats have yet to be offered that.
   std::atomic<bool> supplied_ = true;
   /// The host's copies have been compared with the archive, since that last failed.

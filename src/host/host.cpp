@@ -209,7 +209,9 @@ std::pair<replica::Spec, store::Slot*> Host::Parts::take_seat(const plant::Plant
   for (const std::string& loss : slot.losses()) {
     retained_losses.push_back(fmt::format("{}: {}", controller.name, loss));
   }
-  return {make_spec(plant, place.index, place.seat, place.loaded, keys.own.couplers), &slot};
+  replica::Spec spec = make_spec(plant, place.index, place.seat, place.loaded, keys.own.couplers);
+  if (options.joined.contains(controller.id)) spec.joined = options.joined.at(controller.id);
+  return {std::move(spec), &slot};
 }
 
 LaneThread& Host::Parts::add_lane(const plant::Plant& plant, std::uint32_t host_index,

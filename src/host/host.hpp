@@ -37,6 +37,8 @@ struct Options {
   net::Wrapper wrap_transport;
   /// Its seats start no run until the next `release_starts`. They do join one.
   bool hold_starts = false;
+  /// Spec::joined, by the controller's id.
+  std::map<std::uint32_t, std::uint64_t> joined;
 };
 
 /// Each part is whole, and at most about 10 ms old unless its lane is stalled.

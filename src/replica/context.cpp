@@ -21,6 +21,12 @@ wire::Digest fingerprint_of(const Spec& spec) {
   return {digest};
 }
 
+Edition first_edition(const Spec& spec) {
+  Edition edition = make_edition(spec.program, spec.initial_image, spec.rewired);
+  edition.provenance = {.has_run = spec.joined != 0, .joined = spec.joined};
+  return edition;
+}
+
 Timing timing_of(const Spec& spec) {
   return {spec.period, spec.suspicion, spec.lead, std::ssize(spec.io.segments)};
 }
@@ -31,7 +37,7 @@ Context::Context(Spec controller_spec, Services& lane_services)
     : spec(std::move(controller_spec)),
       timing(timing_of(spec)),
       fingerprint(fingerprint_of(spec)),
-      editions(wired(make_edition(spec.program, spec.initial_image, spec.rewired))),
+      editions(wired(first_edition(spec))),
       services(lane_services) {
   move_seats(spec.seats);
   follow_wiring();
