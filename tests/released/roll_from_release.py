@@ -69,13 +69,17 @@ class RollFromRelease(PlantCase):
         return any(each["primary"] == host for each in self.status()["controllers"].values())
 
     def assert_on_time(self, report) -> None:
-        """On a shared machine, a miss passes if a thread of the plant stood still during it."""
+        """On a shared machine, a miss passes if the plant's threads stood still for as long."""
         self.assertEqual(report["controllers_lost"], 0)
         episodes = [each for period in report["periods"] for each in period["episodes"]]
         if not (SHARED_MACHINE and episodes):
             self.assertEqual(report["verdict"], "held", episodes)
-        for each in episodes:
-            self.assertGreater(each["lanes_stalled"] + each["field_threads_stalled"], 0, each)
+        for period in report["periods"]:
+            for each in period["episodes"]:
+                stalls = each["lanes_stalled"] + each["field_threads_stalled"]
+                late_ms = (each["gap_max_periods"] - 2) * period["period_ms"]
+                self.assertGreater(stalls, 0, each)
+                self.assertGreaterEqual(stalls * each["stall_ms_max"], late_ms, each)
 
     def runTest(self):
         rings, recording = self.folder / "rings", self.folder / "recording"
