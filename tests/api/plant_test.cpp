@@ -239,7 +239,7 @@ TEST_F(RunningPlant, AStartFromBeforeATakeoverWorksIfNothingCameAfterIt) {
   client::Caller caller(plant_, plant::Access::operate);
   // A new primary dates the stop by the scans since, so time without scans makes it seem later.
   // Only a refusal that this machine's stalls explain gets another round, with more scans.
-  for (wire::Cycle scans = 20;; scans *= 2) {
+  for (wire::Cycle scans = 20; scans <= 320; scans *= 2) {
     const auto await_scans = [&, this] {
       const wire::Cycle last = seen_.cycle + scans;
       return eventually([&] {
@@ -272,6 +272,7 @@ TEST_F(RunningPlant, AStartFromBeforeATakeoverWorksIfNothingCameAfterIt) {
     ASSERT_TRUE(eventually(
         [&] { return becomes(client::State::protected_) && seen_.standbys.size() == 2; }));
   }
+  FAIL() << "The start was refused in every round";
 }
 
 TEST_F(RunningPlant, AStartThatReachedNoPrimaryBeforeATakeoverEndsNoLaterStop) {
