@@ -6,4 +6,6 @@
 - **Fix.** If a scan is due within 300 ms, or half a period, such an owner runs it before it swaps: `Owner::depart`.
 - **Test.** `StaggeredStop.ADepartureSkipsNoScanThatNeedsAStandby`. It first passed without the fix. It needs a slow network, and a period so long that no ordinary handover comes first.
 - **Cost.** Such a stop takes up to about 300 ms longer, within the same limit of 1 s.
-- **Limits.** A successor that needs longer than that to get a standby can still skip the scan, as the setting demands.
+- **Open.** A successor that needs longer than that to get a standby still skips the scan, as the setting demands. In the simulator the two hosts that stay had to be parted for 4 s of a 12 s period. At 2 s no scan was skipped.
+  To stay until the successor has paired would make a stop wait for the network without bound, and was not tried.
+  `KnownBugStaggeredStop.ADepartureSkipsNoScanThoughTheSuccessorIsSlowToPair` is an expected failure.

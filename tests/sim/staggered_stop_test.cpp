@@ -105,7 +105,10 @@ TEST(StaggeredStop, TwoHostsOfThreeStartAgainBesideALeftoverLearner) {
   }
 }
 
-TEST(StaggeredStop, ADepartureSkipsNoScanThatNeedsAStandby) {
+/// The longest gap, in periods, when the primary's host is told to stop at any phase of a period.
+/// From then on, the other two cannot reach each other for `parted`.
+double longest_gap_of_a_departure(Duration parted) {
+  double longest = 0;
   for (Duration phase{}; phase < 12s; phase += 50ms) {
     Scenario plant({.hosts = 3,
                     .standbys = 2,
@@ -115,10 +118,21 @@ TEST(StaggeredStop, ADepartureSkipsNoScanThatNeedsAStandby) {
                     .stop_on_standby_loss = true});
     plant.world.excuse_deadlines();
     plant.world.run_for(phase);
+    if (parted > 0s) plant.world.cut(plant.world.between_hosts(1, 2), parted);
     stop_at(plant, std::array<Duration, 1>{});
     plant.run_periods(3);
-    EXPECT_LT(plant.longest_gap(), 1.5) << "signal after " << to_ms(phase) << " ms";
+    longest = std::max(longest, plant.longest_gap());
   }
+  return longest;
+}
+
+TEST(StaggeredStop, ADepartureSkipsNoScanThatNeedsAStandby) {
+  EXPECT_LT(longest_gap_of_a_departure(0s), 1.5);
+}
+
+// departure-skips-a-scan.md
+TEST(KnownBugStaggeredStop, ADepartureSkipsNoScanThoughTheSuccessorIsSlowToPair) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_gap_of_a_departure(4s), 1.5), "longest_gap");
 }
 
 /// Two hosts and the field stop together, and the third host after them.
