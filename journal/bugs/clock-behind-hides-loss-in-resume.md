@@ -5,6 +5,13 @@
 - **Cause.** `Slot::restore` turned a negative age into 0, and an empty disk is named only if it is younger than the state.
 - **Fix.** The age stays negative. The resume then says that it is unknown, and names every host that started with an empty disk.
 - **Test.** `RunningPlant.AStateOfUnknownAgeMayBeOlderThanAnyEmptyDisk`, and the age in `tests/store/slot_test.cpp`.
-- **Limit.** A clock that is behind by less than the state's age cannot be told from a right one. The age is then too short by as much, and a disk that was emptied in that time is not named.
-  This is open, and no fix was built. The hosts would have to say whether they had a state of that controller when the resume began, which needs no clock.
-  `test_slow_clock.py` shows it, as an expected failure.
+
+## A clock that is only a little behind
+
+- **Cause.** One that is behind by less than the state's age cannot be told from a right one. The age was too short, and a disk that was emptied in that time was not named.
+- **Fix.** No clock excuses an empty disk. Only a start that was no resume does, if the host has agreed to it since it came up: that run began with every earlier write.
+  So a new plant's hosts are not named. A host that has restarted again is named if it knows of no state and no start. The age is given as that of the host's clock.
+- **Test.** `test_slow_clock.py`.
+- **Cost.** A host that got a new disk or a new seat while the controller ran can be named for nothing, with "perhaps", until it restarts or the controller starts cleanly. Its report lists those controllers.
+- **Not chosen.** To excuse a host that has a state again. A deposed owner that thaws can give it an old one, and saves its own as new.
+- **Limit.** A host that was emptied, then heard of a run or of a resume that failed, and restarted again, is not named.

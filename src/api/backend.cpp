@@ -78,6 +78,9 @@ class HostBackend final : public Backend {
     if (snapshot.new_disk_at) {
       report.disk_new_ms =
           ceil<std::chrono::milliseconds>(os::now() - *snapshot.new_disk_at).count();
+      for (const SeatStatus& seat : snapshot.seats) {
+        if (!seat.saw_clean_start) report.disk_new_for.insert(seat.controller);
+      }
     }
     report.work = snapshot.work;
     report.send_errors = snapshot.sockets.send_errors;

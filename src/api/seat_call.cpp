@@ -107,7 +107,7 @@ std::string describe_restart(const replica::Request& request) {
           : "No coupler reports a later cycle. If there were later scans, their changes are lost.";
   const std::string age = request.age < Duration()
                               ? "of unknown age: this host's clock is behind the time of its saving"
-                              : fmt::format("saved {:.1f} s ago", to_ms(request.age) / 1000);
+                              : fmt::format("saved {:.1f} s ago by its host's clock", to_ms(request.age) / 1000);
   return fmt::format("Restored cycle {}, {}. {}", restored, age, loss);
 }
 
@@ -442,6 +442,7 @@ class SeatCall {
       // Or the caller's next call could still be told that it is lost.
       if (await_seat([&] { return seat_.role == Role::owner; })) reply.anchor = seat_.anchor;
       reply.age = request->age;
+      reply.blank_seats = request->blank_seats;
       return saying(std::move(reply), describe_restart(*request) + describe_displaced(*request));
     });
   }

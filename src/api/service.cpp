@@ -293,7 +293,7 @@ client::Reply Service::answer_here(const client::Call& call, const client::Grant
   if (lock) open_start = 0;
   if (reply.age) {
     reply.message += describe_failed_disks(plant_, read_only_.credentials(),
-                                           plant_.controllers[call.subject], *reply.age);
+                                           plant_.controllers[call.subject], *reply.age, reply.blank_seats);
   }
   return reply;
 }

@@ -157,6 +157,7 @@ void to_json(Json& json, const HostReport& report) {
   put_unless_empty(json, "old_key_ms", report.old_key_ms);
   if (report.disk_damaged) json["disk_damaged"] = true;
   if (report.disk_new_ms > 0) json["disk_new_ms"] = report.disk_new_ms;
+  put_unless_empty(json, "disk_new_for", report.disk_new_for);
   if (report.vacant) json["vacant"] = *report.vacant;
   if (!report.work.lanes.empty()) json["work"] = report.work;
   json["send_errors"] = report.send_errors;
@@ -182,6 +183,7 @@ void from_json(const Json& json, HostReport& report) {
   take_if_present(json, "old_key_ms", report.old_key_ms);
   take_if_present(json, "disk_damaged", report.disk_damaged);
   take_if_present(json, "disk_new_ms", report.disk_new_ms);
+  take_if_present(json, "disk_new_for", report.disk_new_for);
   report.vacant.reset();
   if (json.contains("vacant")) json["vacant"].get_to(report.vacant.emplace());
   take_if_present(json, "work", report.work);

@@ -74,6 +74,8 @@ struct HostReport {
   bool disk_damaged = false;
   /// If it started with no stored state at all, how long ago that was. Otherwise 0.
   std::int64_t disk_new_ms = 0;
+  /// If so, the controllers that have had no clean start since, and may lack what its old disk had.
+  std::set<std::uint32_t> disk_new_for;
   replica::HostWork work;
   /// As in net::SocketCounters.
   std::uint64_t send_errors = 0;

@@ -166,6 +166,8 @@ class Request {
   std::uint64_t silent_seats = 0;
   /// Result of `restart`: the seats whose states were of another birth, and are set aside.
   std::uint64_t displaced_seats = 0;
+  /// Result of a `restart` that found a state: the seats that knew of no state and no start.
+  std::uint64_t blank_seats = 0;
 };
 
 }  // namespace vplc::replica

@@ -260,6 +260,7 @@ void Seat::on(const wire::Survey& survey, Instant /*arrived*/) {
   } else if (agrees_to(survey)) {
     drop_copy();
     storage_.agree_to(survey.start, survey.descent.birth);
+    saw_clean_start_ = saw_clean_start_ || !supersedes(survey.start, survey.known_start);
     starter_.wake();
   } else if (survey.descent.birth == storage_.birth() && survey.start == storage_.started() &&
              supersedes(survey.start, survey.known_start) && !storage_.is_whole()) {
@@ -525,6 +526,7 @@ SeatStatus Seat::status() const {
   if (live()) status.awaited = recall_.awaited();
   status.started = started_;
   status.restored = restored_;
+  status.saw_clean_start = saw_clean_start_;
   status.several_editions = context_.editions.all().size() > 1;
   if (const auto* owner = std::get_if<Owner>(&role_)) {
     owner->describe(status);

@@ -6,7 +6,6 @@ import subprocess
 import time
 from unittest import mock
 
-from known_bug import known_bug
 from plant_case import PlantCase
 
 LIBRARY = r"""
@@ -37,6 +36,12 @@ class SlowClockTest(PlantCase):
                 self.start("host", self.plant, name)
 
     def test_a_resume_names_a_disk_that_was_emptied_after_the_save(self):
+        self.assertRegex(self.resume_after(boots=1), "host01 .*started with an empty disk")
+
+    def test_it_does_so_though_that_host_has_restarted_again(self):
+        self.assertIn("host01 had no record of it", self.resume_after(boots=2))
+
+    def resume_after(self, boots):
         (name,) = self.controllers
         emptied, *others = names = ["host01", "host02", "host03"]
         self.start("field", self.plant, "field1")
@@ -50,9 +55,14 @@ class SlowClockTest(PlantCase):
         for host in hosts:
             host.wait()
         after_every_save = time.monotonic()
-        next(self.folder.glob(f"**/{emptied}/retained.log")).unlink()
-        self.start("host", self.plant, emptied)
-        self.wait_for(lambda: self.status()["hosts"][emptied]["up"], "the host with no state")
+        log = next(self.folder.glob(f"**/{emptied}/retained.log"))
+        log.unlink()
+        for boot in range(boots):
+            host = self.start("host", self.plant, emptied)
+            self.wait_for(lambda: self.status()["hosts"][emptied]["up"], "the host with no state")
+            if boot + 1 < boots:
+                self.wait_for(log.exists, "a new log")
+                self.interrupt(host)
         # By this clock the state is younger than the empty disk, but not from the future.
         behind = int(time.monotonic() - before_any_save) + 2
         time.sleep(max(0, after_every_save + behind - time.monotonic()))
@@ -66,5 +76,6 @@ class SlowClockTest(PlantCase):
 
         self.wait_for(resumes, "a resume")
         self.assertRegex(said[-1], "Restored cycle .*, saved .* s ago")
-        with known_bug("clock-behind-hides-loss-in-resume", "Regex didn't match"):
-            self.assertRegex(said[-1], f"{emptied} .*started with an empty disk")
+        for other in others:
+            self.assertNotIn(other, said[-1])
+        return said[-1]

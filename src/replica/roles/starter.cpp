@@ -512,6 +512,9 @@ std::optional<Launch> Starter::launch() {
     request_->scan = stored;
     request_->last_applied = last_applied_;
     request_->age = restored.age;
+    request_->blank_seats = census_.where([&](const wire::Report& each) {
+      return stored && !each.stored && each.started == Epoch::none;
+    });
     request_->displaced_seats = ~census_.born(birth_) & census_.where([](const wire::Report& each) {
       return static_cast<bool>(each.stored);
     });

@@ -495,6 +495,7 @@ components:
         behind: {type: boolean, description: "It lacks the revision that the plant runs, and starts no program"}
         disk_damaged: {type: boolean, description: Its stored state was damaged when it started}
         disk_new_ms: {type: integer, description: "If it started with no stored state, how long ago"}
+        disk_new_for: {type: array, items: {type: integer}, description: "If so, the ids of its controllers that have had no clean start since"}
         key_id: {type: string, description: Equal on hosts that have the same host.key}
         key_step: {type: integer, description: 'From 1 to 3 while `vplc rekey` replaces the key'}
         spare_key_id: {type: string, description: The other key that it takes meanwhile}
