@@ -41,7 +41,19 @@ A model tester of that fix found them. Each started the old run, without a confi
 
 The tests are `CopiedLog.IsKnownIfTheRenamedFolderIsMountedOnItself`, `CopiedLog.IsStillKnownAfterARename*` and `test_nor_does_one_from_before_the_first_deploy`. The first mounts the folder itself, with no systemd.
 
+### A witness outside the folder
+
+A folder that is linked or mounted into place, or renamed and then given a file, has the times of one that was left alone. No rule within it can tell.
+
+- **Fix.** At each start the host puts a new random number into its data folder and into the cache, with the folder's path. If the next start at that path finds them different, it doubts the log.
+  That needs no clock, and also covers a snapshot of the data volume alone from before the last start.
+- **Test.** `test_nor_does_one_that_then_gains_a_file` and `test_nor_does_one_that_a_link_points_to_again`. No test mounts a folder or takes a snapshot.
+- **Cost.** Four syncs at each start. A sound log is doubted once if the cache alone was put back, or if the last start wrote only the cache, for a full disk or a power cut.
+- **Not chosen.** To doubt any folder that changed along with its parent: the host's own files do that, and doubt stops writes beside a dead host.
+
 ### Open
+
+Each needs a cache that went back with the folder, was deleted or is read-only, or an old folder or log that comes with the present `tally`. The host then has the bytes and times of a history in which nothing was put back, as in the next section.
 
 - A file that comes or goes in the renamed folder before the start wipes out the pattern. `KnownBugCopiedLog.IsKnownIfAFileWasAddedAfterItsFolderWasRenamedBack` shows it.
 - A mount or a symbolic link changes no time of the folder. Both are often made anew at each boot, so their own times say nothing.

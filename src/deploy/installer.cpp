@@ -73,6 +73,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
       accept_loss_(accept_loss),
       has_described_data_(data_folder.empty()) {
   store::keep_sign_of_rename(data_folder_);
+  if (is_another_folder(local_, host_name_, data_folder_)) store::doubt_log_in(data_folder_);
   if (const auto before = deserted_data_folder(local_, host_name_, data_folder_);
       before && has_described_data_ && !accept_loss_) {
     throw InputError(
@@ -273,6 +274,7 @@ std::jthread Installer::follow(host::Host& host) {
     if (controller.seats.size() == 1 && unrecorded_.controllers.contains(controller.name))
       sole.take(unrecorded_, controller.name);
   }
+  renew_tally(local_, host_name_, data_folder_);
   note_start(data_folder_, own_description_, sole);
   note_data_folder(local_, host_name_, data_folder_, has_described_data_);
   host.standing().take_up(number_);

@@ -52,10 +52,17 @@ void mark_as_copied(const os::Descriptor& folder, const os::Descriptor& log) {
 
 }  // namespace
 
-void keep_sign_of_rename(const std::filesystem::path& folder) {
+void doubt_log_in(const std::filesystem::path& folder) {
   const os::Descriptor parent(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const os::Descriptor log(openat(parent.get(), kLogName, O_RDONLY | O_CLOEXEC));
-  if (log && was_renamed_since(folder, times_of(log).modified)) mark_as_copied(parent, log);
+  if (!log) return;
+  Seal(parent).lift();
+  mark_as_copied(parent, log);
+}
+
+void keep_sign_of_rename(const std::filesystem::path& folder) {
+  const os::Descriptor log(open((folder / kLogName).c_str(), O_RDONLY | O_CLOEXEC));
+  if (log && was_renamed_since(folder, times_of(log).modified)) doubt_log_in(folder);
 }
 
 FolderDisk::FolderDisk(std::filesystem::path folder) : path_(std::move(folder)) {

@@ -40,6 +40,9 @@ class FolderDisk final : public Disk {
   std::uint64_t log_bytes_ = 0;
 };
 
+/// Has the log there, if any, taken for one that may be old when it is opened.
+void doubt_log_in(const std::filesystem::path& folder);
+
 /// Call before a host makes any file in its data folder, since that wipes out the sign of a rename.
 void keep_sign_of_rename(const std::filesystem::path& folder);
 

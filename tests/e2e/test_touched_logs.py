@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 from test_behind import AlarmCase
 
@@ -41,12 +42,31 @@ class TouchedLogTest(AlarmCase):
     def test_nor_does_one_from_before_the_first_deploy(self):
         self.rename_back(then_deploy=True)
 
-    def rename_back(self, then_deploy):
+    def test_nor_does_one_that_then_gains_a_file(self):
+        def put_back(old, place):
+            old.rename(place)
+            time.sleep(PAUSE)
+            (place / "notes.txt").touch()
+
+        self.rename_back(put_back=put_back)
+
+    def test_nor_does_one_that_a_link_points_to_again(self):
+        self.interrupt(self.servers["b"])
+        (self.data / "b").rename(self.data / "b.old")
+        (self.data / "b").symlink_to("b.old")
+        self.start_host("b")
+        self.wait_until_whole()
+        self.rename_back(put_back=lambda old, place: place.symlink_to(old))
+
+    def rename_back(self, then_deploy=False, put_back=Path.rename):
         self.interrupt(self.servers.pop("c"))
         self.wait_for(lambda: self.runs_on("ab"), "a and b to run it")
         self.stop_hosts()
         # Host b moves to a new disk. It and c then have a run that a misses.
-        (self.data / "b").rename(self.data / "b.old")
+        if (self.data / "b").is_symlink():
+            (self.data / "b").unlink()
+        else:
+            (self.data / "b").rename(self.data / "b.old")
         subprocess.run(["cp", "-a", self.data / "b.old", self.data / "b"], check=True)
         self.servers = {}
         for name in "bc":
@@ -63,7 +83,7 @@ class TouchedLogTest(AlarmCase):
         self.stop_hosts()
         self.interrupt(self.field)
         shutil.rmtree(self.data / "b")
-        (self.data / "b.old").rename(self.data / "b")
+        put_back(self.data / "b.old", self.data / "b")
         self.field = self.start("field", self.plant, "field")
         for name in "ab":
             self.start_host(name)
