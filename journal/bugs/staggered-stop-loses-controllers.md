@@ -7,4 +7,14 @@
 - **What failed.** At first a departing owner chose only a member that would stay. With two that were both stopping it chose none, and a willing spare kept it from ending the run.
 - **Test.** `StaggeredStop.*` in the simulator, and the model's `depart` and `group-depart`.
 - **Cost.** A stop takes a few milliseconds more, and at most 1 s. A standby that gives up sends the frames that it holds at once, so one scan's outputs can be early.
-- **Limits.** The word is repeated only until the host exits. If it is lost, or the owner is of release 0.4.0, the owner needs a vote as before. That is still open, and `KnownBugStaggeredStop` shows it. The exit status stays 0 when a run could not be ended, since another host may be running it.
+- **Limits.** If the word and all its repeats are lost, or the owner is of release 0.4.0, the owner needs a vote as before. That is still open, and `KnownBugStaggeredStop` shows it. The exit status stays 0 when a run could not be ended, since another host may be running it.
+
+## A last word that is lost
+
+- **Cause.** A standby sent it once, and its host then exited. One lost datagram left the owner waiting for a vote.
+- **Fix.** It sends the word 20 more times, 20 ms apart, and its host waits for that. The network may repeat any datagram, so the model has nothing to add.
+- **Test.** `StaggeredStop.ALastWordOutlastsAShortOutage`. Without the repeats, an outage of 20 ms fails it for each host.
+- **Cost.** A stop that has to give up a standby in this way takes 0.4 s longer, within the same limit of 1 s.
+- **Left.** A longer outage. The last host then hears the same as if the others were only cut off, and one of them had taken over with the couplers and confirmed a write. So it must not end the run, and no wait short of for ever covers each outage.
+  The next start could still tell, if each host stored that it had exited with its newest scan on disk, and all answered. That is a new proof for a start, with a new record and report, and was not built.
+  No confirmed write is at stake: the resume has every disk.

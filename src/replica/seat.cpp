@@ -182,8 +182,10 @@ void Seat::resign_if_departing() {
   if (owner.seat != wire::seat_of(copy_->epoch) || owner.seat == context_.spec.seat) return;
   // The owner counts on this copy of the final state.
   if (copy_->ledger().final != 0 && copy_->base == copy_->epoch) return;
+  const bool was_rival = copy_->has_base();
   on(wire::Dismiss{copy_->epoch, copy_->epoch, owner.life, copy_->life, Epoch::none},
      context_.now());
+  if (was_rival && !copy_->has_base()) resignation_.begin_repeats(context_.now());
 }
 
 void Seat::on(const wire::Ack& ack, Instant arrived) {
@@ -410,6 +412,7 @@ void Seat::drop_copy() {
 void Seat::poll(Instant drained) {
   if (const std::optional<Launch> start = starter_.poll(drained)) launch(*start);
   if (!starter_.active()) recall_.poll(drained, running_edition());
+  if (drained >= resignation_.repeat_at()) resignation_.repeat(context_);
   if (!copy_) return;
   if (drained >= storage_.retry_at()) storage_.retry(copy_->image);
   copy_->tenure.poll(drained);
@@ -453,7 +456,7 @@ Instant Seat::orphaned_at(const Follower& follower) const {
 
 Instant Seat::deadline() const {
   const Instant own = std::min({starter_.active() ? starter_.deadline() : recall_.deadline(),
-                                storage_.retry_at(), copy_ ? copy_->tenure.deadline() : kNever});
+                                storage_.retry_at(), resignation_.repeat_at(), copy_ ? copy_->tenure.deadline() : kNever});
   if (const auto* owner = std::get_if<Owner>(&role_)) {
     return std::min({own, owner->deadline(), exchange_ ? exchange_->deadline(*copy_) : kNever});
   }
@@ -506,6 +509,7 @@ bool Seat::vacated() const {
   if (copy_ && copy_->ledger().final != 0 && copy_->releaser.deadline() != kNever) return false;
   // Only this host can put on record that its start never ran.
   if (starter_.recording()) return false;
+  if (resignation_.repeat_at() != kNever) return false;
   const Role role = status().role;
   return role != Role::owner && role != Role::standby && role != Role::claimant &&
          storage_.retry_at() == kNever;

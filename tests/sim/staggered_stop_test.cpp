@@ -135,23 +135,35 @@ TEST(KnownBugStaggeredStop, ADepartureSkipsNoScanThoughTheSuccessorIsSlowToPair)
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_gap_of_a_departure(4s), 1.5), "longest_gap");
 }
 
-/// Two hosts and the field stop together, and the third host after them.
-bool starts_after_last_words(bool lost) {
+/// Two hosts and the field stop together, and the `last` host after them. It hears nothing for the
+/// `outage`, which begins just before they depart.
+bool starts_after_last_words(Duration outage, std::uint32_t last = 2) {
   Scenario plant({.hosts = 3, .standbys = 2, .period = 2s, .clients = 0});
   plant.world.excuse_deadlines();
   plant.world.timeline().after(2990ms, [&] {
     for (std::uint32_t host = 0; host < 3; ++host)
       plant.world.cut(plant.world.between_host_and_field(host), 8s);
-    if (!lost) return;
-    for (const std::uint32_t host : {0, 1}) plant.world.cut(plant.world.between_hosts(host, 2), 2s);
+    for (std::uint32_t host = 0; host < 3 && outage > 0s; ++host) {
+      if (host != last) plant.world.cut(plant.world.between_hosts(host, last), outage);
+    }
   });
-  stop_at(plant, std::array<Duration, 3>{0s, 0s, 7s});
+  std::array<Duration, 3> times{};
+  times[last] = 7s;
+  stop_at(plant, times);
   return starts_unasked(plant);
 }
 
+TEST(StaggeredStop, ALastWordOutlastsAShortOutage) {
+  for (std::uint32_t last = 0; last < 3; ++last) {
+    for (const Duration outage : {20ms, 100ms, 300ms}) {
+      EXPECT_TRUE(starts_after_last_words(outage, last)) << last << " for " << to_ms(outage);
+    }
+  }
+}
+
 TEST(KnownBugStaggeredStop, APlantStartsAgainThoughALastWordWasLost) {
-  ASSERT_TRUE(starts_after_last_words(false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts_after_last_words(true)), "starts_after_last_words");
+  ASSERT_TRUE(starts_after_last_words(0s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts_after_last_words(2s)), "starts_after_last_words");
 }
 
 }  // namespace

@@ -39,6 +39,17 @@ class Resignation {
   void note_new_life(Life life) { became_ = life; }
   [[nodiscard]] bool became(Life life) const { return became_ == life; }
 
+  /// Nobody has asked, so nobody will ask again if the confirmation is lost.
+  void begin_repeats(Instant now) {
+    repeats_left_ = kRepeats;
+    repeat_at_ = now + kRepeatInterval;
+  }
+  [[nodiscard]] Instant repeat_at() const { return repeat_at_; }
+  void repeat(Context& context) {
+    context.to_seat(askers_seat_, wire::Dismissed{life_});
+    repeat_at_ = --repeats_left_ > 0 ? context.now() + kRepeatInterval : kNever;
+  }
+
   /// The confirmation that this asker may have, if any.
   [[nodiscard]] std::optional<wire::Dismissed> for_asker(Life life, Life asker) const {
     if (life != life_ || !tells(asker)) return std::nullopt;
@@ -58,6 +69,9 @@ class Resignation {
   }
 
  private:
+  static constexpr std::uint8_t kRepeats = 20;
+  static constexpr Duration kRepeatInterval = 20ms;
+
   [[nodiscard]] bool tells(Life life) const {
     return life != 0 && std::ranges::find(told_, life) != told_.end();
   }
@@ -65,6 +79,8 @@ class Resignation {
   Life life_ = 0;
   Life became_ = 0;
   SeatIndex askers_seat_ = 0;
+  std::uint8_t repeats_left_ = 0;
+  Instant repeat_at_ = kNever;
   /// If it was a member: of which epoch, and its newest cycle.
   ScanId last_held_;
   /// The asker, then its rivals and sibling.
