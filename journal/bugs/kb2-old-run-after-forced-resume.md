@@ -41,3 +41,11 @@ A forced resume with one full disk of two failed, and ended the run on the silen
   The log would have to lower its latest start, and a seat that missed the word would end the old run days later.
 
 What is left errs on the safe side: the run that the operator gave up ends, and a second resume starts the new one.
+It loses no confirmed write, which `FailedResume.WhereverItsHostDiesNoConfirmedWriteIsLost` shows for a resumer's death at each datagram.
+
+A link that fails amid the resume is the third case again: b hears no more of c. So is a disk of b's that fails or hangs, seen from c.
+An error does not say that the record is missing, and b may have passed it on already. No order of the writes helps, since the first disk to have the record cannot know whether a second will.
+
+## A disk that is rolled back without the cache
+
+The second case is narrower: a data folder from before its host's last start is [doubted](n1-bad-disk-restarts-old-run.md#a-witness-outside-the-folder) unless the cache went back too. The proof above holds for a whole machine.

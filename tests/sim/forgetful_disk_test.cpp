@@ -625,6 +625,25 @@ TEST(KnownBugFailedResume, ItEndsTheRunThatItWouldHaveReplacedIfAHostDiesAmidIt)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ended), "ended");
 }
 
+TEST(FailedResume, WhereverItsHostDiesNoConfirmedWriteIsLost) {
+  int failures = 0;
+  for (std::uint64_t datagrams = 1; datagrams <= 60; ++datagrams) {
+    Scenario plant({.hosts = 3, .clients = 0});
+    plant.judged = false;
+    ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+    part_from_owner(plant);
+    plant.host(1).crash_after(datagrams);
+    if (plant.world.resume(0, true, {})) break;
+    ++failures;
+    plant.world.run_for(12s);
+    plant.world.start_hosts();
+    plant.world.run_for(2s);
+    ASSERT_TRUE(plant.world.owner(0) || plant.world.resume(0)) << datagrams;
+    EXPECT_EQ(read_tag(plant.world, 0, "BatchTarget"), 222U) << datagrams;
+  }
+  EXPECT_GT(failures, 0);
+}
+
 TEST(PassedOverState, AForcedResumeSetsItAside) {
   Scenario plant({.hosts = 5, .clients = 0});
   plant.world.excuse_deadlines();
