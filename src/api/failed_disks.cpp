@@ -12,8 +12,8 @@
 namespace vplc::api {
 
 std::string describe_failed_disks(const plant::Plant& plant, const client::Credentials& credentials,
-                                  const plant::Controller& controller, Duration age, std::uint64_t blank) {
-  constexpr std::string_view kPerhapsEmptied = "started with an empty disk, perhaps since";
+                                  const plant::Controller& controller, Duration age,
+                                  std::uint64_t blank) {
   const client::Call call{.verb = client::Verb::report};
   client::Transport transport(plant, credentials);
   std::map<std::uint32_t, std::string_view> troubles;
@@ -30,13 +30,12 @@ std::string describe_failed_disks(const plant::Plant& plant, const client::Crede
     if (!report) continue;
     if (report->disk_damaged) {
       troubles[answer->host] = "started with a damaged disk";
-    } else if (report->disk_new_ms > 0 && age < Duration()) {
-      troubles[answer->host] = kPerhapsEmptied;
     } else if (report->disk_new_ms > 0 && std::chrono::milliseconds(report->disk_new_ms) < age) {
       troubles[answer->host] = "has started with an empty disk since";
-    } else if (report->disk_new_for.contains(controller.id)) {
+    } else if (report->disk_new_ms > 0 &&
+               (age < Duration() || report->disk_new_for.contains(controller.id))) {
       // The age may be too short: a clock can be behind, and a copy that thaws saves an old scan.
-      troubles[answer->host] = kPerhapsEmptied;
+      troubles[answer->host] = "started with an empty disk, perhaps since";
     } else if (const auto seat = controller.seat_of(answer->host); seat && has_bit(blank, *seat)) {
       troubles[answer->host] = "had no record of it, as after an empty disk";
     } else {

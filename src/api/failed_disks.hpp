@@ -9,7 +9,8 @@ namespace vplc::api {
 /// hosts whose disk may have lost a later one. Each begins with a space. A negative age is
 /// unknown. `blank` is replica::Request::blank_seats.
 std::string describe_failed_disks(const plant::Plant& plant, const client::Credentials& credentials,
-                                  const plant::Controller& controller, Duration age, std::uint64_t blank = 0);
+                                  const plant::Controller& controller, Duration age,
+                                  std::uint64_t blank = 0);
 
 /// Names the silent hosts that keep any of these seats from starting its controller, or from
 /// catching up with it.

@@ -105,9 +105,10 @@ std::string describe_restart(const replica::Request& request) {
                 "Couplers had applied cycle {}. The changes of every scan after {} are lost.",
                 request.last_applied, restored)
           : "No coupler reports a later cycle. If there were later scans, their changes are lost.";
-  const std::string age = request.age < Duration()
-                              ? "of unknown age: this host's clock is behind the time of its saving"
-                              : fmt::format("saved {:.1f} s ago by its host's clock", to_ms(request.age) / 1000);
+  const std::string age =
+      request.age < Duration()
+          ? "of unknown age: this host's clock is behind the time of its saving"
+          : fmt::format("saved {:.1f} s ago by its host's clock", to_ms(request.age) / 1000);
   return fmt::format("Restored cycle {}, {}. {}", restored, age, loss);
 }
 

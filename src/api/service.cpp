@@ -292,8 +292,9 @@ client::Reply Service::answer_here(const client::Call& call, const client::Grant
       call_seat(backend_, audit_, plant_, operate_.credentials(), call, open_start);
   if (lock) open_start = 0;
   if (reply.age) {
-    reply.message += describe_failed_disks(plant_, read_only_.credentials(),
-                                           plant_.controllers[call.subject], *reply.age, reply.blank_seats);
+    reply.message +=
+        describe_failed_disks(plant_, read_only_.credentials(), plant_.controllers[call.subject],
+                              *reply.age, reply.blank_seats);
   }
   return reply;
 }

@@ -455,8 +455,9 @@ Instant Seat::orphaned_at(const Follower& follower) const {
 }
 
 Instant Seat::deadline() const {
-  const Instant own = std::min({starter_.active() ? starter_.deadline() : recall_.deadline(),
-                                storage_.retry_at(), resignation_.repeat_at(), copy_ ? copy_->tenure.deadline() : kNever});
+  const Instant own =
+      std::min({starter_.active() ? starter_.deadline() : recall_.deadline(), storage_.retry_at(),
+                resignation_.repeat_at(), copy_ ? copy_->tenure.deadline() : kNever});
   if (const auto* owner = std::get_if<Owner>(&role_)) {
     return std::min({own, owner->deadline(), exchange_ ? exchange_->deadline(*copy_) : kNever});
   }
