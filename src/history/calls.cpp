@@ -59,12 +59,13 @@ void record_call(History& history, const plant::Plant& plant, const client::Call
   if (call.verb == Verb::deploy) event.revision = parse_number<std::uint64_t>(call.value);
   // A caller repeats a call, at this host or another, until it has an answer.
   const Id id =
-      id_for(fmt::format("call {} {} {} {} {}\n{}", call.id, event.kind, reply.done(),
+      id_for(fmt::format("call {} {} {} {} {}\n{}", call.id, event.kind, !refused,
                          subject == client::Subject::controller ? event.controller : history.host(),
                          event.tag, call.value));
   const std::string series =
       reply.done() ? "" : fmt::format("{}/{}/{}", event.kind, event.controller, call.holder);
-  history.record({.event = std::move(event), .id = id}, series);
+  const bool in_doubt = reply.result == Result::unknown;
+  history.record({.event = std::move(event), .id = in_doubt ? id_in_doubt(id) : id}, series);
   // A deploy makes its calls one after another, and its revision is on record anyway.
   if (!reply.done() || call.verb == Verb::deploy) return;
   history.save();

@@ -12,11 +12,18 @@ struct Id {
   std::uint64_t stream = 0;
   std::uint64_t number = 0;
 
+  /// Several hosts may record it. A process numbers its own from 1.
+  [[nodiscard]] bool is_shared() const { return number == 0; }
+
   auto operator<=>(const Id&) const = default;
 };
 
 /// For an event that several hosts may record, and that is to be kept once.
 Id id_for(std::string_view what);
+/// For an attempt at a call whose outcome is unknown, where `done` is that of one that succeeds.
+constexpr Id id_in_doubt(Id done) {
+  return {done.stream + 1};
+}
 
 /// Refers to the text that it was parsed or made from.
 struct Entry {

@@ -75,6 +75,8 @@ void History::append(Note note) {
   if (!note.topic.empty()) time = std::max(time, log_.topic(note.topic).time + Time(1));
   if (time - note.event.time > kMostSkew) note.event.own_time = note.event.time.count();
   const Id id = note.id && note.event.repeats == 0 ? *note.id : Id{life_, ++recorded_};
+  // Or a clock that is behind would put this in its place.
+  if (log_.has_shared(id)) return;
   const std::string json = note.event.kind.empty() ? "" : encode(note.event);
   log_.add(line_of({id, time, host_, note.topic, note.state, json}));
 }

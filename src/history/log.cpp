@@ -79,16 +79,28 @@ std::string Log::read_disk(std::uint64_t number) const try {
   return {};
 }
 
-bool Log::index(const Entry& entry) {
-  File& file = files_.back();
-  const auto after = runs_.upper_bound(entry.id);
-  Run* const before = after != runs_.begin() && std::prev(after)->first.stream == entry.id.stream
+bool Log::index_shared(const Entry& entry) {
+  const Earliest offered{{entry.time, std::string(entry.author)}, files_.back().number};
+  const auto [kept, is_new] = shared_.try_emplace(entry.id, offered);
+  if (!is_new && kept->second.time_and_author <= offered.time_and_author) return false;
+  kept->second = offered;
+  return true;
+}
+
+bool Log::index_in_run(Id id) {
+  const auto after = runs_.upper_bound(id);
+  Run* const before = after != runs_.begin() && std::prev(after)->first.stream == id.stream
                           ? &std::prev(after)->second
                           : nullptr;
-  if (before != nullptr && before->last_number >= entry.id.number) return false;
-  const bool follows = before != nullptr && before->last_number + 1 == entry.id.number;
-  (follows ? *before : runs_[entry.id]) = {entry.id.number, file.number};
+  if (before != nullptr && before->last_number >= id.number) return false;
+  const bool follows = before != nullptr && before->last_number + 1 == id.number;
+  (follows ? *before : runs_[id]) = {id.number, files_.back().number};
+  return true;
+}
 
+bool Log::index(const Entry& entry) {
+  if (!(entry.id.is_shared() ? index_shared(entry) : index_in_run(entry.id))) return false;
+  File& file = files_.back();
   file.oldest = std::min(file.oldest, entry.time);
   file.newest = std::max(file.newest, entry.time);
   if (!entry.topic.empty()) {
@@ -107,6 +119,7 @@ void Log::begin_file() {
     dropped_.push_back(files_.front().number);
     const auto goes = [&](const auto& each) { return each.second.file <= dropped_.back(); };
     std::erase_if(runs_, goes);
+    std::erase_if(shared_, goes);
     std::erase_if(topics_, goes);
   }
 }
@@ -126,6 +139,11 @@ void Log::add(std::string_view lines) {
     files_.back().bytes += entry.line.size();
   });
   grown_.notify_all();
+}
+
+bool Log::has_shared(Id id) const {
+  const std::scoped_lock lock(mutex_);
+  return shared_.contains(id);
 }
 
 void Log::flush() {

@@ -43,8 +43,10 @@ class Log {
   /// Takes what can be read of the folder, and changes nothing there before `flush`.
   explicit Log(std::filesystem::path folder, Size size = {});
 
-  /// Takes those that it lacks, unless it has already dropped entries as old as they are.
+  /// Takes those that it lacks, unless it has already dropped entries as old as they are. Of a
+  /// shared id it also takes an earlier entry than it has, so that all hosts come to tell that one.
   void add(std::string_view lines);
+  [[nodiscard]] bool has_shared(Id id) const;
   /// Writes and syncs what is new. What the disk refuses stays in memory for the next call.
   void flush();
   [[nodiscard]] bool failing() const { return failing_; }
@@ -73,9 +75,13 @@ class Log {
     /// Empty once it is all on disk, unless it is the last.
     std::string text;
   };
-  /// Each of these two is forgotten with the last file that adds to it.
+  /// Each of these three is forgotten with the last file that adds to it.
   struct Run {
     std::uint64_t last_number = 0;
+    std::uint64_t file = 0;
+  };
+  struct Earliest {
+    std::pair<Time, std::string> time_and_author;
     std::uint64_t file = 0;
   };
   struct KeptTopic {
@@ -90,6 +96,8 @@ class Log {
                                     std::unique_lock<std::mutex>& lock) const;
   /// Takes note of an entry of the last file. False if the log has it already.
   bool index(const Entry& entry);
+  bool index_shared(const Entry& entry);
+  bool index_in_run(Id id);
   void begin_file();
   void write_files();
 
@@ -106,6 +114,7 @@ class Log {
   std::vector<std::uint64_t> dropped_;
   /// By the first id of each run of numbers that it has.
   std::map<Id, Run> runs_;
+  std::map<Id, Earliest> shared_;
   std::map<std::string, KeptTopic, std::less<>> topics_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
@@ -29,12 +30,26 @@ struct Told {
   bool repeats_state = false;
 };
 
+/// A primary that moves amid a call cannot tell its outcome, and the next one answers its repeat.
+/// That is one event. But if the repeat is much later, only the doubt shows when it may have acted.
+void drop_settled_doubts(std::vector<Told>& told) {
+  std::map<Id, Time> settled;
+  for (const Told& each : told) {
+    if (each.entry.id.is_shared()) settled.try_emplace(id_in_doubt(each.entry.id), each.entry.time);
+  }
+  std::erase_if(told, [&](const Told& each) {
+    const auto done = settled.find(each.entry.id);
+    return done != settled.end() && abs(done->second - each.entry.time) <= kOverlap;
+  });
+}
+
 /// The entries that have an event, each once.
 std::vector<Told> in_order(std::string_view lines) {
   std::vector<Told> told;
   parse_lines(lines, [&](const Entry& entry) { told.push_back({entry}); });
-  std::ranges::sort(told, {},
-                    [](const Told& each) { return std::pair(each.entry.time, each.entry.id); });
+  std::ranges::sort(told, {}, [](const Told& each) {
+    return std::tie(each.entry.time, each.entry.id, each.entry.author);
+  });
   std::set<Id> seen;
   std::map<std::string_view, std::string_view> states;
   for (auto& [entry, repeats_state] : told) {
@@ -49,6 +64,7 @@ std::vector<Told> in_order(std::string_view lines) {
     }
   }
   std::erase_if(told, [](const Told& each) { return each.entry.json.empty(); });
+  drop_settled_doubts(told);
   return told;
 }
 

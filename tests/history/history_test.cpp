@@ -275,6 +275,78 @@ TEST_F(HistoryTest, ACallThatIsRepeatedAtAnotherHostIsToldOnce) {
   EXPECT_THAT(events(), testing::Contains(testing::Field(&Event::user, "ann (root from here)")));
 }
 
+class Attempts : public HistoryTest {
+ protected:
+  const client::Reply unknown_{.result = client::Result::unknown, .message = "it moved"};
+  const client::Reply done_{.result = client::Result::done, .message = "Done."};
+};
+
+TEST_F(Attempts, OneInDoubtIsNotToldOnceAnotherIsDone) {
+  using enum client::Verb;
+  std::size_t calls = 0;
+  for (const auto verb : {stop, start, resume, restart, force_restart, force, release, release_all,
+                          restore, restore_partial, deploy}) {
+    for (const bool doubt_comes_first : {true, false}) {
+      const client::Call call{.verb = verb, .value = "2", .id = std::to_string(++calls)};
+      record_call(a_, plant_, call, doubt_comes_first ? unknown_ : done_);
+      record_call(calls % 3 == 0 ? a_ : b_, plant_, call, doubt_comes_first ? done_ : unknown_);
+    }
+  }
+  EXPECT_THAT(told(events()), testing::SizeIs(calls));
+  EXPECT_THAT(told(events()), testing::Each(testing::Not(testing::HasSubstr("may or may not"))));
+}
+
+TEST_F(Attempts, ThoseInDoubtAreToldOnceWhileNoneIsDone) {
+  client::Call call{.verb = client::Verb::stop, .id = "1"};
+  for (History* history : {&a_, &b_}) record_call(*history, plant_, call, unknown_);
+  call.id = "2";
+  record_call(a_, plant_, call, done_);
+  EXPECT_THAT(told(events()), testing::UnorderedElementsAre(
+                                  "stop: may or may not have been done: it moved", "stop: Done."));
+}
+
+TEST_F(Attempts, OneInDoubtStaysIfItsRepeatCameMuchLater) {
+  const client::Call call{.verb = client::Verb::stop, .id = "1"};
+  record_call(a_, plant_, call, unknown_);
+  record_call(b_, plant_, call, done_);
+  std::string lines = lines_of(a_);
+  parse_lines(lines_of(b_), [&](Entry entry) {
+    entry.time += 2 * kOverlap;
+    lines += line_of(entry);
+  });
+  EXPECT_THAT(told(events_in(lines, {})),
+              ElementsAre("stop: may or may not have been done: it moved", "stop: Done."));
+}
+
+TEST_F(Attempts, HostsThatBothRecordedOneComeToTellTheSame) {
+  const client::Call call{.verb = client::Verb::stop, .id = "1"};
+  for (History* history : {&b_, &a_}) record_call(*history, plant_, call, done_);
+  a_.log().add(lines_of(b_));
+  b_.log().add(lines_of(a_));
+  const auto view = [](History& history) {
+    std::vector<std::string> texts;
+    for (const Event& event : events_in(lines_of(history), {})) texts.push_back(encode(event));
+    return texts;
+  };
+  EXPECT_EQ(view(a_), view(b_));
+  EXPECT_THAT(told(events()), ElementsAre("stop: Done."));
+  // Or they would pass it round for ever.
+  const Position end = a_.log().end();
+  a_.log().add(lines_of(b_));
+  EXPECT_EQ(a_.log().end(), end);
+}
+
+TEST_F(Attempts, AHostWhoseClockIsBehindDoesNotReplaceOneThatItHas) {
+  const client::Call call{.verb = client::Verb::stop, .id = "1"};
+  record_call(b_, plant_, call, done_);
+  parse_lines(lines_of(b_), [&](Entry entry) {
+    entry.time += 1h;
+    a_.log().add(line_of(entry));
+  });
+  record_call(a_, plant_, call, {.result = client::Result::done, .message = "A repeat."});
+  EXPECT_THAT(told(events_in(lines_of(a_), {})), ElementsAre("stop: Done."));
+}
+
 TEST(Sources, NewsReachesEveryLiveHostWhicheverAreDown) {
   constexpr std::uint32_t kMostHosts = 10;
   for (std::uint32_t hosts = 1; hosts <= kMostHosts; ++hosts) {
