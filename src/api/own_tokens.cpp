@@ -37,6 +37,13 @@ bool OwnTokens::replaced() {
   return false;
 }
 
+void OwnTokens::go_on_from(const OwnTokens& earlier) {
+  if (earlier.operate_ != operate_ || earlier.read_only_ != read_only_) return;
+  const std::scoped_lock lock(mutex_, earlier.mutex_);
+  withdrawn_ = earlier.withdrawn_;
+  fault_ = earlier.fault_;
+}
+
 bool OwnTokens::operate_withdrawn() const {
   const std::scoped_lock lock(mutex_);
   return withdrawn_;

@@ -16,6 +16,8 @@ class OwnTokens {
 
   /// Whether the files have other tokens that can be taken up. It reads them.
   bool replaced();
+  /// Takes over what `earlier` has found in the files, if it has the same tokens.
+  void go_on_from(const OwnTokens& earlier);
   /// Another file has taken the place of `operate.token`, though it could not be taken up.
   [[nodiscard]] bool operate_withdrawn() const;
   /// Empty if there is none.

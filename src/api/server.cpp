@@ -1,5 +1,6 @@
 #include "api/server.hpp"
 
+#include "client/credentials.hpp"
 #include "deploy/installer.hpp"
 #include "deploy/watch.hpp"
 
@@ -38,10 +39,16 @@ Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Ba
   if (installer == nullptr) return;
   follower_ =
       deploy::repeat(std::chrono::seconds(1), [this, installer] { follow_address(*installer); });
-  token_watcher_ = deploy::repeat(std::chrono::milliseconds(500), [this] {
-    if (const std::shared_ptr<Term> term = last_term(); term->service.tokens_replaced())
-      renew(term);
-  });
+  token_watcher_ = deploy::repeat(std::chrono::milliseconds(500), [this] { follow_tokens(); });
+}
+
+void Server::follow_tokens() try {
+  const std::shared_ptr<Term> term = last_term();
+  if (!term->service.own_tokens().replaced()) return;
+  client::renew_kept_credentials(term->plant);
+  renew(term);
+} catch (const std::exception&) {
+  // The files have changed again, or the certificate cannot be read. The next look tries again.
 }
 
 HttpHandler Server::handler() {
@@ -100,6 +107,7 @@ void Server::renew(const std::shared_ptr<Term>& old) try {
                                      backend_of(*plant, installer->host(), installer), demo_,
                                      lasting_, &last->service);
   next->owner = plant;
+  next->service.own_tokens().go_on_from(last->service.own_tokens());
   const std::scoped_lock lock(mutex_);
   term_ = std::move(next);
 } catch (const std::exception&) {

@@ -22,8 +22,9 @@ class Server {
 
   std::shared_ptr<Term> last_term();
   std::shared_ptr<Term> present_term();
-  /// Makes a term for the plant in effect and the token files, unless `old` has such a successor.
+  /// Makes a term for the plant and the tokens in effect, unless `old` has such a successor.
   void renew(const std::shared_ptr<Term>& old);
+  void follow_tokens();
   client::Result judge(const std::string& token);
   HttpHandler handler();
   /// A host that runs keeps its address, but commands go by the newest revision. So if that gives

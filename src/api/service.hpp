@@ -37,8 +37,7 @@ class Service {
           const Service* earlier = nullptr, Lasting lasting = {});
 
   HttpResponse answer(const HttpRequest& request);
-  /// Whether the plant's own two tokens have changed on disk, and can be taken up.
-  bool tokens_replaced() { return own_tokens_.replaced(); }
+  OwnTokens& own_tokens() { return own_tokens_; }
   TokenKeeper::Verdict identify(const std::string& token);
 
  private:

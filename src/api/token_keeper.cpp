@@ -36,6 +36,8 @@ constexpr Duration kTimeToCatchUp = 10s;
 constexpr Duration kTimeForEtcd = 400ms;
 /// For the list to be saved. After that the host says that it has not saved it.
 constexpr Duration kTimeForDisk = 10s;
+/// For the keys folder's revocations. After that only named tokens wait for them.
+constexpr Duration kTimeForKeys = 400ms;
 
 /// Whether the hosts that confirmed a revocation may have lost it since, by what they answer: they
 /// have restarted, or differ on a token that one side takes for good.
@@ -57,7 +59,8 @@ bool casts_doubt(const client::TokenRound& round, const TokenNews& own,
 
 struct TokenKeeper::Memory {
   /// A file that is missing or damaged is as an empty disk.
-  explicit Memory(std::filesystem::path list_file) : file(std::move(list_file)) {
+  Memory(std::filesystem::path list_file, const plant::Plant& plant)
+      : file(std::move(list_file)), keys{.keys_folder = plant.keys_folder} {
     try {
       if (auto news = client::decode_token_news(read_file(file, client::kMaxValueBytes))) {
         list = std::move(news->entries);
@@ -142,6 +145,12 @@ struct TokenKeeper::Memory {
     file_is_behind = true;
   }
 
+  void heed_keys_folder() {
+    const client::TokenList revoked = client::read_revocations(keys);
+    const std::scoped_lock lock(mutex);
+    add_revocations(revoked);
+  }
+
   /// Needs `mutex`.
   [[nodiscard]] bool needs_saving() const {
     return !list.empty() && (!own.saved || file_is_behind);
@@ -167,6 +176,8 @@ struct TokenKeeper::Memory {
   }
 
   const std::filesystem::path file;
+  /// It has only the keys folder.
+  const plant::Plant keys;
   /// Held for a whole comparison that a caller waits for, and guards `next_comparison`.
   std::mutex comparing;
   Instant next_comparison;
@@ -193,6 +204,7 @@ struct TokenKeeper::Memory {
   /// Also of tokens that the list lacks, which a host that missed the revocation may yet bring.
   client::TokenList noted_in_etcd;
   os::Chore saver{kTimeForDisk, [this] { save(); }};
+  os::Chore folder_reader{kTimeForKeys, [this] { heed_keys_folder(); }};
   std::jthread etcd_reader;
 };
 
@@ -204,11 +216,15 @@ TokenKeeper::TokenKeeper(const plant::Plant& plant, std::uint32_t host, AuditLog
       registrars_(plant),
       credentials_(client::credentials_of(plant, plant::Access::operate)),
       memory_(memory ? std::move(memory)
-                     : std::make_shared<Memory>(client::token_file(plant.hosts[host]))) {
-  const std::scoped_lock lock(memory_->mutex);
+                     : std::make_shared<Memory>(client::token_file(plant.hosts[host]), plant)) {
+  std::unique_lock lock(memory_->mutex);
   TokenNews& own = memory_->own;
-  // No other host could tell it that its disk is an old one.
-  if (plant.hosts.size() == 1) memory_->add_revocations(client::read_revocations(plant));
+  // From now on, no other host could tell it that its disk is an old one.
+  if (plant.hosts.size() == 1 && memory_->registrars != registrars_.names) {
+    lock.unlock();
+    memory_->folder_reader.run();
+    lock.lock();
+  }
   if (!memory) memory_->awaits_etcd = memory_->begin_to_heed_etcd(plant);
   // Most of the old registrars need not be most of the new.
   if (memory_->registrars != registrars_.names) {
@@ -315,7 +331,7 @@ bool TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
     if (memory.own.keepers.insert(plant_.hosts[host].name).second) memory.file_is_behind = true;
   }
   if (!suffices(round)) return true;
-  if (memory.awaits_etcd) return false;
+  if (memory.awaits_etcd || memory.folder_reader.stuck()) return false;
   memory.count_as_complete();
   memory.lease_end = std::max(memory.lease_end, began + client::kTokenLease);
   return true;

@@ -189,6 +189,7 @@ int run() {
   // Before the host writes to its data folder, whose dates tell when an earlier one died.
   history::History history(plant.hosts[index]);
   host::Host host(plant, index, options);
+  client::keep_credentials(plant);
   // Only now, since lanes would inherit it and might not be allowed to undo it.
   os::set_up_thread({.name = "vplc", .nice = kBackgroundNice});
   history::Recorder recorder(history, installer);

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <cstdlib>
+#include <mutex>
+#include <optional>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -27,6 +29,25 @@ std::string read_named_token() {
   throw InputError(fmt::format("{}: not a token that `vplc token` has issued", token_file()));
 }
 
+Credentials read_credentials(const plant::Plant& plant, plant::Access access) {
+  return {.token = uses_named_token() ? read_named_token() : plant::read_token(plant, access),
+          .pin = plant::uses_tls(plant) ? plant::read_certificate_pin(plant) : ""};
+}
+
+struct Kept {
+  Credentials read_only;
+  Credentials operate;
+};
+
+/// No file is read under it.
+std::mutex kept_mutex;
+std::optional<Kept> kept;
+
+std::optional<Kept> copy_of_kept() {
+  const std::scoped_lock lock(kept_mutex);
+  return kept;
+}
+
 }  // namespace
 
 bool uses_named_token() {
@@ -38,8 +59,20 @@ void use_no_named_token() {
 }
 
 Credentials credentials_of(const plant::Plant& plant, plant::Access access) {
-  return {.token = uses_named_token() ? read_named_token() : plant::read_token(plant, access),
-          .pin = plant::uses_tls(plant) ? plant::read_certificate_pin(plant) : ""};
+  const std::optional<Kept> both = copy_of_kept();
+  if (!both) return read_credentials(plant, access);
+  return access == plant::Access::operate ? both->operate : both->read_only;
+}
+
+void keep_credentials(const plant::Plant& plant) {
+  Kept both{read_credentials(plant, plant::Access::read_only),
+            read_credentials(plant, plant::Access::operate)};
+  const std::scoped_lock lock(kept_mutex);
+  kept = std::move(both);
+}
+
+void renew_kept_credentials(const plant::Plant& plant) {
+  if (copy_of_kept()) keep_credentials(plant);
 }
 
 }  // namespace vplc::client

@@ -16,4 +16,10 @@ void use_no_named_token();
 /// Throws InputError if the token or the certificate cannot be read.
 Credentials credentials_of(const plant::Plant& plant, plant::Access access);
 
+/// For a host, whose keys folder may hang: reads the plant's own, and has `credentials_of` give
+/// those from now on, and read no file. Throws InputError.
+void keep_credentials(const plant::Plant& plant);
+/// Reads them again, if this process keeps them. Throws InputError, and then has those that it had.
+void renew_kept_credentials(const plant::Plant& plant);
+
 }  // namespace vplc::client

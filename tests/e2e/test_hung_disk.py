@@ -6,8 +6,17 @@ import subprocess
 import time
 from unittest import mock
 
-from known_bug import known_bug
 from plant_case import PlantCase, own_network
+from scada_case import Subscriber, addresses_of, panel_at
+
+PORT = 5020
+PANEL = f"""[modbus_server]
+port = {PORT}
+[[expose]]
+tag = "line.Halt"
+coil = 0
+writable = true
+"""
 
 # While the file HANGS holds the start of a path, syncs under it hang, and make the file HUNG.
 # So does a look at a token file there.
@@ -52,8 +61,9 @@ int fdatasync(int file) { return sync_in_time(SYS_fdatasync, file); }
 class HungDiskTest(PlantCase):
     def write_plant(self):
         self.write_small_plant(
-            "PROGRAM Line VAR RETAIN Scans : DINT; END_VAR Scans := Scans + 1; END_PROGRAM",
-            'period = "100ms"\n' + self.segment(9),
+            "PROGRAM Line VAR RETAIN Scans : DINT; Halt : BOOL; END_VAR Scans := Scans + 1; "
+            "END_PROGRAM",
+            'period = "100ms"\n' + self.segment(9) + PANEL,
         )
 
     def segment(self, machine):
@@ -129,9 +139,23 @@ class HungDiskTest(PlantCase):
         self.add_a_controller()
         self.start("deploy", self.plant)
         self.wait_for(lambda: len(self.hosts_with_new_revision()) == 3, "the hosts to take it up")
-        stop = self.run_vplc("stop", self.plant, "line", statuses=(0, 1))
-        with known_bug("hung-keys-folder-blocks-stop", "did not answer"):
-            self.assertEqual(stop.returncode, 0, stop.stderr)
+        self.run_vplc("stop", self.plant, "line")
+        self.wait_for_state("stopped")
+
+    def test_a_panel_writes_and_a_stream_begins_while_the_keys_folder_hangs(self):
+        self.hangs.write_text(str(self.folder.resolve() / "keys"))
+        self.addCleanup(self.hangs.unlink)
+        self.wait_for(self.hung.exists, "a look at the tokens to hang")
+        address = addresses_of(self.plant)["host1"]
+
+        def is_written():
+            with panel_at(address, PORT) as panel:
+                return not panel.write_coil(0, True).isError()
+
+        self.wait_for(is_written, "the panel's write")
+        token = (self.folder / "keys" / "read.token").read_text().strip()
+        with Subscriber([address], token, ["line.Halt"]) as subscriber:
+            self.wait_for(lambda: subscriber.latest("line.Halt").get("value"), "its value")
 
     def test_a_named_token_stops_a_line_while_new_tokens_cannot_be_saved(self):
         token = self.folder / "operator"

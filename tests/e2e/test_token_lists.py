@@ -1,5 +1,6 @@
 """The hosts' lists of named tokens, through new disks, replaced hosts and hosts that are behind."""
 
+import os
 import shutil
 import signal
 
@@ -130,7 +131,7 @@ class LoneHostTest(TokenCase):
         text = text[:others] + text[controller:]
         self.plant.write_text(text.replace("period =", "standbys = 0\nperiod ="))
 
-    def test_an_old_disk_does_not_bring_a_token_back(self):
+    def put_an_old_list_back(self):
         self.start("host", self.plant, "host1")
         self.wait_for_answer("host1", "", 401)
         leaver, stayer = self.issue("leaver"), self.issue("stayer")
@@ -140,7 +141,24 @@ class LoneHostTest(TokenCase):
         self.signal_host("host1", signal.SIGKILL)
         self.wait_for(lambda: not self.processes(), "its end")
         file.write_text(old)
+        return leaver, stayer
+
+    def test_an_old_disk_does_not_bring_a_token_back(self):
+        leaver, stayer = self.put_an_old_list_back()
         self.start("host", self.plant, "host1")
+        self.refuses("host1", leaver)
+        self.wait_for_answer("host1", stayer, 200)
+
+    def test_only_named_tokens_wait_while_the_revocations_hang(self):
+        leaver, stayer = self.put_an_old_list_back()
+        file = self.folder / "keys/revoked.json"
+        revocations = file.read_text()
+        file.unlink()
+        os.mkfifo(file)
+        self.start("host", self.plant, "host1")
+        self.wait_for_answer("host1", (self.folder / "keys/operate.token").read_text().strip(), 200)
+        self.refuses("host1", leaver, 503)
+        file.write_text(revocations)
         self.refuses("host1", leaver)
         self.wait_for_answer("host1", stayer, 200)
 
