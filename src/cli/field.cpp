@@ -56,7 +56,7 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
            deploy::FieldSigns& signs, field::Herald& herald, const os::Descriptor& stop) {
   deploy::Revision newest = watch.first();
   bool pending = false;
-  bool cut_off = false;
+  bool cut_off = field.is_stuck();
   std::uint64_t taken_up = newest.number;
   Instant look_up_at = os::now() + kLookUpEvery;
   // A start with no trouble needs no line.
@@ -123,7 +123,7 @@ int run_field() {
       signs.still_driven(), watch.first().number, [&watch](std::uint64_t number) {
         return deploy::plant_of(deploy::archive_of(watch.local())->get(number), watch.local(),
                                 plant::every_controller);
-      });
+      }, watch.is_failing());
   std::optional<field::Panel> panel(std::in_place, plant, index, field);
   for (const std::string& shortfall : field.shortfalls()) {
     os::log(fmt::format("{} runs without {}", name, shortfall));

@@ -1,6 +1,7 @@
 #include "coupler/segment.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bits.hpp"
 #include "base/coupler_identity.hpp"
@@ -51,6 +52,9 @@ void Segment::copy_from(const Segment& other) {
   powered_ = other.powered_;
   voting_ = other.voting_;
   permits_ = other.permits_;
+  due_permits_ = other.due_permits_;
+  awaits_notice_ = other.awaits_notice_;
+  knowledge_ = other.knowledge_;
   last_sample_ = other.last_sample_;
   last_question_ = other.last_question_;
   newest_frame_ = other.newest_frame_;
@@ -153,6 +157,8 @@ bool Segment::heed(const Wiring& wiring, const wire::Notice& notice, Instant arr
     if (!is_new_period || !is_driven_at(i, arrived)) continue;
     couplers_[i].expires = std::max(arrived, couplers_[i].followed_at + watchdog(wiring, i));
   }
+  awaits_notice_ = false;
+  use_due_permits(wiring, arrived);
   return true;
 }
 
@@ -221,7 +227,24 @@ void Segment::hear(const Wiring& wiring, const wire::Frame& frame, Instant arriv
       use(i).touched_at = arrived;
   }
   if (!is_stopped) permits_ = 0;
-  for (const std::size_t i : Bits(permits_ & powered_)) reset(wiring, i, arrived);
+  const wire::CouplerMask earlier = std::exchange(due_permits_, permits_ & powered_);
+  if (due_permits_ == 0) return;
+  if (due_permits_ != earlier) awaits_notice_ = true;
+  use_due_permits(wiring, arrived);
+}
+
+void Segment::use_due_permits(const Wiring& wiring, Instant now) {
+  const bool may_have_missed_a_move =
+      told_.at == Instant() ? knowledge_.is_cut_off
+                            : awaits_notice_ || told_.notice.revision > knowledge_.revision;
+  if (may_have_missed_a_move) return;
+  for (const std::size_t i : Bits(due_permits_ & permits_)) reset(wiring, i, now);
+  due_permits_ = 0;
+}
+
+void Segment::set_knowledge(const Wiring& wiring, Knowledge knowledge, Instant now) {
+  knowledge_ = knowledge;
+  use_due_permits(wiring, now);
 }
 
 bool Segment::is_out_of_touch(const Wiring& wiring, std::size_t index, Instant now) const {
@@ -316,7 +339,8 @@ wire::Answer Segment::sample(const Wiring& wiring, wire::Cycle asked, Instant no
   answer.entries = writer.written();
   answer.identities = wiring.identities;
   if (wiring.identities.empty()) return answer;
-  answer.period_tag = wire::tag_of(period(wiring));
+  answer.period_tag =
+      due_permits_ != 0 && awaits_notice_ ? wire::kAsksForNotice : wire::tag_of(period(wiring));
   answer.takes_old_key = wiring.spare_key.has_value();
   return answer;
 }
@@ -338,6 +362,7 @@ void Segment::drop_stale_edges(const Wiring& wiring, std::size_t coupler, Instan
 void Segment::lock(std::size_t coupler) {
   use(coupler).locked = true;
   permits_ &= ~bit(coupler);
+  due_permits_ &= ~bit(coupler);
 }
 
 void Segment::reset(const Wiring& wiring, std::size_t coupler, Instant now) {

@@ -32,6 +32,16 @@ Wiring wiring_of(std::uint32_t controller, Duration period, const IoMap& io, std
 
 enum class SafeCause : std::uint8_t { watchdog, program_halted, power_off };
 
+/// How much of the plant's history a segment's field has seen.
+struct Knowledge {
+  /// Up to this revision, no machine with a permit has been at another field.
+  std::uint64_t revision = 0;
+  /// It cannot read the revisions, so there may be later ones.
+  bool is_cut_off = false;
+
+  bool operator==(const Knowledge&) const = default;
+};
+
 /// What the couplers drive and read. `coupler` counts from the segment's first.
 class Terminals {
  public:
@@ -108,6 +118,9 @@ class Segment {
   /// Locks it, but the next frame that says that the program is stopped resets it, if it is on
   /// then. The permit is lost to a frame that says anything else, and to `power_off`.
   void permit(std::size_t coupler);
+  /// That reset waits for a notice which names no later revision. Owners of release 0.4.0 send
+  /// none, so it does not if none has ever come and the field is not cut off.
+  void set_knowledge(const Wiring& wiring, Knowledge knowledge, Instant now);
 
   [[nodiscard]] bool has_permit(std::size_t coupler) const { return has_bit(permits_, coupler); }
   [[nodiscard]] bool is_safe(std::size_t coupler) const { return !couplers_[coupler].driving; }
@@ -126,6 +139,7 @@ class Segment {
   /// Of the frames that it has heard, whether or not they named a coupler.
   [[nodiscard]] Heard newest_frame() const { return newest_frame_; }
   [[nodiscard]] const Told& told() const { return told_; }
+  [[nodiscard]] Knowledge knowledge() const { return knowledge_; }
   /// A default watchdog follows the period that the owner runs at.
   [[nodiscard]] Duration watchdog(const Wiring& wiring, std::size_t coupler) const;
 
@@ -182,6 +196,7 @@ class Segment {
   EdgeLatch& use_latch(std::size_t coupler);
   /// For each frame of a scan, before it is applied.
   void hear(const Wiring& wiring, const wire::Frame& frame, Instant arrived);
+  void use_due_permits(const Wiring& wiring, Instant now);
   /// No frame has reached it for so long that the program may have been started, and be waiting.
   [[nodiscard]] bool is_out_of_touch(const Wiring& wiring, std::size_t index, Instant now) const;
   void expire(const Wiring& wiring, std::size_t index, Instant time, Terminals& terminals);
@@ -200,6 +215,10 @@ class Segment {
   /// Those, and the ones that have lost power. Such a one is a voter that no frame reaches.
   wire::CouplerMask voting_ = 0;
   wire::CouplerMask permits_ = 0;
+  /// Those of them that have had their frame, and whether no notice has come since.
+  wire::CouplerMask due_permits_ = 0;
+  bool awaits_notice_ = false;
+  Knowledge knowledge_;
   Instant last_sample_;
   Question last_question_;
   Heard newest_frame_;

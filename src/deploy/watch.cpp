@@ -54,8 +54,8 @@ bool supersedes(const Revision& archived, std::uint64_t number, const std::strin
 }
 
 /// The hosts have refused a void one, and run the one before it.
-Revision newest_not_void(const Archive& archive) {
-  for (std::uint64_t number = archive.newest();; --number) {
+Revision last_not_void(const Archive& archive, std::uint64_t newest) {
+  for (std::uint64_t number = newest;; --number) {
     try {
       return archive.get(number);
     } catch (const VoidRevision& error) {
@@ -64,13 +64,19 @@ Revision newest_not_void(const Archive& archive) {
   }
 }
 
-}  // namespace
+struct Found {
+  Revision revision;
+  /// The archive's highest number, if the revision is from there.
+  std::optional<std::uint64_t> newest;
+};
 
-Revision newest_or_kept(const plant::Plant& local) {
+Found find_or_take_copy(const plant::Plant& local) {
   try {
-    Revision revision = newest_not_void(*archive_of(local));
+    const std::unique_ptr<Archive> archive = archive_of(local);
+    const std::uint64_t newest = archive->newest();
+    Revision revision = last_not_void(*archive, newest);
     keep(local, revision);
-    return revision;
+    return {std::move(revision), newest};
   } catch (const std::runtime_error& error) {
     std::optional<Revision> copy = kept(local);
     if (!copy) throw;
@@ -78,18 +84,28 @@ Revision newest_or_kept(const plant::Plant& local) {
       os::log(fmt::format("vplc: going by revision {} as it was last read: {}", copy->number,
                           error.what()));
     }
-    return std::move(*copy);
+    return {std::move(*copy)};
   }
 }
 
-Revision newest_known(const plant::Plant& local) {
+Found find_any(const plant::Plant& local) {
   try {
-    return newest_or_kept(local);
+    return find_or_take_copy(local);
   } catch (const std::runtime_error& error) {
     os::log(fmt::format("vplc: going by {}, which may not be what runs: {}",
                         local.file.filename().string(), error.what()));
     return {};
   }
+}
+
+}  // namespace
+
+Revision newest_or_kept(const plant::Plant& local) {
+  return find_or_take_copy(local).revision;
+}
+
+Revision newest_known(const plant::Plant& local) {
+  return find_any(local).revision;
 }
 
 std::optional<Revision> kept_if_silent(const plant::Plant& local, Duration time) {
@@ -100,7 +116,9 @@ std::optional<Revision> kept_if_silent(const plant::Plant& local, Duration time)
 Watch::Watch(plant::Plant local) : local_(std::move(local)) {
   std::error_code read_only;
   if (!local_.etcd.empty()) fs::create_directories(local_.cache_folder, read_only);
-  first_ = newest_known(local_);
+  Found found = find_any(local_);
+  first_ = std::move(found.revision);
+  failing_ = !found.newest;
   const std::shared_ptr<const Archive> archive = archive_of(local_);
   thread_ = repeat(kLookEvery, [this, archive, number = first_.number, time = first_.time,
                                 seen = std::uint64_t{0}, said = std::string()]() mutable {

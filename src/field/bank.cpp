@@ -47,11 +47,7 @@ Bank::Bank(const plant::Plant& plant, std::uint32_t index, const std::vector<Key
       crews_(rigs_, rings_, options) {
   for (const plant::Controller& controller : plant.controllers) note_machines(controller);
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
-    CouplerSet staying_safe = 0;
-    for (const std::size_t number : Bits(io_of(rig).all())) {
-      if (io_of(rig).couplers[number].stay_safe) staying_safe |= only(number);
-    }
-    set_switches(rig, staying_safe, Switch::lock);
+    set_switches(rig, staying_safe(rig), Switch::lock);
     set_switches(rig, io_of(rig).removed, Switch::withdraw);
   }
 }
@@ -77,6 +73,60 @@ std::optional<std::size_t> Bank::rig_of(std::uint32_t controller_id) const {
 CouplerSet Bank::unserved(std::size_t rig) const {
   const Service& service = services_[rig];
   return service.retired ? 0 : io_of(rig).in_use() & ~service.couplers & ~service.gone;
+}
+
+CouplerSet Bank::staying_safe(std::size_t rig) const {
+  CouplerSet found = 0;
+  for (const std::size_t number : Bits(io_of(rig).all())) {
+    if (io_of(rig).couplers[number].stay_safe) found |= only(number);
+  }
+  return found;
+}
+
+CouplerSet Bank::earning_permits(std::size_t rig, CouplerSet couplers) {
+  CouplerSet found = 0;
+  for (const std::size_t number : Bits(couplers & staying_safe(rig))) {
+    if (operator_draft_.standing_of(rig, number).earns_permit()) found |= only(number);
+  }
+  return found;
+}
+
+Machines Bank::idle_machines() {
+  Machines machines;
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    for (const std::size_t number : Bits(earning_permits(rig, services_[rig].couplers)))
+      machines.insert(services_[rig].machines[number]);
+  }
+  return machines;
+}
+
+void Bank::lock(const Machines& machines) {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    const plant::Controller& controller = rigs_.spec(rig).controller;
+    for (const std::size_t number : Bits(services_[rig].couplers & staying_safe(rig))) {
+      if (!machines.contains(services_[rig].machines[number])) continue;
+      set_switches(rig, only(number), Switch::lock);
+      if (!operator_draft_.standing_of(rig, number).locked) continue;
+      os::log(
+          fmt::format("{}/{} stays safe until it is reset, since it may have been at another field",
+                      controller.name, controller.io.couplers[number].name));
+    }
+  }
+}
+
+void Bank::set_knowledge(coupler::Knowledge knowledge) {
+  for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
+    Service& service = services_[rig];
+    if (service.retired || staying_safe(rig) == 0) continue;
+    operator_draft_.set_knowledge(rig, knowledge, os::now());
+    const std::uint64_t theirs = operator_draft_.told(rig).notice.revision;
+    if (!knowledge.is_cut_off || theirs <= knowledge.revision) continue;
+    if (std::exchange(service.awaited_revision, theirs) == theirs) continue;
+    os::log(
+        fmt::format("{} runs revision {}, which this field cannot read. So a stay_safe coupler "
+                    "that has been out of touch needs a reset",
+                    rigs_.spec(rig).controller.name, theirs));
+  }
 }
 
 void Bank::note_machines(const plant::Controller& controller) {
@@ -298,11 +348,8 @@ Operated Bank::operate(std::uint32_t controller_id, std::string_view coupler, Sw
 }
 
 void Bank::grant_permits(std::size_t rig, CouplerSet couplers) {
-  for (const std::size_t number : Bits(couplers)) {
-    if (!io_of(rig).couplers[number].stay_safe) continue;
-    if (operator_draft_.standing_of(rig, number).earns_permit())
-      permits_.grant(services_[rig].machines[number]);
-  }
+  for (const std::size_t number : Bits(earning_permits(rig, couplers)))
+    permits_.grant(services_[rig].machines[number]);
 }
 
 void Bank::take_out_of_service(std::size_t rig, CouplerSet couplers) {

@@ -54,6 +54,12 @@ class Bank {
   void heed_notices(std::uint64_t revision, StillDriven& driven);
   /// The couplers that were gone may come into service again, and no notice so far takes one away.
   void ignore_notices();
+  /// The machines in service that would get a permit if they left it now.
+  [[nodiscard]] Machines idle_machines();
+  /// Those of them need a reset, unless they are being driven.
+  void lock(const Machines& machines);
+  /// As Segment::set_knowledge, for the rigs with a coupler that is set to stay safe.
+  void set_knowledge(coupler::Knowledge knowledge);
   [[nodiscard]] bool hears_owner(std::uint32_t controller_id);
   /// The devices of those removed couplers that are to be put back into service.
   [[nodiscard]] std::vector<ModbusDevice> devices_due_back(const StillDriven& couplers) const;
@@ -97,6 +103,8 @@ class Bank {
     CouplerSet gone = 0;
     /// Those that only read their device so far, since the coupler that they replace still has it.
     CouplerSet successors = 0;
+    /// The hosts' revision when the log last said that permits wait for it.
+    std::uint64_t awaited_revision = 0;
     /// All by coupler.
     std::vector<std::string> machines;
     std::map<std::size_t, Device> devices;
@@ -107,6 +115,9 @@ class Bank {
   [[nodiscard]] std::optional<std::size_t> rig_of(std::uint32_t controller_id) const;
   /// The couplers in use that are not in service.
   [[nodiscard]] CouplerSet unserved(std::size_t rig) const;
+  [[nodiscard]] CouplerSet staying_safe(std::size_t rig) const;
+  /// Those among `couplers` that are set to stay safe, and that are halted and need no reset.
+  [[nodiscard]] CouplerSet earning_permits(std::size_t rig, CouplerSet couplers);
   void note_machines(const plant::Controller& controller);
   /// Throws if it has to wait.
   void put_into_service(std::size_t rig, std::size_t number, const DeviceTest& held);

@@ -29,7 +29,7 @@ std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& co
 }  // namespace
 
 Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
-             StillDriven still_driven, std::uint64_t revision, PastPlant past)
+             StillDriven still_driven, std::uint64_t revision, PastPlant past, bool is_stuck)
     : name_(plant.fields[index].name),
       key_file_(plant::field_key_file(plant.keys_folder, name_)),
       later_options_{.record_folder = options.record_folder,
@@ -37,8 +37,9 @@ Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& opti
       permits_(options.data_folder),
       past_(std::move(past)),
       still_driven_(std::move(still_driven)) {
+  if (is_stuck) stuck_at_ = revision;
   try {
-    follow_permits(revision);
+    follow_permits(plant, revision);
     note_devices(plant);
     const std::exception_ptr missing_key = take_up(plant, options);
     serve();
@@ -83,7 +84,7 @@ void Field::reshape(const plant::Plant& plant, std::uint64_t revision) {
       each = served_.erase(each);
     }
   }
-  follow_permits(revision);
+  follow_permits(plant, revision);
   note_devices(plant);
   take_up(plant, later_options_);
   sweep();
@@ -106,23 +107,17 @@ void Field::note_devices(const plant::Plant& plant) {
     for (const std::size_t number : Bits(controller.io.in_use())) {
       if (const ModbusDevice* device = controller.io.device_of(number))
         devices_.emplace_back(*device, here ? coupler::Claim::here : coupler::Claim::elsewhere);
-      // It may trip there.
-      if (!here) permits_.use_up(machine_of(controller, number));
     }
   }
 }
 
-void Field::follow_permits(std::uint64_t revision) {
-  permits_.follow(revision, [this](std::uint64_t skipped) {
-    const plant::Plant plant = past_(skipped);
-    std::vector<std::string> machines;
-    for (const plant::Controller& controller : plant.controllers) {
-      if (plant.fields[controller.field].name == name_) continue;
-      for (const std::size_t number : Bits(controller.io.in_use()))
-        machines.push_back(machine_of(controller, number));
-    }
-    return machines;
-  });
+void Field::follow_permits(const plant::Plant& plant, std::uint64_t revision) {
+  Machines idle;
+  for (Bank& bank : banks_) idle.merge(bank.idle_machines());
+  const Machines lent = permits_.follow(
+      revision, whereabouts_in(plant, name_),
+      [this](std::uint64_t skipped) { return whereabouts_in(past_(skipped), name_); }, idle);
+  for (Bank& bank : banks_) bank.lock(lent);
 }
 
 void Field::sweep() {
@@ -149,6 +144,7 @@ void Field::serve() {
     return std::ranges::any_of(banks_, [&](const Bank& bank) { return bank.has(device); });
   };
   unserved_.clear();
+  for (Bank& bank : banks_) bank.set_knowledge({permits_.revision(), is_stuck()});
   StillDriven driven = still_driven_;
   for (Bank& bank : banks_)
     stuck_at_ ? bank.heed_notices(*stuck_at_, driven) : bank.ignore_notices();

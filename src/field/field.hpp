@@ -14,9 +14,10 @@ using PastPlant = std::function<plant::Plant(std::uint64_t revision)>;
 class Field {
  public:
   /// Opens a socket for each segment, and starts serving. Throws only if it can serve nothing of
-  /// what it should.
+  /// what it should. For `is_stuck`, see `set_stuck_at`.
   Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
-        StillDriven still_driven = {}, std::uint64_t revision = 0, PastPlant past = {});
+        StillDriven still_driven = {}, std::uint64_t revision = 0, PastPlant past = {},
+        bool is_stuck = false);
   /// Sends the real devices safe, all at once.
   ~Field();
 
@@ -31,6 +32,7 @@ class Field {
   void keep(StillDriven still_driven) { still_driven_ = std::move(still_driven); }
   /// While it cannot read the revisions, notices say which couplers stay and go.
   void set_stuck_at(std::optional<std::uint64_t> revision) { stuck_at_ = revision; }
+  [[nodiscard]] bool is_stuck() const { return stuck_at_.has_value(); }
   /// Some coupler's outputs follow a host's frames.
   [[nodiscard]] bool is_driven() const { return std::ranges::any_of(banks_, &Bank::is_driven); }
   /// The controller's owner has lately sent a notice here.
@@ -62,7 +64,7 @@ class Field {
   /// Notes it in `awaited_`, if so.
   bool awaits_name(const plant::Controller& controller);
   void note_devices(const plant::Plant& plant);
-  void follow_permits(std::uint64_t revision);
+  void follow_permits(const plant::Plant& plant, std::uint64_t revision);
   void follow_keys();
   /// Gives the error, if a key is missing.
   std::exception_ptr take_up(const plant::Plant& plant, const Options& options);

@@ -4,17 +4,52 @@
 
 #include <fstream>
 
+#include "base/bits.hpp"
 #include "base/file.hpp"
 #include "os/log.hpp"
 #include "os/synced_file.hpp"
+#include "plant/address_book.hpp"
 
 namespace vplc::field {
+namespace {
 
 namespace fs = std::filesystem;
 
 constexpr std::string_view kRevisionLine = "revision ";
 /// The field waits while they are read.
 constexpr std::uint64_t kMostSkipped = 16;
+
+/// Both are devices with one port and unit, and they are not told apart by their numbers.
+bool may_be_same_device(std::string_view one, std::string_view other) {
+  const std::size_t colon = one.rfind(':');
+  if (colon == std::string_view::npos || one.find(" unit ", colon) == std::string_view::npos)
+    return false;
+  const std::string_view port_and_unit = one.substr(colon);
+  if (!other.ends_with(port_and_unit)) return false;
+  other.remove_suffix(port_and_unit.size());
+  return !plant::is_numeric(one.substr(0, colon)) || !plant::is_numeric(other);
+}
+
+/// Those of `machines` that a revision between these two may have lent.
+Machines lent_between(std::uint64_t last, std::uint64_t next, const PastWhereabouts& past,
+                      Machines machines) {
+  if (next < last || next - last > kMostSkipped + 1) return machines;
+  Machines lent;
+  try {
+    for (std::uint64_t skipped = last + 1; skipped < next && lent != machines; ++skipped) {
+      const Whereabouts then = past(skipped);
+      for (const std::string& machine : machines) {
+        if (then.may_have_lent(machine)) lent.insert(machine);
+      }
+    }
+  } catch (const std::exception& error) {
+    os::log(fmt::format("vplc: stay_safe couplers begin locked: {}", error.what()));
+    return machines;
+  }
+  return lent;
+}
+
+}  // namespace
 
 std::string machine_of(const plant::Controller& controller, std::size_t coupler) {
   const auto as_written = [](const NamedAddress& address) {
@@ -28,6 +63,25 @@ std::string machine_of(const plant::Controller& controller, std::size_t coupler)
   const Region outputs = controller.io.couplers[coupler].outputs;
   return fmt::format("{} place {} outputs {} at {}", as_written(segment.address),
                      segment.place_of(coupler), outputs.size, outputs.offset);
+}
+
+bool Whereabouts::may_have_lent(const std::string& machine) const {
+  if (elsewhere.contains(machine)) return true;
+  if (here.contains(machine)) return false;
+  const auto may_be_it = [&](const std::string& other) {
+    return may_be_same_device(machine, other);
+  };
+  return std::ranges::any_of(here, may_be_it) || std::ranges::any_of(elsewhere, may_be_it);
+}
+
+Whereabouts whereabouts_in(const plant::Plant& plant, const std::string& field) {
+  Whereabouts found;
+  for (const plant::Controller& controller : plant.controllers) {
+    Machines& machines = plant.fields[controller.field].name == field ? found.here : found.elsewhere;
+    for (const std::size_t number : Bits(controller.io.in_use()))
+      machines.insert(machine_of(controller, number));
+  }
+  return found;
 }
 
 Permits::Permits(const fs::path& folder) : file_(fs::absolute(folder / "permits")) {
@@ -50,19 +104,22 @@ Permits::Permits(const fs::path& folder) : file_(fs::absolute(folder / "permits"
   }
 }
 
-void Permits::follow(std::uint64_t revision, const MachinesElsewhere& elsewhere) {
-  if (revision_ && revision == 0) return;
-  const std::uint64_t last = revision_.value_or(revision);
+void Permits::grant(const std::string& machine) {
+  if (!present_.may_have_lent(machine)) machines_.insert(machine);
+}
+
+Machines Permits::follow(std::uint64_t revision, Whereabouts present, const PastWhereabouts& past,
+                         const Machines& in_service) {
+  present_ = std::move(present);
+  std::erase_if(machines_, [&](const std::string& each) { return present_.may_have_lent(each); });
+  if (revision_ && revision == 0) return {};
+  Machines asked = in_service;
+  asked.insert(machines_.begin(), machines_.end());
+  Machines lent = lent_between(revision_.value_or(revision), revision, past, std::move(asked));
   revision_ = revision;
-  if (revision < last || revision - last > kMostSkipped + 1) machines_.clear();
-  try {
-    for (std::uint64_t skipped = last + 1; skipped < revision && !machines_.empty(); ++skipped) {
-      for (const std::string& machine : elsewhere(skipped)) machines_.erase(machine);
-    }
-  } catch (const std::exception& error) {
-    machines_.clear();
-    os::log(fmt::format("vplc: stay_safe couplers begin locked: {}", error.what()));
-  }
+  for (const std::string& machine : lent) machines_.erase(machine);
+  std::erase_if(lent, [&](const std::string& each) { return !in_service.contains(each); });
+  return lent;
 }
 
 void Permits::store() const noexcept {

@@ -8,7 +8,6 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "plant/plant.hpp"
 
@@ -17,26 +16,45 @@ namespace vplc::field {
 /// What the coupler drives, whatever it is called: its device, or else its place at its segment.
 std::string machine_of(const plant::Controller& controller, std::size_t coupler);
 
-/// The machines that a revision has at other fields. Throws if that revision cannot be read.
-using MachinesElsewhere = std::function<std::vector<std::string>(std::uint64_t revision)>;
+using Machines = std::set<std::string>;
+
+/// Where one revision has its machines.
+struct Whereabouts {
+  Machines here;
+  Machines elsewhere;
+
+  /// It has it at another field. Or it lacks it here, and has what may be the same device under
+  /// another name, which may stand for any address at another time or place.
+  [[nodiscard]] bool may_have_lent(const std::string& machine) const;
+};
+
+Whereabouts whereabouts_in(const plant::Plant& plant, const std::string& field);
+
+/// Throws if that revision cannot be read.
+using PastWhereabouts = std::function<Whereabouts(std::uint64_t revision)>;
 
 class Permits {
  public:
   /// Takes those that the folder has out of it.
   explicit Permits(const std::filesystem::path& folder);
 
-  void grant(const std::string& machine) { machines_.insert(machine); }
+  void grant(const std::string& machine);
   /// Whether it had one.
   bool use_up(const std::string& machine) { return machines_.erase(machine) > 0; }
-  /// Call with each revision that the field takes up, or 0 if it knows of none. A machine
-  /// loses its permit if a skipped revision had it `elsewhere`. All do if that cannot be found out.
-  void follow(std::uint64_t revision, const MachinesElsewhere& elsewhere);
+  /// Call with each revision that the field takes up, or 0 if it knows of none. A machine loses
+  /// its permit if that one or a skipped one may have lent it, since it may trip there. All do if
+  /// that cannot be found out. Returns those of `in_service` that a skipped one casts such doubt on.
+  Machines follow(std::uint64_t revision, Whereabouts present, const PastWhereabouts& past,
+                  const Machines& in_service = {});
+  /// How far it has followed.
+  [[nodiscard]] std::uint64_t revision() const { return revision_.value_or(0); }
   /// For a field that will drive nothing any more.
   void store() const noexcept;
 
  private:
   std::filesystem::path file_;
-  std::set<std::string> machines_;
+  Machines machines_;
+  Whereabouts present_;
   /// Release 0.4.0 stored none.
   std::optional<std::uint64_t> revision_;
 };

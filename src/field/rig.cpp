@@ -218,7 +218,7 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
       if (position == Switch::reset) {
         segment_->reset(wiring, i, time);
       } else if (position == Switch::lock) {
-        segment_->lock(i);
+        if (segment_->is_safe(i)) segment_->lock(i);
       } else if (position == Switch::permit) {
         segment_->permit(i);
       } else if (has_bit(state.off, i) == (position == Switch::on)) {
@@ -232,6 +232,16 @@ void Draft::operate(std::size_t rig, std::size_t post, wire::CouplerMask coupler
     }
     return true;
   });
+}
+
+void Draft::set_knowledge(std::size_t rig, coupler::Knowledge knowledge, Instant now) {
+  for (std::size_t post = 0; post < rigs_.spec(rig).wirings.size(); ++post) {
+    publish(rig, post, [&](const coupler::Wiring& wiring, Rigs::Post& state) {
+      if (segment_->knowledge() == knowledge) return false;
+      segment_->set_knowledge(wiring, knowledge, std::max(state.time, now));
+      return true;
+    });
+  }
 }
 
 void Draft::retire(std::size_t rig, Instant now) {

@@ -23,8 +23,8 @@
 
 namespace vplc::field {
 
-/// What an operator can do to a coupler, up to `last`. Only the field itself locks one, permits it
-/// as Segment::permit does, or withdraws it, which unlike `off` locks none that is halted.
+/// What an operator can do to a coupler, up to `last`. Only the field itself locks one that is not
+/// driven, permits it as Segment::permit does, or withdraws it, which unlike `off` locks none that is halted.
 enum class Switch : std::uint8_t { off, on, reset, last = reset, lock, permit, withdraw };
 
 /// What only a deploy or a new key changes about a rig, by giving it another.
@@ -164,6 +164,8 @@ class Draft final : private coupler::Terminals {
   void operate(std::size_t rig, std::size_t post, wire::CouplerMask couplers, Switch position,
                Instant now);
 
+  /// For each of its segments.
+  void set_knowledge(std::size_t rig, coupler::Knowledge knowledge, Instant now);
   /// Records that its couplers, which are off, will not come on again.
   void retire(std::size_t rig, Instant now);
   /// Gives the rig a map that extends its own. The couplers that are new to it are off.

@@ -50,10 +50,6 @@ Lookup ask_hastily(const std::string& name) {
   return {EAI_AGAIN};
 }
 
-bool is_numeric(const std::string& machine) {
-  return machine.find_first_not_of("0123456789.") == std::string::npos;
-}
-
 bool is_of_one_machine(std::uint32_t ip) {
   return ip != INADDR_ANY && ip < INADDR_UNSPEC_GROUP;
 }

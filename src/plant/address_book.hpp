@@ -7,6 +7,11 @@
 
 namespace vplc::plant {
 
+/// The machine of an address is written in numbers, and is no name.
+inline bool is_numeric(std::string_view machine) {
+  return machine.find_first_not_of("0123456789.") == std::string_view::npos;
+}
+
 /// Reads a description's addresses, looks each name up once, and refuses a port used twice.
 class AddressBook {
  public:

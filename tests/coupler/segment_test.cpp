@@ -221,6 +221,39 @@ TEST_F(OneCoupler, StaysSafeIfTheProgramWasStartedWhileNoFramesCame) {
   EXPECT_TRUE(is_safe_after_silence(wire::kNotHalted));
 }
 
+TEST_F(OneCoupler, APermitWaitsForANoticeOfNoLaterRevisionThanItsFieldKnows) {
+  map.stay_safe = true;
+  wire::Cycle cycle = 0;
+  const auto return_stopped = [&] {
+    wait(3s);
+    ask();
+    release(++cycle, wire::kHaltedOnPurpose);
+  };
+  const auto tell = [&](std::uint64_t revision) {
+    deliver(wire::Notice{.epoch = kEpoch, .period = 2ms, .revision = revision});
+  };
+  segment.set_knowledge(wiring, {4, true}, now);
+  segment.permit(0);
+  return_stopped();
+  EXPECT_TRUE(segment.is_locked(0));
+  tell(4);
+  EXPECT_FALSE(segment.is_locked(0));
+
+  // What it was told before the silence says nothing of the time since.
+  return_stopped();
+  EXPECT_TRUE(segment.is_locked(0));
+  tell(6);
+  release(++cycle, wire::kHaltedOnPurpose);
+  EXPECT_TRUE(segment.is_locked(0));
+  segment.set_knowledge(wiring, {6, false}, now);
+  EXPECT_FALSE(segment.is_locked(0));
+
+  return_stopped();
+  release(++cycle);
+  tell(6);
+  EXPECT_TRUE(segment.is_locked(0));
+}
+
 TEST_F(OneCoupler, StaysSafeIfItWasStartedOrResetWhileItCouldApplyNoFrame) {
   map.stay_safe = true;
   wire::Cycle cycle = 0;

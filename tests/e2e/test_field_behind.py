@@ -219,7 +219,7 @@ class FieldBehindTest(WithEtcd, PlantCase):
         with known_bug("field-goes-back-with-restored-etcd", "still written"):
             self.assert_left_alone(self.device)
 
-    def stop_with_permit(self) -> None:
+    def stop_unlocked(self) -> None:
         self.edit("stay_safe = false", "stay_safe = true")
         self.start_and_deploy()
 
@@ -229,7 +229,18 @@ class FieldBehindTest(WithEtcd, PlantCase):
 
         self.wait_for(runs_after_reset, "outputs")
         self.run_vplc("stop", self.plant, "line")
+
+    def stop_with_permit(self) -> None:
+        self.stop_unlocked()
         self.assertEqual(self.interrupt(self.field), 0)
+
+    def test_a_restart_without_etcd_needs_no_reset_if_it_has_missed_nothing(self) -> None:
+        self.stop_with_permit()
+        self.wait_for(lambda: "silent_couplers" in self.status_of("line"), "its silence")
+        self.start_cut_off()
+        self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "its answer")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: self.device.outputs() == ON, "outputs")
 
     def test_deploys_that_leave_the_machine_at_its_stopped_field_need_no_reset(self) -> None:
         self.stop_with_permit()
@@ -245,8 +256,6 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.assertEqual(log.read_text().count("stays safe until it is reset"), before)
 
     def move_away_and_back(self, address_there: str = "") -> None:
-        """While its field is down, which has a permit for the machine."""
-        self.stop_with_permit()
         at_home = self.plant.read_text()
         self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
         self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
@@ -273,22 +282,33 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.assertEqual(self.device.outputs(), OFF, "started with no reset")
 
     def test_a_machine_that_has_been_at_another_field_meanwhile_needs_a_reset(self) -> None:
+        self.stop_with_permit()
         self.move_away_and_back()
         self.start("field", self.plant, "field")
         self.assert_begins_locked()
 
     def test_it_needs_that_reset_also_if_the_other_field_had_it_by_name(self) -> None:
+        self.stop_with_permit()
         # The resolver takes this name for the same address.
         self.move_away_and_back("0x" + socket.inet_aton(self.ip).hex())
         self.start("field", self.plant, "field")
-        with known_bug("lock-is-lost-on-return-to-a-field", "started with no reset"):
-            self.assert_begins_locked()
+        self.assert_begins_locked()
 
     def test_it_needs_that_reset_also_if_the_field_still_lacks_the_revisions(self) -> None:
+        self.stop_with_permit()
         self.move_away_and_back()
         self.start_cut_off()
-        with known_bug("lock-is-lost-on-return-to-a-field", "started with no reset"):
-            self.assert_begins_locked()
+        self.assert_begins_locked()
+
+    def test_it_needs_that_reset_also_if_it_stayed_in_service(self) -> None:
+        self.stop_unlocked()
+        self.wait_for(lambda: self.device.outputs() == OFF, "its safe values")
+        self.field.send_signal(signal.SIGSTOP)
+        self.move_away_and_back()
+        self.field.send_signal(signal.SIGCONT)
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: "been at another field" in log.read_text(), "its lock")
+        self.assert_begins_locked()
 
     def test_a_restart_leaves_a_device_to_the_coupler_of_the_old_program(self) -> None:
         block = '{ table = "coils", first = 0, count = 8 }'

@@ -25,17 +25,17 @@ TEST_F(StoredPermits, ServeOneStartOnly) {
 }
 
 TEST_F(StoredPermits, AreVoidIfASkippedRevisionHadTheMachineElsewhere) {
-  const MachinesElsewhere elsewhere = [](std::uint64_t revision) {
+  const PastWhereabouts past = [](std::uint64_t revision) {
     if (revision == 9) throw std::runtime_error("unreadable");
-    return std::vector<std::string>{revision == 7 ? "press" : "saw"};
+    return Whereabouts{.elsewhere = {revision == 7 ? "press" : "saw"}};
   };
   const auto survives = [&](std::uint64_t last, std::initializer_list<std::uint64_t> revisions) {
     Permits ending(folder_);
-    ending.follow(last, elsewhere);
+    ending.follow(last, {}, past);
     ending.grant("press");
     ending.store();
     Permits next(folder_);
-    for (const std::uint64_t revision : revisions) next.follow(revision, elsewhere);
+    for (const std::uint64_t revision : revisions) next.follow(revision, {}, past);
     return next.use_up("press");
   };
   EXPECT_TRUE(survives(4, {4}));
@@ -49,10 +49,30 @@ TEST_F(StoredPermits, AreVoidIfASkippedRevisionHadTheMachineElsewhere) {
   EXPECT_FALSE(survives(10, {28}));
 }
 
+TEST_F(StoredPermits, AreVoidIfARevisionMayHaveTheDeviceUnderAnotherName) {
+  const std::string press = "10.0.0.5:502 unit 1";
+  const std::string named = "press.mill:502 unit 1";
+  const auto survives = [&](const std::string& machine, const Whereabouts& whereabouts) {
+    Permits permits(folder_);
+    permits.grant(machine);
+    permits.follow(1, whereabouts, {});
+    const bool kept = permits.use_up(machine);
+    // As for a coupler that leaves service only now.
+    permits.grant(machine);
+    EXPECT_EQ(permits.use_up(machine), kept);
+    return kept;
+  };
+  EXPECT_FALSE(survives(press, {.elsewhere = {named}}));
+  EXPECT_FALSE(survives(named, {.elsewhere = {press}}));
+  EXPECT_FALSE(survives(press, {.here = {named}}));
+  EXPECT_TRUE(survives(press, {.here = {press}, .elsewhere = {named}}));
+  EXPECT_TRUE(survives(press, {.elsewhere = {"10.0.0.6:502 unit 1", "saw.mill:502 unit 11"}}));
+}
+
 TEST_F(StoredPermits, HoldIfTheirFileNamesNoRevision) {
   std::ofstream(folder_ / "permits") << "press\n";
   Permits permits(folder_);
-  permits.follow(9, {});
+  permits.follow(9, {}, {});
   EXPECT_TRUE(permits.use_up("press"));
 }
 

@@ -90,6 +90,8 @@ constexpr std::uint16_t tag_of(Duration period) {
   constexpr std::int64_t kPrime = 16'381;
   return static_cast<std::uint16_t>(period.count() % kPrime + 1);
 }
+/// No period has it, so the owner sends a Notice at once.
+inline constexpr std::uint16_t kAsksForNotice = 16'383;
 
 /// What the owner runs, for a field that may have missed a revision. It gets no reply.
 struct Notice {
@@ -105,9 +107,11 @@ struct Notice {
   /// Unless 0, it comes from the controller's new field, and says only that this revision has no
   /// segment of the controller at this address.
   std::uint64_t moved_by = 0;
+  /// The newest that the owner knows of.
+  std::uint64_t revision = 0;
 
   static void fields(auto& m, auto& io) {
-    io(m.epoch, m.period, m.driven, m.gone, m.numbering, m.moved_by);
+    io(m.epoch, m.period, m.driven, m.gone, m.numbering, m.moved_by, m.revision);
   }
 };
 inline constexpr Duration kNoticeEvery = std::chrono::milliseconds(500);

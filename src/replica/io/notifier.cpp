@@ -12,8 +12,10 @@ void Notifier::on_answer(Context& context, const Image& image, Epoch epoch,
   const CouplerSet driven = context.edition_of(image.ledger()).couplers;
   const CouplerSet kept = driven | context.editions.newest().couplers | image.roster().members();
   const CouplerSet gone = context.spec.io.all() & ~kept;
-  context.to_posts(bit(answer.post),
-                   wire::Notice{epoch, context.spec.period, driven, gone, context.numbering});
+  wire::Notice notice{epoch, context.spec.period, driven, gone, context.numbering};
+  notice.revision = std::max<std::uint64_t>(image.ledger().revision,
+                                            context.editions.newest().provenance.revision);
+  context.to_posts(bit(answer.post), notice);
 }
 
 }  // namespace vplc::replica
