@@ -74,6 +74,7 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
     // Until it has taken up what it missed.
     cut_off = is_failing || (cut_off && pending);
     field.set_stuck_at(cut_off ? std::optional(taken_up) : std::nullopt);
+    watch.set_revision_of_hosts(cut_off ? field.revision_of_owners() : std::nullopt);
     std::string line;
     try {
       if (sources[1].revents != 0) panel->serve_one();
@@ -109,7 +110,7 @@ int run_field() {
   std::signal(SIGXFSZ, SIG_IGN);
   const os::BackgroundLog writer;
   deploy::Watch watch(deploy::with_archive(
-      deploy::read_own(plant_file, plant::every_controller).plant, revisions_folder));
+      deploy::read_own(plant_file, plant::every_controller).plant, revisions_folder), name);
   const plant::Plant plant =
       deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
   const std::uint32_t index = plant.field_index(name);

@@ -179,9 +179,10 @@ void Bank::heed_notices(std::uint64_t revision, StillDriven& driven) {
   }
 }
 
-bool Bank::hears_owner(std::uint32_t controller_id) {
+std::optional<wire::Notice> Bank::recent_notice(std::uint32_t controller_id) {
   const coupler::Segment::Told told = operator_draft_.told(rig_of(controller_id).value());
-  return told.notice.period > Duration() && is_recent(told.notice, told.at);
+  if (told.notice.period == Duration() || !is_recent(told.notice, told.at)) return std::nullopt;
+  return told.notice;
 }
 
 void Bank::ignore_notices() {

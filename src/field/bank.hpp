@@ -60,7 +60,8 @@ class Bank {
   void lock(const Machines& machines);
   /// As Segment::set_knowledge, for the rigs with a coupler that is set to stay safe.
   void set_knowledge(coupler::Knowledge knowledge);
-  [[nodiscard]] bool hears_owner(std::uint32_t controller_id);
+  /// What the controller's owner has lately said.
+  [[nodiscard]] std::optional<wire::Notice> recent_notice(std::uint32_t controller_id);
   /// The devices of those removed couplers that are to be put back into service.
   [[nodiscard]] std::vector<ModbusDevice> devices_due_back(const StillDriven& couplers) const;
   /// Takes it from a coupler that has it but has never followed a frame.

@@ -207,7 +207,16 @@ Operated Field::operate(std::uint32_t controller_id, std::string_view coupler, S
 
 bool Field::hears_owner(std::uint32_t controller_id) {
   const auto found = served_.find(controller_id);
-  return found != served_.end() && found->second.bank->hears_owner(controller_id);
+  return found != served_.end() && found->second.bank->recent_notice(controller_id).has_value();
+}
+
+std::optional<std::uint64_t> Field::revision_of_owners() {
+  std::optional<std::uint64_t> highest;
+  for (const auto& [id, served] : served_) {
+    if (const auto notice = served.bank->recent_notice(id))
+      highest = std::max(highest.value_or(0), notice->revision);
+  }
+  return highest;
 }
 
 Troubles Field::troubles() const {

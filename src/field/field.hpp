@@ -37,6 +37,8 @@ class Field {
   [[nodiscard]] bool is_driven() const { return std::ranges::any_of(banks_, &Bank::is_driven); }
   /// The controller's owner has lately sent a notice here.
   [[nodiscard]] bool hears_owner(std::uint32_t controller_id);
+  /// The highest that any owner has lately named.
+  [[nodiscard]] std::optional<std::uint64_t> revision_of_owners();
 
   /// As Bank::operate.
   Operated operate(std::uint32_t controller_id, std::string_view coupler, Switch position);

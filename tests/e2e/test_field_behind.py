@@ -196,28 +196,89 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.start("field", own, "west")
         self.assert_nothing_is_switched_off(self.device)
 
-    def test_a_restart_after_a_restore_of_etcd_leaves_a_device_that_has_moved(self) -> None:
-        self.start_and_deploy()
-        data, backup = self.folder / "etcd0", self.folder / "backup"
+    def back_up_etcd(self) -> None:
         self.etcd.kill()
         self.etcd.wait()
-        shutil.copytree(data, backup)
+        shutil.copytree(self.folder / "etcd0", self.folder / "backup")
         (self.etcd,) = self.start_etcd()
+
+    def restore_etcd(self) -> None:
+        self.etcd.kill()
+        self.etcd.wait()
+        shutil.rmtree(self.folder / "etcd0")
+        (self.folder / "backup").rename(self.folder / "etcd0")
+        (self.etcd,) = self.start_etcd()
+
+    def test_a_restart_after_a_restore_of_etcd_leaves_a_device_that_has_moved(self) -> None:
+        self.start_and_deploy()
+        self.back_up_etcd()
         (self.folder / "at-home.toml").write_text(self.plant.read_text())
         self.move_west()
         log = self.folder / "errors.log"
         self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
         self.assertIn("field has the couplers of revision", log.read_text())
-        self.etcd.kill()
-        self.etcd.wait()
-        shutil.rmtree(data)
-        backup.rename(data)
-        self.start_etcd()
+        self.restore_etcd()
         self.assertEqual(self.interrupt(self.field), 0)
         self.run_vplc("check", self.folder / "at-home.toml")
+        # This puts back the copy that commands share.
+        self.status()
         self.start("field", self.plant, "field")
-        with known_bug("field-goes-back-with-restored-etcd", "still written"):
-            self.assert_left_alone(self.device)
+        self.assert_left_alone(self.device)
+        self.assertIn("staying at revision 2", log.read_text())
+
+    def test_a_restart_with_an_emptied_etcd_goes_by_its_file_only_after_an_edit(self) -> None:
+        own = self.folder / "own.toml"
+        own.write_text(self.plant.read_text())
+        self.back_up_etcd()
+        self.start_and_deploy()
+        self.move_west()
+        self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
+        self.restore_etcd()
+        self.assertEqual(self.interrupt(self.field), 0)
+        self.run_vplc("check", own)
+        field = self.start("field", own, "field")
+        log = self.folder / "errors.log"
+        said = log.read_text().count("ends at revision 0")
+        self.device.written_at = 0.0
+        self.wait_for(lambda: self.device.written_at or
+                      log.read_text().count("ends at revision 0") > said, "its verdict")
+        self.assertEqual(self.interrupt(field), 0)
+        self.assertEqual(self.device.written_at, 0.0)
+        own.write_text(own.read_text() + "# Edited.\n")
+        self.start("field", own, "field")
+        self.wait_for(lambda: self.device.written_at, "a request")
+
+    def test_it_goes_back_with_etcd_only_once_the_hosts_have(self) -> None:
+        self.start_and_deploy()
+        self.back_up_etcd()
+        for host in self.hosts:
+            self.assertEqual(self.interrupt(host), 0)
+        shutil.copytree(self.folder / "data", self.folder / "old-data")
+        self.start_hosts()
+        self.run_vplc("resume", self.plant, "--lost", statuses=(0, 1))
+        self.wait_until_whole()
+        _, lamps = self.add_lamps()
+        self.run_vplc("deploy", self.plant)
+        self.wait_for(lambda: lamps.written_at, "a request to the new coupler")
+        self.restore_etcd()
+        self.assertEqual(self.interrupt(self.field), 0)
+        self.start("field", self.plant, "field")
+        late = time.monotonic() + 2
+        self.wait_for(lambda: lamps.written_at > late, "a later request")
+
+        for host in self.hosts:
+            host.kill()
+            host.wait()
+        shutil.rmtree(self.folder / "data")
+        (self.folder / "old-data").rename(self.folder / "data")
+        self.start_hosts()
+        self.wait_for(lambda: all(each["up"] for each in self.status()["hosts"].values()), "hosts")
+        self.wait_for_state("lost")
+        self.run_vplc("resume", self.plant, "line")
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: time.monotonic() > lamps.written_at + 2, "its end")
+        self.assertIn("field has the couplers of revision 1", log.read_text().split("staying")[-1])
+        self.wait_for(lambda: self.device.outputs() == ON, "outputs")
 
     def stop_unlocked(self) -> None:
         self.edit("stay_safe = false", "stay_safe = true")
