@@ -1,9 +1,11 @@
-# A restarted field goes back with a restored etcd
-
-**Open.** No fix has been tried.
+# A restarted field went back with a restored etcd
 
 - **Found by:** A model tester of the fixes to fields: `restored_etcd_fields`, with `east` or `west`. Release 0.4.0 has it.
-- **Shows as:** A controller moves to another field, and etcd is put back to before that. Hosts and running fields keep the newer revision. The old field, once restarted, writes `safe` to the device that the new one drives. The new one, once restarted, drops the coupler. Only the hosts raise an alarm.
-- **Cause:** `newest_or_kept` takes etcd's newest revision and overwrites the newer copy. The field does not count as cut off, so it ignores notices.
-- **Test:** `test_a_restart_after_a_restore_of_etcd_leaves_a_device_that_has_moved` is an expected failure.
-- **To try next:** Keep the copy unless the archive's revision `supersedes` it, and count as failing meanwhile. Commands share that function and the copy, and a plant whose hosts were restored too must still go back.
+- **Showed as:** A controller moved to another field, and etcd was put back to before that. Hosts and running fields kept the newer revision. The old field, once restarted, wrote `safe` to the device that the new one drove. The new one, once restarted, dropped the coupler.
+- **Cause:** `newest_or_kept` took etcd's newest revision and overwrote the newer copy. The field did not count as cut off, so it ignored notices.
+- **Fix:** A field has a copy of its own, and keeps it unless the archive's revision `supersedes` it. It counts as cut off meanwhile, and says so in its log. It goes back once the owners' notices name the archive's newest, since the hosts were then put back too.
+- **Tests:** `test_a_restart_after_a_restore_of_etcd_leaves_a_device_that_has_moved`, `test_it_goes_back_with_etcd_only_once_the_hosts_have`, `test_a_restart_with_an_emptied_etcd_goes_by_its_file_only_after_an_edit`.
+- **Cost:** One more file for each field. If the hosts were put back too and the field hears none of their owners, the operator must delete it.
+- **An empty etcd** is also the manual's way back to running from files. So a description that is newer than the copy wins there.
+- **Not chosen:** Guarding the shared copy. Any command on that machine goes by etcd, and overwrites it. Asking the hosts' signs in etcd, since a restore brings back old ones.
+- **Not covered:** A `revisions` folder has no copy, so a restarted field goes by whatever is put there. A field that never had the lost revision is [outdated](outdated-field-fights-for-device.md).

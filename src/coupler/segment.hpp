@@ -118,8 +118,8 @@ class Segment {
   /// Locks it, but the next frame that says that the program is stopped resets it, if it is on
   /// then. The permit is lost to a frame that says anything else, and to `power_off`.
   void permit(std::size_t coupler);
-  /// That reset waits for a notice which names no later revision. Owners of release 0.4.0 send
-  /// none, so it does not if none has ever come and the field is not cut off.
+  /// That reset waits for a notice which names no later revision. It does not if none has ever
+  /// come and the field is not cut off, since only the segments of a `vplc field` get any.
   void set_knowledge(const Wiring& wiring, Knowledge knowledge, Instant now);
 
   [[nodiscard]] bool has_permit(std::size_t coupler) const { return has_bit(permits_, coupler); }

@@ -134,6 +134,8 @@ Watch::Watch(plant::Plant local, const std::string& field) : local_(std::move(lo
   std::optional<Revision> own = kept(own_copy_);
   const bool is_same = own && own->number == found.revision.number && own->time == found.revision.time;
   if (own && has_gone_back(found, *own, own_copy_, local_)) {
+    os::log(fmt::format("vplc: going by revision {} in {}, since etcd has gone back from it",
+                        own->number, own_copy_.string()));
     found.revision = std::move(*own);
     failing_ = true;
   } else if (!is_same && found.revision.number > 0) {

@@ -18,6 +18,7 @@ name = "lamps"
 outputs_at = 8
 modbus = {{ address = "{ip}:5022", watchdog_register = "none", write = [{block}] }}
 """
+OLD_FIELD = '[[field]]\nname = "field"\n'
 
 
 class WatchedDevice(Device):
@@ -167,10 +168,10 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.start_cut_off()
         self.assert_nothing_is_switched_off(device)
 
-    def move_west(self) -> None:
+    def move_west(self, other_fields: str = "") -> None:
         self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
         self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
-        self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
+        self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n' + other_fields)
         self.rebuild()
 
     def test_a_field_that_has_missed_a_rollback_leaves_the_old_field_alone(self) -> None:
@@ -213,7 +214,7 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.start_and_deploy()
         self.back_up_etcd()
         (self.folder / "at-home.toml").write_text(self.plant.read_text())
-        self.move_west()
+        self.move_west(OLD_FIELD)
         log = self.folder / "errors.log"
         self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
         self.assertIn("field has the couplers of revision", log.read_text())
@@ -222,24 +223,24 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.run_vplc("check", self.folder / "at-home.toml")
         # This puts back the copy that commands share.
         self.status()
-        self.start("field", self.plant, "field")
+        field = self.start("field", self.plant, "field")
         self.assert_left_alone(self.device)
-        self.assertIn("staying at revision 2", log.read_text())
+        self.assertEqual(self.interrupt(field), 0)
 
     def test_a_restart_with_an_emptied_etcd_goes_by_its_file_only_after_an_edit(self) -> None:
         own = self.folder / "own.toml"
         own.write_text(self.plant.read_text())
         self.back_up_etcd()
         self.start_and_deploy()
-        self.move_west()
+        self.move_west(OLD_FIELD)
         self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
         self.restore_etcd()
         self.assertEqual(self.interrupt(self.field), 0)
         self.run_vplc("check", own)
-        field = self.start("field", own, "field")
         log = self.folder / "errors.log"
         said = log.read_text().count("ends at revision 0")
         self.device.written_at = 0.0
+        field = self.start("field", own, "field")
         self.wait_for(lambda: self.device.written_at or
                       log.read_text().count("ends at revision 0") > said, "its verdict")
         self.assertEqual(self.interrupt(field), 0)
@@ -280,10 +281,7 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.assertIn("field has the couplers of revision 1", log.read_text().split("staying")[-1])
         self.wait_for(lambda: self.device.outputs() == ON, "outputs")
 
-    def stop_unlocked(self) -> None:
-        self.edit("stay_safe = false", "stay_safe = true")
-        self.start_and_deploy()
-
+    def reset_and_stop(self) -> None:
         def runs_after_reset() -> bool:
             self.run_vplc("coupler", self.plant, "line", "reset", statuses=(0, 1))
             return self.device.outputs() == ON
@@ -292,7 +290,9 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.run_vplc("stop", self.plant, "line")
 
     def stop_with_permit(self) -> None:
-        self.stop_unlocked()
+        self.edit("stay_safe = false", "stay_safe = true")
+        self.start_and_deploy()
+        self.reset_and_stop()
         self.assertEqual(self.interrupt(self.field), 0)
 
     def test_a_restart_without_etcd_needs_no_reset_if_it_has_missed_nothing(self) -> None:
@@ -362,13 +362,18 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.assert_begins_locked()
 
     def test_it_needs_that_reset_also_if_it_stayed_in_service(self) -> None:
-        self.stop_unlocked()
-        self.wait_for(lambda: self.device.outputs() == OFF, "its safe values")
-        self.field.send_signal(signal.SIGSTOP)
+        self.edit("stay_safe = false", "stay_safe = true")
+        self.start_cut_off()
+        self.start_hosts()
+        self.wait_until_whole()
+        self.run_vplc("deploy", self.plant)
+        self.reset_and_stop()
         self.move_away_and_back()
-        self.field.send_signal(signal.SIGCONT)
+        self.etcd.kill()
+        self.etcd.wait()
+        self.start_etcd("--listen-client-urls", f"{self.clients[0]},http://{self.ip}:2399")
         log = self.folder / "errors.log"
-        self.wait_for(lambda: "been at another field" in log.read_text(), "its lock")
+        self.wait_for(lambda: "couplers of revision 3" in log.read_text(), "the revision")
         self.assert_begins_locked()
 
     def test_a_restart_leaves_a_device_to_the_coupler_of_the_old_program(self) -> None:
