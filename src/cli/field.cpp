@@ -109,8 +109,10 @@ int run_field() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   const os::BackgroundLog writer;
-  deploy::Watch watch(deploy::with_archive(
-      deploy::read_own(plant_file, plant::every_controller).plant, revisions_folder), name);
+  deploy::Watch watch(
+      deploy::with_archive(deploy::read_own(plant_file, plant::every_controller).plant,
+                           revisions_folder),
+      name);
   const plant::Plant plant =
       deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
   const std::uint32_t index = plant.field_index(name);
@@ -121,10 +123,12 @@ int run_field() {
        data_folder.empty() ? watch.local().file.parent_path() / "data" / ("field-" + name)
                            : std::filesystem::path(data_folder),
        xdp, loopback_only},
-      signs.still_driven(), watch.first().number, [&watch](std::uint64_t number) {
+      signs.still_driven(), watch.first().number,
+      [&watch](std::uint64_t number) {
         return deploy::plant_of(deploy::archive_of(watch.local())->get(number), watch.local(),
                                 plant::every_controller);
-      }, watch.is_failing());
+      },
+      watch.is_failing());
   std::optional<field::Panel> panel(std::in_place, plant, index, field);
   for (const std::string& shortfall : field.shortfalls()) {
     os::log(fmt::format("{} runs without {}", name, shortfall));

@@ -132,7 +132,8 @@ Watch::Watch(plant::Plant local, const std::string& field) : local_(std::move(lo
   Found found = find_any(local_);
   failing_ = !found.newest;
   std::optional<Revision> own = kept(own_copy_);
-  const bool is_same = own && own->number == found.revision.number && own->time == found.revision.time;
+  const bool is_same =
+      own && own->number == found.revision.number && own->time == found.revision.time;
   if (own && has_gone_back(found, *own, own_copy_, local_)) {
     os::log(fmt::format("vplc: going by revision {} in {}, since etcd has gone back from it",
                         own->number, own_copy_.string()));

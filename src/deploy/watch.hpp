@@ -35,7 +35,8 @@ class Watch {
   [[nodiscard]] const Revision& first() const { return first_; }
   /// The newest, if there has been another since the last call. Never waits for the archive.
   std::optional<Revision> take();
-  /// Its last look failed, which may be the one for `first`, or found only older revisions. Once this is false again, `take` has any news.
+  /// Its last look failed, which may be the one for `first`, or found only older revisions. Once
+  /// this is false again, `take` has any news.
   [[nodiscard]] bool is_failing() const { return failing_; }
   /// Some look has succeeded.
   [[nodiscard]] bool has_read() const { return has_read_; }

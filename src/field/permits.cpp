@@ -77,7 +77,8 @@ bool Whereabouts::may_have_lent(const std::string& machine) const {
 Whereabouts whereabouts_in(const plant::Plant& plant, const std::string& field) {
   Whereabouts found;
   for (const plant::Controller& controller : plant.controllers) {
-    Machines& machines = plant.fields[controller.field].name == field ? found.here : found.elsewhere;
+    Machines& machines =
+        plant.fields[controller.field].name == field ? found.here : found.elsewhere;
     for (const std::size_t number : Bits(controller.io.in_use()))
       machines.insert(machine_of(controller, number));
   }

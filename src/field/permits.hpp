@@ -43,7 +43,8 @@ class Permits {
   bool use_up(const std::string& machine) { return machines_.erase(machine) > 0; }
   /// Call with each revision that the field takes up, or 0 if it knows of none. A machine loses
   /// its permit if that one or a skipped one may have lent it, since it may trip there. All do if
-  /// that cannot be found out. Returns those of `in_service` that a skipped one casts such doubt on.
+  /// that cannot be found out. Returns those of `in_service` that a skipped one casts such doubt
+  /// on.
   Machines follow(std::uint64_t revision, Whereabouts present, const PastWhereabouts& past,
                   const Machines& in_service = {});
   /// How far it has followed.

@@ -24,7 +24,8 @@
 namespace vplc::field {
 
 /// What an operator can do to a coupler, up to `last`. Only the field itself locks one that is not
-/// driven, permits it as Segment::permit does, or withdraws it, which unlike `off` locks none that is halted.
+/// driven, permits it as Segment::permit does, or withdraws it, which unlike `off` locks none that
+/// is halted.
 enum class Switch : std::uint8_t { off, on, reset, last = reset, lock, permit, withdraw };
 
 /// What only a deploy or a new key changes about a rig, by giving it another.
