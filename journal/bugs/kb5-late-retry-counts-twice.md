@@ -52,7 +52,7 @@
 An id of the client's own, sent without its anchor, still counts twice once no host that is asked remembers it:
 
 - After 131,072 changes on those hosts, or if release 0.4.0 forgot it.
-- When every disk that had it has been replaced. `KnownBugOldId.IsNotKnownOnceEveryDiskThatHadItIsReplaced` shows that. Copying old ids between hosts is not tried.
+- When every disk that had it has been replaced. `KnownBugOldId.IsNotKnownOnceEveryDiskThatHadItIsReplaced` shows that.
 - When every disk hung through more than 8,192 changes, and every host has restarted since: `KnownBugHungWriter.GetsOnlySoManyIds`.
 - When only a host with no copy has it that is down, [silent](silent-spare-throttles-writes.md), or has [another token](spare-with-old-token-blocks-changes.md).
 
@@ -63,3 +63,12 @@ To answer `unknown` in both would refuse every new id of a client's own for good
 
 **Tried** for the others: refusing unknown ids while a primary's memory is young. Every restart of a host would fail new writes for a while, and a client that repeats until
 it is confirmed would outwait it. Waiting for a silent host with no copy would fail every such write until a dead machine is replaced.
+
+**Tried and not kept: copying old ids between hosts.** In a prototype, a host whose disk had a gap fetched the other hosts' `ForgottenIds` over HTTP, once it had a copy.
+With all three disks replaced in turn, half a second apart, the repeat was then not made. It still counted twice after a restart of all hosts, since copied keys reach the log only when that is rewritten.
+That can be mended. These, from reading the code, take more than a small change:
+
+- A key is a hash, so a host cannot pick its own controllers' keys. It takes up to 131,072 from each peer, into room for as many, and they push out ids that it knows today.
+  So some repeats would count twice that now do not. Keys need their controller, which changes the log's format.
+- `protected` does not wait for the copy, so an operator cannot tell when the next disk may go.
+- The ids of [undone changes](undone-write-stays-unknown.md) would spread to hosts that now make their repeats.

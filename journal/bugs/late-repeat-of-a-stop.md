@@ -7,4 +7,14 @@
   A disk shows only that a stop may have been made, and in doubt outputs go safe.
 - **Test.** `KnownBugOldId.OfAStopStopsTheControllerAgain`, with a start from disk in place of the drains.
 - **Meanwhile.** Repeat with the `id` that vplc gave, or send `Vplc-Anchor`.
-- **Not tried.** A search of a few milliseconds that stops in doubt. It would mend the case of the drains, but not a start from disk.
+
+## Tried and not kept
+
+Both were prototypes, at a period of 20 ms, after a start from disk with a full ring. A new stop with an id of the client's own took a median of 20 ms without them.
+
+| Attempt | The test's repeat | A new stop | Why not |
+|---|---|---|---|
+| A stop is looked for like any other change | No longer stops the line | 40 ms | By the code, a new stop is then refused while a standby's API is silent, and the repeat of one that a resume undid is never made. A line that should stand would run |
+| The same, but it stops in doubt | Still stops it | 40 ms | Such a stop is a scan late, and up to a second beside a silent host. It could mend only the case of the drains, which was not run |
+
+A stop that comes twice leaves outputs safe, and one that comes late or never does not. So both are worse than the bug.
