@@ -387,13 +387,14 @@ TEST(Group, TheRosterDoesNotChangeUntilBothMembersKnowOfEachOther) {
   Witnessed rehearsal;
   rehearsal.lose_second_member();
   rehearsal.await_sent(with_sibling());
-  for (int number = 0; number < 6 * 12; ++number) {
+  // The coupler returns from 6 ms after that moment to 5.5 ms before it.
+  for (int number = 0; number < 6 * 24; ++number) {
     Witnessed plant;
     plant.lose_second_member();
     plant.cut(both(plant.link(0, 1), carrying<Sync>([](const Sync& sync) {
                      return sync.fragments == 0 && sync.place.version != 0;
                    })));
-    plant.world.run_for(rehearsal.world.now() - 500us * (number / 6) - plant.world.now());
+    plant.world.run_for(rehearsal.world.now() + 6ms - 500us * (number / 6) - plant.world.now());
     plant.part_members_after(1 + number % 6);
     EXPECT_LE(plant.owners(), 1) << number;
   }
