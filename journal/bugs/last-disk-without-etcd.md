@@ -12,7 +12,10 @@
 
 ## Open: machines that have nothing from after the first deploy
 
-If every host has an empty data folder, no cache and keys from before the first deploy, then each holds just what a host of a new plant does, and etcd is silent for both.
+1. A new plant of hosts a and c gets its files and keys, and boots before its etcd. It must start.
+2. A plant of a and b runs, and a deploy replaces b by c. Host c is installed with keys from before the first deploy, and so is a, whose disk has failed. The power returns, and they boot before etcd and the field. It must not start.
+
+Each host has the same files and keys, an empty data folder and no cache in both, and hears only the other.
 So no rule on the hosts can start the one and not the other. `test_machines_with_keys_from_before_the_first_deploy_and_no_cache` is the expected failure.
 
 - A field's cache has the revision, but hosts hear a field only as couplers, and a first run does not wait for those. A field that boots late would tell nothing.

@@ -64,8 +64,24 @@ Until the new host has a copy, the plant has confirmed writes on one disk. If th
 - **Fix.** `joined` is the deploy's first revision.
 - **Test.** `test_so_it_does_if_that_log_is_torn`.
 
-### Open: a last log that is cut or put back
+### A last log that was cut, and a returning host's copied log
 
-Such a log looks like one after a power cut, or like one that was moved. The resume restores its older state, and says only that writes may be lost. `KnownBugLastDisk` shows it.
-A returning host's own old log that is copied back looks like the removed host's: `test_nor_does_one_whose_old_log_was_copied_back`.
-To refuse there too would make every resume after a power cut a forced one, from the change until the next deploy.
+Both let a plain resume lose a write. The [removal mark](stopped-removal-leaves-one-disk.md) ended them, but for the cases below.
+
+- **Fix.** A deploy in a running plant records the cycle that it saw, and an older state starts nothing. Beside a lost disk, a copied log stands for the removed host's only if it ran under the revision before the removal.
+- **Tests.** `test_nor_does_it_go_back_to_a_last_log_that_is_cut` and `test_nor_does_one_whose_old_log_was_copied_back`.
+- **Cost.** A forced resume if the power fails within a second of the start of such a deploy. Also one if the removed host's log is needed, and has no state or missed an earlier deploy.
+- **Wrong guess.** That this would make every resume after a power cut a forced one, until the next deploy. A state's revision and cycle show that it is from after the change.
+
+### Open: a log that is cut or put back after a removal that saw no run
+
+`KnownBugLastDisk` shows it. No host can tell these histories apart:
+
+1. The power fails at time T. Host b is replaced with `--stopped`. The hosts boot.
+2. The plant runs on after T, and a and b confirm a write. The power fails, and b is replaced in the same way. A snapshot puts a's disk back to T. The hosts boot.
+
+Host a's disk, the new host's empty one and the revision are the same in both, and the couplers have forgotten. Only b's disk differs, and it has left.
+To refuse both would make `--force` the rule for replacing a host that died in a power cut. With a clean stop at T, it would end the start by itself after every stopped replacement.
+
+Likewise, if all logs are copies and the new host's is from an earlier revision, that may be a returning host's own beside an old one. It is also a plant that was moved to new machines, one deploy for each, which must start.
+A revision that kept the names of all former hosts could tell those two apart. That is not built.

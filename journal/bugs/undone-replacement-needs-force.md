@@ -9,6 +9,18 @@ Open. Nothing is lost.
   If they did, a start would lose their writes: `test_nor_does_it_start_the_run_that_it_ended`.
 - **Test.** `test_an_undone_replacement_costs_no_start` is expected to fail.
 
+## No host can tell
+
+Take the deploys {c, b}, {a, b} and {a, c}, each with `--stopped`, after host a ended a run.
+
+1. No host is up between them. Host a's state is the last, and may start.
+2. Between the first two, b and c boot, are resumed, confirm a write and stop. Later c's disk is lost, and the field restarts. Host a's state lacks the write, which b's log has.
+
+In both, a has the same disk, c an empty one, the couplers know nothing, and the revisions are the same, since no deploy saw a host. So a rule that starts the first loses a confirmed write in the second.
+
+- **Considered.** A sign that each host leaves beside the revisions before it uses one, so that a rollback could see that nobody had. A missing sign would prove that only if no host could use a revision while it cannot write there. That costs more starts than it saves.
+- **Considered.** Taking a rollback for proof that nothing ran. History 2 can use one too.
+
 ## The status was false too
 
 With both hosts up, it showed `unknown`, and said to wait for the new host.

@@ -649,10 +649,10 @@ class SeatCall {
                        "Undo the edit, or give them up with `vplc deploy --accept-loss`");
       case Outcome::state_on_removed_host:
         return failure(client::Result::refused,
-                       "has no sound saved state, and a host that was removed may have its "
-                       "confirmed writes. Stop the host that replaced it, give it that one's "
-                       "retained.log, and start it again. Or give them up with `vplc resume "
-                       "--force`");
+                       "has no saved state that is sure to be the newest, and a host that was "
+                       "removed may have its confirmed writes. Stop a new host that has no log of "
+                       "its own, give it that one's retained.log, and start it again. Or give them "
+                       "up with `vplc resume --force`");
       case Outcome::state_on_silent_host:
         return failure(client::Result::refused,
                        fmt::format("needs {}. A host that does not answer may have a confirmed "

@@ -415,6 +415,17 @@ void note_unseated(const plant::Plant& before, const plant::Plant& after, const 
   for (const plant::Host& host : after.hosts) wanted.departed.erase(host.name);
 }
 
+/// Of the controllers that run, by name.
+std::map<std::string, std::uint64_t> cycles_in(const client::PlantStatus& status,
+                                               const plant::Plant& plant) {
+  std::map<std::string, std::uint64_t> cycles;
+  for (const std::uint32_t index : plant.all_controllers()) {
+    const client::ControllerStatus& seen = status.controllers[index];
+    if (seen.primary) cycles[plant.controllers[index].name] = seen.cycle;
+  }
+  return cycles;
+}
+
 /// Prints what would change, and throws if it must not go ahead. False if there is nothing.
 /// `wanted` gets the losses that were agreed to.
 bool review(const deploy::Reshaping& change, const plant::Plant& before, const plant::Plant& after,
@@ -574,6 +585,7 @@ int run() {
     rollout.survey();
     require_safety(change, before, balanced, rollout.settled_status(), true);
     require_no_forces(before, running, wanted, rollout);
+    const auto cycles = cycles_in(rollout.settled_status(), before);
     // A host that is down misses the revision that vacates its seats too.
     const std::uint64_t first = number + 1;
     vacate_seats(change, plan, before, after, running, *archive, number, rollout);
@@ -588,6 +600,7 @@ int run() {
     for (const std::string& name : running.have_run) {
       if (wanted.controllers.contains(name)) wanted.have_run.insert(name);
     }
+    deploy::note_removals(running, first, cycles, wanted);
     // A plant with no revision, of which nothing is seen to run, is taken for a new one.
     const bool may_run = !stopped && number > 0;
     wanted.unheard = may_run && !rollout.has_seen_all();

@@ -88,8 +88,10 @@ Installer::Installer(OwnDescription own, std::string host_name,
   began_with_news_ = fetched.has_value();
   const Revision revision = fetched ? std::move(*fetched) : kept_copy(kept_->newest());
   number_ = revision.number;
-  for (const std::string& name : known_to_have_run(revision, local_.revisions_folder))
-    first_joined_[plant::controller_id(name)] = joined_in(revision, name, host_name_);
+  if (!is_backup(revision, local_.revisions_folder)) {
+    for (const auto& [name, hosts] : revision.joined)
+      first_joined_[plant::controller_id(name)] = marks_of(revision, name, host_name_).joined;
+  }
   layout_ = layout_digest(revision);
   plant_ = plant_for(revision);
   if (!plant_) {
@@ -647,12 +649,14 @@ void Installer::install(const Revision& revision, bool newest) {
   }
   std::map<std::string, Target> targets = targets_in(revision);
   const auto stopped_by = still_stopped_by(revision, local_.revisions_folder);
-  const auto have_run = known_to_have_run(revision, local_.revisions_folder);
+  const bool begins_afresh = is_backup(revision, local_.revisions_folder);
   for (const auto& [name, target] : targets) {
     const auto stopped = stopped_by.find(name);
-    host_->offer(plant::controller_id(name), target.loaded, newest,
-                 {revision.number, stopped != stopped_by.end() ? stopped->second : 0,
-                  have_run.contains(name), joined_in(revision, name, host_name_)});
+    replica::Provenance provenance =
+        begins_afresh ? replica::Provenance() : marks_of(revision, name, host_name_);
+    provenance.revision = revision.number;
+    provenance.stopped_by = stopped != stopped_by.end() ? stopped->second : 0;
+    host_->offer(plant::controller_id(name), target.loaded, newest, provenance);
   }
   const std::scoped_lock lock(mutex_);
   earlier_targets_ = newest ? std::exchange(targets_, std::move(targets)) : std::move(targets);

@@ -23,6 +23,14 @@ bool is_among(const Newcomers& newcomers, const std::string& controller, const s
   return found != newcomers.end() && found->second.contains(host);
 }
 
+/// 0 if the host is no newcomer to that controller.
+std::uint64_t joined_in(const Revision& revision, const std::string& controller,
+                        const std::string& host) {
+  const auto hosts = revision.joined.find(controller);
+  return hosts != revision.joined.end() && hosts->second.contains(host) ? hosts->second.at(host)
+                                                                        : 0;
+}
+
 }  // namespace
 
 std::set<std::string> left_on_one_disk(const plant::Plant& before, const plant::Plant& after,
@@ -69,11 +77,52 @@ void note_joins(const Revision& running, std::uint64_t number, Revision& next) {
   }
 }
 
-std::uint64_t joined_in(const Revision& revision, const std::string& controller,
-                        const std::string& host) {
-  const auto hosts = revision.joined.find(controller);
-  return hosts != revision.joined.end() && hosts->second.contains(host) ? hosts->second.at(host)
-                                                                        : 0;
+void note_removals(const Revision& running, std::uint64_t number,
+                   const std::map<std::string, std::uint64_t>& cycles, Revision& next) {
+  next.removals.clear();
+  for (const auto& [name, sources] : next.controllers) {
+    if (!running.placements.contains(name) || !next.placements.contains(name)) continue;
+    const auto earlier = running.removals.find(name);
+    const bool was_marked = earlier != running.removals.end();
+    const bool runs = cycles.contains(name);
+    const std::vector<std::string> had = running.placements.at(name).preferred();
+    Removal removal{.revision = number, .cycle = runs ? cycles.at(name) : 0};
+    for (const std::string& host : had) {
+      if (std::ranges::count(next.placements.at(name).seats, host) > 0) {
+        removal.stayed.insert(host);
+      } else {
+        ++removal.hosts;
+      }
+    }
+    if (removal.hosts == 0) {
+      if (was_marked) next.removals.insert(*earlier);
+      continue;
+    }
+    // With three hosts or more, a running controller loses none until two others have its writes.
+    if (removal.stayed.empty() || (runs && !next.have_run.contains(name))) continue;
+    if (was_marked) {
+      // A host that nobody replaced has no empty disk to stand for it.
+      const std::size_t once = earlier->second.stayed.size() + earlier->second.hosts;
+      if (once > had.size()) removal.hosts += once - had.size();
+    }
+    next.removals[name] = std::move(removal);
+  }
+}
+
+replica::Provenance marks_of(const Revision& revision, const std::string& controller,
+                             const std::string& host) {
+  replica::Provenance marks{.has_run = revision.have_run.contains(controller)};
+  const auto found = revision.removals.find(controller);
+  if (found != revision.removals.end() && revision.placements.contains(controller)) {
+    const Removal& removal = found->second;
+    marks.removal = {.revision = removal.revision, .hosts = removal.hosts, .cycle = removal.cycle};
+    const std::vector<std::string>& seats = revision.placements.at(controller).seats;
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      if (removal.stayed.contains(seats[seat])) marks.removal.stayed |= bit(seat);
+    }
+  }
+  if (marks.marks_hosts()) marks.joined = joined_in(revision, controller, host);
+  return marks;
 }
 
 }  // namespace vplc::deploy

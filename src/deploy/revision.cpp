@@ -20,6 +20,8 @@ namespace vplc::deploy {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, revision, hosts, stayed, cycle)
+
 namespace {
 
 /// A line of JSON with all but the bulk, which follows it as in packing.hpp.
@@ -104,6 +106,7 @@ Json head_of(const Revision& revision, int format) {
   if (!revision.departed.empty()) head["departed"] = revision.departed;
   if (!revision.former_segments.empty()) head["former_segments"] = revision.former_segments;
   if (!revision.have_run.empty()) head["have_run"] = revision.have_run;
+  if (!revision.removals.empty()) head["removals"] = revision.removals;
   if (!revision.newcomers.empty()) head["newcomers"] = revision.newcomers;
   if (!revision.joined.empty()) head["joined"] = revision.joined;
   if (!revision.ancestors.empty()) head["ancestors"] = revision.ancestors;
@@ -127,6 +130,7 @@ void read_head(const Json& json, Revision& revision) {
   if (json.contains("departed")) json["departed"].get_to(revision.departed);
   if (json.contains("former_segments")) json["former_segments"].get_to(revision.former_segments);
   if (json.contains("have_run")) json["have_run"].get_to(revision.have_run);
+  if (json.contains("removals")) json["removals"].get_to(revision.removals);
   if (json.contains("newcomers")) json["newcomers"].get_to(revision.newcomers);
   if (json.contains("joined")) json["joined"].get_to(revision.joined);
   if (json.contains("ancestors")) json["ancestors"].get_to(revision.ancestors);

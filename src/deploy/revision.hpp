@@ -49,6 +49,20 @@ struct Placement {
 /// By the name of a controller, the names of some of its hosts.
 using Newcomers = std::map<std::string, std::set<std::string>>;
 
+/// A controller has lost hosts, and two disks that stay were not seen to have its confirmed writes.
+struct Removal {
+  /// The first of that deploy.
+  std::uint64_t revision = 0;
+  /// How many it lost.
+  std::uint32_t hosts = 0;
+  std::set<std::string> stayed;
+  /// What it was seen to have reached without them. 0 if it did not run.
+  std::uint64_t cycle = 0;
+};
+
+/// By the controller's name.
+using Removals = std::map<std::string, Removal>;
+
 struct Revision {
   /// Counts from 1. 0: not recorded.
   std::uint64_t number = 0;
@@ -83,6 +97,8 @@ struct Revision {
   /// The running controllers that a change of hosts has left with one disk that knows of their run,
   /// until they have been seen protected. Empty disks do not make their next run a first one.
   std::set<std::string> have_run;
+  /// The latest of each controller, until it has been seen protected.
+  Removals removals;
   /// The hosts that have joined a controller, until they have been seen to know of its run.
   Newcomers newcomers;
   /// By controller and host, the first revision of the deploy in which each of them joined.

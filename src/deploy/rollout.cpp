@@ -216,6 +216,8 @@ Revision Rollout::running(const Revision& newest) const {
         has_run_since(index, newest.number) && !seen.standbys.empty() && !seen.writes_unsaved;
     if (newest.have_run.contains(controller.name) && !is_on_two_disks)
       running.have_run.insert(controller.name);
+    if (newest.removals.contains(controller.name) && !is_on_two_disks)
+      running.removals[controller.name] = newest.removals.at(controller.name);
     if (auto hosts = still_newcomers(index, newest); !hosts.empty())
       running.newcomers[controller.name] = std::move(hosts);
     if (newest.controllers.contains(controller.name)) {

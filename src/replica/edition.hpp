@@ -8,6 +8,14 @@
 
 namespace vplc::replica {
 
+/// As deploy::Removal, with the hosts that stayed as seats.
+struct Removal {
+  std::uint64_t revision = 0;
+  std::uint32_t hosts = 0;
+  std::uint64_t stayed = 0;
+  std::uint64_t cycle = 0;
+};
+
 /// Where a program stands among the plant's revisions. All are 0 for one that comes from files.
 struct Provenance {
   /// The newest that the host knows to have it.
@@ -16,8 +24,12 @@ struct Provenance {
   std::uint64_t stopped_by = 0;
   /// The controller has run, whatever its hosts' disks say.
   bool has_run = false;
-  /// The revision that gave this host its seat, while it is a newcomer.
+  /// The revision that gave this host its seat, while it is a newcomer and the controller is
+  /// marked by `has_run` or `removal`.
   std::uint64_t joined = 0;
+  Removal removal{};
+
+  [[nodiscard]] bool marks_hosts() const { return has_run || removal.revision != 0; }
 };
 
 /// A program with the initial values of one controller, and the couplers that it drives.

@@ -301,6 +301,7 @@ void Seat::report_to(const wire::Survey& survey) {
     disk.seats = start.seats;
     disk.recording = is_busy_for(survey.seat) && !live();
     disk.idle = storage_.idle();
+    if (!live()) disk.revisions = starter_.revisions();
   }
   context_.to_seat(survey.seat, wire::Report{.seat = context_.spec.seat,
                                              .ticket = survey.ticket,

@@ -1,5 +1,6 @@
-"""One host of two is replaced, and the other loses its disk before the new one has a copy."""
+"""A host is replaced, and another loses its disk before the new one has a copy."""
 
+import os
 import re
 import shutil
 
@@ -81,7 +82,32 @@ class TwoReturningHostsTest(LastDiskCase):
         self.assert_resume_is_refused()
 
 
-class ReturnedSpareTest(LastDiskCase):
+class ReturningHostTest(LastDiskCase):
+    def lay_out(self):
+        """It keeps all three hosts."""
+
+    def test_it_does_not_vouch_for_a_run_that_ended_before_it_left(self):
+        # Host a ends a run. For all that a and c know, b and d then have another.
+        for host in "bc":
+            self.interrupt(self.servers.pop(host))
+        self.stop_hosts()
+        first = self.hosts
+        self.hosts = {"a": 1, "b": 2, "d": 4}
+        self.deploy("--stopped", "--accept-loss")
+        self.hosts = first
+        self.deploy("--stopped", "--accept-loss")
+        self.servers = {name: self.start("host", self.plant, name) for name in "ac"}
+
+        def said():
+            return self.run_vplc("status", self.plant, statuses=(0, 1)).stdout
+
+        self.wait_for(lambda: re.search("without b| protected ", said()), "a verdict")
+        self.assertIn("without b", said())
+        self.servers["b"] = self.start("host", self.plant, "b")
+        self.wait_for_state("protected")
+
+
+class SpareCase(LastDiskCase):
     def lay_out(self):
         # At so long a period, no stall of the machine gives the spare a copy.
         self.lines["steady"].update(standbys=1, period="1s")
@@ -91,13 +117,71 @@ class ReturnedSpareTest(LastDiskCase):
         (spare,) = set(self.hosts) - {status["primary"], *status["standbys"]}
         return status["primary"], status["standbys"][0], spare
 
-    def test_it_vouches_for_a_clean_stop(self):
-        # Every host is to have a state on its disk.
+    def give_every_host_a_state(self):
         for host in "bc":
             self.run_vplc("drain", self.plant, host)
             self.run_vplc("write", self.plant, "steady", "Setpoint", "4712")
             self.run_vplc("drain", self.plant, host, "--undo")
             self.wait_until_whole()
+
+
+class RemovedStandbyTest(SpareCase):
+    """Of three hosts, the spare lacks a write, and the standby is replaced in a stopped plant."""
+
+    def log_of(self, host):
+        return self.folder / "data" / host / "retained.log"
+
+    def replace_the_standby(self, successor):
+        self.primary, self.standby, _ = self.roles()
+        self.old_log = self.log_of(self.primary).read_bytes()
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4713")
+        for server in self.servers.values():
+            server.kill()
+        for server in self.servers.values():
+            server.wait()
+        del self.hosts[self.standby]
+        self.hosts |= successor
+        self.deploy("--stopped", "--accept-loss")
+
+    def boot(self):
+        self.start_hosts()
+        self.wait_for_hosts()
+        self.assertEqual(self.first_verdict(), "lost")
+
+    def assert_resume_keeps_the_write(self):
+        self.run_vplc("resume", self.plant, "steady")
+        self.wait_for_state("protected")
+        self.assertEqual(self.read("steady", "Setpoint"), 4713)
+
+    def test_a_resume_asks_for_its_log_if_the_primarys_disk_is_lost(self):
+        self.give_every_host_a_state()
+        self.replace_the_standby({"d": 4})
+        self.log_of(self.primary).unlink()
+        self.boot()
+        self.assert_resume_is_refused()
+        self.interrupt(self.servers["d"])
+        shutil.copy(self.log_of(self.standby), self.log_of("d"))
+        self.servers["d"] = self.start("host", self.plant, "d")
+        self.wait_for_hosts()
+        self.assert_resume_keeps_the_write()
+
+    def test_or_is_an_old_one_and_nobody_takes_the_seat(self):
+        self.replace_the_standby({})
+        self.log_of(self.primary).write_bytes(self.old_log)
+        self.boot()
+        self.assert_resume_is_refused()
+        self.run_vplc("resume", self.plant, "steady", "--force")
+        self.wait_for_state("protected")
+
+    def test_it_does_not_if_the_disks_that_stay_are_sound(self):
+        self.replace_the_standby({"d": 4})
+        self.boot()
+        self.assert_resume_keeps_the_write()
+
+
+class ReturnedSpareTest(SpareCase):
+    def test_it_vouches_for_a_clean_stop(self):
+        self.give_every_host_a_state()
         self.stop_hosts()
         first = self.hosts
         for hosts in ({"a": 1, "d": 4, "e": 5}, first):
@@ -106,7 +190,7 @@ class ReturnedSpareTest(LastDiskCase):
         self.start_hosts()
         if self.first_verdict() == "lost":
             self.wait_for_hosts()
-            self.run_vplc("resume", self.plant, "steady")
+            self.run_vplc("resume", self.plant, "steady", "--force")
         self.wait_for_state("protected")
         primary, standby, spare = self.roles()
         self.stop_hosts()
@@ -117,8 +201,7 @@ class ReturnedSpareTest(LastDiskCase):
             return f"without {standby}" in said or " protected " in said
 
         self.wait_for(has_verdict, "it to start or to give up")
-        with known_bug("returned-spare-never-vouches", "'protected'"):
-            self.assertEqual(self.status()["controllers"]["steady"]["state"], "protected")
+        self.assertEqual(self.status()["controllers"]["steady"]["state"], "protected")
 
 
 class LastDiskTest(LastDiskCase):
@@ -175,15 +258,25 @@ class LastDiskTest(LastDiskCase):
         self.wait_for_state("protected")
         self.assertEqual(self.read("steady", "Setpoint"), 4712)
 
+    def test_nor_does_it_go_back_to_a_last_log_that_is_cut(self):
+        log = self.folder / "data" / "a" / "retained.log"
+        size = log.stat().st_size
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4712")
+        self.replace_b_while_it_runs()
+        self.stop_hosts()
+        os.truncate(log, size + 5)
+        self.start_hosts()
+        self.assertEqual(self.first_verdict(), "lost")
+        self.wait_for_hosts()
+        self.assert_resume_is_refused()
+
     def test_a_host_that_returns_with_its_old_log_does_not_hide_them(self):
         self.bring_b_back_and_lose_a()
         self.assert_resume_is_refused()
 
     def test_nor_does_one_whose_old_log_was_copied_back(self):
         self.bring_b_back_and_lose_a(copies=True)
-        resumed = self.run_vplc("resume", self.plant, "steady", statuses=(0, 1))
-        with known_bug("removed-host-leaves-one-disk", "0 != 1"):
-            self.assertEqual(resumed.returncode, 1)
+        self.assert_resume_is_refused()
 
     def bring_b_back_and_lose_a(self, copies=False):
         self.replace_b_while_it_runs()

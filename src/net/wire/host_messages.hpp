@@ -243,6 +243,18 @@ struct Survey {
 };
 
 struct Report {
+  /// Only from a seat with no copy, while the revision marks a change of the controller's hosts.
+  struct Revisions {
+    /// The one that its stored state ran under.
+    std::uint32_t stored = 0;
+    /// If its memory is called damaged only because its host has returned: the one since which it
+    /// is whole.
+    std::uint32_t whole_since = 0;
+
+    bool operator==(const Revisions&) const = default;
+    static void fields(auto& m, auto& io) { io(m.stored, m.whole_since); }
+  };
+
   struct Disk {
     /// Of all the epochs in the report.
     Birth birth = 0;
@@ -254,9 +266,13 @@ struct Report {
     bool recording = false;
     /// It has been up ever since it agreed to `started`, and has had no part in any scan since.
     bool idle = false;
+    Revisions revisions{};
 
     bool operator==(const Disk&) const = default;
-    static void fields(auto& m, auto& io) { io(m.birth, m.memory, m.seats, m.recording, m.idle); }
+    static void fields(auto& m, auto& io) {
+      io(m.birth, m.memory, m.seats, m.recording, m.idle);
+      io.trailer(m.revisions);
+    }
   };
 
   static constexpr Kind kKind = Kind::report;

@@ -7,6 +7,19 @@ namespace vplc::replica {
 using wire::Memory;
 using wire::Report;
 
+namespace {
+
+bool was_copied(const Report& report) {
+  return report.disk.memory == Memory::copied;
+}
+
+/// A later state has all that the removed hosts had, or a resume has given that up.
+bool precedes(const Report& report, const Removal& removal) {
+  return report.disk.revisions.stored < removal.revision;
+}
+
+}  // namespace
+
 std::uint64_t hosted_seats(const Context& context) {
   std::uint64_t seats = 0;
   for (const SeatIndex seat : Bits(context.all_seats())) {
@@ -88,6 +101,44 @@ bool Census::died_idle(const Report& witness) const {
   return others != 0 && (others & ~idle) == 0 && has_bit(whole(witness.disk.birth), starter);
 }
 
+std::uint64_t Census::forgetful(const Report& newest) const {
+  return context_.editions.newest().provenance.removal.stayed & where([&](const Report& report) {
+           return (!report.stored && report.started == Epoch::none) ||
+                  report.disk.memory == Memory::damaged ||
+                  (newest.stored && report.disk.birth != newest.disk.birth);
+         });
+}
+
+int Census::absent_logs(const Report& newest) const {
+  const Removal& removal = context_.editions.newest().provenance.removal;
+  const bool needs_those_logs = forgetful(newest) != 0;
+  const std::uint64_t given = ~removal.stayed & where([&](const Report& report) {
+    // A log of that age may be a returning host's own.
+    if (needs_those_logs && report.disk.revisions.stored + 1 < removal.revision) return false;
+    return was_copied(report) || (report.stored && report.disk.memory != Memory::damaged);
+  });
+  return std::max(0, static_cast<int>(removal.hosts) - std::popcount(given));
+}
+
+bool Census::was_outrun(const Report& newest) const {
+  const Removal& removal = context_.editions.newest().provenance.removal;
+  return precedes(newest, removal) && newest.stored.cycle < removal.cycle &&
+         absent_logs(newest) > 0;
+}
+
+bool Census::misses_removed_disk(SeatIndex seat) const {
+  const Report& newest = reports_[seat];
+  const Removal& removal = context_.editions.newest().provenance.removal;
+  if (!precedes(newest, removal)) return false;
+  // That run had every write by then.
+  if (removal.cycle != 0 && newest.stored.cycle >= removal.cycle) return false;
+  const int absent = absent_logs(newest);
+  const bool may_be_old = (removal.stayed & where(was_copied)) != 0;
+  // A write is confirmed by two disks.
+  return absent + std::popcount(forgetful(newest)) >= 2 || (absent > 0 && may_be_old) ||
+         was_outrun(newest);
+}
+
 bool Census::is_vouched_for(const Report& newest) const {
   if (!newest.stored) return silent() == 0;
   std::size_t seats = context_.spec.seats.size();
@@ -96,15 +147,21 @@ bool Census::is_vouched_for(const Report& newest) const {
     seats = std::min<std::size_t>(seats, newest.disk.seats);
   }
   // A log may only have been moved. If it is an old one, the seat that can tell has answered.
-  const auto was_copied = [](const Report& report) { return report.disk.memory == Memory::copied; };
-  const int moved = silent() == 0 ? std::popcount(born(newest.disk.birth) & where(was_copied)) : 0;
-  return meets_every_majority(std::popcount(whole(newest.disk.birth)) + moved, seats);
+  const bool is_all_here = silent() == 0 && !misses_removed_disk(newest.seat);
+  const std::uint64_t moved = is_all_here ? where(was_copied) : 0;
+  // Any start after that state's was made while such a host had its seat again.
+  const std::uint64_t returned = where([&](const Report& report) {
+    const std::uint32_t since = report.disk.revisions.whole_since;
+    return since != 0 && since <= newest.disk.revisions.stored;
+  });
+  const int others = std::popcount(born(newest.disk.birth) & (moved | returned));
+  return meets_every_majority(std::popcount(whole(newest.disk.birth)) + others, seats);
 }
 
 Census::Verdict Census::judge(SeatIndex seat) const {
   const Report& newest = reports_[seat];
   const bool is_first = !newest.stored;
-  Verdict verdict{.refuted = !is_first && !newest.stored_final,
+  Verdict verdict{.refuted = !is_first && (!newest.stored_final || was_outrun(newest)),
                   .unproven = !is_vouched_for(newest)};
   for (const SeatIndex each : Bits(reported_)) {
     const Report& report = reports_[each];

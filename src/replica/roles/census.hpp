@@ -47,6 +47,10 @@ class Census {
   /// The seat with the newest state of the latest birth. Among equals, the first of `preferred`.
   [[nodiscard]] SeatIndex newest(std::uint64_t preferred) const;
 
+  /// Whether a removed host may have a confirmed write that this seat, the newest, lacks, because
+  /// no other disk that had the write is sure to be here.
+  [[nodiscard]] bool misses_removed_disk(SeatIndex seat) const;
+
   /// Whether the state at a seat, or its lack of one, is where the last run ended.
   struct Verdict {
     /// Some disk shows that it is not, or may not be.
@@ -63,6 +67,12 @@ class Census {
  private:
   [[nodiscard]] bool was_abandoned(const wire::Report& witness, bool any_birth) const;
   [[nodiscard]] bool died_idle(const wire::Report& witness) const;
+  /// How many removed hosts' logs no new host can have been given.
+  [[nodiscard]] int absent_logs(const wire::Report& newest) const;
+  /// The seats that stayed through a removal, and whose disks are empty, damaged or foreign.
+  [[nodiscard]] std::uint64_t forgetful(const wire::Report& newest) const;
+  /// The controller was seen to run beyond this state when it lost a host.
+  [[nodiscard]] bool was_outrun(const wire::Report& newest) const;
   [[nodiscard]] bool is_vouched_for(const wire::Report& newest) const;
 
   const Context& context_;

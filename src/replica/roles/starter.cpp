@@ -269,12 +269,23 @@ bool Starter::has_lost_last_disk() const {
 bool Starter::is_from_earlier_tenure() const {
   const Provenance& provenance = context_.editions.newest().provenance;
   // It may have been given the log of the host that it replaced, which left as this one joined.
-  if (!provenance.has_run || provenance.joined == 0 || !storage_.offered().scan ||
-      storage_.start().memory == wire::Memory::copied) {
-    return false;
-  }
+  if (provenance.joined == 0 || storage_.start().memory == wire::Memory::copied) return false;
+  const std::optional<std::uint32_t> revision = stored_revision();
+  return revision && *revision + 1 < provenance.joined;
+}
+
+std::optional<std::uint32_t> Starter::stored_revision() const {
+  if (!storage_.offered().scan) return std::nullopt;
   const std::optional<Restored> found = context_.services.platform.restore(context_.spec.id);
-  return found && ledger_of(*found).revision + 1 < provenance.joined;
+  return found ? std::optional(ledger_of(*found).revision) : std::nullopt;
+}
+
+wire::Report::Revisions Starter::revisions() const {
+  const Provenance& provenance = context_.editions.newest().provenance;
+  if (!provenance.marks_hosts()) return {};
+  const bool has_returned = storage_.is_whole() && is_from_earlier_tenure();
+  return {stored_revision().value_or(0),
+          has_returned ? static_cast<std::uint32_t>(provenance.joined) : 0};
 }
 
 bool Starter::is_repeat() const {
@@ -306,7 +317,8 @@ void Starter::conclude(Instant now) {
   if (lost_ && needs_every_seat() && missed_ != 0) {
     return pause(now + kLostPause, Outcome::state_on_silent_host);
   }
-  if (request_ != nullptr && !request_->force && has_lost_last_disk()) {
+  const bool misses_disk = has_lost_last_disk() || (lost_ && census_.misses_removed_disk(newest));
+  if (request_ != nullptr && !request_->force && misses_disk) {
     return pause(now + kLostPause, Outcome::state_on_removed_host);
   }
   if (request_ != nullptr && census_.disputing(newest) != 0) {

@@ -51,6 +51,8 @@ class Starter {
   [[nodiscard]] bool may_omit_doubt(const wire::Survey& survey) const;
   /// Its own state is from a time before another host had the seat.
   [[nodiscard]] bool is_from_earlier_tenure() const;
+  /// For its reports, while it has no copy.
+  [[nodiscard]] wire::Report::Revisions revisions() const;
   /// The silent seats that keep it from starting, once they have had time to boot.
   [[nodiscard]] std::uint8_t awaited() const;
 
@@ -70,6 +72,8 @@ class Starter {
   /// The highest cycle that any run of its birth can have reached.
   [[nodiscard]] Cycle reach_since_birth(Duration calendar) const;
   [[nodiscard]] wire::Birth choose_birth() const;
+  /// Nothing if it has no state.
+  [[nodiscard]] std::optional<std::uint32_t> stored_revision() const;
   /// A change of hosts left it on one disk, which is now empty or damaged.
   [[nodiscard]] bool has_lost_last_disk() const;
   /// Whether this very request has restarted the controller before.

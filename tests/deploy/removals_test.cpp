@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+
+#include "deploy/last_disk.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+using Cycles = std::map<std::string, std::uint64_t>;
+
+Revision on(std::vector<std::string> seats) {
+  Revision revision{.number = 1};
+  revision.controllers["press"] = {};
+  revision.placements["press"].seats = std::move(seats);
+  return revision;
+}
+
+Revision after(const Revision& running, std::vector<std::string> seats, const Cycles& cycles = {}) {
+  Revision next = on(std::move(seats));
+  next.number = running.number + 1;
+  note_removals(running, next.number, cycles, next);
+  return next;
+}
+
+TEST(Removals, OneIsMarkedOnlyIfTheControllerDidNotRun) {
+  const Revision first = on({"a", "b", "c"});
+  const replica::Removal removal = marks_of(after(first, {"a", "d", "c"}), "press", "a").removal;
+  EXPECT_EQ(removal.revision, 2U);
+  EXPECT_EQ(removal.hosts, 1U);
+  EXPECT_EQ(removal.stayed, 0b101U);
+  EXPECT_TRUE(after(first, {"a", "d", "c"}, {{"press", 7}}).removals.empty());
+}
+
+TEST(Removals, AMarkOutlastsADeployThatRemovesNoHost) {
+  const Revision marked = after(on({"a", "b", "c"}), {"a", "", "c"});
+  const replica::Removal removal = marks_of(after(marked, {"a", "c", "d"}), "press", "a").removal;
+  EXPECT_EQ(removal.revision, 2U);
+  EXPECT_EQ(removal.stayed, 0b011U);
+}
+
+TEST(Removals, HostsThatNobodyReplacedAddUp) {
+  const Revision four = after(on({"a", "b", "c", "d", "e"}), {"a", "b", "c", "d"});
+  EXPECT_EQ(after(four, {"a", "b", "c"}).removals.at("press").hosts, 2U);
+}
+
+TEST(Removals, AControllerThatKeepsNoHostBeginsAfresh) {
+  EXPECT_TRUE(after(after(on({"a", "b"}), {"a", "c"}), {"d", "e"}).removals.empty());
+}
+
+}  // namespace
+}  // namespace vplc::deploy
