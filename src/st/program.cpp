@@ -40,13 +40,12 @@ class CompiledProgram final : public Program {
     if (plan_.assigns_inputs && options.dialect.is_present()) add_input_differences();
     std::vector<Tag> tags = list_tags(*module_);
     const std::vector<Tag> of_blocks = list_located_in_blocks(*module_);
-    std::vector<Twin> in_memory = twins_;
-    std::erase_if(in_memory, [&](const Twin& twin) { return twin.address < plan_.memory.offset; });
-    for (const Twin& twin : in_memory) {
+    const std::vector<Twin> both_ways = twins_copied_both_ways();
+    for (const Twin& twin : both_ways) {
       for (std::uint32_t at = 0; at < twin.member.size; ++at)
         image_[twin.address + at] |= image_[twin.member.offset + at] << twin.bit.value_or(0);
     }
-    Layout layout = describe_layout(*module_, tags, of_blocks, in_memory, writes);
+    Layout layout = describe_layout(*module_, tags, of_blocks, both_ways, writes);
     layout_ = std::move(layout.whole);
     tags.insert(tags.end(), of_blocks.begin(), of_blocks.end());
     tags_ = TagIndex(std::move(tags));
@@ -112,6 +111,16 @@ class CompiledProgram final : public Program {
     const std::uint32_t offset = at_address(tag).region.offset;
     const bool is_input = offset >= plan_.inputs.offset && offset < plan_.inputs.end();
     tag.writable = tag.writable && !tag.type->holds_pointers && !is_input;
+  }
+
+  [[nodiscard]] std::vector<Twin> twins_copied_both_ways() const {
+    std::vector<Twin> twins;
+    for (std::size_t at = 0; at < twins_.size(); ++at) {
+      if (twins_[at].address >= plan_.memory.offset ||
+          module_->shared.contains(module_->wires[at].second))
+        twins.push_back(twins_[at]);
+    }
+    return twins;
   }
 
   void add_input_differences() {

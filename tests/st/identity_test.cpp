@@ -1,6 +1,5 @@
 // A variable is known by where it is declared, whatever else a change adds or renames.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -274,7 +273,7 @@ std::string with_output_member() {
          "VAR_CONFIG Main.x.v AT %QW0 : WORD; END_VAR";
 }
 
-TEST(KnownBugWiredMember, KeepsALatchedOutputThatItIsPutOver) {
+TEST(WiredMember, KeepsALatchedOutputThatItIsPutOver) {
   Machine before(fmt::format(fmt::runtime(kLatched), "", ""));
   before.set("go", "TRUE");
   before.scan();
@@ -282,15 +281,35 @@ TEST(KnownBugWiredMember, KeepsALatchedOutputThatItIsPutOver) {
   Machine after(with_output_member());
   deploy(before, after);
   after.scan();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after.get("Pump"), "TRUE"), "\"FALSE\"");
+  EXPECT_EQ(after.get_all("Pump x.v"), "TRUE 9");
 }
 
-TEST(KnownBugWiredMember, LetsTheProgramSeeALinkIntoAnOutputWithinIt) {
+TEST(WiredMember, LetsTheProgramSeeALinkIntoAnOutputWithinIt) {
   Machine machine(with_output_member());
   // As a link does.
   machine.image()[at_address(machine.program().find_tag("In")).region.offset] = 77;
   machine.scan();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine.get("seen"), "77"), "\"0\"");
+  EXPECT_EQ(machine.get("seen"), "77");
+}
+
+TEST(WiredMember, SharesAnOutputThatEitherNameRetains) {
+  for (const bool member_retains : {false, true}) {
+    const std::string source = fmt::format(
+        "FUNCTION_BLOCK F VAR_INPUT {} v AT %Q* : WORD := 256; END_VAR END_FUNCTION_BLOCK "
+        "PROGRAM Main VAR x : F; go : BOOL; END_VAR VAR {} Pump AT %QX0.3 : BOOL; END_VAR "
+        "IF go THEN Pump := TRUE; x.v.0 := TRUE; END_IF; END_PROGRAM "
+        "VAR_CONFIG Main.x.v AT %QW0 : WORD; END_VAR",
+        member_retains ? "RETAIN" : "", member_retains ? "" : "RETAIN");
+    Machine before(source);
+    before.set("go", "TRUE");
+    before.scan();
+    Machine restarted(source);
+    restart(before, restarted);
+    Machine after(source + " VAR_GLOBAL Added : INT; END_VAR");
+    deploy(restarted, after);
+    after.scan();
+    EXPECT_EQ(after.get_all("Pump x.v"), member_retains ? "TRUE 265" : "TRUE 264");
+  }
 }
 
 TEST(WiredMember, TakesAWriteByAnyOfItsNames) {

@@ -132,8 +132,7 @@ TEST(WiredMemory, HoldsWhatItsMemberIsAssignedInEveryScan) {
           with_wired_memory(bit, "", alarms, "Alarms := 1; x.m := TRUE;"),
           with_wired_memory(bit, "", alarms, "Alarms := 1; x(m := TRUE);")}) {
       EXPECT_EQ(after_scans(source, "Alarms", scans), "9") << source;
-      EXPECT_THAT(compile_text(source)->warnings(),
-                  ElementsAre(HasSubstr("is copied over its part of 'Alarms'")));
+      EXPECT_THAT(compile_text(source)->warnings(), ElementsAre());
     }
     EXPECT_EQ(after_scans(with_wired_memory("%MW2 : INT", "m := 500;",
                                             "s AT %MB0 : ARRAY[0..3] OF INT;", "s[1] := 3; x();"),
@@ -195,8 +194,7 @@ TEST(WiredMemory, LeavesAPointerInTheAreaThatItWasTakenFrom) {
       "First AT %MB0 : BYTE; Count AT %MW2 : INT := 77; p : POINTER TO BYTE; i : INT;",
       "p := ADR(First); FOR i := 0 TO 3 DO p[i] := 0; END_FOR; x();");
   EXPECT_EQ(after_scans(source, "Count x.m", 2), "0 1");
-  EXPECT_THAT(compile_text(source)->warnings(),
-              ElementsAre(HasSubstr("is copied over its part of 'First'")));
+  EXPECT_THAT(compile_text(source)->warnings(), ElementsAre());
 }
 
 TEST(WiredMemory, LetsAPointerFromOutsideSeeVariablesWithinIt) {
@@ -214,26 +212,54 @@ TEST(WiredMemory, LetsAWiderVariableSeeVariablesWithinIt) {
       "%MB0 : BYTE", "m.0 := FALSE;", "Jam AT %MX0.3 : BOOL; Alarms AT %MW0 : WORD; Horn : BOOL;",
       "x(); Jam := TRUE; Horn := Alarms <> 0; Jam := FALSE;");
   EXPECT_EQ(after_scans(source, "Horn", 3), "TRUE");
-  EXPECT_THAT(compile_text(source)->warnings(),
-              ElementsAre(HasSubstr("is copied over its part of 'Jam'")));
+  EXPECT_THAT(compile_text(source)->warnings(), ElementsAre());
 }
 
-TEST(KnownBugWiredMemory, IsSaidToWinOverAVariableAtItsOwnAddress) {
-  const std::string source =
-      with_wired_memory("%MX0.3 : BOOL", "m := FALSE;",
-                        "Lamp AT %MX0.3 : BOOL; View AT %MW0 : WORD;", "x(); Lamp := TRUE;");
-  ASSERT_EQ(after_scans(source, "Lamp"), "FALSE");
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(compile_text(source)->warnings(), testing::Contains(HasSubstr("is copied over"))),
-      "one address");
+TEST(WiredMemory, SharesItsOwnAddressWithinAWiderVariable) {
+  expect_mended(with_wired_memory("%MX0.3 : BOOL", "m := FALSE;",
+                                  "Lamp AT %MX0.3 : BOOL; View AT %MW0 : WORD; seen : WORD;",
+                                  "x(); Lamp := TRUE; seen := View;"),
+                "Lamp View seen x.m", "TRUE 8 8 TRUE");
 }
 
-TEST(KnownBugWiredMemory, IsClearedByAWiderVariable) {
-  const std::string alarms = after_scans(
+TEST(WiredMemory, IsClearedByAWiderVariable) {
+  expect_mended(
       with_wired_memory("%MX0.3 : BOOL", "m := TRUE;", "Alarms AT %MW0 : WORD; began : BOOL;",
                         "IF began THEN Alarms := 0; ELSE x(); END_IF; began := TRUE;"),
-      "Alarms", 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarms, "0"), "\"8\"");
+      "Alarms x.m", "0 FALSE", 2);
+}
+
+TEST(WiredMemory, KeepsItsValueWhenAWiderVariableSetsAnotherPart) {
+  for (const std::string_view body : {"x(); Alarms.0 := TRUE;", "x(); Alarms := Alarms OR 1;"}) {
+    EXPECT_EQ(after_scans(
+                  with_wired_memory("%MX0.3 : BOOL", "m := TRUE;", "Alarms AT %MW0 : WORD;", body),
+                  "Alarms"),
+              "9");
+  }
+}
+
+TEST(WiredMemory, FollowsAnArrayAPointerAndAReference) {
+  const std::string add =
+      "FUNCTION Add1 VAR_IN_OUT n : INT; END_VAR n := n + 1; END_FUNCTION "
+      "FUNCTION AddAt VAR_IN_OUT a : ARRAY[*] OF INT; END_VAR a[1] := a[1] + 1; END_FUNCTION ";
+  for (const std::string body : {"s[i] := s[i] + 1;", "p := ADR(s[0]); p[i] := p[i] + 1;",
+                                 "Add1(s[i]);", "AddAt(s);"}) {
+    expect_mended(add + with_wired_memory(
+                            "%MW2 : INT", "m := m + 10;",
+                            "s AT %MB0 : ARRAY[0..3] OF INT; i : INT := 1; p : POINTER TO INT;",
+                            "x(); " + body + " x();"),
+                  "s[1]", "42", 2);
+  }
+}
+
+TEST(KnownBugWiredMemory, IsClearedByAWiderMember) {
+  const std::string source =
+      "FUNCTION_BLOCK Reset VAR all AT %M* : WORD; END_VAR all := 0; END_FUNCTION_BLOCK "
+      "VAR_CONFIG Main.r.all AT %MW0 : WORD; END_VAR " +
+      with_wired_memory("%MX0.3 : BOOL", "m := TRUE;", "r : Reset;", "x(); r();");
+  EXPECT_THAT(compile_text(source)->warnings(), ElementsAre(HasSubstr("is copied over its part")));
+  const std::string bit = after_scans(source, "x.m");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bit, "FALSE"), "\"TRUE\"");
 }
 
 std::string with_wired_word(std::string_view block, std::string_view variables,
@@ -265,31 +291,21 @@ TEST(WiredOutput, SharesOneBitAndLeavesANarrowerMemberItsOwn) {
   const std::string blocks =
       "FUNCTION_BLOCK F VAR o AT %Q* : WORD := 1; END_VAR END_FUNCTION_BLOCK "
       "FUNCTION_BLOCK G VAR on AT %Q* : BOOL; END_VAR END_FUNCTION_BLOCK ";
-  expect_mended(blocks +
-                    "PROGRAM Main VAR a : G; x : F; low AT %QX0.0 : BOOL; Lamp AT %QX0.3 : BOOL; "
-                    "END_VAR %QX0.3 := TRUE; END_PROGRAM VAR_CONFIG Main.a.on AT %QX0.3 : BOOL; "
-                    "Main.x.o AT %QW0 : WORD; END_VAR",
-                "low Lamp a.on", "TRUE TRUE TRUE");
+  // The word shows that no other bit is set.
+  for (const std::string names : {"all AT %QW0 : WORD;", "low AT %QX0.0 : BOOL;"}) {
+    expect_mended(blocks + "PROGRAM Main VAR a : G; x : F; " + names +
+                      " END_VAR %QX0.3 := TRUE; END_PROGRAM VAR_CONFIG Main.a.on AT %QX0.3 : BOOL; "
+                      "Main.x.o AT %QW0 : WORD; END_VAR",
+                  names.starts_with("all") ? "all a.on" : "%QW0 a.on", "9 TRUE");
+  }
 }
 
-TEST(KnownBugWiredOutput, SharesItsMemoryWithinAWiderVariable) {
+TEST(WiredOutput, SharesItsMemoryWithinAWiderVariable) {
   const std::string source =
       with_wired_word("o.0 := TRUE;", "VAR Lamp AT %QX0.3 : BOOL; wide AT %QD0 : DWORD; END_VAR",
-                      "x(); Lamp := TRUE; seen := DWORD_TO_WORD(wide AND 8);");
-  EXPECT_EQ(after_scans(source, "seen"), "8");
-  EXPECT_THAT(compile_text(source)->warnings(),
-              ElementsAre(HasSubstr("is copied over its part of 'Lamp'")));
-  const std::string all = after_scans(source, "all");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(all, "9"), "\"1\"");
-}
-
-TEST(WiredOutput, DrawsAWarningOnlyIfItCoversARetainedVariable) {
-  const auto warnings = [](std::string_view variables) {
-    return compile_text(with_wired_word("", variables, "Lamp := TRUE; x();"))->warnings();
-  };
-  EXPECT_THAT(warnings("VAR Lamp AT %QX0.3 : BOOL; END_VAR"), ElementsAre());
-  EXPECT_THAT(warnings("VAR RETAIN Lamp AT %QX0.3 : BOOL; END_VAR"),
-              ElementsAre(HasSubstr("'Lamp' is only retained if")));
+                      "x(); Lamp := TRUE; seen := DWORD_TO_WORD(wide);");
+  expect_mended(source, "seen all", "9 9");
+  EXPECT_THAT(compile_text(source)->warnings(), ElementsAre());
 }
 
 TEST(Shifts, OfALiteralMeanTheSameOnBothSides) {

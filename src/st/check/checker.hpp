@@ -140,6 +140,8 @@ class Checker {
                                    std::string_view name);
   void index_wires(const std::vector<syntax::Wire>& wires);
   void connect_wires();
+  /// Call once the overlaps are known.
+  void read_shared_outputs();
   void warn_of_unwired_instances();
   Expression wired_place(const syntax::Expression& path);
 

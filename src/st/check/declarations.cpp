@@ -158,6 +158,7 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
   diagnostics_.throw_if_any();
   warn_of_instances();
   for (const Area area : {Area::input, Area::output, Area::memory}) check_overlaps(area);
+  read_shared_outputs();
   diagnostics_.throw_if_any();
 }
 

@@ -152,6 +152,14 @@ struct Pou {
   }
 };
 
+/// A call assigns a block's parameters, and an instance assigns its own members.
+inline bool may_be_assigned(const Variable& variable) {
+  const Type* innermost = variable.type;
+  while (innermost->is(Kind::array)) innermost = innermost->element;
+  return variable.writes > 0 || variable.address_taken || innermost->is(Kind::block) ||
+         variable.section == Section::input;
+}
+
 /// The name of `Module::start`, and of the POU that sets up the members of a block.
 inline constexpr std::string_view kStarterName = "(start)";
 
@@ -164,11 +172,13 @@ struct Module {
   std::map<const Variable*, std::string> lists;
   /// The members that a VAR_CONFIG names, each with the variable at its address.
   std::vector<std::pair<Expression, const Variable*>> wires;
-  /// Those of these addresses that get all of their member after each scan, and share its memory:
-  /// see ImagePlan::in_members.
+  /// Those of these addresses that get all of their member after each scan.
   std::set<const Variable*> covered;
-  /// Those of the covered that cannot share, as a pointer or a wider variable reaches the address.
-  std::set<const Variable*> unshared;
+  /// Those of the covered that code may also assign by another name: see ImagePlan::shared. Their
+  /// members are copied both ways, at %Q too.
+  std::set<const Variable*> shared;
+  /// Those of the shared that a pointer or a reference may lead to.
+  std::set<const Variable*> pointed_at;
   /// The instances of the PROGRAMs that run.
   Variables instances;
   /// One scan: calls each instance that is due.

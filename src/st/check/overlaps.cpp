@@ -52,26 +52,21 @@ bool is_named_and_set(const Extent& extent) {
   return extent.is_named && extent.variable->writes > 0;
 }
 
-/// One that the program assigns, and that cannot share the memory of the member at `inner`.
-const Extent* assigned_around(const Extent& inner, const std::vector<Extent>& around) {
-  const auto found = std::ranges::find_if(around, [&](const Extent& outer) {
-    if (outer.is_wired) return outer.is_covered;
-    return outer.variable->writes > 0 && outer.end - outer.first > inner.end - inner.first;
-  });
-  return found == around.end() ? nullptr : &*found;
-}
-
-bool lies_within(const Extent& inner, const Extent& outer) {
-  return inner.first >= outer.first && inner.end <= outer.end;
-}
-
-/// Whether `other` would miss the variables within `member`, if those moved into the member.
-bool prevents_sharing(const Extent& other, const Extent& member, bool follows_pointers) {
-  if (other.is_wired) return false;
-  if (lies_within(other, member)) return other.variable->address_taken;
-  // A pointer may be moved there from any other variable of the area.
-  return (other.first < member.end && member.first < other.end) ||
-         (follows_pointers && other.variable->address_taken);
+/// Notes the members whose address the code may assign by another name, or by a pointer.
+void find_shared(Module& module, const std::vector<Extent>& extents) {
+  for (const Extent& member : extents) {
+    if (!member.is_covered) continue;
+    for (const Extent& other : extents) {
+      if (other.is_wired) continue;
+      const bool overlaps = other.first < member.end && member.first < other.end;
+      // A pointer may be moved there from any other variable of the area.
+      const bool is_pointed_at =
+          other.variable->address_taken && (overlaps || module.follows_pointers);
+      if (is_pointed_at) module.pointed_at.insert(member.variable);
+      if (is_pointed_at || (overlaps && may_be_assigned(*other.variable)))
+        module.shared.insert(member.variable);
+    }
+  }
 }
 
 std::string undoes_assignments(const Extent& member, const Extent& other) {
@@ -133,33 +128,12 @@ void Checker::check_overlaps(Area area) {
       diagnostics_.warn(position, found.message);
     }
     if (area == Area::memory && extent.is_covered && found.message.empty()) {
-      if (const Extent* outer = assigned_around(extent, around)) {
-        diagnostics_.warn(position, undoes_assignments(extent, *outer));
-      }
-    }
-    if (area == Area::output && extent.variable->retained && extent.variable->writes > 0 &&
-        !extent.is_covered && std::ranges::any_of(around, &Extent::is_covered)) {
-      diagnostics_.warn(position,
-                        fmt::format("'{}' is only retained if the member that covers it is",
-                                    extent.variable->name));
+      const auto outer = std::ranges::find_if(around, &Extent::is_covered);
+      if (outer != around.end()) diagnostics_.warn(position, undoes_assignments(extent, *outer));
     }
     around.push_back(extent);
   }
-  for (const Extent& member : extents) {
-    if (!member.is_covered || std::ranges::none_of(extents, [&](const Extent& other) {
-          return prevents_sharing(other, member, module_.follows_pointers);
-        })) {
-      continue;
-    }
-    module_.unshared.insert(member.variable);
-    for (const Extent& other : extents) {
-      const Variable& variable = *other.variable;
-      if (!other.is_wired && lies_within(other, member) &&
-          (variable.writes > 0 || variable.address_taken)) {
-        diagnostics_.warn(variable.position, undoes_assignments(member, other));
-      }
-    }
-  }
+  find_shared(module_, extents);
 }
 
 }  // namespace vplc::st

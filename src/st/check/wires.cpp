@@ -264,4 +264,17 @@ void Checker::connect_wires() {
   warn_of_unwired_instances();
 }
 
+/// Between scans, links, forces and deploys reach the other variables there by the address.
+void Checker::read_shared_outputs() {
+  Block copies;
+  for (const auto& [place, located] : module_.wires) {
+    if (located->location.area == Area::output && module_.shared.contains(located))
+      copies.push_back(assign(place, make_variable(*located, place.position)));
+  }
+  Block& body = module_.scan.body;
+  // What sets the program up stays first.
+  body.insert(body.begin() + (module_.start.body.empty() ? 0 : 1), copies.begin(), copies.end());
+  body.insert(body.end(), copies.begin(), copies.end());
+}
+
 }  // namespace vplc::st

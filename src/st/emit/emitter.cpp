@@ -36,6 +36,7 @@ EmittedProgram Emitter::emit() {
                           embedded::references_h);
   }
   if (reads_words_) header += embedded::words_h;
+  if (!wire_lists_.empty()) header += embedded::wires_h;
   CProgram code{header + declarations_, divide_into_units(functions_)};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
   return {std::move(code),         size, std::move(sites_), std::move(causes_), reads_calendar_,
@@ -135,6 +136,7 @@ std::string Emitter::declare_variable(const Variable& variable, std::string& clo
     // The caller marks a small variable.
     const Marking marking = type.size <= kSmallBytes ? Marking::not_needed : Marking::at_run_time;
     locals_[&variable] = {is_open ? parameter : fmt::format("(*{})", parameter), &type, marking};
+    locals_[&variable].reach = Reach::anywhere;
     std::string declaration = fmt::format(", {} {}{}", c_type, is_open ? "" : "*", parameter);
     part_parameters_ += declaration;
     part_arguments_ += ", " + parameter;

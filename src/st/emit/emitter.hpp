@@ -63,6 +63,9 @@ class Emitter {
   /// How a write to a place gets marked.
   enum class Marking : std::uint8_t { not_needed, in_instance, in_image, before_loop, at_run_time };
 
+  /// Whether a place may be the address of a member that shares it.
+  enum class Reach : std::uint8_t { own, address, anywhere };
+
   struct Place {
     std::string lvalue;
     const Type* type = nullptr;
@@ -78,6 +81,7 @@ class Emitter {
     const Type* whole = nullptr;
     std::uint32_t first_bit = 0;
     bool in_register = false;
+    Reach reach = Reach::own;
   };
 
   /// What callers need to know of a POU that has been written.
@@ -159,6 +163,10 @@ class Emitter {
   void mark(const Place& place);
   void mark_parts(const Place& place, const WriteSet& parts);
 
+  // wires.cpp
+  /// Calls that function of wires.h, if there may be a member at the place.
+  void copy_wires(std::string_view function, const Place& place);
+
   // expressions.cpp
   std::string value(const Expression& source);
   /// The same, but a not-a-number may have any bits. For operations that do not show them.
@@ -219,6 +227,8 @@ class Emitter {
   std::uint32_t first_frame_ = 0;
   bool reads_calendar_ = false;
   bool reads_words_ = false;
+  /// The number of each list of wires in `declarations_`, by its entries.
+  std::map<std::string, std::size_t> wire_lists_;
   /// Those that can run while the program is set up.
   std::set<const Pou*> starting_;
 

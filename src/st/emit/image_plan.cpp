@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "st/image/variables.hpp"
-#include "st/program.hpp"
 
 namespace vplc::st {
 namespace {
@@ -28,51 +27,46 @@ void for_each_located(ModuleType& module, const Visit& visit) {
   visit_all(module.start.direct_variables);
 }
 
-/// A call assigns a block's parameters, and an instance assigns its own members.
-bool may_be_assigned(const Variable& variable) {
-  const Type* innermost = variable.type;
-  while (innermost->is(Kind::array)) innermost = innermost->element;
-  return variable.writes > 0 || variable.address_taken || innermost->is(Kind::block) ||
-         variable.section == Section::input;
-}
-
 bool lies_within(const Variable& variable, const Twin& twin) {
   if (twin.bit) return variable.offset == twin.address && variable.location.bit == twin.bit;
   return variable.offset >= twin.address &&
          variable.offset + variable.type->size <= twin.address + twin.member.size;
 }
 
+bool overlaps(const Variable& variable, const Twin& twin) {
+  if (twin.bit && variable.location.bit && twin.bit != variable.location.bit) return false;
+  return variable.offset < twin.address + twin.member.size &&
+         twin.address < variable.offset + variable.type->size;
+}
+
 /// Where members lie within each other, a variable is in the narrowest, which is copied last.
 void place_in_members(const Module& module, ImagePlan& plan) {
-  std::vector<Twin> twins;
+  std::vector<std::pair<Twin, const Variable*>> shared;
+  std::set<const Variable*> wired;
   const std::vector<Twin> all = list_twins(module);
   for (std::size_t at = 0; at < all.size(); ++at) {
     const Variable* address = module.wires[at].second;
-    if (module.covered.contains(address) && !module.unshared.contains(address))
-      twins.push_back(all[at]);
+    wired.insert(address);
+    if (module.shared.contains(address)) shared.emplace_back(all[at], address);
   }
-  std::ranges::stable_sort(twins, std::greater{},
-                           [](const Twin& twin) { return twin.bit ? 0 : twin.member.size; });
-  std::set<const Variable*> wired;
-  for (const auto& [place, located] : module.wires) wired.insert(located);
-  std::vector<const Variable*> outputs;
-  for_each_located(module, [&](const Variable& variable) {
-    if (variable.location.area != Area::input && !wired.contains(&variable))
-      outputs.push_back(&variable);
+  std::ranges::stable_sort(shared, std::greater{}, [](const auto& each) {
+    return each.first.bit ? 0 : each.first.member.size;
   });
-  for (const Twin& twin : twins) {
-    std::vector<const Variable*> within;
-    std::ranges::copy_if(outputs, std::back_inserter(within),
-                         [&](const Variable* variable) { return lies_within(*variable, twin); });
-    const bool is_shared = std::ranges::any_of(
-        within, [](const Variable* variable) { return may_be_assigned(*variable); });
-    for (const Variable* variable : within) {
-      plan.in_members.erase(variable);
-      if (!is_shared) continue;
-      plan.in_members[variable] = {twin.member.offset + (variable->offset - twin.address),
-                                   twin.bit ? 0 : variable->location.bit};
+  for (const auto& [twin, address] : shared) plan.shared.push_back(twin);
+  for_each_located(module, [&](const Variable& variable) {
+    if (wired.contains(&variable)) return;
+    const auto last = std::find_if(shared.rbegin(), shared.rend(), [&](const auto& each) {
+      return overlaps(variable, each.first);
+    });
+    if (last == shared.rend()) return;
+    const auto& [twin, address] = *last;
+    if (lies_within(variable, twin) && !module.pointed_at.contains(address)) {
+      plan.in_members[&variable] = {twin.member.offset + (variable.offset - twin.address),
+                                    twin.bit ? 0 : variable.location.bit};
+    } else {
+      plan.over_members.insert(&variable);
     }
-  }
+  });
 }
 
 }  // namespace
@@ -110,7 +104,7 @@ ImagePlan plan_image(Module& module) {
     end = align_up(end, kLineBytes);
   }
   plan.scratch = end;
-  if (!module.covered.empty()) place_in_members(module, plan);
+  if (!module.shared.empty()) place_in_members(module, plan);
   return plan;
 }
 
@@ -124,12 +118,11 @@ Bytes initial_image(const Module& module, const ImagePlan& plan, std::uint32_t s
   }
   // Located variables may overlap, so each only sets bits.
   for_each_located(module, [&](const Variable& variable) {
-    const auto set = [&](ImagePlan::Spot spot) {
-      for (const std::uint8_t byte : initial_bytes(variable))
-        image[spot.offset++] |= byte << spot.bit.value_or(0);
-    };
-    set({variable.offset, variable.location.bit});
-    if (plan.in_members.contains(&variable)) set(plan.in_members.at(&variable));
+    const auto moved = plan.in_members.find(&variable);
+    ImagePlan::Spot spot{variable.offset, variable.location.bit};
+    if (moved != plan.in_members.end()) spot = moved->second;
+    for (const std::uint8_t byte : initial_bytes(variable))
+      image[spot.offset++] |= byte << spot.bit.value_or(0);
   });
   return image;
 }

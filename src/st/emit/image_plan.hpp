@@ -1,6 +1,7 @@
 #pragma once
 
 #include "st/check/module.hpp"
+#include "st/program.hpp"
 
 namespace vplc::st {
 
@@ -25,10 +26,14 @@ struct ImagePlan {
     std::uint32_t offset = 0;
     std::optional<std::uint8_t> bit;
   };
-  /// A wired member at %Q, or an assigned one at %M, is copied over its address after each scan. So
-  /// if variables within that address are assigned, the code has them in the member, at these
-  /// spots.
+  /// The members that share their address with other variables, in the order of their copies after
+  /// a scan. While a scan runs, such a member holds the true value of its address.
+  std::vector<Twin> shared;
+  /// The code has a variable that lies within one of those in the member itself, at this spot.
   std::map<const Variable*, Spot> in_members;
+  /// Those that cannot move, as they are wider or a pointer may look for them. The code copies the
+  /// members to them before each use, and back after each write. It does the same for a pointer.
+  std::set<const Variable*> over_members;
 
   [[nodiscard]] Region area(Area which) const {
     return which == Area::input ? inputs : which == Area::output ? outputs : memory;

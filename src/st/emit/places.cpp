@@ -43,7 +43,8 @@ Emitter::Place Emitter::place(const Expression& source) {
       return {.lvalue = fmt::format("AT({}, {})", types_.stored(*source.type), offset),
               .type = source.type,
               .marking = Marking::at_run_time,
-              .unchecked = source.position};
+              .unchecked = source.position,
+              .reach = Reach::anywhere};
     }
     default: {
       // A part of a result, as in F(x).member.
@@ -93,6 +94,7 @@ Emitter::Place Emitter::variable_place(const Variable& variable) {
   VPLC_INVARIANT(offset >= kLineBytes);
   result.lvalue = fmt::format("AT({}, {})", types_.stored(type), offset);
   result.aligned = offset % type.alignment == 0;
+  if (plan_.over_members.contains(&variable)) result.reach = Reach::address;
   if (bit) {
     result.whole = &elementary("BYTE");
     result.first_bit = *bit;
@@ -146,12 +148,15 @@ Emitter::Place Emitter::open_element_place(const Expression& source) {
         "u64", fmt::format("OPEN_INDEX({}, {}, {}, {}, {})", site(source.operands[at].position),
                            wanted, array, at - 1, number));
   }
-  return {fmt::format("(({} *){}.start)[{}]", types_.stored(*source.type), array, number),
-          source.type, Marking::at_run_time};
+  return {.lvalue = fmt::format("(({} *){}.start)[{}]", types_.stored(*source.type), array, number),
+          .type = source.type,
+          .marking = Marking::at_run_time,
+          .reach = Reach::anywhere};
 }
 
 std::string Emitter::read(const Place& place) {
   const Type& type = *place.type;
+  copy_wires("from_members", place);
   if (place.whole != nullptr) {
     return fmt::format("(({})({} >> {} & {}U))", types_.stored(type), place.lvalue, place.first_bit,
                        mask_of(type));
@@ -164,6 +169,7 @@ std::string Emitter::read(const Place& place) {
 
 void Emitter::write(const Place& place, std::string_view value) {
   const Type& type = *place.type;
+  copy_wires("from_members", place);  // The write may leave a part of the place as it is.
   mark(place);
   if (!place.in_register && starting_.contains(pou_) && pou_->name != kStarterName)
     line("TELL(wrote, {0}, sizeof {0});", place.lvalue);
@@ -179,6 +185,7 @@ void Emitter::write(const Place& place, std::string_view value) {
     // The value may be the base of an extension.
     if (type.class_mark != 0) line("*(u32 *)&{} = {}U;", place.lvalue, type.class_mark);
   }
+  copy_wires("to_members", place);
 }
 
 void Emitter::initialise(const Place& place, const Bytes& bytes) {
