@@ -9,13 +9,6 @@
 #include "st/links.hpp"
 
 namespace vplc::st {
-namespace {
-
-std::uint8_t mask_of(std::optional<std::uint8_t> bit) {
-  return bit ? static_cast<std::uint8_t>(1U << *bit) : 0xff;
-}
-
-}  // namespace
 
 void CarryPlan::copy(Region from, std::uint32_t to) {
   Step* const last = steps_.empty() ? nullptr : &steps_.back();
@@ -31,22 +24,19 @@ void CarryPlan::convert(Region from, Region to, Conversion conversion, std::stri
   steps_.push_back({from, to, std::move(conversion), std::move(loss)});
 }
 
-void CarryPlan::keep(Region place, std::optional<std::uint8_t> bit) {
-  kept_.push_back({place, mask_of(bit)});
+void CarryPlan::put_last(const std::function<void()>& add) {
+  steps_.swap(last_steps_);
+  add();
+  steps_.swap(last_steps_);
 }
 
-void CarryPlan::mirror(const Twin& twin) {
-  const auto sets_member = [&](const Step& step) {
-    return step.to.offset < twin.member.end() && twin.member.offset < step.to.end();
-  };
-  if (std::ranges::none_of(steps_, sets_member)) return;
-  Bytes bits(twin.member.size, mask_of(twin.bit));
-  for (const auto& [place, mask] : kept_) {
-    const std::size_t end = std::min<std::size_t>(place.end(), twin.address + bits.size());
-    for (std::size_t at = std::max<std::size_t>(place.offset, twin.address); at < end; ++at)
-      bits[at - twin.address] &= ~mask;
-  }
-  mirrors_.push_back({twin, std::move(bits)});
+void CarryPlan::end_variables() {
+  std::ranges::move(std::exchange(last_steps_, {}), std::back_inserter(steps_));
+  steps_before_mirrors_ = steps_.size();
+}
+
+void CarryPlan::mirror(const Twin& twin, Bytes bits) {
+  if (std::ranges::any_of(bits, std::identity())) mirrors_.push_back({twin, std::move(bits)});
 }
 
 void CarryPlan::lose(const std::string& loss) {
@@ -62,7 +52,7 @@ void CarryPlan::warn(const std::string& risk) {
 
 void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
                       std::vector<std::string>* losses) const {
-  for (const Step& step : steps_) {
+  const auto take = [&](const Step& step) {
     const ByteView from = old_image.subspan(step.from.offset, step.from.size);
     const ByteSpan to = new_image.subspan(step.to.offset, step.to.size);
     if (!step.conversion) {
@@ -71,7 +61,8 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
                std::ranges::find(*losses, step.loss) == losses->end()) {
       losses->push_back(step.loss);
     }
-  }
+  };
+  std::ranges::for_each(std::span(steps_).first(steps_before_mirrors_), take);
   for (const auto& [twin, bits] : mirrors_) {
     for (std::size_t at = 0; at < bits.size(); ++at) {
       std::uint8_t value = new_image[twin.member.offset + at];
@@ -80,6 +71,8 @@ void CarryPlan::apply(ByteView old_image, ByteSpan new_image,
       byte = (byte & ~bits[at]) | (value & bits[at]);
     }
   }
+  std::ranges::for_each(std::span(steps_).subspan(steps_before_mirrors_), take);
+  for (const Twin& twin : refreshed_) refresh_member(twin, new_image);
 }
 
 Bytes CarryPlan::bits_set(std::size_t image_bytes) const {

@@ -21,10 +21,14 @@ class CarryPlan {
   void copy(Region from, std::uint32_t to);
   /// `loss` says what it means when the conversion returns false. Empty: nothing worth saying.
   void convert(Region from, Region to, Conversion conversion, std::string loss = {});
-  /// A retained variable is carried to there, so no mirror may write over it.
-  void keep(Region place, std::optional<std::uint8_t> bit);
-  /// Call last. If the member is carried, its address gets the same value.
-  void mirror(const Twin& twin);
+  /// The steps that `add` makes come after all others that precede `end_variables`.
+  void put_last(const std::function<void()>& add);
+  /// The mirrors are applied at this point among the steps.
+  void end_variables();
+  /// Gives those bits of each byte of the address what has been carried to the member.
+  void mirror(const Twin& twin, Bytes bits);
+  /// After all else, the member gets what its address holds.
+  void refresh(const Twin& twin) { refreshed_.push_back(twin); }
   /// A loss that depends on no value.
   void lose(const std::string& loss);
   /// Says that a conversion fails for some values.
@@ -47,10 +51,6 @@ class CarryPlan {
     std::string loss;
   };
 
-  struct Kept {
-    Region place;
-    std::uint8_t mask;
-  };
   struct Mirror {
     Twin twin;
     /// For each byte of the address, those that it sets.
@@ -58,8 +58,10 @@ class CarryPlan {
   };
 
   std::vector<Step> steps_;
-  std::vector<Kept> kept_;
+  std::vector<Step> last_steps_;
+  std::size_t steps_before_mirrors_ = 0;
   std::vector<Mirror> mirrors_;
+  std::vector<Twin> refreshed_;
   std::vector<std::string> risks_;
   std::set<std::string> warned_;
 };

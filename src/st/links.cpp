@@ -67,20 +67,23 @@ void carry_value(const Inlet& from, const Inlet& to, CarryPlan& plan) {
 std::optional<Tag> find_unlinked(const Program& program, const std::string& name) {
   try {
     Tag tag = program.find_tag(name);
-    if (!tag.constant && feed_of(program, tag) == nullptr) return tag;
+    if (!tag.constant && feed_of(program, at_address(tag)) == nullptr) return tag;
   } catch (const InputError&) {
     return std::nullopt;
   }
   return std::nullopt;
 }
 
-void assign(const Tag& tag, Bytes value, CarryPlan& plan) {
-  plan.convert({}, tag.region,
-               [value = std::move(value), mask = link_end_of(tag).mask](ByteView, ByteSpan now) {
-                 if (mask == 0xff) copy_bytes(value, now.data());
-                 if (mask != 0xff) now[0] = with_flag(now[0], mask, value[0] != 0);
-                 return true;
-               });
+void assign(const Tag& tag, const Bytes& value, CarryPlan& plan) {
+  const auto put = [&](const LinkEnd& end) {
+    plan.convert({}, end.region, [value, mask = end.mask](ByteView, ByteSpan now) {
+      if (mask == 0xff) copy_bytes(value, now.data());
+      if (mask != 0xff) now[0] = with_flag(now[0], mask, value[0] != 0);
+      return true;
+    });
+  };
+  put(link_end_of(tag));
+  if (const Tag wired = at_address(tag); wired.region != tag.region) put(link_end_of(wired));
 }
 
 class LinkedProgram final : public WrappedProgram {

@@ -40,12 +40,15 @@ class CompiledProgram final : public Program {
     if (plan_.assigns_inputs && options.dialect.is_present()) add_input_differences();
     std::vector<Tag> tags = list_tags(*module_);
     const std::vector<Tag> of_blocks = list_located_in_blocks(*module_);
-    const std::vector<Twin> both_ways = twins_copied_both_ways();
-    for (const Twin& twin : both_ways) {
-      for (std::uint32_t at = 0; at < twin.member.size; ++at)
+    for (const Twin& twin : twins_) {
+      for (std::uint32_t at = 0; twin.both_ways && at < twin.member.size; ++at)
         image_[twin.address + at] |= image_[twin.member.offset + at] << twin.bit.value_or(0);
     }
-    Layout layout = describe_layout(*module_, tags, of_blocks, both_ways, writes);
+    // The image is part of the id, so that of a stored revision stays as it was.
+    for (const Twin& twin : twins_) {
+      if (twin.both_ways && options.dialect.is_present()) refresh_member(twin, image_);
+    }
+    Layout layout = describe_layout(*module_, tags, of_blocks, twins_, writes);
     layout_ = std::move(layout.whole);
     tags.insert(tags.end(), of_blocks.begin(), of_blocks.end());
     tags_ = TagIndex(std::move(tags));
@@ -111,16 +114,6 @@ class CompiledProgram final : public Program {
     const std::uint32_t offset = at_address(tag).region.offset;
     const bool is_input = offset >= plan_.inputs.offset && offset < plan_.inputs.end();
     tag.writable = tag.writable && !tag.type->holds_pointers && !is_input;
-  }
-
-  [[nodiscard]] std::vector<Twin> twins_copied_both_ways() const {
-    std::vector<Twin> twins;
-    for (std::size_t at = 0; at < twins_.size(); ++at) {
-      if (twins_[at].address >= plan_.memory.offset ||
-          module_->shared.contains(module_->wires[at].second))
-        twins.push_back(twins_[at]);
-    }
-    return twins;
   }
 
   void add_input_differences() {

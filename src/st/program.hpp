@@ -50,6 +50,8 @@ struct Twin {
   std::uint32_t address = 0;        ///< Within the image.
   std::optional<std::uint8_t> bit;  ///< Of the byte at `address`.
   bool is_input = false;
+  /// Copied from its address before each scan, and back after it.
+  bool both_ways = false;
 };
 
 /// A variable, or a part of one, such as `Recipe[3].Volume`.
@@ -106,6 +108,8 @@ struct Piece {
 
 /// What `put_parts` writes.
 std::vector<Piece> pieces_of(const Tag& tag, const Parts& parts);
+/// Gives the member what its address holds.
+void refresh_member(const Twin& twin, ByteSpan image);
 /// Adds what keeps both places of each twin equal.
 void add_twins(std::vector<Piece>& pieces, std::span<const Twin> twins);
 

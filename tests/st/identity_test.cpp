@@ -263,6 +263,136 @@ TEST(WiredMember, KeepsItsValueWhenItsWireShiftsToItsNeighboursAddress) {
   EXPECT_EQ(after.get_all("x.v y.v"), "111 222");
 }
 
+/// Block F has the member `v`.
+std::string with_members(std::string_view block, std::string_view variables,
+                         std::string_view wires) {
+  return fmt::format(
+      "FUNCTION_BLOCK F {} END_FUNCTION_BLOCK PROGRAM Main {} END_PROGRAM VAR_CONFIG {} END_VAR",
+      block, variables, wires);
+}
+
+constexpr std::string_view kReader = "VAR v AT %M* : INT; END_VAR";
+constexpr std::string_view kKeeper = "VAR RETAIN v AT %M* : INT; END_VAR";
+
+/// Deploys a machine with those values, and gives the same tags after a scan.
+std::string after_deploy(const std::string& from, const std::string& to,
+                         const std::vector<std::pair<std::string, std::string>>& values,
+                         const std::string& more = "") {
+  Machine before(from);
+  std::string tags = more;
+  for (const auto& [tag, value] : values) {
+    before.set(tag, value);
+    tags += (tags.empty() ? "" : " ") + tag;
+  }
+  before.scan();
+  Machine after(to);
+  deploy(before, after);
+  after.scan();
+  return after.get_all(tags);
+}
+
+TEST(WiredMember, LeavesVariablesTheirValuesWhenTheMapShifts) {
+  const auto mapped_from = [](int at) {
+    return with_members(
+        kReader,
+        fmt::format("VAR RETAIN a AT %MW{} : INT; b AT %MW{} : INT; END_VAR VAR x, y : F; END_VAR",
+                    at, at + 2),
+        fmt::format("Main.x.v AT %MW{} : INT; Main.y.v AT %MW{} : INT;", at, at + 2));
+  };
+  EXPECT_EQ(after_deploy(mapped_from(2), mapped_from(4), {{"a", "111"}, {"b", "222"}}), "111 222");
+}
+
+TEST(WiredMember, ThatIsNewDoesNotInheritFromTheOneThatHadItsAddress) {
+  EXPECT_EQ(after_deploy(with_members(kKeeper, "VAR x : F; END_VAR", "Main.x.v AT %MW2 : INT;"),
+                         with_members(kKeeper, "VAR x, y : F; END_VAR",
+                                      "Main.y.v AT %MW2 : INT; Main.x.v AT %MW4 : INT;"),
+                         {{"x.v", "1500"}}, "y.v"),
+            "0 1500");
+}
+
+TEST(WiredMember, LeavesItsValueToAnAddressThatCodeNames) {
+  const std::string main = "VAR x : F; n : WORD; END_VAR %MW2 := %MW2 + 1; n := %MW2;";
+  EXPECT_EQ(after_deploy(with_members(kReader, main, "Main.x.v AT %MW8 : INT;"),
+                         with_members(kReader, main, "Main.x.v AT %MW2 : INT;"), {}, "n x.v"),
+            "2 2");
+}
+
+TEST(WiredMember, ThatOnlyReadsOverwritesNothingWhereItIsMovedTo) {
+  const auto reading = [](std::string_view address) {
+    return with_members(
+        kReader, "VAR a, x : F; n AT %MW2 : INT; m AT %MW4 : INT; END_VAR",
+        fmt::format("Main.a.v AT %MB6 : INT; Main.x.v AT {} : INT;", address));
+  };
+  for (const std::string_view address : {"%MW4", "%MW6"}) {
+    EXPECT_EQ(
+        after_deploy(reading("%MW2"), reading(address), {{"n", "1"}, {"m", "2"}, {"a.v", "3"}}),
+        "1 2 3");
+  }
+}
+
+TEST(WiredMember, KeepsItsValueUnderTheNewElementsOfARetainedArray) {
+  const auto up_to = [](int last) {
+    return with_members(
+        kKeeper,
+        fmt::format("VAR x : F; END_VAR VAR RETAIN all AT %MW0 : ARRAY[0..{}] OF INT; END_VAR",
+                    last),
+        "Main.x.v AT %MW8 : INT;");
+  };
+  EXPECT_EQ(after_deploy(up_to(1), up_to(7), {{"x.v", "1234"}}), "1234");
+}
+
+TEST(WiredMember, KeepsAWriteBesideAnotherMemberThroughARestartAndADeploy) {
+  for (const std::string retain : {"", "RETAIN"}) {
+    const std::string source =
+        "FUNCTION_BLOCK G VAR " + retain + " on AT %M* : BOOL; END_VAR END_FUNCTION_BLOCK " +
+        with_members(kKeeper, "VAR x : F; y : G; Limit1 AT %MW4 : INT := 500; z : G; END_VAR",
+                     "Main.x.v AT %MW2 : INT; Main.y.on AT %MX2.0 : BOOL; "
+                     "Main.z.on AT %MX4.2 : BOOL;");
+    Machine first(source);
+    first.set("x.v", "7");
+    EXPECT_EQ(first.get_all("y.on z.on"), "TRUE TRUE");
+    Machine restarted(source);
+    restart(first, restarted);
+    EXPECT_EQ(restarted.get("y.on"), "TRUE");
+    Machine deployed(source + " VAR_GLOBAL Added : INT; END_VAR");
+    deploy(restarted, deployed);
+    deployed.scan();
+    EXPECT_EQ(deployed.get_all("x.v Limit1"), "7 500");
+  }
+}
+
+TEST(WiredMember, RestartsWithWhatAForcePutAtItsAddress) {
+  Machine before(kWired);
+  before.image()[at_address(before.program().find_tag("F.Bottles")).region.offset + 1] = 0;
+  before.image()[at_address(before.program().find_tag("F.Jam")).region.offset] = 8;
+  Machine after(kWired);
+  restart(before, after);
+  EXPECT_EQ(after.get_all("F.Bottles F.Jam"), "244 TRUE");
+}
+
+TEST(WiredMember, YieldsToAVariableThatIsGivenAValueWithIt) {
+  const Machine machine(with_reader_at("%MW2"));
+  const auto offset_of = [&](std::string_view tag) {
+    return machine.program().find_tag(tag).region.offset;
+  };
+  std::vector<Piece> pieces{{offset_of("Recipe"), 0xff, {9}}, {offset_of("x.v"), 0xff, {1}}};
+  add_twins(pieces, machine.program().twins());
+  std::map<std::uint32_t, int> image;
+  for (const Piece& piece : pieces) image[piece.offset] = piece.bytes[0];
+  EXPECT_EQ(image[offset_of("Recipe")], 9);
+  EXPECT_EQ(image[offset_of("x.v")], 9);
+}
+
+TEST(Identity, ARetainedVariableKeepsItsValueWhenItMovesWithinAnArray) {
+  const auto at = [](int byte) {
+    return fmt::format(
+        "PROGRAM Main VAR RETAIN Recipe AT %MW{} : INT; END_VAR "
+        "VAR Panel AT %MW0 : ARRAY[0..7] OF INT; END_VAR END_PROGRAM",
+        byte);
+  };
+  EXPECT_EQ(after_deploy(at(2), at(4), {{"Recipe", "1234"}}), "1234");
+}
+
 const std::string kLatched =
     "PROGRAM Main VAR go : BOOL; Pump AT %QX0.3 : BOOL; In AT %QB1 : SINT; seen : SINT; {} END_VAR "
     "IF go THEN Pump := TRUE; go := FALSE; END_IF; seen := In; {} END_PROGRAM ";

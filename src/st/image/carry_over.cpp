@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "st/carry_plan.hpp"
+#include "st/image/carried_wires.hpp"
 #include "st/image/layout.hpp"
 #include "st/image/namesakes.hpp"
 #include "st/types/value.hpp"
@@ -169,7 +170,7 @@ class Carrier {
     for (std::size_t at = 0; at < after.size(); ++at) by_name.emplace(upper(after[at].name), at);
     for (std::size_t at = 0; at < before.size(); ++at) {
       const std::optional<std::size_t> next = successors[at];
-      member(from[at], {from, 0}, next ? &to[*next] : nullptr, {to, 0}, "");
+      variable(from[at], next ? &to[*next] : nullptr);
       const auto heir = by_name.find(upper(before[at].name));
       if (carry_ != Carry::everything || !next || heir == by_name.end() ||
           upper(after[*next].name) == heir->first)
@@ -193,8 +194,34 @@ class Carrier {
   }
 
   CarryPlan plan;
+  CarriedWires wires;
 
  private:
+  /// Located variables overlap, and a retained one must not lose its value to another.
+  void variable(const json& from, const json* to) {
+    const auto add = [&] { member(from, {from, 0}, to, {from, 0}, ""); };
+    if (to == nullptr) return add();
+    is_wire_ = wires.is_address(upper(to->at("name").get<std::string>()));
+    const json& type = new_types_.at(to->at("type").get<std::size_t>());
+    width_ = to->contains("bit") ? 0 : type.at("size").get<std::uint32_t>();
+    from.at("retained") && to->at("retained") ? plan.put_last(add) : add();
+    is_wire_ = false;
+  }
+
+  void note_carried(const Item& from, const Item& to, std::uint8_t mask = 0xff) {
+    wires.note(from.offset, {write(to), mask, from.retained && to.retained, width_});
+  }
+
+  /// The value of a wired BOOL is a bit of its address. `shift` is null if it gets a whole byte.
+  void carry_bit(const Item& from, unsigned place, const Item& to, std::optional<unsigned> shift) {
+    const auto mask = static_cast<std::uint8_t>(shift ? 1U << *shift : 0xff);
+    plan.convert(read(from), write(to), [=](ByteView before, ByteSpan after) {
+      after[0] = (after[0] & ~mask) | (before[0] >> place & 1U) << shift.value_or(0);
+      return true;
+    });
+    note_carried(from, to, mask);
+  }
+
   /// A warm restart carries what both programs retain.
   void member(const json& from, const Item& old_whole, const json* to, const Item& new_whole,
               const std::string& owner) {
@@ -214,23 +241,14 @@ class Carrier {
                   "{} was dropped: it is no longer a variable", name);
     }
     const Item target = item(new_types_, *to, new_whole);
-    if (owner.empty() && source.retained && target.retained) {
-      const auto bit = static_cast<std::uint8_t>(to->value("bit", 0U) % 8);
-      plan.keep(write(target), to->contains("bit") ? std::optional(bit) : std::nullopt);
-    }
     if (!from.contains("bit") && !to->contains("bit")) {
       // Each call sets a VAR_IN_OUT again, so its loss is not worth a word.
       value(source, target, from.contains("in_out") ? "" : name);
     } else if (source.type.value("stored_as", "") != target.type.value("stored_as", "")) {
       note_changed(source, target, name);
-    } else if ((source.retained && target.retained) || carry_ == Carry::everything) {
+    } else if (!is_wire_ && ((source.retained && target.retained) || carry_ == Carry::everything)) {
       note_kept(target, name);
-      const unsigned place = from.value("bit", 0U) % 8;
-      const unsigned shift = to->value("bit", 0U) % 8;
-      plan.convert(read(source), write(target), [=](ByteView before, ByteSpan after) {
-        after[0] = (after[0] & ~(1U << shift)) | (before[0] >> place & 1U) << shift;
-        return true;
-      });
+      carry_bit(source, from.value("bit", 0U) % 8, target, to->value("bit", 0U) % 8);
     }
   }
 
@@ -265,7 +283,11 @@ class Carrier {
     }
     return {static_cast<std::uint32_t>(item.offset), static_cast<std::uint32_t>(size)};
   }
-  [[nodiscard]] Region read(const Item& item) const { return part(old_bytes_, item); }
+  [[nodiscard]] Region read(const Item& item) const {
+    const Twin* twin = wires.old_twin_at(item.offset);
+    if (twin == nullptr) return part(old_bytes_, item);
+    return part(old_bytes_, {item.type, twin->address + (item.offset - twin->member.offset)});
+  }
   [[nodiscard]] Region write(const Item& item) const { return part(new_bytes_, item); }
 
   void value(const Item& from, const Item& to, const std::string& name) {
@@ -278,8 +300,10 @@ class Carrier {
     };
     if (moves_) moves_->try_emplace({from.offset, from.type.at("name")}, to.offset);
     if (places_) places_->emplace_back(from, to);
+    if (is_wire_ && !both("members") && !both("element")) return;
     if (both("points_to")) {
       references_.emplace_back(from, to, name);
+      note_carried(from, to);
       note_kept(to, name);
     } else if (both("members")) {
       note_instance(from, to);
@@ -331,6 +355,11 @@ class Carrier {
         from.type.contains("values") != to.type.contains("values")) {
       return false;
     }
+    if (const Twin* twin = wires.old_twin_at(from.offset); twin != nullptr && twin->bit) {
+      carry_bit(from, *twin->bit, to, std::nullopt);
+      return true;
+    }
+    note_carried(from, to);
     if (source == target && from.type == to.type) {
       plan.copy(read(from), write(to).offset);
     } else if (from.type.contains("values")) {
@@ -417,6 +446,9 @@ class Carrier {
   std::size_t new_bytes_;
   Carry carry_;
   bool same_layout_;
+  /// Of the variable being carried. The address of a member gets its value from that member.
+  bool is_wire_ = false;
+  std::uint32_t width_ = 0;
   OutsideWrites old_writes_;
   /// Those of the new program, less those of the instances that have been found in the old one.
   OutsideWrites added_writes_;
@@ -440,10 +472,12 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
                                    from["version"].dump(), kLayoutVersion));
     }
     const bool same_layout = without(from, "declared") == without(to, "declared");
+    CarriedWires wires(from, to);
     if (same_layout && !from.contains("declared")) from = to;
     from = unfold(std::move(from));
     to = unfold(std::move(to));
     Carrier carrier(from, old_bytes, to, new_bytes, carry, same_layout);
+    carrier.wires = std::move(wires);
     carrier.variables(from.at("variables"), to.at("variables"));
     carrier.check_added_instances();
     if (carrier.needs_places()) {
@@ -452,12 +486,8 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     } else {
       carrier.move_references({}, {});
     }
-    for (const json& twin : to.value("/declared/twins"_json_pointer, json::array())) {
-      const int bit = twin.at(3);
-      carrier.plan.mirror({{twin.at(0), twin.at(1)},
-                           twin.at(2),
-                           bit < 0 ? std::nullopt : std::optional<std::uint8_t>(bit)});
-    }
+    carrier.plan.end_variables();
+    carrier.wires.mirror(carrier.plan);
     return std::move(carrier.plan);
   } catch (const json::exception& error) {
     throw InputError(fmt::format("a saved layout is damaged: {}", error.what()));

@@ -128,11 +128,17 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   declared["located"] = writer.variables(of_blocks);
   const auto own_types = static_cast<std::ptrdiff_t>(layout["types"].size());
   declared["types"] = json(writer.types.begin() + own_types, writer.types.end());
-  declared["paths"] = declared["twins"] = json::array();
+  declared["paths"] = declared["wires"] = json::array();
   for (const Tag& tag : tags) declared["paths"].push_back(tag.path);
-  for (const Twin& twin : twins) {
-    declared["twins"].push_back(
-        {twin.member.offset, twin.member.size, twin.address, twin.bit ? *twin.bit : -1});
+  for (std::size_t at = 0; at < twins.size(); ++at) {
+    const Twin& twin = twins[at];
+    if (!twin.both_ways) continue;
+    const Variable* address = module.wires[at].second;
+    json wire{{"member", twin.member.offset}, {"size", twin.member.size},
+              {"offset", twin.address}, {"address", upper(address->name)},
+              {"assigned", module.covered.contains(address)}};
+    if (twin.bit) wire["bit"] = *twin.bit;
+    declared["wires"].push_back(std::move(wire));
   }
   // A list is named after its file, and that name need not be UTF-8.
   return {layout.dump(-1, ' ', false, json::error_handler_t::replace), identifying};

@@ -16,7 +16,7 @@ struct Layout {
   std::string identifying;
 };
 
-/// `twins` are those whose address must be given the member's value.
+/// `twins` are those of `module.wires`, in that order.
 Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
                        const std::vector<Tag>& of_blocks, const std::vector<Twin>& twins,
                        const OutsideWrites& writes);

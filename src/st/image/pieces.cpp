@@ -16,15 +16,18 @@ std::optional<Piece> moved(const Piece& piece, Region from, std::uint32_t to) {
   return Piece{to + first - from.offset, piece.mask, {part.begin(), part.end()}};
 }
 
-std::optional<Piece> twin_of(const Piece& piece, const Twin& twin) {
-  const auto mask = static_cast<std::uint8_t>(1U << twin.bit.value_or(0));
-  if (std::optional<Piece> at_address = moved(piece, twin.member, twin.address)) {
-    if (!twin.bit) return at_address;
-    return Piece{twin.address, mask, {with_flag(std::uint8_t{}, mask, at_address->bytes[0] != 0)}};
-  }
+std::optional<Piece> to_address(const Piece& piece, const Twin& twin) {
+  std::optional<Piece> at_address = moved(piece, twin.member, twin.address);
+  if (!at_address || !twin.bit) return at_address;
+  const auto mask = static_cast<std::uint8_t>(1U << *twin.bit);
+  return Piece{twin.address, mask, {with_flag(std::uint8_t{}, mask, at_address->bytes[0] != 0)}};
+}
+
+std::optional<Piece> to_member(const Piece& piece, const Twin& twin) {
   std::optional<Piece> in_member =
       moved(piece, {twin.address, twin.member.size}, twin.member.offset);
   if (!in_member || !twin.bit) return in_member;
+  const auto mask = static_cast<std::uint8_t>(1U << *twin.bit);
   if ((piece.mask & mask) == 0) return std::nullopt;
   return Piece{
       twin.member.offset, 0xff, {static_cast<std::uint8_t>((in_member->bytes[0] & mask) != 0)}};
@@ -50,20 +53,47 @@ Tag at_address(Tag tag) {
   return tag;
 }
 
+void refresh_member(const Twin& twin, ByteSpan image) {
+  for (std::uint32_t at = 0; at < twin.member.size; ++at) {
+    const std::uint8_t byte = image[twin.address + at];
+    image[twin.member.offset + at] = twin.bit ? byte >> *twin.bit & 1U : byte;
+  }
+}
+
+/// Later pieces win, so what is given for an address beats what is given for a member there.
 void add_twins(std::vector<Piece>& pieces, std::span<const Twin> twins) {
-  std::vector<Piece> added;
+  std::vector<Piece> first;
+  std::vector<const Twin*> origins;
   for (const Twin& twin : twins) {
     if (twin.is_input) continue;
     for (const Piece& piece : pieces) {
-      if (std::optional<Piece> other = twin_of(piece, twin)) added.push_back(std::move(*other));
+      std::optional<Piece> at_address = to_address(piece, twin);
+      if (!at_address) continue;
+      first.push_back(std::move(*at_address));
+      origins.push_back(&twin);
     }
   }
-  std::ranges::move(added, std::back_inserter(pieces));
+  std::vector<Piece> last;
+  for (const Twin& twin : twins) {
+    if (twin.is_input) continue;
+    const std::size_t before = last.size();
+    const auto pass_on = [&](const Piece& piece) {
+      if (std::optional<Piece> own = to_member(piece, twin)) last.push_back(std::move(*own));
+    };
+    for (std::size_t at = 0; twin.both_ways && at < first.size(); ++at) {
+      // A member has its own value already, unless another's has just covered it.
+      if (origins[at] == &twin ? last.size() > before : origins[at]->both_ways) pass_on(first[at]);
+    }
+    std::ranges::for_each(pieces, pass_on);
+  }
+  pieces.insert(pieces.begin(), std::move_iterator(first.begin()), std::move_iterator(first.end()));
+  std::ranges::move(last, std::back_inserter(pieces));
 }
 
 void show_in_members(const Piece& piece, const Tag& tag, ByteSpan value) {
   for (const Twin& twin : tag.twins) {
-    const std::optional<Piece> other = twin_of(piece, twin);
+    std::optional<Piece> other = to_address(piece, twin);
+    if (!other) other = to_member(piece, twin);
     const std::optional<Piece> own = other ? moved(*other, tag.region, 0) : std::nullopt;
     if (own) put_piece(*own, value);
   }

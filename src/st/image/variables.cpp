@@ -112,7 +112,8 @@ std::vector<Twin> list_twins(const Module& module) {
     twins.push_back({{offset_of(place), place.type->size},
                      located->offset,
                      located->location.bit,
-                     located->location.area == Area::input});
+                     located->location.area == Area::input,
+                     located->location.area == Area::memory || module.shared.contains(located)});
   }
   return twins;
 }

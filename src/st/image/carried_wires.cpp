@@ -1,0 +1,108 @@
+#include "st/image/carried_wires.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "st/types/type.hpp"
+
+namespace vplc::st {
+namespace {
+
+using nlohmann::json;
+using Wire = CarriedWires::Wire;
+
+std::map<std::size_t, Wire> wires_of(const json& layout) {
+  std::map<std::size_t, Wire> wires;
+  for (const json& each : layout.value("/declared/wires"_json_pointer, json::array())) {
+    Twin twin{{each.at("member"), each.at("size")}, each.at("offset")};
+    if (each.contains("bit")) twin.bit = each["bit"].get<std::uint8_t>() % 8;
+    wires[twin.member.end()] = {twin, each.at("address"), each.at("assigned")};
+  }
+  return wires;
+}
+
+template <typename Wires>
+auto* wire_at(Wires& wires, std::size_t offset) {
+  const auto next = wires.upper_bound(offset);
+  return next != wires.end() && next->second.twin.member.offset <= offset ? &next->second : nullptr;
+}
+
+std::uint32_t width_of(const Twin& twin) {
+  return twin.bit ? 0 : twin.member.size;
+}
+
+/// The part of `bits`, which stand for the bytes from `start`, that lies in `place`.
+ByteSpan part_in(Region place, Bytes& bits, std::size_t start) {
+  const std::size_t first = std::max<std::size_t>(place.offset, start);
+  const std::size_t end = std::min<std::size_t>(place.end(), start + bits.size());
+  return first < end ? ByteSpan(bits).subspan(first - start, end - first) : ByteSpan();
+}
+
+}  // namespace
+
+CarriedWires::CarriedWires(const json& old_layout, const json& new_layout)
+    : old_(wires_of(old_layout)), new_(wires_of(new_layout)) {
+  if (new_.empty()) return;
+  std::multiset<std::string> all;
+  for (const json& each : new_layout.at("variables"))
+    all.insert(upper(each.at("name").get<std::string>()));
+  // If code names the address too, that makes it a variable like any other.
+  for (const auto& [end, wire] : new_) {
+    if (all.count(wire.address) == 1) names_.insert(wire.address);
+  }
+}
+
+const Twin* CarriedWires::old_twin_at(std::size_t offset) const {
+  const Wire* wire = wire_at(old_, offset);
+  return wire != nullptr ? &wire->twin : nullptr;
+}
+
+void CarriedWires::note(std::size_t from, const Value& value) {
+  if (new_.empty()) return;
+  const Wire* before = wire_at(std::as_const(old_), from);
+  Wire* after = wire_at(new_, value.place.offset);
+  if (before != nullptr && after != nullptr) after->stays = before->address == after->address;
+  const auto kind = [](const Value& each) {
+    return std::tie(each.mask, each.retained, each.width);
+  };
+  if (!values_.empty() && values_.back().place.end() == value.place.offset &&
+      kind(values_.back()) == kind(value)) {
+    values_.back().place.size += value.place.size;
+  } else {
+    values_.push_back(value);
+  }
+}
+
+/// Where a member and a variable bring two values, the retained one wins, or else the variable. But
+/// a wider variable without RETAIN is taken for a view of a member that the code assigns.
+Bytes CarriedWires::bits_won(const Wire& wire, bool retained) const {
+  const Twin& twin = wire.twin;
+  Bytes bits(twin.member.size);
+  for (const Value& value : values_) {
+    if (value.retained != retained) continue;
+    std::ranges::fill(part_in(value.place, bits, twin.member.offset),
+                      twin.bit ? 1U << *twin.bit : 0xff);
+  }
+  for (const Value& value : values_) {
+    if (!value.retained && (retained || (wire.is_assigned && value.width > width_of(twin))))
+      continue;
+    for (std::uint8_t& byte : part_in(value.place, bits, twin.address)) byte &= ~value.mask;
+  }
+  return bits;
+}
+
+void CarriedWires::mirror(CarryPlan& plan) const {
+  std::vector<const Wire*> wires;
+  wires.reserve(new_.size());
+  for (const auto& [end, wire] : new_) wires.push_back(&wire);
+  // Of two members at one address, the later wins.
+  std::ranges::stable_sort(wires, {}, [](const Wire* wire) {
+    return std::tuple(wire->is_assigned, wire->stays, ~width_of(wire->twin));
+  });
+  for (const bool retained : {false, true}) {
+    for (const Wire* wire : wires) plan.mirror(wire->twin, bits_won(*wire, retained));
+  }
+  for (const Wire* wire : wires) plan.refresh(wire->twin);
+}
+
+}  // namespace vplc::st

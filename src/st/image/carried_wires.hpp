@@ -1,0 +1,54 @@
+// What a carry does for members that are copied both ways. Between scans the value of such a member
+// is at its address, so it is read from the old one and given to the new one.
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+
+#include "st/carry_plan.hpp"
+
+namespace vplc::st {
+
+class CarriedWires {
+ public:
+  struct Wire {
+    Twin twin;
+    /// As the VAR_CONFIG spells it. It also names a variable of the layout.
+    std::string address;
+    bool is_assigned = false;
+    bool stays = false;
+  };
+
+  /// A value that the plan puts in the new image.
+  struct Value {
+    Region place;
+    std::uint8_t mask = 0xff;
+    bool retained = false;
+    /// Of the whole variable, and 0 for a bit.
+    std::uint32_t width = 0;
+  };
+
+  CarriedWires() = default;
+  CarriedWires(const nlohmann::json& old_layout, const nlohmann::json& new_layout);
+
+  /// The old program's member that holds that byte, or null.
+  [[nodiscard]] const Twin* old_twin_at(std::size_t offset) const;
+  /// Whether that variable of the new layout only stands for a member's address.
+  [[nodiscard]] bool is_address(const std::string& name) const { return names_.contains(name); }
+  /// `from` is its offset in the old layout.
+  void note(std::size_t from, const Value& value);
+  /// Call last.
+  void mirror(CarryPlan& plan) const;
+
+ private:
+  /// Those of its address that get what is carried to the member, with or without RETAIN.
+  [[nodiscard]] Bytes bits_won(const Wire& wire, bool retained) const;
+
+  /// By the end of the member.
+  std::map<std::size_t, Wire> old_;
+  std::map<std::size_t, Wire> new_;
+  std::set<std::string> names_;
+  std::vector<Value> values_;
+};
+
+}  // namespace vplc::st
