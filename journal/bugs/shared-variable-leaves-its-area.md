@@ -4,7 +4,7 @@
 - **How it showed.** A loop over `%M` from `ADR(First)` overwrote a block's other members. A word did not show a bit within it that the statement before had set.
 - **Cause.** The code had those variables in the wired member, and the rest of the area where it was.
 - **Fix.** A member shares nothing if a variable within it has its address taken, or a wider one overlaps it. Nor does it if the program follows pointers and takes any address in that area.
-  It is then copied over its address as in 0.4.0, and each assigned variable within it draws a warning.
+  At first it then undid assignments, with a warning. Now [the code keeps both places in step](wired-memory-undoes-assignment.md#wider-variables-and-pointers).
 - **Test.** `WiredMemory.LeavesAPointerInTheAreaThatItWasTakenFrom`, `LetsAPointerFromOutsideSeeVariablesWithinIt` and `LetsAWiderVariableSeeVariablesWithinIt`.
-  `WiredOutput.SharesOneBitAndLeavesANarrowerMemberItsOwn` read its result through a wider variable, and now reads the bits.
-- **Cost.** None in a scan. In those programs the member undoes assignments again, even if the wider variable is never used, or the address only goes to a `VAR_IN_OUT`.
+  `WiredOutput.SharesOneBitAndLeavesANarrowerMemberItsOwn` was changed to read single bits, which a model reader judged weaker. It reads the whole word again.
+- **Cost.** See there.

@@ -7,4 +7,4 @@
 - **What failed.** We first wrote every variable at that address again afterwards. A second model tester showed that this lost values too: the address is itself a carried variable, so shifted wires got their neighbours' values
   (`shifted_wires_swap_retained`), and an array over all of `%M` was written over a variable that had moved (`retaken_step_wipes_moved_retained`).
 - **Tests.** `WiredMember.LeavesARetainedVariableItsValueInADeployBeforeTheFirstScan`, `WiredMember.LeavesItsValueToAVariableThatItIsMovedTo` and `WiredMember.KeepsItsValueWhenItsWireShiftsToItsNeighboursAddress`.
-- **Cost.** A member that is moved onto a retained variable takes that variable's value, as in 0.4.0.
+- **Cost.** A member that is moved onto a retained variable takes that variable's value, as in 0.4.0. This fix [was not enough](carry-loses-wired-values.md).

@@ -10,12 +10,19 @@
 - **Test.** `WiredMemory.*`.
 - **Cost.** One more copy of an assigned member in a scan. Two more, and a comparison, of any other.
   A stored revision keeps the old meaning until the next deploy ([why](../language-rules.md#the-third-rules)).
-- **Still open.** An assigned member wins over a wider variable that it lies in, and over another member there, as in 0.4.0. That draws a warning. `KnownBugWiredMemory.IsClearedByAWiderVariable` shows it.
-  A member that only a copy of its owner sets can still alternate with another name's assignment.
-  The cure is for a block's code to reach the member through its address, which changes the layout of instances. It was not built.
-  A member also wins over the variables within it where [it cannot share its memory](shared-variable-leaves-its-area.md).
 
-## Open: the warning can be hidden
+## Wider variables and pointers
 
-A variable at the member's own address gets only the warning that two variables have one address, since a position keeps one warning. A model tester found it (`unshared_warning_is_hidden`).
-The value is as in 0.4.0. `KnownBugWiredMemory.IsSaidToWinOverAVariableAtItsOwnAddress` shows it.
+- **How it showed.** `Alarms := 0` did not clear a block's bit in that word. Nor did an assignment last to a variable within a member [that could not move there](shared-variable-leaves-its-area.md).
+  A model tester found that the warning could be hidden too (`unshared_warning_is_hidden`).
+- **Fix.** While a scan runs, the member holds the true value. Before code uses such a variable, or follows a pointer to there, the members are copied to those bytes. After a write they are copied back.
+  So the result is that of plain memory, and the warnings are gone. Some hundreds of generated programs agreed with a model of the bytes.
+- **Not built.** Reaching the member through its address needs a look-up by instance, and misses copies of its owner. A refusal would have stopped programs that work.
+- **Test.** `WiredMemory.IsClearedByAWiderVariable`, `SharesItsOwnAddressWithinAWiderVariable`, `FollowsAnArrayAPointerAndAReference` and `WiredOutput.SharesItsMemoryWithinAWiderVariable`.
+- **Cost.** Each such use looks at every member that the variable covers. If a pointer can lead to a member's address, each use of a pointer or `VAR_IN_OUT` has a range check. Other programs have the same code.
+
+## Open: two members
+
+Of two assigned members that overlap, the narrower wins, or else the later by name. That draws a warning. `KnownBugWiredMemory.IsClearedByAWiderMember` shows it.
+The cure is to pass each write of a member on to the others, which needs a look-up by instance. It was not built.
+A member that only a pointer or a copy of its owner sets can still alternate with another name's assignment.

@@ -6,6 +6,5 @@
 - **Fix.** If a variable within the address may be assigned, the code has all such variables in the member's own memory. So they overlap as plain located variables do,
   and the last assignment counts. Members are copied widest first. Copying only what changed, as at `%M`, was not built: an output that both names assign would alternate.
 - **Test.** `WiredOutput.*`.
-- **Cost.** No more work in a scan. The program does not see a force of such a variable. It is retained only if the member is, and `RETAIN` on it draws a warning.
+- **Cost.** No more work in a scan. [Links and deploys missed those variables](wired-output-hides-its-variables.md) at first.
   A stored revision keeps the old meaning until the next deploy.
-- **Still open.** The member wins, with a warning, where [it cannot share its memory](shared-variable-leaves-its-area.md). `KnownBugWiredOutput.SharesItsMemoryWithinAWiderVariable` shows it.

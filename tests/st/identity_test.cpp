@@ -341,6 +341,25 @@ TEST(WiredMember, KeepsItsValueUnderTheNewElementsOfARetainedArray) {
   EXPECT_EQ(after_deploy(up_to(1), up_to(7), {{"x.v", "1234"}}), "1234");
 }
 
+TEST(WiredMember, NeedsConsentToMeetAnotherRetainedValue) {
+  const auto at = [](int member, int variable) {
+    return with_members(
+        kKeeper,
+        fmt::format("VAR x, y : F; END_VAR VAR RETAIN n AT %MW{} : INT; END_VAR", variable),
+        fmt::format("Main.x.v AT %MW{} : INT; Main.y.v AT %MB8 : INT;", member));
+  };
+  const auto risks = [&](int member, int variable) {
+    Machine before(at(2, 2));
+    Machine after(at(member, variable));
+    return deploy(before, after);
+  };
+  EXPECT_THAT(risks(2, 2), IsEmpty());
+  EXPECT_THAT(risks(4, 4), IsEmpty());
+  EXPECT_THAT(risks(4, 6), IsEmpty());
+  EXPECT_THAT(risks(2, 8), ElementsAre(HasSubstr("the member at %MB8 meets another retained")));
+  EXPECT_THAT(risks(8, 2), testing::Contains(HasSubstr("the member at %MW8 meets")));
+}
+
 TEST(WiredMember, KeepsAWriteBesideAnotherMemberThroughARestartAndADeploy) {
   for (const std::string retain : {"", "RETAIN"}) {
     const std::string source =

@@ -31,6 +31,14 @@ std::uint32_t width_of(const Twin& twin) {
   return twin.bit ? 0 : twin.member.size;
 }
 
+std::int64_t first_bit(const Twin& twin) {
+  return std::int64_t{8} * twin.address + twin.bit.value_or(0);
+}
+
+std::uint8_t mask_of(const Twin& twin) {
+  return twin.bit ? 1U << *twin.bit : 0xff;
+}
+
 /// The part of `bits`, which stand for the bytes from `start`, that lies in `place`.
 ByteSpan part_in(Region place, Bytes& bits, std::size_t start) {
   const std::size_t first = std::max<std::size_t>(place.offset, start);
@@ -61,9 +69,12 @@ void CarriedWires::note(std::size_t from, const Value& value) {
   if (new_.empty()) return;
   const Wire* before = wire_at(std::as_const(old_), from);
   Wire* after = wire_at(new_, value.place.offset);
-  if (before != nullptr && after != nullptr) after->stays = before->address == after->address;
+  if (before != nullptr && after != nullptr) {
+    after->stays = before->address == after->address;
+    if (value.retained) after->retained_move = first_bit(after->twin) - first_bit(before->twin);
+  }
   const auto kind = [](const Value& each) {
-    return std::tie(each.mask, each.retained, each.width);
+    return std::tie(each.mask, each.retained, each.width, each.move);
   };
   if (!values_.empty() && values_.back().place.end() == value.place.offset &&
       kind(values_.back()) == kind(value)) {
@@ -80,8 +91,7 @@ Bytes CarriedWires::bits_won(const Wire& wire, bool retained) const {
   Bytes bits(twin.member.size);
   for (const Value& value : values_) {
     if (value.retained != retained) continue;
-    std::ranges::fill(part_in(value.place, bits, twin.member.offset),
-                      twin.bit ? 1U << *twin.bit : 0xff);
+    std::ranges::fill(part_in(value.place, bits, twin.member.offset), mask_of(twin));
   }
   for (const Value& value : values_) {
     if (!value.retained && (retained || (wire.is_assigned && value.width > width_of(twin))))
@@ -89,6 +99,23 @@ Bytes CarriedWires::bits_won(const Wire& wire, bool retained) const {
     for (std::uint8_t& byte : part_in(value.place, bits, twin.address)) byte &= ~value.mask;
   }
   return bits;
+}
+
+/// Two that move together were one value before.
+bool CarriedWires::meets_another_retained(const Wire& wire) const {
+  if (!wire.retained_move) return false;
+  const auto meets = [&](Region place, std::uint8_t mask, std::int64_t move) {
+    return move != wire.retained_move && (mask & mask_of(wire.twin)) != 0 &&
+           place.offset < wire.twin.address + wire.twin.member.size &&
+           wire.twin.address < place.end();
+  };
+  for (const auto& [end, other] : new_) {
+    const Region place{other.twin.address, other.twin.member.size};
+    if (other.retained_move && meets(place, mask_of(other.twin), *other.retained_move)) return true;
+  }
+  return std::ranges::any_of(values_, [&](const Value& value) {
+    return value.retained && meets(value.place, value.mask, value.move);
+  });
 }
 
 void CarriedWires::mirror(CarryPlan& plan) const {
@@ -102,7 +129,12 @@ void CarriedWires::mirror(CarryPlan& plan) const {
   for (const bool retained : {false, true}) {
     for (const Wire* wire : wires) plan.mirror(wire->twin, bits_won(*wire, retained));
   }
-  for (const Wire* wire : wires) plan.refresh(wire->twin);
+  for (const Wire* wire : wires) {
+    plan.refresh(wire->twin);
+    if (!meets_another_retained(*wire)) continue;
+    plan.lose("the member at " + wire->address +
+              " meets another retained value there, so one of the two is dropped");
+  }
 }
 
 }  // namespace vplc::st

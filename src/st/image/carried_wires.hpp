@@ -17,6 +17,8 @@ class CarriedWires {
     std::string address;
     bool is_assigned = false;
     bool stays = false;
+    /// By how many bits its address moves, if it brings a retained value from one.
+    std::optional<std::int64_t> retained_move;
   };
 
   /// A value that the plan puts in the new image.
@@ -26,6 +28,8 @@ class CarriedWires {
     bool retained = false;
     /// Of the whole variable, and 0 for a bit.
     std::uint32_t width = 0;
+    /// By how many bits it lies later than in the old image.
+    std::int64_t move = 0;
   };
 
   CarriedWires() = default;
@@ -43,6 +47,7 @@ class CarriedWires {
  private:
   /// Those of its address that get what is carried to the member, with or without RETAIN.
   [[nodiscard]] Bytes bits_won(const Wire& wire, bool retained) const;
+  [[nodiscard]] bool meets_another_retained(const Wire& wire) const;
 
   /// By the end of the member.
   std::map<std::size_t, Wire> old_;

@@ -208,8 +208,10 @@ class Carrier {
     is_wire_ = false;
   }
 
-  void note_carried(const Item& from, const Item& to, std::uint8_t mask = 0xff) {
-    wires.note(from.offset, {write(to), mask, from.retained && to.retained, width_});
+  void note_carried(const Item& from, const Item& to, std::uint8_t mask = 0xff, int turn = 0) {
+    const std::int64_t bytes = std::int64_t{write(to).offset} - read(from).offset;
+    wires.note(from.offset,
+               {write(to), mask, from.retained && to.retained, width_, 8 * bytes + turn});
   }
 
   /// The value of a wired BOOL is a bit of its address. `shift` is null if it gets a whole byte.
@@ -219,7 +221,7 @@ class Carrier {
       after[0] = (after[0] & ~mask) | (before[0] >> place & 1U) << shift.value_or(0);
       return true;
     });
-    note_carried(from, to, mask);
+    note_carried(from, to, mask, static_cast<int>(shift.value_or(0)) - static_cast<int>(place));
   }
 
   /// A warm restart carries what both programs retain.
