@@ -319,9 +319,8 @@ TEST(WiredMember, LeavesItsValueToAnAddressThatCodeNames) {
 
 TEST(WiredMember, ThatOnlyReadsOverwritesNothingWhereItIsMovedTo) {
   const auto reading = [](std::string_view address) {
-    return with_members(
-        kReader, "VAR a, x : F; n AT %MW2 : INT; m AT %MW4 : INT; END_VAR",
-        fmt::format("Main.a.v AT %MB6 : INT; Main.x.v AT {} : INT;", address));
+    return with_members(kReader, "VAR a, x : F; n AT %MW2 : INT; m AT %MW4 : INT; END_VAR",
+                        fmt::format("Main.a.v AT %MB6 : INT; Main.x.v AT {} : INT;", address));
   };
   for (const std::string_view address : {"%MW4", "%MW6"}) {
     EXPECT_EQ(

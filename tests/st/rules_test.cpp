@@ -242,13 +242,13 @@ TEST(WiredMemory, FollowsAnArrayAPointerAndAReference) {
   const std::string add =
       "FUNCTION Add1 VAR_IN_OUT n : INT; END_VAR n := n + 1; END_FUNCTION "
       "FUNCTION AddAt VAR_IN_OUT a : ARRAY[*] OF INT; END_VAR a[1] := a[1] + 1; END_FUNCTION ";
-  for (const std::string body : {"s[i] := s[i] + 1;", "p := ADR(s[0]); p[i] := p[i] + 1;",
-                                 "Add1(s[i]);", "AddAt(s);"}) {
-    expect_mended(add + with_wired_memory(
-                            "%MW2 : INT", "m := m + 10;",
-                            "s AT %MB0 : ARRAY[0..3] OF INT; i : INT := 1; p : POINTER TO INT;",
-                            "x(); " + body + " x();"),
-                  "s[1]", "42", 2);
+  for (const std::string body :
+       {"s[i] := s[i] + 1;", "p := ADR(s[0]); p[i] := p[i] + 1;", "Add1(s[i]);", "AddAt(s);"}) {
+    expect_mended(
+        add + with_wired_memory("%MW2 : INT", "m := m + 10;",
+                                "s AT %MB0 : ARRAY[0..3] OF INT; i : INT := 1; p : POINTER TO INT;",
+                                fmt::format("x(); {} x();", body)),
+        "s[1]", "42", 2);
   }
 }
 
@@ -293,10 +293,11 @@ TEST(WiredOutput, SharesOneBitAndLeavesANarrowerMemberItsOwn) {
       "FUNCTION_BLOCK G VAR on AT %Q* : BOOL; END_VAR END_FUNCTION_BLOCK ";
   // The word shows that no other bit is set.
   for (const std::string names : {"all AT %QW0 : WORD;", "low AT %QX0.0 : BOOL;"}) {
-    expect_mended(blocks + "PROGRAM Main VAR a : G; x : F; " + names +
-                      " END_VAR %QX0.3 := TRUE; END_PROGRAM VAR_CONFIG Main.a.on AT %QX0.3 : BOOL; "
-                      "Main.x.o AT %QW0 : WORD; END_VAR",
-                  names.starts_with("all") ? "all a.on" : "%QW0 a.on", "9 TRUE");
+    expect_mended(
+        fmt::format("{}PROGRAM Main VAR a : G; x : F; {} END_VAR %QX0.3 := TRUE; END_PROGRAM "
+                    "VAR_CONFIG Main.a.on AT %QX0.3 : BOOL; Main.x.o AT %QW0 : WORD; END_VAR",
+                    blocks, names),
+        names.starts_with("all") ? "all a.on" : "%QW0 a.on", "9 TRUE");
   }
 }
 

@@ -31,8 +31,7 @@ void Emitter::copy_wires(std::string_view function, const Place& place) {
   const std::string first = fmt::format("OFFSET_OF({})", place.lvalue);
   const std::string after = fmt::format("{} + sizeof {}", first, place.lvalue);
   line("if ({0}{1} < {2} && {3} > {4}) {5}(m, {6}, wires{7}, {8}, {1}, {3});", unless_starting,
-       first, end, after, begin, function, options_.mark_writes ? "k" : "0", list->second,
-       count);
+       first, end, after, begin, function, options_.mark_writes ? "k" : "0", list->second, count);
 }
 
 }  // namespace vplc::st

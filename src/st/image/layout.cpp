@@ -134,8 +134,10 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
     const Twin& twin = twins[at];
     if (!twin.both_ways) continue;
     const Variable* address = module.wires[at].second;
-    json wire{{"member", twin.member.offset}, {"size", twin.member.size},
-              {"offset", twin.address}, {"address", upper(address->name)},
+    json wire{{"member", twin.member.offset},
+              {"size", twin.member.size},
+              {"offset", twin.address},
+              {"address", upper(address->name)},
               {"assigned", module.covered.contains(address)}};
     if (twin.bit) wire["bit"] = *twin.bit;
     declared["wires"].push_back(std::move(wire));
