@@ -19,7 +19,7 @@
   So the result is that of plain memory, and the warnings are gone. Some hundreds of generated programs agreed with a model of the bytes.
 - **Not built.** Reaching the member through its address needs a look-up by instance, and misses copies of its owner. A refusal would have stopped programs that work.
 - **Test.** `WiredMemory.IsClearedByAWiderVariable`, `SharesItsOwnAddressWithinAWiderVariable`, `FollowsAnArrayAPointerAndAReference` and `WiredOutput.SharesItsMemoryWithinAWiderVariable`.
-- **Cost.** Each such use looks at every member that the variable covers. If a pointer can lead to a member's address, each use of a pointer or `VAR_IN_OUT` has a range check. Other programs have the same code.
+- **Cost.** Each such use searches the members, and copies those at its bytes. If a pointer can lead to a member's address, each use of a pointer or `VAR_IN_OUT` has a range check. Other programs have the same code.
 
 ## Open: two members
 

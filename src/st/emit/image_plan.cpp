@@ -53,6 +53,7 @@ void place_in_members(const Module& module, ImagePlan& plan) {
     return each.first.bit ? 0 : each.first.member.size;
   });
   for (const auto& [twin, address] : shared) plan.shared.push_back(twin);
+  std::ranges::stable_sort(plan.shared, {}, &Twin::address);
   for_each_located(module, [&](const Variable& variable) {
     if (wired.contains(&variable)) return;
     const auto last = std::find_if(shared.rbegin(), shared.rend(), [&](const auto& each) {

@@ -26,8 +26,8 @@ struct ImagePlan {
     std::uint32_t offset = 0;
     std::optional<std::uint8_t> bit;
   };
-  /// The members that share their address with other variables, in the order of their copies after
-  /// a scan. While a scan runs, such a member holds the true value of its address.
+  /// The members that share their address with other variables, by address and then widest first.
+  /// While a scan runs, such a member holds the true value of its address.
   std::vector<Twin> shared;
   /// The code has a variable that lies within one of those in the member itself, at this spot.
   std::map<const Variable*, Spot> in_members;

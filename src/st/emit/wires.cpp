@@ -14,10 +14,10 @@ void Emitter::copy_wires(std::string_view function, const Place& place) {
   std::uint32_t end = 0;
   for (const Twin& twin : plan_.shared) {
     if (twin.address >= within.end() || twin.address + twin.member.size <= within.offset) continue;
-    entries += fmt::format("{{{}, {}, {}, {}}}, ", twin.member.offset, twin.address,
-                           twin.member.size, twin.bit ? 1U << *twin.bit : 0U);
     begin = std::min(begin, twin.address);
     end = std::max(end, twin.address + twin.member.size);
+    entries += fmt::format("{{{}, {}, {}, {}, {}}}, ", twin.member.offset, twin.address,
+                           twin.member.size, twin.bit ? 1U << *twin.bit : 0U, end);
     ++count;
   }
   if (count == 0) return;
