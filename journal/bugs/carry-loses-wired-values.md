@@ -15,6 +15,7 @@ Found by a model tester of the operator's tools, around [an earlier fix](wired-m
   A wire's own variable is not carried. Where two values meet, [a fixed order](../../docs/language.md#open-addresses) decides, and a retained member that meets another retained value needs consent.
   A write reaches every member at its address, and in a restore a variable's line wins over a member's.
 - **What failed.** We first knew a wire's variable by its name alone, but an address that code names has that name too. Generated deploys, checked against a model of the bytes, led to that.
+  It also showed that a deploy carried neither of those two namesakes, which is mended.
 - **Test.** `WiredMember.*` and `Identity.ARetainedVariableKeepsItsValueWhenItMovesWithinAnArray`.
 - **Cost.** A member whose instance is renamed starts at its initial value, where 0.4.0 let it keep what its address held. Layouts list `wires` in place of `twins`, which no release had.
 - **Limits.** Two plain retained variables that a deploy moves together need no consent: the later declaration wins, as in 0.4.0.

@@ -337,7 +337,12 @@ TEST(WiredMember, KeepsItsValueUnderTheNewElementsOfARetainedArray) {
                     last),
         "Main.x.v AT %MW8 : INT;");
   };
-  EXPECT_EQ(after_deploy(up_to(1), up_to(7), {{"x.v", "1234"}}), "1234");
+  Machine before(up_to(1));
+  before.set("x.v", "1234");
+  Machine after(up_to(7));
+  restart(before, after);
+  after.scan();
+  EXPECT_EQ(after.get("x.v"), "1234");
 }
 
 TEST(WiredMember, NeedsConsentToMeetAnotherRetainedValue) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "st/types/type.hpp"
-
 namespace vplc::st {
 namespace {
 
@@ -49,16 +47,7 @@ ByteSpan part_in(Region place, Bytes& bits, std::size_t start) {
 }  // namespace
 
 CarriedWires::CarriedWires(const json& old_layout, const json& new_layout)
-    : old_(wires_of(old_layout)), new_(wires_of(new_layout)) {
-  if (new_.empty()) return;
-  std::multiset<std::string> all;
-  for (const json& each : new_layout.at("variables"))
-    all.insert(upper(each.at("name").get<std::string>()));
-  // If code names the address too, that makes it a variable like any other.
-  for (const auto& [end, wire] : new_) {
-    if (all.count(wire.address) == 1) names_.insert(wire.address);
-  }
-}
+    : old_(wires_of(old_layout)), new_(wires_of(new_layout)) {}
 
 const Twin* CarriedWires::old_twin_at(std::size_t offset) const {
   const Wire* wire = wire_at(old_, offset);

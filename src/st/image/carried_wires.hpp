@@ -13,7 +13,7 @@ class CarriedWires {
  public:
   struct Wire {
     Twin twin;
-    /// As the VAR_CONFIG spells it. It also names a variable of the layout.
+    /// As the VAR_CONFIG spells it.
     std::string address;
     bool is_assigned = false;
     bool stays = false;
@@ -37,8 +37,6 @@ class CarriedWires {
 
   /// The old program's member that holds that byte, or null.
   [[nodiscard]] const Twin* old_twin_at(std::size_t offset) const;
-  /// Whether that variable of the new layout only stands for a member's address.
-  [[nodiscard]] bool is_address(const std::string& name) const { return names_.contains(name); }
   /// `from` is its offset in the old layout.
   void note(std::size_t from, const Value& value);
   /// Call last.
@@ -52,7 +50,6 @@ class CarriedWires {
   /// By the end of the member.
   std::map<std::size_t, Wire> old_;
   std::map<std::size_t, Wire> new_;
-  std::set<std::string> names_;
   std::vector<Value> values_;
 };
 

@@ -22,6 +22,20 @@ struct Item {
   bool retained = false;
 };
 
+/// Marks the variables that only stand for the addresses of members. Code may name such an address
+/// too, and two variables of one name would both lose their successors.
+void mark_wires(const json& wires, json& variables) {
+  if (wires.empty()) return;
+  std::multiset<std::string> names;
+  for (const json& each : variables) names.insert(upper(each.at("name").get<std::string>()));
+  for (const json& wire : wires) {
+    json& own = variables.at(wire.at("variable").get<std::size_t>());
+    const auto address = wire.at("address").get<std::string>();
+    own["is_wire"] = true;
+    if (names.count(address) > 1) own["name"] = own["path"] = address + " (wire)";
+  }
+}
+
 /// Makes one list of all variables, each with its path, and one of all types.
 json unfold(json layout) {
   if (!layout.contains("declared")) return layout;
@@ -29,6 +43,7 @@ json unfold(json layout) {
   json& variables = layout.at("variables");
   for (std::size_t at = 0; at < variables.size(); ++at)
     variables[at]["path"] = declared.at("paths").at(at);
+  mark_wires(declared.value("wires", json::array()), variables);
   for (json& variable : declared.at("located"))
     variable["path"] = ':' + variable.at("name").get<std::string>();
   variables.insert(variables.begin(), declared["located"].begin(), declared["located"].end());
@@ -200,11 +215,12 @@ class Carrier {
   /// Located variables overlap, and a retained one must not lose its value to another.
   void variable(const json& from, const json* to) {
     const auto add = [&] { member(from, {from, 0}, to, {from, 0}, ""); };
-    if (to == nullptr) return add();
-    is_wire_ = wires.is_address(upper(to->at("name").get<std::string>()));
-    const json& type = new_types_.at(to->at("type").get<std::size_t>());
-    width_ = to->contains("bit") ? 0 : type.at("size").get<std::uint32_t>();
-    from.at("retained") && to->at("retained") ? plan.put_last(add) : add();
+    if (to != nullptr) {
+      const json& type = new_types_.at(to->at("type").get<std::size_t>());
+      width_ = to->contains("bit") ? 0 : type.at("size").get<std::uint32_t>();
+      is_wire_ = to->contains("is_wire");
+    }
+    from.at("retained") && (to == nullptr || to->at("retained")) ? plan.put_last(add) : add();
     is_wire_ = false;
   }
 

@@ -140,6 +140,10 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
               {"address", upper(address->name)},
               {"assigned", module.covered.contains(address)}};
     if (twin.bit) wire["bit"] = *twin.bit;
+    const auto own = std::ranges::find_if(tags, [&](const Tag& tag) {
+      return tag.type == address->type && tag.name == address->name;
+    });
+    wire["variable"] = own - tags.begin();
     declared["wires"].push_back(std::move(wire));
   }
   // A list is named after its file, and that name need not be UTF-8.
