@@ -1,6 +1,6 @@
 # A field without etcd goes on writing to a device that has moved
 
-**Open** while nobody can tell the old field: the new one cannot reach it, or the controller was removed, so that no other has its key.
+**Open** while nobody can tell the old field: neither the new one nor the first three hosts reach it.
 
 - **Found by:** A model tester of clients: `outdated_field_fights_for_moved_device`.
 - **Shows as:** The old field writes `safe` between the new field's outputs, so a motor is sent 011011011, and feeds its watchdog.
@@ -14,6 +14,10 @@
 - **Fix, for a device that a controller gives up:** Its owner's `wire::Notice` names the couplers that are removed and vote no more. A field that cannot read the revisions lets go of those, until another notice or a revision says otherwise.
 - **Fix, for a controller that moves:** The revision keeps its former segments, and the new field's `Herald` tells them its revision's number. Only a field that is stuck at a lower one heeds that,
   so an outdated field cannot dismiss a newer one.
-- **Also open:** A field that goes by a file with [other numbers](notice-switches-off-wrong-coupler.md) than the hosts' heeds no owner.
-- **Cost:** Two datagrams a second to each former address. An old field that restarts writes `safe` until the next. After a rollback it needs etcd or a restart.
-- **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field`, an expected failure with no new field, `test_it_leaves_a_device_once_the_new_field_reaches_it`, and `test_it_leaves_a_device_that_a_running_controller_has_given_up`.
+- **Fix, for a controller that is removed, or a new field that is down or out of reach:** Hosts can derive any controller's key, so the first three are heralds too, while they can read the revisions.
+- **No fix** for a field that gets no packet at all. In one history its device has moved, and it must stop writing. In the other nothing has moved, hosts and etcd are down, and the device needs `safe`, as after its own power cut.
+  The field has the same files and the same datagrams in both. The device's registers tell nothing either, since outputs that are not safe are just what a crash or a reboot leaves.
+- **Also open:** A field that goes by a file with [other numbers](notice-switches-off-wrong-coupler.md) than the hosts' heeds no owner. Next: name the removed devices in the notice by their addresses.
+  No herald speaks to an address that a deploy has used again. And a field that reads an etcd which was put back to its own revision takes itself for current, and heeds none.
+- **Cost:** Up to eight datagrams a second to each former address. An old field that restarts writes `safe` until the next. After a rollback it needs etcd or a restart.
+- **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field`, an expected failure with no hosts and no new field, `test_it_leaves_the_device_of_a_controller_that_was_removed`, `test_it_leaves_a_device_once_the_new_field_reaches_it`, and `test_it_leaves_a_device_that_a_running_controller_has_given_up`.

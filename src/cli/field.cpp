@@ -86,14 +86,16 @@ void serve(field::Field& field, std::optional<field::Panel>& panel, deploy::Watc
         plant::Plant plant = deploy::plant_of(newest, watch.local(), plant::every_controller);
         plant::set_addresses(plant, plant::resolve_again(plant));
         signs.follow(plant);
-        herald.follow(plant, newest.number, newest.former_segments);
+        herald.follow(newest.number, newest.former_segments);
         take_up(plant, newest.number, field, panel);
         taken_up = newest.number;
         pending = false;
       }
       // Without the revisions, it may be this field that has been left behind.
-      herald.tell(
-          [&](std::uint32_t id) { return (has_read && !cut_off) || field.hears_owner(id); });
+      herald.tell([&](const std::string& controller) {
+        const std::uint32_t id = plant::controller_id(controller);
+        return (has_read && !cut_off) || field.hears_owner(id) ? field.key_of(id) : std::nullopt;
+      });
       line = describe(field, newest.number);
     } catch (const std::exception& error) {
       line =
@@ -133,8 +135,8 @@ int run_field() {
   for (const std::string& shortfall : field.shortfalls()) {
     os::log(fmt::format("{} runs without {}", name, shortfall));
   }
-  field::Herald herald(name, loopback_only);
-  herald.follow(plant, watch.first().number, watch.first().former_segments);
+  field::Herald herald(loopback_only);
+  herald.follow(watch.first().number, watch.first().former_segments);
   serve(field, panel, watch, signs, herald, stop);
   const field::Counters counters = field.counters();
   if (counters.dropped() > 0) {

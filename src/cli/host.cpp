@@ -8,6 +8,7 @@
 #include "api/server.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "cli/host_herald.hpp"
 #include "client/credentials.hpp"
 #include "deploy/converger.hpp"
 #include "deploy/installer.hpp"
@@ -215,6 +216,7 @@ int run() {
                            {alarms[0].cause, alarms[1].cause}, &history);
   installer.release_starts();
   const std::jthread converger = deploy::converge(installer);
+  const std::jthread herald = tell_former_fields(installer, host_name);
 
   std::shared_ptr<const plant::Plant> logged_plant;
   keep_log(log, recorder, alarms, host, installer, logged_plant, stop);

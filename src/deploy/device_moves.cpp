@@ -57,13 +57,11 @@ void note_former_segments(const plant::Plant& from, const plant::Plant& to, cons
   for (const plant::Controller& old : from.controllers) {
     if (old.io.devices.empty()) continue;
     const auto now = std::ranges::find(to.controllers, old.id, &plant::Controller::id);
-    if (now == to.controllers.end()) {
-      former.erase(old.name);
-    } else if (to.fields[now->field].name != from.fields[old.field].name) {
-      for (const SegmentMap& segment : old.io.segments) {
-        if (!segment.address.is_unresolved())
-          former[old.name].emplace(segment.address.ip, segment.address.port);
-      }
+    if (now != to.controllers.end() && to.fields[now->field].name == from.fields[old.field].name)
+      continue;
+    for (const SegmentMap& segment : old.io.segments) {
+      if (!segment.address.is_unresolved())
+        former[old.name].emplace(segment.address.ip, segment.address.port);
     }
   }
   for (auto& [name, places] : former) {

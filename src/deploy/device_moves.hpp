@@ -12,7 +12,7 @@ std::vector<std::string> device_moves(const plant::Plant& from, const plant::Pla
 bool passes_on_a_device(const plant::Plant& plant, const plant::Controller& controller);
 
 /// Gives `next` the former segments of `earlier`, and those that controllers with devices leave
-/// behind as they change fields. An address that is in use again is none.
+/// behind as they change fields or are removed. An address that is in use again is none.
 void note_former_segments(const plant::Plant& from, const plant::Plant& to, const Revision& earlier,
                           Revision& next);
 

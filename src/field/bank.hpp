@@ -60,6 +60,9 @@ class Bank {
   void lock(const Machines& machines);
   /// As Segment::set_knowledge, for the rigs with a coupler that is set to stay safe.
   void set_knowledge(coupler::Knowledge knowledge);
+  [[nodiscard]] Key key_of(std::uint32_t controller_id) const {
+    return rigs_.spec(rig_of(controller_id).value()).wirings.front().key;
+  }
   /// What the controller's owner has lately said.
   [[nodiscard]] std::optional<wire::Notice> recent_notice(std::uint32_t controller_id);
   /// The devices of those removed couplers that are to be put back into service.

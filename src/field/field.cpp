@@ -210,6 +210,12 @@ bool Field::hears_owner(std::uint32_t controller_id) {
   return found != served_.end() && found->second.bank->recent_notice(controller_id).has_value();
 }
 
+std::optional<Key> Field::key_of(std::uint32_t controller_id) const {
+  const auto found = served_.find(controller_id);
+  if (found == served_.end()) return std::nullopt;
+  return found->second.bank->key_of(controller_id);
+}
+
 std::optional<std::uint64_t> Field::revision_of_owners() {
   std::optional<std::uint64_t> highest;
   for (const auto& [id, served] : served_) {

@@ -37,6 +37,8 @@ class Field {
   [[nodiscard]] bool is_driven() const { return std::ranges::any_of(banks_, &Bank::is_driven); }
   /// The controller's owner has lately sent a notice here.
   [[nodiscard]] bool hears_owner(std::uint32_t controller_id);
+  /// What it sends with, if it serves that controller.
+  [[nodiscard]] std::optional<Key> key_of(std::uint32_t controller_id) const;
   /// The highest that any owner has lately named.
   [[nodiscard]] std::optional<std::uint64_t> revision_of_owners();
 

@@ -1,5 +1,5 @@
 // A field that cannot read the revisions goes on writing to the devices of a controller that has
-// moved. The controller's new field has its key too, and tells the old one.
+// moved or was removed. Whoever has that controller's key too tells it.
 #pragma once
 
 #include <functional>
@@ -13,28 +13,23 @@ namespace vplc::field {
 
 /// As deploy::Revision::former_segments.
 using FormerSegments = std::map<std::string, std::set<std::pair<std::uint32_t, std::uint16_t>>>;
+/// By a controller's name. Nothing for one that the herald may not speak for.
+using KeyOf = std::function<std::optional<Key>(const std::string&)>;
 
 class Herald {
  public:
-  Herald(std::string field, bool loopback_only);
+  explicit Herald(bool loopback_only) : loopback_only_(loopback_only) {}
 
   /// Call with each new revision.
-  void follow(const plant::Plant& plant, std::uint64_t revision, const FormerSegments& former);
-  /// Call now and then. It speaks only for the controllers, by id, that are known to be here.
-  void tell(const std::function<bool(std::uint32_t)>& is_here);
+  void follow(std::uint64_t revision, const FormerSegments& former);
+  /// Call now and then.
+  void tell(const KeyOf& key_of);
 
  private:
-  struct Errand {
-    std::string controller;
-    std::uint32_t id = 0;
-    wire::Envelope envelope;
-  };
-
-  std::string field_;
   bool loopback_only_;
-  std::filesystem::path key_file_;
   std::uint64_t revision_ = 0;
-  std::vector<Errand> errands_;
+  /// By the controller's name, one for each address.
+  std::map<std::string, std::vector<wire::Envelope>> errands_;
   std::optional<net::UdpSocket> socket_;
   Instant next_{};
 };

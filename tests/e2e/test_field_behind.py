@@ -83,8 +83,31 @@ class FieldBehindTest(WithEtcd, PlantCase):
 
     def test_it_leaves_a_device_that_has_moved_to_another_field(self) -> None:
         self.move_to_another_field()
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: "switched off" in log.read_text(), "the hosts' notice")
+        for process in (*self.hosts, self.field):
+            process.kill()
+            process.wait()
+        # The deploy has taken its key out of the folder that the test's processes share.
+        self.run_vplc("check", self.folder / "cut-off.toml")
+        self.start("field", self.folder / "cut-off.toml", "field")
         with known_bug("outdated-field-fights-for-device", "still written"):
             self.assert_left_alone(self.device)
+        self.assertEqual(self.device.outputs(), OFF)
+        self.start("field", self.plant, "west")
+        self.wait_for(lambda: log.read_text().count("switched off") > 1, "the new field's notice")
+
+    def test_it_leaves_the_device_of_a_controller_that_was_removed(self) -> None:
+        self.start_field_without_etcd()
+        self.run_vplc("deploy", self.plant)
+        self.run_vplc("stop", self.plant, "line")
+        self.edit('name = "line"\n', 'name = "other"\nfield = "west"\n')
+        self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
+        self.edit(f"{self.ip}:5021", f"{self.ip}:5022")
+        self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
+        self.run_vplc("deploy", self.plant, "--accept-loss")
+        self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
+        self.assertIn("switched off, since", (self.folder / "errors.log").read_text())
         self.assertEqual(self.device.outputs(), OFF)
 
     def test_it_leaves_a_device_once_the_new_field_reaches_it(self) -> None:
@@ -194,6 +217,10 @@ class FieldBehindTest(WithEtcd, PlantCase):
         late = time.monotonic()
         self.wait_for(lambda: self.device.written_at > late + 1, "the old field")
         own.write_text(own.read_text().replace(":2379", ":2399"))
+        # They would rightly switch this one off, in the same log.
+        for host in self.hosts:
+            host.kill()
+            host.wait()
         self.start("field", own, "west")
         self.assert_nothing_is_switched_off(self.device)
 

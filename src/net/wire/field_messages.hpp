@@ -104,7 +104,7 @@ struct Notice {
   CouplerSet gone = 0;
   /// The `numbering_of` the owner's map. A field with another makes nothing of those two.
   std::uint32_t numbering = 0;
-  /// Unless 0, it comes from the controller's new field, and says only that this revision has no
+  /// Unless 0, it comes from a field::Herald, and says only that this revision has no
   /// segment of the controller at this address.
   std::uint64_t moved_by = 0;
   /// The newest that the owner knows of.
