@@ -31,10 +31,19 @@ A model tester of the fix found the first two. The third was left by its author.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `nonlocal_bind_makes_refusals_proof`: with `ip_nonlocal_bind`, the deploy exited with 0 | A bind that worked passed for "my address, and free" | The address must be an interface's, or loopback | `test_a_desk_that_may_bind_any_address_doubts_it_too` |
-| `first_deploy_to_stopped_plant_fails`: a first deploy, and one with no changes, exited with 1 | Every refusal was doubted | A first deploy believes refusals again. One with no changes doubts them only if the newest revision has `unheard`: it was recorded without `--stopped` while a controller was not seen | `test_a_first_deploy_and_one_with_no_changes_need_no_option` |
+| `first_deploy_to_stopped_plant_fails`: a first deploy, and one with no changes, exited with 1 | Every refusal was doubted | A first deploy believes refusals again. One with no changes doubts them only if the newest revision is unconfirmed, as below | `test_a_first_deploy_and_one_with_no_changes_need_no_option` |
 | One host answered with no copy, and the others' refusals were believed | Only a controller whose hosts all refused was doubted | One refusal is enough | `test_a_host_with_no_copy_does_not_speak_for_those_that_refuse` |
 
 **Cost.** A change to a controller that does not run, while one of its hosts on another machine is stopped, is recorded and exits with 1, as if that machine were off.
 
 **Open.** A plant that has run only from its files, behind a firewall that rejects and with no signs, looks like a new one. To refuse both broke every first deploy of 0.4.0's docs, which was worse.
-`test_a_first_deploy_notices_a_plant_that_runs_from_its_files` is expected to fail. A repeat also believes refusals if the firewall and the loss of etcd came only after the revision was recorded.
+`test_a_first_deploy_notices_a_plant_that_runs_from_its_files` is expected to fail.
+No fix can have both: a new plant's machines refuse connections and leave nothing in etcd, and so does that plant. The command gets the same packets from either.
+
+## The repeat of a deploy that was cut short
+
+- **Showed as.** A deploy saw all controllers, recorded its revision and failed. Then came the firewall and the loss of the revisions, and the repeat said "in effect".
+- **Cause.** The revision said only whether a controller was out of sight when it was recorded, and a revision cannot change.
+- **Fix.** A deploy puts a mark beside its revision before it records that, and takes it off once it has confirmed it. A deploy with no changes doubts refusals while the mark is there.
+- **Test.** `test_the_repeat_of_a_deploy_that_was_cut_short_doubts_it_too`.
+- **Cost.** Two more writes in each deploy. If the hosts finished the deploy and have stopped since, the repeat needs `--stopped`. A backup has no marks.

@@ -115,6 +115,14 @@ void require_confirmed(const std::string& lines, std::uint64_t number, std::size
       number, changed, lines));
 }
 
+void take_mark_off(deploy::Archive& archive, std::uint64_t number) {
+  try {
+    if (archive.is_unconfirmed(number)) archive.set_unconfirmed(number, false);
+  } catch (const std::runtime_error&) {
+    // A mark that stays only makes a later deploy doubt refused connections.
+  }
+}
+
 /// The revision to go back to: that of the last rollback, so that a repeat does not undo it, or
 /// else the one before.
 std::uint64_t goal_of_rollback(const deploy::Archive& archive, const Revision& newest) {
@@ -572,7 +580,7 @@ int run() {
                             : 0;
   if (!stopped && !changes && !unrecorded) {
     rollout.look_behind_firewalls(number);
-    if (newest.unheard) rollout.doubt_refusals();
+    if (archive->is_unconfirmed(number)) rollout.doubt_refusals();
   }
   std::vector<std::string> absent = rollout.absent();
   std::map<std::string, std::string> out_of_reach = rollout.out_of_reach();
@@ -603,8 +611,9 @@ int run() {
     deploy::note_removals(running, first, cycles, wanted);
     // A plant with no revision, of which nothing is seen to run, is taken for a new one.
     const bool may_run = !stopped && number > 0;
-    wanted.unheard = may_run && !rollout.has_seen_all();
+    if (may_run) archive->set_unconfirmed(number + 1, true);
     record(*archive, wanted, ++number);
+    take_mark_off(*archive, newest.number);
     if (!places.empty()) deploy::forget_places(local);
     shipment.discard_the_rest();
     deploy::Rollout next(after, rollout);
@@ -620,6 +629,7 @@ int run() {
   // A first revision that only records what runs changes no program.
   if (changes || !unrecorded)
     require_confirmed(unconfirmed(out_of_reach, *archive, number, local), number, changed);
+  take_mark_off(*archive, number);
   say_result(number, changed, before, rollout);
   say_what_is_left(change, after, absent);
   say_who_is_silent(change, after);

@@ -100,7 +100,6 @@ Json head_of(const Revision& revision, int format) {
   if (revision.losses_shown) head["losses_shown"] = grouped(*revision.losses_shown);
   if (!revision.origin.empty()) head["origin"] = revision.origin;
   if (revision.seats_unchecked) head["seats_unchecked"] = true;
-  if (revision.unheard) head["unheard"] = true;
   if (!revision.stopped_by.empty()) head["stopped_by"] = revision.stopped_by;
   if (!revision.unseated.empty()) head["unseated"] = revision.unseated;
   if (!revision.departed.empty()) head["departed"] = revision.departed;
@@ -124,7 +123,6 @@ void read_head(const Json& json, Revision& revision) {
   }
   revision.origin = json.value("origin", "");
   revision.seats_unchecked = json.value("seats_unchecked", false);
-  revision.unheard = json.value("unheard", false);
   if (json.contains("stopped_by")) json["stopped_by"].get_to(revision.stopped_by);
   if (json.contains("unseated")) json["unseated"].get_to(revision.unseated);
   if (json.contains("departed")) json["departed"].get_to(revision.departed);

@@ -79,9 +79,6 @@ struct Revision {
   std::uint64_t rollback_goal = 0;
   /// Its seats were worked out with no knowledge of those that the hosts had before.
   bool seats_unchecked = false;
-  /// It changed a deployed plant that was not said to be stopped, while no copy of some controller
-  /// was seen. So a deploy with no changes is a repeat that has yet to confirm it.
-  bool unheard = false;
   /// By the name of a controller that was rebuilt or brought back in a running plant, the revision
   /// that did so. Its next run begins stopped.
   std::map<std::string, std::uint64_t> stopped_by;

@@ -60,8 +60,6 @@ class Rollout {
   void look_behind_firewalls(std::uint64_t revision);
   /// Adds the ones with a host on another machine whose port refused connections, sign or no sign.
   void doubt_refusals();
-  /// Whether each controller runs, or has a copy that was seen.
-  [[nodiscard]] bool has_seen_all() const { return unseen(false).empty(); }
   /// By name, the controllers that wait for consent to lose retained values, with those values.
   [[nodiscard]] std::map<std::string, std::vector<std::string>> unaccepted_losses() const;
   /// The names of the hosts that do not answer.

@@ -146,6 +146,28 @@ class OtherMachineTest(FirewallCase):
         with known_bug("kb9-deploy-succeeds-with-old-program-alive", "is in effect"):
             self.assertEqual(done.returncode, 1, done.stdout)
 
+    def test_the_repeat_of_a_deploy_that_was_cut_short_doubts_it_too(self):
+        self.begin()
+        apart = shutil.copytree(self.folder / "revisions", self.folder / "apart")
+        # The hosts answer, but cannot store the next revision, so the command fails after recording.
+        copies = [self.folder / "data" / host / "revisions" for host in self.hosts]
+        for folder in copies:
+            folder.rename(folder.with_name("aside"))
+            folder.touch()
+        self.assertIn("revision 2 is recorded", self.deploy(status=1))
+        self.stop_hosts()
+        for folder in copies:
+            folder.unlink()
+            folder.with_name("aside").rename(folder)
+        self.start_hosts("--revisions", apart)
+        self.wait_until_whole()
+        self.block_calls("reject with tcp reset")
+        self.assert_refusal_is_doubted()
+        self.stop_hosts()
+        for options in (["--stopped"], []):
+            done = self.deploy_from_desk(*options)
+            self.assertEqual(done.returncode, 0, done.stderr)
+
     def test_a_refused_connection_is_no_proof_that_a_host_is_stopped(self):
         self.begin()
         self.run_with_no_signs()
