@@ -149,7 +149,7 @@ class OtherMachineTest(FirewallCase):
     def test_the_repeat_of_a_deploy_that_was_cut_short_doubts_it_too(self):
         self.begin()
         apart = shutil.copytree(self.folder / "revisions", self.folder / "apart")
-        # The hosts answer, but cannot store the next revision, so the command fails after recording.
+        # The hosts answer, but cannot store the next revision, so the command fails.
         copies = [self.folder / "data" / host / "revisions" for host in self.hosts]
         for folder in copies:
             folder.rename(folder.with_name("aside"))
