@@ -305,7 +305,8 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.run_vplc("resume", self.plant, "line")
         log = self.folder / "errors.log"
         self.wait_for(lambda: time.monotonic() > lamps.written_at + 2, "its end")
-        self.assertIn("field has the couplers of revision 1", log.read_text().split("staying")[-1])
+        self.wait_for(lambda: "couplers of revision 1" in log.read_text().split("staying")[-1],
+                      "the older revision")
         self.wait_for(lambda: self.device.outputs() == ON, "outputs")
 
     def reset_and_stop(self) -> None:
@@ -319,6 +320,8 @@ class FieldBehindTest(WithEtcd, PlantCase):
     def stop_with_permit(self) -> None:
         self.edit("stay_safe = false", "stay_safe = true")
         self.start_and_deploy()
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: "couplers of revision 1" in log.read_text(), "the revision")
         self.reset_and_stop()
         self.assertEqual(self.interrupt(self.field), 0)
 
