@@ -292,6 +292,21 @@ class Carrier {
     added_writes_.erase({to.offset, to.type.at("size")});
   }
 
+  /// The timers share their members' names, but not their meanings.
+  static bool are_other_timers(const json& from, const json& to) {
+    const auto kind_of = [](const json& type) -> std::string_view {
+      const std::string name = upper(type.at("name").get<std::string>());
+      for (const std::string_view kind : {"TON", "TOF", "TP"}) {
+        for (const char* suffix : {"", "_TIME", "_LTIME"}) {
+          if (name == std::string(kind) + suffix) return kind;
+        }
+      }
+      return {};
+    };
+    if (from.at("name") == to.at("name")) return false;
+    return !kind_of(from).empty() && !kind_of(to).empty() && kind_of(from) != kind_of(to);
+  }
+
   static bool holds_retained(const json& type) { return type.value("holds_retained", false); }
 
   static Region part(std::size_t image_bytes, const Item& item) {
@@ -323,7 +338,7 @@ class Carrier {
       references_.emplace_back(from, to, name);
       note_carried(from, to);
       note_kept(to, name);
-    } else if (both("members")) {
+    } else if (both("members") && !are_other_timers(from.type, to.type)) {
       note_instance(from, to);
       members(from.type["members"], from, to.type["members"], to, name + ".");
     } else if (both("element")) {
@@ -433,12 +448,18 @@ class Carrier {
     const Type* source = &storage_of(from);
     const Type* target = &storage_of(to);
     const auto type = to.type.at("name").get<std::string>();
+    // A running machine must not go to its first state unannounced, retained or not. A rename
+    // cannot be told from a replacement, so neither keeps the number.
+    bool is_related = upper(type) == upper(from.type.at("name").get<std::string>());
+    for (const auto& entry : from.type["values"].items())
+      is_related = is_related || to.type["values"].contains(entry.key());
+    const bool is_missed = from.retained || (is_related && !name.empty());
     std::map<Integer, std::optional<Integer>> numbers;
     for (const auto& entry : from.type["values"].items()) {
       std::optional<Integer>& number = numbers[entry.value().get<std::int64_t>()];
       if (to.type["values"].contains(entry.key())) {
         if (!number) number = to.type["values"][entry.key()].get<std::int64_t>();
-      } else if (from.retained) {
+      } else if (is_missed) {
         plan.warn(
             fmt::format("{} is dropped if it is {}, which {} lacks", name, entry.key(), type));
       }
@@ -455,7 +476,7 @@ class Carrier {
     };
     plan.convert(
         read(from), write(to), rename,
-        from.retained ? fmt::format("{} was dropped: {} no longer has its value", name, type) : "");
+        is_missed ? fmt::format("{} was dropped: {} no longer has its value", name, type) : "");
   }
 
   const json& old_types_;
