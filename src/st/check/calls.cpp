@@ -298,6 +298,13 @@ Expression Checker::bind(const Variable& parameter, const syntax::Expression& ar
   } else {
     operands.push_back(expression_as(source, type));
   }
+  if (!is_output && parameter.storage == Storage::reference && type.is(Kind::string) &&
+      operands[0].type->size > type.size) {
+    diagnostics_.warn(source.position,
+                      fmt::format("'{}' has room for {} characters and this has {}: the rest is "
+                                  "not read, and an assignment cuts it off",
+                                  parameter.name, type.count(), operands[0].type->count()));
+  }
   Expression result = make_node(is_output ? Op::output : Op::argument, type, argument.position,
                                 std::move(operands));
   result.variable = &parameter;
