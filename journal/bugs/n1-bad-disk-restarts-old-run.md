@@ -48,7 +48,7 @@ A folder that is linked or mounted into place, or renamed and then given a file,
 - **Fix.** At each start the host puts a new random number into its data folder and into the cache, with the folder's path. If the next start at that path finds them different, it doubts the log.
   That needs no clock, and also covers a snapshot of the data volume alone from before the last start.
 - **Test.** `test_nor_does_one_that_then_gains_a_file` and `test_nor_does_one_that_a_link_points_to_again`. No test mounts a folder or takes a snapshot.
-- **Cost.** Four syncs at each start. A sound log is doubted once if the cache alone was put back, or if the last start wrote only the cache, for a full disk or a power cut.
+- **Cost.** Five syncs at each start. A sound log is doubted once if the cache alone was put back. [Two faults of the first version](tally-doubts-a-sound-log.md) are mended.
 - **Not chosen.** To doubt any folder that changed along with its parent: the host's own files do that, and doubt stops writes beside a dead host.
 
 ### Open

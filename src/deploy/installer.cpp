@@ -269,14 +269,14 @@ void Installer::require_values_kept(const Revision& revision, const plant::Plant
                   "the plant runs"));
 }
 
-std::jthread Installer::follow(host::Host& host) {
+std::jthread Installer::follow(host::Host& host, bool in_drill) {
   host_ = &host;
   Revision sole;
   for (const plant::Controller& controller : plant_->controllers) {
     if (controller.seats.size() == 1 && unrecorded_.controllers.contains(controller.name))
       sole.take(unrecorded_, controller.name);
   }
-  renew_tally(local_, host_name_, data_folder_);
+  if (!in_drill) renew_tally(local_, host_name_, data_folder_);
   note_start(data_folder_, own_description_, sole);
   note_data_folder(local_, host_name_, data_folder_, has_described_data_);
   host.standing().take_up(number_);

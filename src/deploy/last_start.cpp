@@ -161,13 +161,15 @@ void renew_tally(const plant::Plant& local, const std::string& host, const fs::p
   const std::string tally = fmt::format("{}{:08x}{:08x}\n", place_of(folder), random(), random());
   try {
     fs::create_directories(local.cache_folder);
-    // The cache first, so that one that is full leaves both as they were.
-    for (const fs::path& file : {tally_of(local, host), tally_in(folder)}) {
+    // A full disk or a power cut leaves the cache with none, and never with one that differs.
+    fs::remove(tally_of(local, host));
+    os::sync_folder(local.cache_folder);
+    for (const fs::path& file : {tally_in(folder), tally_of(local, host)}) {
       replace_file(file, tally, os::sync_file);
       os::sync_folder(file.parent_path());
     }
   } catch (const std::system_error&) {
-    // The cache may be read-only.
+    // The cache may be read-only, or either disk full.
   }
 }
 

@@ -184,6 +184,8 @@ struct Host::Parts {
   std::shared_mutex mutex;
   std::map<std::uint32_t, store::Slot> slots;
   std::map<std::uint32_t, Seated> seated;
+  /// The controllers of which a seat that is gone had SeatStatus::saw_clean_start.
+  std::set<std::uint32_t> cleanly_started;
   /// Has a channel for each lane that the host may get. May be null.
   std::unique_ptr<net::xdp::Device> xdp;
   std::map<std::uint32_t, LaneThread> lanes;
@@ -348,6 +350,10 @@ void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
     Reseating& change = changes[seated.place.lane];
     if (!stays(id, seated.place)) {
       change.removed.push_back(id);
+      if (seat(id).saw_clean_start) {
+        const std::scoped_lock lock(parts.mutex);
+        parts.cleanly_started.insert(id);
+      }
       continue;
     }
     seated.place.io = found->second.io;
@@ -425,6 +431,9 @@ Snapshot Host::snapshot(Instant since) const {
     snapshot.work.lanes[plant::class_of_lane(number)].add(*report.work);
     snapshot.work.background_ns -= report.work->cpu_ns();
   }
+  for (replica::SeatStatus& seat : snapshot.seats)
+    seat.saw_clean_start =
+        seat.saw_clean_start || parts_->cleanly_started.contains(seat.controller);
   if (!snapshot.work.lanes.empty()) snapshot.work.background_ns += os::process_cpu_time().count();
   return snapshot;
 }

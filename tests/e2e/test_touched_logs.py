@@ -58,6 +58,30 @@ class TouchedLogTest(AlarmCase):
         self.wait_until_whole()
         self.rename_back(put_back=lambda old, place: place.symlink_to(old))
 
+    def test_a_drill_leaves_the_cache_its_notes_of_the_data_folders(self):
+        def notes():
+            return {each.name: each.read_text() for each in self.folder.glob("cache/data-tally-*")}
+
+        self.stop_hosts()
+        self.interrupt(self.field)
+        before = notes()
+        self.assertEqual(len(before), 3)
+        self.drill("--duration", "1s")
+        self.assertEqual(notes(), before)
+
+    def test_a_resume_after_a_new_period_blames_no_untouched_disk(self):
+        self.run_vplc("stop", self.plant, "steady")
+        self.lines["steady"]["period"] = "60ms"
+        self.deploy()
+        said = []
+
+        def resumed():
+            said.append(self.run_vplc("resume", self.plant, "steady", statuses=(0, 1)).stdout)
+            return "Restored cycle" in said[-1]
+
+        self.wait_for(resumed, "a resume")
+        self.assertNotIn("empty disk", said[-1])
+
     def rename_back(self, then_deploy=False, put_back=Path.rename):
         self.interrupt(self.servers.pop("c"))
         self.wait_for(lambda: self.runs_on("ab"), "a and b to run it")
