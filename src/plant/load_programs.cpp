@@ -10,6 +10,7 @@
 #include "plant/tag_names.hpp"
 #include "plant/word_order.hpp"
 #include "st/carry_plan.hpp"
+#include "st/given_values.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -113,17 +114,22 @@ std::vector<ProgramPointer> compile_programs(const Plant& plant,
 }
 
 Bytes initial_image(const Plant& plant, const Controller& controller, const st::Program& program) {
-  Bytes image(program.initial_image().begin(), program.initial_image().end());
-  for (const InitialValue& value : controller.initial_values) {
-    try {
+  try {
+    std::vector<st::GivenValue> values;
+    for (const InitialValue& value : controller.initial_values) {
       const st::Tag tag = program.find_tag(value.tag);
       if (!tag.writable) throw InputError(value.tag + ": it is a constant or an input");
-      st::put_value(tag, program.parse(tag, value.text), image);
-    } catch (const InputError& error) {
-      refuse(plant, controller, fmt::format("initial value of {}", error.what()));
+      values.push_back({tag, program.parse(tag, value.text)});
     }
+    // A revision that an earlier release stored goes on as it ran.
+    Bytes image = controller.dialect.is_present() && !values.empty()
+                      ? st::set_up_with(program, values)
+                      : Bytes(program.initial_image().begin(), program.initial_image().end());
+    for (const auto& [tag, value] : values) st::put_value(tag, value, image);
+    return image;
+  } catch (const InputError& error) {
+    refuse(plant, controller, fmt::format("initial value of {}", error.what()));
   }
-  return image;
 }
 
 /// A stored revision may have such a setup, so it is not refused as the description is read.
@@ -167,7 +173,8 @@ std::vector<Loaded> load_programs(const Plant& plant,
       values.insert(values.end(), {tag, text});
     std::shared_ptr<const Bytes>& image = images[{program, std::move(values)}];
     if (!image) {
-      Bytes bytes = initial_image(plant, controller, *program);
+      Bytes bytes = initial_image(plant, controller, *compiled);
+      bytes.resize(program->initial_image().size());  // What links add begins as zero.
       // A host keeps one for every seat, and most variables begin as zero.
       os::share_zero_pages(bytes);
       image = std::make_shared<Bytes>(std::move(bytes));

@@ -6,6 +6,7 @@
 #include "st/calendar.hpp"
 #include "st/carry_plan.hpp"
 #include "st/files/folders.hpp"
+#include "st/given_values.hpp"
 #include "st/image/layout.hpp"
 #include "st/image/tags.hpp"
 #include "st/image/variables.hpp"
@@ -30,6 +31,7 @@ class CompiledProgram final : public Program {
         sites_(std::move(translation.emitted.fault_sites)),
         causes_(std::move(translation.emitted.causes)),
         warnings_(std::move(translation.warnings)),
+        late_sources_(std::move(translation.late_sources)),
         code_(translation.emitted.code, options),
         image_(st::initial_image(*module_, translation.plan, translation.emitted.image_size)),
         twins_(list_twins(*module_)),
@@ -40,14 +42,7 @@ class CompiledProgram final : public Program {
     if (plan_.assigns_inputs && options.dialect.is_present()) add_input_differences();
     std::vector<Tag> tags = list_tags(*module_);
     const std::vector<Tag> of_blocks = list_located_in_blocks(*module_);
-    for (const Twin& twin : twins_) {
-      for (std::uint32_t at = 0; twin.both_ways && at < twin.member.size; ++at)
-        image_[twin.address + at] |= image_[twin.member.offset + at] << twin.bit.value_or(0);
-    }
-    // The image is part of the id, so that of a stored revision stays as it was.
-    for (const Twin& twin : twins_) {
-      if (twin.both_ways && options.dialect.is_present()) refresh_member(twin, image_);
-    }
+    join_twins(image_, options.dialect.is_present());
     Layout layout = describe_layout(*module_, tags, of_blocks, twins_, writes);
     layout_ = std::move(layout.whole);
     tags.insert(tags.end(), of_blocks.begin(), of_blocks.end());
@@ -107,7 +102,42 @@ class CompiledProgram final : public Program {
     return parse_tag(tag, text);
   }
 
+  [[nodiscard]] Bytes set_up_with(std::span<const GivenValue> values) const {
+    if (values.empty() || module_->start.body.empty()) return image_;
+    Bytes image = st::initial_image(*module_, plan_, static_cast<std::uint32_t>(image_.size()));
+    image[kReadsCalendarAt] = image_[kReadsCalendarAt];
+    for (const auto& [tag, value] : values) put_value(tag, value, image);
+    const Bytes given = image;
+    if (const Fault fault = fault_of(set_up(code_, image, plan_.scratch).outcome))
+      throw InputError("a variable makes the set-up fault: " + describe(fault));
+    std::copy_n(image_.begin(), kLineBytes, image.begin());
+    for (const Region source : late_sources_) {
+      for (const auto& [tag, value] : values) {
+        const std::uint32_t end = std::min(source.end(), tag.region.end());
+        const std::uint32_t begin = std::max(source.offset, tag.region.offset);
+        if (begin >= end || std::memcmp(&given[begin], &image[begin], end - begin) == 0) continue;
+        throw InputError(tag.name +
+                         ": it is worked out from other variables, and other initial values or an "
+                         "FB_init read that result. Set those variables, or declare it with a "
+                         "constant");
+      }
+    }
+    join_twins(image, true);
+    return image;
+  }
+
  private:
+  void join_twins(ByteSpan image, bool by_present_rules) const {
+    for (const Twin& twin : twins_) {
+      for (std::uint32_t at = 0; twin.both_ways && at < twin.member.size; ++at)
+        image[twin.address + at] |= image[twin.member.offset + at] << twin.bit.value_or(0);
+    }
+    // The image is part of the id, so that of a stored revision stays as it was.
+    for (const Twin& twin : twins_) {
+      if (twin.both_ways && by_present_rules) refresh_member(twin, image);
+    }
+  }
+
   /// Applied last, because the other members of a structure that holds a reference stay writable.
   void complete(Tag& tag) const {
     tag.twins = twins_;
@@ -160,6 +190,7 @@ class CompiledProgram final : public Program {
   std::vector<Position> sites_;
   std::map<std::uint32_t, std::string> causes_;
   std::vector<std::string> warnings_;
+  std::vector<Region> late_sources_;
   NativeCode code_;
   Bytes image_;
   std::vector<Twin> twins_;
@@ -172,6 +203,10 @@ class CompiledProgram final : public Program {
 };
 
 }  // namespace
+
+Bytes set_up_with(const Program& program, std::span<const GivenValue> values) {
+  return dynamic_cast<const CompiledProgram&>(program).set_up_with(values);
+}
 
 std::shared_ptr<const Program> compile(const std::vector<std::filesystem::path>& paths,
                                        const CompileOptions& options) {

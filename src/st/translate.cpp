@@ -4,6 +4,7 @@
 #include "base/file.hpp"
 #include "st/check/checker.hpp"
 #include "st/files/excerpt.hpp"
+#include "st/image/late_sources.hpp"
 #include "st/library/blocks.hpp"
 #include "st/limits.hpp"
 #include "st/syntax/parser.hpp"
@@ -37,6 +38,7 @@ Translation translate(std::vector<Source> sources, const CompileOptions& options
   });
   diagnostics.throw_if_any();
   result.warnings = diagnostics.warnings();
+  result.late_sources = find_late_sources(*result.module);
   // Only the declarations are needed from here on, and a host keeps them for as long as it runs.
   for (Pou& pou : result.module->pous) pou.body = Block();
   return result;

@@ -10,6 +10,8 @@ struct Translation {
   ImagePlan plan;
   EmittedProgram emitted;
   std::vector<std::string> warnings;
+  /// See find_late_sources.
+  std::vector<Region> late_sources;
 };
 
 /// Parses, checks and emits. Throws InputError with every diagnostic.

@@ -1,0 +1,57 @@
+// The description's `initial`, beside initial values and FB_init calls that read variables.
+#include "plant/scratch.hpp"
+
+namespace vplc::plant {
+namespace {
+
+class Initial : public Scratch {
+ protected:
+  std::string values(const std::string& initial, st::Rules rules = st::Rules::present) {
+    write_file(folder_ / "p.st", R"(
+      FUNCTION_BLOCK Timed VAR pt : TIME; END_VAR
+        METHOD FB_init : BOOL VAR_INPUT bInitRetains, bInCopyCode : BOOL; t : TIME; END_VAR
+          pt := t; Count := Count + 1;
+        END_METHOD
+      END_FUNCTION_BLOCK
+      VAR_GLOBAL Capacity : INT := 1000; Parts : INT := 10; Purge : TIME := T#1s; Count : INT;
+        Half : INT := Capacity / 2; Quarter : INT := Half / 2; END_VAR
+      PROGRAM P VAR High : INT := Capacity * 9 / Parts; Alarm : INT := High + 1;
+        Valve : Timed(Purge); Wait : TON := (PT := Purge); END_VAR END_PROGRAM)");
+    Plant plant = described(R"(
+      host = [{ name = "a", address = "127.0.0.1:4100" }]
+      [[controller]]
+      name = "tank"
+      period = "10ms"
+      program = "p.st"
+      initial = )" + initial);
+    plant.controllers[0].dialect.rules = rules;
+    const Loaded loaded = load_programs(plant, {0})[0];
+    std::string text;
+    for (const char* name : {"Capacity", "High", "Alarm", "Valve.pt", "Wait.PT", "Count"}) {
+      const st::Tag tag = loaded.program->find_tag(name);
+      const ByteView image = *loaded.initial_image;
+      text += loaded.program->format(tag, image.subspan(tag.region.offset, tag.region.size)) + ' ';
+    }
+    return text;
+  }
+};
+
+TEST_F(Initial, ReachesWhatIsWorkedOutFromIt) {
+  const std::string initial = R"({ Capacity = 500, Purge = "T#5s" })";
+  EXPECT_EQ(values(initial), "500 450 451 T#5s T#5s 1 ");
+  EXPECT_EQ(values(initial, st::Rules::second), "500 900 901 T#1s T#1s 1 ");
+}
+
+TEST_F(Initial, CountsForMoreThanWhatIsWorkedOut) {
+  EXPECT_EQ(values(R"({ Alarm = 7, Valve.pt = "T#2s", Wait.PT = "T#3s" })"),
+            "1000 900 7 T#2s T#3s 1 ");
+}
+
+TEST_F(Initial, IsRefusedWhereItCannotReachThem) {
+  EXPECT_THAT([&] { values("{ High = 5 }"); }, refuses("initial value of High: it is worked out"));
+  EXPECT_THAT([&] { values("{ Half = 5 }"); }, refuses("initial value of Half: it is worked out"));
+  EXPECT_THAT([&] { values("{ Parts = 0 }"); }, refuses("division by zero"));
+}
+
+}  // namespace
+}  // namespace vplc::plant
