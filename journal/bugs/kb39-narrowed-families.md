@@ -5,5 +5,6 @@
 - **Cause.** They failed otherwise, by KB2 and KB4.
 - **Fix.** Both let any one disk be emptied or damaged again, and `reshape` lets it come back old. The new `boot` family has late hosts and interrupted starts.
 - **Test.** 1,500 histories of each of the three pass. Four new mutants are caught.
+- **Later.** That made the old owner's disk fail less often. The family `wraith` has it as before.
 - **Cost.** None.
 - **Open.** In `revenant` and `boot` a disk of the bare majority is not put back to an older state. That is [KB2](kb2-old-run-after-forced-resume.md) and [N1](n1-bad-disk-restarts-old-run.md), whose expected failures show it.

@@ -23,7 +23,8 @@ TEST_P(QuickSet, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Families, QuickSet,
                          testing::Values("single", "lossy", "grey", "storm", "restart", "deploy",
                                          "upheaval", "growth", "reshape", "vital", "revenant",
-                                         "overlap", "crowd", "throng", "resize"),
+                                         "overlap", "crowd", "throng", "links", "tangle", "boot",
+                                         "resize", "wraith"),
                          [](const auto& family) { return std::string(family.param); });
 
 TEST(Histories, RunNoProgramWithoutAVitalCouplerThatIsStillOrAgainInTheRoster) {

@@ -145,6 +145,7 @@ constexpr std::array kFamilies{
     Family{"tangle", with_any_links, run_storm_or_restarts},
     Family{"boot", with_spare, run_late_boots},
     Family{"resize", with_resizing, run_squalls},
+    Family{"wraith", with_spare, run_frail_revenants},
 };
 
 Shape draw_shape(Random& random) {

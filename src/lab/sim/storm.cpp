@@ -34,8 +34,8 @@ class Storm {
   void revive(std::uint32_t host);
   void resume(std::uint32_t host);
   /// Hides a minority of hosts, the owner among them, and resumes the controllers without them.
-  /// Returns how much longer they stay hidden.
-  Duration supersede();
+  /// Returns how much longer they stay hidden. The disk that may forget is any, or the owner's.
+  Duration supersede(bool frail_owner);
   /// Stops the plant, and runs it for a while without one host.
   void run_without(std::uint32_t absent);
   /// Starts all hosts that are down, one of them seconds after the rest.
@@ -214,7 +214,7 @@ void Storm::resume(std::uint32_t /*host*/) {
   if (world_.resume(random_.below(world_.controller_count()), false, {})) ++losses_;
 }
 
-Duration Storm::supersede() {
+Duration Storm::supersede(bool frail_owner) {
   const std::uint32_t owner = world_.owner(0).value_or(0);
   std::uint64_t hidden = bit(owner);
   const std::optional<std::uint32_t> standby = world_.standby(0);
@@ -222,6 +222,7 @@ Duration Storm::supersede() {
   const std::uint64_t others = (bit(world_.host_count()) - 1) & ~hidden;
   trial_.tell(fmt::format("hide hosts {:#b}", hidden));
   losses_ += 2;
+  if (frail_owner) frail_ = owner;
   may_roll_back_ = has_bit(hidden, frail_);
   backup_ = world_.host(frail_).disk().contents();
   if (std::has_single_bit(hidden)) {
@@ -454,6 +455,14 @@ void Storm::recover() {
   trial_.drain_clients();
 }
 
+void supersede_and_rage(Trial& trial, bool frail_owner) {
+  Storm storm(trial);
+  const Duration hidden_for = storm.supersede(frail_owner);
+  trial.world.run_for(hidden_for + trial.draw_length(30));
+  storm.rage(trial.world.random().below(8));
+  storm.recover();
+}
+
 }  // namespace
 
 void run_storm(Trial& trial) {
@@ -463,11 +472,11 @@ void run_storm(Trial& trial) {
 }
 
 void run_revenants(Trial& trial) {
-  Storm storm(trial);
-  const Duration hidden_for = storm.supersede();
-  trial.world.run_for(hidden_for + trial.draw_length(30));
-  storm.rage(trial.world.random().below(8));
-  storm.recover();
+  supersede_and_rage(trial, false);
+}
+
+void run_frail_revenants(Trial& trial) {
+  supersede_and_rage(trial, true);
 }
 
 void run_late_boots(Trial& trial) {
