@@ -116,16 +116,16 @@ Two open bugs have no test of their own, since none is known that fails reliably
 
 | Change | Verdict |
 |---|---|
-| `latch` keeps no edge of a halt, or of a silence past `watchdog` and a second | **Necessary.** A kept edge is an old level, and [one started a motor behind an open door](bugs/latch-replays-edges-after-halt.md). The second is a choice, and covers every takeover. Pulses during a halt are not counted, even a short one |
-| A link with no `valid`, `substitute` or `hold_inputs` changes only with its receiver stopped | **Necessary for a new type, and for two controllers that gain links to each other:** one end must run on an old value, or halt. For one added or removed link an ordered deploy would do, and was not built. `hold_inputs` for that deploy gives what 0.4.0 did |
+| `latch` keeps no edge of a halt, or of a silence past `watchdog` and a second | **Necessary for a long halt.** A kept edge is an old level, and [one started a motor behind an open door](bugs/latch-replays-edges-after-halt.md). The second is a choice, and covers every takeover. **Open** for [a short halt](bugs/latch-drops-edges-of-a-short-halt.md) |
+| A link with no `valid`, `substitute` or `hold_inputs` changes only with its receiver stopped | **Necessary for a new type, and for two controllers that gain links to each other:** one end must run on an old value, or halt. **Open** for [one added or removed link](bugs/vital-link-needs-a-stop.md) |
 | A wait of under 2 s does not lock a halted `stay_safe` coupler | **Not narrower.** The wire format of 0.4.0 locked only a coupler that was driving, and so did its program. Only its table of keys said more |
-| `stay_safe` needs a reset at commissioning, and after a clean restart of a running plant | **Necessary with these frames.** A field that comes back [cannot tell](bugs/permit-outlives-a-start.md) a start from a program that has long been running |
+| `stay_safe` needs a reset at commissioning, and after a clean restart of a running plant | **Necessary at commissioning,** since an empty folder looks like one that has lost its locks, **and for a field that comes late,** whose return [started a machine](bugs/permit-outlives-a-start.md). **Open** for [one that is there as the run begins](bugs/stay-safe-after-a-clean-restart.md) |
 | On three hosts or more, a write is refused while there is no standby | **Necessary:** [one disk lost confirmed writes](bugs/n6-last-host-confirms-alone.md) |
 | A first run waits for all hosts. A start, a write and a rebooted coupler need half of the disks whole | **Necessary:** an empty disk [looks like one that saw no run](bugs/kb4-first-run-beside-a-silent-state.md) |
 | A run waits for `hold_inputs` couplers, and a deploy for a new coupler that it needs | **Necessary:** there are no inputs to hold, and [zeros passed for them](bugs/n80-old-inputs-after-a-gap.md) |
 | A death in a long scan can miss the deadline | **Necessary for the end of such a scan,** and **open** as [a bug](bugs/death-in-a-longer-scan.md). Otherwise no long scan lands |
-| Cycles rise past rebooted couplers only if a disk knows of the last start | **The cost of [the leap at a resume](bugs/cycles-repeat-after-a-clock-is-set-back.md),** which needs no true calendar. 0.4.0 needed true calendars and any stored state. It matters only if every disk has forgotten resumes. That was read from the code, and not run |
-| Some changes in the number of hosts need a controller stopped | **Not shown necessary.** 0.4.0 took them, and [one death then stopped the controller](bugs/n72-seat-count-after-growing-or-shrinking.md). A change of the number under a running controller would keep both promises, and was not tried |
+| Cycles rise past rebooted couplers only if a disk knows of the last start | **Necessary only if the calendars have gone back too.** Otherwise it is [**open**](bugs/cycles-fall-after-forgotten-resumes.md), and the cost of [the leap at a resume](bugs/cycles-repeat-after-a-clock-is-set-back.md) |
+| Some changes in the number of hosts need a controller stopped | [**Open.**](bugs/number-of-hosts-needs-a-stop.md) 0.4.0 took them, and [one death then stopped the controller](bugs/n72-seat-count-after-growing-or-shrinking.md) |
 | No rolling upgrade from 0.3.0, nor for a few programs | **Necessary:** [0.3.0 allows two owners](bugs/kb3-two-owners-beside-0-3-0.md), and those programs crashed hosts or lost values |
 | A replaced edge node's write may still arrive, and a panel's late write is refused only by the same primary | A write on its way cannot be called back, so the new node [waits for it](bugs/replaced-node-write-undoes-later-command.md). The panel's case is **open**, as X23 |
 | A host exits with 1 if its disk refuses the end of a run | **Necessary:** 0 [was untrue](bugs/clean-stop-beside-full-disk.md) |

@@ -7,6 +7,7 @@ Open. Nothing is lost.
   Host a had the state that ended the run, but only `resume --force` restored it. The refusal asks for the removed host's log, which is older here.
 - **Cause.** The rollback makes a a newcomer with a state from before it joined. It cannot know that the others did not run the controller meanwhile.
   If they did, a start would lose their writes: `test_nor_does_it_start_the_run_that_it_ended`.
+- **Also.** Two hosts of three that are replaced and brought back need it too, as in the setup of `ReturnedSpareTest`.
 - **Test.** `test_an_undone_replacement_costs_no_start` is expected to fail.
 
 ## No host can tell

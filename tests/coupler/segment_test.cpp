@@ -1,6 +1,7 @@
 #include "coupler/segment.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -333,6 +334,29 @@ TEST_F(OneCoupler, ReplaysNoLatchedEdgeOfAHaltOrALongSilence) {
       release(++cycle);
     }
   }
+}
+
+using KnownBugOneCoupler = OneCoupler;
+
+// journal/bugs/latch-drops-edges-of-a-short-halt.md
+TEST_F(KnownBugOneCoupler, KeepsTheLatchedEdgesOfAShortWaitAsOfAShortSilence) {
+  map.latched_bits = {0};
+  wire::Cycle cycle = 0;
+  const auto levels_after = [&](wire::Halt halt) {
+    release(++cycle, halt);
+    for (const std::uint8_t level : {1, 0}) segment.notice_inputs(wiring, 0, {&level, 1});
+    wait(20ms);
+    Bytes levels;
+    for (int scan = 0; scan < 3; ++scan) {
+      ask();
+      levels.push_back(shown);
+      release(++cycle);
+    }
+    return levels;
+  };
+  EXPECT_THAT(levels_after(wire::kNotHalted), testing::Contains(1));
+  const Bytes after_wait = levels_after(wire::kHaltedForInputs);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(after_wait, testing::Contains(1)), "after_wait");
 }
 
 TEST_F(OneCoupler, ACopyCarriesOnAndKeepsNothingOfWhatItReplaced) {

@@ -5,6 +5,7 @@ import signal
 import subprocess
 
 import test_reshape
+from known_bug import known_bug
 from plant_case import VPLC
 from test_behind import AlarmCase
 
@@ -164,6 +165,16 @@ class SeatCountTest(GuardCase):
         self.run_vplc("coupler", self.plant, "steady", "c0", "reboot")
         self.wait_for_couplers("steady")
         self.assertEqual(self.read("steady", "Setpoint"), 4711)
+
+    def test_a_plant_shrinks_under_a_running_controller(self):
+        self.hosts["d"] = 4
+        self.begin()
+        gone = self.seats()[0]
+        self.drain(gone)
+        del self.hosts[gone]
+        with known_bug("number-of-hosts-needs-a-stop", "steady would not outlive one host"):
+            self.deploy()
+        self.assert_steady_never_restarted()
 
     def test_a_stopped_controller_loses_nothing_when_a_host_is_added(self):
         self.begin()

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 
+from known_bug import known_bug
 from plant_case import PlantCase, own_network
 
 EXAMPLE = pathlib.Path(__file__).parents[2] / "examples" / "line"
@@ -132,6 +133,20 @@ class DeployTest(LineCase):
         self.assertGreater(report["links_checked"], 0)
         self.assertEqual(report["link_lapses"], 0)
         self.assertEqual(report["controllers_lost"], 0)
+
+    def test_a_running_receiver_gains_and_loses_a_vital_link(self) -> None:
+        running = self.up()
+        before = self.plant.read_text()
+        self.deploy(before)
+        link = '[[link]]\nfrom = "tank.Setpoint"\nto = "packer.Speed"\n'
+        refused = "packer would run on an old value"
+        with known_bug("vital-link-needs-a-stop", refused):
+            self.deploy(before + link)
+        self.deploy(before + link + "hold_inputs = true\n")
+        self.deploy(before + link)
+        with known_bug("vital-link-needs-a-stop", refused):
+            self.deploy(before)
+        self.interrupt(running)
 
     def test_a_stopped_receiver_gains_a_vital_link_from_a_new_sender(self) -> None:
         running = self.up()

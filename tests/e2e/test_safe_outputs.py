@@ -7,7 +7,8 @@ import subprocess
 import threading
 import time
 
-from plant_case import PlantCase, own_network
+from known_bug import known_bug
+from plant_case import PATIENCE_SECONDS, PlantCase, own_network
 
 PROGRAM = """
 PROGRAM Line
@@ -98,13 +99,15 @@ class SafeOutputsCase(PlantCase):
         super().setUp()
         self.device = Device(self.enterContext(socket.create_server((self.ip, 5021))))
         self.field = self.start_field()
-        for number in (1, 2, 3):
-            self.start("host", self.plant, f"host{number}")
-        self.wait_until_whole()
+        self.start_hosts()
         if self.stay_safe == "true":
             self.wait_for(lambda: "locked_couplers" in self.status_of("line"), "its lock")
             self.switch("valves", "reset")
         self.wait_for_outputs(ON)
+
+    def start_hosts(self) -> None:
+        self.servers = [self.start("host", self.plant, f"host{number}") for number in (1, 2, 3)]
+        self.wait_until_whole()
 
     def start_field(self) -> subprocess.Popen[bytes]:
         return self.start("field", self.plant, "field")
@@ -215,6 +218,21 @@ class StaySafeTest(SafeOutputsCase):
         self.assert_needs_a_reset()
         self.switch("valves", "reset")
         self.wait_for_outputs(ON)
+
+    def test_a_clean_restart_of_the_plant_needs_no_reset(self) -> None:
+        for server in self.servers:
+            server.terminate()
+        for server in self.servers:
+            self.assertEqual(server.wait(PATIENCE_SECONDS), 0)
+        self.assertEqual(self.interrupt(self.field), 0)
+        # The field comes first, so the program does not wait for it.
+        self.field = self.start_field()
+        self.start_hosts()
+        self.wait_for(lambda: "silent_couplers" not in self.status_of("line"), "the couplers")
+        scans = self.read("line", "Scans")
+        self.wait_for(lambda: self.read("line", "Scans") > scans + 20, "more scans")
+        with known_bug("stay-safe-after-a-clean-restart", "valves"):
+            self.assertNotIn("valves", self.status_of("line").get("locked_couplers", []))
 
     def stop_program_and_field(self) -> None:
         self.run_vplc("stop", self.plant, "line")

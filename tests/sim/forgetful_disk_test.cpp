@@ -549,25 +549,39 @@ TEST(ForgetfulDisk, CyclesRiseThoughTheDisksWereFullAndTheCalendarsGoBack) {
   EXPECT_GT(plant.world.status(0).cycle, reached);
 }
 
-TEST(ForgetfulDisk, CyclesRiseThoughTheOnlyStateIsFromBeforeTwoResumes) {
-  Scenario plant({.hosts = 3, .clients = 0});
+/// Resumes twice and loses power, also at the couplers. The first `disks` go back to before those
+/// resumes, and another follows. Returns the cycle that had been reached.
+wire::Cycle resume_after_forgetting_two(Scenario& plant, std::uint32_t disks) {
   plant.judged = false;
   plant.world.run_for(1s);
-  ASSERT_FALSE(has_bit(plant.world.status(0).members, 2));
+  EXPECT_FALSE(has_bit(plant.world.status(0).members, 2));
   const Disk::Contents old = plant.host(0).disk().contents();
   for (int resume = 0; resume < 2; ++resume) {
     black_out(plant);
     plant.world.start_hosts();
-    ASSERT_TRUE(plant.world.resume(0));
+    EXPECT_TRUE(plant.world.resume(0));
     plant.world.run_for(1s);
   }
   const wire::Cycle reached = plant.world.status(0).cycle;
   black_out(plant);
   plant.machine().reboot();
-  for (const std::uint32_t host : {0, 1}) plant.host(host).disk().replace(old);
+  for (std::uint32_t host = 0; host < disks; ++host) plant.host(host).disk().replace(old);
   plant.world.start_hosts();
-  ASSERT_TRUE(plant.world.resume(0));
+  EXPECT_TRUE(plant.world.resume(0));
+  return reached;
+}
+
+TEST(ForgetfulDisk, CyclesRiseThoughTheOnlyStateIsFromBeforeTwoResumes) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  const wire::Cycle reached = resume_after_forgetting_two(plant, 2);
   EXPECT_GT(plant.world.status(0).cycle, reached);
+}
+
+// journal/bugs/cycles-fall-after-forgotten-resumes.md
+TEST(KnownBugForgetfulDisk, CyclesRiseThoughEveryDiskHasForgottenTwoResumes) {
+  Scenario plant({.hosts = 3, .clients = 0});
+  const wire::Cycle reached = resume_after_forgetting_two(plant, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(plant.world.status(0).cycle, reached), "reached");
 }
 
 /// Host 0 runs it out of the reach of the others, which have restarted.
