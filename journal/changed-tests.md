@@ -1,0 +1,39 @@
+# Tests that changed since 0.4.0
+
+A model that wrote none of the changes read the lines that were removed or changed in `tests/`, `src/lab/verify`, `src/lab/sim` and `scripts/`, and what replaced them.
+It asked whether a fault test's limits, timing, workload or seed had been loosened. New files and pure additions were not its subject.
+
+## Mended
+
+| Where | Change | Now |
+|---|---|---|
+| `revenant` | The disk that forgets was always the replaced owner's, and became any host's | The family `wraith` has the old workload. Its 4,000 histories pass |
+| `QuickSet` | It never had `links`, `tangle` or `boot`, though the manual says every family | It has them all |
+| `test_line.py` | Links that were added under a running receiver got `hold_inputs` | [Open](bugs/vital-link-needs-a-stop.md), with an expected failure |
+| `test_safe_outputs.py` | A start now waits for the couplers, where it came at once | The lock is [necessary for a late field](bugs/permit-outlives-a-start.md), and a test demands it. The rest is [open](bugs/stay-safe-after-a-clean-restart.md) |
+
+## Looser, and left so
+
+| Where | Change | Why it stays |
+|---|---|---|
+| `roll_from_release.py` | With `CI` set, stalls excuse a miss | CI did not run it in 0.4.0, and without `CI` it is as strict as then. The bound is generous: it counts every stall as the longest, also those that overlap |
+| `test_page.py` | A move back may be a takeover | It tests the page's history, and strikes no fault there. Other tests demand the handover |
+| The audit's `lost_count` | It allows scans that run nothing while a controller waits for its standby | The check was wrong. One that reaches a coupler is still found, and gaps of such controllers are now judged too |
+| The mutant that takes over unchecked | A scripted test catches it, where `storm` did | That test was seen to fail with it. The storm's damage is unchanged, and why it no longer catches the mutant is not known |
+
+## As strict, or stricter
+
+| Where | Verdict |
+|---|---|
+| `key_test.cpp`, `test_deploy.py`, `unwired_test.cpp` | Fixtures moved |
+| `log_test.cpp`, `slot_test.cpp`, `backup_test.cpp` | New formats. The old backup's text is still restored, and the refused version is again the next one |
+| `test_reshape.py` | A deploy now fails if a coupler with inputs is silent, [as it must](bugs/kb7-new-coupler-or-link-unawares.md). The old check goes on with a coupler that has none |
+| `plant_test.cpp`, `superseded_test.cpp` | [One disk of three confirms no write](bugs/n6-last-host-confirms-alone.md), so the writes come earlier. The start from before a takeover has five rounds at most, and another only after stalls |
+| `client_test.cpp` | A host that is frozen beforehand now gets no change. That case keeps its 500 ms, and a new one freezes amid the write |
+| `test_commissioning.py` | The old setup raced with a takeover. The assertions are the same |
+| `ReturnedSpareTest` | Its setup needs `resume --force`, by [an open bug](bugs/undone-replacement-needs-force.md). With it, the test still fails on a build from before its fix |
+| `group_test.cpp`, `staggered_stop_test.cpp` | The old cases are all kept, beside more |
+| `case.cpp`, `replay.cpp` | A fault must also explain a gap's beginning. A replay refuses a program that it does not know |
+| `offline.cpp` | An early release passes for a hole only in cycles whose standby is not recorded, where any lost event did. A silent end is judged |
+| `worker.cpp`, `machine.cpp`, `world.cpp`, `auditor.cpp` | They follow the product. A reset is repeated until it counts. One failed disk no longer excuses a write that two confirmed, even if the simulated operator must force |
+| `storm.cpp` | It loses every kind of message that it did. It does not single out the new `notice` |
