@@ -19,7 +19,7 @@ It asked whether a fault test's limits, timing, workload or seed had been loosen
 | `roll_from_release.py` | With `CI` set, stalls excuse a miss | CI did not run it in 0.4.0, and without `CI` it is as strict as then. The bound is generous: it counts every stall as the longest, also those that overlap |
 | `test_page.py` | A move back may be a takeover | It tests the page's history, and strikes no fault there. Other tests demand the handover |
 | The audit's `lost_count` | It allows scans that run nothing while a controller waits for its standby | The check was wrong. One that reaches a coupler is still found, and gaps of such controllers are now judged too |
-| The mutant that takes over unchecked | A scripted test catches it, where `storm` did | That test was seen to fail with it. The storm's damage is unchanged, and why it no longer catches the mutant is not known |
+| The mutant that takes over unchecked | A scripted test catches it, where `storm` did | That test was seen to fail with it. The storm's damage is unchanged, yet 50,000 histories miss the mutant, and why is not known |
 
 ## As strict, or stricter
 
@@ -32,6 +32,7 @@ It asked whether a fault test's limits, timing, workload or seed had been loosen
 | `client_test.cpp` | A host that is frozen beforehand now gets no change. That case keeps its 500 ms, and a new one freezes amid the write |
 | `test_commissioning.py` | The old setup raced with a takeover. The assertions are the same |
 | `ReturnedSpareTest` | Its setup needs `resume --force`, by [an open bug](bugs/undone-replacement-needs-force.md). With it, the test still fails on a build from before its fix |
+| `test_field_behind.py` | The test of a missed rollback ends the hosts first. It still fails if an outdated field sends its notices |
 | `group_test.cpp`, `staggered_stop_test.cpp` | The old cases are all kept, beside more |
 | `case.cpp`, `replay.cpp` | A fault must also explain a gap's beginning. A replay refuses a program that it does not know |
 | `offline.cpp` | An early release passes for a hole only in cycles whose standby is not recorded, where any lost event did. A silent end is judged |
