@@ -111,6 +111,7 @@ void to_json(Json& json, const SeatReport& seat) {
   if (seat.status.awaited_copies != 0) json["awaited_copies"] = seat.status.awaited_copies;
   if (seat.status.cut_off != 0) json["cut_off"] = seat.status.cut_off;
   if (seat.status.witnesses != 0) json["witnesses"] = seat.status.witnesses;
+  if (seat.status.witness_takes_third_rack) json["witness_takes_third_rack"] = true;
   if (seat.status.writes_unsaved) json["writes_unsaved"] = true;
 }
 
@@ -124,6 +125,7 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "awaited_copies", seat.status.awaited_copies);
   take_if_present(json, "cut_off", seat.status.cut_off);
   take_if_present(json, "witnesses", seat.status.witnesses);
+  take_if_present(json, "witness_takes_third_rack", seat.status.witness_takes_third_rack);
   take_if_present(json, "writes_unsaved", seat.status.writes_unsaved);
   take_if_present(json, "fault", seat.fault);
   take_if_present(json, "silent_couplers", seat.silent_couplers);

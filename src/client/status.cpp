@@ -301,7 +301,8 @@ State state_of(RunState state) {
 std::uint32_t standbys_wanted(const plant::Controller& controller,
                               const replica::SeatStatus& owner) {
   const bool witness_takes_third_seat = owner.witnesses != 0 && controller.seats.size() <= 3;
-  return std::min(plant::usual_standbys(controller), witness_takes_third_seat ? 1U : 2U);
+  const bool has_room = !witness_takes_third_seat && !owner.witness_takes_third_rack;
+  return std::min(plant::usual_standbys(controller), has_room ? 2U : 1U);
 }
 
 PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostReport>> hosts,

@@ -90,6 +90,8 @@ struct SeatStatus {
   std::uint8_t cut_off = 0;
   /// The seats that vote as witnesses, and so cannot be a second standby.
   std::uint8_t witnesses = 0;
+  /// It does without a second standby, so that no rack has both a copy and the witness.
+  bool witness_takes_third_rack = false;
   st::Fault fault;
   /// Couplers whose inputs are valid.
   CouplerSet valid_couplers = 0;

@@ -72,6 +72,9 @@ TEST_F(StatusTest, ALateMemberIsNoStandby) {
   EXPECT_TRUE(status.lacks_second_standby());
   owner.witnesses = 0b010;
   EXPECT_FALSE(seen_as({owner, member}).controllers[kMixer].lacks_second_standby());
+  owner.witnesses = 0;
+  owner.witness_takes_third_rack = true;
+  EXPECT_FALSE(seen_as({owner, member}).controllers[kMixer].lacks_second_standby());
 }
 
 TEST_F(StatusTest, AHostThatHasNoCopyIsNoStandbyWhateverThePrimaryBelieves) {

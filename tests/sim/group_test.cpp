@@ -36,7 +36,9 @@ Shape with_two_standbys(Shape shape) {
 class Trio : public Scenario {
  public:
   explicit Trio(const Shape& plant_shape = {.clients = 0}, std::uint64_t seed = 1)
-      : Scenario(with_two_standbys(plant_shape), seed) {
+      : Trio(with_two_standbys(plant_shape), small_plant(with_two_standbys(plant_shape), seed)) {}
+
+  Trio(const Shape& plant_shape, Setup setup) : Scenario(plant_shape, std::move(setup)) {
     await_sent(carrying(Kind::answer));
     // The frames have been answered, and the next record has not left.
     run_periods(0.2);
@@ -342,13 +344,22 @@ TEST(Group, AMemberThatIsBeingDismissedReleasesNothingAlone) {
   EXPECT_LE(plant.applied(), plant.cycle_at(1));
 }
 
-/// Its one coupler is off, so that a spare is its only voter.
+Setup in_racks_of_their_own(const Shape& shape) {
+  Setup setup = small_plant(shape, 1);
+  for (plant::Host& host : setup.plant.hosts) host.rack = host.name;
+  return setup;
+}
+
+/// Its one coupler is off, so that a spare is its only voter. It keeps both members.
 class Witnessed : public Trio {
  public:
-  Witnessed() : Trio({.hosts = 5, .couplers = 1, .clients = 0}) {
+  explicit Witnessed(const Shape& five = {.hosts = 5, .standbys = 2, .couplers = 1, .clients = 0})
+      : Trio(five, in_racks_of_their_own(five)) {
     world.excuse_deadlines();
     machine().set_power(0, false);
     world.run_for(60ms);
+    EXPECT_EQ(world.status(0).members, bit(1) | bit(2));
+    EXPECT_EQ(world.status(0).witnesses, bit(3));
   }
 
   /// Its host stays up, since it may become the witness.

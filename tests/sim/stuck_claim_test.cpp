@@ -107,7 +107,8 @@ TEST(StuckClaim, ItNamesTheWitnessThatCouldElectIt) {
   plant.host(0).crash();
   plant.world.run_for(2s);
   EXPECT_EQ(plant.host(1).status(0).role, Role::lost);
-  EXPECT_EQ(plant.host(1).status(0).awaited_witnesses, bit(2));
+  // All three vote, and it has its own vote.
+  EXPECT_EQ(plant.host(1).status(0).awaited_witnesses, bit(0) | bit(2));
   EXPECT_TRUE(plant.world.run_until([&] { return plant.world.owner(0).has_value(); }, 3s));
 }
 

@@ -1,4 +1,8 @@
-// A controller with no couplers, in a plant whose racks fail.
+// A controller whose voters are witnesses, in a plant whose racks and hosts fail.
+#include <gtest/gtest-spi.h>
+
+#include <set>
+
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -35,6 +39,119 @@ TEST(WitnessRack, ACoordinatorWithTwoStandbysOutlivesEachOfFourRacks) {
     plant.world.run_for(500ms);
     EXPECT_TRUE(plant.world.healthy(1));
   }
+}
+
+void switch_couplers(Scenario& plant, bool on) {
+  for (const std::size_t coupler : {0, 1, 2}) plant.machine().set_power(coupler, on);
+}
+
+/// Kills these hosts, and brings them and the couplers back.
+bool outlives(Scenario& plant, std::uint64_t hosts) {
+  for (const std::uint32_t host : Bits(hosts)) plant.host(host).crash();
+  plant.world.run_for(500ms);
+  for (const std::uint32_t host : Bits(hosts)) plant.host(host).start();
+  plant.world.run_for(500ms);
+  switch_couplers(plant, true);
+  return plant.world.run_until([&] { return plant.world.all_complete(); }, 3s);
+}
+
+TEST(WitnessRack, WithAllCouplersOffAControllerOutlivesEachRack) {
+  // By seats.
+  for (const std::string_view racks : {"abca", "abcb", "abcc", "abcab", "abcabc", "abccdd"}) {
+    for (const char rack : std::set(racks.begin(), racks.end())) {
+      const auto hosts = static_cast<std::uint32_t>(racks.size());
+      const Shape shape{.hosts = hosts, .standbys = 2, .period = 10ms, .clients = 0};
+      auto setup = small_plant(shape, 1);
+      std::uint64_t victims = 0;
+      for (std::uint32_t host = 0; host < hosts; ++host) {
+        setup.plant.hosts[host].rack = racks[host];
+        if (racks[host] == rack) victims |= bit(host);
+      }
+      Scenario plant(shape, std::move(setup));
+      plant.world.excuse_deadlines();
+      switch_couplers(plant, false);
+      plant.world.run_for(300ms);
+      EXPECT_TRUE(outlives(plant, victims)) << rack << " of " << racks;
+    }
+  }
+}
+
+TEST(WitnessRack, TheSecondStandbyIsBackSoonAfterTheCouplers) {
+  for (const std::uint32_t hosts : {3, 4, 6}) {
+    SCOPED_TRACE(hosts);
+    Scenario plant({.hosts = hosts, .standbys = 2, .period = 10ms});
+    plant.world.excuse_deadlines();
+    switch_couplers(plant, false);
+    plant.world.run_for(1s);
+    EXPECT_EQ(std::popcount(plant.world.status(0).members), 1);
+    EXPECT_EQ(plant.world.status(0).witness_takes_third_rack, hosts > 3);
+    switch_couplers(plant, true);
+    ASSERT_TRUE(plant.world.run_until([&] { return plant.world.healthy(0); }, 100ms));
+    plant.run_periods(2);
+    plant.longest_gap();
+    EXPECT_TRUE(plant.world.run_until([&] { return plant.world.all_at_home(); }, 200ms));
+    plant.run_periods(10);
+    EXPECT_LT(plant.longest_gap(), 1.5);
+    EXPECT_EQ(plant.count(Milestone::went_on_alone) + plant.count(Milestone::took_over), 0U);
+  }
+}
+
+/// Stops before the next scan once the owner has one member, and another than before.
+std::uint64_t await_another_standby(Scenario& plant, std::uint64_t before) {
+  for (int step = 0; step < 1000; ++step) {
+    const std::uint64_t members = plant.world.status(0).members;
+    if (std::has_single_bit(members) && members != before) return members;
+    plant.run_periods(0.1);
+  }
+  return before;
+}
+
+/// The host of the only standby dies as soon as a drain, or its end, has changed it for the nth
+/// time, or else once all is calm.
+void kill_during_a_move(const Shape& shape, std::uint32_t drained, bool undone, int nth) {
+  Scenario plant(shape);
+  plant.world.excuse_deadlines();
+  switch_couplers(plant, false);
+  plant.world.run_for(300ms);
+  plant.host(drained).set_presence(replica::Presence::draining);
+  if (undone) {
+    ASSERT_TRUE(plant.world.run_until([&] { return plant.host(drained).vacated(); }, 3s));
+    plant.world.run_for(100ms);
+    plant.host(drained).set_presence(replica::Presence::serving);
+  }
+  std::uint64_t members = plant.world.status(0).members;
+  for (int change = 0; change < nth; ++change) members = await_another_standby(plant, members);
+  plant.host(drained).set_presence(replica::Presence::serving);
+  EXPECT_TRUE(outlives(plant, members));
+}
+
+TEST(WitnessMove, WithAllCouplersOffADeathDuringADrainLosesNothing) {
+  for (const std::uint32_t hosts : {3, 4, 6}) {
+    for (const std::uint32_t standbys : {1, 2}) {
+      const Shape shape{.hosts = hosts, .standbys = standbys, .period = 10ms, .clients = 0};
+      for (const std::uint32_t drained : {0, 1}) {
+        for (const bool undone : {false, true}) {
+          for (const int nth : {1, 2}) {
+            SCOPED_TRACE(testing::PrintToString(std::tuple(hosts, standbys, drained, undone, nth)));
+            kill_during_a_move(shape, drained, undone, nth);
+          }
+        }
+      }
+    }
+  }
+}
+
+// couplers-off-and-a-lone-witness.md
+TEST(KnownBugWitnessMove, NorDoesItWithOneHostOfFourDown) {
+  Scenario plant({.hosts = 4, .period = 10ms, .clients = 0});
+  plant.judged = false;
+  plant.host(3).crash();
+  switch_couplers(plant, false);
+  plant.world.run_for(300ms);
+  plant.host(1).set_presence(replica::Presence::draining);
+  ASSERT_EQ(await_another_standby(plant, bit(1)), bit(2));
+  plant.host(1).set_presence(replica::Presence::serving);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outlives(plant, bit(2))), "outlives");
 }
 
 }  // namespace

@@ -255,12 +255,11 @@ void Samples::keep_a_majority(Roster& roster, CouplerSet heard, Cycle cycle,
   roster.set_abstaining(roster.members() & ~heard);
 }
 
-/// With no couplers and three seats, a move needs every seat for a copy. A lone witness would then
-/// die with one, while any two of three are a majority.
+/// With three seats, a move needs every seat for a copy. A lone witness would then die with one,
+/// while any two of three are a majority.
 bool Samples::all_three_can_witness() const {
   const auto answers = [](const Witness& witness) { return witness.life != 0; };
-  return context_.spec.io.couplers.empty() && context_.spec.seats.size() == 3 &&
-         std::ranges::count_if(witnesses_, answers) == 3;
+  return context_.spec.seats.size() == 3 && std::ranges::count_if(witnesses_, answers) == 3;
 }
 
 SeatIndex Samples::best_witness(const Members& members) const {
@@ -277,7 +276,7 @@ SeatIndex Samples::best_witness(const Members& members) const {
                       for_good && witnesses_[seat].leaving, for_good && spec.seats[seat].usual,
                       seat == members[1], for_good ? 0 : ~witnesses_[seat].asked,
                       shares_rack(seat, spec.seat) || shares_rack(seat, members[0]),
-                      for_good && shares_rack(seat, members[1]));
+                      shares_rack(seat, members[1]));
   };
   SeatIndex best = wire::kNoSeat;
   for (const SeatIndex seat : Bits(context_.all_seats())) {

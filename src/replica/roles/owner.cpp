@@ -155,8 +155,8 @@ void Owner::probe_undriven(CouplerSet couplers) {
 Roster Owner::next_roster(CouplerSet couplers, Instant now) {
   const RosterView present = copy_.roster();
   Samples::Members members{group_.seat_at(0), group_.seat_at(1)};
-  // With no couplers, the witness makes way before a learner on its seat is paired.
-  if (couplers == 0 && group_.size() == 1) {
+  // While no coupler votes, the witness makes way before a learner on its seat is paired.
+  if ((present.members() & kCouplerVoters) == 0 && group_.size() == 1) {
     for (const Link& link : group_.links())
       members[1] = link.paired() ? members[1] : link.peer().seat;
   }
@@ -639,6 +639,7 @@ void Owner::describe(SeatStatus& status) const {
   status.may_be_deposed = group_.size() == 0 && !group_.sealed() && voters_heard() == 0 &&
                           copy_.samples.voters_heard_at(copy_.held.cycle - 1, copy_.roster()) == 0;
   status.witnesses = witnesses_among(copy_.roster().members());
+  status.witness_takes_third_rack = recruiter_.witness_takes_third_rack();
   status.fault = ledger.fault();
   status.forces = ledger.force_count;
   status.writes_unsaved = has_unsaved_writes();

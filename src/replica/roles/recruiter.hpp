@@ -27,6 +27,8 @@ class Recruiter {
   /// The member that should be the owner, or kNoSeat.
   [[nodiscard]] SeatIndex successor() const;
   [[nodiscard]] bool narrowing(Instant now) const { return now < narrow_until_; }
+  /// All couplers are off, and a second member would leave the witness no rack of its own.
+  [[nodiscard]] bool witness_takes_third_rack() const;
 
  private:
   [[nodiscard]] Planner::Others others() const;

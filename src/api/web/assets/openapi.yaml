@@ -530,6 +530,7 @@ components:
         awaited_witnesses: {type: integer, description: "If lost: a bit for each place whose vote may let it go on"}
         awaited_copies: {type: integer, description: "If lost: the places whose copies together may let it go on"}
         witnesses: {type: integer, description: "From the owner: a bit for each place that votes instead of couplers"}
+        witness_takes_third_rack: {type: boolean, description: "From the owner: it keeps one standby while all couplers are off, so that its witness has a rack to itself"}
         state: {enum: [starting, protected, degraded, faulted, stopped]}
         fault: {type: string}
         silent_couplers: *texts

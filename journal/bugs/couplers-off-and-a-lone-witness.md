@@ -1,0 +1,21 @@
+# With all couplers off, one failure took both a member and the only voter
+
+- **Found by** a model tester of the core, with processes. 0.4.0 has both cases.
+- **How it showed.** The primary lived, but could not vote its member out, and the controller needed `vplc resume` once the couplers were back. No confirmed write was lost.
+  1. On six hosts in three racks, one rack's death lost 9 of 27 controllers.
+  2. A drain, or its end, gave a controller a new standby, and that host died within two periods.
+- **Cause.** In the first, three copies filled the three racks, so the witness shared one. In the second, the witness's seat was paired and the old member dismissed before the witness had moved.
+- **Fix.** Once its roster has no couplers, a controller does as one that has none at all. This chooses members and witnesses, and changes no rule of voting, so `spec/` is as it was.
+  - In exactly three racks it keeps one standby, and `standbys_wanted` says so. In more, the witness keeps out of the second standby's rack too.
+  - The witness makes way before a learner on its seat is paired.
+  - On three seats, all three are witnesses.
+- **Rejected,** by reasoning. To dismiss only a member in the witness's rack misses four and five hosts, where the witness sits in the primary's. To dismiss it while couplers only abstain would cost a standby for each late answer.
+- **Tests.** `WitnessRack.WithAllCouplersOffAControllerOutlivesEachRack`, `WitnessRack.TheSecondStandbyIsBackSoonAfterTheCouplers` and `WitnessMove.WithAllCouplersOffADeathDuringADrainLosesNothing`.
+  Two older tests assumed the old choice. `Witnessed` in `group_test.cpp` now has five racks, so that it keeps two members, and `StuckClaim.ItNamesTheWitnessThatCouldElectIt` expects both other seats.
+- **Cost.** In three racks, no second standby while all couplers are off or their field is silent, and a fill when they return. On three seats, three frames a scan to witnesses, not one.
+- **Limit.** The second standby goes at the owner's next survey, some 0.1 s after the couplers were dropped. A primary of 0.4.0 chooses as before.
+
+## Open: a move with no seat or rack to spare
+
+`KnownBugWitnessMove.NorDoesItWithOneHostOfFourDown`. With three of more seats up, the witness has nowhere to go until the old member has left. In three racks, it likewise stays in the new member's rack until then.
+Three witnesses among more seats would mend both. We did not try that.
