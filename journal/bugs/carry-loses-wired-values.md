@@ -18,4 +18,3 @@ Found by a model tester of the operator's tools, around [an earlier fix](wired-m
   It also showed that a deploy carried neither of those two namesakes, which is mended.
 - **Test.** `WiredMember.*` and `Identity.ARetainedVariableKeepsItsValueWhenItMovesWithinAnArray`.
 - **Cost.** A member whose instance is renamed starts at its initial value, where 0.4.0 let it keep what its address held. Layouts list `wires` in place of `twins`, which no release had.
-- **Limits.** Two plain retained variables that a deploy moves together need no consent: the later declaration wins, as in 0.4.0.

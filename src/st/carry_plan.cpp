@@ -12,26 +12,20 @@ namespace vplc::st {
 
 void CarryPlan::copy(Region from, std::uint32_t to) {
   Step* const last = steps_.empty() ? nullptr : &steps_.back();
-  if (last != nullptr && !last->conversion && last->from.end() == from.offset &&
+  if (last != nullptr && !last->conversion && last->rank == rank_ && last->from.end() == from.offset &&
       last->to.end() == to) {
     last->to.size = last->from.size += from.size;
   } else {
-    steps_.push_back({from, {to, from.size}});
+    steps_.push_back({.from = from, .to = {to, from.size}, .rank = rank_});
   }
 }
 
 void CarryPlan::convert(Region from, Region to, Conversion conversion, std::string loss) {
-  steps_.push_back({from, to, std::move(conversion), std::move(loss)});
-}
-
-void CarryPlan::put_last(const std::function<void()>& add) {
-  steps_.swap(last_steps_);
-  add();
-  steps_.swap(last_steps_);
+  steps_.push_back({from, to, std::move(conversion), std::move(loss), rank_});
 }
 
 void CarryPlan::end_variables() {
-  std::ranges::move(std::exchange(last_steps_, {}), std::back_inserter(steps_));
+  std::ranges::stable_sort(steps_, {}, &Step::rank);
   steps_before_mirrors_ = steps_.size();
 }
 

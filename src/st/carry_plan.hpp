@@ -21,9 +21,9 @@ class CarryPlan {
   void copy(Region from, std::uint32_t to);
   /// `loss` says what it means when the conversion returns false. Empty: nothing worth saying.
   void convert(Region from, Region to, Conversion conversion, std::string loss = {});
-  /// The steps that `add` makes come after all others that precede `end_variables`.
-  void put_last(const std::function<void()>& add);
-  /// The mirrors are applied at this point among the steps.
+  /// For the next steps. Those of a higher rank are taken later.
+  void set_rank(std::uint32_t rank) { rank_ = rank; }
+  /// Puts the steps so far in order of rank. The mirrors are applied at this point among the steps.
   void end_variables();
   /// Gives those bits of each byte of the address what has been carried to the member.
   void mirror(const Twin& twin, Bytes bits);
@@ -49,6 +49,7 @@ class CarryPlan {
     /// Empty: a plain copy.
     Conversion conversion;
     std::string loss;
+    std::uint32_t rank = 0;
   };
 
   struct Mirror {
@@ -58,7 +59,7 @@ class CarryPlan {
   };
 
   std::vector<Step> steps_;
-  std::vector<Step> last_steps_;
+  std::uint32_t rank_ = 0;
   std::size_t steps_before_mirrors_ = 0;
   std::vector<Mirror> mirrors_;
   std::vector<Twin> refreshed_;

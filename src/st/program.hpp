@@ -43,6 +43,7 @@ struct Fault {
 class CarryPlan;
 struct Links;
 struct Type;
+struct Variable;
 
 /// A member that a VAR_CONFIG gives an address. Each scan copies its value between two places.
 struct Twin {
@@ -73,6 +74,8 @@ struct Tag {
   std::span<const Twin> twins;
   /// One bit of a subrange, which could take the number out of its range.
   bool of_subrange = false;
+  /// The declaration of a whole located variable. The program owns it.
+  const Variable* located = nullptr;
 };
 
 /// The place of a member's address, if a VAR_CONFIG gives it one, and otherwise the tag itself.

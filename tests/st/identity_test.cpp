@@ -416,6 +416,39 @@ TEST(Identity, ARetainedVariableKeepsItsValueWhenItMovesWithinAnArray) {
   EXPECT_EQ(after_deploy(at(2), at(4), {{"Recipe", "1234"}}), "1234");
 }
 
+TEST(Identity, VariablesThatMoveUnderAWiderOneKeepTheirValues) {
+  for (const std::string retain : {"", "RETAIN"}) {
+    const auto mapped_from = [&](int at) {
+      return fmt::format(
+          "PROGRAM Main VAR {} Speed AT %MW{} : INT; Heat AT %MW{} : INT; "
+          "Block AT %MB0 : ARRAY[0..7] OF INT; END_VAR VAR x : BOOL; END_VAR x := %MX2.0; "
+          "END_PROGRAM",
+          retain, at, at + 2);
+    };
+    Machine before(mapped_from(0));
+    before.set("Block", "[1500, 81, 3, 4]");
+    Machine same(mapped_from(0) + " VAR_GLOBAL Added AT %QW80 : INT; END_VAR");
+    EXPECT_THAT(deploy(before, same), IsEmpty());
+    Machine after(mapped_from(2));
+    EXPECT_EQ(deploy(before, after).size(), retain.empty() ? 0 : 2);
+    EXPECT_EQ(after.get_all("Speed Heat Block[3]"), "1500 81 4");
+  }
+}
+
+TEST(Identity, AnOutputThatMovesLeavesItsOldChannelOff) {
+  const auto shown_after = [](std::string_view body) {
+    const auto at = [&](int bit) {
+      return fmt::format(
+          "PROGRAM Main VAR Valve AT %QX0.{} : BOOL; Shown AT %QB0 : BYTE; go : BOOL; END_VAR "
+          "IF go THEN Valve := TRUE; {} END_IF; END_PROGRAM",
+          bit, body);
+    };
+    return after_deploy(at(0), at(1), {{"Shown", "129"}});
+  };
+  EXPECT_EQ(shown_after(""), "130");
+  EXPECT_EQ(shown_after("Shown := 1;"), "131");
+}
+
 const std::string kLatched =
     "PROGRAM Main VAR go : BOOL; Pump AT %QX0.3 : BOOL; In AT %QB1 : SINT; seen : SINT; {} END_VAR "
     "IF go THEN Pump := TRUE; go := FALSE; END_IF; seen := In; {} END_PROGRAM ";

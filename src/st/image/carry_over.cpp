@@ -6,6 +6,7 @@
 #include "st/carry_plan.hpp"
 #include "st/image/carried_wires.hpp"
 #include "st/image/layout.hpp"
+#include "st/image/located_moves.hpp"
 #include "st/image/namesakes.hpp"
 #include "st/types/value.hpp"
 
@@ -47,6 +48,10 @@ json unfold(json layout) {
   for (json& variable : declared.at("located"))
     variable["path"] = ':' + variable.at("name").get<std::string>();
   variables.insert(variables.begin(), declared["located"].begin(), declared["located"].end());
+  const json places = declared.value("places", json::array());
+  for (std::size_t at = 0; at < places.size(); ++at) {
+    if (!places[at].is_null()) variables.at(at)["place"] = places[at];
+  }
   for (const json& type : declared.at("types")) layout.at("types").push_back(type);
   return layout;
 }
@@ -195,6 +200,11 @@ class Carrier {
           "reach another variable: rename the new one",
           before[at].name, after[*next].name));
     }
+    plan.set_rank(UINT32_MAX);
+    located_.check_retained(plan);
+    if (carry_ != Carry::everything) return;
+    for (const json& each : to) located_.note_new(entry_of(each, new_types_));
+    located_.clear_left_outputs(plan);
   }
 
   /// `owner` ends in a dot unless it is empty.
@@ -212,15 +222,18 @@ class Carrier {
   CarriedWires wires;
 
  private:
-  /// Located variables overlap, and a retained one must not lose its value to another.
+  static LocatedMoves::Entry entry_of(const json& variable, const json& types) {
+    return {variable, types.at(variable.at("type").get<std::size_t>())};
+  }
+
   void variable(const json& from, const json* to) {
-    const auto add = [&] { member(from, {from, 0}, to, {from, 0}, ""); };
-    if (to != nullptr) {
-      const json& type = new_types_.at(to->at("type").get<std::size_t>());
-      width_ = to->contains("bit") ? 0 : type.at("size").get<std::uint32_t>();
+    const auto next = to != nullptr ? std::optional(entry_of(*to, new_types_)) : std::nullopt;
+    plan.set_rank(located_.note(entry_of(from, old_types_), next));
+    if (next) {
+      width_ = to->contains("bit") ? 0 : next->type.at("size").get<std::uint32_t>();
       is_wire_ = to->contains("is_wire");
     }
-    from.at("retained") && (to == nullptr || to->at("retained")) ? plan.put_last(add) : add();
+    member(from, {from, 0}, to, {from, 0}, "");
     is_wire_ = false;
   }
 
@@ -488,6 +501,7 @@ class Carrier {
   /// Of the variable being carried. The address of a member gets its value from that member.
   bool is_wire_ = false;
   std::uint32_t width_ = 0;
+  LocatedMoves located_;
   OutsideWrites old_writes_;
   /// Those of the new program, less those of the instances that have been found in the old one.
   OutsideWrites added_writes_;

@@ -108,6 +108,15 @@ json untagged_targets(const Module& module, LayoutWriter& writer) {
   return targets;
 }
 
+/// Null unless it is located.
+json place_of(const Tag& tag) {
+  if (tag.located == nullptr) return nullptr;
+  const Location& location = tag.located->location;
+  return {{"area", location.area == Area::input ? "I" : location.area == Area::output ? "Q" : "M"},
+          {"first", 8 * location.offset + location.bit.value_or(0)},
+          {"assigned", may_be_assigned(*tag.located)}};
+}
+
 }  // namespace
 
 Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
@@ -130,6 +139,10 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   declared["types"] = json(writer.types.begin() + own_types, writer.types.end());
   declared["paths"] = declared["wires"] = json::array();
   for (const Tag& tag : tags) declared["paths"].push_back(tag.path);
+  declared["places"] = json::array();
+  for (const std::vector<Tag>* list : {&of_blocks, &tags}) {
+    for (const Tag& tag : *list) declared["places"].push_back(place_of(tag));
+  }
   for (std::size_t at = 0; at < twins.size(); ++at) {
     const Twin& twin = twins[at];
     if (!twin.both_ways) continue;

@@ -48,6 +48,7 @@ Tag make_tag(const Variable& variable, const Tag& owner, std::string name) {
   tag.type_name = variable.type->name;
   tag.region = {variable.offset + (is_located ? 0 : owner.region.offset), variable.type->size};
   tag.bit = variable.location.bit;
+  if (is_located) tag.located = &variable;
   tag.retained = (owner.retained && !variable.non_retain) || variable.retained;
   tag.constant = owner.constant || variable.constant;
   tag.writable = owner.writable && !variable.constant &&

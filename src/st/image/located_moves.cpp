@@ -1,0 +1,80 @@
+#include "st/image/located_moves.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace vplc::st {
+
+std::optional<LocatedMoves::Extent> LocatedMoves::extent_of(const Entry& entry) {
+  const nlohmann::json& variable = entry.variable;
+  const auto place = variable.find("place");
+  if (place == variable.end() || variable.at("constant")) return std::nullopt;
+  const std::int64_t first = place->at("first").get<std::uint32_t>();
+  const std::int64_t size = entry.type.at("size").get<std::uint32_t>();
+  return Extent{variable.at("name"), place->at("area").get<std::string>()[0],
+                first, first + (variable.contains("bit") ? 1 : 8 * size),
+                place->at("assigned"), variable.at("offset")};
+}
+
+std::uint32_t LocatedMoves::note(const Entry& from, const std::optional<Entry>& to) {
+  const std::optional<Extent> before = extent_of(from);
+  std::optional<Extent> after = to ? extent_of(*to) : std::nullopt;
+  const bool moves = before && (!after || after->area != before->area || after->first != before->first);
+  if (moves && before->area == 'Q' && before->is_assigned) left_outputs_.push_back(*before);
+  if (!after || !to) return 0;
+  if (moves && after->area == 'Q') taken_outputs_.push_back(*after);
+  const bool retained = from.variable.at("retained") && to->variable.at("retained");
+  const bool changes = from.type.at("size") != to->type.at("size") ||
+                       from.type.value("values", nlohmann::json()) != to->type.value("values", nlohmann::json());
+  const auto bits = static_cast<std::uint32_t>(after->end - after->first);
+  if (retained && before) {
+    after->move = after->first - before->first;
+    after->end = std::min(after->end, before->end + after->move);
+    retained_.push_back(*after);
+  }
+  constexpr std::uint32_t kWidths = 16 * kMaxImageBytes;
+  return (retained ? 2 * kWidths : 0) + (moves || changes ? kWidths : 0) + (kWidths - bits);
+}
+
+void LocatedMoves::note_new(const Entry& to) {
+  const std::optional<Extent> extent = extent_of(to);
+  if (extent && extent->area == 'Q')
+    (extent->is_assigned ? taken_outputs_ : read_outputs_).push_back(*extent);
+}
+
+void LocatedMoves::check_retained(CarryPlan& plan) const {
+  for (const Extent& one : retained_) {
+    if (one.move == 0) continue;
+    // Two that move together were one value before.
+    const auto other = std::ranges::find_if(retained_, [&](const Extent& each) {
+      return each.area == one.area && each.move != one.move && each.first < one.end &&
+             one.first < each.end;
+    });
+    if (other == retained_.end()) continue;
+    plan.lose(fmt::format("{} moves onto {}, so one of the two retained values there is dropped",
+                          one.name, other->name));
+  }
+}
+
+void LocatedMoves::clear_left_outputs(CarryPlan& plan) const {
+  for (const Extent& left : left_outputs_) {
+    for (const Extent& view : read_outputs_) {
+      for (auto bit = std::max(left.first, view.first); bit < std::min(left.end, view.end); ++bit) {
+        if (std::ranges::any_of(taken_outputs_, [&](const Extent& taken) {
+              return taken.first <= bit && bit < taken.end;
+            })) {
+          continue;
+        }
+        const auto offset = static_cast<std::uint32_t>(view.offset + bit / 8 - view.first / 8);
+        plan.convert({}, {offset, 1}, [mask = 1U << bit % 8](ByteView, ByteSpan now) {
+          now[0] &= ~mask;
+          return true;
+        });
+      }
+    }
+  }
+}
+
+}  // namespace vplc::st

@@ -1,0 +1,50 @@
+// Located variables overlap, so a carry that moves one brings two values to some bits, and leaves a
+// copy of its value in others.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "st/carry_plan.hpp"
+
+namespace vplc::st {
+
+class LocatedMoves {
+ public:
+  /// A variable's entry in a layout, and that of its type.
+  struct Entry {
+    const nlohmann::json& variable;
+    const nlohmann::json& type;
+  };
+
+  /// Notes where an old variable goes, if anywhere, and returns the rank of its steps. Where two
+  /// meet, a retained one wins, or else one that moves or changes, or else the narrower.
+  std::uint32_t note(const Entry& from, const std::optional<Entry>& to);
+  /// Call for each variable of the new layout.
+  void note_new(const Entry& to);
+  /// Adds a loss for each retained variable that another moves onto.
+  void check_retained(CarryPlan& plan) const;
+  /// Turns off the outputs that code has left, which a variable that it only reads would keep on.
+  void clear_left_outputs(CarryPlan& plan) const;
+
+ private:
+  /// Bits of an area.
+  struct Extent {
+    std::string name;
+    char area = 0;
+    std::int64_t first = 0;
+    std::int64_t end = 0;
+    bool is_assigned = false;
+    std::uint32_t offset = 0;  ///< Of its first byte in the image.
+    std::int64_t move = 0;
+  };
+  /// Null if it is not located, or the layout is too old to say.
+  static std::optional<Extent> extent_of(const Entry& entry);
+
+  std::vector<Extent> retained_;
+  std::vector<Extent> left_outputs_;
+  std::vector<Extent> read_outputs_;
+  /// Those that code assigns, or that a variable moves to.
+  std::vector<Extent> taken_outputs_;
+};
+
+}  // namespace vplc::st
