@@ -12,8 +12,8 @@ namespace vplc::st {
 
 void CarryPlan::copy(Region from, std::uint32_t to) {
   Step* const last = steps_.empty() ? nullptr : &steps_.back();
-  if (last != nullptr && !last->conversion && last->rank == rank_ && last->from.end() == from.offset &&
-      last->to.end() == to) {
+  if (last != nullptr && !last->conversion && last->rank == rank_ &&
+      last->from.end() == from.offset && last->to.end() == to) {
     last->to.size = last->from.size += from.size;
   } else {
     steps_.push_back({.from = from, .to = {to, from.size}, .rank = rank_});

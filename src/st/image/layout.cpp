@@ -112,7 +112,9 @@ json untagged_targets(const Module& module, LayoutWriter& writer) {
 json place_of(const Tag& tag) {
   if (tag.located == nullptr) return nullptr;
   const Location& location = tag.located->location;
-  return {{"area", location.area == Area::input ? "I" : location.area == Area::output ? "Q" : "M"},
+  return {{"area", location.area == Area::input    ? "I"
+                   : location.area == Area::output ? "Q"
+                                                   : "M"},
           {"first", 8 * location.offset + location.bit.value_or(0)},
           {"assigned", may_be_assigned(*tag.located)}};
 }

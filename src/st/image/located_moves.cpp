@@ -13,21 +13,26 @@ std::optional<LocatedMoves::Extent> LocatedMoves::extent_of(const Entry& entry) 
   if (place == variable.end() || variable.at("constant")) return std::nullopt;
   const std::int64_t first = place->at("first").get<std::uint32_t>();
   const std::int64_t size = entry.type.at("size").get<std::uint32_t>();
-  return Extent{variable.at("name"), place->at("area").get<std::string>()[0],
-                first, first + (variable.contains("bit") ? 1 : 8 * size),
-                place->at("assigned"), variable.at("offset")};
+  return Extent{variable.at("name"),
+                place->at("area").get<std::string>()[0],
+                first,
+                first + (variable.contains("bit") ? 1 : 8 * size),
+                place->at("assigned"),
+                variable.at("offset")};
 }
 
 std::uint32_t LocatedMoves::note(const Entry& from, const std::optional<Entry>& to) {
   const std::optional<Extent> before = extent_of(from);
   std::optional<Extent> after = to ? extent_of(*to) : std::nullopt;
-  const bool moves = before && (!after || after->area != before->area || after->first != before->first);
+  const bool moves =
+      before && (!after || after->area != before->area || after->first != before->first);
   if (moves && before->area == 'Q' && before->is_assigned) left_outputs_.push_back(*before);
   if (!after || !to) return 0;
   if (moves && after->area == 'Q') taken_outputs_.push_back(*after);
   const bool retained = from.variable.at("retained") && to->variable.at("retained");
-  const bool changes = from.type.at("size") != to->type.at("size") ||
-                       from.type.value("values", nlohmann::json()) != to->type.value("values", nlohmann::json());
+  const bool changes =
+      from.type.at("size") != to->type.at("size") ||
+      from.type.value("values", nlohmann::json()) != to->type.value("values", nlohmann::json());
   const auto bits = static_cast<std::uint32_t>(after->end - after->first);
   if (retained && before) {
     after->move = after->first - before->first;
