@@ -33,8 +33,8 @@ Until the new host has a copy, the plant has confirmed writes on one disk. If th
 - **Fix.** A resume treats the removed host as it does a silent one. While `have_run` is set and no seat has a state on a sound disk, it is refused unless forced, and says to give the new host the old one's log.
   It then restores every write that two disks had confirmed. Those that the last host confirmed alone go with its disk, as the promise says.
 - **Tests.** `LastDisk.AWriteOutlivesItWhileTheNewHostHasNoCopy`, and `test_a_resume_keeps_the_writes_that_the_removed_host_has`.
-  The rule only refuses a resume, and the model has no revisions, so `spec/` is as it was. The simulator's operator forces such a resume, and is judged as if it had not.
-  So `resize` 99500965 fails its family: there the operator forces it, and the write is on the removed host's disk.
+  The rule only refuses a resume, and the model has no revisions, so `spec/` is as it was. The simulator's operator has no way to hand over a log, and forces such a resume.
+  That excuses a lost write only after this refusal, and only if a disk has failed too. At first it excused none, so two seeds blamed a plain resume that had been refused: `resize` 99500965 and `reshape` 98000861.
 - **Not built.** A third seat for the length of the change. A running controller's number of seats cannot change, since majorities count it.
 
 ### A host that returns with its old log

@@ -58,6 +58,7 @@ class Auditor {
   void confirmed(std::uint32_t controller, wire::Cycle cycle, std::uint8_t copies);
   /// So many disks may have lost what they had confirmed.
   void excuse_lost_writes(std::size_t disks) { failed_disks_ = std::max(failed_disks_, disks); }
+  [[nodiscard]] bool has_a_disk_failed() const { return failed_disks_ > 0; }
   /// An operator restarted the controller from this cycle's state.
   void resumed(std::uint32_t controller, wire::Cycle cycle, bool forced);
   [[nodiscard]] std::uint32_t resumes() const { return resumes_; }

@@ -209,7 +209,7 @@ void Worker::pass() {
       time_ += kReceiveCost;
       lane_->receive(inbox_.front().datagram.bytes(), host_.clock_.read(inbox_.front().arrived));
     }
-    // A call that ends at once may have its client post the next.
+    // Taking a seat may post an offer.
     for (const auto& action : std::exchange(posted_, {})) action(*lane_);
     next = lane_->poll(drained);
   }

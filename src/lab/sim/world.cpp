@@ -248,8 +248,10 @@ bool World::resume(std::uint32_t controller, bool force, Duration limit) {
                      [&](Outcome outcome, const replica::Request& request) {
                        if (outcome == Outcome::state_on_removed_host)
                          gives_up_disk = limit != Duration();
+                       // With every other disk sound, that one must not have been needed.
+                       const bool forced = force || (request.force && auditor_.has_a_disk_failed());
                        if (outcome == Outcome::done)
-                         auditor_.resumed(controller, request.scan.cycle, force);
+                         auditor_.resumed(controller, request.scan.cycle, forced);
                      }};
   const auto starts_at = [&](std::uint32_t seat_host) {
     return hosts_[seat_host]->responsive() && call(seat_host, restart) == Outcome::done;
