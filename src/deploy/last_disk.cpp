@@ -111,7 +111,9 @@ void note_removals(const Revision& running, std::uint64_t number,
 
 replica::Provenance marks_of(const Revision& revision, const std::string& controller,
                              const std::string& host) {
-  replica::Provenance marks{.has_run = revision.have_run.contains(controller)};
+  replica::Provenance marks{.has_run = revision.have_run.contains(controller),
+                            .has_newcomers = revision.joined.contains(controller),
+                            .joined = joined_in(revision, controller, host)};
   const auto found = revision.removals.find(controller);
   if (found != revision.removals.end() && revision.placements.contains(controller)) {
     const Removal& removal = found->second;
@@ -121,7 +123,6 @@ replica::Provenance marks_of(const Revision& revision, const std::string& contro
       if (removal.stayed.contains(seats[seat])) marks.removal.stayed |= bit(seat);
     }
   }
-  if (marks.marks_hosts()) marks.joined = joined_in(revision, controller, host);
   return marks;
 }
 

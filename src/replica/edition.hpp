@@ -24,12 +24,13 @@ struct Provenance {
   std::uint64_t stopped_by = 0;
   /// The controller has run, whatever its hosts' disks say.
   bool has_run = false;
-  /// The revision that gave this host its seat, while it is a newcomer and the controller is
-  /// marked by `has_run` or `removal`.
+  bool has_newcomers = false;
+  /// The revision that gave this host its seat, while it is a newcomer.
   std::uint64_t joined = 0;
   Removal removal{};
 
-  [[nodiscard]] bool marks_hosts() const { return has_run || removal.revision != 0; }
+  [[nodiscard]] bool marks_loss() const { return has_run || removal.revision != 0; }
+  [[nodiscard]] bool marks_hosts() const { return marks_loss() || has_newcomers; }
 };
 
 /// A program with the initial values of one controller, and the couplers that it drives.

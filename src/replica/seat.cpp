@@ -295,7 +295,7 @@ void Seat::report_to(const wire::Survey& survey) {
   const StartRecord& start = storage_.start();
   wire::Report::Disk disk{start.birth, start.memory};
   // It lacks what the seat confirmed while another host had it, and only this seat can tell.
-  if (!live() && starter_.is_from_earlier_tenure()) disk.memory = wire::Memory::damaged;
+  if (!live() && starter_.disowns_log(survey)) disk.memory = wire::Memory::damaged;
   if (starter_.may_omit_doubt(survey)) disk.memory = wire::Memory::whole;
   if (wire::asks_for_details(survey.ticket)) {
     disk.seats = start.seats;

@@ -30,6 +30,14 @@ TEST(Removals, OneIsMarkedOnlyIfTheControllerDidNotRun) {
   EXPECT_TRUE(after(first, {"a", "d", "c"}, {{"press", 7}}).removals.empty());
 }
 
+TEST(Removals, ANewcomerKnowsWhenItJoinedWithoutOne) {
+  Revision revision = on({"a", "b", "c"});
+  revision.joined["press"]["c"] = 4;
+  EXPECT_EQ(marks_of(revision, "press", "c").joined, 4U);
+  EXPECT_EQ(marks_of(revision, "press", "a").joined, 0U);
+  EXPECT_TRUE(marks_of(revision, "press", "a").marks_hosts());
+}
+
 TEST(Removals, AMarkOutlastsADeployThatRemovesNoHost) {
   const Revision marked = after(on({"a", "b", "c"}), {"a", "", "c"});
   const replica::Removal removal = marks_of(after(marked, {"a", "c", "d"}), "press", "a").removal;

@@ -54,6 +54,18 @@ class LastDiskCase(AlarmCase):
         self.wait_for(verdicts, "a verdict")
         return verdicts()[0]
 
+    def assert_start_waits_for(self, late):
+        early = [name for name in self.hosts if name != late]
+        self.servers = {name: self.start("host", self.plant, name) for name in early}
+
+        def said():
+            return self.run_vplc("status", self.plant, statuses=(0, 1)).stdout
+
+        self.wait_for(lambda: re.search(f"without {late}| protected ", said()), "a verdict")
+        self.assertIn(f"without {late}", said())
+        self.servers[late] = self.start("host", self.plant, late)
+        self.wait_for_state("protected")
+
     def assert_resume_is_refused(self):
         refused = self.run_vplc("resume", self.plant, "steady", statuses=(1,))
         self.assertIn("a host that was removed may have its confirmed writes", refused.stderr)
@@ -96,15 +108,7 @@ class ReturningHostTest(LastDiskCase):
         self.deploy("--stopped", "--accept-loss")
         self.hosts = first
         self.deploy("--stopped", "--accept-loss")
-        self.servers = {name: self.start("host", self.plant, name) for name in "ac"}
-
-        def said():
-            return self.run_vplc("status", self.plant, statuses=(0, 1)).stdout
-
-        self.wait_for(lambda: re.search("without b| protected ", said()), "a verdict")
-        self.assertIn("without b", said())
-        self.servers["b"] = self.start("host", self.plant, "b")
-        self.wait_for_state("protected")
+        self.assert_start_waits_for("b")
 
 
 class SpareCase(LastDiskCase):
@@ -180,6 +184,19 @@ class RemovedStandbyTest(SpareCase):
 
 
 class ReturnedSpareTest(SpareCase):
+    def test_with_no_state_it_does_not_vouch_for_a_run_before_it_left(self):
+        # For all that the primary and the spare know, the standby and d then have another run.
+        _, standby, spare = self.roles()
+        self.interrupt(self.servers.pop(spare))
+        self.interrupt(self.servers.pop(standby))
+        self.stop_hosts()
+        first = self.hosts
+        other = {name: number for name, number in first.items() if name != spare} | {"d": 4}
+        for hosts in (other, first):
+            self.hosts = hosts
+            self.deploy("--stopped", "--accept-loss")
+        self.assert_start_waits_for(standby)
+
     def test_it_vouches_for_a_clean_stop(self):
         self.give_every_host_a_state()
         self.stop_hosts()

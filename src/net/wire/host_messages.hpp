@@ -247,8 +247,8 @@ struct Report {
   struct Revisions {
     /// The one that its stored state ran under.
     std::uint32_t stored = 0;
-    /// If its memory is called damaged only because its host has returned: the one since which it
-    /// is whole.
+    /// If its memory is whole but for a time in which its host may have been without the seat: the
+    /// one since which it is whole.
     std::uint32_t whole_since = 0;
 
     bool operator==(const Revisions&) const = default;

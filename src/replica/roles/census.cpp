@@ -149,13 +149,12 @@ bool Census::is_vouched_for(const Report& newest) const {
   // A log may only have been moved. If it is an old one, the seat that can tell has answered.
   const bool is_all_here = silent() == 0 && !misses_removed_disk(newest.seat);
   const std::uint64_t moved = is_all_here ? where(was_copied) : 0;
-  // Any start after that state's was made while such a host had its seat again.
-  const std::uint64_t returned = where([&](const Report& report) {
+  // A newcomer knows of every later start only if that state ran while it had its seat.
+  const std::uint64_t knowing = where([&](const Report& report) {
     const std::uint32_t since = report.disk.revisions.whole_since;
-    return since != 0 && since <= newest.disk.revisions.stored;
+    return since == 0 ? report.disk.memory == Memory::whole : since <= newest.disk.revisions.stored;
   });
-  const int others = std::popcount(born(newest.disk.birth) & (moved | returned));
-  return meets_every_majority(std::popcount(whole(newest.disk.birth)) + others, seats);
+  return meets_every_majority(std::popcount(born(newest.disk.birth) & (moved | knowing)), seats);
 }
 
 Census::Verdict Census::judge(SeatIndex seat) const {

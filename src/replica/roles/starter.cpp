@@ -274,6 +274,13 @@ bool Starter::is_from_earlier_tenure() const {
   return revision && *revision + 1 < provenance.joined;
 }
 
+bool Starter::disowns_log(const wire::Survey& survey) const {
+  // A copy that asks has run since this host joined, and its writes may be waiting for the answer.
+  const bool has_copy = survey.edition.value != 0;
+  return (!has_copy || context_.editions.newest().provenance.marks_loss()) &&
+         is_from_earlier_tenure();
+}
+
 std::optional<std::uint32_t> Starter::stored_revision() const {
   if (!storage_.offered().scan) return std::nullopt;
   const std::optional<Restored> found = context_.services.platform.restore(context_.spec.id);
@@ -283,9 +290,11 @@ std::optional<std::uint32_t> Starter::stored_revision() const {
 wire::Report::Revisions Starter::revisions() const {
   const Provenance& provenance = context_.editions.newest().provenance;
   if (!provenance.marks_hosts()) return {};
-  const bool has_returned = storage_.is_whole() && is_from_earlier_tenure();
-  return {stored_revision().value_or(0),
-          has_returned ? static_cast<std::uint32_t>(provenance.joined) : 0};
+  const std::optional<std::uint32_t> stored = stored_revision();
+  // Only a state dates a memory, so one without any may be from an earlier tenure too.
+  const bool may_have_returned = storage_.is_whole() && (!stored || is_from_earlier_tenure());
+  return {stored.value_or(0),
+          may_have_returned ? static_cast<std::uint32_t>(provenance.joined) : 0};
 }
 
 bool Starter::is_repeat() const {

@@ -49,8 +49,8 @@ class Starter {
   /// Whether this seat may answer as if its memory were whole. A starter of release 0.4.0 can read
   /// no other answer. It may hear fewer seats than this one, and start on this one's word.
   [[nodiscard]] bool may_omit_doubt(const wire::Survey& survey) const;
-  /// Its own state is from a time before another host had the seat.
-  [[nodiscard]] bool is_from_earlier_tenure() const;
+  /// Whether it answers that its log is damaged, for being from an earlier tenure.
+  [[nodiscard]] bool disowns_log(const wire::Survey& survey) const;
   /// For its reports, while it has no copy.
   [[nodiscard]] wire::Report::Revisions revisions() const;
   /// The silent seats that keep it from starting, once they have had time to boot.
@@ -60,6 +60,8 @@ class Starter {
   enum class Phase : std::uint8_t { resting, pausing, surveying, recording, fencing };
 
   [[nodiscard]] bool is_majority(std::uint64_t seats) const;
+  /// Its own state is from a time before another host had the seat.
+  [[nodiscard]] bool is_from_earlier_tenure() const;
   [[nodiscard]] bool heard_everyone() const;
   /// If all have answered: those that cannot start unasked from their state, or would be right to.
   [[nodiscard]] std::uint64_t harmless_seats() const;
