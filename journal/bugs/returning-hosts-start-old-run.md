@@ -1,6 +1,6 @@
 # Hosts that a deploy brought back started their old run unasked
 
-- **Found by** a model tester of the core: `returning_hosts_start_old_run`. 0.4.0 has it.
+- **Found by** a model tester of the core: `returning_hosts_start_old_run`. 0.4.0 has it. A model tester of the removal mark found the spare's case too: `returned_stateless_spare_vouches`.
 - **How it showed.** Three of five hosts were swapped out, the plant confirmed a write, and they were swapped back with their old data folders. They booted before the two that had stayed, started the old run, and drove the couplers from it.
 - **Cause.** A host that is off while it has no seat cannot note that, so its memory stays whole. The revision in which it joined tells, but was heeded only beside `have_run`.
   The [mark of a removal](stopped-removal-leaves-one-disk.md) ended the tester's case, and left three:

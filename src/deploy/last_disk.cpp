@@ -102,8 +102,10 @@ void note_removals(const Revision& running, std::uint64_t number,
     if (removal.stayed.empty() || (runs && !next.have_run.contains(name))) continue;
     if (was_marked) {
       // A host that nobody replaced has no empty disk to stand for it.
-      const std::size_t once = earlier->second.stayed.size() + earlier->second.hosts;
-      if (once > had.size()) removal.hosts += once - had.size();
+      const Removal& last = earlier->second;
+      const std::size_t before = last.stayed.size() + last.hosts;
+      removal.earlier_hosts = std::max(before + last.earlier_hosts, had.size()) - had.size();
+      removal.earlier_revision = before > had.size() ? last.revision : last.earlier_revision;
     }
     next.removals[name] = std::move(removal);
   }
@@ -117,7 +119,11 @@ replica::Provenance marks_of(const Revision& revision, const std::string& contro
   const auto found = revision.removals.find(controller);
   if (found != revision.removals.end() && revision.placements.contains(controller)) {
     const Removal& removal = found->second;
-    marks.removal = {.revision = removal.revision, .hosts = removal.hosts, .cycle = removal.cycle};
+    marks.removal = {.revision = removal.revision,
+                     .hosts = removal.hosts,
+                     .cycle = removal.cycle,
+                     .earlier_hosts = removal.earlier_hosts,
+                     .earlier_revision = removal.earlier_revision};
     const std::vector<std::string>& seats = revision.placements.at(controller).seats;
     for (std::size_t seat = 0; seat < seats.size(); ++seat) {
       if (removal.stayed.contains(seats[seat])) marks.removal.stayed |= bit(seat);

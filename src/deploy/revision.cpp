@@ -20,7 +20,8 @@ namespace vplc::deploy {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, revision, hosts, stayed, cycle)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Removal, revision, hosts, stayed, cycle,
+                                                earlier_hosts, earlier_revision)
 
 namespace {
 

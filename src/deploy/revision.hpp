@@ -58,6 +58,9 @@ struct Removal {
   std::set<std::string> stayed;
   /// What it was seen to have reached without them. 0 if it did not run.
   std::uint64_t cycle = 0;
+  /// How many it had lost before that nobody replaced. They count for states before that revision.
+  std::uint32_t earlier_hosts = 0;
+  std::uint64_t earlier_revision = 0;
 };
 
 /// By the controller's name.

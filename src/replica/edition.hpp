@@ -14,6 +14,8 @@ struct Removal {
   std::uint32_t hosts = 0;
   std::uint64_t stayed = 0;
   std::uint64_t cycle = 0;
+  std::uint32_t earlier_hosts = 0;
+  std::uint64_t earlier_revision = 0;
 };
 
 /// Where a program stands among the plant's revisions. All are 0 for one that comes from files.

@@ -47,7 +47,19 @@ TEST(Removals, AMarkOutlastsADeployThatRemovesNoHost) {
 
 TEST(Removals, HostsThatNobodyReplacedAddUp) {
   const Revision four = after(on({"a", "b", "c", "d", "e"}), {"a", "b", "c", "d"});
-  EXPECT_EQ(after(four, {"a", "b", "c"}).removals.at("press").hosts, 2U);
+  const replica::Removal removal =
+      marks_of(after(after(four, {"a", "b", "c"}), {"a", "b"}), "press", "a").removal;
+  EXPECT_EQ(removal.hosts, 1U);
+  EXPECT_EQ(removal.earlier_hosts, 2U);
+  EXPECT_EQ(removal.earlier_revision, 3U);
+}
+
+TEST(Removals, ALaterReplacementDoesNotMakeThemYounger) {
+  const Revision two = after(on({"a", "b", "c"}), {"a", "b"});
+  const Removal removal = after(after(two, {"a", "d"}), {"a", "e"}).removals.at("press");
+  EXPECT_EQ(removal.hosts, 1U);
+  EXPECT_EQ(removal.earlier_hosts, 1U);
+  EXPECT_EQ(removal.earlier_revision, 2U);
 }
 
 TEST(Removals, AControllerThatKeepsNoHostBeginsAfresh) {

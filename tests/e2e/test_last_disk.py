@@ -111,6 +111,55 @@ class ReturningHostTest(LastDiskCase):
         self.assert_start_waits_for("b")
 
 
+class FewerSeatsTest(LastDiskCase):
+    def lay_out(self):
+        """It keeps all three hosts."""
+
+    def change_to(self, *layouts):
+        for hosts in layouts:
+            self.hosts = hosts
+            self.deploy("--stopped", "--accept-loss")
+
+    def cut_the_power(self):
+        for server in self.servers.values():
+            server.kill()
+        for server in self.servers.values():
+            server.wait()
+
+    def resume_after_boot(self):
+        self.start_hosts()
+        self.wait_for_hosts()
+        self.assertEqual(self.first_verdict(), "lost")
+        return self.run_vplc("resume", self.plant, "steady", statuses=(0, 1))
+
+    def test_one_of_two_does_not_vouch_for_a_run_on_three(self):
+        # Host a ends a run. For all that it knows, b and c then have another.
+        for host in "bc":
+            self.interrupt(self.servers.pop(host))
+        self.stop_hosts()
+        self.change_to({"a": 1, "d": 4})
+        self.assertIn("a host that was removed", self.resume_after_boot().stderr)
+
+    def test_a_host_that_left_before_the_last_run_is_not_missed(self):
+        self.stop_hosts()
+        self.change_to({"a": 1, "b": 2})
+        self.start_hosts()
+        self.wait_for_state("protected")
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4712")
+        self.cut_the_power()
+        self.change_to({"a": 1, "d": 4})
+        self.assertEqual(self.resume_after_boot().returncode, 0)
+        self.wait_for_state("protected")
+        self.assertEqual(self.read("steady", "Setpoint"), 4712)
+
+    def test_a_host_that_was_added_just_before_is_no_lost_disk(self):
+        self.cut_the_power()
+        self.change_to(self.hosts | {"d": 4}, {"a": 1, "b": 2, "d": 4})
+        said = self.resume_after_boot().stderr
+        with known_bug("add-then-remove-needs-force", "a host that was removed"):
+            self.assertEqual(said, "")
+
+
 class SpareCase(LastDiskCase):
     def lay_out(self):
         # At so long a period, no stall of the machine gives the spare a copy.

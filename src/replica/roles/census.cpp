@@ -117,7 +117,9 @@ int Census::absent_logs(const Report& newest) const {
     if (needs_those_logs && report.disk.revisions.stored + 1 < removal.revision) return false;
     return was_copied(report) || (report.stored && report.disk.memory != Memory::damaged);
   });
-  return std::max(0, static_cast<int>(removal.hosts) - std::popcount(given));
+  const bool precedes_both = newest.disk.revisions.stored < removal.earlier_revision;
+  const std::uint32_t hosts = removal.hosts + (precedes_both ? removal.earlier_hosts : 0);
+  return std::max(0, static_cast<int>(hosts) - std::popcount(given));
 }
 
 bool Census::was_outrun(const Report& newest) const {
@@ -145,6 +147,10 @@ bool Census::is_vouched_for(const Report& newest) const {
   // Seats that were added since cannot have had a majority of the last run's.
   if (silent() == 0 && newest.disk.seats != 0) {
     seats = std::min<std::size_t>(seats, newest.disk.seats);
+  }
+  // A run that came after it may have had hosts that were removed since.
+  if (precedes(newest, context_.editions.newest().provenance.removal)) {
+    seats = std::max<std::size_t>(seats, newest.disk.seats);
   }
   // A log may only have been moved. If it is an old one, the seat that can tell has answered.
   const bool is_all_here = silent() == 0 && !misses_removed_disk(newest.seat);
