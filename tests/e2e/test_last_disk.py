@@ -37,6 +37,12 @@ class LastDiskCase(AlarmCase):
         self.logged = (self.folder / "errors.log").read_text()
         super().start_hosts()
 
+    def cut_the_power(self):
+        for server in self.servers.values():
+            server.kill()
+        for server in self.servers.values():
+            server.wait()
+
     def boot_with_no_state(self):
         self.interrupt(self.field)
         (log,) = self.folder.glob("**/a/retained.log")
@@ -120,12 +126,6 @@ class FewerSeatsTest(LastDiskCase):
             self.hosts = hosts
             self.deploy("--stopped", "--accept-loss")
 
-    def cut_the_power(self):
-        for server in self.servers.values():
-            server.kill()
-        for server in self.servers.values():
-            server.wait()
-
     def resume_after_boot(self):
         self.start_hosts()
         self.wait_for_hosts()
@@ -188,10 +188,7 @@ class RemovedStandbyTest(SpareCase):
         self.primary, self.standby, _ = self.roles()
         self.old_log = self.log_of(self.primary).read_bytes()
         self.run_vplc("write", self.plant, "steady", "Setpoint", "4713")
-        for server in self.servers.values():
-            server.kill()
-        for server in self.servers.values():
-            server.wait()
+        self.cut_the_power()
         del self.hosts[self.standby]
         self.hosts |= successor
         self.deploy("--stopped", "--accept-loss")
@@ -246,7 +243,7 @@ class ReturnedSpareTest(SpareCase):
             self.deploy("--stopped", "--accept-loss")
         self.assert_start_waits_for(standby)
 
-    def test_it_vouches_for_a_clean_stop(self):
+    def bring_two_back(self):
         self.give_every_host_a_state()
         self.stop_hosts()
         first = self.hosts
@@ -258,6 +255,23 @@ class ReturnedSpareTest(SpareCase):
             self.wait_for_hosts()
             self.run_vplc("resume", self.plant, "steady", "--force")
         self.wait_for_state("protected")
+
+    def test_it_is_no_lost_disk_when_another_host_is_replaced(self):
+        self.bring_two_back()
+        _, standby, _ = self.roles()
+        self.cut_the_power()
+        del self.hosts[standby]
+        self.hosts["d"] = 4
+        self.deploy("--stopped", "--accept-loss")
+        self.start_hosts()
+        self.wait_for_hosts()
+        self.assertEqual(self.first_verdict(), "lost")
+        self.run_vplc("resume", self.plant, "steady")
+        self.wait_for_state("protected")
+        self.assertEqual(self.read("steady", "Setpoint"), 4712)
+
+    def test_it_vouches_for_a_clean_stop(self):
+        self.bring_two_back()
         primary, standby, spare = self.roles()
         self.stop_hosts()
         self.servers = {name: self.start("host", self.plant, name) for name in (primary, spare)}

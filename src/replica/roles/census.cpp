@@ -18,6 +18,12 @@ bool precedes(const Report& report, const Removal& removal) {
   return report.disk.revisions.stored < removal.revision;
 }
 
+/// A newcomer knows of every later start only if that state ran while it had its seat.
+bool is_whole_since(const Report& report, const Report& state) {
+  const std::uint32_t since = report.disk.revisions.whole_since;
+  return since == 0 ? report.disk.memory == Memory::whole : since <= state.disk.revisions.stored;
+}
+
 }  // namespace
 
 std::uint64_t hosted_seats(const Context& context) {
@@ -104,7 +110,7 @@ bool Census::died_idle(const Report& witness) const {
 std::uint64_t Census::forgetful(const Report& newest) const {
   return context_.editions.newest().provenance.removal.stayed & where([&](const Report& report) {
            return (!report.stored && report.started == Epoch::none) ||
-                  report.disk.memory == Memory::damaged ||
+                  (report.disk.memory == Memory::damaged && !is_whole_since(report, newest)) ||
                   (newest.stored && report.disk.birth != newest.disk.birth);
          });
 }
@@ -155,11 +161,8 @@ bool Census::is_vouched_for(const Report& newest) const {
   // A log may only have been moved. If it is an old one, the seat that can tell has answered.
   const bool is_all_here = silent() == 0 && !misses_removed_disk(newest.seat);
   const std::uint64_t moved = is_all_here ? where(was_copied) : 0;
-  // A newcomer knows of every later start only if that state ran while it had its seat.
-  const std::uint64_t knowing = where([&](const Report& report) {
-    const std::uint32_t since = report.disk.revisions.whole_since;
-    return since == 0 ? report.disk.memory == Memory::whole : since <= newest.disk.revisions.stored;
-  });
+  const std::uint64_t knowing =
+      where([&](const Report& report) { return is_whole_since(report, newest); });
   return meets_every_majority(std::popcount(born(newest.disk.birth) & (moved | knowing)), seats);
 }
 
