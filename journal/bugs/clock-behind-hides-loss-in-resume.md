@@ -14,4 +14,11 @@
 - **Test.** `test_slow_clock.py`.
 - **Cost.** A host that got a new disk or a new seat while the controller ran can be named for nothing, with "perhaps", until it restarts or the controller starts cleanly. Its report lists those controllers.
 - **Not chosen.** To excuse a host that has a state again. A deposed owner that thaws can give it an old one, and saves its own as new.
-- **Limit.** A host that was emptied, then heard of a run or of a resume that failed, and restarted again, is not named.
+
+## Open: an emptied host that has agreed to a resume and restarted
+
+- **How it shows.** Both holders of a write lose their disks. The third host dies amid a resume, and all restart. The next resume goes on without the write, and names nobody. No clock need be wrong. Only the simulator has shown it.
+- **Cause.** Such a host now knows of a start, so it is not among `blank_seats`. That its disk was new is kept only until it restarts.
+- **Test.** `KnownBugFailedResume.TheNextOneNamesEmptiedHostsThatHaveRestartedSince`.
+- **Not reproduced.** The same with a deposed primary that thaws, in place of the first resume. On real processes the emptied hosts stored nothing of that run, and both were named.
+- **To try next.** Keep in the log that it began empty, until a start that was no resume. No fix was tried.

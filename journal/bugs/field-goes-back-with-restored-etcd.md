@@ -8,4 +8,5 @@
 - **Cost:** One more file for each field. If the hosts were put back too and the field hears none of their owners, the operator must delete it.
 - **An empty etcd** is also the manual's way back to running from files. So a description that is newer than the copy wins there.
 - **Not chosen:** Guarding the shared copy. Any command on that machine goes by etcd, and overwrites it. Asking the hosts' signs in etcd, since a restore brings back old ones.
-- **Not covered:** A `revisions` folder has no copy, so a restarted field goes by whatever is put there. A field that never had the lost revision is [outdated](outdated-field-fights-for-device.md).
+- **Open:** A `revisions` folder has no copy, so a restarted field goes by whatever is put there. `test_so_it_does_after_a_revisions_folder_is_put_back` is an expected failure. No fix was tried.
+  A field that never had the lost revision is [outdated](outdated-field-fights-for-device.md): `test_so_it_does_if_the_field_was_down_for_the_move`.

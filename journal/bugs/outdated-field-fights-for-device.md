@@ -19,5 +19,6 @@
   The field has the same files and the same datagrams in both. The device's registers tell nothing either, since outputs that are not safe are just what a crash or a reboot leaves.
 - **Also open:** A field that goes by a file with [other numbers](notice-switches-off-wrong-coupler.md) than the hosts' heeds no owner. Next: name the removed devices in the notice by their addresses.
   No herald speaks to an address that a deploy has used again. And a field that reads an etcd which was put back to its own revision takes itself for current, and heeds none.
+  These three are expected failures in `test_field_behind`: `test_it_leaves_a_given_up_device_though_its_file_has_other_numbers`, `test_it_leaves_a_device_whose_segment_address_another_controller_has_got` and `test_so_it_does_if_the_field_was_down_for_the_move`.
 - **Cost:** Up to eight datagrams a second to each former address. An old field that restarts writes `safe` until the next. After a rollback it needs etcd or a restart.
 - **Test:** `test_it_leaves_a_device_that_has_moved_to_another_field`, an expected failure with no hosts and no new field, `test_it_leaves_the_device_of_a_controller_that_was_removed`, `test_it_leaves_a_device_once_the_new_field_reaches_it`, and `test_it_leaves_a_device_that_a_running_controller_has_given_up`.

@@ -75,7 +75,7 @@ Both let a plain resume lose a write. The [removal mark](stopped-removal-leaves-
 
 ### Open: a log that is cut or put back after a removal that saw no run
 
-`KnownBugLastDisk` shows it. No host can tell these histories apart:
+`KnownBugLastDisk` shows it for a disk that is put back, and `test_nor_if_the_plant_was_stopped_for_the_change` for a log that is cut within a frame. No host can tell these histories apart:
 
 1. The power fails at time T. Host b is replaced with `--stopped`. The hosts boot.
 2. The plant runs on after T, and a and b confirm a write. The power fails, and b is replaced in the same way. A snapshot puts a's disk back to T. The hosts boot.
@@ -84,4 +84,4 @@ Host a's disk, the new host's empty one and the revision are the same in both, a
 To refuse both would make `--force` the rule for replacing a host that died in a power cut. With a clean stop at T, it would end the start by itself after every stopped replacement.
 
 Likewise, if all logs are copies and the new host's is from an earlier revision, that may be a returning host's own beside an old one. It is also a plant that was moved to new machines, one deploy for each, which must start.
-A revision that kept the names of all former hosts could tell those two apart. That is not built.
+A revision that kept the names of all former hosts could tell those two apart. That is not built. `test_nor_to_an_old_copy_beside_the_copy_of_a_host_that_returns` is its expected failure.

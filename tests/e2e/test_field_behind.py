@@ -110,6 +110,16 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.assertIn("switched off, since", (self.folder / "errors.log").read_text())
         self.assertEqual(self.device.outputs(), OFF)
 
+    def test_it_leaves_a_device_whose_segment_address_another_controller_has_got(self) -> None:
+        self.start_field_without_etcd()
+        self.run_vplc("deploy", self.plant)
+        self.run_vplc("stop", self.plant, "line")
+        self.edit('name = "line"\n', 'name = "other"\n')
+        self.edit(f"{self.ip}:5021", f"{self.ip}:5022")
+        self.run_vplc("deploy", self.plant, "--accept-loss")
+        with known_bug("outdated-field-fights-for-device", "still written"):
+            self.assert_left_alone(self.device)
+
     def test_it_leaves_a_device_once_the_new_field_reaches_it(self) -> None:
         self.move_to_another_field()
         # A later revision still names the old place.
@@ -191,6 +201,22 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.start_cut_off()
         self.assert_nothing_is_switched_off(device)
 
+    def test_it_leaves_a_given_up_device_though_its_file_has_other_numbers(self) -> None:
+        lamps, given_up = self.add_lamps()
+        old = '\n[[controller.segment.couplers]]\nname = "old"\noutputs = 1\noutputs_at = 6\n'
+        self.rewrite_plant(self.plant.read_text() + old)
+        self.start_and_deploy()
+        self.edit(old, "")
+        self.run_vplc("deploy", self.plant)
+        self.assertEqual(self.interrupt(self.field), 0)
+        late = time.monotonic()
+        self.start_cut_off()
+        self.wait_for(lambda: given_up.written_at > late + 1, "the field")
+        self.edit(lamps, "")
+        self.run_vplc("deploy", self.plant)
+        with known_bug("outdated-field-fights-for-device", "still written"):
+            self.assert_left_alone(given_up)
+
     def move_west(self, other_fields: str = "") -> None:
         self.edit('name = "line"\n', 'name = "line"\nfield = "west"\n')
         self.edit(f"{self.ip}:4200", f"{self.ip}:4300")
@@ -253,6 +279,34 @@ class FieldBehindTest(WithEtcd, PlantCase):
         field = self.start("field", self.plant, "field")
         self.assert_left_alone(self.device)
         self.assertEqual(self.interrupt(field), 0)
+
+    def test_so_it_does_if_the_field_was_down_for_the_move(self) -> None:
+        self.start_and_deploy()
+        self.back_up_etcd()
+        at_home = self.folder / "at-home.toml"
+        at_home.write_text(self.plant.read_text())
+        self.run_vplc("stop", self.plant, "line")
+        self.assertEqual(self.interrupt(self.field), 0)
+        self.move_west(OLD_FIELD)
+        self.restore_etcd()
+        self.run_vplc("check", at_home)
+        self.start("field", self.plant, "field")
+        with known_bug("outdated-field-fights-for-device", "still written"):
+            self.assert_left_alone(self.device)
+
+    def test_so_it_does_after_a_revisions_folder_is_put_back(self) -> None:
+        self.edit(self.place_etcd(self.ip), 'revisions = "revisions"\n')
+        self.start_and_deploy()
+        at_home = self.folder / "at-home.toml"
+        at_home.write_text(self.plant.read_text())
+        self.move_west(OLD_FIELD)
+        self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
+        self.assertEqual(self.interrupt(self.field), 0)
+        (self.folder / "revisions" / "2.json").unlink()
+        self.run_vplc("check", at_home)
+        self.start("field", self.plant, "field")
+        with known_bug("field-goes-back-with-restored-etcd", "still written"):
+            self.assert_left_alone(self.device)
 
     def test_a_restart_with_an_emptied_etcd_goes_by_its_file_only_after_an_edit(self) -> None:
         own = self.folder / "own.toml"

@@ -350,6 +350,49 @@ class LastDiskTest(LastDiskCase):
         self.wait_for_hosts()
         self.assert_resume_is_refused()
 
+    def test_nor_if_the_plant_was_stopped_for_the_change(self):
+        log = self.folder / "data" / "a" / "retained.log"
+        size = log.stat().st_size
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4712")
+        self.stop_hosts()
+        self.hosts = {"a": 1, "c": 3}
+        self.deploy("--stopped", "--accept-loss")
+        os.truncate(log, size + 5)
+        self.assert_write_is_not_given_up()
+
+    def test_nor_to_an_old_copy_beside_the_copy_of_a_host_that_returns(self):
+        logs = [self.folder / "data" / host / "retained.log" for host in "ab"]
+        self.replace_b_while_it_runs()
+        old = [log.read_bytes() for log in logs]
+        self.servers["c"] = self.start("host", self.plant, "c")
+        self.wait_for_state("protected")
+        self.run_vplc("write", self.plant, "steady", "Setpoint", "4712")
+        self.stop_hosts()
+        self.hosts = {"a": 1, "b": 2}
+        self.deploy("--stopped", "--accept-loss")
+        for log, contents in zip(logs, old):
+            log.write_bytes(contents)
+        self.assert_write_is_not_given_up()
+
+    def assert_write_is_not_given_up(self):
+        """Only the removed host has it, so a resume must be refused."""
+        self.interrupt(self.field)
+        self.field = self.start("field", self.plant, "field")
+        self.start_hosts()
+        self.wait_for_hosts()
+        refusals = []
+
+        def has_verdict():
+            done = self.run_vplc("resume", self.plant, "steady", statuses=(0, 1))
+            if "a host that was removed" in done.stderr:
+                refusals.append(done)
+            return refusals or self.status()["controllers"]["steady"]["state"] == "protected"
+
+        self.wait_for(has_verdict, "a run or a refusal")
+        with known_bug("removed-host-leaves-one-disk", "4711 != 4712"):
+            if not refusals:
+                self.assertEqual(self.read("steady", "Setpoint"), 4712)
+
     def test_a_host_that_returns_with_its_old_log_does_not_hide_them(self):
         self.bring_b_back_and_lose_a()
         self.assert_resume_is_refused()

@@ -639,6 +639,33 @@ TEST(KnownBugFailedResume, ItEndsTheRunThatItWouldHaveReplacedIfAHostDiesAmidIt)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ended), "ended");
 }
 
+// journal/bugs/clock-behind-hides-loss-in-resume.md
+TEST(KnownBugFailedResume, TheNextOneNamesEmptiedHostsThatHaveRestartedSince) {
+  bool hides_loss = false;
+  for (std::uint64_t datagrams = 1; datagrams <= 60 && !hides_loss; ++datagrams) {
+    Scenario plant({.hosts = 3, .standbys = 2, .clients = 0});
+    plant.judged = false;
+    plant.world.run_for(1s);
+    plant.host(2).crash();
+    ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 222), Outcome::done);
+    black_out(plant);
+    for (const std::uint32_t host : {0, 1}) plant.host(host).disk().replace({});
+    plant.world.start_hosts();
+    plant.world.run_for(1s);
+    std::uint64_t named = 0;
+    const Call restart{0, [](auto& request) { request.kind = replica::Request::Kind::restart; }, 3s,
+                       [&](Outcome, const auto& request) { named = request.blank_seats; }};
+    plant.host(2).crash_after(datagrams);
+    if (plant.world.call(2, restart) == Outcome::done) break;
+    black_out(plant);
+    plant.world.start_hosts();
+    plant.world.run_for(1s);
+    if (plant.world.call(2, restart) != Outcome::done) continue;
+    hides_loss = named == 0 && read_tag(plant.world, 0, "BatchTarget") != 222U;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hides_loss), "hides_loss");
+}
+
 TEST(FailedResume, WhereverItsHostDiesNoConfirmedWriteIsLost) {
   int failures = 0;
   for (std::uint64_t datagrams = 1; datagrams <= 60; ++datagrams) {

@@ -1,4 +1,6 @@
 // A copy that cannot reach the couplers could not take over, so it is no protection.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -116,6 +118,16 @@ TEST(Reach, NobodyIsBlamedForAFieldThatIsDown) {
     plant.world.cut(plant.world.between_host_and_field(host), 2s);
   }
   EXPECT_FALSE(plant.world.run_until([&] { return plant.world.status(0).cut_off != 0; }, 5s));
+}
+
+// journal/bugs/standbys-blamed-for-couplers-that-are-off.md
+TEST(KnownBugReach, NorAtAPeriodOfSeconds) {
+  Scenario plant({.hosts = 4, .standbys = 2, .period = 2s, .clients = 0});
+  plant.judged = false;
+  plant.run_periods(3);
+  for (const std::size_t coupler : {0, 1, 2}) plant.machine().set_power(coupler, false);
+  const bool blames = plant.world.run_until([&] { return plant.world.status(0).cut_off != 0; }, 9s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(blames), "blames");
 }
 
 }  // namespace
