@@ -6,3 +6,10 @@
 - **Open.** The lock is necessary where the field comes back long after the start, and at commissioning, since an empty folder looks like one that has lost its locks.
   It is not where the field is there as the run begins. A frame could say how long ago that was. That changes the wire format, and was not tried.
 - **Test.** `test_safe_outputs.StaySafeTest.test_a_clean_restart_of_the_plant_needs_no_reset` is an expected failure.
+
+## A start just after a rebuild
+
+- **Found by** a model tester of the fixes to fields: `race0`.
+- **How it shows.** `vplc stop`, a deploy that rebuilds the controller, `resume` and `start` follow each other at once. The coupler is locked in 6 of 8 tries, and in none with a wait of 1.5 s. The status says so.
+- **Cause.** Probably the same: the field takes up the revision after the start, and the new coupler never hears that the program is stopped. No fix was tried.
+- **Test.** `test_a_rebuild_needs_no_reset_though_the_field_takes_it_up_after_the_start` is an expected failure. It makes the field late by keeping etcd from it.

@@ -98,6 +98,24 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.wait_for(lambda: log.read_text().count("switched off") > 1, "the new field's notice")
 
     def test_it_leaves_the_device_of_a_controller_that_was_removed(self) -> None:
+        self.remove_the_controller()
+        self.assertIn("switched off, since", (self.folder / "errors.log").read_text())
+        self.assertEqual(self.device.outputs(), OFF)
+
+    def test_it_takes_that_device_back_after_a_rollback(self) -> None:
+        at_home = self.plant.read_text()
+        self.remove_the_controller()
+        self.status_of("other")
+        self.run_vplc("stop", self.plant, "other", statuses=(0, 1))
+        self.rewrite_plant(at_home)
+        self.run_vplc("check", self.plant)
+        self.run_vplc("deploy", self.plant, "--rollback", "--accept-loss")
+        late = time.monotonic()
+        time.sleep(WATCH_SECONDS)
+        with known_bug("dismissed-field-misses-rollback", "still silent"):
+            self.assertGreater(self.device.written_at, late, "still silent")
+
+    def remove_the_controller(self) -> None:
         self.start_field_without_etcd()
         self.run_vplc("deploy", self.plant)
         self.run_vplc("stop", self.plant, "line")
@@ -107,8 +125,6 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.rewrite_plant(self.plant.read_text() + '[[field]]\nname = "west"\n')
         self.run_vplc("deploy", self.plant, "--accept-loss")
         self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
-        self.assertIn("switched off, since", (self.folder / "errors.log").read_text())
-        self.assertEqual(self.device.outputs(), OFF)
 
     def test_it_leaves_a_device_whose_segment_address_another_controller_has_got(self) -> None:
         self.start_field_without_etcd()
@@ -330,6 +346,30 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.start("field", own, "field")
         self.wait_for(lambda: self.device.written_at, "a request")
 
+    def test_it_goes_by_an_older_file_once_the_whole_plant_begins_afresh(self) -> None:
+        own = self.folder / "own.toml"
+        own.write_text(self.plant.read_text())
+        self.back_up_etcd()
+        self.start_and_deploy()
+        self.move_west(OLD_FIELD)
+        self.wait_for(lambda: time.monotonic() > self.device.written_at + 2, "its end")
+        for process in (*self.hosts, self.field):
+            self.assertEqual(self.interrupt(process), 0)
+        self.restore_etcd()
+        shutil.rmtree(self.folder / "data")
+        self.run_vplc("check", own)
+        log = self.folder / "errors.log"
+        said = log.read_text().count("ends at revision 0")
+        self.device.written_at = 0.0
+        self.start("field", own, "field")
+        for number in (1, 2, 3):
+            self.start("host", own, f"host{number}")
+        self.wait_for(lambda: self.device.written_at or
+                      log.read_text().count("ends at revision 0") > said, "its verdict")
+        time.sleep(WATCH_SECONDS)
+        with known_bug("field-keeps-a-deleted-revision", "not served"):
+            self.assertTrue(self.device.written_at, "not served")
+
     def test_it_goes_back_with_etcd_only_once_the_hosts_have(self) -> None:
         self.start_and_deploy()
         self.back_up_etcd()
@@ -459,6 +499,26 @@ class FieldBehindTest(WithEtcd, PlantCase):
         log = self.folder / "errors.log"
         self.wait_for(lambda: "couplers of revision 3" in log.read_text(), "the revision")
         self.assert_begins_locked()
+
+    def test_a_rebuild_needs_no_reset_though_the_field_takes_it_up_after_the_start(self) -> None:
+        self.edit("stay_safe = false", "stay_safe = true")
+        self.start_cut_off()
+        self.start_hosts()
+        self.wait_until_whole()
+        self.run_vplc("deploy", self.plant)
+        self.reset_and_stop()
+        self.edit('"50ms"', '"51ms"')
+        self.rebuild()
+        self.run_vplc("resume", self.plant, "line")
+        self.run_vplc("start", self.plant, "line")
+        self.etcd.kill()
+        self.etcd.wait()
+        self.start_etcd("--listen-client-urls", f"{self.clients[0]},http://{self.ip}:2399")
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: "couplers of revision 2" in log.read_text(), "the revision")
+        time.sleep(WATCH_SECONDS)
+        with known_bug("stay-safe-after-a-clean-restart", "locked"):
+            self.assertEqual(self.device.outputs(), ON, "locked")
 
     def test_a_restart_leaves_a_device_to_the_coupler_of_the_old_program(self) -> None:
         block = '{ table = "coils", first = 0, count = 8 }'

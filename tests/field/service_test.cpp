@@ -1,5 +1,6 @@
 // What lets a coupler come into service, and unlocked.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -47,6 +48,16 @@ TEST_F(StoredPermits, AreVoidIfASkippedRevisionHadTheMachineElsewhere) {
   EXPECT_FALSE(survives(8, {10}));
   EXPECT_TRUE(survives(10, {27}));
   EXPECT_FALSE(survives(10, {28}));
+}
+
+// journal/bugs/many-skipped-revisions-lock.md
+using KnownBugPermits = StoredPermits;
+TEST_F(KnownBugPermits, AMachineThatNeverLeftIsNotLockedAfterManySkippedRevisions) {
+  const PastWhereabouts past = [](std::uint64_t) { return Whereabouts{.here = {"press"}}; };
+  Permits permits(folder_);
+  permits.follow(1, past(1), past);
+  const Machines locked = permits.follow(19, past(19), past, {"press"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(locked, testing::IsEmpty()), "press");
 }
 
 TEST_F(StoredPermits, AreVoidIfARevisionMayHaveTheDeviceUnderAnotherName) {
