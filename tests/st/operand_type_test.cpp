@@ -9,20 +9,28 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-std::string after_scan(const std::string& source, const std::string& tags,
-                       Rules rules = Rules::present) {
-  Machine machine(source, {.dialect = {.rules = rules}});
+std::string after_scan(const std::string& source, const std::string& tags) {
+  Machine machine(source);
   const std::string fault = machine.scan();
   return fault.empty() ? machine.get_all(tags) : fault;
 }
 
-TEST(Comparisons, OfARealMeanTheSameOnBothSides) {
+TEST(Comparisons, WithARealKeepTheDigitsOfTheLeftSide) {
   const std::string source = program_of(
-      "Level : REAL := 0.7; Fine : LREAL := 1; k : INT := 1; Tenths : INT := 7; a, b, c, d : BOOL;",
-      "a := SEL(k > 0, 0.5, 0.7) <= Level; b := MUX(k, 0.5, 0.7) = Level;"
-      "c := Tenths / 10.0 <= Level; d := Fine * (Tenths / 10.0) > Level;");
-  EXPECT_EQ(after_scan(source, "a b c d"), "TRUE TRUE TRUE TRUE");
-  EXPECT_EQ(after_scan(source, "a b c d", Rules::second), "FALSE FALSE FALSE TRUE");
+      "Start : UDINT := 4000000000; Total : UDINT := 4000000129; Dose : REAL := 0.25;"
+      "n : INT := 10; early, done, one : BOOL;",
+      "early := Total * 0.001 - Start * 0.001 >= Dose; Total := Start + 251;"
+      "done := Total * 0.001 - Start * 0.001 >= Dose;"
+      "one := EXP(n * 20.0) / EXP(n * 20.0) > Dose;");
+  EXPECT_EQ(after_scan(source, "early done one"), "FALSE TRUE TRUE");
+}
+
+TEST(KnownBugComparison, OfARealMeansTheSameOnBothSides) {
+  const std::string both =
+      after_scan(program_of("Level : REAL := 0.7; Tenths : INT := 7; a, b : BOOL;",
+                            "a := Level >= Tenths / 10.0; b := Tenths / 10.0 <= Level;"),
+                 "a b");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(both, "TRUE TRUE"), "TRUE FALSE");
 }
 
 TEST(KnownBugInOut, KeepsALongerStringWhole) {

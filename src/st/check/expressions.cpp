@@ -66,16 +66,6 @@ Expression literal(const syntax::Expression& source) {
   return make_constant(elementary("ANY_INT"), {read_integer(text, position)}, position);
 }
 
-/// Each comparison within another may double the work of checking its left side twice.
-constexpr int kMaxCheckedAgain = 3;
-
-int depth_of_comparisons(const syntax::Expression& source) {
-  int depth = 0;
-  for (const syntax::Expression& operand : source.operands)
-    depth = std::max(depth, depth_of_comparisons(operand));
-  return depth + (source.form == Form::binary && is_comparison(source.text) ? 1 : 0);
-}
-
 /// `word.3`, `word.%X3` or `word.%B1`.
 Expression part(Expression whole, const syntax::Expression& source) {
   const std::string text = upper(source.text);
@@ -373,13 +363,6 @@ Expression Checker::binary(const syntax::Expression& source, const Type* hint) {
   const bool guides = hint == nullptr && !left.type->is_untyped();
   Expression right = typed ? std::move(*typed)
                            : expression(source.operands[1], guides ? &left.declared_type() : hint);
-  // Reals with no type of their own take that of a REAL, on whichever side it is.
-  if (dialect_.is_present() && is_comparison(sign) && &right.type->root() == &elementary("REAL") &&
-      left.type == &elementary("LREAL") &&
-      depth_of_comparisons(source.operands[0]) <= kMaxCheckedAgain) {
-    Expression guided = expression(source.operands[0], &elementary("REAL"));
-    if (&guided.type->root() == &elementary("REAL")) left = std::move(guided);
-  }
   warn_of_operands(source, left, right, hint);
   std::vector<Expression> first;
   if (left.type->is_time() || right.type->is_time()) {
