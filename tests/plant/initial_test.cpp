@@ -1,4 +1,6 @@
 // The description's `initial`, beside initial values and FB_init calls that read variables.
+#include <gtest/gtest-spi.h>
+
 #include "plant/scratch.hpp"
 
 namespace vplc::plant {
@@ -15,8 +17,22 @@ class Initial : public Scratch {
       END_FUNCTION_BLOCK
       VAR_GLOBAL Capacity : INT := 1000; Parts : INT := 10; Purge : TIME := T#1s; Count : INT;
         Half : INT := Capacity / 2; Quarter : INT := Half / 2; END_VAR
+      TYPE Limits : STRUCT Low, Top, Speed : INT; END_STRUCT END_TYPE
+      FUNCTION_BLOCK Keeps VAR kept : POINTER TO INT; END_VAR
+        METHOD FB_init : BOOL VAR_INPUT bInitRetains, bInCopyCode : BOOL; p : POINTER TO INT;
+          END_VAR kept := p; END_METHOD
+      END_FUNCTION_BLOCK
+      FUNCTION_BLOCK Follows VAR n : INT; END_VAR
+        METHOD FB_init : BOOL VAR_INPUT bInitRetains, bInCopyCode : BOOL; p : POINTER TO INT;
+          END_VAR n := p^; END_METHOD
+      END_FUNCTION_BLOCK
+      FUNCTION_BLOCK Refers VAR n : INT; END_VAR
+        METHOD FB_init : BOOL VAR_INPUT bInitRetains, bInCopyCode : BOOL; r : REFERENCE TO INT;
+          END_VAR n := r; END_METHOD
+      END_FUNCTION_BLOCK
       PROGRAM P VAR High : INT := Capacity * 9 / Parts; Alarm : INT := High + 1;
-        Valve : Timed(Purge); Wait : TON := (PT := Purge); END_VAR END_PROGRAM)");
+        Valve : Timed(Purge); Wait : TON := (PT := Purge); )" +
+                                     more_ + " END_VAR END_PROGRAM");
     Plant plant = described(R"(
       host = [{ name = "a", address = "127.0.0.1:4100" }]
       [[controller]]
@@ -34,6 +50,9 @@ class Initial : public Scratch {
     }
     return text;
   }
+
+  /// Further variables of the PROGRAM.
+  std::string more_;
 };
 
 TEST_F(Initial, ReachesWhatIsWorkedOutFromIt) {
@@ -51,6 +70,28 @@ TEST_F(Initial, IsRefusedWhereItCannotReachThem) {
   EXPECT_THAT([&] { values("{ High = 5 }"); }, refuses("initial value of High: it is worked out"));
   EXPECT_THAT([&] { values("{ Half = 5 }"); }, refuses("initial value of Half: it is worked out"));
   EXPECT_THAT([&] { values("{ Parts = 0 }"); }, refuses("division by zero"));
+}
+
+TEST_F(Initial, IsTakenIfOnlyTheAddressOrAnotherMemberIsRead) {
+  more_ =
+      "r : REFERENCE TO INT REF= Alarm; k : Keeps(ADR(Alarm));"
+      "c : Limits := (Top := Capacity, Speed := Parts); s : INT := c.Speed;";
+  EXPECT_EQ(values("{ Alarm = 7, c.Top = 5 }"), "1000 900 7 T#1s T#1s 1 ");
+  EXPECT_THAT([&] { values("{ c.Speed = 5 }"); }, refuses("it is worked out"));
+}
+
+TEST_F(Initial, IsRefusedIfItIsReadThroughItsAddress) {
+  for (const char* more : {"f : Follows(ADR(Alarm));", "f : Refers(Alarm);"}) {
+    more_ = more;
+    EXPECT_THAT([&] { values("{ Alarm = 7 }"); }, refuses("it is worked out")) << more;
+  }
+}
+
+using KnownBugInitial = Initial;
+
+TEST_F(KnownBugInitial, IsTakenIfItsOnlyReaderIsGivenToo) {
+  const auto load = [&] { values("{ High = 50, Alarm = 40 }"); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(load()), "High: it is worked out");
 }
 
 }  // namespace
