@@ -67,7 +67,10 @@ void carry_value(const Inlet& from, const Inlet& to, CarryPlan& plan) {
 std::optional<Tag> find_unlinked(const Program& program, const std::string& name) {
   try {
     Tag tag = program.find_tag(name);
-    if (!tag.constant && feed_of(program, at_address(tag)) == nullptr) return tag;
+    if (!tag.constant && feed_of(program, before_scan(tag)) == nullptr &&
+        feed_of(program, tag) == nullptr) {
+      return tag;
+    }
   } catch (const InputError&) {
     return std::nullopt;
   }

@@ -79,8 +79,10 @@ struct Tag {
 };
 
 /// The place of a member's address, if a VAR_CONFIG gives it one, and otherwise the tag itself.
-/// This is what couplers, forces and links act on.
+/// This is what couplers and forces act on.
 Tag at_address(Tag tag);
+/// Where a scan takes its value from. For a member that is only copied out, that is the member.
+Tag before_scan(Tag tag);
 
 /// Puts what `Program::parse` gave into an image.
 void put_value(const Tag& tag, ByteView value, ByteSpan image);

@@ -449,6 +449,51 @@ TEST(Identity, AnOutputThatMovesLeavesItsOldChannelOff) {
   EXPECT_EQ(shown_after("Shown := 1;"), "131");
 }
 
+std::string main_with(std::string_view variables, std::string_view code = "") {
+  return fmt::format("PROGRAM Main VAR go : BOOL; END_VAR {} IF go THEN {}; END_IF; END_PROGRAM",
+                     variables, code);
+}
+
+TEST(Identity, AVariableThatGrowsLeavesThoseItThenCoversAlone) {
+  const auto with = [](std::string_view alarms) {
+    return main_with(fmt::format("VAR RETAIN Alarms AT {}; Most AT %MB3 : USINT; END_VAR", alarms));
+  };
+  EXPECT_EQ(after_deploy(with("%MW0 : WORD"), with("%MD0 : DWORD"), {{"Most", "9"}}), "9");
+}
+
+TEST(Identity, AViewThatMovesSwitchesNoOutput) {
+  for (const std::string pump : {"%QX0.0 : BOOL", "%QB0 : SINT"}) {
+    const std::string on = pump.ends_with("BOOL") ? "TRUE" : "1";
+    const auto with = [&](int at) {
+      return main_with(fmt::format("VAR Pump AT {}; View AT %QB{} : BYTE; END_VAR", pump, at),
+                       "Pump := " + on);
+    };
+    EXPECT_EQ(after_deploy(with(1), with(0), {{"Pump", on}}), on);
+  }
+}
+
+TEST(Identity, AnOutputThatGoesLeavesThoseWithinItAlone) {
+  const std::string parts = "VAR RETAIN Speed AT %QW2 : INT; END_VAR VAR Lamp AT %QX0.0 : BOOL; ";
+  EXPECT_EQ(after_deploy(main_with(parts + "All AT %QD0 : DWORD; END_VAR", "All := 0"),
+                         main_with(parts + "END_VAR"), {{"Speed", "700"}, {"Lamp", "TRUE"}}),
+            "700 TRUE");
+}
+
+TEST(WiredMember, ThatIsNewDoesNotInheritAnOutputThroughAWiderVariable) {
+  const auto with = [](std::string_view valves, std::string_view wires) {
+    return with_members(
+        "VAR_INPUT go : BOOL; END_VAR VAR v AT %Q* : BOOL; END_VAR IF go THEN v := TRUE; END_IF;",
+        fmt::format("VAR {} : F; All AT %QB0 : BYTE; go : BOOL; END_VAR x(); "
+                    "IF go THEN All := 0; END_IF;",
+                    valves),
+        wires);
+  };
+  EXPECT_EQ(after_deploy(with("x", "Main.x.v AT %QX0.0 : BOOL;"),
+                         with("x, y", "Main.y.v AT %QX0.0 : BOOL; Main.x.v AT %QX0.1 : BOOL;"),
+                         {{"x.v", "TRUE"}}, "y.v"),
+            "FALSE TRUE");
+}
+
 const std::string kLatched =
     "PROGRAM Main VAR go : BOOL; Pump AT %QX0.3 : BOOL; In AT %QB1 : SINT; seen : SINT; {} END_VAR "
     "IF go THEN Pump := TRUE; go := FALSE; END_IF; seen := In; {} END_PROGRAM ";

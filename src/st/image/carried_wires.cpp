@@ -58,8 +58,10 @@ void CarriedWires::note(std::size_t from, const Value& value) {
   if (new_.empty()) return;
   const Wire* before = wire_at(std::as_const(old_), from);
   Wire* after = wire_at(new_, value.place.offset);
+  if (after != nullptr) after->is_carried = true;
   if (before != nullptr && after != nullptr) {
     after->stays = before->address == after->address;
+    if (!after->stays && before->is_assigned) left_.insert(before->address);
     if (value.retained) after->retained_move = first_bit(after->twin) - first_bit(before->twin);
   }
   const auto kind = [](const Value& each) {
@@ -90,6 +92,17 @@ Bytes CarriedWires::bits_won(const Wire& wire, bool retained) const {
   return bits;
 }
 
+Bytes CarriedWires::bits_left_to(const Wire& wire) const {
+  if (wire.is_carried || !left_.contains(wire.address)) return {};
+  const Twin& twin = wire.twin;
+  Bytes bits(twin.member.size, mask_of(twin));
+  for (const Value& value : values_) {
+    if (!value.retained && value.width > width_of(twin)) continue;
+    for (std::uint8_t& byte : part_in(value.place, bits, twin.address)) byte &= ~value.mask;
+  }
+  return bits;
+}
+
 /// Two that move together were one value before.
 bool CarriedWires::meets_another_retained(const Wire& wire) const {
   if (!wire.retained_move) return false;
@@ -115,6 +128,7 @@ void CarriedWires::mirror(CarryPlan& plan) const {
   std::ranges::stable_sort(wires, {}, [](const Wire* wire) {
     return std::tuple(wire->is_assigned, wire->stays, ~width_of(wire->twin));
   });
+  for (const Wire* wire : wires) plan.mirror(wire->twin, bits_left_to(*wire));
   for (const bool retained : {false, true}) {
     for (const Wire* wire : wires) plan.mirror(wire->twin, bits_won(*wire, retained));
   }

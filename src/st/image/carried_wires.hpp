@@ -4,6 +4,7 @@
 
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "st/carry_plan.hpp"
 
@@ -17,6 +18,7 @@ class CarriedWires {
     std::string address;
     bool is_assigned = false;
     bool stays = false;
+    bool is_carried = false;
     /// By how many bits its address moves, if it brings a retained value from one.
     std::optional<std::int64_t> retained_move;
   };
@@ -45,12 +47,16 @@ class CarriedWires {
  private:
   /// Those of its address that get what is carried to the member, with or without RETAIN.
   [[nodiscard]] Bytes bits_won(const Wire& wire, bool retained) const;
+  /// Those that a new member sets, where a wider variable would hand it its predecessor's value.
+  [[nodiscard]] Bytes bits_left_to(const Wire& wire) const;
   [[nodiscard]] bool meets_another_retained(const Wire& wire) const;
 
   /// By the end of the member.
   std::map<std::size_t, Wire> old_;
   std::map<std::size_t, Wire> new_;
   std::vector<Value> values_;
+  /// The addresses that members have moved away from.
+  std::set<std::string> left_;
 };
 
 }  // namespace vplc::st

@@ -40,13 +40,22 @@ std::uint32_t LocatedMoves::note(const Entry& from, const std::optional<Entry>& 
     retained_.push_back(*after);
   }
   constexpr std::uint32_t kWidths = 16 * kMaxImageBytes;
-  return (retained ? 2 * kWidths : 0) + (moves || changes ? kWidths : 0) + (kWidths - bits);
+  // An address that code only reads has no value of its own, nor has an output that it only reads.
+  const bool is_named = after->is_assigned || !after->name.starts_with('%');
+  const bool brings_value = (moves || changes) && (after->is_assigned || after->area != 'Q');
+  const bool is_only_view = moves && !brings_value;
+  const std::uint32_t kind = (retained ? 2 : 0) + (is_named ? 1 : 0);
+  return 3 * (kind * kWidths + kWidths - bits) + (brings_value ? 2 : is_only_view ? 0 : 1);
 }
 
 void LocatedMoves::note_new(const Entry& to) {
   const std::optional<Extent> extent = extent_of(to);
-  if (extent && extent->area == 'Q')
-    (extent->is_assigned ? taken_outputs_ : read_outputs_).push_back(*extent);
+  if (!extent || extent->area != 'Q') return;
+  if (extent->is_assigned) {
+    taken_outputs_.push_back(*extent);
+  } else if (!to.variable.at("retained")) {
+    read_outputs_.push_back(*extent);
+  }
 }
 
 void LocatedMoves::check_retained(CarryPlan& plan) const {
@@ -66,6 +75,8 @@ void LocatedMoves::check_retained(CarryPlan& plan) const {
 void LocatedMoves::clear_left_outputs(CarryPlan& plan) const {
   for (const Extent& left : left_outputs_) {
     for (const Extent& view : read_outputs_) {
+      // Any other is an output in its own right, which a client may have set.
+      if (view.end - view.first <= left.end - left.first) continue;
       for (auto bit = std::max(left.first, view.first); bit < std::min(left.end, view.end); ++bit) {
         if (std::ranges::any_of(taken_outputs_, [&](const Extent& taken) {
               return taken.first <= bit && bit < taken.end;

@@ -17,13 +17,13 @@ class LocatedMoves {
   };
 
   /// Notes where an old variable goes, if anywhere, and returns the rank of its steps. Where two
-  /// meet, a retained one wins, or else one that moves or changes, or else the narrower.
+  /// meet, a retained one wins, or else the narrower, or else one that moves or changes.
   std::uint32_t note(const Entry& from, const std::optional<Entry>& to);
   /// Call for each variable of the new layout.
   void note_new(const Entry& to);
   /// Adds a loss for each retained variable that another moves onto.
   void check_retained(CarryPlan& plan) const;
-  /// Turns off the outputs that code has left, which a variable that it only reads would keep on.
+  /// Turns off the outputs that code has left, which a wider view would keep on.
   void clear_left_outputs(CarryPlan& plan) const;
 
  private:

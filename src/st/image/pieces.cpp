@@ -41,16 +41,27 @@ void put_piece(const Piece& piece, ByteSpan bytes) {
   }
 }
 
+const Twin* twin_around(const Tag& tag) {
+  const auto found = std::ranges::find_if(tag.twins, [&](const Twin& twin) {
+    return twin.member.offset <= tag.region.offset && tag.region.end() <= twin.member.end();
+  });
+  return found != tag.twins.end() ? &*found : nullptr;
+}
+
 }  // namespace
 
 Tag at_address(Tag tag) {
-  for (const Twin& twin : tag.twins) {
-    if (tag.region.offset < twin.member.offset || tag.region.end() > twin.member.end()) continue;
-    tag.region.offset = twin.address + (tag.region.offset - twin.member.offset);
-    if (twin.bit) tag.bit = twin.bit;
-    break;
+  if (const Twin* twin = twin_around(tag)) {
+    tag.region.offset = twin->address + (tag.region.offset - twin->member.offset);
+    if (twin->bit) tag.bit = twin->bit;
   }
   return tag;
+}
+
+Tag before_scan(Tag tag) {
+  const Twin* twin = twin_around(tag);
+  if (twin != nullptr && !twin->is_input && !twin->both_ways) return tag;
+  return at_address(std::move(tag));
 }
 
 void refresh_member(const Twin& twin, ByteSpan image) {
