@@ -57,8 +57,8 @@ class Targets {
   std::vector<std::pair<st::LinkEnd, std::string>> taken_;
 };
 
-void add_inlet(const IncomingLink& link, const st::Program& program, st::Dialect dialect, st::Feed& feed,
-               Targets& targets) {
+void add_inlet(const IncomingLink& link, const st::Program& program, st::Dialect dialect,
+               st::Feed& feed, Targets& targets) {
   const st::Tag tag = find_target(program, link.to, dialect);
   targets.add(tag);
   st::Inlet inlet{.key = st::link_key_of(link.from, tag),
@@ -129,7 +129,8 @@ std::shared_ptr<const st::Program> with_links(const Controller& controller,
       links.feeds.push_back(
           {link.sender, controller_id(link.sender), link.senders_period, link.ring});
     }
-    about(link, controller, [&] { add_inlet(link, *program, controller.dialect, links.feeds.back(), targets); });
+    about(link, controller,
+          [&] { add_inlet(link, *program, controller.dialect, links.feeds.back(), targets); });
   }
   return st::with_links(program, std::move(links));
 }

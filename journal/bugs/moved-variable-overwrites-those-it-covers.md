@@ -1,0 +1,14 @@
+# A variable that moved, grew or went overwrote those that it covered
+
+Found by a model tester of two fixes, which caused all four before any release: [moved variables](moved-variable-under-wider-one.md) and [shared outputs](wired-output-hides-its-variables.md). No deploy gave a warning.
+
+| Script | How it showed | Cause | Fix |
+|---|---|---|---|
+| `widened_overlay_zeroes_neighbour` | A `WORD` that became a `DWORD` zeroed the retained variables that it grew over | A change outranked a narrower variable | The narrower wins |
+| `moved_view_switches_outputs` | A byte that code only reads moved over two latched outputs, and switched both | The same, for a move | The same. Such a view also loses to a variable of its own width |
+| `removed_overlay_wipes_retained_output` | Removing an assigned `%Q` word zeroed the outputs in it that clients had set | Each output that code does not assign passed for a view | Only a wider variable without `RETAIN` does |
+| `new_valve_inherits_open_channel` | A new valve on a channel that another had left started open | A wider variable carried the old bit, and a new member takes its address's value | One that takes the place of a member that has moved starts at its initial value |
+
+- **Tests.** `Identity.AVariableThatGrowsLeavesThoseItThenCoversAlone`, `AViewThatMovesSwitchesNoOutput`, `AnOutputThatGoesLeavesThoseWithinItAlone`, and `WiredMember.ThatIsNewDoesNotInheritAnOutputThroughAWiderVariable`.
+- **What failed.** The narrower cannot simply win: an address that a statement reads, such as `%MX2.0`, is a variable too, and put a stale bit into a word that moved there. It ranks below all that have a name.
+- **Limit.** A channel that a variable leaves keeps its value if code assigns a wider variable over it. That variable has the value too, and "variables keep their values".
