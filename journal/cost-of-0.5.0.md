@@ -1,7 +1,7 @@
 # What the mends of 0.5.0 cost
 
 All runs are `vplc generate p && vplc drill p/plant.toml`, alternated with 0.4.0 on a virtual machine with 32 cores and other tenants.
-[Performance](../docs/performance.md#what-the-mends-of-050-cost) has the latest, of 85dfee50. These are the others.
+[Performance](../docs/performance.md#what-the-mends-of-050-cost) has the latest, of 112bf31c. These are the others.
 
 | Build and drill | | 0.4.0 | 0.5.0 |
 |---|---|---|---|
@@ -24,6 +24,16 @@ All runs are `vplc generate p && vplc drill p/plant.toml`, alternated with 0.4.0
 | | Longest gap | 12, no report, 60 | 15, 52, 27,544 |
 | | Trips | 6,856, no report, 543,732 | 47,062, 483,124, 4,320,139 |
 | | Controllers `lost` at the end | 0, no report, 600 | 0, 0, 2 |
+| 85dfee50, 60 s, 20 kills, busy in the first run | Overhead | 44.0, 38.2, 36.2, 34.4 | 45.7, 44.7, 40.6, 40.3 |
+| | Longest gap | 2.38, 1.84, 1.87, 1.79 | 2.27, 2.42, 2.05, 1.97 |
+| | Trips | 205, 0, 0, 0 | 367, 321, 36, 0 |
+| d4cf191e, 120 s, 20 kills | CPU withheld, s | 97, 50, 0.6 | 21, 7.5, 0.5 |
+| | Overhead | 84.8, 45.9, 37.4 | 52.1, 48.3, 41.6 |
+| | Longest gap | 34.74, 5.44, 1.93 | 5.07, 3.23, 3.12 |
+| | Longest gap at 10 ms | 36.29, 3.11, 1.42 | 1.87, 2.00, 1.61 |
+| | Trips | 376,935, 3,613, 0 | 11,215, 1,768, 606 |
+
+The first 120 s run of 0.4.0 ended early as `broken`, with no violation counted. Its reason was not kept.
 
 The first three pairs were all worse, which suggested that a mend had slowed takeovers. Seven more pairs did not bear that out: each release held in five.
 With 20 kills, though, eb99a457 tripped more in five pairs of six. Its longest gaps, where they were kept, came with hosts that stalled for 2 to 4 ms. [The alarm for a long scan](#which-mend-it-is) is the cause.

@@ -13,9 +13,11 @@
 - **Tests.** `WitnessRack.WithAllCouplersOffAControllerOutlivesEachRack`, `WitnessRack.TheSecondStandbyIsBackSoonAfterTheCouplers` and `WitnessMove.WithAllCouplersOffADeathDuringADrainLosesNothing`.
   Two older tests assumed the old choice. `Witnessed` in `group_test.cpp` now has five racks, so that it keeps two members, and `StuckClaim.ItNamesTheWitnessThatCouldElectIt` expects both other seats.
 - **Cost.** In three racks, no second standby while all couplers are off or their field is silent, and a fill when they return. On three seats, three frames a scan to witnesses, not one.
-- **Limit.** The second standby goes at the owner's next survey, some 0.1 s after the couplers were dropped. A primary of 0.4.0 chooses as before.
+  So with a silent field, a stall and then a death now meet [KB20](kb20-stall-then-death.md): 16 of a model tester's 30 runs needed a resume, and none of 40 before. That takes three faults, where the old bug took a rack's death in a planned stop.
+- **Limit.** The second standby goes at the owner's next survey, some 0.1 s after the couplers were dropped. A primary of 0.4.0 chooses as before, and its drain can hang on three hosts while all couplers are off.
 
 ## Open: a move with no seat or rack to spare
 
 `KnownBugWitnessMove.NorDoesItWithOneHostOfFourDown`. With three of more seats up, the witness has nowhere to go until the old member has left. In three racks, it likewise stays in the new member's rack until then.
+A model tester of this fix met that when a restarted host got its copy back: 3 controllers in 12 rounds, against 16 in 8 before the fix. The simulator puts the window at two periods: `KnownBugWitnessMove.NorDoesARacksDeathAsACopyMovesHome`.
 Three witnesses among more seats would mend both. We did not try that.

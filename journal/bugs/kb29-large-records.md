@@ -5,3 +5,5 @@
 - **Open.** Nothing was tried. The scan has then no standby that holds it, so it is either flagged or late, and flagged is right. Only more bandwidth would help.
 - **To try next.** Let the first standby pass the record on, over its own link. That covers the owner's death, but not that standby's own.
 - **Test.** `KnownBugDeadlines.OneFaultDegradesNoScanWithLargeRecordsOnAGigabitLink`.
+- **A sibling.** In `deploy` 140000625 such a record takes 1.7 ms, while a learner is being filled and a drained standby leaves. The owner claims, and one scan is flagged.
+  `KnownBugProtection.ADrainCausesNoClaimWithLargeRecordsOnAGigabitLink` shows it.

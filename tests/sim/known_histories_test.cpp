@@ -28,6 +28,12 @@ TEST(KnownBugProtection, OneFaultDegradesNoScan) {
   }
 }
 
+// kb29-large-records.md
+TEST(KnownBugProtection, ADrainCausesNoClaimWithLargeRecordsOnAGigabitLink) {
+  const History history = run_history(family_named("deploy"), 140000625);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "a drain caused a claim");
+}
+
 TEST(KnownBugProtection, NoOwnerClaimsAgainOnceACutIsOver) {
   const History history = run_history(family_named("links"), 74003607);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.failures, IsEmpty()), "moving back degraded");

@@ -154,5 +154,30 @@ TEST(KnownBugWitnessMove, NorDoesItWithOneHostOfFourDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outlives(plant, bit(2))), "outlives");
 }
 
+/// Of six hosts in three racks, the first restarts, and its rack dies after that time.
+bool outlives_rack_after_restart(Duration after) {
+  const Shape shape{.hosts = 6, .standbys = 2, .period = 10ms, .clients = 0};
+  auto setup = small_plant(shape, 1);
+  for (std::uint32_t host = 0; host < 6; ++host) setup.plant.hosts[host].rack = "abcabc"[host];
+  Scenario plant(shape, std::move(setup));
+  plant.judged = false;
+  switch_couplers(plant, false);
+  plant.world.run_for(300ms);
+  plant.host(0).crash();
+  plant.world.run_for(200ms);
+  plant.host(0).start();
+  plant.world.run_for(after);
+  return outlives(plant, bit(0) | bit(3));
+}
+
+// couplers-off-and-a-lone-witness.md
+TEST(KnownBugWitnessMove, NorDoesARacksDeathAsACopyMovesHome) {
+  ASSERT_TRUE(outlives_rack_after_restart(2s));
+  int lost = 0;
+  for (Duration after = 200ms; after < 500ms; after += 10ms)
+    lost += outlives_rack_after_restart(after) ? 0 : 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
+
 }  // namespace
 }  // namespace vplc::sim

@@ -291,6 +291,11 @@ TEST(WiredOutput, SharesOneBitAndLeavesANarrowerMemberItsOwn) {
   const std::string blocks =
       "FUNCTION_BLOCK F VAR o AT %Q* : WORD := 1; END_VAR END_FUNCTION_BLOCK "
       "FUNCTION_BLOCK G VAR on AT %Q* : BOOL; END_VAR END_FUNCTION_BLOCK ";
+  expect_mended(blocks +
+                    "PROGRAM Main VAR a : G; x : F; low AT %QX0.0 : BOOL; Lamp AT %QX0.3 : BOOL; "
+                    "END_VAR %QX0.3 := TRUE; END_PROGRAM VAR_CONFIG Main.a.on AT %QX0.3 : BOOL; "
+                    "Main.x.o AT %QW0 : WORD; END_VAR",
+                "low Lamp a.on", "TRUE TRUE TRUE");
   // The word shows that no other bit is set.
   for (const std::string names : {"all AT %QW0 : WORD;", "low AT %QX0.0 : BOOL;"}) {
     expect_mended(
