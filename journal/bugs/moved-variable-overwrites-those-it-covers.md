@@ -12,3 +12,15 @@ Found by a model tester of two fixes, which caused all four before any release: 
 - **Tests.** `Identity.AVariableThatGrowsLeavesThoseItThenCoversAlone`, `AViewThatMovesSwitchesNoOutput`, `AnOutputThatGoesLeavesThoseWithinItAlone`, and `WiredMember.ThatIsNewDoesNotInheritAnOutputThroughAWiderVariable`.
 - **What failed.** The narrower cannot simply win: an address that a statement reads, such as `%MX2.0`, is a variable too, and put a stale bit into a word that moved there. It ranks below all that have a name.
 - **Limit.** A channel that a variable leaves keeps its value if code assigns a wider variable over it. That variable has the value too, and "variables keep their values".
+
+## No rank is right
+
+A model tester of that mend found that it traded some wrong values for others: `moved_value_cut_by_view`, `repointed_view_switches_output`, `moved_word_leaves_channel_on`.
+
+- **How it showed.** Two latched words that swapped under two bits went from 15 and 6 to 14 and 7. A bit that code only reads, pointed at the next channel, switched that on. A word that moved left a channel on that a statement read.
+- **Cause.** A variable that code never assigns is a view in one program, and a client's setpoint in another. The layouts are the same.
+- **Fix.** An assigned variable that moves stays whole. Where either value may be the one that counts, the deploy names both and needs consent. An address that a statement reads holds no channel on.
+- **Tests.** `Identity.AnAssignedVariableThatMovesOntoAnotherStaysWhole`, `AMoveNeedsConsentWhereEitherValueMayBeTheOneThatCounts`, `AnOutputThatMovesLeavesAChannelOffThatAStatementReads`.
+- **Cost.** Some moves that 0.4.0 took without a word need `--accept-loss`.
+- **Open.** A variable that changes its type in place loses the bytes of a narrower one: 1000 as a `REAL` became 1000.0469. To let it win brings back the first row above, and no consent is asked, since nothing moves.
+  `KnownBugIdentity.AVariableThatChangesItsTypeUnderANarrowerOneKeepsItsValue` shows it.

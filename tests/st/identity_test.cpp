@@ -1,5 +1,6 @@
 // A variable is known by where it is declared, whatever else a change adds or renames.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -477,6 +478,49 @@ TEST(Identity, AnOutputThatGoesLeavesThoseWithinItAlone) {
   EXPECT_EQ(after_deploy(main_with(parts + "All AT %QD0 : DWORD; END_VAR", "All := 0"),
                          main_with(parts + "END_VAR"), {{"Speed", "700"}, {"Lamp", "TRUE"}}),
             "700 TRUE");
+}
+
+TEST(Identity, AnAssignedVariableThatMovesOntoAnotherStaysWhole) {
+  const auto with = [](int at) {
+    return main_with(fmt::format("VAR Cmd AT %QW{} : WORD; Ready AT %QX2.0 : BOOL; END_VAR", at),
+                     "Cmd := 15");
+  };
+  EXPECT_EQ(after_deploy(with(0), with(2), {{"Cmd", "15"}}), "15");
+}
+
+TEST(Identity, AnOutputThatMovesLeavesAChannelOffThatAStatementReads) {
+  const auto with = [](int at) {
+    return main_with(fmt::format("VAR Cmd AT %QW{} : WORD; on : BOOL; END_VAR on := %QX0.0;", at),
+                     "Cmd := 1");
+  };
+  EXPECT_EQ(after_deploy(with(0), with(2), {{"Cmd", "1"}}, "on"), "FALSE 1");
+}
+
+TEST(Identity, AMoveNeedsConsentWhereEitherValueMayBeTheOneThatCounts) {
+  const auto losses = [](std::string_view from, std::string_view to, std::string_view code) {
+    const auto with = [&](std::string_view moved) {
+      return main_with(fmt::format("VAR Stays AT %QW0 : WORD; Moves AT {}; END_VAR", moved), code);
+    };
+    Machine before(with(from));
+    Machine after(with(to));
+    return deploy(before, after);
+  };
+  const auto asks = testing::ElementsAre(testing::HasSubstr("Moves moves onto Stays"));
+  EXPECT_THAT(losses("%QX0.1 : BOOL", "%QX0.2 : BOOL", "Stays := 2"), asks);
+  EXPECT_THAT(losses("%QW2 : WORD", "%QW0 : WORD", ""), asks);
+  EXPECT_THAT(losses("%QD4 : DWORD", "%QD0 : DWORD", "Moves := 1"), asks);
+  EXPECT_THAT(losses("%QX0.1 : BOOL", "%QX0.2 : BOOL", "Stays := 0; Moves := TRUE"), IsEmpty());
+  EXPECT_THAT(losses("%QD4 : DWORD", "%QD0 : DWORD", "Stays := 2"), IsEmpty());
+}
+
+// moved-variable-overwrites-those-it-covers.md
+TEST(KnownBugIdentity, AVariableThatChangesItsTypeUnderANarrowerOneKeepsItsValue) {
+  const auto with = [](std::string_view place) {
+    return main_with(fmt::format("VAR RETAIN Sp AT {}; High AT %MB1 : BYTE; END_VAR", place));
+  };
+  const std::string carried =
+      after_deploy(with("%MW0 : INT"), with("%MD0 : REAL"), {{"Sp", "1000"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(carried, "1000.0"), "1000.04");
 }
 
 TEST(WiredMember, ThatIsNewDoesNotInheritAnOutputThroughAWiderVariable) {

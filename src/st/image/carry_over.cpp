@@ -201,7 +201,7 @@ class Carrier {
           before[at].name, after[*next].name));
     }
     plan.set_rank(UINT32_MAX);
-    located_.check_retained(plan);
+    located_.check_meetings(plan, carry_);
     if (carry_ != Carry::everything) return;
     for (const json& each : to) located_.note_new(entry_of(each, new_types_));
     located_.clear_left_outputs(plan);

@@ -34,17 +34,19 @@ std::uint32_t LocatedMoves::note(const Entry& from, const std::optional<Entry>& 
       from.type.at("size") != to->type.at("size") ||
       from.type.value("values", nlohmann::json()) != to->type.value("values", nlohmann::json());
   const auto bits = static_cast<std::uint32_t>(after->end - after->first);
-  if (retained && before) {
+  if (before) {
     after->move = after->first - before->first;
     after->end = std::min(after->end, before->end + after->move);
-    retained_.push_back(*after);
+    after->retained = retained;
+    carried_.push_back(*after);
   }
   constexpr std::uint32_t kWidths = 16 * kMaxImageBytes;
   // An address that code only reads has no value of its own, nor has an output that it only reads.
   const bool is_named = after->is_assigned || !after->name.starts_with('%');
   const bool brings_value = (moves || changes) && (after->is_assigned || after->area != 'Q');
   const bool is_only_view = moves && !brings_value;
-  const std::uint32_t kind = (retained ? 2 : 0) + (is_named ? 1 : 0);
+  const std::uint32_t kind =
+      (retained ? 3 : 0) + (is_named ? 1 : 0) + (moves && after->is_assigned ? 1 : 0);
   return 3 * (kind * kWidths + kWidths - bits) + (brings_value ? 2 : is_only_view ? 0 : 1);
 }
 
@@ -58,25 +60,35 @@ void LocatedMoves::note_new(const Entry& to) {
   }
 }
 
-void LocatedMoves::check_retained(CarryPlan& plan) const {
-  for (const Extent& one : retained_) {
+bool LocatedMoves::is_in_doubt(const Extent& mover, const Extent& other) {
+  if (mover.name.starts_with('%') || other.name.starts_with('%') || mover.area == 'I') return false;
+  const bool is_view_of_other = other.is_assigned && !mover.is_assigned;
+  // Within a wider variable it wins, and otherwise an output that code assigns does.
+  if (mover.end - mover.first < other.end - other.first) return is_view_of_other;
+  return !is_view_of_other || mover.area != 'Q';
+}
+
+void LocatedMoves::check_meetings(CarryPlan& plan, Carry carry) const {
+  for (const Extent& one : carried_) {
     if (one.move == 0) continue;
     // Two that move together were one value before.
-    const auto other = std::ranges::find_if(retained_, [&](const Extent& each) {
+    const auto other = std::ranges::find_if(carried_, [&](const Extent& each) {
       return each.area == one.area && each.move != one.move && each.first < one.end &&
-             one.first < each.end;
+             one.first < each.end &&
+             ((one.retained && each.retained) ||
+              (carry == Carry::everything && is_in_doubt(one, each)));
     });
-    if (other == retained_.end()) continue;
-    plan.lose(fmt::format("{} moves onto {}, so one of the two retained values there is dropped",
-                          one.name, other->name));
+    if (other == carried_.end()) continue;
+    plan.lose(fmt::format("{} moves onto {}, so one of the two {}values there is dropped", one.name,
+                          other->name, one.retained && other->retained ? "retained " : ""));
   }
 }
 
 void LocatedMoves::clear_left_outputs(CarryPlan& plan) const {
   for (const Extent& left : left_outputs_) {
     for (const Extent& view : read_outputs_) {
-      // Any other is an output in its own right, which a client may have set.
-      if (view.end - view.first <= left.end - left.first) continue;
+      // One with a name that is no wider is an output in its own right, which a client may set.
+      if (!view.name.starts_with('%') && view.end - view.first <= left.end - left.first) continue;
       for (auto bit = std::max(left.first, view.first); bit < std::min(left.end, view.end); ++bit) {
         if (std::ranges::any_of(taken_outputs_, [&](const Extent& taken) {
               return taken.first <= bit && bit < taken.end;

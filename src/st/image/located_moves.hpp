@@ -17,12 +17,12 @@ class LocatedMoves {
   };
 
   /// Notes where an old variable goes, if anywhere, and returns the rank of its steps. Where two
-  /// meet, a retained one wins, or else the narrower, or else one that moves or changes.
+  /// meet, a retained one wins, or else an assigned one that moves, or else the narrower.
   std::uint32_t note(const Entry& from, const std::optional<Entry>& to);
   /// Call for each variable of the new layout.
   void note_new(const Entry& to);
-  /// Adds a loss for each retained variable that another moves onto.
-  void check_retained(CarryPlan& plan) const;
+  /// Adds a loss where a variable moves onto another, unless one is plainly a view of the other.
+  void check_meetings(CarryPlan& plan, Carry carry) const;
   /// Turns off the outputs that code has left, which a wider view would keep on.
   void clear_left_outputs(CarryPlan& plan) const;
 
@@ -36,11 +36,13 @@ class LocatedMoves {
     bool is_assigned = false;
     std::uint32_t offset = 0;  ///< Of its first byte in the image.
     std::int64_t move = 0;
+    bool retained = false;
   };
   /// Null if it is not located, or the layout is too old to say.
   static std::optional<Extent> extent_of(const Entry& entry);
+  static bool is_in_doubt(const Extent& mover, const Extent& other);
 
-  std::vector<Extent> retained_;
+  std::vector<Extent> carried_;
   std::vector<Extent> left_outputs_;
   std::vector<Extent> read_outputs_;
   /// Those that code assigns, or that a variable moves to.
