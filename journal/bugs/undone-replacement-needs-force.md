@@ -28,3 +28,8 @@ With both hosts up, it showed `unknown`, and said to wait for the new host.
 
 - **Cause.** The empty host took a's state for sound and final, so it stayed `starting`. Status reads that as a host that has not spoken.
 - **Fix.** Host a now reports its memory as `damaged`, so both say `lost`. The same test requires that.
+
+## An undone shrinking
+
+A model tester of the [count of former seats](fewer-seats-start-old-run.md), which caused it, found that a `--stopped` deploy to fewer than half of the hosts needs `--force` even once it is undone: `undone_shrink_needs_force`.
+Nothing is lost. No fix was tried, and the count stays, since without it a confirmed write was lost. `test_a_shrinking_that_is_undone_before_any_start_leaves_no_doubt` is an expected failure.

@@ -650,9 +650,9 @@ class SeatCall {
       case Outcome::state_on_removed_host:
         return failure(client::Result::refused,
                        "has no saved state that is sure to be the newest, and a host that was "
-                       "removed may have its confirmed writes. Stop a new host that has no log of "
-                       "its own, give it that one's retained.log, and start it again. Or give them "
-                       "up with `vplc resume --force`");
+                       "removed may have its confirmed writes. If a new host has no log of its "
+                       "own, stop it, give it that one's retained.log, and start it again. Or give "
+                       "them up with `vplc resume --force`");
       case Outcome::state_on_silent_host:
         return failure(client::Result::refused,
                        fmt::format("needs {}. A host that does not answer may have a confirmed "

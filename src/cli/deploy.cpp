@@ -460,7 +460,7 @@ bool review(const deploy::Reshaping& change, const plant::Plant& before, const p
   if ((!preview.losses.empty() || strands || only_consent || !change.bereft.empty()) &&
       !accept_loss) {
     throw std::runtime_error(
-        "the lines marked ! lose retained values. Nothing was changed. To go ahead, add "
+        "the lines marked ! lose values. Nothing was changed. To go ahead, add "
         "--accept-loss");
   }
   if (accept_loss) {

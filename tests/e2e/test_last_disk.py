@@ -140,6 +140,20 @@ class FewerSeatsTest(LastDiskCase):
         self.change_to({"a": 1, "d": 4})
         self.assertIn("a host that was removed", self.resume_after_boot().stderr)
 
+    def test_nor_do_two_for_one_on_five_that_their_logs_never_saw(self):
+        self.stop_hosts()
+        self.change_to(self.hosts | {"d": 4, "e": 5}, {"a": 1, "b": 2})
+        self.assertIn("a host that was removed", self.resume_after_boot().stderr)
+
+    def test_a_shrinking_that_is_undone_before_any_start_leaves_no_doubt(self):
+        self.stop_hosts()
+        self.change_to({"a": 1, "d": 4}, self.hosts)
+        self.start_hosts()
+        self.wait_for_hosts()
+        verdict = self.first_verdict()
+        with known_bug("undone-replacement-needs-force", "lost"):
+            self.assertNotEqual(verdict, "lost")
+
     def test_a_host_that_left_before_the_last_run_is_not_missed(self):
         self.stop_hosts()
         self.change_to({"a": 1, "b": 2})

@@ -18,6 +18,12 @@ bool precedes(const Report& report, const Removal& removal) {
   return report.disk.revisions.stored < removal.revision;
 }
 
+/// How many hosts have left since that state, which precedes the removal.
+std::uint32_t gone_since(const Report& state, const Removal& removal) {
+  const bool precedes_both = state.disk.revisions.stored < removal.earlier_revision;
+  return removal.hosts + (precedes_both ? removal.earlier_hosts : 0);
+}
+
 /// A newcomer knows of every later start only if that state ran while it had its seat.
 bool is_whole_since(const Report& report, const Report& state) {
   const std::uint32_t since = report.disk.revisions.whole_since;
@@ -123,9 +129,7 @@ int Census::absent_logs(const Report& newest) const {
     if (needs_those_logs && report.disk.revisions.stored + 1 < removal.revision) return false;
     return was_copied(report) || (report.stored && report.disk.memory != Memory::damaged);
   });
-  const bool precedes_both = newest.disk.revisions.stored < removal.earlier_revision;
-  const std::uint32_t hosts = removal.hosts + (precedes_both ? removal.earlier_hosts : 0);
-  return std::max(0, static_cast<int>(hosts) - std::popcount(given));
+  return std::max(0, static_cast<int>(gone_since(newest, removal)) - std::popcount(given));
 }
 
 bool Census::was_outrun(const Report& newest) const {
@@ -155,8 +159,10 @@ bool Census::is_vouched_for(const Report& newest) const {
     seats = std::min<std::size_t>(seats, newest.disk.seats);
   }
   // A run that came after it may have had hosts that were removed since.
-  if (precedes(newest, context_.editions.newest().provenance.removal)) {
-    seats = std::max<std::size_t>(seats, newest.disk.seats);
+  const Removal& removal = context_.editions.newest().provenance.removal;
+  if (precedes(newest, removal)) {
+    const std::size_t former = std::popcount(removal.stayed) + gone_since(newest, removal);
+    seats = std::max<std::size_t>({seats, newest.disk.seats, former});
   }
   // A log may only have been moved. If it is an old one, the seat that can tell has answered.
   const bool is_all_here = silent() == 0 && !misses_removed_disk(newest.seat);
