@@ -480,6 +480,21 @@ TEST(Identity, AnOutputThatGoesLeavesThoseWithinItAlone) {
             "700 TRUE");
 }
 
+TEST(Identity, NorDoesItClearThemThroughAView) {
+  for (const std::string view : {"seen := %QW0;", "seen := LWORD_TO_WORD(View);"}) {
+    for (const std::string retain : {"", "RETAIN"}) {
+      const std::string parts =
+          fmt::format("VAR {} Sp AT %QW0 : WORD; END_VAR VAR seen : WORD; {}", retain,
+                      view.find("View") != std::string::npos ? "View AT %QL0 : LWORD;" : "");
+      EXPECT_EQ(
+          after_deploy(main_with(parts + "All AT %QD0 : DWORD; END_VAR" + " " + view, "All := 0"),
+                       main_with(parts + "END_VAR " + view), {{"Sp", "700"}}),
+          "700")
+          << view << retain;
+    }
+  }
+}
+
 TEST(Identity, AnAssignedVariableThatMovesOntoAnotherStaysWhole) {
   const auto with = [](int at) {
     return main_with(fmt::format("VAR Cmd AT %QW{} : WORD; Ready AT %QX2.0 : BOOL; END_VAR", at),
@@ -509,8 +524,24 @@ TEST(Identity, AMoveNeedsConsentWhereEitherValueMayBeTheOneThatCounts) {
   EXPECT_THAT(losses("%QX0.1 : BOOL", "%QX0.2 : BOOL", "Stays := 2"), asks);
   EXPECT_THAT(losses("%QW2 : WORD", "%QW0 : WORD", ""), asks);
   EXPECT_THAT(losses("%QD4 : DWORD", "%QD0 : DWORD", "Moves := 1"), asks);
+  EXPECT_THAT(losses("%MW0 : WORD", "%QW0 : WORD", "Moves := 1"), asks);
+  EXPECT_THAT(losses("%QW2 : WORD", "%QW4 : WORD", "Moves := 1; %QX4.0 := TRUE"),
+              testing::ElementsAre(testing::HasSubstr("Moves moves onto %QX4.0")));
   EXPECT_THAT(losses("%QX0.1 : BOOL", "%QX0.2 : BOOL", "Stays := 0; Moves := TRUE"), IsEmpty());
   EXPECT_THAT(losses("%QD4 : DWORD", "%QD0 : DWORD", "Stays := 2"), IsEmpty());
+}
+
+TEST(Identity, AMoveUnderARetainedVariableNeedsConsent) {
+  const auto with = [](int bit) {
+    return main_with(
+        fmt::format("VAR RETAIN All AT %QB0 : BYTE; END_VAR VAR Valve AT %QX0.{} : BOOL; END_VAR",
+                    bit),
+        "Valve := TRUE");
+  };
+  Machine before(with(0));
+  Machine after(with(1));
+  EXPECT_THAT(deploy(before, after),
+              testing::ElementsAre(testing::HasSubstr("Valve moves onto All")));
 }
 
 // moved-variable-overwrites-those-it-covers.md

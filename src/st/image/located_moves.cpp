@@ -18,7 +18,8 @@ std::optional<LocatedMoves::Extent> LocatedMoves::extent_of(const Entry& entry) 
                 first,
                 first + (variable.contains("bit") ? 1 : 8 * size),
                 place->at("assigned"),
-                variable.at("offset")};
+                variable.at("offset"),
+                variable.contains("is_wire")};
 }
 
 std::uint32_t LocatedMoves::note(const Entry& from, const std::optional<Entry>& to) {
@@ -37,6 +38,8 @@ std::uint32_t LocatedMoves::note(const Entry& from, const std::optional<Entry>& 
   if (before) {
     after->move = after->first - before->first;
     after->end = std::min(after->end, before->end + after->move);
+    // Far from any move within an area.
+    if (after->area != before->area) after->move += std::int64_t{1} << 40;
     after->retained = retained;
     carried_.push_back(*after);
   }
@@ -51,17 +54,16 @@ std::uint32_t LocatedMoves::note(const Entry& from, const std::optional<Entry>& 
 }
 
 void LocatedMoves::note_new(const Entry& to) {
-  const std::optional<Extent> extent = extent_of(to);
+  std::optional<Extent> extent = extent_of(to);
   if (!extent || extent->area != 'Q') return;
-  if (extent->is_assigned) {
-    taken_outputs_.push_back(*extent);
-  } else if (!to.variable.at("retained")) {
-    read_outputs_.push_back(*extent);
-  }
+  extent->retained = to.variable.at("retained");
+  (extent->is_assigned || extent->retained ? taken_outputs_ : read_outputs_).push_back(*extent);
 }
 
 bool LocatedMoves::is_in_doubt(const Extent& mover, const Extent& other) {
-  if (mover.name.starts_with('%') || other.name.starts_with('%') || mover.area == 'I') return false;
+  if (mover.name.starts_with('%') || mover.area == 'I') return false;
+  if (other.name.starts_with('%') && (!other.is_assigned || other.is_wire)) return false;
+  if (other.retained && !mover.retained && mover.is_assigned) return true;
   const bool is_view_of_other = other.is_assigned && !mover.is_assigned;
   // Within a wider variable it wins, and otherwise an output that code assigns does.
   if (mover.end - mover.first < other.end - other.first) return is_view_of_other;
@@ -84,17 +86,21 @@ void LocatedMoves::check_meetings(CarryPlan& plan, Carry carry) const {
   }
 }
 
+bool LocatedMoves::is_held(std::int64_t bit, const Extent& left) const {
+  const auto covers = [&](const Extent& each) { return each.first <= bit && bit < each.end; };
+  // One with a name that is no wider is an output in its own right, which a client may set.
+  return std::ranges::any_of(taken_outputs_, covers) ||
+         std::ranges::any_of(read_outputs_, [&](const Extent& each) {
+           return covers(each) && !each.name.starts_with('%') &&
+                  each.end - each.first <= left.end - left.first;
+         });
+}
+
 void LocatedMoves::clear_left_outputs(CarryPlan& plan) const {
   for (const Extent& left : left_outputs_) {
     for (const Extent& view : read_outputs_) {
-      // One with a name that is no wider is an output in its own right, which a client may set.
-      if (!view.name.starts_with('%') && view.end - view.first <= left.end - left.first) continue;
       for (auto bit = std::max(left.first, view.first); bit < std::min(left.end, view.end); ++bit) {
-        if (std::ranges::any_of(taken_outputs_, [&](const Extent& taken) {
-              return taken.first <= bit && bit < taken.end;
-            })) {
-          continue;
-        }
+        if (is_held(bit, left)) continue;
         const auto offset = static_cast<std::uint32_t>(view.offset + bit / 8 - view.first / 8);
         plan.convert({}, {offset, 1}, [mask = 1U << bit % 8](ByteView, ByteSpan now) {
           now[0] &= ~mask;

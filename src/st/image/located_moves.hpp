@@ -35,17 +35,20 @@ class LocatedMoves {
     std::int64_t end = 0;
     bool is_assigned = false;
     std::uint32_t offset = 0;  ///< Of its first byte in the image.
+    bool is_wire = false;
     std::int64_t move = 0;
     bool retained = false;
   };
   /// Null if it is not located, or the layout is too old to say.
   static std::optional<Extent> extent_of(const Entry& entry);
   static bool is_in_doubt(const Extent& mover, const Extent& other);
+  /// Whether another variable keeps that bit of an output which `left` has left.
+  [[nodiscard]] bool is_held(std::int64_t bit, const Extent& left) const;
 
   std::vector<Extent> carried_;
   std::vector<Extent> left_outputs_;
   std::vector<Extent> read_outputs_;
-  /// Those that code assigns, or that a variable moves to.
+  /// Those that code assigns, that are retained, or that a variable moves to.
   std::vector<Extent> taken_outputs_;
 };
 
