@@ -481,15 +481,16 @@ TEST(Identity, AnOutputThatGoesLeavesThoseWithinItAlone) {
 }
 
 TEST(Identity, NorDoesItClearThemThroughAView) {
-  for (const std::string view : {"seen := %QW0;", "seen := LWORD_TO_WORD(View);"}) {
-    for (const std::string retain : {"", "RETAIN"}) {
-      const std::string parts =
-          fmt::format("VAR {} Sp AT %QW0 : WORD; END_VAR VAR seen : WORD; {}", retain,
-                      view.find("View") != std::string::npos ? "View AT %QL0 : LWORD;" : "");
-      EXPECT_EQ(
-          after_deploy(main_with(parts + "All AT %QD0 : DWORD; END_VAR" + " " + view, "All := 0"),
-                       main_with(parts + "END_VAR " + view), {{"Sp", "700"}}),
-          "700")
+  for (const char* view :
+       {"END_VAR seen := %QW0;", "View AT %QL0 : LWORD; END_VAR seen := LWORD_TO_WORD(View);"}) {
+    for (const char* retain : {"", "RETAIN"}) {
+      const auto with = [&](std::string_view overlay) {
+        return fmt::format("VAR {} Sp AT %QW0 : WORD; END_VAR VAR seen : WORD; {} {}", retain,
+                           overlay, view);
+      };
+      EXPECT_EQ(after_deploy(main_with(with("All AT %QD0 : DWORD;"), "All := 0"),
+                             main_with(with("")), {{"Sp", "700"}}),
+                "700")
           << view << retain;
     }
   }
