@@ -218,3 +218,21 @@ Small plants with `--network` had no wrong value, order or safe state either:
 In the last row's runs, the median from a client's sending a write to a coupler's applying it was 0.87 periods of 50 ms with `lead=0`, and 1.31 and 1.35 in two with the default.
 
 On fd23d8d, `vplc simulate --seeds 94000001..94008000` failed none of its 72,000 histories, 8,000 of each [family](../docs/simulator.md).
+
+## The last check of 0.5.0
+
+A model tester that wrote none of the code ran another's load script and checker on one machine. The checker found all 16 errors that were planted in a record.
+Full size was 600 controllers, 30 hosts and 8,865 couplers, with periods stretched 20 times. Only 24 and 48 of those controllers had clients.
+
+| | Six small runs | Full size | Full size, another seed |
+|---|---|---|---|
+| Faults | 212 | 23 | 14 |
+| Confirmed writes | 35,909 | 17,775 | 27,641 |
+| Reads | 32,259 | 15,537 | 16,708 |
+| Outputs judged | 2.2 million | 22.7 million | 15.9 million |
+| Gaps, each beside heavy loss, a split, several faults or the rack below | 12 | 2 | 4 |
+| Resumes that were needed | 4, after two kills | 0 | 2, [after a rack's death](bugs/standby-stays-in-the-primarys-rack.md) |
+| Writes that [counted twice](bugs/kb5-late-retry-counts-twice.md) | 9 | 0 | 0 |
+
+No value was wrong, and no write or read was lost, torn or stale. Deploys, etcd, Modbus, MQTT, `latch`, `stay_safe` and full disks were not in these runs.
+`vplc verify` counted 249 `lost_count` in the second large run. The 50 that it lists are at the resume after a power cut, which a recording alone does not excuse. The rest were not seen.

@@ -179,5 +179,22 @@ TEST(KnownBugWitnessMove, NorDoesARacksDeathAsACopyMovesHome) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
+// standby-stays-in-the-primarys-rack.md
+TEST(KnownBugRack, AStandbyLeavesItsPrimarysRackSoonAfterAnotherIsBack) {
+  const Shape shape{.hosts = 3, .period = 2s, .clients = 0};
+  auto setup = small_plant(shape, 1);
+  for (std::uint32_t host = 0; host < 3; ++host) setup.plant.hosts[host].rack = "aba"[host];
+  Scenario plant(shape, std::move(setup));
+  plant.host(1).crash();
+  plant.run_periods(6);
+  ASSERT_EQ(plant.world.standby(0), 2U);
+  plant.host(1).start();
+  plant.run_periods(6);
+  const bool has_left_early = plant.world.standby(0) == 1U;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_left_early), "has_left_early");
+  plant.run_periods(20);
+  EXPECT_EQ(plant.world.standby(0), 1U);
+}
+
 }  // namespace
 }  // namespace vplc::sim
