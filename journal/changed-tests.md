@@ -38,3 +38,6 @@ It asked whether a fault test's limits, timing, workload or seed had been loosen
 | `offline.cpp` | An early release passes for a hole only in cycles whose standby is not recorded, where any lost event did. A silent end is judged |
 | `worker.cpp`, `machine.cpp`, `world.cpp`, `auditor.cpp` | They follow the product. A reset is repeated until it counts. One failed disk no longer excuses a write that two confirmed, even if the simulated operator must force |
 | `storm.cpp` | It loses every kind of message that it did. It does not single out the new `notice` |
+
+`test_three_copies` asked that the couplers followed two hosts. It kills the primary around its first scan, and in 1 of 24 runs that came before the first outputs were due, so the successor sent them all.
+It now asks that they followed a host other than the first primary. The faults and their timing are as they were.

@@ -19,7 +19,9 @@ class ThreeCopiesCase(PlantCase):
         self.record = self.folder / "record"
         self.running = self.up("--record", self.record)
         self.primary_of(self.name, seat=0)
-        return self.wait_for_copies()
+        hosts = self.wait_for_copies()
+        self.first_primary = hosts[0]
+        return hosts
 
     def wait_for_copies(self, count: int = 3, without: tuple[str, ...] = ()) -> list[str]:
         hosts: list[str] = []
@@ -41,7 +43,9 @@ class ThreeCopiesCase(PlantCase):
         self.let_it_scan()
         self.interrupt(self.running)
         events = self.trace(self.record)[self.name, "head"]
-        self.assertGreater(len({each["host"] for each in events if each["event"] == "applied"}), 1)
+        # The first may be gone before any of its outputs are due.
+        followed = {each["host"] for each in events if each["event"] == "applied"}
+        self.assertTrue(followed - {self.first_primary}, followed)
         return self.verify(self.record)
 
 
