@@ -36,8 +36,8 @@ It asked whether a fault test's limits, timing, workload or seed had been loosen
 | `group_test.cpp`, `staggered_stop_test.cpp` | The old cases are all kept, beside more |
 | `case.cpp`, `replay.cpp` | A fault must also explain a gap's beginning. A replay refuses a program that it does not know |
 | `offline.cpp` | An early release passes for a hole only in cycles whose standby is not recorded, where any lost event did. A silent end is judged |
-| `worker.cpp`, `machine.cpp`, `world.cpp`, `auditor.cpp` | They follow the product. A reset is repeated until it counts. One failed disk no longer excuses a write that two confirmed, even if the simulated operator must force |
+| `worker.cpp`, `machine.cpp`, `world.cpp`, `auditor.cpp` | They follow the product. A reset is repeated until it counts. One failed disk excuses a write that two confirmed only if a resume was refused for a removed host's disk, and then forced. A second reviewer called that last part looser, and defensible |
 | `storm.cpp` | It loses every kind of message that it did. It does not single out the new `notice` |
 
 `test_three_copies` asked that the couplers followed two hosts. It kills the primary around its first scan, and in 1 of 24 runs that came before the first outputs were due, so the successor sent them all.
-It now asks that they followed a host other than the first primary. The faults and their timing are as they were.
+The tests now wait for the first primary's outputs, and ask for both. The early kill is a test of its own, which asks only for a successor's. A reviewer found that check alone too weak for the rest.

@@ -13,12 +13,18 @@ class ThreeCopiesCase(PlantCase):
 
     size = ["--hosts", "5", "--controllers", "500ms=1", "--couplers", "4", "--segment", "3"]
 
-    def begin(self) -> list[str]:
-        """Returns the hosts of the three copies, the primary's first."""
+    def begin(self, driven: bool = True) -> list[str]:
+        """Returns the hosts of the three copies, the primary's first.
+
+        Unless `driven`, that primary's first outputs may not be due yet.
+        """
         self.name = self.controllers[0]
         self.record = self.folder / "record"
         self.running = self.up("--record", self.record)
         self.primary_of(self.name, seat=0)
+        self.driven = driven
+        if driven:
+            self.let_it_scan()
         hosts = self.wait_for_copies()
         self.first_primary = hosts[0]
         return hosts
@@ -43,9 +49,10 @@ class ThreeCopiesCase(PlantCase):
         self.let_it_scan()
         self.interrupt(self.running)
         events = self.trace(self.record)[self.name, "head"]
-        # The first may be gone before any of its outputs are due.
         followed = {each["host"] for each in events if each["event"] == "applied"}
         self.assertTrue(followed - {self.first_primary}, followed)
+        if self.driven:
+            self.assertIn(self.first_primary, followed)
         return self.verify(self.record)
 
 
@@ -65,8 +72,8 @@ class FiveHostsTest(ThreeCopiesCase):
         self.assertEqual(self.read(self.name, "BatchTarget"), 4711)
         self.finish()
 
-    def stall_and_kill(self, seconds_between: float) -> None:
-        primary, stalled, _ = self.begin()
+    def stall_and_kill(self, seconds_between: float, driven: bool = True) -> None:
+        primary, stalled, _ = self.begin(driven)
         self.signal_host(stalled, signal.SIGSTOP)
         time.sleep(seconds_between)
         self.signal_host(primary, signal.SIGKILL)
@@ -79,6 +86,9 @@ class FiveHostsTest(ThreeCopiesCase):
 
     def test_the_primary_and_its_first_standby_stop_at_once(self) -> None:
         self.stall_and_kill(0)
+
+    def test_they_do_so_around_the_first_scan(self) -> None:
+        self.stall_and_kill(0, driven=False)
 
     def test_a_drain_ends_although_a_standby_dies_in_the_middle(self) -> None:
         primary, standby, _ = self.begin()
