@@ -41,3 +41,5 @@ It asked whether a fault test's limits, timing, workload or seed had been loosen
 
 `test_three_copies` asked that the couplers followed two hosts. It kills the primary around its first scan, and in 1 of 24 runs that came before the first outputs were due, so the successor sent them all.
 The tests now wait for the first primary's outputs, and ask for both. The early kill is a test of its own, which asks only for a successor's. A reviewer found that check alone too weak for the rest.
+
+A mock device's port stayed taken after its test, since a thread still waited on the closed socket. A later test that drew the same loopback network then failed to begin, once so far. The socket is now shut down first.

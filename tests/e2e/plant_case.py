@@ -10,6 +10,7 @@ import os
 import pathlib
 import select
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -66,6 +67,12 @@ class PlantCase(unittest.TestCase):
         draft = self.plant.with_suffix(".draft")
         draft.write_text(text)
         draft.replace(self.plant)
+
+    def listen(self, ip, port):
+        """Closing a socket would not free its port while a thread waits for a connection."""
+        listener = self.enterContext(socket.create_server((ip, port)))
+        self.addCleanup(listener.shutdown, socket.SHUT_RDWR)
+        return listener
 
     def start_script(self, name, *words):
         """Runs a device of this folder, with the Python that sees Debian's packages."""

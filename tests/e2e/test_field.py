@@ -51,7 +51,7 @@ class FieldCase(PlantCase):
     def setUp(self):
         super().setUp()
         self.one, self.two = (
-            Device(self.enterContext(socket.create_server((self.ip, port))))
+            Device(self.listen(self.ip, port))
             for port in (5020, 5021)
         )
 

@@ -40,7 +40,7 @@ class FieldBehindTest(WithEtcd, PlantCase):
 
     def setUp(self) -> None:
         super().setUp()
-        self.device = WatchedDevice(self.enterContext(socket.create_server((self.ip, 5021))))
+        self.device = WatchedDevice(self.listen(self.ip, 5021))
         (self.etcd,) = self.start_etcd()
 
     def start_hosts(self) -> None:
@@ -168,7 +168,7 @@ class FieldBehindTest(WithEtcd, PlantCase):
         block = '{ table = "coils", first = 0, count = 8 }'
         lamps = SECOND_DEVICE.format(ip=self.ip, block=block)
         self.rewrite_plant(self.plant.read_text() + lamps)
-        return lamps, WatchedDevice(self.enterContext(socket.create_server((self.ip, 5022))))
+        return lamps, WatchedDevice(self.listen(self.ip, 5022))
 
     def start_and_deploy(self) -> None:
         self.field = self.start("field", self.plant, "field")
@@ -526,7 +526,7 @@ class FieldBehindTest(WithEtcd, PlantCase):
         self.edit("outputs_at = 8", "outputs_at = 4")
         program = PROGRAM.replace("Scans :", "Lamps AT %QB4 : BYTE := 9; Scans :", 1)
         (self.folder / "line.st").write_text(program)
-        lamps = WatchedDevice(self.enterContext(socket.create_server((self.ip, 5022))))
+        lamps = WatchedDevice(self.listen(self.ip, 5022))
         field = self.start("field", self.plant, "field")
         self.start_hosts()
         self.wait_until_whole()

@@ -97,7 +97,7 @@ class SafeOutputsCase(PlantCase):
 
     def setUp(self) -> None:
         super().setUp()
-        self.device = Device(self.enterContext(socket.create_server((self.ip, 5021))))
+        self.device = Device(self.listen(self.ip, 5021))
         self.field = self.start_field()
         self.start_hosts()
         if self.stay_safe == "true":

@@ -29,7 +29,7 @@ class SuccessionTest(test_field.FieldCase):
 
     def setUp(self):
         super().setUp()
-        self.press = ReadDevice(self.enterContext(socket.create_server((self.ip, 5022))))
+        self.press = ReadDevice(self.listen(self.ip, 5022))
         self.lamp = self.coupler("lamp", self.one, 0)
 
     def reading(self, name, registers, keys=""):
@@ -89,7 +89,7 @@ class SuccessionTest(test_field.FieldCase):
 
     def start_two(self):
         """Returns the second controller's device, and what describes both."""
-        saw, fan = (ReadDevice(self.enterContext(socket.create_server((self.ip, port))))
+        saw, fan = (ReadDevice(self.listen(self.ip, port))
                     for port in (5023, 5024))
 
         def parts(name, first, second):
@@ -121,7 +121,7 @@ class SuccessionTest(test_field.FieldCase):
         self.run_vplc("deploy", self.plant, statuses=(1,))
         self.wait_for(lambda: self.status_of("line").get("silent_couplers") == ["new"], "silence")
         self.assertNotIn(22, saw.values)
-        ReadDevice(self.enterContext(socket.create_server((self.ip, 5025))))
+        ReadDevice(self.listen(self.ip, 5025))
         self.wait_until_sent(saw, 22)
 
     def test_a_running_program_does_not_restart_a_stay_safe_machine_under_a_new_coupler(self):
