@@ -496,3 +496,7 @@ In seed 11 that was 1.5 s after the hosts froze, so a true `protected`, 73 ms be
 A second reader compared that with the run's logs and notes, and ran nothing. **The reason holds.** The controller began its run at 12.375 s and was `protected` at 12.427 s, with both standbys logged. The last line of any host is of 12.500 s, and `off` began at 14.01 s.
 The status came at 13.06 s, so at a period of 200 ms a cut counts from 12.06 to 13.66 s. The 73 ms go by that last line, since the run has no note of the cut. For the same reason, it cannot be judged again.
 The window is as wide, but excuses more: it now covers the last three periods before a cut, as was meant, where it mostly covered dead hosts. It does so for any controller, and not only for a first scan. That is up to 6 s at a period of 2 s.
+
+## A relaying host's address
+
+`HttpTest.ThePrimaryLogsWhoChangedWhat` expects `via` before the relaying host's address, where it expected a second `from`. It asks for the same two addresses.

@@ -1,5 +1,6 @@
 #include "api/captures.hpp"
 
+#include "api/caller.hpp"
 #include "api/response.hpp"
 #include "api/turn.hpp"
 #include "base/error.hpp"
@@ -15,7 +16,6 @@ namespace {
 
 constexpr std::string_view kPrefix = "/v1/controllers/";
 constexpr const char* kBinary = "application/octet-stream";
-constexpr std::size_t kMostUserBytes = 64;
 constexpr std::size_t kMostIdBytes = 64;
 
 /// Counted apart, so that hosts which gather from each other cannot deadlock, and a disk that hangs
@@ -67,9 +67,7 @@ HttpResponse gather(const CaptureCall& call, const std::string& controller) {
   const capture::Gatherer hosts(call.plant, controller, call.credentials);
   if (request.method == "GET")
     return {.body = to_json(request.query("quick") == "1" ? hosts.list_quickly() : hosts.list())};
-  const std::string name = request.header(client::kUserHeader).substr(0, kMostUserBytes);
-  const std::string user =
-      fmt::format("{} from {}", name.empty() ? "unnamed" : name, request.connection.peer());
+  const std::string user = caller_of(request, false);
   if (request.method == "POST")
     return {.body = fmt::format("{{\"result\":\"done\",\"id\":\"{}\"}}\n", hosts.keep(user))};
   hosts.set_conditions(request.read_body(), user);
@@ -101,9 +99,7 @@ std::string change_here(const CaptureCall& call, const std::string& controller) 
   client::Call asked;
   asked.subject = call.plant.controller_index(controller);
   asked.holder = call.holder;
-  asked.user =
-      fmt::format("{} from {}", request.header(client::kUserHeader).substr(0, 2 * kMostUserBytes),
-                  request.connection.peer());
+  asked.user = caller_of(request, true);
   const std::string user = fmt::format("{} ({})", asked.holder, asked.user);
   if (request.method == "POST") {
     const capture::Cycle last = cycle_in(request);

@@ -4,6 +4,7 @@
 #include <sodium.h>
 #include <strings.h>
 
+#include "api/caller.hpp"
 #include "api/captures.hpp"
 #include "api/expiry.hpp"
 #include "api/exposed.hpp"
@@ -31,7 +32,6 @@
 namespace vplc::api {
 namespace {
 
-constexpr std::size_t kMaxUserBytes = 64;
 constexpr std::string_view kWithdrawnHolder = "the replaced operate.token";
 constexpr int kUnauthorized = 401;
 constexpr int kForbidden = 403;
@@ -81,10 +81,7 @@ void add_origin(const HttpRequest& request, client::Call& call) {
 void add_change_details(const HttpRequest& request, bool relayed, client::Call& call) {
   call.id = request.header(client::kIdHeader);
   call.has_fresh_id = !request.header(client::kFreshIdHeader).empty();
-  // A name that has come through a relay has had an address added, which must not be cut off.
-  const std::string user =
-      request.header(client::kUserHeader).substr(0, (relayed ? 1 : 2) * kMaxUserBytes);
-  call.user = fmt::format("{} from {}", user.empty() ? "unnamed" : user, request.connection.peer());
+  call.user = caller_of(request, !relayed);
   if (const std::string expires = request.header(client::kExpiresHeader); !expires.empty()) {
     call.expires = Duration(parse_number<Duration::rep>(expires).value_or(0));
   }

@@ -133,8 +133,20 @@ TEST_F(HttpTest, ThePrimaryLogsWhoChangedWhat) {
   const std::string log = read_file(plant_.hosts[0].data_folder / "audit.log", 4096);
   EXPECT_EQ(std::ranges::count(log, '\n'), 2);
   EXPECT_THAT(log, AllOf(HasSubstr(R"("result":"begun")"), HasSubstr(R"("result":"done")"),
-                         HasSubstr(R"("user":"night shift from 127.0.0.9 from 127.)"),
+                         HasSubstr(R"("user":"night shift from 127.0.0.9 via 127.)"),
                          HasSubstr(R"("tag":"Target","time":"2)"), HasSubstr(R"("value":"41")")));
+}
+
+TEST_F(HttpTest, AnAddressIsLoggedOnce) {
+  FakeHost primary(plant_, mixer_, 0);
+  Service service(plant_, 0, primary);
+  const std::string headers =
+      "Content-Length: 1\r\nVplc-Direct: 1\r\nIdempotency-Key: " + client_.id(kMixer).id +
+      "\r\nVplc-User: page from 127.0.0.9\r\n";
+  const std::string text = put_target(headers, "1");
+  ASSERT_THAT(OneRequest(text).serve(service), answers(200, "done"));
+  EXPECT_THAT(read_file(plant_.hosts[0].data_folder / "audit.log", 4096),
+              HasSubstr(R"("user":"page from 127.0.0.9")"));
 }
 
 TEST_F(HttpTest, AnAuditLogThatFailsIsAnAlarm) {

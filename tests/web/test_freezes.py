@@ -22,3 +22,13 @@ class FreezeTest(PageCase):
             self.wait_for(lambda: "not answering" not in str(self.texts(".trouble")), "its return")
         self.wait_for_text(".trouble", "silent again and again.*host3")
         self.assert_no_script_errors()
+
+    def test_values_are_not_live_while_all_hosts_are_frozen(self) -> None:
+        self.up()
+        self.visit("host1", "program=line")
+        self.submit("token", self.token("read"))
+        self.wait_for_text("#scan", "live")
+        with self.all_frozen():
+            self.wait_for_text("#scan", "delayed")
+        self.wait_for_text("#scan", "live")
+        self.assert_no_script_errors()

@@ -130,6 +130,27 @@ class LiveTest(ProgramCase):
                                   for host in self.addresses), "the end of the first program")
         self.assert_no_script_errors()
 
+    def test_the_mark_and_the_names_follow_a_deploy(self):
+        def suggestions(text):
+            box = self.browser.find_element(By.ID, "find")
+            box.clear()
+            box.send_keys(text)
+            return self.browser.execute_script(
+                "return [...document.querySelectorAll('#found option')].map(each => each.value)")
+
+        self.up()
+        self.visit("host1", "program=line&pick=Ready")
+        self.submit("token", self.token("read"))
+        self.follow('#variable [data-key="Written"] a', "Main, line 8")
+        self.wait_for_text(".wanted", "^8Left")
+        self.wait_for(lambda: "Ready" in suggestions("Rea"), "the old name")
+        text = TEXT.replace("VAR Left", "VAR Added : INT; END_VAR\nVAR Left")
+        (self.folder / "line.st").write_text(text)
+        self.wait_for(lambda: self.succeeds("deploy", self.plant), "the deploy")
+        self.wait_for_text(".wanted", "^9Left")
+        self.wait_for(lambda: "Added" in suggestions("Add"), "the new name")
+        self.assert_no_script_errors()
+
     def viewers(self):
         """Each process that shows a program of this plant, with that of its host."""
         hosts = {str(host.get("pid")) for host in self.status()["hosts"].values()}

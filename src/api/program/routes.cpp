@@ -151,6 +151,7 @@ std::optional<HttpResponse> answer_program_call(const HttpRequest& request,
   answer["cycle"] = cycle;
   answer["time_us"] = duration_cast<std::chrono::microseconds>(scans.time()).count();
   answer["ran"] = scan.ran;
+  answer["edition"] = fmt::format("{:016x}", edition);
   answer["replaced"] = is_replaced;
   answer["live"] =
       saved.empty() && !asked && backend.seat(controller.id).role == replica::Role::primary;

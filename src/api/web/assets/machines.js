@@ -63,6 +63,9 @@ const DRAWINGS = {
   },
 };
 
+/** The controllers whose programs have none of those tags. */
+const withoutPicture = new Set();
+
 function machine({ name, model }) {
   const { parts, reading, update } = DRAWINGS[model]();
   const [measured, total] = [html('small'), html('small')];
@@ -77,7 +80,7 @@ function machine({ name, model }) {
       if (error.status === 400) namings.shift();
       if (namings.length === 0) {
         stop();
-        measured.textContent = 'Its program has other tags';
+        withoutPicture.add(name);
       }
     });
     element.classList.toggle('unread', !values);
@@ -96,7 +99,7 @@ let shown = [];
 /** Shows the first machine of each kind in place of all others. False if there is none. */
 export function showMachines(parent, controllers) {
   const wanted = Object.keys(DRAWINGS)
-    .map((model) => controllers.find((each) => each.model === model))
+    .map((model) => controllers.find((each) => each.model === model && !withoutPicture.has(each.name)))
     .filter(Boolean);
   const same = wanted.length === shown.length &&
     shown.every(({ name, element }, index) => name === wanted[index].name && element.parentNode === parent);

@@ -103,7 +103,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [unit, units, pages, page, items, cycle, time_us, ran, replaced, live]
+                required: [unit, units, pages, page, items, cycle, time_us, ran, edition, replaced, live]
                 properties:
                   unit: {type: string}
                   base: {type: string, description: The block that it extends}
@@ -120,6 +120,7 @@ paths:
                   cycle: {type: integer}
                   time_us: {type: integer}
                   ran: {type: boolean, description: False if the controller was halted}
+                  edition: {type: string, description: "The id of the scan's program, in hexadecimal"}
                   replaced: {type: boolean, description: The scan ran another program than the controller does now}
                   live: {type: boolean, description: It is a present scan of the primary}
         default: *failure

@@ -1,6 +1,6 @@
 // A controller's program, live or at one scan of a capture.
 
-import { linkToCode, view } from './address.js';
+import { linkToCode, moveTo, view } from './address.js';
 import { askCopies, listTags, repeat } from './api.js';
 import { drawCapture, findCapturesElsewhere, forgetConditions, listCaptures, readCapture } from './captures.js';
 import { drawCode } from './code.js';
@@ -9,11 +9,17 @@ import { drawVariable } from './variable.js';
 
 const READ_EVERY_MS = 500;
 const LIST_EVERY_MS = 3000;
+/** A host that was frozen answers with its last scan before that, and may freeze again at once. */
+const LATE_AFTER_MS = 1000;
+const LATE_SHOWN_FOR_MS = 3000;
 const BAD_INPUT = 400;
 const BUSY = 429;
 const MOST_SUGGESTED = 50;
 
-/** The controller on show: its `name`, its `tags` once they are wanted, and the `stops` of its timers. */
+/**
+ * The controller on show: its `name`, its `tags` once they are wanted, the `stops` of its timers, the
+ * `latest` live page and its `place`, when an answer was last late, and the place that is `unmarked`.
+ */
 let open;
 /** The address that was last asked for, what has been drawn, and where the code was scrolled to. */
 let [asked, drawn, scrolled] = [];
@@ -24,12 +30,14 @@ const placeOf = ({ program, unit, instance, at, number: line }) => JSON.stringif
 
 function drawScan(page, { saved }) {
   const ms = String(Math.floor(page.time_us / 1000) % 1000).padStart(3, '0');
-  const isOld = saved || !page.live;
+  const isLate = performance.now() - open.lateAt < LATE_SHOWN_FOR_MS;
+  const age = saved || !page.live ? 'recorded' : isLate ? 'delayed' : 'live';
+  const isOld = age !== 'live';
   set(byId('program-summary'), { class: `panel ${!page.ran ? 'alarm' : isOld ? 'warning' : 'normal'}` });
   show(byId('scan'), [
     ...page.ran ? [] : [figure('did not run', 'the couplers held their safe values', 'alarm')],
     ...saved && page.replaced ? [figure('earlier program', 'but links and couplers are named as they are now', 'warning')] : [],
-    figure(isOld ? 'recorded' : 'live', 'values, at the end of one scan', isOld ? 'warning' : 'normal'),
+    figure(age, 'values, at the end of one scan', isOld ? 'warning' : 'normal'),
     figure(number(page.cycle), 'scan'),
     figure(`${clock(page.time_us / 1000)}.${ms}`, 'local time'),
   ]);
@@ -48,19 +56,52 @@ function draw(page, wanted, key) {
     return;
   }
   drawScan(page, wanted);
-  drawCode(page, 'at' in wanted || 'number' in wanted);
+  drawCode(page, ('at' in wanted || 'number' in wanted) && open.unmarked !== placeOf(wanted));
   drawVariable(page.picked);
   if (scrolled !== placeOf(wanted)) byId('code').scrollTop = (byId('code').querySelector('.wanted')?.offsetTop ?? 0) - 40;
   scrolled = placeOf(wanted);
+}
+
+const usesIn = ({ picked }) => ['writes', 'pointers', 'calls', 'reads'].flatMap((kind) => picked?.[kind]?.first ?? []);
+
+/** After a deploy, the mark goes with its statement. It goes away if that cannot be told from others. */
+function followDeploy(page, wanted) {
+  const { latest, place } = open;
+  Object.assign(open, { latest: page, place: placeOf(wanted) });
+  if (!latest || latest.edition === page.edition) return;
+  open.tags = undefined;
+  if (place !== open.place) return;
+  const isHere = ({ unit }) => unit === page.unit;
+  const marked = open.unmarked !== place && usesIn(latest).find((use) => isHere(use) && use.at === latest.at);
+  const places = [...new Set(usesIn(page).filter((use) => isHere(use) && use.text === marked?.text).map(({ at }) => at))];
+  open.unmarked = places.length === 1 && places[0] === page.at ? undefined : place;
+  if (places.length === 1 && ('at' in wanted || 'number' in wanted)) moveTo({ at: places[0], number: undefined });
+}
+
+/** Says that the values are delayed as soon as the host keeps the page waiting. */
+async function askForPage(wanted) {
+  const shown = open;
+  let isLate = false;
+  const timer = setTimeout(() => {
+    if (wanted.saved) return;
+    isLate = true;
+    shown.lateAt = performance.now();
+    if (open === shown && shown.latest && !view().saved) drawScan(shown.latest, wanted);
+  }, LATE_AFTER_MS);
+  const page = await askCopies(wanted.program, 'program', queryOf(wanted)).catch((error) => error);
+  clearTimeout(timer);
+  if (isLate) shown.lateAt = performance.now();
+  return page;
 }
 
 async function readOnce() {
   const wanted = view();
   const key = JSON.stringify([wanted.program, queryOf(wanted)]);
   if (!wanted.saved || drawn?.key !== key) {
-    const page = await askCopies(wanted.program, 'program', queryOf(wanted)).catch((error) => error);
+    const page = await askForPage(wanted);
     // While the cursor moves on, each scan that arrives is still worth showing.
-    if (placeOf(wanted) !== placeOf(view()) || wanted.saved !== view().saved) return;
+    if (!open || placeOf(wanted) !== placeOf(view()) || wanted.saved !== view().saved) return;
+    if (page.live) followDeploy(page, wanted);
     draw(page, wanted, key);
   }
   // A capture whose program is gone can still be plotted.
@@ -98,7 +139,10 @@ export function showProgram({ name }) {
 }
 
 byId('find').addEventListener('input', async ({ target }) => {
-  const tags = await (open.tags ??= listTags(open.name).catch(() => []));
+  const tags = await (open.tags ??= listTags(open.name)).catch(() => {
+    if (open) open.tags = undefined;
+    return [];
+  });
   const text = target.value.trim().toLowerCase();
   const found = tags.filter(({ name }) => !name.startsWith('__') && name.toLowerCase().includes(text));
   show(byId('found'), found.slice(0, MOST_SUGGESTED).map(({ name, type }) => html('option', { value: name }, type)));
