@@ -19,4 +19,4 @@
   - It shows that *some* staggered cut stops a controller, and not that 18 of 20 must. That figure is for cuts of a host with several controllers, and one win is enough to count.
   - Records through the field would end it wholly: W would stay paired, and release nothing that the other lacks.
 - **To try next.** Passing records through the field while hosts are parted. That is a new message, and work for couplers. A third host avoids most of it.
-- **Test.** a former test.
+- **Test.** `KnownBugTakeover.AHostOfTwoThatIsCutOffInTwoStepsStopsNothing`, as an expected failure.

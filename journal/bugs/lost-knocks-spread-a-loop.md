@@ -6,4 +6,4 @@
 - **How it showed.** An endless loop can trip another host's controllers if two packets are lost just then.
 - **Cause.** A standby knocks only twice.
 - **Fix.** Not tried. Knock until it is answered.
-- **Test.** None yet: there was no time to write one.
+- **Test.** `KnownBugKnocks.TwoThatAreLostDoNotCostABusyPartnerItsGrace`, as an expected failure.

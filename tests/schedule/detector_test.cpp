@@ -1,5 +1,6 @@
 #include "schedule/detector.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "schedule/timetable.hpp"
@@ -122,6 +123,13 @@ TEST_F(DetectorTest, ALaneThatLooksLateLeavesTimeToAnswerItsKnock) {
 TEST_F(DetectorTest, OneLostKnockDoesNotCostABusyPartnerItsGrace) {
   knocks_lost_ = 1;
   EXPECT_EQ(claim_time(), 5500us);
+}
+
+using KnownBugKnocks = DetectorTest;
+
+TEST_F(KnownBugKnocks, TwoThatAreLostDoNotCostABusyPartnerItsGrace) {
+  knocks_lost_ = 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(claim_time(), 5500us), "claim_time");
 }
 
 TEST_F(DetectorTest, APartnerIsKnockedAtOnlyOnceItHasFallenSilent) {
