@@ -22,14 +22,26 @@ bool is_step(const st::Type& type) {
   return type.root().name == "SFCStepType" && type.fields->find("__Was") != nullptr;
 }
 
+bool is_duration(const st::Variable& field) {
+  return field.type->is_time() && field.type->size == sizeof(Duration);
+}
+
+/// The member that says how long ago a timer or a step started, or null.
+const st::Variable* elapsed_in(const st::Type& type) {
+  const st::Variable* elapsed = type.fields->find(is_step(type) ? "T" : "ET");
+  return elapsed != nullptr && is_duration(*elapsed) ? elapsed : nullptr;
+}
+
 Moment moment_of(const st::Type& type, const st::Variable& field) {
-  if (is_step(type)) return field.name == "_T" ? Moment::start : Moment::none;
+  if (!is_duration(field)) return Moment::none;
+  const bool has_elapsed = elapsed_in(type) != nullptr;
+  if (is_step(type)) return field.name == "_T" && has_elapsed ? Moment::start : Moment::none;
   if (field.name == "__DelayEnds" || field.name == "__LimitEnds") return Moment::of_action;
   const st::Pou* block = type.pou;
   while (block != nullptr && block->base != nullptr) block = block->base;
   if (block == nullptr || !block->standard || block->variables.find(field.name) == nullptr)
     return Moment::none;
-  if (field.name == "StartTime") return Moment::start;
+  if (field.name == "StartTime") return has_elapsed ? Moment::start : Moment::of_block;
   return field.name == "LastTime" || field.name == "Turns" ? Moment::of_block : Moment::none;
 }
 
@@ -64,8 +76,7 @@ void collect(const Column& whole, bool retained, Structures structures, std::vec
     part.type = field.type;
     part.bit = field.location.bit;
     part.moment = moment_of(type, field);
-    if (part.moment == Moment::start)
-      part.after_elapsed = field.offset - type.fields->find(is_step(type) ? "T" : "ET")->offset;
+    if (part.moment == Moment::start) part.after_elapsed = field.offset - elapsed_in(type)->offset;
     if (is_step(type)) part.step = whole.name;
     if (type.fields->find("__HasLimit") != nullptr) {
       part.action = whole.name;

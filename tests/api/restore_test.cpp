@@ -122,6 +122,27 @@ TEST_F(Restore, GeneratedProgramsGoOnAsIfNothingHadHappened) {
   }
 }
 
+TEST_F(Restore, TheClockOfCodesysGoesOnFromWhereItWas) {
+  Running old = start(
+      "{tool 'codesys'} PROGRAM P VAR RETAIN c : RTC; END_VAR "
+      "c(EN := TRUE, PDT := DT#2020-01-01-00:00:00); END_PROGRAM");
+  Running other{old.program, 50h};
+  old.scan(250);
+  EXPECT_THAT(other.restore(old.back_up()), IsEmpty());
+  other.scan(100);
+  EXPECT_EQ(other.get("c.CDT"), "DT#2020-01-01-00:00:03");
+}
+
+TEST_F(Restore, TakesNoNamesakeOfATimeForOne) {
+  Running line = start(
+      "TYPE SFCStepType : STRUCT _T : TIME; __Was, __DelayEnds : BOOL; END_STRUCT END_TYPE "
+      "PROGRAM P VAR RETAIN s : SFCStepType; END_VAR END_PROGRAM");
+  const std::string saved = line.back_up();
+  line.now = 1ns;
+  EXPECT_THAT(line.restore(saved), IsEmpty());
+  EXPECT_EQ(line.get("s.__DelayEnds"), "FALSE");
+}
+
 TEST_F(Restore, ABackupWithoutAClockCountsFromNow) {
   Running old = retained("VAR r : RAMP_REAL; END_VAR r(5.0, 100.0, 100.0, T#1s, FALSE);");
   Running young = old;
