@@ -7,4 +7,4 @@
 - **Cause.** Each part was an errand of its own, with its own check of the age, the lease and a cancellation.
 - **Fix.** A command is one errand, and only its first part has those checks. A session ends only after the commands that have begun. A host that has stood still for 2 s and lost its lease gives up the rest, since another node may have made later commands. To outlive a crash, both parts would have to go to the primary at once.
 - **Test.** `tests/mqtt/test_commands.py`.
-- **Cost.** A stop of the host can take 10 s longer. If the rest of a pulse takes over a second after the node's end, it can follow the next node's first command.
+- **Cost.** A stop of the host can take 10 s longer.

@@ -15,6 +15,8 @@ export class Delays {
     this.stamp = NaN;
     this.came = 0;
     this.lateSince = 0;
+    /** The least time from Timestamp to arrival, of the late requests in a row. */
+    this.least = Infinity;
     this.hasClock = false;
   }
 
@@ -28,9 +30,12 @@ export class Delays {
     const wasSetBack = !(stamp > this.stamp - DISORDER_MS);
     this.offset = Math.min(now - stamp, this.offset + DRIFT * (now - this.came));
     const wasLate = this.came - this.stamp - this.offset > DISORDER_MS / 10;
-    if (!wasLate) this.lateSince = now;
-    if (!this.hasClock || wasSetBack || now - this.lateSince > LONGEST_BURST_MS)
-      this.offset = now - stamp;
+    this.least = Math.min(this.least, now - stamp);
+    // A clock that was set makes all requests late alike. What is beyond that is still a delay.
+    const wasSet = wasLate && now - this.lateSince > LONGEST_BURST_MS;
+    if (wasSet) this.offset = this.least;
+    if (!wasLate || wasSet) [this.lateSince, this.least] = [now, now - stamp];
+    if (!this.hasClock || wasSetBack) this.offset = now - stamp;
     [this.stamp, this.came] = [stamp, now];
     return now - stamp - this.offset;
   }

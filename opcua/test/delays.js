@@ -17,3 +17,6 @@ test("a clock that stands or is set back delays nothing for long", () => {
   assert.deepEqual(delaysOf([900, 1], [901, 2], [800, 3], [801, 4]), [0, 0, 0, 0]);
   assert.deepEqual(delaysOf([900, 1], [901, 6], [912, 17], [913, 18]), [0, 4, 0, 0]);
 });
+
+test("a request that was a little late excuses no long delay after it", () =>
+  assert.deepEqual(delaysOf([900, 1], [901, 2.25], [902, 15]), [0, 0, 12]));

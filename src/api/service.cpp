@@ -74,6 +74,7 @@ void add_origin(const HttpRequest& request, client::Call& call) {
   call.via = via.substr(0, space);
   call.revision = parse_number<std::uint64_t>(via.substr(space + 1)).value_or(0);
   call.holder = "no token";
+  call.ends_pulse = !request.header(client::kEndsPulseHeader).empty();
   if (const std::string panel = request.header(client::kPanelHeader); !panel.empty())
     call.panel = client::panel_command_in(panel);
 }

@@ -275,8 +275,8 @@ int run() {
         .plant = installer.plant()};
   };
   const stream::ModbusServer modbus(description, host_name);
-  const mqtt::Publisher publisher(description, host_name,
-                                  [&](const std::string& pairs) { log.write("mqtt", pairs); });
+  mqtt::Publisher publisher(description, host_name,
+                            [&](const std::string& pairs) { log.write("mqtt", pairs); });
   const deploy::EtcdAlarm etcd(plant);
   std::array alarms{ServerAlarm{"modbus", [&] { return modbus.alarm(); }},
                     ServerAlarm{"mqtt", [&] { return publisher.alarm(); }},
@@ -291,6 +291,8 @@ int run() {
 
   std::shared_ptr<const plant::Plant> logged_plant;
   keep_log(log, recorder, alarms, host, installer, logged_plant, stop);
+  // A pulse must end while its controller still runs.
+  publisher.end();
   const bool vacated = shut_down(host);
   limit_time_to_exit();
   recorder.look(log.update());

@@ -28,6 +28,7 @@ inline constexpr const char* kFreshIdHeader = "Vplc-Fresh-Id";
 inline constexpr const char* kTicketHeader = "Vplc-Ticket";
 /// Call::panel, as the numbers of `text_of`.
 inline constexpr const char* kPanelHeader = "Vplc-Panel";
+inline constexpr const char* kEndsPulseHeader = "Vplc-Ends-Pulse";
 /// Call::via, a space and Call::revision.
 inline constexpr const char* kViaHeader = "Vplc-Via";
 inline constexpr const char* kExposedHeader = "Vplc-Only-Exposed";
@@ -126,6 +127,8 @@ struct Call {
   std::uint64_t revision = 0;
   /// Of a panel's write. An attempt has its times by the calendar of the host that it goes to.
   std::optional<replica::PanelCommand> panel;
+  /// See replica::Request::ends_pulse.
+  bool ends_pulse = false;
 };
 
 struct Assignment {

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
+#include <span>
 #include <system_error>
 #include <utility>
 
@@ -14,28 +16,42 @@
 namespace vplc::mqtt {
 namespace {
 
-constexpr const char* kUnknown = "the outcome is unknown: ";
-
-/// Gives why it failed, if it did. If it `is_followed`, this waits until slow tasks have seen it.
-std::string make(const stream::ExposedWrite& write, bool is_followed,
-                 const client::Caller::Wanted& wanted, const client::Caller::Lease& lease) {
+client::Reply make(const stream::ExposedWrite& write, const client::Caller::Wanted& wanted,
+                   const client::Caller::Lease& lease) {
   try {
-    const client::Reply reply = stream::write_exposed(write, wanted, lease);
-    if (is_followed && reply.seen_within > Duration()) {
-      lease();  // It notes that this host is awake.
-      os::sleep_until(os::now() + reply.seen_within);
-    }
-    if (reply.result == client::Result::unknown) return kUnknown + reply.message;
-    return reply.done() ? "" : reply.message;
+    return stream::write_exposed(write, wanted, lease);
   } catch (const std::exception& error) {
-    return error.what();
+    return {.result = client::Result::refused, .message = error.what()};
   }
+}
+
+using Parts = std::span<const stream::ExposedWrite>;
+
+/// The last value that these parts give each of their tags.
+stream::ExposedWrite joined(Parts parts) {
+  stream::ExposedWrite all = parts.back();
+  for (const stream::ExposedWrite& part : parts) {
+    for (const client::Assignment& each : part.assignments) {
+      std::erase_if(all.assignments, [&](const auto& other) { return other.tag == each.tag; });
+      all.assignments.push_back(each);
+    }
+  }
+  return all;
+}
+
+/// What ends the pulses of the tags that are `begun`. It may be empty.
+stream::ExposedWrite end_of_pulses(Parts rest, const std::set<std::string>& begun) {
+  stream::ExposedWrite end = joined(rest);
+  std::erase_if(end.assignments, [&](const auto& each) { return !begun.contains(each.tag); });
+  end.ends_pulse = true;
+  return end;
 }
 
 }  // namespace
 
 void Errands::add(std::vector<stream::ExposedWrite> writes, Instant taken_at) {
   const std::scoped_lock lock(mutex_);
+  if (is_closed_) throw InputError("this host is stopping");
   std::erase_if(queues_, [](const auto& each) { return !each.second.is_served; });
   if (values_waiting() >= kMaxWaiting) {
     throw InputError(fmt::format("{} writes are waiting already", kMaxWaiting));
@@ -63,6 +79,7 @@ std::size_t Errands::values_waiting() const {
 void Errands::allow_until(Instant time) {
   const std::scoped_lock lock(mutex_);
   allowed_until_ = time;
+  last_allowed_ = std::max(last_allowed_, time);
   changed_.notify_all();
 }
 
@@ -82,6 +99,14 @@ void Errands::cancel() {
   changed_.wait(lock, [&] {
     return std::ranges::none_of(queues_, [](const auto& each) { return each.second.is_served; });
   });
+}
+
+void Errands::close() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_closed_ = true;
+  }
+  cancel();
 }
 
 std::vector<Errands::Failure> Errands::take_failures() {
@@ -126,16 +151,63 @@ void Errands::perform(const Errand& errand, std::uint64_t before) {
     return cancellations_ == before ||
            (errand.writes.size() > 1 && os::now() < cancelled_at_ + kMaxAge);
   };
-  std::string refusal = os::now() > begin_by ? "it has waited too long" : "";
-  for (const stream::ExposedWrite& write : errand.writes) {
-    std::string cause =
-        refusal.empty() ? make(write, &write != &errand.writes.back(), wanted, lease) : refusal;
-    has_begun = true;
-    if (cause.empty()) continue;
-    if (!cause.starts_with(kUnknown)) refusal = "an earlier part of its command was refused";
+  Parts rest = errand.writes;
+  const bool is_pulse = rest.size() > 1;
+  const std::string& controller = rest.front().controller;
+  std::set<std::string> begun;
+  const auto attempt = [&](const stream::ExposedWrite& write) {
+    const client::Reply reply = make(write, wanted, lease);
+    lease();  // It notes that this host is awake.
+    const bool is_unknown = reply.result == client::Result::unknown;
+    if (!reply.done())
+      fail({&write, 1}, (is_unknown ? "the outcome is unknown: " : "") + reply.message);
     const std::scoped_lock lock(mutex_);
-    failures_.push_back({write, std::move(cause)});
+    if (is_pulse) seen_by_[controller] = os::now() + reply.seen_within;
+    return reply.done() || is_unknown;
+  };
+  for (; !rest.empty(); rest = rest.subspan(1)) {
+    if (is_pulse && !await_tasks(controller, before) && has_begun) {
+      // The next node's commands must come after all of this one.
+      fail(rest.first(rest.size() - 1),
+           "this host is no longer the edge node, so it went on to the command's last values");
+      if (attempt(joined(rest))) return;
+      break;
+    }
+    if (!has_begun && os::now() > begin_by) return fail(rest, "it has waited too long");
+    if (!attempt(rest.front())) {
+      fail(rest.subspan(1), "an earlier part of its command was refused");
+      break;
+    }
+    has_begun = true;
+    for (const client::Assignment& each : rest.front().assignments) begun.insert(each.tag);
+    if (rest.size() == 2 && std::ranges::all_of(rest.back().assignments, [&](const auto& each) {
+          return begun.contains(each.tag);
+        })) {
+      // The last part only ends pulses.
+      await_tasks(controller, before);
+      rest = rest.last(1);
+      break;
+    }
   }
+  if (rest.empty()) return;
+  if (const auto end = end_of_pulses(rest, begun); !end.assignments.empty()) attempt(end);
+}
+
+bool Errands::await_tasks(const std::string& controller, std::uint64_t before) {
+  std::unique_lock lock(mutex_);
+  for (;;) {
+    if (cancellations_ != before) return false;
+    const Instant replaced_at = last_allowed_ + (Election::kSilence - Election::kLease);
+    const Instant now = os::now();
+    if (now > replaced_at) return false;
+    if (now >= seen_by_[controller]) return true;
+    changed_.wait_for(lock, std::min(seen_by_[controller], replaced_at) - now);
+  }
+}
+
+void Errands::fail(std::span<const stream::ExposedWrite> writes, const std::string& cause) {
+  const std::scoped_lock lock(mutex_);
+  for (const stream::ExposedWrite& write : writes) failures_.push_back({write, cause});
 }
 
 }  // namespace vplc::mqtt

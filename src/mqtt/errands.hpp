@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
+#include <span>
 #include <thread>
 
 #include "stream/write.hpp"
@@ -27,13 +28,16 @@ class Errands {
   ~Errands() { cancel(); }
 
   /// The parts of one command, at least one and all for one controller. Once one is refused, so
-  /// are the rest. Throws InputError if there is no room for it.
+  /// are the rest, but pulses that have begun are ended. Throws InputError if there is no room for
+  /// it.
   void add(std::vector<stream::ExposedWrite> writes, Instant taken_at);
   /// No command is begun after this time. Call it often, so that those that grow too old are
   /// refused.
   void allow_until(Instant time);
   /// Commands that have yet to reach a primary fail. Returns once those that have begun are over.
   void cancel();
+  /// The same, and no command is ever begun again.
+  void close();
   std::vector<Failure> take_failures();
 
  private:
@@ -50,15 +54,22 @@ class Errands {
   void work(Queue& queue);
   /// `before` is the count of cancellations when its turn came. Call it without the lock.
   void perform(const Errand& errand, std::uint64_t before);
+  /// Waits until slow tasks have seen the last part of a pulse. False, and at once, if another host
+  /// may be about to become the node. Call these two without the lock.
+  bool await_tasks(const std::string& controller, std::uint64_t before);
+  void fail(std::span<const stream::ExposedWrite> writes, const std::string& cause);
   [[nodiscard]] std::size_t values_waiting() const;
 
   std::mutex mutex_;
   std::condition_variable changed_;
   Instant allowed_until_ = Instant::min();
+  Instant last_allowed_;
+  bool is_closed_ = false;
   std::uint64_t cancellations_ = 0;
   Instant cancelled_at_;
   std::vector<Failure> failures_;
   /// By controller.
+  std::map<std::string, Instant> seen_by_;
   std::map<std::string, Queue> queues_;
 };
 

@@ -178,16 +178,16 @@ class Publisher::Term {
     if (election_.elected() && !session_) {
       session_.emplace(
           owner_.source_, Session::Outset{election_.number(), state_time_, patience_, detour_},
-          errands_, [this](const auto& what, const auto& cause) { refuse(what, cause); });
+          owner_.errands_, [this](const auto& what, const auto& cause) { refuse(what, cause); });
       session_began_ = os::now();
       owner_.log_(fmt::format("node=true bdSeq={}", election_.number()));
     }
-    for (const auto& [write, cause] : errands_.take_failures()) {
+    for (const auto& [write, cause] : owner_.errands_.take_failures()) {
       refuse(plant::TagName{write.controller, write.assignments.front().tag}.full(), cause);
       if (session_) session_->repeat(write);
     }
     if (!session_) return;
-    errands_.allow_until(election_.lease_end(os::now()));
+    owner_.errands_.allow_until(election_.lease_end(os::now()));
     try {
       session_->step();
     } catch (const InputError& error) {
@@ -292,7 +292,6 @@ class Publisher::Term {
   std::uint32_t refusals_ = 0;
   std::string refusal_;
   Instant refusal_shown_until_;
-  Errands errands_;
   std::optional<Session> session_;
 };
 
@@ -315,6 +314,11 @@ void Publisher::run(const std::stop_token& stop) {
       set_alarm(fmt::format("it cannot publish with MQTT: {}", error.what()));
     }
   } while (stream::rest_until(os::now() + kLookEvery, stop));
+}
+
+void Publisher::end() {
+  thread_.request_stop();
+  errands_.close();
 }
 
 std::string Publisher::alarm() const {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "mqtt/errands.hpp"
 #include "stream/description.hpp"
 
 namespace vplc::mqtt {
@@ -15,6 +16,9 @@ class Publisher {
   using Log = std::function<void(const std::string& pairs)>;
 
   Publisher(stream::DescriptionSource source, std::string host, Log log);
+
+  /// Returns once the commands that it has begun are over, and serves no more.
+  void end();
 
   /// Empty if there is none.
   [[nodiscard]] std::string alarm() const;
@@ -30,6 +34,7 @@ class Publisher {
   Log log_;
   mutable std::mutex mutex_;
   std::string alarm_;
+  Errands errands_;
   std::jthread thread_;
 };
 

@@ -194,6 +194,7 @@ client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wan
                     .revision = write.description.revision,
                     .panel = write.panel};
   if (call.panel) call.panel->map = map_of(write.assignments, write.controller, plant);
+  call.ends_pulse = write.ends_pulse;
   std::vector<client::Assignment> all = write.assignments;
   for (const auto& [tag, value] : write.later) all.push_back({kLater + tag, value});
   assign(call, all);

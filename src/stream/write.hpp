@@ -25,6 +25,8 @@ struct ExposedWrite {
   std::optional<replica::PanelCommand> panel;
   /// What later parts of its command will write. It is refused if any of those could not be made.
   std::vector<client::Assignment> later;
+  /// See replica::Request::ends_pulse.
+  bool ends_pulse = false;
 };
 
 /// For client::Reply::seen_within.

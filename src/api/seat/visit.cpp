@@ -150,6 +150,7 @@ void SeatVisit::label(replica::Request& request) const {
   // mistake.
   if (!call_.has_fresh_id || !is_stop(call_)) request.anchor = id.anchor;
   request.stop_mark = id.stop_mark;
+  request.ends_pulse = call_.ends_pulse;
   request.place = place_of(request);
   if (request.place.size != 0) request.ticket = call_.ticket;
   // In this order, a pause between the two readings can only make a time earlier.

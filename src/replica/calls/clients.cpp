@@ -196,8 +196,8 @@ bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, Hold hol
 void Clients::refuse_values(Image& image) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     Request& request = *entry.request;
-    if (entry.stage == Stage::waiting) entry.is_alone = is_stop(request);
-    if (entry.stage != Stage::waiting || !writes_values(request) || is_stop(request) ||
+    if (entry.stage == Stage::waiting) entry.is_alone = is_stop(request) || request.ends_pulse;
+    if (entry.stage != Stage::waiting || !writes_values(request) || entry.is_alone ||
         is_repeat(request, image.ledger()) || refusal_of(request, image)) {
       return std::nullopt;
     }

@@ -141,6 +141,8 @@ class Request {
   std::optional<std::uint32_t> stop_mark;
   /// Write: it is a panel's start or stop.
   std::optional<PanelCommand> panel;
+  /// Write: it ends a pulse that has begun, so like a stop it needs no standby.
+  bool ends_pulse = false;
   /// Write: it releases locks of couplers or devices.
   std::optional<LockReset> reset;
   /// Write: what to do with `force_entry`.
