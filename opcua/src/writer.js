@@ -2,7 +2,7 @@
 import { AttributeIds, StatusCodes } from "node-opcua";
 import { report } from "./log.js";
 import { literalOf } from "./values.js";
-import { Write } from "./write.js";
+import { OUTCOME_UNKNOWN, Write } from "./write.js";
 
 /** As many as one scan takes. */
 const AT_ONCE = 64;
@@ -115,6 +115,8 @@ export class Writer {
         results[at] = status;
         if (status === StatusCodes.Good)
           return this.noteConfirmed(tag.controller, body, write.host);
+        // A client reads the tag to learn whether it was made.
+        if (status === OUTCOME_UNKNOWN) this.noteConfirmed(tag.controller, {}, write.host);
         report("write", `${tag.controller.name}.${tag.name} got ${status.name}: ${body.message}`);
       };
       const write = new Write(this.feed.hosts, host, tag.controller.name, terms);

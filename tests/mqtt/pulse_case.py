@@ -29,9 +29,13 @@ PULSE = flag("Jog", True), flag("Jog", False)
 
 
 class PulseCase(test_sparkplug.SparkplugCase):
+    program = PROGRAM
+    coupler = "outputs = 1"
+
     def write_plant(self):
         self.network = own_network(self.folder)
-        self.write_small_plant(PROGRAM, test_sparkplug.TABLES.format(
+        tables = test_sparkplug.TABLES.replace("outputs = 1", self.coupler)
+        self.write_small_plant(self.program, tables.format(
             network=self.network, scheme="mqtt", writable='["line.Jog", "line.Run", "line.Speed"]'))
 
     def start_hosts(self):
@@ -42,7 +46,7 @@ class PulseCase(test_sparkplug.SparkplugCase):
     def setUp(self):
         super().setUp()
         self.attach()
-        self.start("field", self.plant, "field")
+        self.field = self.start("field", self.plant, "field")
         self.start_hosts()
         self.wait_for_data()
         self.command("Speed", 0, int_value=0)

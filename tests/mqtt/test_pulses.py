@@ -2,7 +2,7 @@
 
 import signal
 
-from pulse_case import PULSE, PulseCase, flag, mark
+from pulse_case import PROGRAM, PULSE, PulseCase, flag, mark
 
 
 class PulsesTest(PulseCase):
@@ -44,3 +44,18 @@ class PulsesTest(PulseCase):
         goal = self.read("line", "Count") + 5
         self.wait_for(lambda: self.read("line", "Count") >= goal, "the time of the first command")
         self.assertEqual(self.run_vplc("read", self.plant, "line", "Run").stdout.strip(), "FALSE")
+
+
+class WaitTest(PulseCase):
+    program = PROGRAM.replace("Edge : R_TRIG;", "Edge : R_TRIG; Guard AT %IX0.0 : BOOL;")
+    coupler = "outputs = 1\ninputs = 1"
+
+    def test_a_pulse_is_not_lost_in_silence_while_the_program_waits_for_a_coupler(self):
+        self.field.send_signal(signal.SIGSTOP)
+        self.wait_for_tag("Run", condition="stopped")
+        self.send(*PULSE)
+        goal = self.status_of("line")["cycle"] + 10
+        self.wait_for(lambda: self.status_of("line")["cycle"] > goal, "the time of a pulse")
+        self.field.send_signal(signal.SIGCONT)
+        self.wait_for(lambda: self.read("line", "Presses") == 1
+                      or "would miss a pulse" in self.logs(), "the pulse, or its refusal")

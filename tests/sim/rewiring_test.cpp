@@ -104,14 +104,36 @@ TEST(Rewiring, TakesEffectAtOneScanAndCanBeUndone) {
   EXPECT_LT(plant.longest_gap(), 1.1);
 }
 
-TEST(Rewiring, WaitsForAnAddedCouplerThatTheProgramCannotDoWithout) {
-  const Shape shape = shape_for(plant::Release::by_standby);
+sim::Setup with_a_needed_coupler(const Shape& shape) {
   sim::Setup setup = setup_for(shape, kBefore | only(4));
   CouplerMap& added = setup.plant.controllers[0].io.couplers[4];
   added.inputs.offset += 4;
   added.outputs.offset += 4;
   added.status_offset.reset();
-  Rewired plant(shape, std::move(setup));
+  return setup;
+}
+
+TEST(Rewiring, AStallAroundTheChangeRunsNoScanWithoutANeededCoupler) {
+  const Shape shape = shape_for(plant::Release::by_standby);
+  for (int step = 0; step < 80; ++step) {
+    Rewired plant(shape, with_a_needed_coupler(shape));
+    plant.world.excuse_deadlines();
+    plant.tell_field();
+    plant.tell_hosts();
+    plant.ask();
+    plant.run_periods(step % 40 / 8.0);
+    for (std::uint32_t i = 0; i < plant.world.host_count(); ++i)
+      plant.host(i).freeze(plant.periods(step < 40 ? 1.6 : 2.2));
+    // A takeover ends the request.
+    if (!plant.changes_within(30)) plant.ask();
+    ASSERT_TRUE(plant.changes_within(30)) << step;
+    EXPECT_TRUE(has_bit(plant.valid(), 4) || plant.world.status(0).lacks_inputs) << step;
+  }
+}
+
+TEST(Rewiring, WaitsForAnAddedCouplerThatTheProgramCannotDoWithout) {
+  const Shape shape = shape_for(plant::Release::by_standby);
+  Rewired plant(shape, with_a_needed_coupler(shape));
   plant.tell_hosts();
   plant.ask();
   ASSERT_FALSE(plant.changes_within(70));

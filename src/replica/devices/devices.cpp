@@ -215,6 +215,18 @@ void Devices::take_inputs(Image& image, std::size_t number, DeviceRecord& record
   put_status(image, area, context_.wiring_of(number), kStatusValid | safe | record.news);
 }
 
+void Devices::widen_inputs(Image& image, std::uint32_t old_size) const {
+  const Edition& edition = context_.edition_of(image.ledger());
+  for (const std::size_t number : Bits(edition.couplers)) {
+    if (image.valid_for(number) == 0) continue;
+    const std::uint32_t offset = context_.spec.io.couplers[number].inputs.offset;
+    const std::uint32_t known = std::max(old_size, offset) - offset;
+    const ByteView inputs = seen_[number].report->reading.inputs;
+    if (known < inputs.size())
+      put_inputs(image, edition.inputs, offset + known, inputs.subspan(known));
+  }
+}
+
 Samples::Taken Devices::take(Image& image, const ScanFacts& scan) const {
   const Ledger& ledger = image.ledger();
   Samples::Taken taken;

@@ -26,6 +26,8 @@ class Devices {
 
   /// `joining` are those that a waiting change of program adds. They are only read.
   void begin_scan(const Image& image, const ScanFacts& scan, const CouplerSet& joining);
+  /// Gives a new program the inputs past the `old_size` of %I, from the last readings.
+  void widen_inputs(Image& image, std::uint32_t old_size) const;
   /// As Samples::take.
   Samples::Taken take(Image& image, const ScanFacts& scan) const;
   /// It does not count for a silent device, or while the program waits, since the machine would

@@ -342,6 +342,14 @@ bool Samples::has_news(const Ledger& ledger, wire::PostIndex post, Cycle cycle, 
   return unused && is_recent(sample, cycle, now);
 }
 
+CouplerSet Samples::with_news(const Ledger& ledger, Cycle cycle, Instant now) const {
+  CouplerSet couplers = 0;
+  for (std::size_t post = 0; post < segments_.size(); ++post) {
+    if (has_news(ledger, post, cycle, now)) couplers |= segments_[post].present;
+  }
+  return couplers;
+}
+
 bool Samples::would_lapse(const Image& image, Cycle cycle, std::uint32_t missed,
                           Instant now) const {
   const Edition& edition = context_.edition_of(image.ledger());
@@ -378,7 +386,9 @@ Samples::Taken Samples::take(Image& image, Cycle cycle, std::uint32_t missed, In
   if ((image.unheard() & taken.valid) != 0) image.set_unheard(image.unheard() & ~taken.valid);
   const bool was_blind = (ledger.stopped & kStoppedForInputs) != 0;
   const CouplerSet lacking = edition.couplers & ~taken.valid & ~image.unheard();
-  bool blind = ledger.unrun != 0 && (lacking & needed_to_start_) != 0;
+  const CouplerSet only_zeros =
+      (ledger.unrun != 0 ? lacking : 0) | (edition.couplers & image.unheard());
+  bool blind = (only_zeros & needed_to_start_) != 0;
   for (const std::size_t coupler : Bits(lacking & vital_)) {
     blind = blind || was_blind ||
             ledger.sampled[context_.spec.io.segment_of(coupler)] == Instant() ||

@@ -42,6 +42,8 @@ class Samples {
 
   /// The couplers that have answered for this cycle.
   [[nodiscard]] CouplerSet heard_at(Cycle cycle) const;
+  /// Those whose inputs `take` would refresh.
+  [[nodiscard]] CouplerSet with_news(const Ledger& ledger, Cycle cycle, Instant now) const;
 
   /// The voters that have answered for this cycle with the life that the roster has for them.
   [[nodiscard]] CouplerSet voters_heard_at(Cycle cycle, const Roster& roster) const;

@@ -15,11 +15,14 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   Image& image = copy.image;
   const Ledger& ledger = image.ledger();
   CouplerSet removed = 0;
+  std::optional<std::uint32_t> widened_from;
   if (!clients.empty()) {
     const Context& context = copy.context;
     const CouplerSet couplers = context.edition_of(ledger).couplers;
+    const std::uint32_t inputs = context.edition_of(ledger).inputs.size;
     clients.queue_surplus();
     clients.change_program(image, context.editions);
+    if (context.edition_of(ledger).inputs.size > inputs) widened_from = inputs;
     removed = couplers & ~context.edition_of(ledger).couplers;
   }
   copy.samples.put_back(image);
@@ -41,6 +44,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   if (orders.final) image.set(ledger.final, 1);
   image.set(ledger.stopped, with_flag(ledger.stopped, kStoppedForStandby, orders.awaits_standby));
   const Devices* const devices = copy.context.devices;
+  if (widened_from && devices != nullptr) devices->widen_inputs(image, *widened_from);
   const Samples::Taken taken =
       devices != nullptr ? devices->take(image, input)
                          : copy.samples.take(image, copy.held.cycle, input.missed, input.began);
