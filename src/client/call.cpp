@@ -143,11 +143,12 @@ std::vector<Assignment> assignments_in(std::string_view text) {
 }
 
 std::string text_of(const replica::PanelCommand& panel) {
-  return fmt::format(
-      "{} {} {} {} {} {} {:d} {:d} {:d} {:d} {} {} {} {:d}", panel.address, panel.connection,
-      panel.host, panel.opened.time_since_epoch().count(), panel.heard.time_since_epoch().count(),
-      panel.arrived.time_since_epoch().count(), panel.stops, panel.starts, panel.sets,
-      panel.retired, panel.written.offset, panel.written.size, panel.map, panel.idle);
+  return fmt::format("{} {} {} {} {} {} {:d} {:d} {:d} {:d} {} {} {} {:d} {:d} {:d}", panel.address,
+                     panel.connection, panel.host, panel.opened.time_since_epoch().count(),
+                     panel.heard.time_since_epoch().count(),
+                     panel.arrived.time_since_epoch().count(), panel.stops, panel.starts,
+                     panel.sets, panel.retired, panel.written.offset, panel.written.size, panel.map,
+                     panel.idle, panel.cyclic, panel.prompt);
 }
 
 replica::PanelCommand panel_command_in(const std::string& text) {
@@ -160,7 +161,7 @@ replica::PanelCommand panel_command_in(const std::string& text) {
     *time = Instant(std::max(Duration(count), Duration()));
   }
   words >> panel.stops >> panel.starts >> panel.sets >> panel.retired >> panel.written.offset >>
-      panel.written.size >> panel.map >> panel.idle;
+      panel.written.size >> panel.map >> panel.idle >> panel.cyclic >> panel.prompt;
   if (!words || !words.eof()) throw InputError(fmt::format("{} is only for hosts", kPanelHeader));
   return panel;
 }

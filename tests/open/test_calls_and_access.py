@@ -30,13 +30,13 @@ class CallsTest(OrderCase):
             repeat = self.try_vplc(*write)
             self.assertEqual(repeat.returncode, 0, repeat.stderr)
 
-    def test_a_panels_delayed_setpoint_overwrites_no_later_one(self):
+    def test_a_panels_delayed_setpoint_overwrites_no_later_one_of_its_own(self):
         def setpoint(value):
             return struct.pack(">HHHBBHH", 1, 0, 6, 1, 6, 1, value)
 
         def are_both_made():
             held = self.panel("host1", "101")
-            return (self.is_made(self.panel("host2", "102"), setpoint(2))
+            return (self.is_made(self.panel("host1", "101"), setpoint(2))
                     and self.is_made(held, setpoint(1)))
 
         self.up()

@@ -23,6 +23,12 @@ client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
                 "The panel must connect anew and repeat it",
             .overtaken = true};
   }
+  if (request.missed_setpoint) {
+    // The connection stays, since this answer shows that a repeat on it is the later one.
+    return {
+        .result = client::Result::refused,
+        .message = "it may have been sent before another panel changed that setpoint. Repeat it"};
+  }
   if (request.panel) {
     return {.result = client::Result::refused,
             .message =

@@ -53,12 +53,15 @@ bool has_seen_stop(const PanelCommand& panel, Image& image) {
          image.write_dates().of_panel_stop(ledger, place) < panel.opened;
 }
 
+Instant earliest_sending(const PanelCommand& panel) {
+  return std::max({panel.opened, panel.heard, panel.arrived - kLongestPanelDelay});
+}
+
 /// Whether the request may have been sent before another address's stop, or before this run.
 bool missed_other_stop(const PanelCommand& panel, Image& image) {
   const Ledger& ledger = image.ledger();
   const WriteDates& dates = image.write_dates();
-  const Instant sent_after =
-      std::max({panel.opened, panel.heard, panel.arrived - kLongestPanelDelay});
+  const Instant sent_after = earliest_sending(panel);
   const std::size_t own = place_of(ledger.panel_stops, panel.address);
   for (std::size_t place = 0; place < kPanelStops; ++place) {
     if (place != own && ledger.panel_stops[place].mark != kNoStopMark &&
@@ -93,7 +96,7 @@ void note_panel(const PanelCommand& panel, std::uint32_t mark, Image& image) {
                         static_cast<std::uint8_t>(idle)});
   };
   const Ledger& ledger = image.ledger();
-  note(ledger.panel_writes, panel.host, false);
+  note(ledger.panel_writes, panel.host, !panel.sets || panel.cyclic);
   if (!panel.stops) return;
   const Instant pressed =
       image.write_dates().of_pressed_stop(ledger, place_of(ledger.panel_stops, panel.address));
@@ -106,7 +109,13 @@ bool is_overtaken(const PanelCommand& panel, Request& request, Image& image) {
       (panel.retired || !has_seen_stop(panel, image) || missed_other_stop(panel, image)))
     return true;
   request.missed_write = panel.sets && (panel.retired || missed_write(panel, image));
-  return request.missed_write;
+  // The kernel may date a connection's opening late by a tick.
+  constexpr Duration kTick = std::chrono::milliseconds(10);
+  request.missed_setpoint =
+      panel.sets && !panel.cyclic && !panel.prompt &&
+      image.write_dates().has_later_setpoint(panel, earliest_sending(panel) - kTick) &&
+      !wire::change_nothing(request.bytes, image.program());
+  return request.missed_write || request.missed_setpoint;
 }
 
 /// A stop waits for no other call, so it may have got ahead of a start that was given before it.
@@ -314,6 +323,9 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
     // A stop that finds the machine running is no idle button.
     if (request.panel && request.panel->idle)
       request.panel->idle = wire::change_nothing(patches, image.program());
+    // A setpoint is no news if it changes nothing, though its panel may connect anew each time.
+    if (request.panel && request.panel->sets && !request.panel->cyclic)
+      request.panel->cyclic = wire::change_nothing(patches, image.program());
     wire::apply_patches(patches, image.program(), [&](Region region) { image.mark(region); });
     applied_[applied++] = patches;
     obey(request, image);

@@ -10,7 +10,7 @@
 // restart.
 //
 // A setpoint stops nothing, so it may be refused too: if its address has written the same place
-// through another host since its connection was last heard from.
+// through another host since its connection was last heard from, or any other has changed it.
 #pragma once
 
 #include <algorithm>
@@ -59,6 +59,10 @@ struct PanelCommand {
   std::uint64_t map = 0;
   /// Its stops only repeat those that the panel writes in a cycle, so other panels may miss them.
   bool idle = false;
+  /// The panel writes this in a cycle, so its setpoints have no order among other panels'.
+  bool cyclic = false;
+  /// The network cannot have held it up.
+  bool prompt = false;
 
   [[nodiscard]] bool only_stops() const { return stops && !starts && !sets; }
 };
@@ -74,7 +78,8 @@ struct PanelStop {
   std::uint16_t count = 0;
   /// 1 if it may itself have been sent before a write to that place through another host.
   std::uint8_t missed = 0;
-  /// 1 if each stop of this address in that scan was PanelCommand::idle.
+  /// 1 if each stop of this address in that scan was PanelCommand::idle. In Ledger::panel_writes:
+  /// 1 unless it has changed a setpoint, and not in a cycle.
   std::uint8_t idle = 0;
 
   bool operator==(const PanelStop&) const = default;

@@ -36,8 +36,17 @@ class WriteDates {
   [[nodiscard]] Instant of_panel_write(const Ledger& ledger, std::size_t place) const {
     return panel_writes_[place].of(ledger.panel_writes[place].mark);
   }
+  /// Whether another panel has changed a setpoint that this one writes, between `after` and its
+  /// arrival.
+  [[nodiscard]] bool has_later_setpoint(const PanelCommand& panel, Instant after) const;
 
  private:
+  struct Setpoint {
+    std::uint32_t address = 0;
+    Region written;
+    Instant made;
+  };
+
   struct Date {
     std::uint64_t id = 0;
     ScanId scan;
@@ -56,6 +65,7 @@ class WriteDates {
   };
 
   void take_news(const Ledger& ledger, ScanId scan, bool is_next, Instant now);
+  void note_setpoint(const PanelStop& write, Instant now);
 
   std::uint64_t write_count_ = 0;
   Sighting stop_;
@@ -63,6 +73,8 @@ class WriteDates {
   std::array<Sighting, kPanelStops> panel_stops_{};
   std::array<Sighting, kPanelStops> panel_writes_{};
   std::array<Instant, kPanelStops> pressed_{};
+  /// The latest changes by panels, one for each address and place.
+  std::array<Setpoint, 32> setpoints_{};
   std::array<Date, kRememberedWrites> dates_{};
 };
 

@@ -1,0 +1,54 @@
+"""The order of several panels' setpoints."""
+
+import struct
+import time
+
+from calls.test_order import OrderCase
+
+
+def setpoint(value):
+    return struct.pack(">HHHBBHH", 1, 0, 6, 1, 6, 1, value)
+
+
+class SetpointsTest(OrderCase):
+    def setUp(self):
+        super().setUp()
+        self.up()
+
+    def test_a_panels_delayed_setpoint_overwrites_no_later_one(self):
+        elsewhere = struct.pack(">HHHBBHHBf", 1, 0, 11, 1, 16, 2, 2, 4, 7)
+
+        def are_both_made(goes_on):
+            held, began = self.panel("host1", "101"), time.monotonic()
+            other = self.panel("host2", "102")
+            is_made = self.is_made(other, setpoint(2))
+            if goes_on:
+                self.is_made(other, elsewhere)
+            return is_made and self.is_made(held, setpoint(1)) and time.monotonic() < began + 10
+
+        self.assertFalse(any(are_both_made(n % 2) for n in range(20)), "the held one came last")
+
+    def test_a_refused_setpoint_can_be_repeated_on_its_connection(self):
+        held = self.panel("host1", "101")
+        self.wait_for(lambda: self.is_made(self.panel("host2", "102"), setpoint(2)), "a setpoint")
+        self.wait_for(lambda: self.is_made(held, setpoint(1)), "the repeat")
+        self.assertEqual(self.value("Speed"), "1")
+
+    def test_a_stop_is_made_beside_a_refused_setpoint(self):
+        block = struct.pack(">HHHBBHHBHH", 1, 0, 11, 1, 16, 0, 2, 4, 0, 1)
+
+        def stops():
+            held = self.panel("host1", "101")
+            if self.is_made(self.panel("host2", "102"), setpoint(2)):
+                self.is_made(held, block)
+            return self.value("Run") == "FALSE"
+
+        self.make("PUT", "tags/Run", "TRUE")
+        self.wait_for(stops, "the stop")
+        self.assertEqual(self.value("Speed"), "2")
+
+    def test_panels_that_write_in_a_cycle_do_not_refuse_each_other(self):
+        panels = [self.panel("host1", "101"), self.panel("host2", "102")]
+        for value_of in (lambda n: 5, lambda n: n % 2):
+            self.wait_for(lambda: all([self.is_made(panels[n % 2], setpoint(value_of(n)))
+                                       for n in range(6)]), "three cycles with no refusal")
