@@ -1,5 +1,5 @@
 // Calls of the plant's HTTP API, on hosts of which any may be dead or frozen.
-import { X509Certificate } from "node:crypto";
+import { X509Certificate, createHash } from "node:crypto";
 import { once } from "node:events";
 import http from "node:http";
 import net from "node:net";
@@ -135,7 +135,11 @@ export class Hosts {
  * @param {AbortSignal} signal
  */
 async function secure(plain, key, signal) {
-  const socket = tls.connect({ socket: plain, rejectUnauthorized: false }).on("error", () => {});
+  // A host has two keys while one is being replaced, and this name says which is wanted.
+  const pin = createHash("sha256").update(key.export({ type: "spki", format: "der" }));
+  const servername = `${pin.digest("base64").replace(/\W/g, "").toLowerCase()}.vplc.invalid`;
+  const socket = tls.connect({ socket: plain, servername, rejectUnauthorized: false });
+  socket.on("error", () => {});
   await once(socket, "secureConnect", { signal });
   const shown = socket.getPeerX509Certificate();
   if (!shown || !shown.publicKey.equals(key)) throw new Error("its certificate is not api.crt");

@@ -12,6 +12,7 @@
 #include <map>
 
 #include "api/http/closing_socket.hpp"
+#include "api/http/later_keys.hpp"
 #include "api/http/visitor.hpp"
 #include "base/error.hpp"
 #include "base/file.hpp"
@@ -158,6 +159,7 @@ class Listener::Porter {
   Visitor& admit(MHD_Connection* connection) {
     const int socket =
         MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+    offer_later_keys(connection);
     // The library does not watch a connection that is suspended.
     epoll_event hang_up{EPOLLRDHUP | EPOLLET, {.fd = socket}};
     epoll_ctl(hang_ups_.get(), EPOLL_CTL_ADD, socket, &hang_up);

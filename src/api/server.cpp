@@ -1,5 +1,6 @@
 #include "api/server.hpp"
 
+#include "api/http/later_keys.hpp"
 #include "api/routes.hpp"
 #include "client/credentials.hpp"
 #include "deploy/agent/installer.hpp"
@@ -46,7 +47,18 @@ Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Ba
   if (installer == nullptr) return;
   follower_ =
       deploy::repeat(std::chrono::seconds(1), [this, installer] { follow_address(*installer); });
-  token_watcher_ = deploy::repeat(std::chrono::milliseconds(500), [this] { follow_tokens(); });
+  const std::string pin = client::credentials_of(plant, plant::Access::read_only).pin;
+  if (!pin.empty()) client::trust_key(pin);
+  token_watcher_ = deploy::repeat(std::chrono::milliseconds(500), [this, pin] {
+    if (!pin.empty()) follow_tls_key(pin);
+    follow_tokens();
+  });
+}
+
+void Server::follow_tls_key(const std::string& first_pin) try {
+  take_up_tls_key(last_term()->plant, first_pin);
+} catch (const std::exception&) {
+  // One of the two files has yet to be copied. The next look tries again.
 }
 
 void Server::follow_tokens() try {

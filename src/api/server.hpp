@@ -27,6 +27,7 @@ class Server {
   /// Makes a term for the plant and the tokens in effect, unless `old` has such a successor.
   std::shared_ptr<Term> renew(const std::shared_ptr<Term>& old, bool whole = false);
   void follow_tokens();
+  void follow_tls_key(const std::string& first_pin);
   client::Result judge(const std::string& token);
   HttpHandler handler();
   /// A host that runs keeps its address, but commands go by the newest revision. So if that gives
@@ -48,7 +49,7 @@ class Server {
   std::optional<Listener> next_listener_;
   std::uint64_t followed_ = 0;
   std::jthread follower_;
-  /// The keys folder may hang, so requests do not look at the token files.
+  /// The keys folder may hang, so requests do not look at the tokens' or TLS's files.
   std::jthread token_watcher_;
 };
 

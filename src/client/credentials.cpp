@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <mutex>
 #include <optional>
@@ -42,6 +43,7 @@ struct Kept {
 /// No file is read under it.
 std::mutex kept_mutex;
 std::optional<Kept> kept;
+std::vector<std::string> trusted;
 
 std::optional<Kept> copy_of_kept() {
   const std::scoped_lock lock(kept_mutex);
@@ -73,6 +75,18 @@ void keep_credentials(const plant::Plant& plant) {
 
 void renew_kept_credentials(const plant::Plant& plant) {
   if (copy_of_kept()) keep_credentials(plant);
+}
+
+void trust_key(const std::string& pin) {
+  const std::scoped_lock lock(kept_mutex);
+  std::erase(trusted, pin);
+  trusted.push_back(pin);
+}
+
+std::vector<std::string> trusted_with(const std::string& pin) {
+  if (pin.empty()) return {};
+  const std::scoped_lock lock(kept_mutex);
+  return std::ranges::count(trusted, pin) != 0 ? trusted : std::vector{pin};
 }
 
 }  // namespace vplc::client

@@ -22,4 +22,10 @@ void keep_credentials(const plant::Plant& plant);
 /// Reads them again, if this process keeps them. Throws InputError, and then has those that it had.
 void renew_kept_credentials(const plant::Plant& plant);
 
+/// For a host: its certificate now has that key. Other hosts may still serve one that it had
+/// before, so it goes on trusting those until it ends.
+void trust_key(const std::string& pin);
+/// That key and all of `trust_key`, with the one to ask for last. None for an empty `pin`.
+std::vector<std::string> trusted_with(const std::string& pin);
+
 }  // namespace vplc::client

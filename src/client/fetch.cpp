@@ -1,12 +1,13 @@
 #include "client/fetch.hpp"
 
 #include <curl/curl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
 #include <atomic>
+#include <cctype>
 #include <map>
 #include <utility>
 
@@ -200,10 +201,23 @@ class Transfer {
     }
   }
 
+  /// The library takes a handshake's server name from the URL alone.
+  void ask_for_key(const std::string& pin) {
+    std::string url = fetch_.url;
+    const std::size_t start = url.find("//") + 2;
+    const std::string server = url.substr(start, url.find('/', start) - start);
+    set(CURLOPT_URL, url.replace(start, server.size(), name_of_key(pin)).c_str());
+    detour_.reset(curl_slist_append(nullptr, ("::" + server).c_str()));
+    set(CURLOPT_CONNECT_TO, detour_.get());
+    headers_.reset(curl_slist_append(nullptr, ("Host: " + server).c_str()));
+  }
+
   void set_trust() {
-    if (!fetch_.pin.empty()) {
+    if (!fetch_.pins.empty()) {
+      ask_for_key(fetch_.pins.back());
       // The key is checked before anything is sent.
-      set(CURLOPT_PINNEDPUBLICKEY, ("sha256//" + fetch_.pin).c_str());
+      set(CURLOPT_PINNEDPUBLICKEY,
+          fmt::format("sha256//{}", fmt::join(fetch_.pins, ";sha256//")).c_str());
       set(CURLOPT_SSL_VERIFYPEER, 0L);
       set(CURLOPT_SSL_VERIFYHOST, 0L);
       set(CURLOPT_CAINFO, nullptr);
@@ -312,6 +326,14 @@ std::string percent_encode(const std::string& text) {
       curl_easy_escape(nullptr, text.c_str(), static_cast<int>(text.size())));
   if (!encoded) throw std::bad_alloc();
   return encoded.get();
+}
+
+std::string name_of_key(std::string_view pin) {
+  std::string name;
+  for (const unsigned char each : pin) {
+    if (std::isalnum(each) != 0) name += static_cast<char>(std::tolower(each));
+  }
+  return name + ".vplc.invalid";
 }
 
 struct Fetcher::State {

@@ -14,6 +14,8 @@
 namespace vplc::client {
 
 std::string percent_encode(const std::string& text);
+/// The server name by which a TLS handshake asks for that key. opcua/src/hosts.js has it too.
+std::string name_of_key(std::string_view pin);
 
 struct Fetch {
   std::string url;
@@ -32,8 +34,9 @@ struct Fetch {
   /// its size. It returns false to end the request, and may call only `wake`.
   std::function<bool(std::string_view)> on_data;
 
-  /// The SHA-256 of the only public key to trust, in base 64. No authority, name or date counts.
-  std::string pin;
+  /// The SHA-256 of each public key to trust, in base 64. No authority, name or date counts. The
+  /// server is asked for the last.
+  std::vector<std::string> pins;
   /// In place of the system's authorities.
   std::filesystem::path authority;
   /// To present to the server.

@@ -172,6 +172,8 @@ Reply Search::interpret(const Answer& answer, bool of_attempt) const {
              .message = fmt::format("{} at {}: {}", host.name, format_address(host.address),
                                     answer.body ? "not an answer of vplc's" : answer.failure),
              .settled = !answer.sent && !answer.dropped};
+    // A host needs a moment to take up a key that has just been copied.
+    if (answer.untrusted && is_stop(call_)) reply.settled = false;
   }
   if (reply.result == Result::unknown && !of_attempt) reply.result = Result::unavailable;
   return reply;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/credentials.hpp"
 #include "plant/keys/certificate.hpp"
 #include "wire/envelope.hpp"
 
@@ -12,7 +13,7 @@ Fetch fetch_from(const plant::Plant& plant, const Credentials& credentials, std:
   return {.url = fmt::format("{}://{}{}", credentials.pin.empty() ? "http" : "https",
                              format_address(plant.hosts[host].address), path),
           .headers = {{"Authorization", "Bearer " + credentials.token}, {kDirectHeader, "1"}},
-          .pin = credentials.pin,
+          .pins = trusted_with(credentials.pin),
           // An address of 0 would reach this machine.
           .nowhere = plant.hosts[host].is_unresolved(),
           .twin = plant.networks.twin(plant.hosts[host].address)};

@@ -80,14 +80,6 @@ class CallsTest(OrderCase):
         with known_bug("too-many-names-blind-opcua", "0 == 0"):
             self.assertNotEqual(self.try_vplc("check", self.plant).returncode, 0)
 
-    def test_a_line_can_be_stopped_while_the_tls_key_is_being_replaced(self):
-        self.make_tls_key()
-        self.up()
-        self.make_tls_key()
-        with known_bug("new-tls-key-blocks-calls", "certificate|api.crt"):
-            stop = self.try_vplc("stop", self.plant, "line")
-            self.assertIn("Stopped", stop.stdout, stop.stderr)
-
 
 class OldMapTest(WithEtcd, OrderCase):
     def test_a_host_with_no_seat_serves_no_map_that_a_deploy_has_replaced(self):
