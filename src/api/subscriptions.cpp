@@ -86,7 +86,10 @@ Subscriptions::Subscriptions(host::Host& host, stream::PlantSource plant, stream
       plant_(std::move(plant)),
       whole_(std::move(whole)),
       judge_(std::move(judge)),
-      rooms_{stream::Share::room_for(kMaxChangeTags), stream::Share::room_for(kMaxSampleTags)} {}
+      rooms_{stream::Share::room_for(kMaxChangeTags), stream::Share::room_for(kMaxSampleTags)} {
+  // One bound on memory holds for all samples.
+  rooms_.back() = rooms_.at(static_cast<std::size_t>(Kind::samples));
+}
 
 std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
                                                   const std::string& token) {
@@ -99,13 +102,18 @@ std::optional<HttpResponse> Subscriptions::answer(const HttpRequest& request,
                                                      client::kMaxLongLists));
   }
   if (request.path == stream::kSamplesPath) {
+    // Or the time that the names take would count towards the age of every sample.
+    const Instant began = os::now();
+    const bool is_feed = request.query("for") == stream::kForHost;
     const std::string order = request.read_body();
     const std::size_t tags = std::ranges::count(order, ',');
-    return start(Kind::samples, token, tags, [&](stream::Share& share) -> Body {
-      const auto sampler =
-          std::make_shared<stream::Sampler>(host_, plant_, stream::decode_order(order), share);
-      return [=](Stream& out, const std::stop_token& stop) { send_samples(*sampler, out, stop); };
-    });
+    return start(
+        is_feed ? Kind::feeds : Kind::samples, token, tags, [&](stream::Share& share) -> Body {
+          const auto sampler = std::make_shared<stream::Sampler>(
+              host_, plant_, stream::decode_order(order), share, began, is_feed);
+          return
+              [=](Stream& out, const std::stop_token& stop) { send_samples(*sampler, out, stop); };
+        });
   }
   const std::string text = request.method == "GET" ? request.query("tags") : request.read_body();
   const std::string names(plain_text(text, "the list of tags"));

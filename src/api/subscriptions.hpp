@@ -30,7 +30,8 @@ class Subscriptions {
   std::optional<HttpResponse> answer(const HttpRequest& request, const std::string& token);
 
  private:
-  enum class Kind : std::uint8_t { changes, samples };
+  /// `feeds` are the samples for hosts' panels and MQTT, which clients must not crowd out.
+  enum class Kind : std::uint8_t { changes, samples, feeds };
   using Body = std::function<void(Stream&, const std::stop_token&)>;
 
   struct Running {
@@ -54,8 +55,8 @@ class Subscriptions {
   /// Those being read, for samples and for changes.
   std::array<std::atomic<std::ptrdiff_t>, 2> long_lists_{};
   /// By kind: what is left of the room, and how many are being built.
-  std::array<stream::Share::Room, 2> rooms_;
-  std::array<std::atomic<std::ptrdiff_t>, 2> starting_{};
+  std::array<stream::Share::Room, 3> rooms_;
+  std::array<std::atomic<std::ptrdiff_t>, 3> starting_{};
   std::mutex mutex_;
   /// Only the keeper removes any.
   std::list<Running> running_;

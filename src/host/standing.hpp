@@ -18,6 +18,7 @@ class Standing {
   void hear_of_replacement(std::uint64_t revision) { replacement_ = revision; }
   [[nodiscard]] bool is_replaced() const { return replacement_ != 0; }
   void take_up(std::uint64_t revision) { own_ = revision; }
+  [[nodiscard]] std::uint64_t own() const { return own_; }
   /// The archive has just said that the host's is the newest. So any later one that it has heard of
   /// was deleted.
   void confirm() {

@@ -97,7 +97,8 @@ void Session::follow_plant() {
   // Only now, when the broker has dropped any earlier node, so that every value is newer than all
   // which that one has published.
   const stream::Subscription& readings =
-      subscription_.emplace([this] { return source_().plant; }, std::move(names), mqtt_.interval);
+      subscription_.emplace([this] { return source_().plant; }, std::move(names), mqtt_.interval,
+                            nullptr, stream::Subscription::For::host);
   devices_.emplace(
       scada,
       number_, [&readings](std::uint32_t tag) -> const auto& { return readings.reading(tag); });

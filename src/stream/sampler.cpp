@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "os/clock.hpp"
+#include "stream/write.hpp"
 
 namespace vplc::stream {
 namespace {
@@ -25,12 +26,14 @@ constexpr Duration kTimePerByte = 380ns;
 
 }  // namespace
 
-Sampler::Sampler(host::Host& host, PlantSource plant, Order order, Share& share)
+Sampler::Sampler(host::Host& host, PlantSource plant, Order order, Share& share, Instant began,
+                 bool tells_map)
     : host_(host),
       plant_(std::move(plant)),
       order_(std::move(order)),
       share_(share),
-      began_(os::now()),
+      began_(began),
+      tells_map_(tells_map),
       watches_(order_.items.size()) {
   for (std::size_t item = 0; item < watches_.size(); ++item) {
     watches_[item].controller = plant::controller_id(order_.items[item].controller);
@@ -50,8 +53,18 @@ std::optional<Line> Sampler::step() {
     const Duration nap = std::clamp(watch.period / 2, kShortestNap, kLongestNap);
     due_ = std::min(due_, watch.call ? now + nap : std::max(watch.due, now + kShortestNap));
   }
+  if (tells_map_ && !line.samples.empty()) line.map = map();
   line.clock = os::now() - began_;
   return speaks ? std::optional(std::move(line)) : std::nullopt;
+}
+
+MapEdition Sampler::map() {
+  const std::uint64_t revision = host_.standing().own();
+  if (const std::shared_ptr<const plant::Plant> plant = plant_(); plant != mapped_.lock()) {
+    mapped_ = plant;
+    map_digest_ = map_of(plant->scada);
+  }
+  return {revision, map_digest_};
 }
 
 void Sampler::collect(std::uint32_t item, Line& line, Instant now) {

@@ -11,8 +11,9 @@ namespace vplc::stream {
 /// For one thread. It never waits.
 class Sampler {
  public:
-  /// `share` must outlive it.
-  Sampler(host::Host& host, PlantSource plant, Order order, Share& share);
+  /// `share` must outlive it. Its clock starts at `began`, when the subscriber had begun to send.
+  Sampler(host::Host& host, PlantSource plant, Order order, Share& share, Instant began,
+          bool tells_map);
 
   /// Takes the reads that have ended, and starts those that are due. Gives what there is to send.
   std::optional<Line> step();
@@ -31,6 +32,7 @@ class Sampler {
   };
 
   void collect(std::uint32_t item, Line& line, Instant now);
+  MapEdition map();
   void ask_for_those_due(Instant now);
   /// False if the host cannot name the program that the seat has.
   bool select(std::uint32_t item, std::uint64_t edition);
@@ -41,6 +43,10 @@ class Sampler {
   Order order_;
   Share& share_;
   Instant began_;
+  bool tells_map_;
+  /// That of `map_digest_`.
+  std::weak_ptr<const plant::Plant> mapped_;
+  std::uint64_t map_digest_ = 0;
   std::vector<Watch> watches_;
   Instant due_;
   Instant heartbeat_at_;

@@ -112,7 +112,9 @@ std::string encode(const Line& line) {
     if (out.back() != '[') out += ',';
     append_sample(out, sample);
   }
-  return out += "]}\n";
+  out += ']';
+  if (line.map) out += fmt::format(R"(,"map":[{},{}])", line.map->revision, line.map->digest);
+  return out += "}\n";
 }
 
 Order decode_order(std::string_view text) {
@@ -136,6 +138,8 @@ Line decode_line(std::string_view text) {
     const Json json = Json::parse(text);
     Line line{Duration(whole_number(json.at("clock")).get<std::int64_t>())};
     for (const Json& sample : json.at("samples")) line.samples.push_back(read_sample(sample));
+    if (const auto map = json.find("map"); map != json.end())
+      line.map = MapEdition{whole_number(map->at(0)), whole_number(map->at(1))};
     return line;
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("this is no line of samples: {:.200}", error.what()));

@@ -10,6 +10,8 @@
 namespace vplc::stream {
 
 inline constexpr const char* kSamplesPath = "/v1/host/samples";
+/// As the query `for`, it marks a stream that feeds a host's panels or MQTT.
+inline constexpr const char* kForHost = "host";
 /// A host sends a line at least this often.
 inline constexpr Duration kHeartbeat = std::chrono::milliseconds(500);
 
@@ -51,10 +53,18 @@ struct Sample {
   std::vector<Entry> entries;
 };
 
+/// The Modbus map that a host goes by.
+struct MapEdition {
+  std::uint64_t revision = 0;
+  std::uint64_t digest = 0;
+};
+
 struct Line {
-  /// The time since the host got the order.
+  /// The time since the order began to arrive.
   Duration clock{};
   std::vector<Sample> samples;
+  /// Only for hosts, and only in a line with samples.
+  std::optional<MapEdition> map;
 };
 
 std::string encode(const Order& order);

@@ -26,6 +26,8 @@ constexpr Duration kLookEvery = 50ms;
 constexpr Duration kRetryAfter = 250ms;
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kLongestSilence = 6 * kHeartbeat;
+/// On the slowest link that a client is expected to have.
+constexpr Duration kTimePerNameByte = 200us;
 /// A stream whose lines come later than this is opened anew, once it is so old. That drops what
 /// has queued up behind a stall, and keeps two clocks from drifting apart.
 constexpr Duration kLongestLag = 300ms;
@@ -39,11 +41,13 @@ constexpr int kUnauthorized = 401;
 
 class Subscription::Merger {
  public:
-  Merger(PlantSource source, std::vector<plant::TagName> names, Duration interval, Share* share)
+  Merger(PlantSource source, std::vector<plant::TagName> names, Duration interval, Share* share,
+         For whom)
       : tags(std::move(names)),
         board(tags, os::now(), share),
         source_(std::move(source)),
-        interval_(interval) {
+        interval_(interval),
+        path_(whom == For::host ? fmt::format("{}?for={}", kSamplesPath, kForHost) : kSamplesPath) {
     follow(source_());
     for (const Leg& leg : legs_) {
       if (leg.order.size() <= client::kMaxValueBytes) continue;
@@ -73,6 +77,14 @@ class Subscription::Merger {
     return found == legs_.end() ? "" : found->refusal;
   }
 
+  [[nodiscard]] MapEdition newest_map() const {
+    MapEdition newest;
+    for (const Leg& leg : legs_) {
+      if (leg.map.revision > newest.revision) newest = leg.map;
+    }
+    return newest;
+  }
+
   const std::vector<plant::TagName> tags;
   Board board;
   client::Fetcher fetcher;
@@ -96,6 +108,7 @@ class Subscription::Merger {
     /// So much of `unread` has no line break.
     std::size_t searched = 0;
     std::string refusal;
+    MapEdition map;
   };
 
   void follow(std::shared_ptr<const plant::Plant> plant) {
@@ -138,9 +151,14 @@ class Subscription::Merger {
   void tend(std::size_t host) {
     Leg& leg = legs_[host];
     const Instant now = os::now();
-    if (leg.source != 0 && now - leg.heard > kLongestSilence) close(host);
+    // A host says nothing until it has all the names.
+    const Duration for_names =
+        leg.heard != leg.opened || path_ != kSamplesPath
+            ? 0s
+            : std::min(kTimePerNameByte * std::ssize(leg.order), client::kBodyTimeout);
+    if (leg.source != 0 && now - leg.heard > kLongestSilence + for_names) close(host);
     if (leg.source != 0 || leg.groups.empty() || now < leg.retry_at) return;
-    client::Fetch fetch = client::fetch_from(*plant_, credentials_, host, kSamplesPath);
+    client::Fetch fetch = client::fetch_from(*plant_, credentials_, host, path_);
     fetch.method = "POST";
     fetch.body = leg.order;
     fetch.headers.emplace_back("Content-Type", "application/json");
@@ -168,6 +186,7 @@ class Subscription::Merger {
            end = leg.unread.find('\n', start)) {
         Line line = decode_line(std::string_view(leg.unread).substr(start, end - start));
         start = end + 1;
+        leg.map = line.map.value_or(leg.map);
         lag = leg.heard - leg.opened - line.clock;
         // On a slow link, a new stream would only be as late with its own whole sample.
         if (std::ranges::any_of(line.samples, &Sample::whole))
@@ -192,9 +211,15 @@ class Subscription::Merger {
     });
   }
 
-  void close(std::size_t host, const std::string& refusal = {}) {
+  void close(std::size_t host, std::string refusal = {}) {
     fetcher.cancel(host);
     Leg& leg = legs_[host];
+    if (refusal.empty() && leg.heard == leg.opened && leg.order.size() > client::kMaxHeadBytes &&
+        os::now() - leg.opened >= client::kBodyTimeout) {
+      refusal = fmt::format(
+          "it is silent, or the names need over {} to reach it. Name fewer, such as whole arrays",
+          format_duration(client::kBodyTimeout));
+    }
     leg.source = 0;
     leg.unread.clear();
     leg.searched = 0;
@@ -210,6 +235,7 @@ class Subscription::Merger {
 
   PlantSource source_;
   Duration interval_;
+  std::string path_;
   std::shared_ptr<const plant::Plant> plant_;
   client::Credentials credentials_;
   /// By host.
@@ -236,9 +262,9 @@ void check_terms(std::size_t tags, Duration interval) {
 }
 
 Subscription::Subscription(PlantSource plant, std::vector<plant::TagName> tags, Duration interval,
-                           Share* share) {
+                           Share* share, For whom) {
   check_terms(tags.size(), interval);
-  merger_ = std::make_unique<Merger>(std::move(plant), std::move(tags), interval, share);
+  merger_ = std::make_unique<Merger>(std::move(plant), std::move(tags), interval, share, whom);
 }
 
 Subscription::~Subscription() = default;
@@ -274,6 +300,10 @@ Instant Subscription::current_at(std::uint32_t tag) const {
 Instant Subscription::expires_at(std::uint32_t tag) const {
   const Board::Group& group = merger_->board.group_of(tag);
   return group.asked + group.life;
+}
+
+MapEdition Subscription::newest_map() const {
+  return merger_->newest_map();
 }
 
 std::string Subscription::refusal() const {

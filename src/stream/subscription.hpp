@@ -7,6 +7,7 @@
 #include "plant/plant.hpp"
 #include "stream/reading.hpp"
 #include "stream/room.hpp"
+#include "stream/samples.hpp"
 
 namespace vplc::stream {
 
@@ -28,9 +29,13 @@ void check_terms(std::size_t tags, Duration interval);
 /// goes back behind an old one.
 class Subscription {
  public:
+  /// Hosts have places of their own for their panels and MQTT.
+  enum class For : std::uint8_t { client, host };
+
   /// Each tag is looked at once in an `interval`. `share` is as for a Board. Throws InputError.
   Subscription(PlantSource plant, std::vector<plant::TagName> tags,
-               Duration interval = kDefaultInterval, Share* share = nullptr);
+               Duration interval = kDefaultInterval, Share* share = nullptr,
+               For whom = For::client);
   ~Subscription();
 
   /// Waits for samples until that time or a `wake`, and 50 ms at the most. Gives the tags whose
@@ -52,6 +57,8 @@ class Subscription {
   [[nodiscard]] Instant current_at(std::uint32_t tag) const;
   /// When its reading turns stale, unless another sample comes.
   [[nodiscard]] Instant expires_at(std::uint32_t tag) const;
+  /// That of the latest revision among the hosts that have sent samples.
+  [[nodiscard]] MapEdition newest_map() const;
   /// Why a host turns the subscription away. Empty if none does.
   [[nodiscard]] std::string refusal() const;
   /// Why a host has last found the token not valid. Empty if none ever has.

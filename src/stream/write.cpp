@@ -97,6 +97,14 @@ std::uint32_t register_bytes(const plant::Plant& plant, const plant::TagName& na
   return found != plant.scada.tags.end() ? 2 * registers_of(found->modbus.type) : 0;
 }
 
+std::uint64_t digest_of(const plant::Exposed& each) {
+  const plant::ModbusPlace& place = each.modbus;
+  const auto text = [](auto number) { return number ? std::to_string(*number) : "-"; };
+  return client::hash_of(fmt::format("{} {} {} {} {} {}", each.name.tag, each.writable,
+                                     text(place.coil), text(place.first_register),
+                                     static_cast<int>(place.type), text(place.stop_value)));
+}
+
 }  // namespace
 
 std::string literal_of(const Value& value, std::string_view elementary, bool is_latin1) {
@@ -172,11 +180,15 @@ std::uint64_t map_of(const std::vector<client::Assignment>& assignments,
   std::uint64_t digest = static_cast<std::uint64_t>(plant.scada.modbus.low_word_first);
   for (const plant::Exposed& each : plant.scada.tags) {
     if (each.name.controller != controller || !tags.contains(each.name.tag)) continue;
-    const plant::ModbusPlace& place = each.modbus;
-    const auto text = [](auto number) { return number ? std::to_string(*number) : "-"; };
-    digest += client::hash_of(fmt::format("{} {} {} {} {} {}", each.name.tag, each.writable,
-                                          text(place.coil), text(place.first_register),
-                                          static_cast<int>(place.type), text(place.stop_value)));
+    digest += digest_of(each);
+  }
+  return digest;
+}
+
+std::uint64_t map_of(const plant::Scada& scada) {
+  std::uint64_t digest = static_cast<std::uint64_t>(scada.modbus.low_word_first);
+  for (const plant::Exposed& each : scada.tags) {
+    if (each.modbus.coil || each.modbus.first_register) digest += digest_of(each);
   }
   return digest;
 }

@@ -58,4 +58,7 @@ std::optional<client::Reply> judge_write(const client::Call& call, const std::st
                                          std::uint64_t own, std::uint64_t missed,
                                          const plant::Plant& plant);
 
+/// A digest of the whole Modbus map.
+std::uint64_t map_of(const plant::Scada& scada);
+
 }  // namespace vplc::stream

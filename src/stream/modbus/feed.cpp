@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "stream/background.hpp"
+#include "stream/write.hpp"
 
 namespace vplc::stream {
 namespace {
@@ -18,9 +19,12 @@ constexpr Duration kLookEvery = 50ms;
 }  // namespace
 
 ModbusFeed::ModbusFeed(std::shared_ptr<const plant::Plant> plant)
-    : plant_(std::move(plant)), map_(plant_->scada), readings_(map_.tags().size()) {
+    : plant_(std::move(plant)),
+      map_(plant_->scada),
+      digest_(map_of(plant_->scada)),
+      readings_(map_.tags().size()) {
   if (map_.tags().empty()) return;
-  subscription_.emplace(fixed(*plant_), map_.tags(), kInterval);
+  subscription_.emplace(fixed(*plant_), map_.tags(), kInterval, nullptr, Subscription::For::host);
   std::map<std::string_view, std::uint32_t> places;
   for (std::uint32_t tag = 0; tag < map_.tags().size(); ++tag) {
     const std::string& name = map_.tags()[tag].controller;
@@ -36,6 +40,11 @@ ModbusFeed::ModbusFeed(std::shared_ptr<const plant::Plant> plant)
       contain("a Modbus sample", [&] { publish(subscription_.value().next(kNever)); });
     }
   });
+}
+
+bool ModbusFeed::is_replaced(std::uint64_t revision) {
+  const std::scoped_lock lock(mutex_);
+  return newest_map_.revision > revision && newest_map_.digest != digest_;
 }
 
 void ModbusFeed::note_write(std::uint32_t panel) {
@@ -56,6 +65,7 @@ void ModbusFeed::publish(const std::vector<std::uint32_t>& changed) {
     source.current_at = subscription.current_at(source.tag);
     source.expires_at = subscription.expires_at(source.tag);
   }
+  newest_map_ = subscription.newest_map();
   has_news_.notify_all();
 }
 

@@ -25,6 +25,9 @@ class ModbusFeed {
   std::vector<Reading> read(const std::vector<Slot>& slots, Instant since,
                             const client::Caller::Wanted& wanted);
 
+  /// Whether samples have come from a host that has another map, and a later revision than that.
+  bool is_replaced(std::uint64_t revision);
+
   /// A panel may poll on another connection than it writes on.
   void note_write(std::uint32_t panel);
   Instant last_write(std::uint32_t panel);
@@ -42,6 +45,7 @@ class ModbusFeed {
 
   std::shared_ptr<const plant::Plant> plant_;
   ModbusMap map_;
+  std::uint64_t digest_;
   std::optional<Subscription> subscription_;
   /// For each tag, its controller's place in `sources_`.
   std::vector<std::uint32_t> source_of_;
@@ -49,6 +53,7 @@ class ModbusFeed {
   std::condition_variable has_news_;
   std::vector<Source> sources_;
   std::vector<Reading> readings_;
+  MapEdition newest_map_;
   /// By a panel's address, of which some share a place.
   std::array<Instant, 256> written_at_{};
   std::jthread thread_;

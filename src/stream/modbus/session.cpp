@@ -203,17 +203,25 @@ bool ModbusSession::is_awaited(Duration after) const {
 }
 
 int ModbusSession::perform(Request& request) {
-  Description description = description_();
-  for (const Instant until = os::now() + kWaitForRevision; description.outdated;
-       description = description_()) {
-    if (os::now() < until && is_awaited(10ms)) continue;
-    return request.writes ? MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY : MODBUS_EXCEPTION_GATEWAY_TARGET;
-  }
+  const Instant until = os::now() + kWaitForRevision;
+  do {
+    if (const std::optional<int> code = attempt(description_(), request)) return *code;
+  } while (os::now() < until && is_awaited(10ms));
+  return request.writes ? MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY : MODBUS_EXCEPTION_GATEWAY_TARGET;
+}
+
+std::optional<int> ModbusSession::attempt(const Description& description, Request& request) {
+  if (description.outdated) return std::nullopt;
   const std::shared_ptr<ModbusFeed> feed = feed_(description.plant);
   const std::vector<Slot> slots =
       feed->map().slots(request.bits, request.first, request.words.size());
   if (slots.empty()) return MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS;
-  if (!request.writes) return read(*feed, slots, request);
+  if (!request.writes) {
+    std::ranges::fill(request.words, 0);
+    const int code = read(*feed, slots, request);
+    // A host with no seat may learn of a deploy from the samples alone.
+    return feed->is_replaced(description.revision) ? std::nullopt : std::optional(code);
+  }
   const int exception = write(description, feed->map(), slots, request);
   feed->note_write(origin_.address);
   return exception;

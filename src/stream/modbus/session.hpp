@@ -47,6 +47,8 @@ class ModbusSession {
   int read(ModbusFeed& feed, const std::vector<Slot>& slots, Request& request);
   int write(const Description& description, const ModbusMap& map, const std::vector<Slot>& slots,
             const Request& request);
+  /// Nothing if that description is outdated.
+  std::optional<int> attempt(const Description& description, Request& request);
 
   os::Descriptor socket_;
   std::string peer_;

@@ -8,7 +8,6 @@ import subprocess
 import threading
 import time
 
-from known_bug import known_bug
 from plant_case import PlantCase
 from scada_case import addresses_of
 
@@ -60,5 +59,4 @@ class SlowLinkTest(PlantCase):
         is_good = self.subscribe(*(f"line.Table[{'0' * 200}{at}]" for at in range(1, 400)))
         goal = self.read("line", "Count") + 200
         self.wait_for(lambda: self.read("line", "Count") > goal, "time for the first sample")
-        with known_bug("subscribe-stale-on-slow-link", "only stale"):
-            self.assertTrue(is_good(), "only stale values came")
+        self.assertTrue(is_good(), "only stale values came")
