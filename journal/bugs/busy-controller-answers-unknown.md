@@ -1,9 +1,9 @@
 # A very busy controller answers `unknown`
 
 - **Ids.** clients 15
-- **State.** Open.
+- **State.** Fixed.
 - **Found by** a model tester of the clients.
 - **How it showed.** With 750 writers and no fault, about 15% of writes got 504.
 - **Cause.** Relays keep up to 512 connections, and the primary closes idle ones past 256. A write on a closed one is in doubt, and its id then grows too old.
-- **Fix.** None yet. Fewer kept connections would cost a handshake for most writes, and more would cost the primary memory.
-- **Test.** None yet: it is a race between a close and a write.
+- **Fix.** Relays' connections have 768 places of their own, and are not closed to make room. Past that, the answer itself says that its connection ends, so no write can meet the close. Those idle connections cost the primary memory, and a write beyond them costs a handshake.
+- **Test.** `ARelaysConnectionEndsOnlyWithAnAnswerThatSaysSo` in `tests/api/listener_test.cpp`.

@@ -35,7 +35,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kConnectionBytes = 32U << 10;
 /// With as many requests waiting for a thread as for their clients. More wait in the backlog.
 constexpr unsigned kMaxConnections = 2 * client::kMaxWaitingConnections + client::kMaxThreads +
-                                     client::kMaxStreams + 2 * client::kMaxWrites;
+                                     client::kMaxStreams + 2 * client::kMaxWrites +
+                                     client::kMaxKeptConnections;
 /// Enough for a call that is going well to be confirmed.
 constexpr Duration kClosingTime = 200ms;
 constexpr int kAcceptedAtOnce = 10;
@@ -283,7 +284,9 @@ class Listener::Porter {
     std::size_t unsent = 0;
     for (auto& [socket, visitor] : visitors_) {
       if (now >= visitor.deadline()) visitor.drop();
-      if (!visitor.waits()) continue;
+      if (!visitor.waits() ||
+          (visitor.is_kept() && visitor.unsent() <= client::kMaxSmallValueBytes))
+        continue;
       waiting.push_back(&visitor);
       unsent += visitor.unsent();
     }
@@ -297,7 +300,7 @@ class Listener::Porter {
     while (is_full()) {
       const auto oldest = std::ranges::min_element(waiting, {}, [&](const Visitor* visitor) {
         return std::tuple((visitor->unsent() > 0) != (unsent > client::kMaxUnsentBytes),
-                          -by_peer[visitor->peer()], !visitor->is_spare(), visitor->since());
+                          -by_peer[visitor->peer()], visitor->since());
       });
       --by_peer[(*oldest)->peer()];
       unsent -= (*oldest)->unsent();

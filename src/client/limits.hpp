@@ -64,6 +64,9 @@ inline constexpr std::size_t kMaxQueuedRequests = 1024;
 /// answers that they have yet to take. Past either limit the oldest is closed.
 inline constexpr std::size_t kMaxWaitingConnections = 256;
 inline constexpr std::size_t kMaxUnsentBytes = 32U << 20;
+/// Connections that other hosts keep for the writes that they relay, besides those. Past this, an
+/// answer says that its connection ends, since a write that meets a silent close is in doubt.
+inline constexpr std::size_t kMaxKeptConnections = 768;
 /// Answers that go on after their handler has returned, and how far a client may fall behind one.
 inline constexpr std::size_t kMaxStreams = 512;
 inline constexpr std::size_t kMaxStreamBacklog = 1U << 20;

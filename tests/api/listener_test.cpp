@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "api/raw_client.hpp"
+#include "client/call.hpp"
 #include "client/fetch.hpp"
 #include "client/limits.hpp"
 #include "eventually.hpp"
@@ -117,6 +118,23 @@ TEST_F(ListenerTest, AMachineThatFloodsThePortCrowdsOutOnlyItself) {
   EXPECT_EQ(flood.front().read_answer(), "");
   panel.send("GET /second HTTP/1.1\r\n\r\n");
   EXPECT_THAT(panel.read_answer(), EndsWith("/second "));
+}
+
+TEST_F(ListenerTest, ARelaysConnectionEndsOnlyWithAnAnswerThatSaysSo) {
+  const std::string write = fmt::format("PUT /echo HTTP/1.1\r\n{}: 1\r\nContent-Length: 1\r\n\r\n1",
+                                        client::kDirectHeader);
+  std::list<RawClient> kept;
+  while (kept.size() < client::kMaxKeptConnections) {
+    std::list<RawClient> some;
+    while (some.size() < client::kMaxKeptConnections / 12) some.emplace_back(address_).send(write);
+    for (RawClient& each : some)
+      ASSERT_THAT(each.read_answer(), Not(HasSubstr("Connection: close")));
+    kept.splice(kept.end(), some);
+  }
+  kept.front().send(write);
+  EXPECT_THAT(kept.front().read_answer(), StartsWith("HTTP/1.1 200"));
+  kept.emplace_back(address_).send(write);
+  EXPECT_THAT(kept.back().read_answer(), HasSubstr("Connection: close"));
 }
 
 TEST_F(ListenerTest, ARequestIsKnownToBeAsOldAsItsLastByte) {

@@ -73,6 +73,11 @@ Visitor::Visitor(MHD_Connection* connection, House& house, std::function<void()>
   enter(Phase::asking, client::kHeadTimeout);
 }
 
+Visitor::~Visitor() {
+  end_request();
+  if (is_kept_) --house_.kept;
+}
+
 void Visitor::enter(Phase phase, Duration time) {
   if (phase_ == Phase::dropped) return;
   phase_ = phase;
@@ -82,7 +87,7 @@ void Visitor::enter(Phase phase, Duration time) {
 
 void Visitor::begin_request(std::string_view target) {
   has_asked_ = awaits_head_ = true;
-  is_spare_ = false;
+  is_relayed_write_ = false;
   deadline_ = std::min(deadline_, os::now() + client::kHeadTimeout);
   // A target may be a whole URL.
   if (!target.starts_with('/') && target.find("://") != std::string_view::npos) {
@@ -152,7 +157,7 @@ bool Visitor::take_head(const char* method) {
     return false;
   // The library leaves out the body of the answer.
   wants_only_head_ = std::string_view(method) == "HEAD";
-  is_spare_ =
+  is_relayed_write_ =
       std::string_view(method) == "PUT" &&
       MHD_lookup_connection_value(connection_, MHD_HEADER_KIND, client::kDirectHeader) != nullptr;
   RequestHead head{wants_only_head_ ? "GET" : method,
@@ -164,6 +169,13 @@ bool Visitor::take_head(const char* method) {
   for (auto& [name, value] : head.headers) value = percent_decode(std::move(value));
   exchange_ = std::make_shared<Exchange>(std::move(head), socket_, format_ip(peer_), wake_);
   return true;
+}
+
+bool Visitor::keep_for_relay(int status) {
+  if (!is_relayed_write_ || is_kept_ || status == MHD_HTTP_UNAUTHORIZED) return true;
+  is_kept_ = house_.kept < client::kMaxKeptConnections;
+  if (is_kept_) ++house_.kept;
+  return is_kept_;
 }
 
 bool Visitor::send(HttpResponse response) {
@@ -202,6 +214,7 @@ bool Visitor::send(HttpResponse response) {
   response.headers.emplace_back("Access-Control-Allow-Origin", "*");
   if (response.status == MHD_HTTP_UNAUTHORIZED)
     response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  if (!keep_for_relay(response.status)) response.headers.emplace_back("Connection", "close");
   for (const auto& [name, value] : response.headers)
     MHD_add_response_header(answer.get(), name.c_str(), value.c_str());
   return MHD_queue_response(connection_, response.status, answer.get()) == MHD_YES;

@@ -17,13 +17,14 @@ class Visitor {
   struct House {
     Workers& workers;
     std::size_t streams = 0;
+    std::size_t kept = 0;
     bool closing = false;
   };
 
   /// Any thread may call `wake`, to have `resume` called.
   Visitor(MHD_Connection* connection, House& house, std::function<void()> wake);
   Visitor(const Visitor&) = delete;
-  ~Visitor() { end_request(); }
+  ~Visitor();
 
   /// The request's first line has come.
   void begin_request(std::string_view target);
@@ -49,8 +50,8 @@ class Visitor {
   /// Has the library close the connection.
   void drop();
 
-  /// Another host has relayed a write over it, and only keeps it in case there are more.
-  [[nodiscard]] bool is_spare() const { return is_spare_ && phase_ == Phase::asking && !exchange_; }
+  /// Another host has relayed a write over it, and may send the next at any moment.
+  [[nodiscard]] bool is_kept() const { return is_kept_; }
   [[nodiscard]] Phase phase() const { return phase_; }
   /// It is idle, or slow to send a request or to take an answer.
   [[nodiscard]] bool waits() const { return phase_ == Phase::asking || phase_ == Phase::taking; }
@@ -63,6 +64,8 @@ class Visitor {
 
  private:
   bool take_head(const char* method);
+  /// False if a relay would keep the connection, and there is no room for that.
+  bool keep_for_relay(int status);
   bool send(HttpResponse response);
   ssize_t pull(std::span<char> into);
   void enter(Phase phase, Duration time);
@@ -80,7 +83,8 @@ class Visitor {
   Instant since_;
   Instant deadline_;
   bool suspended_ = false;
-  bool is_spare_ = false;
+  bool is_relayed_write_ = false;
+  bool is_kept_ = false;
   bool has_asked_ = false;
   bool awaits_head_ = false;
   bool hung_up_ = false;
