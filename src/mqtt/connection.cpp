@@ -152,8 +152,9 @@ void Connection::connect() {
                             will->payload.data(), 1, false));
   }
   if (!failure_.empty()) return;
-  note(mosquitto_connect_async(client, broker.machine.c_str(), broker.port,
-                               static_cast<int>(terms_.patience / 1s)));
+  note(
+      mosquitto_connect_async(client, broker.machine.c_str(), broker.port,
+                              static_cast<int>(std::max(terms_.patience, terms_.keep_alive) / 1s)));
   // So that `stalled` can tell, even when there is nothing to publish.
   const int one = 1;
   setsockopt(mosquitto_socket(client), SOL_SOCKET, SO_KEEPALIVE, &one, sizeof one);

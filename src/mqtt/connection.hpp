@@ -42,6 +42,8 @@ class Connection {
     Duration patience = kLeastPatience;
     /// If the broker is in one of these, it is reached by the other.
     Networks detour{};
+    /// The keep-alive, if that is to be longer than `patience`.
+    Duration keep_alive{};
   };
 
   Connection(plant::Mqtt broker, std::filesystem::path keys_folder, Terms terms);
@@ -52,6 +54,8 @@ class Connection {
   std::vector<Message> pump(Duration wait = {});
   /// With QoS 0.
   void publish(const Message& message);
+  /// Has `confirmed` catch up as soon as it can.
+  void hurry() { probe_at_ = {}; }
   /// Publishes the will itself, and disconnects. It waits a moment for the broker to take it.
   void take_leave();
   /// While this is set, `confirmed` moves on even with no will.
@@ -62,6 +66,8 @@ class Connection {
   [[nodiscard]] bool was_ready() const { return ready_; }
   /// What the next connection should be given, to go by the time that this handshake took.
   [[nodiscard]] Duration patience_needed() const;
+  /// Roughly, by the handshake.
+  [[nodiscard]] Duration round_trip() const { return handshake_ / 2; }
   /// The broker is behind with what was published, so more would only grow old on the way.
   [[nodiscard]] bool congested() const;
   /// The broker's machine does not acknowledge what is sent to it.

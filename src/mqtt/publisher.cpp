@@ -177,7 +177,8 @@ class Publisher::Term {
     if (!election_.elected()) end_session("another host has taken over");
     if (election_.elected() && !session_) {
       session_.emplace(
-          owner_.source_, Session::Outset{election_.number(), state_time_, patience_, detour_},
+          owner_.source_,
+          Session::Outset{election_.number(), state_time_, patience_, detour_, keep_alive_},
           owner_.errands_, [this](const auto& what, const auto& cause) { refuse(what, cause); });
       session_began_ = os::now();
       owner_.log_(fmt::format("node=true bdSeq={}", election_.number()));
@@ -195,7 +196,15 @@ class Publisher::Term {
     }
     if (session_->dismissed()) return end_session(mqtt_.primary_host + " is offline");
     const std::string failure = session_->failure();
+    if (failure.empty() && keep_alive_ != 0s && session_->was_born_quickly()) {
+      // Or the broker would be slow to notice the death of the whole plant.
+      keep_alive_ = 0s;
+      return end_session("its births no longer need a long keep-alive");
+    }
     if (failure.empty()) return;
+    // No ping can pass a single birth, and the keep-alive is set once for a connection.
+    if (session_->births().wait(os::now()) > std::max(keep_alive_, patience_) / 2)
+      keep_alive_ = keep_alive_ == 0s ? 1min : 5min;
     if (session_->was_accepted() && os::now() > session_began_ + kShortLife)
       return end_session(failure);
     reject(broker_trouble("it does not keep the edge node: " + failure), failure);
@@ -277,6 +286,8 @@ class Publisher::Term {
   /// As Connection::published counts.
   std::uint64_t published_when_heard_ = 0;
   Duration patience_ = Connection::kLeastPatience;
+  /// Not 0 once a birth has outlasted the node's keep-alive.
+  Duration keep_alive_{};
   /// After each failure, the other network is tried.
   Networks detour_;
   /// Every host follows the STATE, so that a new node knows an outdated one.

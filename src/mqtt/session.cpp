@@ -30,7 +30,8 @@ Connection::Terms terms_of(const plant::Mqtt& mqtt, const Session::Outset& outse
       .as_published = true,
       .optional_subscriptions = {topic_of(mqtt, "NBIRTH"), topic_of(mqtt, "DBIRTH", "+")},
       .patience = outset.patience,
-      .detour = outset.detour};
+      .detour = outset.detour,
+      .keep_alive = outset.keep_alive};
   if (!mqtt.primary_host.empty()) terms.subscriptions.push_back(state_topic(mqtt));
   return terms;
 }
@@ -71,16 +72,27 @@ void Session::step() {
   for (const std::uint32_t tag : subscription_->next(os::now() + (waits_for_broker ? 0s : kStep))) {
     devices_->note_change(tag);
   }
+  births_.advance(connection_, os::now());
+  if (!births_.empty()) return;
   // While the broker is behind, changes replace each other here, and no queue grows.
   if (connection_.congested() || (os::now() < born_by_ && !subscription_->complete())) return;
-  former_.reset();
-  for (const Message& message : devices_->take_messages(os::calendar_now())) {
-    connection_.publish(message);
-    if (!is_birth(mqtt_, message.topic)) continue;
-    last_birth_ = connection_.published();
-    settled_since_ = os::now();
-    unechoed_births_.insert(message.topic);
+  for (Message& message : devices_->take_messages(os::calendar_now())) {
+    if (is_birth(mqtt_, message.topic)) {
+      settled_since_ = os::now();
+      unechoed_births_.insert(message.topic);
+    } else if (births_.empty()) {
+      connection_.publish(message);
+      continue;
+    }
+    births_.add(std::move(message));
   }
+  births_.advance(connection_, os::now());
+  if (births_.empty()) former_.reset();
+}
+
+bool Session::was_born_quickly() const {
+  return devices_ && !devices_->any_dead() && has_settled() && unechoed_births_.empty() &&
+         !connection_.congested() && births_.longest_wait() < Connection::kLeastPatience / 3;
 }
 
 void Session::follow_plant() {
@@ -103,6 +115,7 @@ void Session::follow_plant() {
       scada,
       number_, [&readings](std::uint32_t tag) -> const auto& { return readings.reading(tag); });
   unechoed_births_.clear();
+  births_.clear();
   born_by_ = os::now() + kWaitForDevices;
 }
 

@@ -1,6 +1,7 @@
 // One life of the edge node: from connecting, through births, data and commands, to its death.
 #pragma once
 
+#include "mqtt/birth_queue.hpp"
 #include "mqtt/devices.hpp"
 #include "mqtt/errands.hpp"
 #include "stream/subscription.hpp"
@@ -20,6 +21,8 @@ class Session {
     std::uint64_t state_time = 0;
     Duration patience{};
     Networks detour{};
+    /// See Connection::Terms.
+    Duration keep_alive{};
   };
 
   /// `errands` must outlive it.
@@ -37,8 +40,11 @@ class Session {
   [[nodiscard]] const std::string& failure() const { return connection_.failure(); }
   /// The broker has accepted the node, and has read every birth.
   [[nodiscard]] bool was_accepted() const {
-    return connection_.was_ready() && connection_.confirmed() >= last_birth_;
+    return connection_.was_ready() && births_.is_through(connection_);
   }
+  [[nodiscard]] const BirthQueue& births() const { return births_; }
+  /// Every device was born some time ago, and no birth has needed a long keep-alive.
+  [[nodiscard]] bool was_born_quickly() const;
   [[nodiscard]] bool stalled() const { return connection_.stalled(); }
   /// The SCADA system that it serves has gone, so it is to end.
   [[nodiscard]] bool dismissed() const { return dismissed_; }
@@ -77,8 +83,7 @@ class Session {
   std::optional<Devices> former_;
   /// By then, whichever controllers have answered.
   Instant born_by_;
-  /// As Connection::published counts.
-  std::uint64_t last_birth_ = 0;
+  BirthQueue births_;
   /// The topics of births that have not come back. With QoS 0, nothing else shows a refusal.
   std::set<std::string> unechoed_births_;
   /// When the connection was last not ready, or the broker behind with a birth.
