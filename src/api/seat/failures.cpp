@@ -25,9 +25,8 @@ client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
   }
   if (request.missed_setpoint) {
     // The connection stays, since this answer shows that a repeat on it is the later one.
-    return {
-        .result = client::Result::refused,
-        .message = "it may have been sent before another panel changed that setpoint. Repeat it"};
+    return {.result = client::Result::refused,
+            .message = "it may have been sent before another panel wrote that setpoint. Repeat it"};
   }
   if (request.panel) {
     return {.result = client::Result::refused,

@@ -323,9 +323,6 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
     // A stop that finds the machine running is no idle button.
     if (request.panel && request.panel->idle)
       request.panel->idle = wire::change_nothing(patches, image.program());
-    // A setpoint is no news if it changes nothing, though its panel may connect anew each time.
-    if (request.panel && request.panel->sets && !request.panel->cyclic)
-      request.panel->cyclic = wire::change_nothing(patches, image.program());
     wire::apply_patches(patches, image.program(), [&](Region region) { image.mark(region); });
     applied_[applied++] = patches;
     obey(request, image);

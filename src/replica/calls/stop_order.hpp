@@ -10,7 +10,7 @@
 // restart.
 //
 // A setpoint stops nothing, so it may be refused too: if its address has written the same place
-// through another host since its connection was last heard from, or any other has changed it.
+// through another host since its connection was last heard from, or any other has written it.
 #pragma once
 
 #include <algorithm>
@@ -79,7 +79,7 @@ struct PanelStop {
   /// 1 if it may itself have been sent before a write to that place through another host.
   std::uint8_t missed = 0;
   /// 1 if each stop of this address in that scan was PanelCommand::idle. In Ledger::panel_writes:
-  /// 1 unless it has changed a setpoint, and not in a cycle.
+  /// 1 unless it writes a setpoint, and not in a cycle.
   std::uint8_t idle = 0;
 
   bool operator==(const PanelStop&) const = default;

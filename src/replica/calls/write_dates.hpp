@@ -36,7 +36,7 @@ class WriteDates {
   [[nodiscard]] Instant of_panel_write(const Ledger& ledger, std::size_t place) const {
     return panel_writes_[place].of(ledger.panel_writes[place].mark);
   }
-  /// Whether another panel has changed a setpoint that this one writes, between `after` and its
+  /// Whether another panel has written a setpoint that this one writes, between `after` and its
   /// arrival.
   [[nodiscard]] bool has_later_setpoint(const PanelCommand& panel, Instant after) const;
 
