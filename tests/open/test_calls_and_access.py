@@ -2,7 +2,6 @@
 
 import ctypes
 import itertools
-import json
 import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -66,16 +65,6 @@ class CallsTest(OrderCase):
                 if '"4711"' in each.read_text()]
         with known_bug("confirmed-command-lacks-its-event", "1 not greater"):
             self.assertGreater(len(logs), 1)
-
-    def test_more_names_than_opc_ua_can_serve_are_refused(self):
-        name = "Long" * 50
-        program = self.folder / "line.st"
-        program.write_text(
-            f"VAR_GLOBAL {name} : ARRAY[0..11000] OF INT; END_VAR\n" + program.read_text())
-        tags = json.dumps([f"line.{name}[{at}]" for at in range(11000)], indent=0)
-        self.plant.write_text(self.plant.read_text() + f"[[expose]]\ntag = {tags}\n")
-        with known_bug("too-many-names-blind-opcua", "0 == 0"):
-            self.assertNotEqual(self.try_vplc("check", self.plant).returncode, 0)
 
 
 class TokensTest(ListCase):

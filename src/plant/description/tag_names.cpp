@@ -35,12 +35,16 @@ class Demand {
       : plant_(plant), bytes_(plant.controllers.size()), names_(plant.hosts.size(), kFraming) {}
 
   void add(std::uint32_t index, const std::string& name, const st::Tag& tag) {
-    const Controller& controller = plant_.controllers[index];
-    const std::size_t heading = bytes_[index] == 0 ? controller.name.size() + kFraming : 0;
     if ((bytes_[index] += tag.region.size) > kMaxExposedBytes) {
       throw InputError(
           fmt::format("the exposed tags of one controller may take {} KB", kMaxExposedBytes >> 10));
     }
+    add_name(index, name);
+  }
+
+  void add_name(std::uint32_t index, const std::string& name) {
+    const Controller& controller = plant_.controllers[index];
+    const std::size_t heading = named_.insert(index).second ? controller.name.size() + kFraming : 0;
     for (const std::uint32_t host : controller.seats) {
       if ((names_[host] += heading + name.size() + kBetweenNames) <= kMaxExposedNameBytes) continue;
       throw InputError(fmt::format("the exposed names of {}'s controllers may take {} MB",
@@ -56,6 +60,7 @@ class Demand {
   const Plant& plant_;
   std::vector<std::size_t> bytes_;
   std::vector<std::size_t> names_;
+  std::unordered_set<std::uint32_t> named_;
 };
 
 }  // namespace
@@ -91,6 +96,11 @@ std::vector<TagName> TagNames::expand(std::string_view pattern) const {
 void check_exposed(const Plant& plant,
                    const std::vector<std::shared_ptr<const st::Program>>& programs) {
   Demand demand(plant);
+  // Only OPC UA can serve such a tag. It asks for all that are exposed in one list.
+  const bool is_for_opc_ua =
+      plant.scada.mqtt.port == 0 &&
+      std::ranges::count(plant.scada.tags, ModbusPlace{}, &Exposed::modbus) != 0;
+  std::size_t list_bytes = 0;
   for (const Exposed& exposed : plant.scada.tags) {
     try {
       const std::uint32_t index = plant.controller_index(exposed.name.controller);
@@ -98,6 +108,15 @@ void check_exposed(const Plant& plant,
       check_use(exposed, *programs[index], tag);
       if (plant.scada.mqtt.port != 0 || exposed.modbus != ModbusPlace{})
         demand.add(index, exposed.name.tag, tag);
+      list_bytes += exposed.name.full().size() + 1;
+      if (is_for_opc_ua && list_bytes > kMaxExposedNameBytes) {
+        throw InputError(
+            fmt::format("the exposed names may take {} MB in all, or OPC UA could serve none. "
+                        "Expose fewer, or whole arrays",
+                        kMaxExposedNameBytes >> 20));
+      }
+      if (is_for_opc_ua && exposed.modbus == ModbusPlace{})
+        demand.add_name(index, exposed.name.tag);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: cannot expose {}: {}", plant.file.string(),
                                    exposed.source_line, exposed.name.full(), error.what()));
