@@ -15,7 +15,7 @@ class SlowBirthsTest(test_troubles.FrontCase):
         text = self.plant.read_text()
         for device in range(devices):
             names = json.dumps([f"wide{device}.{NAME}[{at}]" for at in range(tags)], indent=0)
-            text += (f'[[controller]]\nname = "wide{device}"\nfiles = ["wide.st"]\n'
+            text += (f'[[controller]]\nname = "wide{device}"\nprogram = "wide.st"\n'
                      f'period = "100ms"\n[[expose]]\ntag = {names}\n')
         self.plant.write_text(text)
         self.put_front_before_broker()
