@@ -13,6 +13,7 @@
 
 #include "api/http/closing_socket.hpp"
 #include "api/http/later_keys.hpp"
+#include "api/http/lobby.hpp"
 #include "api/http/visitor.hpp"
 #include "base/error.hpp"
 #include "base/file.hpp"
@@ -39,7 +40,10 @@ constexpr unsigned kMaxConnections = 2 * client::kMaxWaitingConnections + client
                                      client::kMaxKeptConnections;
 /// Enough for a call that is going well to be confirmed.
 constexpr Duration kClosingTime = 200ms;
-constexpr int kAcceptedAtOnce = 10;
+constexpr int kAcceptedAtOnce = 256;
+constexpr std::size_t kAdmittedAtOnce = 10;
+/// Of one address. All other clients wait for these.
+constexpr std::size_t kHandshakesAtOnce = 2;
 constexpr Duration kAcceptAgainAfter = 50ms;
 constexpr std::size_t kMaxPemBytes = 1U << 20;
 constexpr const char* kTlsVersions = "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2";
@@ -186,6 +190,7 @@ class Listener::Porter {
     while (!stopping_) contain([this] { attend(); });
     house_.closing = true;
     port_ = {};
+    lobby_.clear();
     const auto is_served = [](const auto& each) {
       return each.second.phase() == Visitor::Phase::being_answered;
     };
@@ -205,7 +210,7 @@ class Listener::Porter {
     std::vector<pollfd> watches{
         {bell_.get(), POLLIN},
         {hang_ups_.get(), POLLIN},
-        {has_room() && accept_at_ == Instant() ? port_.get() : -1, POLLIN},
+        {has_room() && lobby_.has_room() && accept_at_ == Instant() ? port_.get() : -1, POLLIN},
         {MHD_get_daemon_info(daemon_.get(), MHD_DAEMON_INFO_EPOLL_FD)->epoll_fd, POLLIN}};
     for (const ClosingSocket& closing : closing_) watches.push_back({closing.socket(), POLLIN});
     for (auto& [socket, visitor] : visitors_) {
@@ -224,16 +229,19 @@ class Listener::Porter {
     }
     if (watches[0].revents != 0) resume_the_woken();
     if (watches[2].revents != 0) accept_some(now);
+    admit_some();
     MHD_run(daemon_.get());
     if (watches[1].revents != 0) note_hang_ups();
     drop_the_late_and_the_oldest(now);
   }
 
-  [[nodiscard]] bool has_room() const { return visitors_.size() < kMaxConnections; }
+  [[nodiscard]] bool has_room() const {
+    return visitors_.size() + 2 * kAdmittedAtOnce <= kMaxConnections;
+  }
 
   /// Once descriptors have run out, the library would accept no more until a connection closes.
   void accept_some(Instant now) {
-    for (int count = 0; count < kAcceptedAtOnce && has_room(); ++count) {
+    for (int count = 0; count < kAcceptedAtOnce && lobby_.has_room(); ++count) {
       sockaddr_in peer{};
       socklen_t size = sizeof peer;
       auto* const from = reinterpret_cast<sockaddr*>(&peer);
@@ -242,11 +250,21 @@ class Listener::Porter {
         if (errno != EAGAIN && errno != ECONNABORTED) accept_at_ = now + kAcceptAgainAfter;
         return;
       }
-      MHD_add_connection(daemon_.get(), socket, from, size);
+      lobby_.add({socket, peer});
+    }
+  }
+
+  void admit_some() {
+    if (!has_room()) return;
+    for (Lobby::Guest& guest :
+         lobby_.take(uses_tls_ ? kHandshakesAtOnce : kAdmittedAtOnce, kAdmittedAtOnce)) {
+      MHD_add_connection(daemon_.get(), guest.socket, reinterpret_cast<sockaddr*>(&guest.peer),
+                         sizeof guest.peer);
     }
   }
 
   int milliseconds_to_wait() {
+    if (!lobby_.empty() && has_room()) return 0;
     const Instant now = os::now();
     Instant until = accept_at_ != Instant() ? accept_at_ : now + 1h;
     if (MHD_UNSIGNED_LONG_LONG limit = 0; MHD_get_timeout(daemon_.get(), &limit) == MHD_YES)
@@ -323,6 +341,7 @@ class Listener::Porter {
   std::vector<int> woken_;
   std::atomic<bool> stopping_ = false;
 
+  Lobby lobby_;
   Workers workers_;
   Visitor::House house_{workers_};
   /// By socket.
