@@ -47,7 +47,7 @@ class Subscription::Merger {
         board(tags, os::now(), share),
         source_(std::move(source)),
         interval_(interval),
-        path_(whom == For::host ? fmt::format("{}?for={}", kSamplesPath, kForHost) : kSamplesPath) {
+        whom_(whom) {
     follow(source_());
     for (const Leg& leg : legs_) {
       if (leg.order.size() <= client::kMaxValueBytes) continue;
@@ -68,6 +68,7 @@ class Subscription::Merger {
       denial = refusal_in(*ended);
       renew_credentials();
     }
+    if (ended && ended->end == client::Fetched::End::untrusted) renew_credentials();
     return board.settle(os::now(), os::calendar_now());
   }
 
@@ -93,6 +94,7 @@ class Subscription::Merger {
  private:
   /// The stream from one host.
   struct Leg {
+    Address address;
     std::string order;
     /// For each item of the order.
     std::vector<std::uint32_t> groups;
@@ -104,6 +106,10 @@ class Subscription::Merger {
     Instant retry_at;
     /// Until then, its lines may lag.
     Instant excused_until;
+    /// Of its lines so far. So much is from the opening, and not from a backlog.
+    std::optional<Duration> least_lag;
+    /// The latest first line of a stream came late.
+    bool began_late = false;
     std::string unread;
     /// So much of `unread` has no line break.
     std::size_t searched = 0;
@@ -112,12 +118,11 @@ class Subscription::Merger {
   };
 
   void follow(std::shared_ptr<const plant::Plant> plant) {
-    for (std::size_t host = 0; host < legs_.size(); ++host) fetcher.cancel(host);
     plant_ = std::move(plant);
     std::unordered_map<std::string_view, const plant::Controller*> controllers;
     for (const plant::Controller& each : plant_->controllers) controllers[each.name] = &each;
-    legs_.assign(plant_->hosts.size(), {});
-    std::vector<Order> orders(legs_.size(), {interval_});
+    std::vector<Leg> legs(plant_->hosts.size());
+    std::vector<Order> orders(legs.size(), {interval_});
     for (std::uint32_t index = 0; index < board.groups().size(); ++index) {
       const Board::Group& group = board.groups()[index];
       const plant::Controller* controller = controllers[group.controller];
@@ -127,19 +132,27 @@ class Subscription::Merger {
       for (const std::uint32_t tag : group.tags) item.tags.push_back(tags[tag].tag);
       for (const std::uint32_t host : controller->seats) {
         orders[host].items.push_back(item);
-        legs_[host].groups.push_back(index);
+        legs[host].groups.push_back(index);
       }
     }
-    for (std::size_t host = 0; host < legs_.size(); ++host) {
-      legs_[host].order = encode(orders[host]);
+    for (std::size_t host = 0; host < legs.size(); ++host) {
+      legs[host].address = plant_->hosts[host].address;
+      legs[host].order = encode(orders[host]);
     }
+    // A client reads the plant again while it is stale, as when its first sample is on a slow link.
+    const auto is_alike = [](const Leg& one, const Leg& other) {
+      return one.address == other.address && one.order == other.order;
+    };
+    if (whom_ == For::client && std::ranges::equal(legs, legs_, is_alike)) return;
+    for (std::size_t host = 0; host < legs_.size(); ++host) fetcher.cancel(host);
+    legs_ = std::move(legs);
   }
 
   void read_credentials() {
     credentials_ = client::Caller(*plant_, plant::Access::read_only).credentials();
   }
 
-  /// The token may have been replaced.
+  /// The token or the certificate may have been replaced.
   void renew_credentials() {
     try {
       read_credentials();
@@ -153,12 +166,13 @@ class Subscription::Merger {
     const Instant now = os::now();
     // A host says nothing until it has all the names.
     const Duration for_names =
-        leg.heard != leg.opened || path_ != kSamplesPath
+        leg.heard != leg.opened || whom_ == For::host
             ? 0s
             : std::min(kTimePerNameByte * std::ssize(leg.order), client::kBodyTimeout);
     if (leg.source != 0 && now - leg.heard > kLongestSilence + for_names) close(host);
     if (leg.source != 0 || leg.groups.empty() || now < leg.retry_at) return;
-    client::Fetch fetch = client::fetch_from(*plant_, credentials_, host, path_);
+    client::Fetch fetch = client::fetch_from(*plant_, credentials_, host, kSamplesPath);
+    if (whom_ == For::host) fetch.url += fmt::format("?for={}", kForHost);
     fetch.method = "POST";
     fetch.body = leg.order;
     fetch.headers.emplace_back("Content-Type", "application/json");
@@ -172,6 +186,7 @@ class Subscription::Merger {
     leg.opened = leg.heard = now;
     leg.retry_at = now + kRetryAfter;
     leg.excused_until = now + kShortestLife;
+    leg.least_lag.reset();
     fetcher.start(host, std::move(fetch));
   }
 
@@ -188,9 +203,15 @@ class Subscription::Merger {
         start = end + 1;
         leg.map = line.map.value_or(leg.map);
         lag = leg.heard - leg.opened - line.clock;
+        // It was opened while its host was frozen, so all its samples would seem old. If the next
+        // is as late, the host is just far away.
+        if (!leg.least_lag && !std::exchange(leg.began_late, lag > kLongestLag) && leg.began_late)
+          return close(host);
+        const Duration least_lag = std::min(lag, leg.least_lag.value_or(lag));
+        leg.least_lag = least_lag;
         // On a slow link, a new stream would only be as late with its own whole sample.
         if (std::ranges::any_of(line.samples, &Sample::whole))
-          leg.excused_until = std::max(leg.excused_until, leg.heard + 4 * lag);
+          leg.excused_until = std::max(leg.excused_until, leg.heard + 4 * (lag - least_lag));
         if (!take(leg, std::move(line))) return close(host);
       }
     } catch (const InputError& error) {
@@ -235,7 +256,7 @@ class Subscription::Merger {
 
   PlantSource source_;
   Duration interval_;
-  std::string path_;
+  For whom_;
   std::shared_ptr<const plant::Plant> plant_;
   client::Credentials credentials_;
   /// By host.

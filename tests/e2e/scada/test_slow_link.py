@@ -60,3 +60,7 @@ class SlowLinkTest(PlantCase):
         goal = self.read("line", "Count") + 200
         self.wait_for(lambda: self.read("line", "Count") > goal, "time for the first sample")
         self.assertTrue(is_good(), "only stale values came")
+
+    def test_a_stream_outlasts_the_next_look_at_the_description(self):
+        names = (f"line.Table[{at}]" for at in range(1, 4000))
+        self.wait_for(self.subscribe("line.Table", *names), "a good value")
