@@ -434,7 +434,17 @@ client::Reply Service::drain(const client::Call& call) {
   if (!drains_->has_anchor(origin.anchor)) return forgotten(name);
   if (is_expired(call)) return expired();
   if (draining && !backend_.report().draining) {
-    const client::PlantStatus status = operate_.status(client::kStatusTimeout);
+    client::PlantStatus status = operate_.status(client::kStatusTimeout);
+    // A host that stalls is not gone. Each look is short, so that no report is old when it counts.
+    const auto lacks_answers = [&] {
+      return std::ranges::count_if(status.hosts, std::logical_not()) >
+             std::ssize(status.not_running);
+    };
+    for (int looks = 1; looks < client::kLooksAtSlowHosts && lacks_answers() &&
+                        deploy::objection_to_draining(plant_, status, host_);
+         ++looks) {
+      status = operate_.status(client::kStatusTimeout);
+    }
     if (const auto objection = deploy::objection_to_draining(plant_, status, host_)) {
       return {.result = client::Result::refused,
               .message = fmt::format("{} cannot be drained: {}", name, *objection)};

@@ -60,8 +60,18 @@ int reset_many() {
   const Session session(whole_plant(plant_file), plant::Access::operate);
   const std::vector<std::uint32_t> chosen = controllers_with_locks(session.plant);
   // One look names all locks, so a machine that trips while the others are reset stays locked.
-  const Instant asked = Instant::clock::now();
-  const client::PlantStatus status = session.client.status();
+  Instant asked;
+  client::PlantStatus status;
+  const auto is_seen = [&](std::uint32_t each) {
+    return status.controllers[each].primary.has_value();
+  };
+  for (int looks = 0; looks < client::kLooksAtSlowHosts; ++looks) {
+    asked = Instant::clock::now();
+    status = session.client.status();
+    // A report may be of the end of a look that was held up.
+    if (looks > 0) asked = Instant::clock::now();
+    if (std::ranges::all_of(chosen, is_seen)) break;
+  }
   for (const std::string& refusal : status.refusals) fmt::print(stderr, "vplc: {}\n", refusal);
   std::atomic<std::size_t> released = 0;
   const auto reset = [&](std::size_t at) {

@@ -16,6 +16,8 @@ namespace vplc::client {
 
 /// A host that has not reported after this long counts as down.
 inline constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
+/// So many surveys must miss a host before a command is refused for that.
+inline constexpr int kLooksAtSlowHosts = 4;
 
 inline constexpr const char* kTooBusy = "it is too busy to report";
 
