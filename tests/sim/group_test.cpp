@@ -1,5 +1,6 @@
 // Three copies: host 0 owns the controller, host 1 is its first member and host 2 its second.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/sim/moments.hpp"
 #include "sim/scenario.hpp"
@@ -239,6 +240,25 @@ TEST(Group, ADeathAnywhereInADrainCostsNoDeadline) {
       plant.demand_every_cycle();
     }
   }
+}
+
+bool has_standby_after_a_drain_and_a_death(Duration apart) {
+  Trio plant({.hosts = 3, .couplers = 1, .clients = 0});
+  plant.host(2).set_presence(Presence::draining);
+  plant.world.run_for(apart);
+  plant.host(0).crash();
+  plant.world.run_for(3s);
+  EXPECT_EQ(plant.world.primary(0), 1U);
+  return plant.world.standby(0).has_value();
+}
+
+TEST(Group, ADrainedHostTakesNoCopyAtTheNextTakeover) {
+  EXPECT_FALSE(has_standby_after_a_drain_and_a_death(15s));
+}
+
+TEST(KnownBugDrain, AHostTakesNoCopyInTheSecondsAfterIt) {
+  const bool has_standby = has_standby_after_a_drain_and_a_death(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_standby), "has_standby");
 }
 
 TEST(Group, ADeathWhileTheSecondMemberJoinsCostsNoDeadline) {
