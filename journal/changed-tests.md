@@ -500,3 +500,7 @@ The window is as wide, but excuses more: it now covers the last three periods be
 ## A relaying host's address
 
 `HttpTest.ThePrimaryLogsWhoChangedWhat` expects `via` before the relaying host's address, where it expected a second `from`. It asks for the same two addresses.
+
+## A panel's delayed setpoint
+
+The test of U9 was an expected failure, and must now pass for panels at different addresses. It counts only tries within the 10 s of the rule. The case of one address stays an expected failure.

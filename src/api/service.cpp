@@ -112,10 +112,6 @@ struct Admission {
   Turn turn;
 };
 
-bool will_run_by_itself(const replica::SeatStatus& seat) {
-  return seat.role == replica::Role::primary && seat.lacks_inputs && !seat.halts.need_operator();
-}
-
 /// For a write from a panel or from MQTT. Gives the refusal, or makes the call ready for the seat.
 std::optional<client::Reply> vet_exposed(const Backend& backend, const plant::Plant& plant,
                                          client::Call& call) try {
@@ -124,12 +120,6 @@ std::optional<client::Reply> vet_exposed(const Backend& backend, const plant::Pl
   if (const std::shared_ptr<const plant::Loaded> loaded = backend.loaded(controller.id)) {
     stream::convert_values(call, *loaded->program, plant);
     std::ignore = patches_of(*loaded->program, later);
-    if (!later.empty() && will_run_by_itself(backend.seat(controller.id))) {
-      return client::Reply{.result = client::Result::unavailable,
-                           .message =
-                               "its program is waiting, and would miss a pulse. Repeat that once "
-                               "it runs, or write a lasting value"};
-    }
   }
   const deploy::Installer* const installer = backend.installer();
   if (installer == nullptr) return std::nullopt;

@@ -39,10 +39,12 @@ stream::ExposedWrite joined(Parts parts) {
   return all;
 }
 
-/// What ends the pulses of the tags that are `begun`. It may be empty.
-stream::ExposedWrite end_of_pulses(Parts rest, const std::set<std::string>& begun) {
+/// What turns off the tags that are `begun`, if the rest would have. It may be empty.
+stream::ExposedWrite releases_in(Parts rest, const std::set<std::string>& begun) {
   stream::ExposedWrite end = joined(rest);
-  std::erase_if(end.assignments, [&](const auto& each) { return !begun.contains(each.tag); });
+  std::erase_if(end.assignments, [&](const auto& each) {
+    return !begun.contains(each.tag) || (each.value != "FALSE" && each.value != "0");
+  });
   end.ends_pulse = true;
   return end;
 }
@@ -64,6 +66,7 @@ void Errands::add(std::vector<stream::ExposedWrite> writes, Instant taken_at) {
   }
   queue.is_served = true;
   queue.waiting.push_back({std::move(writes), taken_at});
+  changed_.notify_all();
 }
 
 std::size_t Errands::values_waiting() const {
@@ -166,43 +169,44 @@ void Errands::perform(const Errand& errand, std::uint64_t before) {
     return reply.done() || is_unknown;
   };
   for (; !rest.empty(); rest = rest.subspan(1)) {
-    if (is_pulse && !await_tasks(controller, before) && has_begun) {
-      // The next node's commands must come after all of this one.
+    if (is_pulse) await_tasks(controller, has_begun);
+    if (!has_begun && os::now() > begin_by) return fail(rest, "it has waited too long");
+    // The next node's commands must come after all of this one.
+    const bool must_end = has_begun && may_be_replaced(before);
+    stream::ExposedWrite part = must_end ? joined(rest) : rest.front();
+    if (must_end) {
       fail(rest.first(rest.size() - 1),
            "this host is no longer the edge node, so it went on to the command's last values");
-      if (attempt(joined(rest))) return;
-      break;
     }
-    if (!has_begun && os::now() > begin_by) return fail(rest, "it has waited too long");
-    if (!attempt(rest.front())) {
+    part.ends_pulse = (must_end || rest.size() == 1) &&
+                      std::ranges::all_of(part.assignments, [&](const auto& each) {
+                        return begun.contains(each.tag);
+                      });
+    if (!attempt(part)) {
       fail(rest.subspan(1), "an earlier part of its command was refused");
-      break;
+      if (const auto end = releases_in(rest, begun); !end.assignments.empty()) attempt(end);
+      return;
     }
+    if (must_end) return;
     has_begun = true;
-    for (const client::Assignment& each : rest.front().assignments) begun.insert(each.tag);
-    if (rest.size() == 2 && std::ranges::all_of(rest.back().assignments, [&](const auto& each) {
-          return begun.contains(each.tag);
-        })) {
-      // The last part only ends pulses.
-      await_tasks(controller, before);
-      rest = rest.last(1);
-      break;
-    }
+    for (const client::Assignment& each : part.assignments) begun.insert(each.tag);
   }
-  if (rest.empty()) return;
-  if (const auto end = end_of_pulses(rest, begun); !end.assignments.empty()) attempt(end);
 }
 
-bool Errands::await_tasks(const std::string& controller, std::uint64_t before) {
+void Errands::await_tasks(const std::string& controller, bool has_begun) {
   std::unique_lock lock(mutex_);
-  for (;;) {
-    if (cancellations_ != before) return false;
-    const Instant replaced_at = last_allowed_ + (Election::kSilence - Election::kLease);
-    const Instant now = os::now();
-    if (now > replaced_at) return false;
-    if (now >= seen_by_[controller]) return true;
-    changed_.wait_for(lock, std::min(seen_by_[controller], replaced_at) - now);
-  }
+  // A command of one part may be a stop, so the pauses between the pulses before it are left out.
+  changed_.wait_for(lock, std::max(seen_by_[controller] - os::now(), Duration()), [&] {
+    return !has_begun &&
+           std::ranges::any_of(queues_.at(controller).waiting,
+                               [](const Errand& each) { return each.writes.size() == 1; });
+  });
+}
+
+bool Errands::may_be_replaced(std::uint64_t before) {
+  const std::scoped_lock lock(mutex_);
+  return cancellations_ != before ||
+         os::now() > last_allowed_ + (Election::kSilence - Election::kLease);
 }
 
 void Errands::fail(std::span<const stream::ExposedWrite> writes, const std::string& cause) {

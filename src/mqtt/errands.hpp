@@ -54,9 +54,9 @@ class Errands {
   void work(Queue& queue);
   /// `before` is the count of cancellations when its turn came. Call it without the lock.
   void perform(const Errand& errand, std::uint64_t before);
-  /// Waits until slow tasks have seen the last part of a pulse. False, and at once, if another host
-  /// may be about to become the node. Call these two without the lock.
-  bool await_tasks(const std::string& controller, std::uint64_t before);
+  /// Waits until slow tasks have seen the last part of a pulse. Call these three without the lock.
+  void await_tasks(const std::string& controller, bool has_begun);
+  [[nodiscard]] bool may_be_replaced(std::uint64_t before);
   void fail(std::span<const stream::ExposedWrite> writes, const std::string& cause);
   [[nodiscard]] std::size_t values_waiting() const;
 

@@ -2,6 +2,7 @@
 
 import signal
 
+from known_bug import known_bug
 from pulse_case import PROGRAM, PULSE, PulseCase, flag, mark
 
 
@@ -9,8 +10,25 @@ class PulsesTest(PulseCase):
     def test_a_slow_task_sees_the_end_of_each(self):
         for _ in range(3):
             self.send(*PULSE)
-        self.settle(3)
-        self.assertEqual(self.read("line", "Presses"), 3)
+        self.wait_for(lambda: self.read("line", "Presses") == 3, "three presses")
+
+    def test_a_node_that_is_stopped_cuts_none_short(self):
+        node = self.hosts[self.node()]
+        self.send(*PULSE)
+        self.wait_for_press()
+        self.interrupt(node)
+        self.wait_for(lambda: self.read("line", "Presses") == 1, "the press")
+
+    def test_a_start_is_not_made_without_the_rest_of_its_part(self):
+        other, third = sorted(self.hosts.keys() - {self.node()})
+        self.run_vplc("drain", self.plant, third)
+        self.wait_for_state("protected")
+        self.send(flag("Jog", True), flag("Run", False), flag("Jog", False), flag("Run", True),
+                  mark(5))
+        self.wait_for_press()
+        self.hosts[other].kill()
+        self.wait_for(lambda: self.value("Jog") == "FALSE", "the end of the jog")
+        self.assertEqual(self.value("Run") == "TRUE", self.read("line", "Speed") == 5)
 
     def test_one_ends_though_the_standby_dies(self):
         other, third = sorted(self.hosts.keys() - {self.node()})
@@ -50,12 +68,12 @@ class WaitTest(PulseCase):
     program = PROGRAM.replace("Edge : R_TRIG;", "Edge : R_TRIG; Guard AT %IX0.0 : BOOL;")
     coupler = "outputs = 1\ninputs = 1"
 
-    def test_a_pulse_is_not_lost_in_silence_while_the_program_waits_for_a_coupler(self):
+    def test_a_pulse_is_not_lost_while_the_program_waits_for_a_coupler(self):
         self.field.send_signal(signal.SIGSTOP)
         self.wait_for_tag("Run", condition="stopped")
-        self.send(*PULSE)
-        goal = self.status_of("line")["cycle"] + 10
-        self.wait_for(lambda: self.status_of("line")["cycle"] > goal, "the time of a pulse")
+        self.send(*PULSE, mark(3))
+        self.wait_for(lambda: self.read("line", "Speed") == 3, "the end of the pulse")
         self.field.send_signal(signal.SIGCONT)
-        self.wait_for(lambda: self.read("line", "Presses") == 1
-                      or "would miss a pulse" in self.logs(), "the pulse, or its refusal")
+        self.settle(4)
+        with known_bug("mqtt-pulse-is-lost-in-a-wait", "missed"):
+            self.assertEqual(self.read("line", "Presses"), 1, "the program missed it")

@@ -76,6 +76,7 @@ void Driver::leave() {
 
 Instant Driver::next_job_at() const {
   if (has_left_ || rivals_.is_proven()) return kNever;
+  if (is_last_job_) return paused_until_;
   if (is_leaving_ || rivals_.is_urgent()) return Instant::min();
   if (!sets_up() && !device_.setup.empty() && orders_.lease_length != Duration()) return kNever;
   // After a failure, nothing delays the first attempt at `safe`.
@@ -279,7 +280,9 @@ void Driver::finish(const Rivals::Look& /*look*/, Instant /*now*/) {
 void Driver::finish(const SafeAttempt& attempt, Instant now) {
   const bool is_safe = attempt.failure().empty();
   disconnect();
-  has_left_ = is_last_job_;
+  // One that turns connections away may keep its outputs meanwhile.
+  const bool is_owed = recovery_.is_due && !is_safe && !attempt.was_answered();
+  has_left_ = is_last_job_ && (!is_owed || now > give_up_at_);
   // It may only have been busy.
   recovery_.quiet = std::max(recovery_.quiet, kReconnectAfter);
   paused_until_ = now + kReconnectAfter;
