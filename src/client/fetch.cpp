@@ -78,6 +78,7 @@ class Transfer {
       set(CURLOPT_XFERINFODATA, this);
       set(CURLOPT_NOPROGRESS, 0L);
     }
+    if (fetch_.needs_http_1) set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     if (fetch_.nowhere) set(CURLOPT_OPENSOCKETFUNCTION, open_none);
     set(CURLOPT_FRESH_CONNECT, long{fetch_.connects_anew});
     set(CURLOPT_FORBID_REUSE, long{fetch_.connects_anew});

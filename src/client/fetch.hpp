@@ -49,6 +49,8 @@ struct Fetch {
   bool resets = false;
   /// It has a connection of its own, which is not kept.
   bool connects_anew = false;
+  /// For a server that offers HTTP/2, but speaks only gRPC in it.
+  bool needs_http_1 = false;
   /// Fails without opening a socket.
   bool nowhere = false;
   /// The same server in another network. The request goes by whichever connects first, and never by

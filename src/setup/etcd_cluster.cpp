@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 #include <thread>
 
 #include "base/error.hpp"
 #include "base/number.hpp"
+#include "client/fetch.hpp"
 #include "deploy/archive/archive.hpp"
 #include "deploy/archive/etcd_gateway.hpp"
 #include "device/sockets.hpp"
@@ -20,6 +22,9 @@ using Urls = std::vector<std::string>;
 
 /// etcd changes its members only once they have been in touch for 5 s.
 constexpr Duration kLongestChange = 60s;
+constexpr Duration kLongestConnect = 3s;
+/// A member opens its port before it has read its log.
+constexpr Duration kLongestAnswer = 20s;
 
 Urls urls_of(const plant::Plant& plant, const plant::Host& host, int port) {
   std::set<std::string> urls;
@@ -56,6 +61,38 @@ Json list_members(const plant::Plant& plant) {
 bool is_at(const Json& listed, const Member& member) {
   const Urls urls = listed.value("peerURLs", Urls{});
   return std::ranges::find_first_of(urls, member.peer_urls) != urls.end();
+}
+
+/// What `asked` lists at the place of `member`. Its port for the other members tells that even
+/// while the cluster does not serve. Nothing if it does not answer.
+std::optional<Json> entry_at(const Member& asked, const Member& member) {
+  const std::filesystem::path keys = kEtcdKeys;
+  client::Fetcher fetcher;
+  for (std::size_t index = 0; index < asked.peer_urls.size(); ++index) {
+    fetcher.start(index, {.url = asked.peer_urls[index] + "/members",
+                          .timeout = kLongestAnswer,
+                          .connect_timeout = kLongestConnect,
+                          .authority = keys / "ca.crt",
+                          .certificate = keys / "member.crt",
+                          .key = keys / "member.key",
+                          .needs_http_1 = true});
+  }
+  for (std::size_t left = asked.peer_urls.size(); left > 0;) {
+    const std::optional<client::Fetched> ended = fetcher.wait(Instant::clock::now() + 1s);
+    if (!ended) continue;
+    --left;
+    const Json list = Json::parse(ended->body, nullptr, false);
+    if (!list.is_array() || list.empty()) continue;
+    const auto found =
+        std::ranges::find_if(list, [&](const Json& each) { return is_at(each, member); });
+    return found != list.end() ? *found : Json::object();
+  }
+  return std::nullopt;
+}
+
+bool runs_under_other_id(const Member& member, const Json& listed) {
+  const std::optional<Json> own = entry_at(member, member);
+  return own && own->contains("id") && own->at("id").dump() != listed.value("ID", "");
 }
 
 /// A member tells the others its clients' URLs when it first runs.
@@ -119,10 +156,37 @@ std::vector<Member> members_of(const plant::Plant& plant) {
   throw InputError(fmt::format("etcd runs beside hosts, but no host is at {}", elsewhere));
 }
 
-std::string first_cluster(const std::vector<Member>& members) {
+std::string draw_cluster_token() {
+  std::random_device source;
+  return fmt::format("{:08x}{:08x}", source(), source());
+}
+
+std::string first_cluster(const std::vector<Member>& members, const Member& own,
+                          const std::string& token) {
   std::string cluster;
-  for (const Member& member : members) append_member(cluster, member.host->name, member.peer_urls);
+  for (const Member& member : members) {
+    const std::string& name = member.host->name;
+    append_member(cluster, member.host == own.host ? name : fmt::format("{}.{}", name, token),
+                  member.peer_urls);
+  }
   return cluster;
+}
+
+std::optional<std::string> offered_token(const plant::Plant& plant, const Member& own) {
+  const std::string prefix = own.host->name + '.';
+  std::optional<std::string> token;
+  for (const Member& other : members_of(plant)) {
+    const std::optional<Json> entry = other.host == own.host ? std::nullopt : entry_at(other, own);
+    if (!entry) continue;
+    const std::string name = entry->value("name", "");
+    if (!name.starts_with(prefix)) {
+      throw std::runtime_error(
+          fmt::format("the etcd on {} is not new. Start its other members, and give --replace",
+                      other.host->name));
+    }
+    if (!token) token = name.substr(prefix.size());
+  }
+  return token;
 }
 
 bool listens(const plant::Plant& plant, const Member& member) {
@@ -155,10 +219,11 @@ Listing listing_of(const plant::Plant& plant, const Member& member) try {
   });
   for (const Json& listed : list_members(others)) {
     if (!is_at(listed, member) && listed.value("name", "") != member.host->name) continue;
+    if (runs_under_other_id(member, listed)) break;
     if (std::ranges::is_permutation(listed.value("peerURLs", Urls{}), member.peer_urls)) return {};
     return {.id_with_other_urls = listed.at("ID")};
   }
-  return {.is_removed = true};
+  return {.is_outside = true};
 } catch (const deploy::ArchiveDown&) {
   return {};
 }

@@ -5,6 +5,9 @@
 
 namespace vplc::setup {
 
+/// This member's certificates. The unit in packaging/systemd names the folder too.
+inline constexpr const char* kEtcdKeys = "/etc/vplc/etcd";
+
 struct Member {
   const plant::Host* host = nullptr;
   /// For clients. The other members use the next.
@@ -18,8 +21,15 @@ struct Member {
 /// all or none.
 std::vector<Member> members_of(const plant::Plant& plant);
 
-/// The value of `--initial-cluster` for a cluster that begins.
-std::string first_cluster(const std::vector<Member>& members);
+/// etcd works out all ids from the token, so no member of another cluster counts in this one.
+std::string draw_cluster_token();
+/// The value of `--initial-cluster` for a cluster that begins. Until the other members have run,
+/// their names end in the token, since etcd tells it in no other way.
+std::string first_cluster(const std::vector<Member>& members, const Member& own,
+                          const std::string& token);
+/// That of the cluster which another member has begun, or nothing if none answers. Throws if the
+/// place of `own` in it has been taken before.
+std::optional<std::string> offered_token(const plant::Plant& plant, const Member& own);
 
 /// Whether its port for the other members is open, as it is long before the cluster serves.
 bool listens(const plant::Plant& plant, const Member& member);
@@ -37,7 +47,8 @@ Standing standing_of(const plant::Plant& plant, const Member& member);
 
 /// What the other members say of one that has data. It is empty if they agree, or do not answer.
 struct Listing {
-  bool is_removed = false;
+  /// It was removed, or its data is of another cluster.
+  bool is_outside = false;
   std::string id_with_other_urls;
 };
 Listing listing_of(const plant::Plant& plant, const Member& member);

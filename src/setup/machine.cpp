@@ -25,7 +25,6 @@ namespace fs = std::filesystem;
 constexpr const char* kHome = "/var/lib/vplc";
 constexpr const char* kEtcdSettings = "/etc/vplc/etcd.env";
 constexpr const char* kEtcdCluster = "/etc/vplc/etcd-cluster.env";
-constexpr const char* kEtcdKeys = "/etc/vplc/etcd";
 constexpr const char* kEtcdLog = "/var/lib/vplc-etcd/member/wal";
 
 constexpr Duration kLongestEtcdStart = std::chrono::seconds(60);
@@ -110,9 +109,12 @@ class HostPlan {
     const auto own = std::ranges::find(members_, &host, &Member::host);
     if (own != members_.end()) member_ = &*own;
     if (member_ != nullptr && fs::exists(kEtcdLog)) listing_ = listing_of(plant, *member_);
-    if (listing_.is_removed && past_ != Past::replaces)
-      throw InputError("this machine was removed from etcd. To join it again, add --replace");
-    if (member_ != nullptr && (!fs::exists(kEtcdLog) || listing_.is_removed))
+    if (listing_.is_outside && past_ != Past::replaces) {
+      throw InputError(
+          "this machine was removed from etcd, or has begun another with --new. To join it again, "
+          "add --replace");
+    }
+    if (member_ != nullptr && (!fs::exists(kEtcdLog) || listing_.is_outside))
       standing_ = standing_of(plant, *member_);
     is_first_ = !fs::exists(settings_of(unit())) || fs::exists(held_mark());
     is_formatted_ = is_first_ && is_just_formatted(plant, host.data_folder);
@@ -268,24 +270,38 @@ ETCD_INITIAL_ADVERTISE_PEER_URLS={5}
                        fmt::join(member_->client_urls, ","), fmt::join(member_->peer_urls, ","));
   }
 
-  static void write_cluster(const char* state, const std::string& cluster) {
-    const std::string text =
+  static void write_cluster(const char* state, const std::string& cluster,
+                            const std::string& token = {}) {
+    std::string text =
         fmt::format("ETCD_INITIAL_CLUSTER_STATE={}\nETCD_INITIAL_CLUSTER={}\n", state, cluster);
+    if (!token.empty()) text += fmt::format("ETCD_INITIAL_CLUSTER_TOKEN={}\n", token);
     if (!fs::exists(kEtcdCluster) || !plant::read_text(kEtcdCluster).ends_with(text))
       write_settings(kEtcdCluster, text);
   }
 
-  /// A new plant's first member is set up first. So a later one that hears none may be a
-  /// replacement, whose empty log could outvote a deploy once the others are back.
+  /// A new plant's first member is set up first, and the later ones take its token.
+  [[nodiscard]] bool may_begin_alone() const { return !is_first_ || member_ == members_.data(); }
+
   void require_company() const {
     const auto answers = [&](const Member& each) {
       return &each != member_ && listens(plant_, each);
     };
-    if (!is_first_ || member_ == members_.data() || std::ranges::any_of(members_, answers)) return;
+    if (may_begin_alone() || std::ranges::any_of(members_, answers)) return;
     throw std::runtime_error(fmt::format(
         "no other member of etcd answers, so nothing shows that the plant is new. If it is, set {} "
         "up first, and connect this machine to it. Otherwise start the others, and give --replace",
         members_.front().host->name));
+  }
+
+  static void begin_cluster(const plant::Plant& plant, const Member& member, bool may_be_alone) {
+    std::optional<std::string> token = offered_token(plant, member);
+    if (!token && !may_be_alone) {
+      throw std::runtime_error(
+          "no other member of etcd answers. See that this machine has the keys of the first one, "
+          "and run this again");
+    }
+    if (!token) token = draw_cluster_token();
+    write_cluster("new", first_cluster(members_of(plant), member, *token), *token);
   }
 
   /// A member that has lost its log must not come back under its old id, with its votes forgotten.
@@ -293,7 +309,9 @@ ETCD_INITIAL_ADVERTISE_PEER_URLS={5}
     if (begins_etcd()) {
       require_company();
       return steps_.add("Begin an etcd cluster, which serves once most members are set up",
-                        [cluster = first_cluster(members_)] { write_cluster("new", cluster); });
+                        [&plant = plant_, member = *member_, alone = may_begin_alone()] {
+                          begin_cluster(plant, member, alone);
+                        });
     }
     steps_.add(standing_ == Standing::awaited
                    ? "Join the etcd cluster"
@@ -311,7 +329,7 @@ ETCD_INITIAL_ADVERTISE_PEER_URLS={5}
             "etcd has not started. See `journalctl -u vplc-etcd`, and run this again");
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
-    write_cluster("existing", first_cluster({member}));
+    write_cluster("existing", first_cluster({member}, member, {}));
   }
 
   void mend_listing() {
@@ -319,9 +337,10 @@ ETCD_INITIAL_ADVERTISE_PEER_URLS={5}
       steps_.add("Tell etcd this member's new addresses",
                  [&plant = plant_, id, member = *member_] { update_urls(plant, id, member); });
     }
-    if (!listing_.is_removed) return;
+    if (!listing_.is_outside) return;
     const fs::path data = fs::path(kEtcdLog).parent_path();
     const fs::path aside = data.parent_path() / "removed-member";
+    steps_.systemctl({"stop", "vplc-etcd.service"});
     steps_.add("Move the data of its former membership to " + aside.string(), [=] {
       fs::remove_all(aside);
       fs::rename(data, aside);

@@ -12,6 +12,7 @@ import re
 import resource
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 
@@ -57,9 +58,21 @@ def start(name):
     return process.pid
 
 
+def stop(name):
+    note = pathlib.Path(f"/run/{name}.pid")
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        pid = int(note.read_text())
+        note.unlink()
+        os.kill(pid, signal.SIGTERM)
+        subprocess.run(f"while grep -qs '^State:.[^Z]' /proc/{pid}/task/*/status;"
+                       "do sleep 0.05; done", shell=True, check=True)
+
+
 def main(verb, *words):
     if verb in ("enable", "mask"):
         subprocess.run(["/bin/systemctl", "--root=/", "--quiet", verb, words[-1]], check=True)
+    elif verb == "stop":
+        stop(*words)
     else:
         assert [verb, *words] in (["daemon-reload"], ["restart", "systemd-sysctl.service"])
     if "--now" in words and not (note := pathlib.Path(f"/run/{words[-1]}.pid")).exists():

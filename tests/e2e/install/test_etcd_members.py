@@ -73,6 +73,31 @@ class MembersTest(ThreeMachines):
         self.wait_for_members("abc")
         self.deploy("--stopped")
 
+    def test_a_first_member_that_is_wrongly_called_new_outvotes_no_deploy(self):
+        self.wait_for_members("abc")
+        old = self.members()["a"]["ID"]
+        self.stop("c", "vplc-etcd", "KILL")
+        self.servers["a"].sh("echo '(* More *)' | tee -a /var/lib/vplc/*.st")
+        self.deploy()
+        kept = self.run_vplc("revisions", PLANT).stdout
+        self.stop("b", "vplc-etcd", "KILL")
+        for name in "bc":
+            self.stop(name, f"vplc-host@{name}", "KILL")
+        self.servers["a"].die()
+        a = self.add_server("a")
+        a.sh(UNPACK.format("plant") + f"vplc setup {PLANT} a --new")
+        self.stop("a", "vplc-host@a", "KILL")
+        call = CALL_ETCD.format(url="https://10.0.0.11:4091/members", key="/etc/vplc/etcd/member",
+                                body=None)
+        self.wait_for(lambda: '"name":"a"' in a.sh(call, (0, 1)).stdout, "its member")
+        self.assertNotIn(old, a.sh(call).stdout)
+        for name in "cb":
+            self.servers[name].sh("systemctl enable --now vplc-etcd.service")
+        self.wait_for(lambda: self.try_vplc("revisions", PLANT).stdout == kept, "the revisions")
+        self.assertIn("add --replace", a.sh(f"vplc setup {PLANT} a", (2,)).stderr)
+        a.sh(f"vplc setup {PLANT} a --replace")
+        self.wait_for_members("abc")
+
     def test_a_replacement_after_a_power_cut_gets_no_format_and_owns_its_old_data(self):
         self.wait_until_whole()
         self.run_vplc("write", PLANT, "conveyor", "Count", "77")
