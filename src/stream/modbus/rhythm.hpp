@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/time.hpp"
@@ -20,7 +21,7 @@ class Rhythm {
   /// Whether the present request cannot have been held up.
   [[nodiscard]] bool is_prompt() const { return doubt_ == 0; }
 
-  /// Whether the write repeats the last that was made there, or keeps the beat of the last two.
+  /// Whether the write repeats the last that counts there, or keeps the beat of the last two.
   [[nodiscard]] bool is_cyclic(std::uint32_t place, const std::vector<std::uint16_t>& words,
                                Instant now) const {
     const auto found = last_.find(place);
@@ -32,8 +33,13 @@ class Rhythm {
   }
 
   void note_made(std::uint32_t place, const std::vector<std::uint16_t>& words, Instant now) {
-    Write& last = last_.try_emplace(place, Write{.time = now}).first->second;
-    last = {words, now, now - last.time};
+    refused_.erase(place);
+    count(place, words, now);
+  }
+  /// The panel has waited for that refusal. The first in a row does not count, since the repeat of
+  /// a single write is no cycle.
+  void note_refused(std::uint32_t place, const std::vector<std::uint16_t>& words, Instant now) {
+    if (!refused_.insert(place).second) count(place, words, now);
   }
 
  private:
@@ -48,7 +54,13 @@ class Rhythm {
     Duration gap{};
   };
 
+  void count(std::uint32_t place, const std::vector<std::uint16_t>& words, Instant now) {
+    Write& last = last_.try_emplace(place, Write{.time = now}).first->second;
+    last = {words, now, now - last.time};
+  }
+
   int doubt_ = 0;
+  std::set<std::uint32_t> refused_;
   std::map<std::uint32_t, Write> last_;
 };
 

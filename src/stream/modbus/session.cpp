@@ -51,6 +51,8 @@ replica::PanelCommand origin_of(Address peer, Address own, Instant opened) {
 struct ModbusSession::Request {
   bool bits = false;
   bool writes = false;
+  /// The controller has refused it, and the panel is to send it again.
+  bool is_to_be_repeated = false;
   std::uint32_t first = 0;
   Instant came_after;
   /// What is written, or what was read.
@@ -158,7 +160,13 @@ void ModbusSession::serve() {
     used_at_ = os::now();
     if (origin_.retired) continue;
     pollfd next{socket_.get(), POLLIN};
-    if (poll(&next, 1, 0) != 0) rhythm_.note_backlog();
+    // A repeat may follow its refusal at once, so the quiet has to come before that answer.
+    if (poll(&next, 1, request.is_to_be_repeated ? kQuietMs : 0) != 0) {
+      rhythm_.note_backlog();
+    } else if (request.is_to_be_repeated) {
+      origin_.heard = used_at_;
+      rhythm_.note_refused(origin_.written.offset, request.words, origin_.arrived);
+    }
     const int sent = code == 0 ? request.confirm(context.get(), frame)
                                : modbus_reply_exception(context.get(), frame.data(), code);
     if (sent < 0) return;
@@ -247,7 +255,7 @@ int ModbusSession::read(ModbusFeed& feed, const std::vector<Slot>& slots, Reques
 }
 
 int ModbusSession::write(const Description& description, const ModbusMap& map,
-                         const std::vector<Slot>& slots, const Request& request) {
+                         const std::vector<Slot>& slots, Request& request) {
   std::size_t writable = 0;
   for (const Slot& slot : slots) writable += slot.writable ? slot.size() : 0;
   if (writable != request.words.size()) return MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS;
@@ -282,6 +290,8 @@ int ModbusSession::write(const Description& description, const ModbusMap& map,
   since_ = os::now();
   if (answer.exception == 0)
     rhythm_.note_made(origin_.written.offset, request.words, origin_.arrived);
+  request.is_to_be_repeated =
+      answer.exception == MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY && !change.only_stops();
   // Only a new connection can start anything now, so the panel is told that this one has ended.
   origin_.retired = answer.overtaken;
   if (origin_.retired) shutdown(socket_.get(), SHUT_WR);

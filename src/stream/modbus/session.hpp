@@ -46,7 +46,7 @@ class ModbusSession {
   int perform(Request& request);
   int read(ModbusFeed& feed, const std::vector<Slot>& slots, Request& request);
   int write(const Description& description, const ModbusMap& map, const std::vector<Slot>& slots,
-            const Request& request);
+            Request& request);
   /// Nothing if that description is outdated.
   std::optional<int> attempt(const Description& description, Request& request);
 

@@ -34,6 +34,38 @@ class SetpointsTest(OrderCase):
         self.wait_for(lambda: self.is_made(held, setpoint(1)), "the repeat")
         self.assertEqual(self.value("Speed"), "1")
 
+    def test_a_refused_setpoint_can_be_repeated_at_once(self):
+        def is_repeat_made():
+            with self.panel("host1", "101") as held, self.panel("host2", "102") as other:
+                if not self.is_made(other, setpoint(2)) or self.is_made(held, setpoint(1)):
+                    return False
+                return self.is_made(held, setpoint(1))
+
+        self.wait_for(lambda: all(is_repeat_made() for _ in range(3)), "three prompt repeats")
+
+    def test_a_repeat_counts_against_a_third_panels_delayed_setpoint(self):
+        def is_overwritten():
+            with self.panel("host1", "101") as refused, self.panel("host2", "102") as other:
+                if not self.is_made(other, setpoint(2)) or self.is_made(refused, setpoint(1)):
+                    return False
+                time.sleep(0.1)
+                began = time.monotonic()
+                with self.panel("host3", "103") as held:
+                    return (self.is_made(refused, setpoint(1)) and self.is_made(held, setpoint(3))
+                            and time.monotonic() < began + 10)
+
+        self.assertFalse(any(is_overwritten() for _ in range(5)), "the held one came last")
+
+    def test_a_cycle_is_not_starved_by_a_panel_that_connects_for_each_write(self):
+        cyclic = self.panel("host1", "101")
+
+        def are_both_made():
+            with self.panel("host2", "102") as other:
+                self.wait_for(lambda: self.is_made(other, setpoint(7)), "the other's setpoint")
+            return self.is_made(cyclic, setpoint(3))
+
+        self.wait_for(are_both_made, "a write of the cycle")
+
     def test_a_stop_is_made_beside_a_refused_setpoint(self):
         block = struct.pack(">HHHBBHHBHH", 1, 0, 11, 1, 16, 0, 2, 4, 0, 1)
 
