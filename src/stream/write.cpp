@@ -100,7 +100,7 @@ std::uint32_t register_bytes(const plant::Plant& plant, const plant::TagName& na
 std::uint64_t digest_of(const plant::Exposed& each) {
   const plant::ModbusPlace& place = each.modbus;
   const auto text = [](auto number) { return number ? std::to_string(*number) : "-"; };
-  return client::hash_of(fmt::format("{} {} {} {} {} {}", each.name.tag, each.writable,
+  return client::hash_of(fmt::format("{} {} {} {} {} {}", each.name.full(), each.writable,
                                      text(place.coil), text(place.first_register),
                                      static_cast<int>(place.type), text(place.stop_value)));
 }
