@@ -13,6 +13,8 @@ class BirthQueue {
   void add(Message message) { waiting_.push_back(std::move(message)); }
   void clear() { waiting_.clear(); }
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
+  /// A message of that topic has yet to be published.
+  [[nodiscard]] bool holds(const std::string& topic) const;
 
   /// Publishes the next portion, once the broker has read the last.
   void advance(Connection& connection, Instant now);
@@ -34,6 +36,8 @@ class BirthQueue {
   std::uint64_t last_ = 0;
   std::optional<Instant> sent_;
   Duration longest_wait_{};
+  /// Since the queue was last empty.
+  Duration least_wait_ = Duration::max();
 };
 
 }  // namespace vplc::mqtt

@@ -193,7 +193,9 @@ client::Assignment Session::assignment_for(const plant::TagName& name,
   const std::optional<std::uint32_t> tag = devices_->find(name);
   if (!tag) throw InputError("it is not exposed");
   if (!devices_->scada().tags[*tag].writable) throw InputError("it is not exposed as writable");
-  const std::optional<Devices::Form> type = (former_ ? *former_ : *devices_).born_as(name);
+  std::optional<Devices::Form> type = devices_->born_as(name);
+  if (former_ && (!type || births_.holds(topic_of(mqtt_, "DBIRTH", name.controller))))
+    type = former_->born_as(name);
   if (!type) throw InputError("its controller is out of sight");
   return {name.tag, stream::literal_of(command.value_for(data_type_of(type->elementary)),
                                        type->elementary, type->is_latin1)};
