@@ -6,4 +6,4 @@
 - **How it showed.** A panel's write on a new connection was dropped in 3 of 365 tries. Drains and resets failed when a host took over 600 ms to answer.
 - **Cause.** Times pass between hosts in a message, and doubt counts against the write. A survey takes a slow host for silent.
 - **Fix.** A drain or a reset looks four times before it takes a host for silent. A panel's write has no fix: where a stall leaves its order in doubt, refusing it is the safe side.
-- **Test.** `tests/e2e/calls/test_stalled_hosts.py`. Panels have none, since that needs a stall within one message.
+- **Test.** `tests/e2e/calls/test_stalled_hosts.py`. `tests/open/test_floods_and_stalls.py` has a panel's start as an expected failure.

@@ -16,25 +16,32 @@ def first_words():
     return sent.read()
 
 
-class FloodTest(OrderCase):
-    def test_another_machine_does_not_wait_for_all_of_them(self):
-        def gets_ahead():
-            with contextlib.ExitStack() as links:
-                def greet(own):
-                    link = links.enter_context(socket.create_connection(
-                        (self.ip(host), 4100), PATIENCE_SECONDS,
-                        (own_network(self.folder) + own, 0)))
-                    link.sendall(hello)
-                    return link
-
-                thaw, flood = self.freeze(host), select.poll()
-                for _ in range(200):
-                    flood.register(greet("77"), select.POLLIN)
-                other = greet("78")
-                thaw()
-                return other.recv(1) and len(flood.poll(0)) < 100
-
+class FloodCase(OrderCase):
+    def setUp(self):
+        super().setUp()
         self.make_tls_key()
         self.up()
-        host, hello = self.others()[0], first_words()
-        self.wait_for(gets_ahead, "a turn for the other machine")
+        self.flooded = self.others()[0]
+
+    def gets_ahead(self, machine):
+        """Whether it is greeted before most of the handshakes that machine 77 began earlier."""
+        host, hello = self.flooded, first_words()
+        with contextlib.ExitStack() as links:
+            def greet(own):
+                link = links.enter_context(socket.create_connection(
+                    (self.ip(host), 4100), PATIENCE_SECONDS,
+                    (own_network(self.folder) + own, 0)))
+                link.sendall(hello)
+                return link
+
+            thaw, flood = self.freeze(host), select.poll()
+            for _ in range(200):
+                flood.register(greet("77"), select.POLLIN)
+            other = greet(machine)
+            thaw()
+            return other.recv(1) and len(flood.poll(0)) < 100
+
+
+class FloodTest(FloodCase):
+    def test_another_machine_does_not_wait_for_all_of_them(self):
+        self.wait_for(lambda: self.gets_ahead("78"), "a turn for the other machine")
