@@ -134,6 +134,11 @@ bool CarryPlan::endangers(ByteView old_image) const {
 }
 
 std::string RemovedStep::objection() const {
+  if (keeps_on) {
+    return "has an action on (by " + tag +
+           ") that the new program lacks, and its variable would stay TRUE. Wait until that has "
+           "ended, or first deploy the action with the qualifier R";
+  }
   if (is_action) {
     return "has stored an action (" + tag +
            ") that the new program lacks or never resets. Wait until it is reset, or keep it and "

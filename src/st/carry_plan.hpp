@@ -20,6 +20,8 @@ struct RemovedStep {
   bool is_retained = false;
   /// No step of its instance stays, so no other branch can be left to wait for it.
   bool with_all_others = false;
+  /// The step itself may stay, but it has turned on a BOOL that nothing would turn off.
+  bool keeps_on = false;
 
   /// A chart is always in some step, so a stopped controller may lose a whole one. A faulted one
   /// leaves no step, and its resume forgets all that is not retained.

@@ -485,16 +485,31 @@ TEST(KnownBugTask, BesideAnotherWaitsNoLongerThanItsOldIntervalOrItsNew) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "2"), "\"1\"");
 }
 
-TEST(KnownBugOnlineChange, TurnsOffARemovedActionThatIsAnInOut) {
-  Edit edit(
-      "FUNCTION_BLOCK F VAR_IN_OUT Lent : BOOL; END_VAR INITIAL_STEP A: <<Lent(N);|>> END_STEP "
-      "END_FUNCTION_BLOCK " +
-      retaining("Valve : BOOL; END_VAR VAR one : F;", "one(Lent := Valve);"));
-  edit.before.scan();
-  ASSERT_EQ(edit.before.get("Valve"), "TRUE");
-  edit.deploy();
-  edit.after.scan();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edit.after.get("Valve"), "FALSE"), "TRUE");
+TEST(OnlineChange, WaitsWhileARemovedActionThatIsAnInOutIsOn) {
+  const auto objection = [](const std::string& action, const char* go) {
+    Edit edit(
+        "FUNCTION_BLOCK F VAR_IN_OUT Lent : BOOL; END_VAR VAR go : BOOL; END_VAR "
+        "INITIAL_STEP A: <<" +
+        action +
+        "|>> END_STEP STEP B: END_STEP "
+        "TRANSITION FROM A TO B := go; END_TRANSITION END_FUNCTION_BLOCK " +
+        retaining("Valve : BOOL; END_VAR VAR one : F;", "one(Lent := Valve);"));
+    edit.before.scan();
+    edit.before.set("one.go", go);
+    const CarryPlan plan = plan_online_change(edit.before.program(), edit.after.program());
+    const RemovedStep* step = nullptr;
+    for (int scan = 0; scan < 4; ++scan) {
+      edit.before.scan();
+      step = plan.step_in_the_way(edit.before.image(), scan % 2 == 0, false);
+      EXPECT_TRUE(step != nullptr || edit.before.get("Valve") == "FALSE") << action << scan;
+    }
+    return step != nullptr ? step->objection() : "";
+  };
+  EXPECT_THAT(objection("Lent(N);", "FALSE"), HasSubstr("an action on (by one.A)"));
+  EXPECT_THAT(objection("Lent(S);", "TRUE"), HasSubstr("stored an action"));
+  EXPECT_EQ(objection("Lent(N);", "TRUE"), "");
+  EXPECT_EQ(objection("Lent(P0);", "TRUE"), "");
+  EXPECT_EQ(objection("Lent(R);", "FALSE"), "");
 }
 
 }  // namespace

@@ -20,6 +20,13 @@ std::optional<Block> Checker::expand_action(const syntax::Statement& source) {
     if (root != nullptr && root->storage != Storage::local && root->storage != Storage::reference &&
         self() != nullptr)
       module_.action_variables.insert(upper(self()->name + '.' + written_path(source.operands[0])));
+    if (type.is(Kind::boolean) && self() != nullptr &&
+        (root == nullptr || root->storage != Storage::local)) {
+      auto& steps =
+          module_.action_steps[upper(self()->name) + '.' + upper(source.operands[1].text)];
+      for (const syntax::Expression& step : std::span(source.operands).subspan(2))
+        steps.insert(upper(step.text));
+    }
     return block(source.branches[type.is(Kind::block) ? 0 : 1].body);
   }
   // CODESYS lets the call of an action connect the parameters of its block.

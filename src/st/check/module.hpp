@@ -199,6 +199,8 @@ struct Module {
   std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> rhythms;
   /// Each BOOL that a chart has as an action, as UNIT.NAME.
   std::set<std::string> action_variables;
+  /// The steps that can turn on such a BOOL, by UNIT.STATE of its action.
+  std::map<std::string, std::set<std::string>> action_steps;
   /// See find_loose_indexes.
   std::set<std::string> loose_indexes;
   bool follows_pointers = false;  ///< With `^` or an index.

@@ -134,6 +134,8 @@ class Carrier {
   CarryPlan plan;
   CarriedWires wires;
   KeptSteps kept_steps;
+  /// See keeping_on.
+  std::vector<RemovedStep> in_the_way;
   /// What is carried in place of the old image's own values.
   std::vector<Piece> replaced;
 
@@ -284,10 +286,8 @@ class Carrier {
                   (whole.retained && !excepted) || entry.at("retained").get<bool>()};
     };
     const Item source = item(old_types_, from, old_whole);
-    if (to == nullptr && is_action(source.type)) {
-      if (auto off = turning_off(old_layout_, from, old_whole.type, old_whole.offset))
-        replaced.push_back(std::move(*off));
-    }
+    if (to == nullptr && is_action(source.type))
+      drop_action(from, old_whole, owner, source.retained);
     if (to == nullptr || to->at("constant")) {
       return note(source.retained || holds_retained(source.type),
                   "{} was dropped: it is no longer a variable", name);
@@ -306,6 +306,15 @@ class Carrier {
       carry_bit(source, from.value("bit", 0U) % 8, target, to->value("bit", 0U) % 8);
     } else if (!is_passed_over_) {
       note_unretained(source, name);
+    }
+  }
+
+  void drop_action(const json& action, const Item& whole, const std::string& owner, bool retained) {
+    if (auto off = turning_off(old_layout_, action, whole.type, whole.offset))
+      return replaced.push_back(std::move(*off));
+    for (RemovedStep& each : keeping_on(old_layout_, action, whole.type, whole.offset, owner)) {
+      each.is_retained = retained;
+      in_the_way.push_back(std::move(each));
     }
   }
 
@@ -740,7 +749,9 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     carrier.check_added_instances();
     if (carry == Carry::everything) {
       carry_scan_count(from, to, carrier.plan);
-      carrier.plan.remove_steps(find_removed_steps(from, carrier.kept_steps));
+      std::vector<RemovedStep> steps = find_removed_steps(from, carrier.kept_steps);
+      std::ranges::move(carrier.in_the_way, std::back_inserter(steps));
+      carrier.plan.remove_steps(std::move(steps));
     } else {
       restart_broken_charts(from, carrier.kept_steps, new_bytes, carrier.plan);
     }

@@ -189,6 +189,7 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   if (!module.loose_indexes.empty()) declared["loose_indexes"] = module.loose_indexes;
   if (!module.rhythms.empty()) declared["rhythms"] = module.rhythms;
   if (!module.action_variables.empty()) declared["action_variables"] = module.action_variables;
+  if (!module.action_steps.empty()) declared["action_steps"] = module.action_steps;
   declared["paths"] = declared["wires"] = declared["blocks"] = json::array();
   for (const Pou& pou : module.pous) {
     if (pou.kind == PouKind::block && !pou.standard) declared["blocks"].push_back(upper(pou.name));

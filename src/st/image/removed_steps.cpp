@@ -163,6 +163,42 @@ std::optional<Piece> turning_off(const json& layout, const json& action, const j
   return found ? found : clearing(types, all, 0, name);
 }
 
+std::vector<RemovedStep> keeping_on(const json& layout, const json& action, const json& owner,
+                                    std::size_t offset, const std::string& instance) {
+  if (!layout.contains("/declared/action_steps"_json_pointer)) return {};
+  const auto path_of = [](const json& each) {
+    return upper(each.value("path", each.at("name").get<std::string>()));
+  };
+  const bool is_member = owner.contains("members");
+  const std::string path = path_of(action);
+  const std::string scope = path.substr(0, path.rfind('.') + 1);
+  auto units = owner.value("is_a", std::vector<std::string>());
+  units.push_back(is_member ? owner.value("shape", owner.value("name", ""))
+                            : action.value("unit", ""));
+  std::set<std::string> paths;
+  const json& all_steps = layout["declared"]["action_steps"];
+  for (const std::string& unit : units) {
+    const auto steps = all_steps.find(upper(unit) + '.' + path.substr(scope.size()));
+    if (steps == all_steps.end()) continue;
+    paths.insert(path);
+    for (const json& step : *steps) paths.insert(scope + step.get<std::string>());
+  }
+  std::vector<RemovedStep> found;
+  for (const json& each : is_member ? owner["members"] : layout.at("variables")) {
+    if (!paths.contains(path_of(each))) continue;
+    const json& type = layout.at("types").at(each.at("type").get<std::size_t>());
+    const std::size_t at = offset + each.at("offset").get<std::size_t>();
+    found.push_back({.tag = instance + each.at("name").get<std::string>(),
+                     .marks = marks_of(type, at),
+                     .keeps_on = true});
+    // A P0 is on in the scan after its step.
+    if (is_step(type))
+      found.back().marks.emplace_back("__Was",
+                                      at + type["members"].back().at("offset").get<std::size_t>());
+  }
+  return found;
+}
+
 std::vector<RemovedStep> find_removed_steps(const json& layout, const KeptSteps& kept) {
   return Finder(layout, kept).finish();
 }

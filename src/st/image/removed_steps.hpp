@@ -27,5 +27,10 @@ void restart_broken_charts(const nlohmann::json& layout, const KeptSteps& kept,
 /// type of the instance at `offset` that has the action. For that of a PROGRAM it has no members.
 std::optional<Piece> turning_off(const nlohmann::json& layout, const nlohmann::json& action,
                                  const nlohmann::json& owner, std::size_t offset);
+/// For an action whose BOOL only the code can find, such as a VAR_IN_OUT: what shows that it may be
+/// on. `instance` is the owner's name and a dot, or empty for a PROGRAM.
+std::vector<RemovedStep> keeping_on(const nlohmann::json& layout, const nlohmann::json& action,
+                                    const nlohmann::json& owner, std::size_t offset,
+                                    const std::string& instance);
 
 }  // namespace vplc::st

@@ -94,7 +94,7 @@ struct Statement {
   bool binds = false;          ///< An assignment with REF=.
   bool is_read_again = false;  ///< Its target is the value of the next assignment in a chain.
   /// An IF that stands for its first branch if its operand names code, and for its second if that
-  /// names a variable.
+  /// names a variable. Further operands name the action's state, and the steps that turn it on.
   bool is_association = false;
 };
 

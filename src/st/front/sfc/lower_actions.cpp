@@ -94,12 +94,17 @@ Expression Lowering::has_expired(const Control& control, std::string_view timer)
       make_.binary(">=", now(), field(control.state, fmt::format("__{}Ends", timer))));
 }
 
-Block Lowering::by_kind(const Action& action, Block for_code, Block for_variable) {
+Block Lowering::by_kind(const Control& control, Block for_code, Block for_variable) {
+  const Action& action = control.action;
   if (!action.target) return for_code;
   Statement choice{.kind = StatementKind::if_then,
                    .position = make_.here(),
                    .operands = {*action.target},
                    .is_association = true};
+  choice.operands.push_back(make_.name(control.state));
+  for (const Use& use : control.uses) {
+    if (use.association.qualifier != r) choice.operands.push_back(make_.name(use.step.name));
+  }
   choice.branches.push_back({{}, std::move(for_code)});
   choice.branches.push_back({{}, std::move(for_variable)});
   return nodes(std::move(choice));
@@ -152,10 +157,11 @@ void Lowering::control_as_standard(Block& body) {
       body.push_back(make_.when(
           make_.either(runs, is_run),
           nodes(make_.assign(is_run, make_.either(runs, ends)), make_.assign(was_on, is_on))));
-      append(ending, by_kind(action, nodes(make_.when(ends, code_of(action))), {}));
+      append(ending, by_kind(control, nodes(make_.when(ends, code_of(action))), {}));
     }
-    if (action.target) append(body, by_kind(action, {}, nodes(make_.assign(*action.target, runs))));
-    append(running, by_kind(action, nodes(make_.when(runs, code_of(action))), {}));
+    if (action.target)
+      append(body, by_kind(control, {}, nodes(make_.assign(*action.target, runs))));
+    append(running, by_kind(control, nodes(make_.when(runs, code_of(action))), {}));
   }
   append(body, std::move(ending));
   append(body, std::move(running));
@@ -212,15 +218,15 @@ void Lowering::control_as_matiec(Block& body) {
     if (action.target) {
       Statement assignment = make_.assign(
           *action.target, make_.both(make_.negated(resets), make_.either(sets, is_on)));
-      append(body, by_kind(action, {},
+      append(body, by_kind(control, {},
                            nodes(make_.when(make_.either(make_.either(sets, resets), is_written),
                                             nodes(std::move(assignment))))));
     }
-    append(
-        running,
-        action.always_runs
-            ? code_of(action)
-            : by_kind(action, nodes(make_.when(make_.either(is_on, stored), code_of(action))), {}));
+    append(running,
+           action.always_runs
+               ? code_of(action)
+               : by_kind(control, nodes(make_.when(make_.either(is_on, stored), code_of(action))),
+                         {}));
   }
   append(body, std::move(running));
 }

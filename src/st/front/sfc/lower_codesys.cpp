@@ -47,7 +47,7 @@ Block Lowering::reset() {
     append(body, forget(control));
     for (const char* name : {"X", "_X"}) body.push_back(set(field(control.state, name), false));
     if (const auto& target = control.action.target)
-      append(body, by_kind(control.action, {}, nodes(set(*target, false))));
+      append(body, by_kind(control, {}, nodes(set(*target, false))));
   }
   for (const char* name : {"SFCError", "SFCTrans"}) put_flag(name, make_.boolean(false), body);
   for (const char* name : {"SFCErrorStep", "SFCErrorPOU", "SFCCurrentStep"})

@@ -58,7 +58,7 @@ class Lowering {
   Expression is_timing(const Control& control, std::string_view timer);
   Expression has_expired(const Control& control, std::string_view timer);
   /// Does the first if the action is code, and the second if it is a variable.
-  Block by_kind(const Action& action, Block for_code, Block for_variable);
+  Block by_kind(const Control& control, Block for_code, Block for_variable);
   Block code_of(const Action& action);
   Block forget(const Control& control);
 
