@@ -55,14 +55,15 @@ std::string format_columns(const st::Program& program, ByteView image, Duration 
   if (std::ranges::any_of(members, needs_clock))
     text = fmt::format("{}{} ns\n", kClockHeading, now.count());
   const std::vector<st::Tag> tags = program.tags();
-  std::string owner;
+  // A restore tells by a heading that the text names its indexes and enumerations.
+  std::optional<std::string> owner;
   for (const Column& column : retained_columns(program, Structures::whole_if_plain)) {
     const bool as_number =
         lists_numbers && column.is_list && column.type->is(st::Kind::enumeration);
     const st::Tag tag{.region = {0, column.type->size},
                       .bit = column.bit,
                       .type = as_number ? column.type->element : column.type};
-    if (std::exchange(owner, column.owner) != column.owner) text += heading_of(owner);
+    if (std::exchange(owner, column.owner) != column.owner) text += heading_of(column.owner);
     if (column.type->is(st::Kind::pointer)) {
       text += format_references(tags, column, image);
       continue;

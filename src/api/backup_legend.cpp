@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "base/error.hpp"
 #include "base/number.hpp"
 #include "st/types/type.hpp"
 
@@ -43,7 +46,7 @@ std::string format_legend(std::span<const Column> columns) {
   return text;
 }
 
-Legend::Legend(std::string_view backup) {
+Legend::Legend(std::string_view backup, std::span<const Column> columns) {
   for (std::size_t at = 0; (at = backup.find(kStart)) != std::string_view::npos;) {
     backup.remove_prefix(at + kStart.size());
     const std::string_view line = backup.substr(0, backup.find_first_of("\r\n"));
@@ -51,14 +54,46 @@ Legend::Legend(std::string_view backup) {
     if (const std::size_t middle = line.find(kMiddle); middle != std::string_view::npos)
       meanings_[st::upper(line.substr(0, middle))] = line.substr(middle + kMiddle.size());
   }
+  std::set<std::string> gone;
+  for (const auto& [name, meaning] : meanings_) {
+    if (const std::size_t sign = name.find('#'); sign != name.npos)
+      gone.insert(name.substr(0, sign));
+  }
+  for (const Column& column : columns) {
+    for (const st::Type* type : column.indexes) {
+      if (saved_names_.try_emplace(type).second) gone.erase(st::upper(type->name));
+    }
+  }
+  for (auto& [type, name] : saved_names_) name = saved_name(*type, gone);
+}
+
+std::string Legend::saved_name(const st::Type& enumeration,
+                               const std::set<std::string>& gone) const {
+  const auto shared_with = [&](const std::string& name) {
+    return std::ranges::count_if(enumeration.enumerators, [&](const st::Enumerator& each) {
+      return meanings_.contains(st::upper(name + '#' + each.name));
+    });
+  };
+  if (shared_with(enumeration.name) > 0) return enumeration.name;
+  const auto best = std::ranges::max_element(gone, {}, shared_with);
+  if (best == gone.end() || shared_with(*best) == 0) return enumeration.name;
+  return std::ranges::count(gone, shared_with(*best), shared_with) == 1 ? *best : "";
 }
 
 std::map<std::int64_t, std::optional<std::int64_t>> Legend::moves_in(const st::Type& array) const {
   std::map<std::int64_t, std::optional<std::int64_t>> moves;
   if (array.indexed_by == nullptr) return moves;
   std::vector<std::int64_t> taken;
+  const auto known = saved_names_.find(array.indexed_by);
+  const std::string& name = known == saved_names_.end() ? array.indexed_by->name : known->second;
+  if (name.empty() && !array.indexed_by->name.empty()) {
+    throw InputError(fmt::format(
+        "several of the backup's enumerations may have become {}. Give the right one that "
+        "name in the comments at its end",
+        array.indexed_by->name));
+  }
   for (const st::Enumerator& each : array.indexed_by->enumerators) {
-    const auto saved = meanings_.find(st::upper(value_name(*array.indexed_by, each)));
+    const auto saved = meanings_.find(st::upper(name + '#' + each.name));
     const auto index =
         saved == meanings_.end() ? std::nullopt : parse_number<std::int64_t>(saved->second);
     if (!index) continue;

@@ -233,10 +233,13 @@ std::string name_within(const st::Program& program, const Names& by_path, const 
   return name;
 }
 
+bool has_headings(std::string_view text) {
+  return text.find(kProgramHeading) != text.npos || text.find(kOthersHeading) != text.npos;
+}
+
 /// A backup of release 0.4.0 or earlier lists every element of each array, but no index.
 bool lacks_indexes(std::string_view text) {
-  return text.find(kAfterOwner) < text.find('\n') &&
-         text.find(kProgramHeading) == std::string_view::npos;
+  return text.find(kAfterOwner) < text.find('\n') && !has_headings(text);
 }
 
 /// Whether a value of that type gives any array. `given` has a byte for each of the value's, which
@@ -288,10 +291,10 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
   RestoreDraft draft(program);
   std::vector<std::string> lost_steps;
   const Names by_path = names_by_path(program);
-  const Legend legend(sources.front().text);
+  const Legend legend(sources.front().text, draft.columns());
   const Names owners = owners_by_name(program, headings);
   const bool goes_by_position = lacks_indexes(sources.front().text);
-  const bool names_enumerations = text.find(kProgramHeading) != std::string::npos;
+  const bool names_enumerations = has_headings(text);
   for (const Assignment& assignment : parse_in_turn(text, [&] { return split(sources); })) {
     const std::string& owner = std::prev(headings.upper_bound(assignment.line))->second;
     try {

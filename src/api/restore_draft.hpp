@@ -37,6 +37,7 @@ class RestoreDraft {
   /// Puts what library blocks have read from the saved run's clock on the present one.
   void move_moments(std::optional<Duration> saved_at, Duration now);
 
+  [[nodiscard]] std::span<const Column> columns() const { return columns_; }
   [[nodiscard]] std::vector<std::string> untouched() const;
   /// A run of wire::Patch.
   [[nodiscard]] Bytes patches() const;

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
+#include "api/retained_columns.hpp"
 #include "base/error.hpp"
 #include "st/check/module.hpp"
 
@@ -22,6 +25,39 @@ bool may_lead_to(const st::Type& reference, const st::Type& type) {
   return false;
 }
 
+/// By its name if it has one, since its element follows that.
+std::string index_of(const st::Type& array, st::Integer index) {
+  if (array.indexed_by != nullptr) {
+    for (const st::Enumerator& each : array.indexed_by->enumerators) {
+      if (each.value == index) return each.name;
+    }
+  }
+  return fmt::format("{}", index);
+}
+
+st::Tag find_target(const st::Program& program, std::string name) {
+  for (std::size_t open = 0; (open = name.find('[', open)) != name.npos; ++open) {
+    const st::Type* const names = program.find_tag(name.substr(0, open)).type->indexed_by;
+    if (names == nullptr) continue;
+    const std::string index = st::upper(name.substr(open + 1, name.find(']', open) - open - 1));
+    for (const st::Enumerator& each : names->enumerators) {
+      if (st::upper(each.name) == index)
+        name.replace(open + 1, index.size(), fmt::format("{}", each.value));
+    }
+  }
+  return program.find_tag(name);
+}
+
+/// With its PROGRAM, since a global may take the plain name.
+const std::string& lasting_name(const st::Tag& tag, std::span<const st::Tag> tags) {
+  const std::string owner = owner_of(tag);
+  if (owner.empty() || owner.ends_with('/')) return tag.name;
+  const auto hides_owner = [&](const st::Tag& each) {
+    return each.name.size() == owner.size() && st::upper(each.name) == st::upper(owner);
+  };
+  return std::ranges::any_of(tags, hides_owner) ? tag.name : tag.path;
+}
+
 /// What follows the name of a variable of that type, to name the target `offset` bytes into it.
 std::optional<std::string> path_to(const st::Type& reference, const st::Type& type,
                                    std::uint32_t offset) {
@@ -30,7 +66,7 @@ std::optional<std::string> path_to(const st::Type& reference, const st::Type& ty
   if (type.is(st::Kind::array)) {
     const std::uint32_t size = type.element->size;
     if (const auto rest = path_to(reference, *type.element, offset % size))
-      return fmt::format("[{}]{}", type.low + offset / size, *rest);
+      return fmt::format("[{}]{}", index_of(type, type.low + offset / size), *rest);
   }
   if (type.fields == nullptr) return std::nullopt;
   for (const st::Variable& field : *type.fields) {
@@ -50,7 +86,7 @@ std::optional<std::string> format_reference(std::span<const st::Tag> tags, const
   for (const st::Tag& tag : tags) {
     if (tag.bit || tag.constant || target < tag.region.offset) continue;
     if (const auto path = path_to(type, *tag.type, target - tag.region.offset))
-      return fmt::format("{}{}{})", kOpening, tag.name, *path);
+      return fmt::format("{}{}{})", kOpening, lasting_name(tag, tags), *path);
   }
   return std::nullopt;
 }
@@ -68,7 +104,7 @@ std::vector<std::uint32_t> parse_references(const st::Program& program, const st
     const std::size_t end = text.find(')', at);
     if (word != kOpening || end == text.npos)
       throw InputError(tag.name + ": expected NULL, or REF(name)");
-    const st::Tag target = program.find_tag(text.substr(at, end - at));
+    const st::Tag target = find_target(program, std::string(text.substr(at, end - at)));
     if (target.bit || target.constant || !may_lead_to(*tag.type, *target.type))
       throw InputError(fmt::format("{} cannot lead to {}", tag.name, target.name));
     targets.push_back(target.region.offset);

@@ -310,6 +310,43 @@ TEST_F(Restore, KeepsALogixStringWithinItsRoom) {
   EXPECT_EQ(line.get("s.LEN"), "82");
 }
 
+std::string recipes(const std::string& kinds) {
+  return fmt::format(
+      "TYPE {}; END_TYPE PROGRAM P VAR RETAIN v : ARRAY[{}#Cola..{}#Milk] OF INT; "
+      "chosen, pace : REFERENCE TO INT; END_VAR VAR go : BOOL; speed : INT := 100; sum : INT; "
+      "END_VAR "
+      "IF go THEN chosen REF= v[Milk]; pace REF= speed; END_IF sum := chosen + pace; END_PROGRAM",
+      kinds, kinds[0], kinds[0]);
+}
+
+TEST_F(Restore, ReferencesAndElementsFollowTheirNames) {
+  Running old = start(recipes("K : (Cola, Beer, Milk)"));
+  old.set("v", "[1, 2, 3]");
+  old.set("go", "TRUE");
+  old.scan();
+  for (const std::string& source :
+       {recipes("K : (Cola, Tea, Beer, Milk)"), recipes("E : (Cola, Tea, Beer, Milk)"),
+        "VAR_GLOBAL speed : INT := 3000; END_VAR " + recipes("K : (Cola, Beer, Milk)")}) {
+    Running line = start(source);
+    EXPECT_THAT(line.restore(old.back_up()), IsEmpty());
+    line.scan();
+    EXPECT_EQ(line.get("sum"), "103") << source;
+    EXPECT_THAT(line.get("v"), testing::EndsWith("2, 3]"));
+  }
+}
+
+TEST_F(Restore, TakesNoNumberForAnEnumerationInAnyKindOfVariable) {
+  for (const char* source :
+       {"VAR_GLOBAL RETAIN mode : {}; END_VAR PROGRAM P END_PROGRAM",
+        "PROGRAM P VAR RETAIN mode : {}; END_VAR END_PROGRAM PROGRAM Q END_PROGRAM "
+        "CONFIGURATION C PROGRAM a : P; PROGRAM b : Q; END_CONFIGURATION"}) {
+    const std::string saved = start(fmt::format(fmt::runtime(source), "INT := 1")).back_up();
+    Running line =
+        start("TYPE K : (Idle, Clean); END_TYPE " + fmt::format(fmt::runtime(source), "K"));
+    EXPECT_THAT(line.restore(saved), ElementsAre(HasSubstr("is now K")));
+  }
+}
+
 using KnownBugRestore = Restore;
 
 // old-backup-shifts-an-array.md

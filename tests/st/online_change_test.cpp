@@ -466,6 +466,45 @@ TEST(OnlineChange, AsksBeforeTwoNamesOfAnIndexPart) {
   EXPECT_EQ(edit.after.get("v"), "[5, 6, 0]");
 }
 
+TEST(OnlineChange, GivesNoBlockOfTheLibraryTheStateOfAnother) {
+  Edit edit(
+      "<<FUNCTION_BLOCK Delay VAR_INPUT IN : BOOL; PT : TIME; END_VAR VAR M : BOOL; END_VAR "
+      "M := IN; END_FUNCTION_BLOCK|>> " +
+      program_of("purge : <<Delay|TON>>;", "purge(IN := TRUE, PT := T#1s);"));
+  edit.before.scan();
+  EXPECT_THAT(edit.deploy(), ElementsAre(HasSubstr("from Delay to TON")));
+  EXPECT_EQ(edit.after.get("purge.M"), "FALSE");
+}
+
+TEST(OnlineChange, KeepsTheOutputsAndStaticsOfARenamedBlock) {
+  Edit edit(
+      "FUNCTION_BLOCK <<Pump|Feed>> VAR_INPUT go : BOOL; END_VAR VAR seen : INT; motor AT %QX0.0 : "
+      "BOOL; END_VAR VAR_STAT n : INT; END_VAR IF go THEN motor := TRUE; n := 10; END_IF "
+      "seen := n + TO_INT(motor); END_FUNCTION_BLOCK " +
+      program_of("p : ARRAY[1..2] OF <<Pump|Feed>>;", "p[1](go := <<TRUE|FALSE>>);"));
+  edit.before.scan();
+  EXPECT_THAT(edit.deploy(), IsEmpty());
+  edit.after.scan();
+  EXPECT_EQ(edit.after.get("p[1].seen"), "11");
+}
+
+TEST(OnlineChange, FollowsAReferenceIntoAValueOfAnotherType) {
+  Edit edit(
+      "{tool 'codesys'} TYPE Base : STRUCT a : INT; END_STRUCT END_TYPE TYPE Other : Base; "
+      "END_TYPE "
+      "TYPE More EXTENDS Base : STRUCT b : INT; END_STRUCT END_TYPE " +
+      program_of("<<|added : LINT;>> own : More := (a := 100); by_alias : REFERENCE TO Other; "
+                 "buffer : ARRAY[0..3] OF BYTE := [0, 0, 7, 0]; view : REFERENCE TO Base; "
+                 "s : STRING := 'aAb'; letter : REFERENCE TO BYTE; n : INT; "
+                 "END_VAR VAR_TEMP p : POINTER TO Base;",
+                 "IF n = 0 THEN by_alias REF= own; p := ADR(buffer[2]); view REF= p^; "
+                 "letter REF= s[1]; END_IF n := by_alias.a + view.a + letter;"));
+  edit.before.scan();
+  EXPECT_THAT(edit.deploy(), IsEmpty());
+  EXPECT_EQ(edit.after.scan(), "");
+  EXPECT_EQ(edit.after.get("n"), "172");
+}
+
 Edit change_one_of_two_tasks() {
   Edit edit(program_of("n : INT;", "n := n + 1;") +
             " CONFIGURATION C TASK T(INTERVAL := T#<<80|50>>ms); TASK H(INTERVAL := T#1h); PROGRAM "

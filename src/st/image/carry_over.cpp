@@ -113,8 +113,9 @@ class Carrier {
   void variables() {
     const json& from = old_layout_.at("variables");
     const json& to = new_layout_.at("variables");
-    const std::vector<Naming> before = namings_of(old_layout_, "variables");
+    std::vector<Naming> before = namings_of(old_layout_, "variables");
     const std::vector<Naming> after = namings_of(new_layout_, "variables");
+    follow_renamed_blocks(old_layout_, before, new_layout_, after);
     const Successors successors = find_successors(before, after);
     for (std::size_t at = 0; at < before.size(); ++at) {
       const std::optional<std::size_t> next = successors[at];

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "st/types/type.hpp"
+
 namespace vplc::st {
 namespace {
 
@@ -9,14 +11,25 @@ using nlohmann::json;
 
 /// Whether a reference of the one type may lead to a variable of the other.
 bool may_lead_to(const json& reference, const json& type) {
-  const json& wanted = reference.at("points_to");
-  if (type.value("shape", type.at("name")) == reference.value("target_shape", wanted)) return true;
+  const json wanted = reference.value("target_shape", reference.at("points_to"));
+  if (type.value("shape", type.at("name")) == wanted) return true;
   if (const auto others = type.find("is_a"); others != type.end()) {
     return std::find(others->begin(), others->end(), wanted) != others->end();
   }
   const auto target = reference.find("target");
   return target != reference.end() && target->contains("stored_as") && type.contains("stored_as") &&
          target->at("stored_as") == type["stored_as"] && target->at("size") <= type.at("size");
+}
+
+/// Whether each byte of a string, a number or an array of those means what it did.
+bool keeps_its_bytes(const Move& move) {
+  const auto shape_of = [](const json& type) -> std::string {
+    return type.value("shape", type.at("name"));
+  };
+  const std::string shape = shape_of(move.from.type);
+  const std::size_t element = shape.find_first_not_of("'-.0123456789 ");
+  return shape == shape_of(move.to.type) && element != std::string::npos &&
+         find_elementary(shape.substr(element)) != nullptr;
 }
 
 }  // namespace
@@ -31,6 +44,15 @@ ReferenceTargets::ReferenceTargets(const json& from, const json& to,
       runs_.push_back({move.from.offset, move.to.offset, move.repeats});
     }
   }
+  // By way of a pointer or a string's index, a reference can lead into a value of another type.
+  if (!from.contains("target") || from != to) return;
+  const std::size_t size = from["target"].at("size");
+  for (const Move& move : kept) {
+    const std::size_t room = move.from.type.at("size");
+    const bool may_hold = move.from.type.contains("range") || from["target"].contains("stored_as");
+    if (may_hold && room >= size && keeps_its_bytes(move))
+      runs_.push_back({move.from.offset, move.to.offset, move.repeats, room - size});
+  }
 }
 
 std::optional<std::size_t> ReferenceTargets::follow(std::size_t offset) const {
@@ -44,7 +66,7 @@ std::optional<std::size_t> ReferenceTargets::follow(std::size_t offset) const {
       rest -= index * repeat.old_stride;
       target += index * repeat.new_stride;
     }
-    if (rest == 0) return target;
+    if (rest <= run.reach) return target + rest;
   }
   return std::nullopt;
 }

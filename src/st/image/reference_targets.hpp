@@ -30,6 +30,8 @@ class ReferenceTargets {
     std::size_t from;
     std::size_t to;
     std::vector<Repeat> repeats;
+    /// How far into each value a reference may lead.
+    std::size_t reach = 0;
   };
 
   std::map<std::size_t, std::size_t> singles_{{0, 0}};
