@@ -53,6 +53,9 @@ template <typename Value>
 CLI::Option* add(CLI::App& app, const Argument& argument, Value* target) {
   CLI::Option* option = app.add_option(argument.name, *target, argument.help);
   if constexpr (std::is_unsigned_v<Value>) option->transform(CLI::Validator(as_decimal<Value>, ""));
+  // A command does something else without it, which a script's unset variable must not bring about.
+  if (!argument.is_option() && !argument.required)
+    option->check([](const std::string& text) { return text.empty() ? "this is empty" : ""; });
   return option;
 }
 

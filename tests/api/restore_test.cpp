@@ -358,6 +358,16 @@ TEST_F(KnownBugRestore, ABackupWithoutIndexesShiftsNoArray) {
 
 using Tags = Restore;
 
+TEST_F(Tags, TakeNoTextThatANulWouldCut) {
+  Running line = start("PROGRAM P VAR s : STRING; w : ARRAY[1..2] OF WSTRING; END_VAR END_PROGRAM");
+  const auto is_cut = plant::refuses("ends at a NUL");
+  EXPECT_THAT([&] { line.set("s", std::string_view("a\0b", 3)); }, is_cut);
+  EXPECT_THAT([&] { line.set("s", "'a$00b'"); }, is_cut);
+  EXPECT_THAT([&] { line.set("w", R"(["", "a$0000b"])"); }, is_cut);
+  line.set("s", std::string_view("ab\0\0", 4));
+  EXPECT_EQ(line.get("s"), "'ab'");
+}
+
 TEST_F(Tags, OnlyOneWithNoWireIsHeldWhileInputsAreMissing) {
   st::Dialect dialect;
   dialect.wired_tags = {{"level", "%IW0"}, {"speed", "%QW0"}};

@@ -8,6 +8,7 @@
 #include "base/number.hpp"
 #include "base/suggest.hpp"
 #include "st/check/checker.hpp"
+#include "st/front/text/literals.hpp"
 #include "st/front/text/parser.hpp"
 #include "st/image/namesakes.hpp"
 #include "st/image/variables.hpp"
@@ -208,9 +209,27 @@ std::optional<Constant> plain_value(const Type& type, std::string_view text) {
   return std::nullopt;
 }
 
+/// `width` is that of a character. NULs may pad the text.
+void require_uncut(const Tag& tag, std::string_view bytes, std::size_t width) {
+  for (std::size_t at = 0, next = 0; (next = bytes.find_first_not_of('\0', at)) != bytes.npos;
+       at += width) {
+    if (next >= at + width)
+      throw InputError(tag.name + ": a string ends at a NUL, and this text goes on after one");
+  }
+}
+
+void require_uncut(const Tag& tag, const syntax::Expression& value) {
+  if (value.form == Form::string)
+    require_uncut(tag, read_string(value.text, value.position), value.text.front() == '"' ? 2 : 1);
+  for (const syntax::Expression& operand : value.operands) require_uncut(tag, operand);
+}
+
+/// A stored description may have an initial value that a NUL cuts, as a program's text may.
+enum class CutText : std::uint8_t { take, refuse };
+
 /// Writes the value over each of `targets`. What it leaves out stays.
 void write_text(const Tag& tag, std::string_view text, std::initializer_list<ByteSpan> targets,
-                OtherConstants constants) {
+                OtherConstants constants, CutText cut) {
   const Type& type = *tag.type;
   std::optional<Constant> value = plain_value(type, text);
   if (!value) {
@@ -220,6 +239,7 @@ void write_text(const Tag& tag, std::string_view text, std::initializer_list<Byt
       if (bracketed || parsed.form == Form::binary || parsed.form == Form::call) {
         fail({}, "'{:.40}' is not a single value of type {}", text, type.name);
       }
+      if (cut == CutText::refuse) require_uncut(tag, parsed);
       Module names;
       for (const double special : {HUGE_VAL, std::nan("")}) {
         Variable& variable = names.globals.add({fmt::to_string(special), {}, &elementary("LREAL")});
@@ -236,6 +256,7 @@ void write_text(const Tag& tag, std::string_view text, std::initializer_list<Byt
     throw InputError(fmt::format("{}: this is too long for {}", tag.name, type.name));
   }
   if (!value) return;
+  if (cut == CutText::refuse) require_uncut(tag, value->bytes, 1);
   for (const ByteSpan bytes : targets) store(type, *value, bytes);
 }
 
@@ -304,7 +325,7 @@ std::string format_tag(const Tag& tag, ByteView value) {
 
 Bytes parse_tag(const Tag& tag, std::string_view text) {
   Bytes bytes = initial_bytes(*tag.type);
-  write_text(tag, text, {bytes}, OtherConstants::refuse);
+  write_text(tag, text, {bytes}, OtherConstants::refuse, CutText::take);
   return bytes;
 }
 
@@ -315,7 +336,7 @@ Parts parse_parts(const Tag& tag, std::string_view text, OtherConstants constant
   Bytes other(size);
   fill_values(*tag.type, other);
   const Bytes used = other;
-  write_text(tag, text, {parts.bytes, other}, constants);
+  write_text(tag, text, {parts.bytes, other}, constants, CutText::refuse);
   // Gaps between given members count as given, so that a whole value stays in one piece. But at an
   // address, a gap may be another variable.
   const bool owns_gaps =

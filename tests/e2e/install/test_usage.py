@@ -26,6 +26,11 @@ class UsageTest(PlantCase):
             with self.subTest(words):
                 self.assertIn(cause, self.run_vplc(*words, statuses=(2,)).stderr)
 
+    def test_an_empty_word_is_not_a_missing_one(self):
+        for words in (["force", "", "5"], ["force", "", "--release-all"], ["reset", ""]):
+            words[1:1] = [self.plant, self.controllers[0]]
+            self.run_vplc(*words, statuses=(2,))
+
     def test_a_stopped_plant_is_named_as_the_cause(self):
         name = self.controllers[0]
         message = self.run_vplc("read", self.plant, name, "Produced", statuses=(1,)).stderr
