@@ -5,8 +5,7 @@
 - **Found by** a model tester of the language's fixes, with `initial_refused_for_address`. 0.4.0 takes these descriptions.
 - **How it showed.** With `High : INT := Cap / 2`, `initial = { High = 5 }` was refused beside `REF= High` or `Axis(ADR(High))`. `c.Max` was refused where only `c.Speed` is read.
 - **Cause.** [The refusal](initial-misses-dependants.md) took any mention of a variable in the start code for a read of all of it.
-- **Fix.** A member of a structure counts by itself. An address counts only if the start code does more with any pointer than pass it on, or has a `VAR_IN_OUT`.
-- **Still open.** `{ High = 50, Low = 40 }` is refused though `Low`, the only reader, is given too. An array, and a structure within a structure, count as a whole, and one pointer that is followed makes every address count.
-  The message and step 2 of the upgrade say how to go on. A stored revision is not refused.
+- **Fix.** A member or an element at a constant index counts by itself, at any depth. A read does not count if it serves only a value that is given too. An address counts only if the start code does more with any pointer than pass it on, or has a `VAR_IN_OUT`.
+- **Still open.** One pointer that is followed makes every address count. The message says how to go on, and a stored revision is not refused.
 - **Why.** The results of one run do not show what was read. The whole fix is start code that skips the assignment to a given variable, which changes the C that a program becomes. That was not tried.
-- **Test.** `Initial.IsTakenIfOnlyTheAddressOrAnotherMemberIsRead`, `Initial.IsRefusedIfItIsReadThroughItsAddress` and `KnownBugInitial.IsTakenIfItsOnlyReaderIsGivenToo`.
+- **Test.** `Initial.IsTaken*`, `Initial.IsRefusedIfItIsReadThroughItsAddress` and `KnownBugInitial.IsTakenIfOnlyAnotherAddressIsFollowed`.

@@ -150,7 +150,14 @@ class CompiledProgram final : public Program {
     if (const Fault fault = fault_of(set_up(code_, image, plan_.scratch).outcome))
       throw InputError("a variable makes the set-up fault: " + describe(fault));
     std::copy_n(image_.begin(), kLineBytes, image.begin());
-    for (const Region source : late_sources_) {
+    const auto is_given = [&](Region part) {
+      return part.size != 0 && std::ranges::any_of(values, [&](const GivenValue& each) {
+               return !each.tag.bit && each.tag.region.offset <= part.offset &&
+                      part.end() <= each.tag.region.end();
+             });
+    };
+    for (const auto& [source, reader] : late_sources_) {
+      if (is_given(reader)) continue;
       for (const auto& [tag, value] : values) {
         const std::uint32_t end = std::min(source.end(), tag.region.end());
         const std::uint32_t begin = std::max(source.offset, tag.region.offset);
@@ -232,7 +239,7 @@ class CompiledProgram final : public Program {
   std::vector<std::string> warnings_;
   std::vector<std::string> changes_;
   std::vector<std::string> unwired_;
-  std::vector<Region> late_sources_;
+  std::vector<LateSource> late_sources_;
   NativeCode code_;
   Bytes image_;
   std::vector<Twin> twins_;

@@ -4,6 +4,7 @@
 #include "st/emit/task_inputs.hpp"
 #include "st/front/diagram/diagram.hpp"
 #include "st/front/l5x/l5x.hpp"
+#include "st/image/late_sources.hpp"
 
 namespace vplc::st {
 
@@ -17,7 +18,7 @@ struct Translation {
   std::vector<std::string> changes;
   std::vector<std::string> unwired_inputs;
   /// See find_late_sources.
-  std::vector<Region> late_sources;
+  std::vector<LateSource> late_sources;
   /// The names of the places that fault sites have.
   std::map<std::uint32_t, std::string> places;
   std::vector<diagram::Diagram> diagrams;

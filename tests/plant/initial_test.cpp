@@ -85,11 +85,28 @@ TEST_F(Initial, IsRefusedIfItIsReadThroughItsAddress) {
   }
 }
 
+TEST_F(Initial, IsTakenIfItsOnlyReaderIsGivenToo) {
+  EXPECT_EQ(values("{ High = 50, Alarm = 40 }"), "1000 50 40 T#1s T#1s 1 ");
+  for (const char* more : {"n : INT := High;", "n : INT := Alarm;", "f : Follows(ADR(High));"}) {
+    more_ = more;
+    EXPECT_THAT([&] { values("{ High = 50, Alarm = 40 }"); }, refuses("it is worked out")) << more;
+  }
+}
+
+TEST_F(Initial, IsTakenIfOnlyAnotherElementIsRead) {
+  more_ = "a : ARRAY[1..2] OF INT := [Capacity, Parts]; n : INT := a[2]; k : Keeps(ADR(a[1]));";
+  EXPECT_NO_THROW(values("{ 'a[1]' = 5 }"));
+  EXPECT_THAT([&] { values("{ 'a[2]' = 5 }"); }, refuses("it is worked out"));
+  more_ += "any : INT := a[Parts / 10];";
+  EXPECT_THAT([&] { values("{ 'a[1]' = 5 }"); }, refuses("it is worked out"));
+}
+
 using KnownBugInitial = Initial;
 
-TEST_F(KnownBugInitial, IsTakenIfItsOnlyReaderIsGivenToo) {
-  const auto load = [&] { values("{ High = 50, Alarm = 40 }"); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(load()), "High: it is worked out");
+TEST_F(KnownBugInitial, IsTakenIfOnlyAnotherAddressIsFollowed) {
+  more_ = "k : Keeps(ADR(Alarm)); f : Follows(ADR(High));";
+  const auto load = [&] { values("{ Alarm = 40 }"); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(load()), "Alarm: it is worked out");
 }
 
 }  // namespace

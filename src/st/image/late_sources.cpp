@@ -1,5 +1,6 @@
 #include "st/image/late_sources.hpp"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -8,10 +9,35 @@
 namespace vplc::st {
 namespace {
 
+/// Some bytes of a variable.
+struct Part {
+  const Variable* variable = nullptr;
+  Region bytes;
+};
+
+/// Has no variable unless the place is one, or is within one by members and constant indexes.
+Part part_at(const Expression& place) {
+  if (place.op == Op::variable ||
+      (place.op == Op::member && !place.operands[0].type->is(Kind::structure)))
+    return {place.variable, {0, place.type->size}};
+  const bool is_element = place.op == Op::index && place.operands.size() == 2 &&
+                          place.operands[0].type->is(Kind::array) &&
+                          place.operands[1].is_constant();
+  if (place.op != Op::member && !is_element) return {};
+  const Expression& whole = place.operands[0];
+  const Integer offset =
+      is_element ? (place.operands[1].value.integer - whole.type->low) * place.type->size
+                 : place.variable->offset;
+  const Part outer = part_at(whole);
+  return {outer.variable,
+          {outer.bytes.offset + static_cast<std::uint32_t>(offset), place.type->size}};
+}
+
 struct Reads {
-  std::set<const Variable*> variables;
-  /// The members that are read, by the variable of their structure.
-  std::map<const Variable*, std::set<const Variable*>> members;
+  /// By variable, each part that is read, with the only one that gets the result.
+  std::map<const Variable*, std::vector<std::pair<Region, Part>>> parts;
+  /// What the present statement assigns, if it does nothing else.
+  Part target;
   /// These count as read only if the code does more with a pointer than pass it on.
   std::set<const Variable*> addressed;
   bool uses_pointers = false;
@@ -35,8 +61,11 @@ struct Reads {
   void visit(const Block& body) {
     for (const Statement& statement : body) {
       const std::size_t targets = statement.kind == StatementKind::assignment ? 1 : 0;
+      if (targets == 1 && std::ranges::none_of(statement.operands, &Expression::has_call))
+        target = part_at(statement.operands[0]);
       for (const Expression& operand : std::span(statement.operands).subspan(targets))
         visit(operand);
+      target = {};
       for (const Branch& branch : statement.branches) {
         if (branch.condition) visit(*branch.condition);
         visit(branch.body);
@@ -45,17 +74,17 @@ struct Reads {
     }
   }
 
-  /// `whole` is the expression that has `value` as an operand.
-  void visit(const Expression& value, const Expression* whole = nullptr) {
+  /// `whole` is the expression that has `value` as an operand, and `noted` what it has counted.
+  void visit(const Expression& value, const Expression* whole = nullptr,
+             const Variable* noted = nullptr) {
     const auto is_in = [&](Op op) { return whole != nullptr && whole->op == op; };
-    if (value.op == Op::variable || value.op == Op::member) {
-      if (value.variable->storage == Storage::reference) uses_pointers = true;
+    const Part read = part_at(value);
+    if (read.variable != nullptr && read.variable != noted) {
+      if (read.variable->storage == Storage::reference) uses_pointers = true;
       if (is_in(Op::address)) {
-        addressed.insert(value.variable);
-      } else if (is_in(Op::member) && value.type->is(Kind::structure)) {
-        members[value.variable].insert(whole->variable);
+        addressed.insert(read.variable);
       } else {
-        variables.insert(value.variable);
+        parts[read.variable].emplace_back(read.bytes, target);
       }
     }
     const bool is_passed_on =
@@ -64,32 +93,41 @@ struct Reads {
     if (value.op == Op::dereference || (!is_passed_on && value.type->is(Kind::pointer)))
       uses_pointers = true;
     if (value.callee != nullptr) note(*value.callee);
-    for (const Expression& operand : value.operands) visit(operand, &value);
+    for (const Expression& operand : value.operands) visit(operand, &value, read.variable);
   }
 };
 
 }  // namespace
 
-std::vector<Region> find_late_sources(const Module& module) {
+std::vector<LateSource> find_late_sources(const Module& module) {
   Reads reads;
   reads.visit_all_from(module.start);
-  if (reads.uses_pointers) reads.variables.merge(reads.addressed);
-  std::vector<Region> regions;
+  for (const Variable* variable : reads.addressed) {
+    if (reads.uses_pointers)
+      reads.parts[variable].emplace_back(Region{0, variable->type->size}, Part());
+  }
+  // A variable of a PROGRAM lies in each of its instances.
+  std::multimap<const Variable*, std::uint32_t> offsets;
   const auto add = [&](const Variables& variables, const Tag& owner) {
     for (const Variable& variable : variables) {
-      if (!variable.starts_late || variable.storage == Storage::local ||
-          variable.type->holds_instances)
-        continue;
-      const Region whole = make_tag(variable, owner, {}).region;
-      if (reads.variables.contains(&variable)) regions.push_back(whole);
-      for (const Variable* member : reads.members[&variable])
-        regions.push_back({whole.offset + member->offset, member->type->size});
+      if (variable.starts_late && variable.storage != Storage::local &&
+          !variable.type->holds_instances)
+        offsets.emplace(&variable, make_tag(variable, owner, {}).region.offset);
     }
   };
   add(module.globals, {});
   for (const Variable& instance : module.instances)
     add(*instance.type->fields, make_tag(instance, {}, {}));
-  return regions;
+  std::vector<LateSource> sources;
+  for (const auto& [variable, offset] : offsets) {
+    for (const auto& [bytes, reader] : reads.parts[variable]) {
+      const Region read{offset + bytes.offset, bytes.size};
+      if (!offsets.contains(reader.variable)) sources.push_back({read, {}});
+      for (auto [each, end] = offsets.equal_range(reader.variable); each != end; ++each)
+        sources.push_back({read, {each->second + reader.bytes.offset, reader.bytes.size}});
+    }
+  }
+  return sources;
 }
 
 }  // namespace vplc::st
