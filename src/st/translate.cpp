@@ -7,6 +7,7 @@
 #include "st/front/excerpt.hpp"
 #include "st/front/folders.hpp"
 #include "st/front/text/parser.hpp"
+#include "st/image/lasting_in_outs.hpp"
 #include "st/image/late_sources.hpp"
 #include "st/image/loose_indexes.hpp"
 #include "st/library/blocks.hpp"
@@ -100,6 +101,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
     if (site.place != 0) result.places[site.place] = diagnostics.place_of(site);
   }
   result.late_sources = find_late_sources(*result.module);
+  result.module->lasting_in_outs = find_lasting_in_outs(*result.module);
   result.module->loose_indexes = find_loose_indexes(*result.module);
   result.slow_tasks = list_slow_tasks(*result.module, result.plan);
   // Only the declarations are needed from here on, and a host keeps them for as long as it runs.

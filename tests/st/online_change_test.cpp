@@ -505,6 +505,31 @@ TEST(OnlineChange, FollowsAReferenceIntoAValueOfAnotherType) {
   EXPECT_EQ(edit.after.get("n"), "172");
 }
 
+TEST(KnownBugOnlineChange, FollowsAReferenceToATemporaryOfAProgram) {
+  Edit edit(
+      program_of("<<|added : LINT;>> r : REFERENCE TO INT; n : INT; END_VAR VAR_TEMP t : INT;",
+                 "IF n = 0 THEN r REF= t; END_IF t := 4; n := r;"));
+  edit.before.scan();
+  EXPECT_THAT(edit.deploy(), IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edit.after.scan(), ""), "NULL");
+}
+
+TEST(OnlineChange, AsksBeforeAMethodMayMissItsInOut) {
+  const auto risks = [](const std::string& block, const char* variables, const char* body) {
+    return Edit("FUNCTION_BLOCK F VAR_IN_OUT axis : INT; END_VAR " + block +
+                " END_FUNCTION_BLOCK " + program_of(variables, body))
+        .deploy();
+  };
+  const std::string method = "METHOD Home axis := 0; END_METHOD ";
+  EXPECT_THAT(risks(method, "one : F; <<a|b>> : INT;", "one.Home(); one(axis := <<a|b>>);"),
+              ElementsAre(HasSubstr("one.axis is made NULL")));
+  EXPECT_THAT(risks("<<|" + method + ">>", "one : F; a : INT;", "<<|one.Home();>> one(axis := a);"),
+              ElementsAre(HasSubstr("one.axis is NULL until")));
+  EXPECT_THAT(risks(method + "Home();", "one : F; <<a|b>> : INT;", "one(axis := <<a|b>>);"),
+              IsEmpty());
+  EXPECT_THAT(risks(method, "one : F; <<|b,>> a : INT;", "one.Home(); one(axis := a);"), IsEmpty());
+}
+
 Edit change_one_of_two_tasks() {
   Edit edit(program_of("n : INT;", "n := n + 1;") +
             " CONFIGURATION C TASK T(INTERVAL := T#<<80|50>>ms); TASK H(INTERVAL := T#1h); PROGRAM "

@@ -201,6 +201,8 @@ struct Module {
   std::set<std::string> action_variables;
   /// The steps that can turn on such a BOOL, by UNIT.STATE of its action.
   std::map<std::string, std::set<std::string>> action_steps;
+  /// See find_lasting_in_outs.
+  std::set<std::string> lasting_in_outs;
   /// See find_loose_indexes.
   std::set<std::string> loose_indexes;
   bool follows_pointers = false;  ///< With `^` or an index.

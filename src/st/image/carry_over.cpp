@@ -32,6 +32,8 @@ class Carrier {
         carry_(carry),
         same_layout_(same_layout) {
     if (carry == Carry::everything && !same_layout_) {
+      lasting_in_outs_ =
+          new_layout.value("/declared/lasting_in_outs"_json_pointer, lasting_in_outs_);
       old_writes_ = old_layout.value("outside_writes", OutsideWrites());
       added_writes_ = new_layout.value("outside_writes", OutsideWrites());
     }
@@ -181,6 +183,22 @@ class Carrier {
       const std::optional<std::size_t> next = known->second[at];
       member(from.type[list][at], from, next ? &to.type[list][*next] : nullptr, to, owner);
     }
+    for (std::size_t at = 0; !lasting_in_outs_.empty() && at < to.type[list].size(); ++at) {
+      const json& added = to.type[list][at];
+      if (!must_last(to, added) || std::ranges::count(known->second, std::optional(at)) > 0)
+        continue;
+      plan.warn(
+          fmt::format("{}{} is NULL until its block is called, so a method that uses it sooner "
+                      "faults: deploy the calls of such methods afterwards",
+                      owner, added.at("name").get<std::string>()));
+    }
+  }
+
+  /// For a member of a new type.
+  [[nodiscard]] bool must_last(const Item& block, const json& entry) const {
+    return entry.contains("in_out") &&
+           lasting_in_outs_.contains(upper(block.type.value("shape", block.type.value("name", "")) +
+                                           '.' + entry.value("name", "")));
   }
 
   /// No layout has the variables of calls, so nothing says where those have gone.
@@ -295,8 +313,8 @@ class Carrier {
     }
     const Item target = item(new_types_, *to, new_whole);
     if (!from.contains("bit") && !to->contains("bit")) {
-      // Each call sets a VAR_IN_OUT again, so its loss is not worth a word.
-      value(source, target, from.contains("in_out") ? "" : name);
+      // Each call sets a VAR_IN_OUT again, so only a method can miss it.
+      value(source, target, from.contains("in_out") && !must_last(new_whole, *to) ? "" : name);
       if (is_action(source.type) && is_action(target.type))
         action(source, target, to->contains("never_stored"));
     } else if (source.type.value("stored_as", "") != target.type.value("stored_as", "")) {
@@ -704,6 +722,7 @@ class Carrier {
   bool is_passed_over_ = false;
   std::uint32_t width_ = 0;
   LocatedMoves located_;
+  std::set<std::string> lasting_in_outs_;
   OutsideWrites old_writes_;
   /// Those of the new program.
   OutsideWrites added_writes_;

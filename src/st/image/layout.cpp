@@ -187,6 +187,7 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   declared["scratch"] = scratch;
   if (module.keeps_addresses) declared["keeps_addresses"] = true;
   if (!module.loose_indexes.empty()) declared["loose_indexes"] = module.loose_indexes;
+  if (!module.lasting_in_outs.empty()) declared["lasting_in_outs"] = module.lasting_in_outs;
   if (!module.rhythms.empty()) declared["rhythms"] = module.rhythms;
   if (!module.action_variables.empty()) declared["action_variables"] = module.action_variables;
   if (!module.action_steps.empty()) declared["action_steps"] = module.action_steps;
