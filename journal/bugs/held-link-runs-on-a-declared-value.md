@@ -1,9 +1,11 @@
 # Held link runs on a declared value
 
 - **Ids.** none
-- **State.** Open.
+- **State.** Fixed.
 - **Found by** a model tester of the core.
 - **How it showed.** After a start, a link with `hold_inputs` gives the receiver's declared value until its sender runs.
-- **Cause.** `Inflow::take_feed` waits for an unheard link only if it is vital.
-- **Fix.** Not built. The receiver should wait for it until the program has run. Controllers that hold each other's values would then wait for good, and revisions store only the rings of vital links. So revisions need the wider rings first.
-- **Test.** `open.test_lines`.
+- **Cause.** `Inflow::take_feed` waited for an unheard link only if it was vital.
+- **Fix.** Until its program has run, a receiver waits for a held link as for a vital one. Held links therefore count towards rings. Hosts take the size of those wider rings from the description, beside their senders' addresses. A link that a deploy adds halts no running receiver, since that is the documented way to add one.
+- **Test.** `test_held_links`, and `Linked.AHeldLinkClosesARingForTheStart`.
+- **Cost.** A receiver no longer starts while the sender of a held link is stopped or lost.
+- **Wrong guesses.** The wider rings seemed to need a new format of revisions. A ring's stored size is also part of the program's fingerprint, so widening it would have changed the programs of running plants.

@@ -53,13 +53,14 @@ replica::Spec make_spec(const plant::Plant& plant, std::uint32_t controller, wir
 replica::Senders senders_of(const plant::Plant& plant, const plant::Controller& controller) {
   replica::Senders senders;
   for (const plant::IncomingLink& link : controller.links.incoming) {
-    const auto [lanes, is_new] = senders.try_emplace(plant::controller_id(link.sender));
+    const auto [entry, is_new] = senders.try_emplace(plant::controller_id(link.sender));
     if (!is_new) continue;
-    const auto sender = std::ranges::find(plant.controllers, lanes->first, &plant::Controller::id);
+    const auto sender = std::ranges::find(plant.controllers, entry->first, &plant::Controller::id);
     if (sender == plant.controllers.end()) continue;
     for (const replica::SeatPlace& place : seat_places(plant, *sender)) {
-      lanes->second.push_back(place.lane);
+      entry->second.lanes.push_back(place.lane);
     }
+    if (sender->ring == controller.ring) entry->second.ring = controller.ring.size;
   }
   return senders;
 }

@@ -118,6 +118,8 @@ struct Controller {
   /// A bit for each seat that is about to get another host, and so takes no copy.
   std::uint8_t closed_seats = 0;
   Links links;
+  /// By the links that are needed to start. It is no part of the program.
+  Ring ring;
   /// For capacity.
   std::vector<Flow> flows;
 

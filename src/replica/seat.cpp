@@ -33,7 +33,7 @@ void Seat::provide_exchange() {
 
 void Seat::move_senders(const Senders& senders) {
   // A link that a deploy removes is in use until the program has changed.
-  for (const auto& [sender, lanes] : senders) context_.spec.senders[sender] = lanes;
+  for (const auto& [id, sender] : senders) context_.spec.senders[id] = sender;
   if (exchange_) exchange_->find_senders();
 }
 

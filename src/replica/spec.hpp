@@ -29,8 +29,15 @@ struct SeatPlace {
   bool usual = false;
 };
 
-/// By a controller's id, the lane of each of its seats.
-using Senders = std::map<std::uint32_t, std::vector<Address>>;
+struct Sender {
+  /// That of each of its seats.
+  std::vector<Address> lanes;
+  /// As st::Feed::ring, but with the links that are waited for only at a start.
+  std::uint32_t ring = 0;
+};
+
+/// By a controller's id.
+using Senders = std::map<std::uint32_t, Sender>;
 
 struct Spec {
   std::uint32_t id = 0;

@@ -44,6 +44,9 @@ struct Inlet {
   /// The place of the variable XOR what the link gave it, as the last scan left them. It is zero
   /// unless something overwrites the variable. `with_links` fills it in.
   std::uint32_t difference_at = 0;
+
+  /// The program could not tell its own declared value from the sender's.
+  [[nodiscard]] bool is_needed_to_start() const { return !valid && substitute.empty(); }
 };
 
 enum class InletState : std::uint8_t {

@@ -160,6 +160,18 @@ TEST_F(Linked, TheyLoadTheNetworkOnlyWhileTheirPrimariesAreApart) {
   EXPECT_NEAR(forecast(plant)[0].usual.link, 0.0117, 0.0005);
 }
 
+TEST_F(Linked, AHeldLinkClosesARingForTheStart) {
+  const auto closed_with = [&](const std::string& setting) {
+    return with(link("a.Speed", "b.Other") + link("b.Speed", "a.Other", setting)).controllers;
+  };
+  const std::vector<Controller> held = closed_with("hold_inputs = true");
+  EXPECT_EQ(held[0].ring.size, 2U);
+  EXPECT_EQ(held[0].ring, held[1].ring);
+  EXPECT_EQ(held[2].ring, Ring());
+  EXPECT_EQ(held[1].links.incoming.at(0).ring, 0U);
+  EXPECT_EQ(closed_with("valid = 'Good'")[0].ring, Ring());
+}
+
 TEST_F(Linked, OnlyVitalLinksMakeARing) {
   const auto ring_of_b = [&](const std::string& closing) {
     const Plant plant = with(link("a.Speed", "b.Other") + link("b.Speed", "c.1.Other") + closing);

@@ -45,10 +45,10 @@ void visit_members(Part& part, auto& io) {
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, dialect, unwired,
            given_events, deployed, values, standbys, stop, restarts, cost, bytes, wiring, field,
-           model, seats, source_line, pinned, empty, numbers, closed, links, flows] = part;
+           model, seats, source_line, pinned, empty, numbers, closed, links, ring, flows] = part;
     io(name, id, line, period, phase, period_class, files, program, steps, dialect, unwired, values,
        standbys, stop, restarts, cost, bytes, wiring, field, model, seats, source_line, pinned,
-       empty, numbers, closed, links, flows);
+       empty, numbers, closed, links, ring, flows);
   } else if constexpr (std::is_same_v<Type, IncomingLink>) {
     auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring, line] = part;
     io(sender, from, to, valid, substitute, hold, watchdog, period, ring, line);

@@ -37,10 +37,9 @@ struct IncomingLink {
   std::uint32_t ring = 0;
   LinkLine line;
 
-  /// As CouplerMap::is_vital.
-  [[nodiscard]] bool is_vital() const {
-    return valid.empty() && substitute.empty() && !hold_inputs;
-  }
+  /// As those of CouplerMap.
+  [[nodiscard]] bool is_needed_to_start() const { return valid.empty() && substitute.empty(); }
+  [[nodiscard]] bool is_vital() const { return is_needed_to_start() && !hold_inputs; }
   bool operator==(const IncomingLink&) const = default;
 };
 
@@ -60,6 +59,15 @@ struct Links {
 
   [[nodiscard]] bool empty() const { return incoming.empty() && outgoing.empty(); }
   bool operator==(const Links&) const = default;
+};
+
+/// Controllers that all wait for each other. A controller in none has an empty one.
+struct Ring {
+  /// The id of one of them.
+  std::uint32_t name = 0;
+  std::uint32_t size = 0;
+
+  bool operator==(const Ring&) const = default;
 };
 
 /// In a second, without the headers of datagrams.

@@ -109,6 +109,7 @@ Controller outline_of(const Controller& controller) {
           .empty_seats = controller.empty_seats,
           .seat_numbers = controller.seat_numbers,
           .closed_seats = controller.closed_seats,
+          .ring = controller.ring,
           .flows = controller.flows};
 }
 

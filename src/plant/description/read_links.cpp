@@ -39,14 +39,16 @@ void walk(const Graph& graph, std::uint32_t start, std::vector<std::uint32_t>& m
   }
 }
 
-/// The rings are the strongly connected parts of the graph of vital links.
-void find_rings(Plant& plant, const Indexes& indexes) {
+/// That of each controller. Rings are the strongly connected parts of the graph of links that
+/// count.
+std::vector<Ring> rings_of(const Plant& plant, const Indexes& indexes,
+                           bool (IncomingLink::*counts)() const) {
   const std::size_t count = plant.controllers.size();
   Graph senders(count);
   Graph receivers(count);
   for (const std::uint32_t index : plant.all_controllers()) {
     for (const IncomingLink& link : plant.controllers[index].links.incoming) {
-      if (!link.is_vital()) continue;
+      if (!(link.*counts)()) continue;
       senders[index].push_back(indexes.at(link.sender));
       receivers[indexes.at(link.sender)].push_back(index);
     }
@@ -55,15 +57,24 @@ void find_rings(Plant& plant, const Indexes& indexes) {
   std::vector<std::uint32_t> order;
   for (const std::uint32_t index : plant.all_controllers()) walk(senders, index, ring_of, order);
   std::ranges::fill(ring_of, kNone);
-  std::vector<std::uint32_t> sizes(count);
+  std::vector<Ring> rings(count);
   for (auto start = order.rbegin(); start != order.rend(); ++start) {
     std::vector<std::uint32_t> ring;
     walk(receivers, *start, ring_of, ring);
-    sizes[*start] = ring.size();
+    if (ring.size() < 2) continue;
+    for (const std::uint32_t member : ring)
+      rings[member] = {plant.controllers[*start].id, static_cast<std::uint32_t>(ring.size())};
   }
+  return rings;
+}
+
+void find_rings(Plant& plant, const Indexes& indexes) {
+  const std::vector<Ring> vital = rings_of(plant, indexes, &IncomingLink::is_vital);
+  const std::vector<Ring> starting = rings_of(plant, indexes, &IncomingLink::is_needed_to_start);
   for (const std::uint32_t index : plant.all_controllers()) {
+    plant.controllers[index].ring = starting[index];
     for (IncomingLink& link : plant.controllers[index].links.incoming) {
-      if (ring_of[indexes.at(link.sender)] == ring_of[index]) link.ring = sizes[ring_of[index]];
+      if (vital[indexes.at(link.sender)] == vital[index]) link.ring = vital[index].size;
     }
   }
 }

@@ -68,6 +68,7 @@ void Exchange::take(Image& image, ScanInput& input) {
   released_ = false;
   inflow_.take(image, input);
   rehearsed_.clear();
+  if (inflow_.halt() < wire::Origin::kRehearsed) faulted_for_ = {};
 }
 
 st::Fault Exchange::rehearse(const Image& image) {
@@ -81,7 +82,12 @@ st::Fault Exchange::rehearse(const Image& image) {
   const st::Fault fault = context_.program_of(ledger).scan(
       rehearsed_.data(), ledger.time + context_.timing.period, &rehearsed_[variables.size()]);
   apply_forces(force_bytes(ledger), rehearsed_, [](Region) {});
-  return fault;
+  // An endless loop would hold up the whole lane at each try.
+  if (!fault || fault.kind == st::FaultKind::step_budget) return fault;
+  faulted_for_ += context_.timing.period;
+  if (faulted_for_ > inflow_.time_for_rehearsals()) return fault;
+  inflow_.void_rehearsal();
+  return {};
 }
 
 void Exchange::offer(Delivery& delivery, const Copy& copy, Instant now) const {

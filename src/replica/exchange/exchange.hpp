@@ -29,7 +29,8 @@ class Exchange {
   void take(Image& image, ScanInput& input);
   void note_differences(Image& image, ScanInput& input) { inflow_.note_differences(image, input); }
   /// In place of a halted program's run. If it waits only for a ring that waits for it, the program
-  /// runs on a copy of its variables, whose values go to the ring and nowhere else.
+  /// runs on a copy of its variables, whose values go to the ring and nowhere else. A fault may
+  /// come from the ring's old values, so it counts only once new ones have had time to arrive.
   st::Fault rehearse(const Image& image);
   /// The held scan can no longer be lost.
   void release(const Copy& copy);
@@ -53,6 +54,8 @@ class Exchange {
   bool released_ = false;
   /// What the last scan would have given. Empty unless it was rehearsed.
   Bytes rehearsed_;
+  /// The periods of the rehearsals that have faulted in this wait.
+  Duration faulted_for_{};
 };
 
 }  // namespace vplc::replica

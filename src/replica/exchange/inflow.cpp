@@ -7,6 +7,8 @@ using st::InletState;
 
 /// A sender that is only late must not halt others. A coupler gets as long.
 constexpr Duration kPatienceWithSilence = 20ms;
+/// A controller knows only its own senders' periods, and others in its ring may be slower.
+constexpr Duration kLeastTimeForRehearsals = 2s;
 
 void give_news(InletValue& value, Image& image, const Intake& intake, Region part) {
   const auto give = [&](Region piece) {
@@ -60,6 +62,16 @@ Instant Inflow::deadline(Epoch epoch) const {
   return first;
 }
 
+Duration Inflow::time_for_rehearsals() const {
+  Duration longest = kLeastTimeForRehearsals;
+  for (std::size_t index = 0; index < feeds_.size(); ++index) {
+    const std::int64_t ring = std::max(feeds_[index].ring, intakes_[index].ring());
+    const Duration hop = 2 * feeds_[index].period + context_.timing.period;
+    longest = std::max(longest, 2 * ring * hop);
+  }
+  return longest;
+}
+
 void Inflow::recall(Image& image, bool follows) {
   const bool same_edition = image.ledger().edition == edition_;
   if (!same_edition) follow(context_.edition_of(image.ledger()));
@@ -109,7 +121,8 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
                {reinterpret_cast<const std::uint8_t*>(&note), sizeof note});
   // A halt that has been all round a ring has no cause but itself. The ring's values are old, so
   // each controller rehearses, and none runs until the rehearsals have been all round it too.
-  const bool has_no_cause = feed.ring != 0 && note.halt >= feed.ring;
+  const std::uint32_t ring = std::max(feed.ring, intake.ring());
+  const bool has_no_cause = ring != 0 && note.halt >= ring;
   const std::uint64_t rehearsals =
       std::max(note.halt & ~wire::Origin::kDiffers, wire::Origin::kRehearsed);
   // One whose senders would send what they last sent goes first, if there is one.
@@ -121,7 +134,9 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
   for (const st::Inlet& inlet : feed.inlets) {
     const Region part{offset + 1, inlet.end.region.size};
     offset = part.end();
-    const bool runs = note.halt == 0 || (inlet.vital && has_no_cause);
+    // Until the program has run, a link has no last value to hold.
+    const bool is_needed = inlet.vital || (ledger.unrun != 0 && inlet.is_needed_to_start());
+    const bool runs = note.halt == 0 || (is_needed && has_no_cause);
     const bool fresh = note.age <= inlet.watchdog;
     InletValue& value = values[&inlet - feed.inlets.data()];
     InletState state = value.recalled_state();
@@ -146,16 +161,15 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
       if (!is_shared) valid = 1;
     }
 
-    if (!inlet.vital) continue;
+    if (!is_needed) continue;
     if (state == InletState::current) {
-      if (has_no_cause && rehearsals < wire::Origin::kRehearsed + rounds * feed.ring)
+      if (has_no_cause && rehearsals < wire::Origin::kRehearsed + rounds * ring)
         halt_at(rehearsals + 1);
       continue;
     }
-    const bool halts = state == InletState::unheard || note.halt != 0 ||
-                       (ledger.stopped & kStoppedForLinks) != 0 ||
-                       note.age > inlet.watchdog + kPatienceWithSilence;
-    const bool passes_on = feed.ring != 0 && fresh && state == InletState::behind;
+    const bool halts = state == InletState::unheard || note.halt != 0 || waits ||
+                       ledger.unrun != 0 || note.age > inlet.watchdog + kPatienceWithSilence;
+    const bool passes_on = ring != 0 && fresh && state == InletState::behind;
     if (halts) halt_at(passes_on ? note.halt + 1 : 1);
   }
   intake.forget_changes();

@@ -29,6 +29,10 @@ class Inflow {
   [[nodiscard]] std::uint64_t silent_feeds() const { return silent_feeds_; }
   /// If links halted the last scan, its wire::Origin::halt.
   [[nodiscard]] std::uint64_t halt() const { return halt_; }
+  /// The last scan's rehearsal did not end. Its values count as old, so the round begins again.
+  void void_rehearsal() { halt_ = wire::Origin::kRehearsed; }
+  /// Enough for rehearsals to go twice round its ring.
+  [[nodiscard]] Duration time_for_rehearsals() const;
 
  private:
   void follow(const Edition& edition);

@@ -54,10 +54,11 @@ bool Intake::fits(const st::Feed& feed) const {
 void Intake::find_sender() {
   const auto found = context_->spec.senders.find(sender_);
   if (found == context_->spec.senders.end()) return;
+  const std::vector<Address>& lanes = found->second.lanes;
+  ring_ = found->second.ring;
   channels_ = {};
-  for (std::size_t seat = 0; seat < found->second.size(); ++seat) {
-    if (found->second[seat].ip == 0) continue;
-    channels_[seat] = context_->channel_to(found->second[seat]);
+  for (std::size_t seat = 0; seat < lanes.size(); ++seat) {
+    if (lanes[seat].ip != 0) channels_[seat] = context_->channel_to(lanes[seat]);
   }
   asked_in_ = Epoch::none;
 }

@@ -18,6 +18,8 @@ class Intake {
   /// It asks for what that feed needs.
   [[nodiscard]] bool fits(const st::Feed& feed) const;
   [[nodiscard]] std::uint32_t sender() const { return sender_; }
+  /// See Sender::ring.
+  [[nodiscard]] std::uint32_t ring() const { return ring_; }
   /// Takes up the sender's addresses from the seat's description.
   void find_sender();
 
@@ -61,6 +63,7 @@ class Intake {
 
   Context* context_;
   std::uint32_t sender_;
+  std::uint32_t ring_ = 0;
   Duration period_;
   Duration quiet_;
   Bytes list_;

@@ -14,6 +14,26 @@ class RingTest(RingCase):
         self.assertGreater(self.total("Changes"), 0)
         self.assertEqual(self.total("Early"), 0)
 
+    def states_after_start(self, statements):
+        (self.folder / "line.st").write_text(
+            f"PROGRAM Member VAR Sent, Got, Ratio, Scans : INT; END_VAR {statements} END_PROGRAM")
+        self.start("up", self.plant)
+
+        def states():
+            return {each["state"] for each in self.status()["controllers"].values()}
+
+        self.wait_for(lambda: "faulted" in states() or states() == {"protected"}, "the start")
+        return states()
+
+    def test_it_starts_though_each_divides_by_the_others_value(self):
+        self.assertNotIn("faulted", self.states_after_start("Sent := 5; Ratio := 100 / Got;"))
+        self.wait_for_state("protected")
+        self.assertEqual(self.total("Ratio"), 40)
+
+    def test_a_fault_that_stays_is_reported_and_nobody_runs(self):
+        self.assertIn("faulted", self.states_after_start("Scans := 1; Ratio := 100 / Got;"))
+        self.assertEqual(self.total("Scans"), 0)
+
     def test_a_controller_that_has_begun_halts_no_more(self):
         # About every second rehearsal has news.
         (self.folder / "line.st").write_text("""PROGRAM Member
