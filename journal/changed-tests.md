@@ -504,3 +504,7 @@ The window is as wide, but excuses more: it now covers the last three periods be
 ## A panel's delayed setpoint
 
 The test of U9 was an expected failure, and must now pass for panels at different addresses. It counts only tries within the 10 s of the rule. The case of one address stays an expected failure.
+
+## Revocations in the keys folder
+
+Every host now reads `revoked.json`, and the tests' hosts share one keys folder with the command. So the tests in `test_token_lists.py` and `test_token_trust.py` that lose a revocation now delete that note first, as if it had been made on another machine. Two would otherwise get 401 where they demand 503, and the others would pass without etcd or the peers. No assertion has changed.

@@ -53,9 +53,7 @@ struct TokenKeeper::Memory {
   }
 
   /// Needs `mutex`.
-  [[nodiscard]] bool awaits_notes() const {
-    return deploy::has_noted_revocations(place_of_notes) && !own.informed;
-  }
+  [[nodiscard]] bool awaits_notes() const { return !own.informed; }
 
   /// Whether the caller is to begin a reading, since one is needed and none is under way.
   bool claim_reading() {
@@ -238,9 +236,9 @@ void TokenKeeper::compare(bool hear_all, const std::stop_token& stop) {
   // also suffice by themselves.
   const auto shows_revocations = [&](const client::TokenRound& round) {
     const bool has_notes =
-        own.informed && round.count(registrars_, &TokenNews::informed) >= registrars_.to_ask();
-    return (has_notes || !deploy::has_noted_revocations(plant_)) &&
-           round.is_conclusive(plant_, registrars_);
+        own.informed && (plant_.etcd.empty() ||
+                         round.count(registrars_, &TokenNews::informed) >= registrars_.to_ask());
+    return has_notes && round.is_conclusive(plant_, registrars_);
   };
   // To catch up it hears all who answer, since some may be as new to the plant as itself.
   const bool catches_up = hear_all || !own.complete;

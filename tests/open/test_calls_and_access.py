@@ -7,7 +7,6 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from access.test_access import HOSTS
-from access.test_token_lists import ListCase
 from calls.test_order import OrderCase
 from known_bug import known_bug
 from loopback import CLONE_NEWNET
@@ -65,20 +64,3 @@ class CallsTest(OrderCase):
                 if '"4711"' in each.read_text()]
         with known_bug("confirmed-command-lacks-its-event", "1 not greater"):
             self.assertGreater(len(logs), 1)
-
-
-class TokensTest(ListCase):
-    def test_a_token_stays_revoked_when_all_hosts_get_old_folders(self):
-        token = self.issue("leaver")
-        self.wait_for(lambda: all("leaver" in self.list_of(host) for host in HOSTS), "the lists")
-        old = {host: self.list_of(host) for host in HOSTS}
-        self.revoke("leaver")
-        self.kill(*HOSTS)
-        for host, text in old.items():
-            (self.folder / "data" / host / "tokens.json").write_text(text)
-        self.bring_back(*HOSTS)
-        answers = []
-        self.wait_for(lambda: answers.append(self.call("host1", token))
-                      or answers[-1] in (200, 401), "a verdict")
-        with known_bug("old-folders-revive-a-token", "200 != 401"):
-            self.assertEqual(answers[-1], 401)

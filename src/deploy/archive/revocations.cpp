@@ -96,8 +96,7 @@ void note_in_etcd(const plant::Plant& plant, const client::TokenList& list) {
 }
 
 client::TokenList noted_revocations(const plant::Plant& plant) {
-  client::TokenList list;
-  if (plant.hosts.size() == 1) list = revoked_in(client::read_token_file(file_of(plant)).entries);
+  client::TokenList list = revoked_in(client::read_token_file(file_of(plant)).entries);
   if (plant.etcd.empty()) return list;
   for (const auto& [key, text] : EtcdGateway(plant).entries_under(prefix_of(plant))) {
     if (const auto news = client::decode_token_news(text)) {

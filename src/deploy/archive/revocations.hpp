@@ -1,16 +1,11 @@
 // The revocations that are noted outside the hosts' data folders, so that old disks undo none. They
-// are in the plant's etcd. A lone host, which has no other to ask, also reads its keys folder.
+// are in the plant's etcd, and in the keys folder of the machine that revoked them.
 #pragma once
 
 #include "client/token_list.hpp"
 #include "plant/plant.hpp"
 
 namespace vplc::deploy {
-
-/// Whether the plant's hosts have such notes to read.
-inline bool has_noted_revocations(const plant::Plant& plant) {
-  return !plant.etcd.empty() || plant.hosts.size() == 1;
-}
 
 /// Each adds the revoked entries of `list`, or throws std::runtime_error.
 void note_in_keys_folder(const plant::Plant& plant, const client::TokenList& list);

@@ -39,12 +39,31 @@ class ListCase(TokenCase):
     def revoke(self, holder, statuses=(0,)):
         return self.run_vplc("token", self.plant, "revoke", holder, statuses=statuses)
 
+    def revoke_from_a_desk(self, holder):
+        """No host reads the keys folder of that machine."""
+        self.revoke(holder)
+        (self.folder / "keys/revoked.json").unlink()
+
 
 class NewDisksTest(ListCase):
+    def test_a_token_stays_revoked_when_all_hosts_get_old_folders(self):
+        token = self.issue("leaver")
+        self.wait_for(lambda: all("leaver" in self.list_of(host) for host in HOSTS), "the lists")
+        old = {host: self.list_of(host) for host in HOSTS}
+        self.revoke("leaver")
+        self.kill(*HOSTS)
+        for host, text in old.items():
+            (self.folder / "data" / host / "tokens.json").write_text(text)
+        self.bring_back(*HOSTS)
+        answers = []
+        self.wait_for(lambda: answers.append(self.call("host1", token))
+                      or answers[-1] in (200, 401), "a verdict")
+        self.assertEqual(answers[-1], 401)
+
     def test_disks_are_replaced_in_turn_while_no_token_is_used(self):
         leaver, stayer = self.issue("leaver"), self.issue("stayer")
         self.signal_host("host3", signal.SIGSTOP)
-        self.revoke("leaver")
+        self.revoke_from_a_desk("leaver")
         self.signal_host("host3", signal.SIGCONT)
         for host in HOSTS:
             self.kill(host)
@@ -58,7 +77,7 @@ class NewDisksTest(ListCase):
         leaver = self.issue("leaver")
         self.wait_for(lambda: '["host1","host2"]' in self.list_of("host3"), "a comparison")
         self.kill("host3")
-        self.revoke("leaver")
+        self.revoke_from_a_desk("leaver")
         self.kill("host1", "host2")
         self.bring_back("host1", "host2", empty=True)
         self.bring_back("host3")
@@ -92,7 +111,7 @@ class LostRevocationCase(ListCase):
         leaver = self.issue("leaver")
         old = self.list_of("host1")
         self.kill("host3")
-        self.revoke("leaver")
+        self.revoke_from_a_desk("leaver")
         self.kill("host1", "host2")
         (self.folder / "data/host1/tokens.json").write_text(old)
         before_restart()
@@ -103,7 +122,6 @@ class LostRevocationCase(ListCase):
 class TrustTest(LostRevocationCase):
     def test_it_keeps_what_was_revoked_from_another_machine(self):
         leaver = self.lose_revocation()
-        (self.folder / "keys/revoked.json").unlink()
         self.run_vplc("token", self.plant, "trust")
         for host in ("host1", "host3"):
             self.refuses(host, leaver)

@@ -58,6 +58,7 @@ class EtcdTest(EtcdCase):
         token = self.issue("anna")
         old = self.list_of("host1")
         self.run_vplc("token", self.plant, "trust")
+        (self.folder / "keys/revoked.json").unlink()
         self.kill(*HOSTS)
         for host in HOSTS:
             (self.folder / "data" / host / "tokens.json").write_text(old)
@@ -70,8 +71,7 @@ class EtcdTest(EtcdCase):
         leaver, stayer = self.issue("leaver"), self.issue("stayer")
         old = {host: self.list_of(host) for host in ("host1", "host2")}
         self.kill("host3")
-        self.revoke("leaver")
-        (self.folder / "keys/revoked.json").unlink()
+        self.revoke_from_a_desk("leaver")
         self.kill(*old)
         for host, text in old.items():
             (self.folder / "data" / host / "tokens.json").write_text(text)
@@ -108,7 +108,7 @@ class EtcdTest(EtcdCase):
         self.wait_for(lambda: "leaver" in self.list_of("host3"), "the token")
         self.kill("host3")
         self.revoke("early")
-        self.revoke("leaver")
+        self.revoke_from_a_desk("leaver")
         self.kill(*old)
         for host, text in old.items():
             (self.folder / "data" / host / "tokens.json").write_text(text)
@@ -123,7 +123,7 @@ class EtcdTest(EtcdCase):
     def test_empty_hosts_learn_it_from_etcd(self):
         leaver = self.issue("leaver")
         self.kill("host3")
-        self.revoke("leaver")
+        self.revoke_from_a_desk("leaver")
         self.kill("host1", "host2")
         self.bring_back("host1", "host2", empty=True)
         self.wait_for_revocations(1, "host1", "host2")
