@@ -336,8 +336,20 @@ TEST(OpenPlc3, TakesTheTextThatItsEditorGenerates) {
   EXPECT_EQ(machine.trace("go", "1 0 1", "done"), "1 0 1");
 }
 
-TEST(KnownBugOpenPlc, LimitsToAMinimumThatIsAboveItsMaximum) {
-  const std::string got = by_tool("low : INT := 5;", "n := LIMIT(low, 1, 3);");
+TEST(OpenPlc3, LimitsToAMinimumThatIsAboveItsMaximum) {
+  EXPECT_EQ(by_tool("low : INT := 5;", "n := LIMIT(low, 1, 3);"), "3 5 3");
+  EXPECT_EQ(by_tool("low : INT := 5;", "n := LIMIT(low, 6, 3);"), "3 3 3");
+  EXPECT_EQ(by_tool("r : REAL := 9.0; x : INT := 4;",
+                    "n := TO_DINT(LIMIT(0, x, r) + LIMIT(1.0, -r, r));"),
+            "5 5 5");
+  EXPECT_EQ(
+      by_tool("u : UDINT := 7; s : DINT := -2;", "n := TO_DINT(LIMIT(s, u, 9) + LIMIT(s, -5, u));"),
+      "5 5 5");
+  EXPECT_EQ(by_tool("t : TIME := T#2s;", "n := TO_DINT(LIMIT(t, T#0s, T#1s) = t);"), "0 1 0");
+}
+
+TEST(KnownBugOpenPlc, LimitsConstantsToAMinimumThatIsAboveItsMaximum) {
+  const std::string got = by_tool("", "n := LIMIT(5, 1, 3);");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(got, "3 5 3"), "3 3 3");
 }
 

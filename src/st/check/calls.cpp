@@ -63,6 +63,39 @@ const Variable& find_parameter(const Pou& callee, const syntax::Expression& argu
   return *parameters[index];
 }
 
+/// Whether the minimum of a LIMIT may be above its maximum.
+bool may_be_crossed(const StandardCall& call) {
+  const auto is_ordered = [](const Expression& each) {
+    return each.type->is_number() || each.type->is_time();
+  };
+  if (!std::ranges::all_of(call.operands, is_ordered) ||
+      std::ranges::all_of(call.operands, &Expression::is_constant))
+    return false;
+  const Expression& low = call.operands[0];
+  const Expression& high = call.operands[2];
+  const auto number = [](const Expression& each) {
+    return static_cast<long double>(each.value.integer) + each.value.real;
+  };
+  return !low.is_constant() || !high.is_constant() || number(low) > number(high);
+}
+
+/// The operands are used twice.
+Expression limit_as_matiec(const StandardFunction& limit, StandardCall& call) {
+  StandardCall least = call;
+  least.operands[2] = call.operands[0];
+  Expression is_above =
+      apply_binary(">", call.position, call.operands[1], call.operands[0], nullptr);
+  Expression usual = limit.check(call);
+  const Type* const narrow_type = usual.narrow_type;
+  const bool goes_negative = usual.goes_negative;
+  Expression low = convert_explicitly(limit.check(least), *usual.type);
+  Expression result = make_select(std::move(is_above), list_of(std::move(low), std::move(usual)));
+  result.narrow_type = narrow_type;
+  result.goes_negative = goes_negative;
+  result.position = call.position;
+  return result;
+}
+
 }  // namespace
 
 std::string_view standard_name(const Pou& callee, std::string_view name) {
@@ -422,6 +455,15 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
     diagnostics_.warn(position,
                       "this counts milliseconds, as OpenPLC does since June 2026; for the seconds "
                       "of earlier versions, give the project's plc.xml");
+  }
+  if (key == "LIMIT" && tool_at(position) == Tool::openplc && !is_of_openplc4(position) &&
+      may_be_crossed(checked)) {
+    diagnostics_.note_new_change(
+        position, "if MN is above MX, this now gives MN for any IN up to MN, as in OpenPLC 3");
+    for (Expression& operand : checked.operands) {
+      if (!operand.is_constant()) first.push_back(hold(operand));
+    }
+    return after(std::move(first), limit_as_matiec(*standard, checked));
   }
   Expression result = tool_at(position) == Tool::codesys
                           ? CodesysRules(diagnostics_, position).call(*standard, checked)
