@@ -549,6 +549,17 @@ TEST(KnownBugTask, BesideAnotherWaitsNoLongerThanItsOldIntervalOrItsNew) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "2"), "\"1\"");
 }
 
+TEST(OnlineChange, NamesTheElementWhoseRemovedActionIsOn) {
+  Edit edit(
+      "FUNCTION_BLOCK F VAR_IN_OUT Lent : BOOL; END_VAR INITIAL_STEP A: <<Lent(N);|>> END_STEP "
+      "END_FUNCTION_BLOCK " +
+      program_of("v : BOOL; all : ARRAY[1..2] OF F;", "all[2](Lent := v);"));
+  edit.before.scan();
+  const CarryPlan plan = plan_online_change(edit.before.program(), edit.after.program());
+  const RemovedStep* step = plan.step_in_the_way(edit.before.image(), false, false);
+  EXPECT_EQ(step != nullptr ? step->tag : "", "all[2].A");
+}
+
 TEST(OnlineChange, WaitsWhileARemovedActionThatIsAnInOutIsOn) {
   const auto objection = [](const std::string& action, const char* go) {
     Edit edit(

@@ -305,8 +305,7 @@ class Carrier {
                   (whole.retained && !excepted) || entry.at("retained").get<bool>()};
     };
     const Item source = item(old_types_, from, old_whole);
-    if (to == nullptr && is_action(source.type))
-      drop_action(from, old_whole, owner, source.retained);
+    if (to == nullptr && is_action(source.type)) drop_action(from, old_whole, source.retained);
     if (to == nullptr || to->at("constant")) {
       return note(source.retained || holds_retained(source.type),
                   "{} was dropped: it is no longer a variable", name);
@@ -328,10 +327,10 @@ class Carrier {
     }
   }
 
-  void drop_action(const json& action, const Item& whole, const std::string& owner, bool retained) {
+  void drop_action(const json& action, const Item& whole, bool retained) {
     if (auto off = turning_off(old_layout_, action, whole.type, whole.offset))
       return replaced.push_back(std::move(*off));
-    for (RemovedStep& each : keeping_on(old_layout_, action, whole.type, whole.offset, owner)) {
+    for (RemovedStep& each : keeping_on(old_layout_, action, whole.type, whole.offset)) {
       each.is_retained = retained;
       in_the_way.push_back(std::move(each));
     }
@@ -770,6 +769,7 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     if (carry == Carry::everything) {
       carry_scan_count(from, to, carrier.plan);
       std::vector<RemovedStep> steps = find_removed_steps(from, carrier.kept_steps);
+      add_tags(from, carrier.in_the_way);
       std::ranges::move(carrier.in_the_way, std::back_inserter(steps));
       carrier.plan.remove_steps(std::move(steps));
     } else {

@@ -164,7 +164,7 @@ std::optional<Piece> turning_off(const json& layout, const json& action, const j
 }
 
 std::vector<RemovedStep> keeping_on(const json& layout, const json& action, const json& owner,
-                                    std::size_t offset, const std::string& instance) {
+                                    std::size_t offset) {
   if (!layout.contains("/declared/action_steps"_json_pointer)) return {};
   const auto path_of = [](const json& each) {
     return upper(each.value("path", each.at("name").get<std::string>()));
@@ -188,15 +188,22 @@ std::vector<RemovedStep> keeping_on(const json& layout, const json& action, cons
     if (!paths.contains(path_of(each))) continue;
     const json& type = layout.at("types").at(each.at("type").get<std::size_t>());
     const std::size_t at = offset + each.at("offset").get<std::size_t>();
-    found.push_back({.tag = instance + each.at("name").get<std::string>(),
-                     .marks = marks_of(type, at),
-                     .keeps_on = true});
+    found.push_back({.marks = marks_of(type, at), .keeps_on = true});
     // A P0 is on in the scan after its step.
     if (is_step(type))
       found.back().marks.emplace_back("__Was",
                                       at + type["members"].back().at("offset").get<std::size_t>());
   }
   return found;
+}
+
+void add_tags(const json& layout, std::span<RemovedStep> steps) {
+  if (steps.empty()) return;
+  std::map<std::size_t, std::string> by_mark;
+  for (const RemovedStep& each : find_removed_steps(layout, {})) {
+    if (!each.marks.empty()) by_mark[each.marks.front().second] = each.tag;
+  }
+  for (RemovedStep& step : steps) step.tag = by_mark[step.marks.at(0).second];
 }
 
 std::vector<RemovedStep> find_removed_steps(const json& layout, const KeptSteps& kept) {

@@ -28,9 +28,9 @@ void restart_broken_charts(const nlohmann::json& layout, const KeptSteps& kept,
 std::optional<Piece> turning_off(const nlohmann::json& layout, const nlohmann::json& action,
                                  const nlohmann::json& owner, std::size_t offset);
 /// For an action whose BOOL only the code can find, such as a VAR_IN_OUT: what shows that it may be
-/// on. `instance` is the owner's name and a dot, or empty for a PROGRAM.
+/// on. The results lack their tags.
 std::vector<RemovedStep> keeping_on(const nlohmann::json& layout, const nlohmann::json& action,
-                                    const nlohmann::json& owner, std::size_t offset,
-                                    const std::string& instance);
+                                    const nlohmann::json& owner, std::size_t offset);
+void add_tags(const nlohmann::json& layout, std::span<RemovedStep> steps);
 
 }  // namespace vplc::st
