@@ -206,7 +206,7 @@ void Errands::await_tasks(const std::string& controller, bool has_begun) {
 bool Errands::may_be_replaced(std::uint64_t before) {
   const std::scoped_lock lock(mutex_);
   return cancellations_ != before ||
-         os::now() > last_allowed_ + (Election::kSilence - Election::kLease);
+         os::now() - (Election::kSilence - Election::kLease) > last_allowed_;
 }
 
 void Errands::fail(std::span<const stream::ExposedWrite> writes, const std::string& cause) {
