@@ -508,3 +508,9 @@ The test of U9 was an expected failure, and must now pass for panels at differen
 ## Revocations in the keys folder
 
 Every host now reads `revoked.json`, and the tests' hosts share one keys folder with the command. So the tests in `test_token_lists.py` and `test_token_trust.py` that lose a revocation now delete that note first, as if it had been made on another machine. Two would otherwise get 401 where they demand 503, and the others would pass without etcd or the peers. No assertion has changed.
+
+## A receipt that may come in time
+
+`test_a_write_outlives_a_removal_and_then_the_loss_of_a_disk` failed twice under load, since its resume demanded `--force`. With a pause of 2.5 s before its power cut, it fails that way on a quiet machine too.
+A receipt goes out about once a second. If one gets to c's disk in time, the resume sees that b is an older copy, beside the empty d. The manual has it refuse then, so the test had relied on a quick machine.
+It now takes that one refusal and forces the resume. It demands the confirmed value either way. To wait for the receipt would also give c the write, and so test nothing.

@@ -123,7 +123,13 @@ class ThreeHostsTest(HostsCase):
         self.cut_the_power()
         shutil.copy(old / "retained.log", self.folder / "data" / "b")
         self.assertFalse(self.boot())
-        self.resume()
+        self.wait_for_state("lost")
+        # If c has had time for a receipt, it knows that b has gone back. With d, that is two disks.
+        plain = self.run_vplc("resume", self.plant, "steady", statuses=(0, 1))
+        if plain.returncode != 0:
+            self.assertIn("may have had confirmed writes on d, b,", plain.stderr)
+            self.run_vplc("resume", self.plant, "steady", "--force")
+        self.run_vplc("start", self.plant, "steady")
         self.assert_runs_with(4712)
 
     def test_a_mark_of_release_0_5_0_makes_an_older_state_wait_for_a_resume(self):
