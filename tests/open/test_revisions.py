@@ -1,10 +1,8 @@
 """Open bugs of deploys and revisions."""
 
-import os
 import re
 import shutil
 import time
-from unittest import mock
 
 from deploy import test_behind, test_lost_lines
 from known_bug import known_bug
@@ -32,15 +30,6 @@ class FolderTest(test_lost_lines.VersionCase):
         self.add_another_program()
         (self.folder / "other.st").write_text("No program")
         with known_bug("one-program-keeps-a-host-off", "2 is not None"):
-            self.assertIsNone(self.status_of_a_start())
-
-    def test_missing_code_keeps_only_its_own_controller_off(self):
-        self.add_another_program()
-        self.run_vplc("deploy", self.plant, "--stopped")
-        min(self.folder.glob("revisions/code/*")).unlink()
-        shutil.rmtree(self.folder / "cache")
-        with (mock.patch.dict(os.environ, PATH=str(self.folder / "nothing")),
-              known_bug("one-program-keeps-a-host-off", "1 is not None")):
             self.assertIsNone(self.status_of_a_start())
 
     def test_a_faster_controller_gets_a_thread_of_its_own(self):

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "st/carry_plan.hpp"
 #include "st/image/layout.hpp"
+#include "st/no_compiler.hpp"
 
 namespace vplc::plant {
 namespace {
@@ -57,24 +58,39 @@ class StandIn final : public st::Program {
   st::CarryPlan plan_;
 };
 
+Loaded stand_in_for(std::string_view cause) {
+  const auto program = std::make_shared<StandIn>(std::string(cause.substr(0, cause.find('\n'))));
+  return {program, std::make_shared<Bytes>(program->initial_image().size())};
+}
+
+/// Counts the controllers that lack only their code in `unbuilt`.
+std::vector<Loaded> load_apart(const Plant& plant, const std::vector<std::uint32_t>& controllers,
+                               std::size_t& unbuilt) {
+  try {
+    return load_programs(plant, controllers);
+  } catch (const InputError& error) {
+    if (controllers.size() == 1) return {stand_in_for(error.what())};
+  } catch (const st::NoCompiler& error) {
+    if (controllers.size() == 1) {
+      ++unbuilt;
+      return {stand_in_for(error.what())};
+    }
+  }
+  const auto middle = controllers.begin() + std::ssize(controllers) / 2;
+  std::vector<Loaded> loaded = load_apart(plant, {controllers.begin(), middle}, unbuilt);
+  for (Loaded& each : load_apart(plant, {middle, controllers.end()}, unbuilt))
+    loaded.push_back(std::move(each));
+  return loaded;
+}
+
 }  // namespace
 
 std::vector<Loaded> load_with_stand_ins(const Plant& plant,
                                         const std::vector<std::uint32_t>& controllers) {
-  try {
-    return load_programs(plant, controllers);
-  } catch (const InputError& error) {
-    if (controllers.size() == 1) {
-      const std::string_view cause = error.what();
-      const auto program =
-          std::make_shared<StandIn>(std::string(cause.substr(0, cause.find('\n'))));
-      return {{program, std::make_shared<Bytes>(program->initial_image().size())}};
-    }
-  }
-  const auto middle = controllers.begin() + std::ssize(controllers) / 2;
-  std::vector<Loaded> loaded = load_with_stand_ins(plant, {controllers.begin(), middle});
-  for (Loaded& each : load_with_stand_ins(plant, {middle, controllers.end()}))
-    loaded.push_back(std::move(each));
+  std::size_t unbuilt = 0;
+  std::vector<Loaded> loaded = load_apart(plant, controllers, unbuilt);
+  // A machine that has no code at all is of no use, and this throws the cause.
+  if (unbuilt == controllers.size()) return load_programs(plant, controllers);
   return loaded;
 }
 

@@ -7,7 +7,8 @@
 
 namespace vplc::plant {
 
-/// As `load_programs`, with a stand-in for each controller that it refuses.
+/// As `load_programs`, with a stand-in for each controller that it refuses. So too for each whose
+/// code this machine cannot build, unless that is all of them.
 std::vector<Loaded> load_with_stand_ins(const Plant& plant,
                                         const std::vector<std::uint32_t>& controllers);
 

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/file.hpp"
+#include "st/no_compiler.hpp"
 
 namespace vplc::st {
 namespace {
@@ -117,10 +118,11 @@ std::string run_gcc(Options arguments) {
   }
   close(ends[0]);
   if (error != 0) {
-    throw std::system_error(
-        error, std::generic_category(),
+    constexpr const char* kCause =
         "no deploy has brought this machine a program's code for " VPLC_PROCESSOR
-        ", so it needs gcc, which cannot be run");
+        ", so it needs gcc, which cannot be run";
+    if (error == ENOENT) throw NoCompiler(error, std::generic_category(), kCause);
+    throw std::system_error(error, std::generic_category(), kCause);
   }
   int status = 0;
   TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
