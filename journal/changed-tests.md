@@ -514,3 +514,6 @@ Every host now reads `revoked.json`, and the tests' hosts share one keys folder 
 `test_a_write_outlives_a_removal_and_then_the_loss_of_a_disk` failed twice under load, since its resume demanded `--force`. With a pause of 2.5 s before its power cut, it fails that way on a quiet machine too.
 A receipt goes out about once a second. If one gets to c's disk in time, the resume sees that b is an older copy, beside the empty d. The manual has it refuse then, so the test had relied on a quick machine.
 It now takes that one refusal and forces the resume. It demands the confirmed value either way. To wait for the receipt would also give c the write, and so test nothing.
+## A busy lane's only standby
+
+`KnownBugBusyLane.KeepsItsOnlyStandbyAtAnyPhase` failed for the wrong reason: it expected a standby in its primary's rack. `BusyLane.KeepsItsOnlyStandby` has the same load and seed with that host in a rack of its own, and must pass.

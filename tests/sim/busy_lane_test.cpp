@@ -41,11 +41,13 @@ TEST(BusyLane, OutlivesTheLossOfMulticast) {
   expect_no_late_outputs({20, 30, 40}, [](World&) { return is_to_group; });
 }
 
-// long-scans-and-one-standby.md
-TEST(KnownBugBusyLane, KeepsItsOnlyStandbyAtAnyPhase) {
+TEST(BusyLane, KeepsItsOnlyStandby) {
   const Shape shape = busy(30, 1);
-  Trial plant(shape, small_plant(shape, 4));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.start()), "start");
+  sim::Setup setup = small_plant(shape, 4);
+  // A lone standby is never put into its primary's rack, whatever the order of the seats.
+  setup.plant.hosts[3].rack = "another";
+  Scenario plant(shape, std::move(setup));
+  EXPECT_FALSE(plant.world.run_until([&] { return !plant.world.all_at_home(); }, 10s));
 }
 
 // long-scans-and-one-standby.md
