@@ -74,21 +74,6 @@ TEST(KnownBugLinks, AreValidWithinThreePeriodsOfTheNetworksReturn) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest, 60ms), "longest");
 }
 
-TEST(KnownBugTrips, OneThatBeginsUnderAnotherPrimaryIsCounted) {
-  const Shape shape{.period = 20ms, .clients = 0};
-  sim::Setup setup = small_plant(shape, 1);
-  for (CouplerMap& coupler : setup.plant.controllers[0].io.couplers) coupler.watchdog = 10s;
-  Scenario plant(shape, std::move(setup));
-  plant.judged = false;
-  plant.machine().set_power(0, false);
-  plant.world.run_for(1s);
-  plant.host(0).crash();
-  plant.world.run_for(1s);
-  plant.machine().set_power(0, true);
-  plant.world.run_for(12s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.world.status(0).activity.trips, 1U), "trips");
-}
-
 TEST(KnownBugRacks, AFullDiskBringsNoOnlyStandbyIntoThePrimarysRack) {
   Scenario plant({.hosts = 4, .period = 20ms, .clients = 0});
   for (const std::uint32_t host : {1, 2}) plant.host(host).disk().fill();

@@ -54,5 +54,20 @@ TEST_F(TripCount, ARebootCountsOnceHoweverLongTheSilenceBeforeIt) {
   }
 }
 
+TEST(TripsAroundATakeover, OneThatBeginsUnderAnotherPrimaryIsCounted) {
+  const Shape shape{.period = 20ms, .clients = 0};
+  sim::Setup setup = small_plant(shape, 1);
+  for (CouplerMap& coupler : setup.plant.controllers[0].io.couplers) coupler.watchdog = 10s;
+  Scenario plant(shape, std::move(setup));
+  plant.judged = false;
+  plant.machine().set_power(0, false);
+  plant.world.run_for(1s);
+  plant.host(0).crash();
+  plant.world.run_for(1s);
+  plant.machine().set_power(0, true);
+  plant.world.run_for(12s);
+  EXPECT_EQ(plant.world.status(0).activity.trips, 1U);
+}
+
 }  // namespace
 }  // namespace vplc::sim

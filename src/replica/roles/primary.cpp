@@ -19,6 +19,18 @@ constexpr Duration kDepartureRetry = 20ms;
 /// By then a device with the default `watchdog` has tripped.
 constexpr Cycle kScansOfPressing = 5;
 
+/// Those that have left the roster, but whose watchdog has yet to run out. No primary has counted
+/// their trips.
+CouplerSet lapsing_couplers(const Copy& copy) {
+  if (copy.context.devices != nullptr || copy.ledger().halted()) return 0;
+  CouplerSet lapsing = 0;
+  const CouplerSet couplers = copy.context.edition_of(copy.ledger()).couplers;
+  for (const std::size_t coupler : Bits(couplers & ~copy.roster().members())) {
+    if (copy.image.valid_for(coupler) > 0) lapsing |= only(coupler);
+  }
+  return lapsing;
+}
+
 Copy& enter_epoch(Copy& copy, Turn turn) {
   const bool was_primary = wire::seat_of(copy.epoch) == copy.context.spec.seat;
   const SeatIndex former_primary = wire::seat_of(copy.epoch);
@@ -31,7 +43,10 @@ Copy& enter_epoch(Copy& copy, Turn turn) {
   if (copy.beat != kNever && copy.due < copy.beat - period / 2) {
     copy.due += period * ((copy.beat - copy.due + period / 2) / period);
   }
-  if (!was_primary) copy.samples.forgive();
+  if (!was_primary) {
+    copy.samples.forgive();
+    copy.context.activity.driven_couplers |= lapsing_couplers(copy);
+  }
   if (turn == Turn::inherit) copy.note(Milestone::handed_over);
   const Milestone stayed = copy.ready_heir != 0 ? Milestone::regrouped : Milestone::went_on_alone;
   if (turn == Turn::win) copy.note(was_primary ? stayed : Milestone::took_over);
