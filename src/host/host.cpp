@@ -183,6 +183,8 @@ struct Host::Parts {
   /// As when it started.
   const Networks networks;
   net::OnePortSet one_port{networks};
+  /// Those, and the machines that such a segment shares with a host.
+  net::OnePortSet one_port_segments{networks};
   store::FolderDisk disk;
   store::Log log;
   capture::Recorder flight_recorder;
@@ -340,7 +342,8 @@ void Host::Parts::watch_network(Address own) {
   path_watch.emplace(networks, own, [this] {
     std::vector<Peer> in_both = peers();
     std::erase_if(in_both, [&](const Peer& peer) {
-      return !networks.twin(peer.address) || one_port.has(peer.address.ip);
+      return !networks.twin(peer.address) ||
+             (!peer.is_host() && one_port_segments.has(peer.address.ip));
     });
     const std::shared_lock lock(mutex);
     return PathWatch::Brief{std::move(in_both), keys.own.couplers, hosts_in_plant};
@@ -348,7 +351,13 @@ void Host::Parts::watch_network(Address own) {
 }
 
 void Host::Parts::follow_networks(const plant::Plant& plant) {
-  one_port.assign(plant.one_port);
+  std::set<std::uint32_t> hosts;
+  for (const plant::Host& host : plant.hosts) hosts.insert(networks.in(0, host.address.ip));
+  std::vector<NamedAddress> machines = plant.one_port;
+  std::erase_if(machines,
+                [&](const NamedAddress& each) { return hosts.contains(networks.in(0, each.ip)); });
+  one_port.assign(machines);
+  one_port_segments.assign(plant.one_port);
   hosts_in_plant = plant.hosts.size();
   has_old_networks = plant.networks != networks;
 }

@@ -53,6 +53,8 @@ class Transport {
   /// Sends in order. What the kernel will not take at once is dropped and counted. A silent
   /// destination uses up nothing that a live one needs.
   virtual void send(std::span<const wire::Datagram> datagrams) = 0;
+  /// Sends from the port of `address`, so that the asker's firewall knows it for a reply.
+  virtual void reply(const wire::Datagram& datagram) { send({&datagram, 1}); }
 
   [[nodiscard]] virtual Address address() const = 0;
   /// It is readable while `receive` has something to return.

@@ -69,8 +69,7 @@ bool TwinTransport::echo(const Received& datagram) {
   const std::optional<std::uint32_t> number = PathProbe::read(PathProbe::kQuestion, datagram.bytes);
   if (!number) return false;
   if (const std::optional<std::size_t> network = networks_.index_of(datagram.source.ip)) {
-    sides_[*network].transport->send(
-        std::array{PathProbe{PathProbe::kEcho, *number}.to(datagram.source)});
+    sides_[*network].transport->reply(PathProbe{PathProbe::kEcho, *number}.to(datagram.source));
   }
   return true;
 }

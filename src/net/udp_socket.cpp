@@ -96,6 +96,11 @@ bool UdpSocket::transmit(int socket, std::span<const wire::Datagram> run) const 
   return sendmsg(socket, &message, flags) >= 0;
 }
 
+void UdpSocket::reply(const wire::Datagram& datagram) {
+  if (!transmit(descriptor(), {&datagram, 1})) return send({&datagram, 1});
+  ++counters_.sent;
+}
+
 int bind_to(int socket, Address address) {
   const sockaddr_in wanted = to_sockaddr(address);
   return bind(socket, reinterpret_cast<const sockaddr*>(&wanted), sizeof wanted);

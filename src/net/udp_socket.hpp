@@ -89,6 +89,7 @@ class UdpSocket final : public Transport {
   /// to the socket that sent them. So once that socket is full, a new one takes its place, on any
   /// free port (journal/dark-addresses.md).
   void send(std::span<const wire::Datagram> datagrams) override;
+  void reply(const wire::Datagram& datagram) override;
 
   /// Where it sends a datagram for `destination`.
   [[nodiscard]] Address aim(Address destination) const {

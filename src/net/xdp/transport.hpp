@@ -17,6 +17,7 @@ class XdpTransport final : public Transport {
   [[nodiscard]] Instant read_until() const override { return read_until_; }
   [[nodiscard]] Instant next_due() const override;
   void send(std::span<const wire::Datagram> datagrams) override;
+  void reply(const wire::Datagram& datagram) override { socket_.reply(datagram); }
 
   [[nodiscard]] Address address() const override { return socket_.address(); }
   /// From the first call on, every arrival pays for a wake-up. So a thread that spins does not ask.
