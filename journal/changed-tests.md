@@ -516,4 +516,4 @@ A receipt goes out about once a second. If one gets to c's disk in time, the res
 It now takes that one refusal and forces the resume. It demands the confirmed value either way. To wait for the receipt would also give c the write, and so test nothing.
 ## A busy lane's only standby
 
-`KnownBugBusyLane.KeepsItsOnlyStandbyAtAnyPhase` failed for the wrong reason: it expected a standby in its primary's rack. `BusyLane.KeepsItsOnlyStandby` has the same load and seed with that host in a rack of its own, and must pass.
+Its expected failure failed for the wrong reason: it expected a standby in its primary's rack. `BusyLane.KeepsItsOnlyStandby` has the same load and seed with that host in a rack of its own, and must pass.
