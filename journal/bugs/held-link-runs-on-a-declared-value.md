@@ -9,3 +9,4 @@
 - **Test.** `test_held_links`, and `Linked.AHeldLinkClosesARingForTheStart`.
 - **Cost.** A receiver no longer starts while the sender of a held link is stopped or lost.
 - **Wrong guesses.** The wider rings seemed to need a new format of revisions. A ring's stored size is also part of the program's fingerprint, so widening it would have changed the programs of running plants.
+- **Regression.** A model tester found that a ring of held links then faulted at every start: it rehearsed on the sender's declared 0, and not on the receiver's safe divisor. A held link now takes nothing until its sender has finished a rehearsal.

@@ -148,7 +148,9 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
 
     const bool is_valid = state == InletState::current && note.halt == 0;
     const bool is_replaced = !is_valid && !inlet.substitute.empty();
-    const bool has_news = !is_replaced && state == InletState::current && has_bundle;
+    // A held link rehearses on the receiver's own value, until the sender has worked one out.
+    const bool is_held = !inlet.vital && note.halt != 0 && rehearsals == wire::Origin::kRehearsed;
+    const bool has_news = !is_replaced && !is_held && state == InletState::current && has_bundle;
     if (is_replaced) value.give(image, 0, inlet.substitute);
     if (has_news) give_news(value, image, intake, part);
     value.tracks_bundle = has_news;

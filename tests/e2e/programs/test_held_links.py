@@ -55,5 +55,12 @@ class HeldLinkTest(PlantCase):
     def test_a_ring_of_held_links_starts(self):
         self.expect_ring_to_start(BACK + "hold_inputs = true\n")
 
+    def test_a_ring_of_held_links_rehearses_on_the_receivers_own_values(self):
+        (self.folder / "line.st").write_text("""PROGRAM Member
+            VAR Open : INT; Blocked : INT := 100; Scans, Unblocked : DINT; END_VAR
+            IF 1000 / Blocked <> 20 THEN Unblocked := Unblocked + 1; END_IF;
+            Open := 50; Scans := Scans + 1; END_PROGRAM""")
+        self.expect_ring_to_start(BACK + "hold_inputs = true\n")
+
     def test_a_ring_that_a_held_link_closes_starts(self):
         self.expect_ring_to_start(BACK)
