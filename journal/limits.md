@@ -130,3 +130,15 @@ Two open bugs have no test of their own, since none is known that fails reliably
 | A replaced edge node's write may still arrive, and a panel's late write is refused only by the same primary | A write on its way cannot be called back, so the new node [waits for it](bugs/replaced-node-write-undoes-later-command.md). The panel's case is **open**, as X23 |
 | A host exits with 1 if its disk refuses the end of a run | **Necessary:** 0 [was untrue](bugs/clean-stop-beside-full-disk.md) |
 | `backup --all` can leave a draft in a folder that exists | **Necessary** for [a mount point](bugs/backup-all-refuses-an-empty-folder.md). The values still appear last |
+
+## "What is not covered", by a second reader
+
+A model compared each item of that section with its bug's file.
+
+| Item | Verdict |
+|---|---|
+| Every disk with a write is lost, or all go back | It stays, with [a checked proof](bugs/two-disks-go-back.md). Two disks of three that go back are a known issue |
+| A wrong format, or a wrong "off" | They stay. The hosts see just what they would see if the word were true |
+| A Modbus request with no answer | It stays. A request carries no time, so a late one looks like a new one |
+| Dead units at a gateway, and a field's first `safe` | Narrowed to what their proofs cover. The rest are known issues |
+| A revoked token, pasted text, a backup of 0.4.0, a cut on two hosts or in a shutdown, and a flood | Removed. Each is an open bug, and among the known issues |

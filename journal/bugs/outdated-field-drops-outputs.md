@@ -6,5 +6,5 @@
 - **How it showed.** A field that had died wrote `safe` once as it started. One that is misled, or a second copy, writes it until it has found the other writer. If the outputs cannot be read back, it never does.
 - **Cause.** Take two histories. In one the field dies with a motor on, and the hosts go down too. In the other the motor is then moved and started, and the field is cut off. Its disk, its network and the device's answers are the same in both.
   The first needs `safe`, and the second forbids it. So the field takes the side on which outputs drop. A pair of hosts whose couplers were wrongly declared off likewise sees only a cut that it must ride through.
-- **Test.** `test_a_field_that_died_leaves_a_moved_device_alone`.
+- **Test.** `test_a_field_that_died_leaves_a_moved_device_alone`, and `KnownBugSupersededPair.*` for the pair.
 - **Second reader.** A second model found that a device with its own watchdog needs no `safe` at the start. Leaving that write out is untried.

@@ -492,8 +492,8 @@ TEST(ForeignDisk, WithNoMajorityNotEvenAForcedResumeChooses) {
   }
 }
 
-TEST(SupersededPair, ItIsReplacedOnlyIfItsCouplersAreDeclaredOff) {
-  Scenario plant({.hosts = 5, .clients = 0});
+/// Hosts 0 and 1 of five.
+void cut_off_with_the_field(Scenario& plant) {
   plant.judged = false;
   for (const std::uint32_t other : {2, 3, 4}) {
     plant.world.cut(plant.world.between_host_and_field(other), 10s);
@@ -502,6 +502,20 @@ TEST(SupersededPair, ItIsReplacedOnlyIfItsCouplersAreDeclaredOff) {
     }
   }
   plant.world.run_for(1s);
+}
+
+// journal/bugs/outdated-field-drops-outputs.md
+TEST(KnownBugSupersededPair, ItDrivesTheCouplersThatItKeptThoughItConfirmsNoWrite) {
+  Scenario plant({.hosts = 5, .clients = 0});
+  cut_off_with_the_field(plant);
+  ASSERT_TRUE(plant.world.resume(0, true));
+  plant.world.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plant.machine().safe()), "safe()");
+}
+
+TEST(SupersededPair, ItIsReplacedOnlyIfItsCouplersAreDeclaredOff) {
+  Scenario plant({.hosts = 5, .clients = 0});
+  cut_off_with_the_field(plant);
   const auto force = [](replica::Request& request) {
     request.kind = replica::Request::Kind::restart;
     request.force = true;

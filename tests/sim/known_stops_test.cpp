@@ -50,6 +50,24 @@ TEST(Reach, AStandbyThatIsCutFromTheTieBreakerDoesNotProtect) {
   EXPECT_TRUE(!was_protected || world.primary(0));
 }
 
+// protected-after-a-field-restarts.md
+TEST(KnownBugStatus, AProtectedLineOutlivesADeathJustAfterItsFieldsRestart) {
+  Scenario plant({.period = 20ms, .clients = 0});
+  plant.judged = false;
+  plant.machine().reboot();
+  plant.run_periods(0.1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_its_word(plant, 0)), "keeps_its_word");
+}
+
+TEST(Status, AProtectedLineOutlivesADeathTenPeriodsAfterItsFieldsRestart) {
+  Scenario plant({.period = 20ms, .clients = 0});
+  plant.judged = false;
+  plant.machine().reboot();
+  plant.run_periods(10);
+  ASSERT_EQ(plant.world.status(0).state, RunState::protected_);
+  EXPECT_TRUE(keeps_its_word(plant, 0));
+}
+
 // receiver-returns-late.md
 TEST(KnownBugLinks, AreValidWithinThreePeriodsOfTheNetworksReturn) {
   Duration longest{};

@@ -164,6 +164,7 @@ TEST(StaggeredStop, ALastWordOutlastsAShortOutage) {
 // staggered-stop-loses-controllers.md
 TEST(KnownBugStaggeredStop, APlantStartsAgainThoughALastWordWasLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts_after_last_words(1s)), "starts_after_last_words");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts_after_last_words(2s)), "starts_after_last_words");
 }
 
 TEST(StaggeredStop, NothingStartsUnaskedIfALastWordWasLost) {
