@@ -531,6 +531,8 @@ A model that wrote none of them read the removed and changed lines. It ran no te
 | A removed action that is a `VAR_IN_OUT` | It demands that the change waits, where it demanded that the action goes off. No change may leave it on |
 | The tests of lost revocations, and OpenPLC's `LIMIT` | As strict. No assertion changed, and two marks are gone |
 | `test_a_write_outlives_a_removal_and_then_the_loss_of_a_disk` | As strict for the value. **Weaker** for the resume: that one refusal passes even where no receipt came |
+| Missing code, the segment with one port, and the trip under another primary | As strict, or stricter, with no mark |
+| `BusyLane.KeepsItsOnlyStandby` | Its mark went with no fix, since the test was wrong: two of its four hosts shared a rack. The seed and the load are the same, and it now watches for 10 s |
 
 ## What was given back
 
