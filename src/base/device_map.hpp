@@ -38,7 +38,15 @@ struct ModbusBlock {
   }
   /// What it takes of the coupler's inputs or outputs.
   [[nodiscard]] std::uint32_t bytes() const { return holds_bits() ? (count + 7) / 8 : 2 * count; }
-  bool operator==(const ModbusBlock&) const = default;
+  /// The registers of each value whose order is turned round, or 0.
+  [[nodiscard]] int reversed_words() const {
+    return word_order == WordOrder::high_first ? value_words : 0;
+  }
+  /// To state the order that a block had anyway is no change.
+  bool operator==(const ModbusBlock& other) const {
+    return table == other.table && first == other.first && count == other.count &&
+           reversed_words() == other.reversed_words() && swaps_bytes == other.swaps_bytes;
+  }
 };
 
 /// A value for one holding register.

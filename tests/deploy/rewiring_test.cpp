@@ -127,7 +127,16 @@ TEST_F(Rewire, StatingTheWordOrderThatADeviceHadIsNoChange) {
   begin(with(""));
   EXPECT_THAT(change_to(with(", word_order='low_first'")).rebuilt, IsEmpty());
   EXPECT_EQ(io().rewired(), 0);
+  EXPECT_EQ(io().devices[0].reads[0].word_order, WordOrder::low_first);
   EXPECT_THAT(change_to(with(", word_order='high_first'")).rebuilt, ElementsAre("line"));
+}
+
+TEST_F(Rewire, AnAddedDeviceKeepsItsWordOrder) {
+  begin(segment(1, a_));
+  change_to(segment(
+      1, a_ + "{name='b', inputs_at=4, modbus={address='127.0.1.2:502', "
+              "read={table='input_registers', first=0, count=2, word_order='low_first'}}}"));
+  EXPECT_EQ(io().devices[0].reads[0].word_order, WordOrder::low_first);
 }
 
 TEST_F(Rewire, ACouplerChangesOnlyInTwoStepsOrWithAStop) {

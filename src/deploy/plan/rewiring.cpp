@@ -12,18 +12,7 @@ namespace {
 std::pair<CouplerMap, std::optional<DeviceMap>> settings_of(const IoMap& io, std::size_t number) {
   std::pair<CouplerMap, std::optional<DeviceMap>> settings{io.couplers[number], std::nullopt};
   settings.first.name.clear();
-  if (const DeviceMap* device = io.device_of(number)) {
-    DeviceMap& own = settings.second.emplace(*device);
-    own.coupler = 0;
-    // To state the order that a block had anyway is no change, and needs no stop.
-    for (std::vector<ModbusBlock>* blocks : {&own.reads, &own.writes}) {
-      for (ModbusBlock& block : *blocks) {
-        if (block.word_order != WordOrder::low_first) continue;
-        block.word_order = WordOrder::unstated;
-        block.value_words = ModbusBlock().value_words;
-      }
-    }
-  }
+  if (const DeviceMap* device = io.device_of(number)) settings.second.emplace(*device).coupler = 0;
   return settings;
 }
 

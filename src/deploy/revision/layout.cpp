@@ -6,6 +6,22 @@
 #include "base/bits.hpp"
 
 namespace vplc::deploy {
+namespace {
+
+/// Programs are checked against the word orders that the description states, which a stored map
+/// may lack.
+IoMap with_stated_orders(IoMap stored, const IoMap& described) {
+  for (DeviceMap& device : stored.devices) {
+    for (const DeviceMap& known : described.devices) {
+      if (stored.couplers[device.coupler].name != described.couplers[known.coupler].name) continue;
+      if (device.reads == known.reads) device.reads = known.reads;
+      if (device.writes == known.writes) device.writes = known.writes;
+    }
+  }
+  return stored;
+}
+
+}  // namespace
 
 void put_by(const Placement& placement, const IndexOfHost& index_of_host,
             plant::Controller& controller) {
@@ -105,7 +121,7 @@ plant::Plant plant_of(const Revision& revision, const plant::Plant& local,
     const auto sources = revision.controllers.find(controller.name);
     if (sources == revision.controllers.end()) continue;
     if (const std::optional<IoMap>& io = sources->second.io)
-      controller.io = with_addresses(*io, controller.io);
+      controller.io = with_addresses(with_stated_orders(*io, controller.io), controller.io);
   }
   return plant;
 }
