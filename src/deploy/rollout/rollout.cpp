@@ -321,6 +321,18 @@ std::map<std::string, std::string> Rollout::unproven(std::uint64_t revision,
   return reasons;
 }
 
+std::string Rollout::doubt_of(const std::vector<std::string>& hosts, std::uint64_t revision) const {
+  std::set<std::uint32_t> silent;
+  for (const std::string& host : absent()) {
+    if (std::ranges::count(hosts, host) > 0) silent.insert(plant_.host_index(host));
+  }
+  if (2 * std::ssize(silent) < std::ssize(hosts) - std::ranges::count(hosts, "")) return "";
+  const std::map<std::uint32_t, std::string> doubts = possibly_running(
+      plant_, status_, silent, [&](std::uint32_t host) { return confirms(host, revision); });
+  if (doubts.empty()) return "";
+  return fmt::format("{} {}", plant_.hosts[doubts.begin()->first].name, doubts.begin()->second);
+}
+
 void Rollout::require_shared_folder(std::uint64_t newest, bool changes) {
   const auto has_newest = [&](const auto& each) {
     return newest > 0 && each.second.revision == newest;

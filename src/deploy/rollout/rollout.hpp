@@ -68,6 +68,9 @@ class Rollout {
   /// seconds.
   [[nodiscard]] std::map<std::string, std::string> unproven(
       std::uint64_t revision, const std::vector<std::string>& added) const;
+  /// If half of these hosts or more are silent, why one of them may still go by an older revision.
+  [[nodiscard]] std::string doubt_of(const std::vector<std::string>& hosts,
+                                     std::uint64_t revision) const;
   /// Some host that answers has a copy of it, or takes it to be running.
   [[nodiscard]] bool may_run(std::uint32_t controller) const {
     return !unseen(false).contains(controller);

@@ -319,6 +319,37 @@ class Transaction {
           outcome_.unproven.try_emplace(name, host + " does not answer, and may still have a copy");
       }
     }
+    changes_ ? doubt_removals() : doubt_last_removals();
+  }
+
+  /// The new plant has no seats for these, so the old one's count, also on hosts that leave.
+  void doubt_removals() {
+    const Reshaping& change = proposal_.change;
+    if (options_.stopped || change.removed.empty()) return;
+    for (const auto& doubt : rollout_.unproven(outcome_.revision, {})) {
+      if (std::ranges::count(change.removed, doubt.first) > 0) outcome_.unproven.insert(doubt);
+    }
+  }
+
+  /// For the repeat of a deploy that has removed a controller, which may have been started since.
+  void doubt_last_removals() try {
+    const Revision& last = proposal_.newest;
+    if (outcome_.absent.empty() || last.left_in_epoch.empty() || archive_.oldest() >= last.number)
+      return;
+    const Revision earlier = archive_.get(last.number - 1);
+    for (const auto& [name, sources] : earlier.controllers) {
+      if (proposal_.after.has_controller(plant::controller_id(name)) ||
+          !last.placements.contains(name))
+        continue;
+      const std::string doubt = rollout_.doubt_of(last.placements.at(name).seats, last.number);
+      if (!doubt.empty()) outcome_.unproven.emplace(name, doubt);
+    }
+  } catch (const ArchiveDown&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    // An older revision may be damaged or not signed, and must not keep this one from being
+    // finished.
+    fmt::print(stderr, "warning: removals of controllers are not confirmed: {}\n", error.what());
   }
 
   /// The usual advice to roll back would undo the other deploy.
