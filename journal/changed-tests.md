@@ -554,3 +554,6 @@ A model that wrote none of them read the removed and changed lines. It ran no te
 | Repeated drains, resets and statuses | **Still loose.** `test_first_attempts.py` catches only a steady failure |
 | Longer watchdogs and periods, status 3 of a move, panels that connect again, `test_wire`, the time for names, and folders in memory | **Still loose.** On a busy machine the old timings fail with no bug |
 | The rolling upgrade | Gone with its promise |
+## A dead field's device
+
+The expected failure `test_a_field_that_died_leaves_a_moved_device_alone` now feeds the mock device's watchdog as it sets the outputs. On a machine that had been up for 1,000 s, the mock dropped them by itself, whatever the field did.
