@@ -46,11 +46,11 @@ class ListCase(TokenCase):
 
 
 class NewDisksTest(ListCase):
-    def test_a_token_stays_revoked_when_all_hosts_get_old_folders(self):
+    def answer_once_all_hosts_have_old_folders(self, revoke):
         token = self.issue("leaver")
         self.wait_for(lambda: all("leaver" in self.list_of(host) for host in HOSTS), "the lists")
         old = {host: self.list_of(host) for host in HOSTS}
-        self.revoke("leaver")
+        revoke("leaver")
         self.kill(*HOSTS)
         for host, text in old.items():
             (self.folder / "data" / host / "tokens.json").write_text(text)
@@ -58,7 +58,15 @@ class NewDisksTest(ListCase):
         answers = []
         self.wait_for(lambda: answers.append(self.call("host1", token))
                       or answers[-1] in (200, 401), "a verdict")
-        self.assertEqual(answers[-1], 401)
+        return answers[-1]
+
+    def test_a_token_stays_revoked_when_all_hosts_get_old_folders(self):
+        self.assertEqual(self.answer_once_all_hosts_have_old_folders(self.revoke), 401)
+
+    def test_so_does_one_that_was_revoked_from_a_desk(self):
+        answer = self.answer_once_all_hosts_have_old_folders(self.revoke_from_a_desk)
+        with known_bug("old-folders-revive-a-token", "200 != 401"):
+            self.assertEqual(answer, 401)
 
     def test_disks_are_replaced_in_turn_while_no_token_is_used(self):
         leaver, stayer = self.issue("leaver"), self.issue("stayer")
