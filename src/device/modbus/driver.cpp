@@ -240,6 +240,7 @@ void Driver::finish(Exchange& exchange, Instant now) {
   // With nothing to read or write, it has asked nothing.
   if (reading.inputs.empty() && reading.written == Writing::nothing && writes()) return;
   recovery_.is_due = false;
+  exchanged_at_ = now;
   reading.ended = now;
   if (orders_.may_have_rival && orders_.writing == Writing::safe &&
       reading.written == Writing::safe && !device_.writes.empty()) {
@@ -280,9 +281,10 @@ void Driver::finish(const Rivals::Look& /*look*/, Instant /*now*/) {
 void Driver::finish(const SafeAttempt& attempt, Instant now) {
   const bool is_safe = attempt.failure().empty();
   disconnect();
-  // One that turns connections away may keep its outputs meanwhile.
+  // One that turns connections away may keep its outputs meanwhile. One that has long been off
+  // must not hold up a field's restart.
   const bool is_owed = recovery_.is_due && !is_safe && !attempt.was_answered();
-  has_left_ = is_last_job_ && (!is_owed || now > give_up_at_);
+  has_left_ = is_last_job_ && (!is_owed || now - kLastAttempt > exchanged_at_);
   // It may only have been busy.
   recovery_.quiet = std::max(recovery_.quiet, kReconnectAfter);
   paused_until_ = now + kReconnectAfter;

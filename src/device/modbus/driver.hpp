@@ -97,6 +97,7 @@ class Driver final : public device::Driver {
   /// The job began after `leave`.
   bool is_last_job_ = false;
   Instant give_up_at_ = kNever;
+  Instant exchanged_at_ = Instant::min();
   bool has_left_ = false;
 };
 

@@ -3,6 +3,7 @@
 import contextlib
 import threading
 
+from known_bug import known_bug
 from plant_case import PlantCase, own_network
 
 PROGRAM = "PROGRAM P VAR Motor AT %QX0.0 : BOOL; END_VAR Motor := TRUE; END_PROGRAM"
@@ -22,6 +23,7 @@ write = {{ table = "coils", first = 0, count = 8 }}
 class BusyMotorTest(PlantCase):
     coils = 0
     is_busy = False
+    says_so = False
     turned_away = 0
 
     def talk(self, link):
@@ -29,7 +31,10 @@ class BusyMotorTest(PlantCase):
             while request := link.recv(300):
                 if self.is_busy:
                     self.turned_away += 1
-                    return
+                    if not self.says_so:
+                        return
+                    link.sendall(request[:5] + bytes([3, request[6], request[7] | 0x80, 6]))
+                    continue
                 answer = bytes([request[7], 1, self.coils])
                 if request[7] == 15:
                     self.coils, answer = request[13], request[7:12]
@@ -46,7 +51,7 @@ class BusyMotorTest(PlantCase):
         threading.Thread(target=self.serve, args=[listener], daemon=True).start()
         self.write_small_plant(PROGRAM, SEGMENT.format(network))
 
-    def test_a_field_that_lets_go_of_it_tries_again(self):
+    def stop_the_field_while_it_is_busy(self, tries):
         field = self.start("field", self.plant, "field")
         for host in "host1", "host2", "host3":
             self.start("host", self.plant, host)
@@ -54,8 +59,17 @@ class BusyMotorTest(PlantCase):
         self.is_busy = True
         self.wait_for(lambda: self.turned_away > 1, "the failure")
         field.terminate()
-        enough = self.turned_away + 4
+        enough = self.turned_away + tries
         self.wait_for(lambda: self.turned_away > enough or field.poll() is not None, "more tries")
         self.is_busy = False
         field.wait()
+
+    def test_a_field_that_lets_go_of_it_tries_again(self):
+        self.stop_the_field_while_it_is_busy(tries=4)
         self.assertEqual(self.coils, 0)
+
+    def test_so_it_does_if_the_device_answers_that_it_is_busy(self):
+        self.says_so = True
+        self.stop_the_field_while_it_is_busy(tries=12)
+        with known_bug("field-tries-safe-only-once", "1 != 0"):
+            self.assertEqual(self.coils, 0)
