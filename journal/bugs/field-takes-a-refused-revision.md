@@ -1,9 +1,9 @@
 # A field takes a revision that the hosts refuse
 
 - **Ids.** dataleads 9
-- **State.** Open for a field that restarts meanwhile, or that reads the revision before the line is started.
+- **State.** Tried, and undone.
 - **Found by** a model tester of deploys.
 - **How it showed.** A deploy that rebuilds a controller failed once it was recorded, and the line was started again. The field rebuilt its couplers, and the line stopped.
 - **Cause.** A field follows the archive, and not its hosts.
-- **Fix.** A field puts the whole revision off if it would end couplers that a primary of an older revision drives, and goes on doing so through a trip. To keep only those couplers would give a device two writers, if the revision hands it to another controller. A field that starts has heard no primary yet, and takes the newest revision.
-- **Test.** tests/e2e/deploy/test_field_waits.py. The expected failure is `test_a_field_that_restarts_serves_a_line_whose_hosts_refuse_the_revision`.
+- **Fix.** None. The field put off a revision that would end couplers which a primary of an older revision drives, and the line ran on. But a model tester removed a controller together with its cut-off host. The motor then ran on with no alarm, and the field took no later deploy, which is worse. To try: wait only for a primary whose host stays in the plant, and raise an alarm.
+- **Test.** tests/open/test_revisions.py has the expected failure `test_hosts_and_field_go_by_the_same_revision_after_a_late_etcd`.

@@ -139,12 +139,8 @@ void Bank::note_machines(const plant::Controller& controller) {
   if (!rig) return;
   std::vector<std::string>& machines = services_[*rig].machines;
   machines.clear();
-  services_[*rig].self_guarded = 0;
-  for (const std::size_t number : Bits(controller.io.all())) {
+  for (const std::size_t number : Bits(controller.io.all()))
     machines.push_back(machine_of(controller, number));
-    if (std::ranges::count(controller.self_guarded, controller.io.couplers[number].name) > 0)
-      services_[*rig].self_guarded |= only(number);
-  }
 }
 
 void Bank::serve(const DeviceTest& held, Troubles& troubles) {
@@ -297,19 +293,14 @@ void Bank::put_into_service(std::size_t rig, std::size_t number, const DeviceTes
   if (controller.io.couplers[number].stay_safe) set_switches(rig, only(number), Switch::lock);
   if (!is_successor) take_permit(rig, number);
   // One that is owed nothing may have moved, so `follow` decides.
-  if (device != nullptr &&
-      (is_successor || has_bit(controller.io.removed, number) || is_owed_safe(rig, *device))) {
+  if (device != nullptr && (is_successor || has_bit(controller.io.removed, number) ||
+                            !left_safe_.contains(names_of(*device).front()))) {
     start_device(rig, *device, !is_successor);
   }
   if (is_successor) services_[rig].successors |= only(number);
   services_[rig].couplers |= only(number);
   if (has_bit(operator_draft_.switched_off(rig), number))
     set_switches(rig, only(number), Switch::on);
-}
-
-bool Bank::is_owed_safe(std::size_t rig, const DeviceMap& device) const {
-  return !has_bit(services_[rig].self_guarded, device.coupler) &&
-         !left_safe_.contains(names_of(device).front());
 }
 
 bool Bank::must_read_ahead(std::size_t rig, std::size_t number) const {
@@ -477,14 +468,6 @@ bool Bank::is_driven() const {
     if (services_[rig].couplers != 0 && rigs_.watchdog_due(rig) != kNever) return true;
   }
   return false;
-}
-
-bool Bank::runs(std::uint32_t controller_id) {
-  const std::size_t rig = rig_of(controller_id).value();
-  bool found = false;
-  for (const std::size_t number : Bits(services_[rig].couplers))
-    found = found || operator_draft_.standing_of(rig, number).driven;
-  return found;
 }
 
 bool Bank::serves_any() const {

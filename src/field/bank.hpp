@@ -103,8 +103,6 @@ class Bank {
   [[nodiscard]] bool is_releasing() const { return !releasing_.empty(); }
   [[nodiscard]] bool serves_any() const;
   [[nodiscard]] bool is_driven() const;
-  /// Whether any coupler of that controller has the outputs of its program.
-  [[nodiscard]] bool runs(std::uint32_t controller_id);
 
   [[nodiscard]] Counters counters() const { return crews_.counters(); }
   /// The real-time rights that were not granted.
@@ -124,8 +122,6 @@ class Bank {
     bool retired = false;
     /// Those that only read their device so far, since the coupler that they replace still has it.
     CouplerSet successors = 0;
-    /// Those whose device drops its outputs by itself when requests stop.
-    CouplerSet self_guarded = 0;
     /// The hosts' revision when the log last said that permits wait for it.
     std::uint64_t awaited_revision = 0;
     /// All by coupler.
@@ -143,8 +139,6 @@ class Bank {
   void note_machines(const plant::Controller& controller);
   /// Throws if it has to wait.
   void put_into_service(std::size_t rig, std::size_t number, const DeviceTest& held);
-  /// Whether it may still hold outputs that this field has sent.
-  [[nodiscard]] bool is_owed_safe(std::size_t rig, const DeviceMap& device) const;
   /// Whether the program needs its inputs before it will let go of a coupler, whose device this one
   /// or another controller's may be waiting for.
   [[nodiscard]] bool must_read_ahead(std::size_t rig, std::size_t number) const;

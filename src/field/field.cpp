@@ -5,7 +5,6 @@
 
 #include <set>
 
-#include "base/coupler_identity.hpp"
 #include "os/log.hpp"
 #include "plant/keys/keys.hpp"
 
@@ -52,14 +51,6 @@ std::set<Address> addresses_in(const plant::Plant& plant) {
   return addresses;
 }
 
-/// Whether the plant has another field, or hosts, drive one of the devices of `io`.
-bool moves_a_device(const plant::Plant& plant, const IoMap& io, const std::string& field) {
-  const Machines elsewhere = whereabouts_in(plant, field).elsewhere;
-  return std::ranges::any_of(io.devices, [&](const DeviceMap& device) {
-    return has_bit(io.in_use(), device.coupler) && elsewhere.contains(names_of(device).front());
-  });
-}
-
 }  // namespace
 
 Field::Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
@@ -100,42 +91,18 @@ void Field::stop() {
   safe_note_.leave(left_safe_);
 }
 
-std::set<std::uint32_t> Field::staying_in(const plant::Plant& plant) const {
-  std::set<std::uint32_t> staying;
-  for (const plant::Controller& controller : plant.controllers) {
-    const auto found = served_.find(controller.id);
-    if (found != served_.end() && found->second.build == hash_of_build(plant, controller) &&
-        extends(controller.io, found->second.io)) {
-      staying.insert(controller.id);
-    }
-  }
-  return staying;
-}
-
-bool Field::is_kept_by_hosts(std::uint32_t controller_id, std::uint64_t revision) {
-  Served& served = served_.at(controller_id);
-  const Told told = served.bank->told(controller_id);
-  if (!told.is_recent(os::now()) || told.revision >= revision) return false;
-  if (served.bank->runs(controller_id)) served.ran_despite = revision;
-  return served.ran_despite == revision;
-}
-
 void Field::reshape(const plant::Plant& plant, std::uint64_t revision, Machines released) {
-  const std::set<std::uint32_t> staying = staying_in(plant);
-  for (const auto& [id, served] : served_) {
-    if (!staying.contains(id) && is_kept_by_hosts(id, revision) &&
-        !moves_a_device(plant, served.io, name_)) {
-      throw std::runtime_error(
-          fmt::format("it rebuilds or removes {}, which its hosts still run", served.name));
-    }
-  }
   if (std::exchange(position_.revision, revision) != revision) confirmed_at_ = os::now();
   position_.released = std::move(released);
   addresses_ = addresses_in(plant);
+  std::set<std::uint32_t> staying;
   awaited_.clear();
   for (const plant::Controller& controller : plant.controllers) {
-    if (!staying.contains(controller.id)) continue;
-    Served& served = served_.at(controller.id);
+    const auto found = served_.find(controller.id);
+    if (found == served_.end() || found->second.build != hash_of_build(plant, controller)) continue;
+    Served& served = found->second;
+    if (!extends(controller.io, served.io)) continue;
+    staying.insert(controller.id);
     if (controller.io == served.io || awaits_name(controller)) continue;
     served.bank->rewire(controller);
     served.io = controller.io;
@@ -246,7 +213,7 @@ std::exception_ptr Field::take_up(const plant::Plant& plant, const Options& opti
       continue;
     }
     part.controllers.push_back(controller);
-    arriving[controller.id] = {controller.name, hash_of_build(plant, controller), controller.io};
+    arriving[controller.id] = {hash_of_build(plant, controller), controller.io};
   }
   const std::size_t sockets = plant.networks.are_two() ? 2 * segments : segments;
   allow_sockets(sockets);

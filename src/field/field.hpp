@@ -41,7 +41,6 @@ class Field {
   /// Takes up the couplers that another plant gives this field, and switches off those that it
   /// does not. A controller whose lasting build stays the same, and whose map is only extended,
   /// carries on. New segments get threads that do not spin. If this throws, it may be called again.
-  /// It throws, and changes nothing, if it would switch off a controller that its hosts still run.
   void reshape(const plant::Plant& plant, std::uint64_t revision, Machines released);
   /// Call now and then. It switches off the couplers that a running controller has lost, tries
   /// again those that had to wait, and takes up the next step of a replacement from its key file.
@@ -72,19 +71,12 @@ class Field {
 
  private:
   struct Served {
-    std::string name;
     /// A hash of the controller's lasting build.
     std::size_t build = 0;
     IoMap io;
     Bank* bank = nullptr;
-    /// The last revision that would have ended its couplers while they were driven.
-    std::uint64_t ran_despite = 0;
   };
 
-  /// The ids of the controllers whose couplers carry on.
-  [[nodiscard]] std::set<std::uint32_t> staying_in(const plant::Plant& plant) const;
-  /// Hosts take no revision that ends a running controller, and a trip does not change that.
-  bool is_kept_by_hosts(std::uint32_t controller_id, std::uint64_t revision);
   /// Notes it in `awaited_`, if so.
   bool awaits_name(const plant::Controller& controller);
   void follow_permits(const plant::Plant& plant, std::uint64_t revision);

@@ -101,8 +101,6 @@ struct Controller {
   /// Expected bytes of state that one scan changes, for capacity. 0: not given.
   std::uint32_t scan_bytes = 0;
   IoMap io;
-  /// The names of the couplers that state an `own_watchdog`.
-  std::vector<std::string> self_guarded;
   std::uint32_t field = 0;
   ModelChoice model;
   /// The hosts that may hold a copy, best first: the usual primary, the usual standby, then

@@ -102,7 +102,7 @@ class EtcdTest(test_lost_lines.VersionCase, test_behind.AlarmEtcdCase):
         log = (self.folder / "errors.log").read_text()
         return max(map(int, re.findall(r'host="a" event=revision number=(\d+)', log)))
 
-    def test_hosts_go_by_a_stopped_deploy_though_etcd_is_late(self):
+    def test_hosts_and_field_go_by_the_same_revision_after_a_late_etcd(self):
         self.stop_hosts()
         self.lines["steady"]["period"] = "60ms"
         self.deploy("--stopped")
@@ -111,4 +111,10 @@ class EtcdTest(test_lost_lines.VersionCase, test_behind.AlarmEtcdCase):
         self.start_hosts()
         self.wait_until_whole()
         with known_bug("stopped-deploy-and-late-etcd", "1 != 2"):
+            self.assertEqual(self.revision_of_a(), 2)
+        self.start_etcd()
+        self.wait_for_alarm("a", "revision 2 rebuilds steady, which is running")
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: "couplers of revision 2" in log.read_text(), "the field")
+        with known_bug("field-takes-a-refused-revision", "1 != 2"):
             self.assertEqual(self.revision_of_a(), 2)

@@ -346,7 +346,7 @@ class Transaction {
     }
   } catch (const ArchiveDown&) {
     throw;
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     // An older revision may be damaged or not signed, and must not keep this one from being
     // finished.
     fmt::print(stderr, "warning: removals of controllers are not confirmed: {}\n", error.what());

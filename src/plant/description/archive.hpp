@@ -44,12 +44,11 @@ void visit_members(Part& part, auto& io) {
     io(couplers, segments, devices, added, removed);
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, dialect, unwired,
-           given_events, deployed, values, standbys, stop, restarts, cost, bytes, wiring, guarded,
-           field, model, seats, source_line, pinned, empty, numbers, closed, links, ring, flows] =
-        part;
+           given_events, deployed, values, standbys, stop, restarts, cost, bytes, wiring, field,
+           model, seats, source_line, pinned, empty, numbers, closed, links, ring, flows] = part;
     io(name, id, line, period, phase, period_class, files, program, steps, dialect, unwired, values,
-       standbys, stop, restarts, cost, bytes, wiring, guarded, field, model, seats, source_line,
-       pinned, empty, numbers, closed, links, ring, flows);
+       standbys, stop, restarts, cost, bytes, wiring, field, model, seats, source_line, pinned,
+       empty, numbers, closed, links, ring, flows);
   } else if constexpr (std::is_same_v<Type, IncomingLink>) {
     auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring, line] = part;
     io(sender, from, to, valid, substitute, hold, watchdog, period, ring, line);

@@ -129,10 +129,7 @@ class IoReader {
     read_coupler(value, addresses);
   }
 
-  void finish(Controller& controller) && {
-    controller.io = std::move(io_);
-    controller.self_guarded = std::move(self_guarded_);
-  }
+  IoMap finish() && { return std::move(io_); }
 
  private:
   [[nodiscard]] Duration read_watchdog(const Value& value) const {
@@ -222,10 +219,7 @@ class IoReader {
       coupler.outputs.size = size->integer(0, kMaxCouplerBytes);
     }
     if (const auto time = table.find("watchdog")) coupler.watchdog = read_watchdog(*time);
-    if (const auto own = table.find("own_watchdog")) {
-      check_own_watchdog(*own, coupler);
-      self_guarded_.push_back(coupler.name);
-    }
+    if (const auto own = table.find("own_watchdog")) check_own_watchdog(*own, coupler);
     if (const auto device = table.find("modbus")) {
       io_.devices.push_back(read_modbus(*device, coupler, addresses));
       io_.devices.back().coupler = io_.couplers.size();
@@ -269,17 +263,16 @@ class IoReader {
   Area inputs_{"%IB"};
   Area outputs_{"%QB"};
   IoMap io_;
-  std::vector<std::string> self_guarded_;
 };
 
 }  // namespace
 
-void read_io(const Table& table, Controller& controller, const EdsFiles& eds_files,
-             AddressBook& addresses) {
-  IoReader reader(table, controller.period, eds_files);
-  for (const Value& segment : table.list("segment")) reader.read_segment(segment, addresses);
-  for (const Value& device : table.list("device")) reader.read_device(device, addresses);
-  std::move(reader).finish(controller);
+IoMap read_io(const Table& controller, Duration period, const EdsFiles& eds_files,
+              AddressBook& addresses) {
+  IoReader reader(controller, period, eds_files);
+  for (const Value& segment : controller.list("segment")) reader.read_segment(segment, addresses);
+  for (const Value& device : controller.list("device")) reader.read_device(device, addresses);
+  return std::move(reader).finish();
 }
 
 }  // namespace vplc::plant

@@ -2,12 +2,11 @@
 
 #include "plant/description/address_book.hpp"
 #include "plant/description/eds_files.hpp"
-#include "plant/plant.hpp"
 
 namespace vplc::plant {
 
 /// Reads a controller's `segment`, `device`, `status_at`, `hold_inputs` and `watchdog`.
-void read_io(const Table& table, Controller& controller, const EdsFiles& eds_files,
-             AddressBook& addresses);
+IoMap read_io(const Table& controller, Duration period, const EdsFiles& eds_files,
+              AddressBook& addresses);
 
 }  // namespace vplc::plant

@@ -33,3 +33,5 @@ class RemovalTest(AlarmCase):
         self.assertIn("gone: d did not answer", self.deploy(status=3))
         self.kill("d")
         self.assertIn("is in effect", self.deploy())
+        (self.folder / "revisions/1.json").write_text("damaged")
+        self.assertIn("removals of controllers are not confirmed", self.deploy())
