@@ -7,3 +7,4 @@
 - **Cause.** [The bound on their memory](streams-take-a-gigabyte.md) is a room of 200,000 tags for each host. It weakened the promise, and did not make tags cheaper.
 - **Fix.** None was tried. The cap stays, since a host that runs out of memory stops controllers. To try: streams could share one entry for each tag, and a value that waits for room could have a quality of its own.
 - **Test.** `RoomTest` in `test_stream_limits.py` demands both refusals. No expected failure demands the old promise.
+- **No expected-failure test.** Other tests demand these limits, which keep a host's memory bounded.
