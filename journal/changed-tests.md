@@ -557,3 +557,8 @@ A model that wrote none of them read the removed and changed lines. It ran no te
 ## A dead field's device
 
 The expected failure `test_a_field_that_died_leaves_a_moved_device_alone` now feeds the mock device's watchdog as it sets the outputs. On a machine that had been up for 1,000 s, the mock dropped them by itself, whatever the field did.
+
+## Held rings, and a backup's heading
+
+The new tests of held rings ask only for a start, since that part of their fix was undone. An expected failure has the values.
+`SavesTheLocatedVariablesOfBlocks` expects the heading that every backup now has. Neither change has had a second reader.

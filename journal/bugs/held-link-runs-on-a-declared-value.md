@@ -1,12 +1,12 @@
 # Held link runs on a declared value
 
 - **Ids.** none
-- **State.** Fixed.
+- **State.** Tried and failed for a link in a ring, and fixed for others.
 - **Found by** a model tester of the core.
 - **How it showed.** After a start, a link with `hold_inputs` gives the receiver's declared value until its sender runs.
 - **Cause.** `Inflow::take_feed` waited for an unheard link only if it was vital.
-- **Fix.** Until its program has run, a receiver waits for a held link as for a vital one. Held links therefore count towards rings. Hosts take the size of those wider rings from the description, beside their senders' addresses. A link that a deploy adds halts no running receiver, since that is the documented way to add one.
+- **Fix.** Until its program has run, a receiver waits for a held link as for a vital one, unless the sender waits for it in turn. Hosts take those rings from the description. A link that a deploy adds halts no running receiver, since that is the documented way to add one.
 - **Test.** `test_held_links`, and `Linked.AHeldLinkClosesARingForTheStart`.
 - **Cost.** A receiver no longer starts while the sender of a held link is stopped or lost.
 - **Wrong guesses.** The wider rings seemed to need a new format of revisions. A ring's stored size is also part of the program's fingerprint, so widening it would have changed the programs of running plants.
-- **Regression.** A model tester found that a ring of held links then faulted at every start: it rehearsed on the sender's declared 0, and not on the receiver's safe divisor. A held link now takes nothing until its sender has finished a rehearsal.
+- **Regression.** At first rings waited too, and started by rehearsals. They then faulted on a sender's declared 0, latched false trips, got values that no scan had sent, and restarted ten times as slowly (fixes10 1, 5, 6 and 9). That part is undone, and its check is an expected failure.

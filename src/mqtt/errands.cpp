@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 #include <span>
 #include <system_error>
 #include <utility>
@@ -37,16 +36,6 @@ stream::ExposedWrite joined(Parts parts) {
     }
   }
   return all;
-}
-
-/// What turns off the tags that are `begun`, if the rest would have. It may be empty.
-stream::ExposedWrite releases_in(Parts rest, const std::set<std::string>& begun) {
-  stream::ExposedWrite end = joined(rest);
-  std::erase_if(end.assignments, [&](const auto& each) {
-    return !begun.contains(each.tag) || (each.value != "FALSE" && each.value != "0");
-  });
-  end.ends_pulse = true;
-  return end;
 }
 
 }  // namespace
@@ -157,7 +146,6 @@ void Errands::perform(const Errand& errand, std::uint64_t before) {
   Parts rest = errand.writes;
   const bool is_pulse = rest.size() > 1;
   const std::string& controller = rest.front().controller;
-  std::set<std::string> begun;
   const auto attempt = [&](const stream::ExposedWrite& write) {
     const client::Reply reply = make(write, wanted, lease);
     lease();  // It notes that this host is awake.
@@ -178,18 +166,13 @@ void Errands::perform(const Errand& errand, std::uint64_t before) {
       fail(rest.first(rest.size() - 1),
            "this host is no longer the edge node, so it went on to the command's last values");
     }
-    part.ends_pulse = (must_end || rest.size() == 1) &&
-                      std::ranges::all_of(part.assignments, [&](const auto& each) {
-                        return begun.contains(each.tag);
-                      });
+    part.ends_pulse = has_begun;
     if (!attempt(part)) {
       fail(rest.subspan(1), "an earlier part of its command was refused");
-      if (const auto end = releases_in(rest, begun); !end.assignments.empty()) attempt(end);
       return;
     }
     if (must_end) return;
     has_begun = true;
-    for (const client::Assignment& each : part.assignments) begun.insert(each.tag);
   }
 }
 

@@ -240,7 +240,7 @@ TEST_F(ChangedProgram, SavesTheLocatedVariablesOfBlocks) {
   change_to(
       "FUNCTION_BLOCK F VAR RETAIN n AT %MD8 : DINT; END_VAR END_FUNCTION_BLOCK "
       "PROGRAM P VAR f : F; END_VAR f(); END_PROGRAM");
-  EXPECT_EQ(after_restoring("F.n := 3;"), "F.n := 3;\n");
+  EXPECT_EQ(after_restoring("F.n := 3;"), "// Of the whole controller\nF.n := 3;\n");
 }
 
 TEST_F(ChangedProgram, ListsEnumerationsAsNumbersOnlyIfTheirNamesWouldNotFit) {

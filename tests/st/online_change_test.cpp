@@ -488,6 +488,18 @@ TEST(OnlineChange, KeepsTheOutputsAndStaticsOfARenamedBlock) {
   EXPECT_EQ(edit.after.get("p[1].seen"), "11");
 }
 
+TEST(OnlineChange, LeadsNoReferenceFromARemovedElementToAnother) {
+  Edit edit(
+      "TYPE K : (Cola, <<Beer, Milk|Milk, Tea>>, Last); END_TYPE " +
+      program_of("v : ARRAY[K#Cola..K#Last] OF INT; r : REFERENCE TO INT; bound : BOOL;",
+                 "IF NOT bound THEN r REF= v[<<Beer|Tea>>]; v[Milk] := 7; bound := TRUE; END_IF "
+                 "IF __ISVALIDREF(r) THEN r := 99; END_IF"));
+  edit.before.scan();
+  std::ignore = edit.deploy();
+  EXPECT_EQ(edit.after.scan(), "");
+  EXPECT_EQ(edit.after.get("v[1]"), "7");
+}
+
 TEST(OnlineChange, FollowsAReferenceIntoAValueOfAnotherType) {
   Edit edit(
       "{tool 'codesys'} TYPE Base : STRUCT a : INT; END_STRUCT END_TYPE TYPE Other : Base; "

@@ -141,7 +141,7 @@ class Request {
   std::optional<std::uint32_t> stop_mark;
   /// Write: it is a panel's start or stop.
   std::optional<PanelCommand> panel;
-  /// Write: it ends a pulse that has begun, so like a stop it needs no standby.
+  /// Write: it is a later part of a pulse that has begun, so like a stop it needs no standby.
   bool ends_pulse = false;
   /// Write: it releases locks of couplers or devices.
   std::optional<LockReset> reset;

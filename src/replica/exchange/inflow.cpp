@@ -65,7 +65,7 @@ Instant Inflow::deadline(Epoch epoch) const {
 Duration Inflow::time_for_rehearsals() const {
   Duration longest = kLeastTimeForRehearsals;
   for (std::size_t index = 0; index < feeds_.size(); ++index) {
-    const std::int64_t ring = std::max(feeds_[index].ring, intakes_[index].ring());
+    const std::int64_t ring = feeds_[index].ring;
     const Duration hop = 2 * feeds_[index].period + context_.timing.period;
     longest = std::max(longest, 2 * ring * hop);
   }
@@ -121,7 +121,7 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
                {reinterpret_cast<const std::uint8_t*>(&note), sizeof note});
   // A halt that has been all round a ring has no cause but itself. The ring's values are old, so
   // each controller rehearses, and none runs until the rehearsals have been all round it too.
-  const std::uint32_t ring = std::max(feed.ring, intake.ring());
+  const std::uint32_t ring = feed.ring;
   const bool has_no_cause = ring != 0 && note.halt >= ring;
   const std::uint64_t rehearsals =
       std::max(note.halt & ~wire::Origin::kDiffers, wire::Origin::kRehearsed);
@@ -134,8 +134,10 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
   for (const st::Inlet& inlet : feed.inlets) {
     const Region part{offset + 1, inlet.end.region.size};
     offset = part.end();
-    // Until the program has run, a link has no last value to hold.
-    const bool is_needed = inlet.vital || (ledger.unrun != 0 && inlet.is_needed_to_start());
+    // Until the program has run, a link has no last value to hold. In a ring, though, a wait would
+    // end only by rehearsals, whose values no scan has had.
+    const bool is_needed =
+        inlet.vital || (ledger.unrun != 0 && inlet.is_needed_to_start() && intake.ring() == 0);
     const bool runs = note.halt == 0 || (is_needed && has_no_cause);
     const bool fresh = note.age <= inlet.watchdog;
     InletValue& value = values[&inlet - feed.inlets.data()];
@@ -148,9 +150,7 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
 
     const bool is_valid = state == InletState::current && note.halt == 0;
     const bool is_replaced = !is_valid && !inlet.substitute.empty();
-    // A held link rehearses on the receiver's own value, until the sender has worked one out.
-    const bool is_held = !inlet.vital && note.halt != 0 && rehearsals == wire::Origin::kRehearsed;
-    const bool has_news = !is_replaced && !is_held && state == InletState::current && has_bundle;
+    const bool has_news = !is_replaced && state == InletState::current && has_bundle;
     if (is_replaced) value.give(image, 0, inlet.substitute);
     if (has_news) give_news(value, image, intake, part);
     value.tracks_bundle = has_news;

@@ -27,6 +27,10 @@ bool keeps_its_bytes(const Move& move) {
     return type.value("shape", type.at("name"));
   };
   const std::string shape = shape_of(move.from.type);
+  // Elements follow the names of their indexes, and only the outermost ones are at hand.
+  if (shape.find("..") != shape.rfind("..") ||
+      move.from.type.value("indexes", json()) != move.to.type.value("indexes", json()))
+    return false;
   const std::size_t element = shape.find_first_not_of("'-.0123456789 ");
   return shape == shape_of(move.to.type) && element != std::string::npos &&
          find_elementary(shape.substr(element)) != nullptr;
