@@ -195,6 +195,7 @@ class RevocationTest(TokenCase):
         old = (data / "tokens.json").read_bytes()
         self.signal_host("host3", signal.SIGKILL)
         self.revoke()
+        (self.folder / "keys/revoked.json").unlink()  # As if from a machine with no host.
         # Now only host2 has the revocation, and the two that lack it are most of the plant.
         self.signal_host("host1", signal.SIGKILL)
         self.signal_host("host2", signal.SIGSTOP)
