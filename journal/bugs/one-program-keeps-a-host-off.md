@@ -1,7 +1,7 @@
 # One program can keep a whole host from starting
 
 - **Ids.** disks 22, disks 25
-- **State.** Open for the refused file, disks 25. The missing code is fixed.
+- **State.** Open for the refused file, and for a host that lacks the code of all its programs, as in the script of disks 22.
 - **Found by** a model tester of disks.
 - **How it showed.** After an upgrade, every host exits if it has no gcc and one program's code has changed, or if the plant was never deployed and one file is refused.
 - **Cause.** Only a stored program that the compiler refuses gets a stand-in.

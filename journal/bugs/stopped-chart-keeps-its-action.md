@@ -6,5 +6,4 @@
 - **How it showed.** A deploy that removed the chart was refused, even with `--accept-loss`.
 - **Cause.** [The refusal](removed-in-out-action-stays-on.md) that keeps a `VAR_IN_OUT` from staying on does not see that the new code turns it off. That bug was worse, so the refusal stays.
 - **Fix.** Not tried.
-- **Test.** None: it was found too late to write one.
-- **Lead.** Removing the block's instance leaves the caller's variable on, with no question.
+- **Test.** `tests/open/test_edits.py`, as an expected failure.
