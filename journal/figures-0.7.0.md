@@ -26,7 +26,7 @@ This is `vplc drill --duration 30s --kills 3`, at 094c20a0. No run had a wrong v
 | Longest gap among the largest episodes at 2 ms, in periods | 9.03, none, 3.21 | 2.42, none, 2.38 |
 | Seconds for which other tenants held its CPUs | 11.8, 0.2, 15.1 | 0.6, 2.2, 12.0 |
 
-# What the changes up to 56394d70 cost
+## What the changes up to 56394d70 cost
 
 All runs had the plant of `vplc generate`, with 600 controllers on 30 hosts, on one virtual machine of 32 cores. Runs of 56394d70 alternated with 72dfee02, and every run is listed, in order.
 Each run was a drill with no fault and then one with 20 kills. The figures cover all changes between the two commits together. None was timed alone.
@@ -38,7 +38,7 @@ Other tenants disturbed the first run of 72dfee02, so it is no fair comparison.
 |---|---|---|
 | Seconds for which other tenants held its CPUs, over both drills | 68.8, 0.4, 0.8 | 0.6, 0.5, 0.6 |
 
-## With no fault
+### With no fault
 
 This is `vplc drill --duration 15s`.
 
@@ -52,7 +52,7 @@ This is `vplc drill --duration 15s`.
 
 At 2 and 10 ms, no difference is larger than the spread of the runs. The overhead of a 100 ms scan was 2% and 4% higher in the two undisturbed pairs.
 
-## With 20 kills
+### With 20 kills
 
 This is `vplc drill --duration 120s --kills 20`. All 20 kills counted in every run.
 

@@ -28,7 +28,8 @@ class PulsesTest(PulseCase):
         self.wait_for_press()
         self.hosts[other].kill()
         self.wait_for(lambda: self.value("Jog") == "FALSE", "the end of the jog")
-        self.assertEqual(self.value("Run") == "TRUE", self.read("line", "Speed") == 5)
+        self.assertEqual(self.read("line", "Speed"), 5)
+        self.wait_for(lambda: self.value("Run") == "TRUE", "the start")
 
     def test_one_ends_though_the_standby_dies(self):
         other, third = sorted(self.hosts.keys() - {self.node()})

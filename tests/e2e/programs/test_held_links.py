@@ -73,3 +73,14 @@ class HeldLinkTest(PlantCase):
 
     def test_a_ring_that_a_held_link_closes_starts(self):
         self.expect_ring_to_start(BACK)
+
+    def test_a_ring_of_held_links_gets_only_values_that_a_scan_has_sent(self):
+        (self.folder / "line.st").write_text("""PROGRAM Member
+            VAR Open, Blocked, Seen : LDT; Scans, Changes : DINT; END_VAR
+            IF Scans = 0 THEN Open := CURRENT_LDT(); END_IF;
+            IF Blocked <> Seen THEN Changes := Changes + 1; END_IF;
+            Seen := Blocked; Scans := Scans + 1; END_PROGRAM""")
+        self.expect_ring_to_start(BACK + "hold_inputs = true\n")
+        for name in ("line", "guard"):
+            self.wait_for(lambda name=name: self.read(name, "Changes"), "the other's value")
+            self.assertEqual(self.read(name, "Changes"), 1)
