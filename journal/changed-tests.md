@@ -563,3 +563,5 @@ The expected failure `test_a_field_that_died_leaves_a_moved_device_alone` now fe
 The new tests of held rings ask only for a start, since that part of their fix was undone. An expected failure has the values.
 `SavesTheLocatedVariablesOfBlocks` expects the heading that every backup now has. Neither change has had a second reader.
 `test_an_old_or_empty_disk_does_not_bring_it_back` deletes the note that all its hosts would now share, as the other tests of lost revocations do. Its assertions are the same.
+
+`test_missing_code` deployed while its last host did not answer yet, which rightly exits with 3. That showed in 8 of 12 runs with sanitizers. It now demands the alarm of every host first, and passed 36 of 36.

@@ -24,7 +24,8 @@ class MissingCodeTest(test_behind.AlarmCase):
         def running():
             return sum(bool(each["primary"]) for each in self.status()["controllers"].values())
 
-        self.wait_for_alarm("a", "so it needs gcc")
+        for name in self.hosts:
+            self.wait_for_alarm(name, "so it needs gcc")
         self.wait_for(lambda: running() == 1, "the controller that has its code")
         self.run_vplc("deploy", self.plant)
         self.wait_until_whole()
