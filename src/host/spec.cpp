@@ -47,6 +47,7 @@ replica::Spec make_spec(const plant::Plant& plant, std::uint32_t controller, wir
       .name = described.name,
       .terms = terms_of(plant, described),
       .past = plant.past_of(described),
+      .level = plant.level,
   };
 }
 

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/io_map.hpp"
+#include "base/level.hpp"
 #include "base/networks.hpp"
 #include "base/past.hpp"
 #include "plant/description/links.hpp"
@@ -194,6 +195,10 @@ struct Plant {
   std::string outlines_left_out;
   /// By a controller's id, from the revision. Most have none.
   std::map<std::uint32_t, Past> pasts;
+  /// Those that the description was read by. Each controller's `dialect` has its program's.
+  Level rules = kNewestLevel;
+  /// The plant's, as of the revision. It is never below `rules`.
+  Level level = kNewestLevel;
 
   [[nodiscard]] Past past_of(const Controller& controller) const {
     return pasts.contains(controller.id) ? pasts.at(controller.id) : Past();
@@ -240,7 +245,7 @@ Wanted seated_on(std::string_view host_name);
 /// As `load`, if `file` held this text. A controller that is not wanted is an outline: it has no
 /// program, initial values or links, and in place of its couplers just one, with their total sizes.
 Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,
-                const Resolver& resolve = resolve_by_system);
+                const Resolver& resolve = resolve_by_system, Level rules = kNewestLevel);
 
 /// What a controller is apart from its program, as a text for each aspect, by that aspect's name.
 using Build = std::map<std::string, std::string>;

@@ -42,6 +42,11 @@ class Context {
   [[nodiscard]] std::uint64_t all_seats() const { return bit(spec.seats.size()) - 1; }
   [[nodiscard]] std::uint64_t other_seats() const { return all_seats() & ~bit(spec.seat); }
   [[nodiscard]] bool closed() const { return spec.seats[spec.seat].closed; }
+  /// The plant's, as far as this host knows. Every seat can follow it. A rule that all copies must
+  /// take up in the same scan goes by Ledger::level instead.
+  [[nodiscard]] Level level() const {
+    return std::max(spec.level, editions.newest().provenance.level);
+  }
   /// How many standbys a primary should have.
   [[nodiscard]] std::size_t wanted_standbys() const { return wanted_standbys_; }
   /// This seat would take a copy, and keep the one that it has.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/coupler_set.hpp"
+#include "base/level.hpp"
 #include "st/carry_plan.hpp"
 
 namespace vplc::replica {
@@ -23,6 +24,8 @@ struct Provenance {
   CouplerSet released = 0;
   /// In place of Spec::restarts_unasked.
   std::optional<bool> restarts_unasked;
+  /// The plant's, if that is above Spec::level.
+  Level level = Level::k0_7;
 };
 
 /// A program with the initial values of one controller, and the couplers that it drives.

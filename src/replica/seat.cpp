@@ -614,6 +614,7 @@ SeatStatus Seat::status() const {
     status.awaits_safe_devices = devices_->holds_host();
     status.devices_left_on = devices_->left_on();
   }
+  status.level = live() ? copy_->ledger().level : context_.level();
   status.birth = storage_.birth();
   status.edition = running_edition();
   if (live() && copy_->has_base()) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/io_map.hpp"
+#include "base/level.hpp"
 #include "base/past.hpp"
 #include "st/program.hpp"
 #include "wire/ids.hpp"
@@ -77,6 +78,8 @@ struct Spec {
   /// A digest of what else its copies must agree on, such as the field.
   std::uint64_t terms = 0;
   Past past;
+  /// The plant's, until a revision says otherwise.
+  Level level = kNewestLevel;
 };
 
 }  // namespace vplc::replica

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/level.hpp"
 #include "replica/activity.hpp"
 #include "replica/observer.hpp"
 #include "wire/envelope.hpp"
@@ -51,6 +52,8 @@ struct SeatStatus {
   Cycle cycle = 0;
   /// For a standby or learner, the seat that it follows.
   SeatIndex primary = wire::kNoSeat;
+  /// Ledger::level of its live copy, or else Context::level.
+  Level level = Level::k0_7;
   Activity activity;
   /// The wire::Birth of its stored state.
   std::uint64_t birth = 0;

@@ -125,7 +125,7 @@ TEST(Packing, ADialectComesBack) {
   for (const std::size_t size : {std::size_t{1}, kLarge}) {
     Revision revision = decode_revision(stored_as_json(std::string(size, 'x')));
     st::Dialect& dialect = revision.controllers.at("c").dialect;
-    EXPECT_EQ(dialect, st::Dialect{});
+    EXPECT_EQ(dialect, st::Dialect{.rules = Level::k0_7});
     dialect = {st::Addresses::words};
     EXPECT_EQ(decode_revision(encode(revision)).controllers.at("c").dialect, dialect);
   }

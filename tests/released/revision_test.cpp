@@ -33,7 +33,7 @@ std::string as_json(const Revision& revision, int format) {
                {"step_budget", each.step_budget},
                {"initial_values", each.initial_values}};
     if (each.io) sources["io"] = json_of(*each.io);
-    if (each.dialect != st::Dialect{}) sources["dialect"] = "another";
+    if (each.dialect != st::Dialect{.rules = Level::k0_7}) sources["dialect"] = "another";
   }
   if (!revision.description.empty()) json["description"] = revision.description;
   for (const auto& [name, each] : revision.placements) {

@@ -71,7 +71,8 @@ void put(const Placement& placement, const plant::Plant& plant, plant::Controlle
 }
 
 Revision revision_of_files(const plant::Plant& plant) {
-  Revision revision{.description = plant::read_text(plant.file)};
+  Revision revision{
+      .rules = plant.rules, .level = plant.level, .description = plant::read_text(plant.file)};
   revision.take_files(plant, plant.all_controllers());
   for (const plant::Controller& controller : plant.controllers) {
     revision.placements[controller.name] = placement_of(plant, controller);
@@ -80,8 +81,8 @@ Revision revision_of_files(const plant::Plant& plant) {
 }
 
 plant::Plant read_beside(const plant::Plant& local, std::string_view text,
-                         const plant::Wanted& wanted) {
-  plant::Plant plant = plant::load_text(local.file, text, wanted);
+                         const plant::Wanted& wanted, Level rules) {
+  plant::Plant plant = plant::load_text(local.file, text, wanted, plant::resolve_by_system, rules);
   plant.name = local.name;
   plant.keys_folder = local.keys_folder;
   plant.cache_folder = local.cache_folder;
@@ -108,12 +109,15 @@ plant::Plant plant_of(const Revision& revision, const plant::Plant& local,
     const auto found = revision.placements.find(controller.name);
     put_by(found != revision.placements.end() ? found->second : none, index_of_host, controller);
   };
-  plant::Plant plant = read_beside(local, revision.description,
-                                   [&](const plant::Plant& read, const plant::Controller& each) {
-                                     plant::Controller placed{.name = each.name};
-                                     place(read, placed);
-                                     return wanted(read, placed);
-                                   });
+  plant::Plant plant = read_beside(
+      local, revision.description,
+      [&](const plant::Plant& read, const plant::Controller& each) {
+        plant::Controller placed{.name = each.name};
+        place(read, placed);
+        return wanted(read, placed);
+      },
+      revision.rules);
+  plant.level = revision.level;
   for (plant::Controller& controller : plant.controllers) {
     place(plant, controller);
     if (const auto moves = revision.moves.find(controller.name); moves != revision.moves.end())

@@ -23,7 +23,7 @@ Revision revision_of_files(const plant::Plant& plant);
 /// The plant of a description's text, placed as if it had no past. What belongs to this machine
 /// comes from `local`: its folders, and where the revisions are.
 plant::Plant read_beside(const plant::Plant& local, std::string_view text,
-                         const plant::Wanted& wanted);
+                         const plant::Wanted& wanted, Level rules = kNewestLevel);
 
 /// `local` itself if the revision has no description. `wanted` sees the revision's seats. Programs
 /// still name the user's files: see `apply`.

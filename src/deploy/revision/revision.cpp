@@ -69,12 +69,25 @@ auto or_damaged(const auto& decode) {
   }
 }
 
+/// The first level is left unsaid, so that all is as release 0.7.0 stored it.
+void put_level(Json& json, const char* key, Level level) {
+  if (level != Level::k0_7) json[key] = level;
+}
+
+Level level_in(const Json& json, const char* key) {
+  const auto number = json.value(key, std::uint64_t{0});
+  if (number > static_cast<std::uint64_t>(kNewestLevel))
+    throw std::runtime_error("it needs a later release of vplc");
+  return static_cast<Level>(number);
+}
+
 Json additions_of(const Sources& sources) {
   Json json = Json::object();
   if (sources.dialect.addresses == st::Addresses::words) json["word_addresses"] = true;
   if (sources.dialect.addresses == st::Addresses::openplc) json["openplc_addresses"] = true;
   if (!sources.dialect.wired_tags.empty()) json["tags"] = sources.dialect.wired_tags;
   if (!sources.links.empty()) json["links"] = json_of(sources.links);
+  put_level(json, "rules", sources.dialect.rules);
   return json;
 }
 
@@ -83,6 +96,7 @@ void read_additions(const Json& json, Sources& sources) {
   if (json.value("openplc_addresses", false)) sources.dialect.addresses = st::Addresses::openplc;
   if (json.contains("tags")) json["tags"].get_to(sources.dialect.wired_tags);
   if (json.contains("links")) sources.links = links_of(json["links"]);
+  sources.dialect.rules = level_in(json, "rules");
 }
 
 /// Many controllers share a program, and so its losses.
@@ -125,6 +139,8 @@ Json head_of(const Revision& revision, int format) {
   if (!revision.reseated_in.empty()) head["reseated_in"] = revision.reseated_in;
   if (!revision.left_in_epoch.empty()) head["left_in_epoch"] = revision.left_in_epoch;
   if (!revision.ancestors.empty()) head["ancestors"] = revision.ancestors;
+  put_level(head, "rules", revision.rules);
+  put_level(head, "level", revision.level);
   return head;
 }
 
@@ -150,6 +166,8 @@ void read_head(const Json& json, Revision& revision) {
   const Json dialects = json.value("dialects", Json::object());
   revision.release =
       json.value("release", !dialects.empty() && std::ranges::all_of(dialects, has_mark) ? 5U : 4U);
+  revision.rules = level_in(json, "rules");
+  revision.level = level_in(json, "level");
   json.at("number").get_to(revision.number);
   json.at("user").get_to(revision.user);
   json.at("time").get_to(revision.time);
@@ -299,7 +317,8 @@ std::map<std::string, Compiled> compile_with(
   plant::Plant part{.file = plant.file,
                     .cache_folder = plant.cache_folder,
                     .tuning = plant.tuning,
-                    .code_source = plant.code_source};
+                    .code_source = plant.code_source,
+                    .rules = revision.rules};
   for (const std::uint32_t index : indexes) {
     const plant::Controller& controller = plant.controllers[index];
     if (!revision.controllers.contains(controller.name)) continue;

@@ -16,7 +16,8 @@ struct Sources {
   std::vector<std::pair<std::string, std::string>> files;
   std::string program_name;
   std::uint32_t step_budget = 0;
-  st::Dialect dialect;
+  /// Stored sources that state no rules have the first.
+  st::Dialect dialect{.rules = Level::k0_7};
   std::vector<std::pair<std::string, std::string>> initial_values;
   /// Its couplers, if changes to the running controller have numbered them otherwise than the
   /// description does.
@@ -69,6 +70,10 @@ struct Revision {
   std::string time;
   /// The minor number of the release that stored it, where 4 stands for any up to 0.4.0.
   std::uint32_t release = kRelease;
+  /// Those that `description` is read by. Each of `controllers` has its own in its dialect.
+  Level rules = kNewestLevel;
+  /// The plant's, from this revision on.
+  Level level = kNewestLevel;
   /// The `origin_of` the plant that recorded it. May be empty.
   std::string origin;
   /// Its author has agreed to drop or narrow retained values.

@@ -49,14 +49,18 @@ void visit_members(Part& part, auto& io) {
     io(name, id, line, period, phase, period_class, files, program, steps, dialect, unwired, values,
        standbys, stop, restarts, cost, bytes, wiring, field, model, seats, source_line, pinned,
        empty, numbers, closed, links, ring, flows);
+  } else if constexpr (std::is_same_v<Type, st::Dialect>) {
+    auto& [addresses, wired_tags, rules] = part;
+    io(addresses, wired_tags, rules);
   } else if constexpr (std::is_same_v<Type, IncomingLink>) {
     auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring, line] = part;
     io(sender, from, to, valid, substitute, hold, watchdog, period, ring, line);
   } else if constexpr (std::is_same_v<Type, Plant>) {
     auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
-           networks, one_port, code_source, ids_left_out, outlines_left_out, pasts] = part;
+           networks, one_port, code_source, ids_left_out, outlines_left_out, pasts, rules, level] =
+        part;
     io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
-       networks, one_port);
+       networks, one_port, rules, level);
   } else if constexpr (std::is_same_v<Type, Scada>) {
     auto& [tags, modbus, mqtt] = part;
     io(tags, modbus, mqtt);

@@ -23,12 +23,13 @@ constexpr std::size_t kMaxDescriptionBytes = 32U << 20;
 constexpr std::size_t kLeastBytesToCache = 128U << 10;
 
 Plant parse(const std::filesystem::path& file, std::string_view text, const Resolver& resolve,
-            std::vector<LookUp>& look_ups) {
-  Plant plant = read_description(file, text, [&](const std::string& name) {
+            Level rules, std::vector<LookUp>& look_ups) {
+  const auto noting = [&](const std::string& name) {
     const std::optional<std::uint32_t> ip = resolve(name);
     if (ip) look_ups.emplace_back(name, *ip);
     return ip;
-  });
+  };
+  Plant plant = read_description(file, text, noting, rules);
   check_fields_with_devices(plant);
   assign_timing(plant);
   return plant;
@@ -80,15 +81,15 @@ std::string read_text(const std::filesystem::path& file) {
 }
 
 Plant load_text(const std::filesystem::path& file, std::string_view text, const Wanted& wanted,
-                const Resolver& resolve) {
+                const Resolver& resolve, Level rules) {
   std::vector<LookUp> look_ups;
   if (text.size() < kLeastBytesToCache)
-    return outlined(parse(file, text, resolve, look_ups), wanted);
+    return outlined(parse(file, text, resolve, rules, look_ups), wanted);
   const std::filesystem::path folder = guess_cache_folder(file, text);
-  const PlantCache cache(folder, full_path(file), text);
+  const PlantCache cache(folder, full_path(file), text, rules);
   if (std::optional<Plant> cached = cache.find(resolve, wanted)) return std::move(*cached);
   const auto parse_and_store = [&] {
-    Plant whole = parse(file, text, resolve, look_ups);
+    Plant whole = parse(file, text, resolve, rules, look_ups);
     if (whole.cache_folder == folder && unresolved_names(whole).empty())
       cache.store(whole, look_ups);
     return whole;

@@ -55,12 +55,13 @@ std::optional<std::string> read_block(std::istream& file, const std::string& key
   return content;
 }
 
-std::string key_of(const fs::path& file, std::string_view text) {
+std::string key_of(const fs::path& file, std::string_view text, Level rules) {
   // Another build may check or place differently.
   struct stat program {};
   if (stat("/proc/self/exe", &program) != 0) return "";
-  return fmt::format("{} {} {} {}.{} {}", hex_digest(text), program.st_ino, program.st_size,
-                     program.st_ctim.tv_sec, program.st_ctim.tv_nsec, file.native());
+  return fmt::format("{} {} {} {} {}.{} {}", hex_digest(text), name_of(rules), program.st_ino,
+                     program.st_size, program.st_ctim.tv_sec, program.st_ctim.tv_nsec,
+                     file.native());
 }
 
 /// So that `sudo vplc status` leaves no folder that the hosts cannot write to.
@@ -130,11 +131,14 @@ Plant without_controllers(const Plant& plant) {
           plant.code_source,
           {},
           {},
-          plant.pasts};
+          plant.pasts,
+          plant.rules,
+          plant.level};
 }
 
-PlantCache::PlantCache(const fs::path& folder, const fs::path& file, std::string_view text)
-    : key_(key_of(file, text)), entry_(folder / (hex_digest(key_) + kExtension)) {}
+PlantCache::PlantCache(const fs::path& folder, const fs::path& file, std::string_view text,
+                       Level rules)
+    : key_(key_of(file, text, rules)), entry_(folder / (hex_digest(key_) + kExtension)) {}
 
 std::optional<Plant> PlantCache::find(const Resolver& resolve, const Wanted& wanted) const {
   if (key_.empty()) return std::nullopt;

@@ -19,7 +19,7 @@ class PlantCache {
  public:
   /// `file` is the description's absolute path, and `text` its content.
   PlantCache(const std::filesystem::path& folder, const std::filesystem::path& file,
-             std::string_view text);
+             std::string_view text, Level rules = kNewestLevel);
 
   [[nodiscard]] std::optional<Plant> find(const Resolver& resolve, const Wanted& wanted) const;
   void store(const Plant& plant, const std::vector<LookUp>& look_ups) const;

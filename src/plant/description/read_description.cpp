@@ -99,9 +99,10 @@ class Unique {
 
 class Reader {
  public:
-  Reader(const std::filesystem::path& file, const Resolver& resolve)
+  Reader(const std::filesystem::path& file, const Resolver& resolve, Level rules)
       : folder_(full_path(file).parent_path()), addresses_(resolve) {
     plant_.file = full_path(file);
+    plant_.rules = plant_.level = rules;
   }
 
   void read(const Value& document) {
@@ -260,6 +261,7 @@ class Reader {
       controller.dialect.addresses =
           static_cast<st::Addresses>(unit->choice({"bytes", "words", "openplc"}));
     }
+    controller.dialect.rules = plant_.rules;
     if (const auto tags = table.find("tags")) read_wired_tags(*tags, "", controller.dialect);
     for (const Value& pattern : table.list("unwired")) controller.unwired.push_back(pattern.text());
     if (const auto cost = table.find("scan_cost")) {
@@ -340,8 +342,8 @@ std::string_view take_piece(std::string_view& text) {
 /// controllers and links is refused. So what this accepts is what the whole text means, but its
 /// refusals may be wrong, and so may their lines.
 Plant read_in_pieces(const std::filesystem::path& file, std::string_view text,
-                     const Resolver& resolve) {
-  Reader reader(file, resolve);
+                     const Resolver& resolve, Level rules) {
+  Reader reader(file, resolve, rules);
   for (std::uint32_t lines_before = 0; !text.empty();) {
     const std::string_view piece = take_piece(text);
     const toml::table parsed = parse_toml(file, piece);
@@ -371,13 +373,13 @@ std::string to_literal(const Value& value) {
 }
 
 Plant read_description(const std::filesystem::path& file, std::string_view text,
-                       const Resolver& resolve) {
+                       const Resolver& resolve, Level rules) {
   try {
-    if (text.size() > kPieceBytes) return read_in_pieces(file, text, resolve);
+    if (text.size() > kPieceBytes) return read_in_pieces(file, text, resolve, rules);
   } catch (const InputError&) {
     // Only the whole text can tell whether it is wrong, and where.
   }
-  Reader reader(file, resolve);
+  Reader reader(file, resolve, rules);
   reader.read(Value(parse_toml(file, text), "the description"));
   return std::move(reader).finish();
 }

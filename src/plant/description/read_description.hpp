@@ -12,7 +12,7 @@ std::string to_literal(const Value& value);
 
 /// `file` is the path as the user gave it. Throws InputError naming file, line and cause.
 Plant read_description(const std::filesystem::path& file, std::string_view text,
-                       const Resolver& resolve);
+                       const Resolver& resolve, Level rules = kNewestLevel);
 
 /// The cache folder, from the lines before the first table alone. It can be wrong where a line in
 /// a text value looks like a table.

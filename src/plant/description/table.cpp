@@ -13,6 +13,14 @@ void Value::refuse(std::string_view cause) const {
   throw InputError(fmt::format("{}:{}: {}", *node_->source().path, line(), cause));
 }
 
+void Value::require_rules(Level rules, Level since) const {
+  if (rules >= since) return;
+  refuse(
+      fmt::format("this `{}` needs level {}, and the plant is at {}. Finish the upgrade first: see "
+                  "`vplc upgrade`",
+                  key_, name_of(since), name_of(rules)));
+}
+
 void Value::expected(std::string_view expected) const {
   refuse(fmt::format("'{}' must be {}", key_, expected));
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/level.hpp"
 #include "base/time.hpp"
 
 namespace vplc::plant {
@@ -23,6 +24,8 @@ class Value {
   [[noreturn]] void refuse(std::string_view cause) const;
   /// Refuses with "`key` must be `expected`".
   [[noreturn]] void expected(std::string_view expected) const;
+  /// For a key or a value that came with the level `since`: refuses it under older rules.
+  void require_rules(Level rules, Level since) const;
 
   [[nodiscard]] const toml::node& node() const { return *node_; }
   [[nodiscard]] std::uint32_t line() const { return node_->source().begin.line; }

@@ -553,6 +553,7 @@ std::optional<Launch> Starter::launch() {
   if (request_ != nullptr && request_->begins_stopped()) ledger.stopped |= kStoppedByOperator;
   // It may go down, since revisions are numbered afresh once they have been deleted.
   ledger.revision = static_cast<std::uint32_t>(edition.provenance.revision);
+  ledger.level = context_.level();
   ledger.birth = birth_;
   ledger.pedigree = pedigree_;
   if (request_ != nullptr && request_->id != 0) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/level.hpp"
 #include "replica/calls/request.hpp"
 #include "replica/platform.hpp"
 #include "replica/state/given_up.hpp"
@@ -24,8 +25,8 @@ inline constexpr std::uint8_t kStoppedForStandby = 8;
 
 /// The runtime's own replicated state. It lies in front of the program's image, so that it is
 /// compared, shipped, undone and stored with it. It changes only as part of a scan.
-/// Its layout is part of the protocol between hosts. Disks keep only the fields that
-/// store/ledger_record.cpp lists.
+/// Its layout is part of the protocol between hosts, and never changes. Disks keep only the fields
+/// that store/ledger_record.cpp lists.
 struct Ledger {
   /// What the program's timers see. It stands still while the program does not run.
   Duration time{};
@@ -89,7 +90,11 @@ struct Ledger {
   /// the scan before this one was secure.
   Cycle tripped_in = 0;
   Cycle faulted_in = 0;
-  std::uint64_t follows_doubt = 0;
+  std::uint8_t follows_doubt = 0;
+  /// The level in force for this controller. It never goes down within a run.
+  Level level = Level::k0_7;
+  /// Release 0.7.0 has these and `level` as the upper bytes of `follows_doubt`, and clears them.
+  std::array<std::uint8_t, 6> spare{};
 
   [[nodiscard]] Duration clock() const { return time + paused; }
   [[nodiscard]] std::span<const Force> active_forces() const {
