@@ -30,29 +30,42 @@ function(vplc_embed name)
   target_include_directories(vplc_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 endfunction()
 
-# Builds the current folder as the GoogleTest program <name>_test.
+# Tests with the label `real` run on real time. Each gets CPUs and a network of its own from this.
+set(VPLC_ISOLATE ${PROJECT_SOURCE_DIR}/scripts/isolate)
+
+# Builds the current folder as the GoogleTest program <name>_test. Further arguments are what it
+# may use, and REAL if its tests run threads or sockets against the clock.
 function(vplc_test name)
+  cmake_parse_arguments(test REAL "" "" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  if(name STREQUAL sim) # It only needs CPU, so it gives way to the plants of other tests.
-    set_property(TARGET sim_test PROPERTY CROSSCOMPILING_EMULATOR chrt --idle 0)
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main
+                                             ${test_UNPARSED_ARGUMENTS})
+  set(properties "")
+  if(test_REAL)
+    set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR ${VPLC_ISOLATE})
+    set(properties PROPERTIES LABELS real RESOURCE_GROUPS 2,cpus:1)
   endif()
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       DISCOVERY_TIMEOUT 120)
+                       DISCOVERY_TIMEOUT 120 ${properties})
 endfunction()
 
 # Runs each test_*.py in or below the current folder as a unittest module, with $VPLC naming
-# the program. They start real plants, so each counts as several cores: on a small machine, it runs
-# alone. Debian's own Python is the one that sees the modules in Debian's packages.
+# the program. They start real plants, so each gets two CPUs: on a small machine, it runs alone.
+# Debian's own Python is the one that sees the modules in Debian's packages.
 # Further arguments name the modules that take a minute or more. They start first, so that the run
 # does not end with a wait for one of them. One that is given as MODULE/3 runs in three parts.
+# Those that tests/sanitized.txt does not name get the label `extended`.
 # A folder whose tests need another interpreter sets `python`.
 function(vplc_python_tests name)
   if(NOT DEFINED python)
     set(python /usr/bin/python3)
   endif()
+  set(list ${PROJECT_SOURCE_DIR}/tests/sanitized.txt)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${list})
+  file(STRINGS ${list} sanitized REGEX "^[^#]")
+  list(JOIN sanitized | sanitized)
   file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
   foreach(path ${modules})
     string(REGEX REPLACE "\\.py$" "" module ${path})
@@ -64,15 +77,18 @@ function(vplc_python_tests name)
       foreach(part RANGE 1 ${parts})
         list(APPEND tests ${name}.${module}.${part})
         add_test(NAME ${name}.${module}.${part}
-                 COMMAND ${python} -B -m run_part ${module} ${part} ${parts})
+                 COMMAND ${VPLC_ISOLATE} ${python} -B -m run_part ${module} ${part} ${parts})
       endforeach()
     else()
-      add_test(NAME ${tests} COMMAND ${python} -B -m unittest -v ${module})
+      add_test(NAME ${tests} COMMAND ${VPLC_ISOLATE} ${python} -B -m unittest -v ${module})
     endif()
     set_tests_properties(
-      ${tests} PROPERTIES PROCESSORS 3 TIMEOUT 900 COST 30 LABELS slow
+      ${tests} PROPERTIES RESOURCE_GROUPS 2,cpus:1 TIMEOUT 900 COST 30 LABELS "real;slow"
       WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
       ENVIRONMENT "VPLC=$<TARGET_FILE:vplc>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/e2e")
+    if(NOT "${name}.${module}" MATCHES "${sanitized}")
+      set_property(TEST ${tests} APPEND PROPERTY LABELS extended)
+    endif()
     if(";${ARGN};" MATCHES ";${module}[/;]")
       set_tests_properties(${tests} PROPERTIES COST 90)
     endif()

@@ -1,1 +1,1 @@
-vplc_test(api vplc_api vplc_field)
+vplc_test(api REAL vplc_api vplc_field)

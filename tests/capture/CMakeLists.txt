@@ -1,1 +1,1 @@
-vplc_test(capture vplc_capture vplc_history)
+vplc_test(capture REAL vplc_capture vplc_history)

@@ -1,1 +1,1 @@
-vplc_test(device vplc_device vplc_plant PkgConfig::modbus)
+vplc_test(device REAL vplc_device vplc_plant PkgConfig::modbus)

@@ -1,1 +1,1 @@
-vplc_test(drill vplc_drill)
+vplc_test(drill REAL vplc_drill)

@@ -20,4 +20,6 @@ vplc_python_tests(
   reshape.test_replaced_hosts/3
   reshape.test_reshape/3
 )
-set_tests_properties(e2e.hosts.test_up e2e.install.test_usage PROPERTIES LABELS quick)
+set_tests_properties(e2e.hosts.test_up e2e.install.test_usage PROPERTIES LABELS real)
+# A drill's canary needs three CPUs.
+set_tests_properties(e2e.drill.test_drill PROPERTIES RESOURCE_GROUPS 3,cpus:1)

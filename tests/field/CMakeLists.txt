@@ -1,1 +1,1 @@
-vplc_test(field vplc_field)
+vplc_test(field REAL vplc_field)

@@ -1,1 +1,1 @@
-vplc_test(host vplc_faults vplc_field vplc_host)
+vplc_test(host REAL vplc_faults vplc_field vplc_host)

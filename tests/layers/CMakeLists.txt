@@ -1,2 +1,2 @@
 vplc_python_tests(layers)
-set_tests_properties(layers.test_direction PROPERTIES LABELS quick)
+set_tests_properties(layers.test_direction PROPERTIES LABELS real)

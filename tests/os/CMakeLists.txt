@@ -1,1 +1,1 @@
-vplc_test(os vplc_faults vplc_plant)
+vplc_test(os REAL vplc_faults vplc_plant)

@@ -1,1 +1,1 @@
-vplc_test(xdp vplc_drill vplc_net)
+vplc_test(xdp REAL vplc_drill vplc_net)
