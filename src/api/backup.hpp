@@ -13,6 +13,9 @@ std::string format_backup(const st::Program& program, ByteView image, Duration n
 inline constexpr std::string_view kBackupHeading = "// Retained values of ";
 /// The heading goes on with this after the controller's name.
 inline constexpr std::string_view kAfterOwner = ", after cycle ";
+/// Earlier releases saved some values only by their place or number. With this line in the text,
+/// the user states that the program still has those in the same order.
+inline constexpr std::string_view kByPosition = "// Restore by position";
 
 /// The first controller that a heading in the text names, other than this one.
 std::optional<std::string> other_owner(std::string_view text, std::string_view controller);
@@ -25,8 +28,6 @@ struct Restoration {
   std::vector<std::string> misfits;
   /// Retained variables of which the text sets no part, and the rest of those that it cuts short.
   std::vector<std::string> untouched;
-  /// The variables whose arrays an old backup has filled in order, having no indexes.
-  std::vector<std::string> by_position;
 
   /// For people: why it is not made, and what it did once it is.
   [[nodiscard]] std::string refusal() const;

@@ -14,11 +14,6 @@ namespace {
 constexpr std::string_view kStart = "// Here ";
 constexpr std::string_view kMiddle = " stands for ";
 
-bool is_numbered(const Column& column) {
-  return column.variable != nullptr && column.unit != nullptr && !column.variable->keys.empty() &&
-         column.variable->name.starts_with("__");
-}
-
 std::string state_name(const Column& column) {
   return column.unit->name + '.' + column.variable->name;
 }
@@ -28,6 +23,11 @@ std::string value_name(const st::Type& type, const st::Enumerator& value) {
 }
 
 }  // namespace
+
+bool is_numbered(const Column& column) {
+  return column.variable != nullptr && column.unit != nullptr && !column.variable->keys.empty() &&
+         column.variable->name.starts_with("__");
+}
 
 std::string format_legend(std::span<const Column> columns) {
   std::map<std::string, std::string> meanings;
@@ -77,7 +77,19 @@ std::string Legend::saved_name(const st::Type& enumeration,
   if (shared_with(enumeration.name) > 0) return enumeration.name;
   const auto best = std::ranges::max_element(gone, {}, shared_with);
   if (best == gone.end() || shared_with(*best) == 0) return enumeration.name;
-  return std::ranges::count(gone, shared_with(*best), shared_with) == 1 ? *best : "";
+  const auto is_rival = [&](const std::string& other) {
+    return shared_with(other) == shared_with(*best) &&
+           std::ranges::any_of(enumeration.enumerators, [&](const st::Enumerator& each) {
+             return saved_index(other, each) != saved_index(*best, each);
+           });
+  };
+  return std::ranges::any_of(gone, is_rival) ? "" : *best;
+}
+
+std::optional<std::int64_t> Legend::saved_index(const std::string& enumeration,
+                                                const st::Enumerator& value) const {
+  const auto saved = meanings_.find(st::upper(enumeration + '#' + value.name));
+  return saved == meanings_.end() ? std::nullopt : parse_number<std::int64_t>(saved->second);
 }
 
 std::map<std::int64_t, std::optional<std::int64_t>> Legend::moves_in(const st::Type& array) const {
@@ -93,9 +105,7 @@ std::map<std::int64_t, std::optional<std::int64_t>> Legend::moves_in(const st::T
         array.indexed_by->name));
   }
   for (const st::Enumerator& each : array.indexed_by->enumerators) {
-    const auto saved = meanings_.find(st::upper(name + '#' + each.name));
-    const auto index =
-        saved == meanings_.end() ? std::nullopt : parse_number<std::int64_t>(saved->second);
+    const std::optional<std::int64_t> index = saved_index(name, each);
     if (!index) continue;
     // If the names of one number have parted, nothing says whose the element is.
     const auto move = moves.try_emplace(*index, each.value).first;

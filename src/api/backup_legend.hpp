@@ -5,8 +5,12 @@
 #include <set>
 
 #include "api/retained_columns.hpp"
+#include "st/types/type.hpp"
 
 namespace vplc::api {
+
+/// Whether it is an edge or a feedback wire, whose name only numbers it.
+bool is_numbered(const Column& column);
 
 /// `columns` go by member.
 std::string format_legend(std::span<const Column> columns);
@@ -16,6 +20,8 @@ class Legend {
   /// `columns` are those of the present program.
   Legend(std::string_view backup, std::span<const Column> columns);
 
+  /// Releases up to 0.6.0 wrote none.
+  [[nodiscard]] bool empty() const { return meanings_.empty(); }
   /// By saved index, the present one, or none. Any that is left out stays.
   [[nodiscard]] std::map<std::int64_t, std::optional<std::int64_t>> moves_in(
       const st::Type& array) const;
@@ -23,9 +29,12 @@ class Legend {
   [[nodiscard]] bool meant_another(const Column& column) const;
 
  private:
-  /// Knows a renamed one by the names of its values. Empty if several of `gone` are as like it.
+  /// Knows a renamed one by the names of its values. Empty if several of `gone` are as like it,
+  /// and number those differently.
   [[nodiscard]] std::string saved_name(const st::Type& enumeration,
                                        const std::set<std::string>& gone) const;
+  [[nodiscard]] std::optional<std::int64_t> saved_index(const std::string& enumeration,
+                                                        const st::Enumerator& value) const;
 
   std::map<std::string, std::string> meanings_;
   std::map<const st::Type*, std::string> saved_names_;

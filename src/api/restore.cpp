@@ -95,9 +95,18 @@ std::map<std::uint32_t, std::string> find_headings(std::string_view text) {
   return headings;
 }
 
-/// `places` counts those of all calls.
-Target find_target(const st::Program& program, const Legend& legend, std::string name,
-                   std::size_t& places) {
+/// Nothing in such a backup can show that the program is still the one that it was taken from.
+std::string doubt_of(std::string_view what) {
+  return fmt::format(
+      "the backup does not name {}, so an edit may have shifted them. If they are in the order "
+      "that they had then, add --by-position",
+      what);
+}
+
+/// `places` counts those of all calls. If `needs_legend`, an index that stands for a value of an
+/// enumeration is refused.
+Target find_target(const st::Program& program, const Legend& legend, bool needs_legend,
+                   std::string name, std::size_t& places) {
   Target target;
   for (std::size_t dots = 0; (dots = name.find("..")) != std::string::npos;) {
     const std::size_t open = name.rfind('[', dots);
@@ -112,6 +121,10 @@ Target find_target(const st::Program& program, const Legend& legend, std::string
     const std::size_t count = target.steps.size() * (std::int64_t{*high} - *low + 1);
     check_size(count);
     check_size(places += count);
+    if (needs_legend && array.type->indexed_by != nullptr) {
+      throw InputError(doubt_of(fmt::format("the values of {} that choose the elements of {}",
+                                            array.type->indexed_by->name, array.name)));
+    }
     const auto moves = legend.moves_in(*array.type);
     std::vector<std::optional<std::int64_t>> steps;
     for (const std::optional<std::int64_t>& outer : target.steps) {
@@ -295,11 +308,17 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
   const Names owners = owners_by_name(program, headings);
   const bool goes_by_position = lacks_indexes(sources.front().text);
   const bool names_enumerations = has_headings(text);
+  const bool is_in_order = text.find(kByPosition) != text.npos;
+  // A text with no heading was written for this program.
+  const bool needs_legend =
+      (goes_by_position || names_enumerations) && legend.empty() && !is_in_order;
   for (const Assignment& assignment : parse_in_turn(text, [&] { return split(sources); })) {
     const std::string& owner = std::prev(headings.upper_bound(assignment.line))->second;
     try {
-      const Target target = find_target(
-          program, legend, name_within(program, by_path, owner, assignment.name), places);
+      // One that lacks indexes has only those that the user has added.
+      const Target target =
+          find_target(program, legend, needs_legend && !goes_by_position,
+                      name_within(program, by_path, owner, assignment.name), places);
       const st::Tag& tag = target.tag;
       // A member that a VAR_CONFIG has made an input has nothing to take back.
       if (tag.retained && !tag.writable && st::at_address(tag).region != tag.region) continue;
@@ -307,8 +326,10 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
         throw InputError(tag.name + " is not a retained variable");
       require_owner(owners, owner, tag.name);
       check_size(bytes += tag.region.size * target.steps.size());
-      if (goes_by_position && !target.is_list && gives_whole_arrays(tag, assignment.value)) {
-        restoration.by_position.push_back(tag.name);
+      if (goes_by_position && !target.is_list && gives_whole_arrays(tag, assignment.value) &&
+          !is_in_order) {
+        throw InputError(doubt_of("the indexes in " + tag.name) +
+                         ". Otherwise give them, as in Recipe[1..3] := [5, 6, 7];");
       }
       require_own_kind(target, assignment.value, names_enumerations);
       const auto [outside, gives_unretained] = draft.assign(target, assignment.value);
@@ -327,6 +348,8 @@ Restoration read_backup(const st::Program& program, const std::string& text, Dur
     check_size(std::max(bytes, places));
   }
   for (const std::string& step : lost_steps) draft.drop_chart_of(step);
+  if (needs_legend && draft.drop_numbered_state())
+    restoration.misfits.push_back(doubt_of("the edges and feedback wires of diagrams"));
   draft.settle_hidden_state(legend);
   for (const std::string& step : draft.drop_partial_charts()) {
     restoration.misfits.push_back(fmt::format(
@@ -347,10 +370,6 @@ std::string Restoration::summary() const {
   std::string text = fmt::format("Values restored: {}", values);
   if (!misfits.empty()) text += "\nLeft out, as they do not fit the program:" + list_some(misfits);
   if (!untouched.empty()) text += "\nNot in the backup, and so unchanged:" + list_some(untouched);
-  if (!by_position.empty()) {
-    text += "\nThis backup has no indexes. Check that the arrays of these begin where they did:" +
-            list_some(by_position);
-  }
   return text;
 }
 

@@ -135,6 +135,16 @@ void RestoreDraft::drop_chart_of(const std::string& step) {
   }
 }
 
+bool RestoreDraft::drop_numbered_state() {
+  bool had_any = false;
+  for (const Column& column : columns_) {
+    if (!is_numbered(column)) continue;
+    for (const std::uint32_t offset : column.offsets) had_any = had_any || given_[offset] != 0;
+    drop(column);
+  }
+  return had_any;
+}
+
 void RestoreDraft::settle_hidden_state(const Legend& legend) {
   for (const Column& column : columns_) {
     if (column.variable == nullptr || column.unit == nullptr) continue;

@@ -32,6 +32,8 @@ class RestoreDraft {
   std::vector<std::string> drop_partial_charts();
   /// Takes back the steps and actions of the instance that has, or had, that step.
   void drop_chart_of(const std::string& step);
+  /// Takes back the edges and feedback wires of diagrams. False if it had none.
+  bool drop_numbered_state();
   /// Keeps the state that the compiler has added from contradicting the present program.
   void settle_hidden_state(const Legend& legend);
   /// Puts what library blocks have read from the saved run's clock on the present one.

@@ -35,6 +35,7 @@ std::string file;
 std::string folder;
 std::string from;
 bool partial = false;
+bool by_position = false;
 
 /// A backup's name ends as a program's does, so one slip could otherwise destroy a program.
 void require_no_other_file() {
@@ -220,7 +221,8 @@ std::string read_values(const std::string& path, const std::string& name) {
 /// The reply is done or unsaved.
 client::Reply send_values(const Session& session, std::uint32_t controller, const std::string& path,
                           const std::string& text) {
-  client::Reply reply = session.client.restore(controller, text, partial);
+  client::Reply reply = session.client.restore(
+      controller, by_position ? fmt::format("{}\n{}\n", text, api::kByPosition) : text, partial);
   if (reply.message.starts_with(fmt::format("{}:", api::kBackupName))) {
     reply.message.replace(0, api::kBackupName.size(), path);
   }
@@ -312,6 +314,8 @@ const Registration kRestore({
         {"--all", &folder, "Restore every controller from this folder of `vplc backup --all`"},
         {"--from", &from, "Allow a backup of this other controller"},
         {"--partial", &partial, "Restore the values that fit, even if others do not"},
+        {"--by-position", &by_position,
+         "For a backup of 0.6.0 or earlier: arrays and networks are in the order that they had"},
     },
     restore,
 });

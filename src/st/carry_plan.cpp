@@ -128,9 +128,15 @@ void CarryPlan::warn_if_negative(Region count, const std::string& risk) {
   risks_of_counts_.insert(risk);
 }
 
-bool CarryPlan::endangers(ByteView old_image) const {
+void CarryPlan::warn_if_edited(const std::string& risk) {
+  warn(risk);
+  risks_of_edits_.insert(risk);
+}
+
+bool CarryPlan::endangers(ByteView old_image, bool is_unedited) const {
   const auto is_negative = [&](Region count) { return old_image[count.end() - 1] > INT8_MAX; };
-  return risks_.size() > risks_of_counts_.size() || std::ranges::any_of(counts_, is_negative);
+  const std::size_t excused = risks_of_counts_.size() + (is_unedited ? risks_of_edits_.size() : 0);
+  return risks_.size() > excused || std::ranges::any_of(counts_, is_negative);
 }
 
 std::string RemovedStep::objection() const {

@@ -72,6 +72,8 @@ class CarryPlan {
   void warn(const std::string& risk);
   /// The same for a count, which fails only if the integer there is negative.
   void warn_if_negative(Region count, const std::string& risk);
+  /// A risk only if the old image is another program's, which its layout cannot show.
+  void warn_if_edited(const std::string& risk);
 
   /// `new_image` holds initial values. Allocates only to convert a string of another length, or to
   /// add to `losses`, which may be null.
@@ -82,8 +84,9 @@ class CarryPlan {
   [[nodiscard]] std::vector<Region> sources() const;
   /// A sentence for each retained value that is, or may be, dropped or narrowed.
   [[nodiscard]] const std::vector<std::string>& risks() const { return risks_; }
-  /// Whether there is a risk, other than to counts that this image has in range.
-  [[nodiscard]] bool endangers(ByteView old_image) const;
+  /// Whether there is a risk, other than to counts that this image has in range, or of an edit that
+  /// is known not to have been made.
+  [[nodiscard]] bool endangers(ByteView old_image, bool is_unedited) const;
 
   void remove_steps(std::vector<RemovedStep> steps) { removed_steps_ = std::move(steps); }
   [[nodiscard]] const std::vector<RemovedStep>& removed_steps() const { return removed_steps_; }
@@ -128,6 +131,7 @@ class CarryPlan {
   std::vector<RemovedStep> removed_steps_;
   std::vector<Region> counts_;
   std::set<std::string> risks_of_counts_;
+  std::set<std::string> risks_of_edits_;
 };
 
 /// The plans for one program's warm restarts, one for each layout that it may start from.

@@ -23,6 +23,12 @@ replica::Ledger ledger_in(ByteView state) {
   return ledger;
 }
 
+/// A later release may give the same sources another id, so the revision counts too.
+bool has_run(const replica::Ledger& ledger, const replica::Edition& edition) {
+  return ledger.edition == edition.id ||
+         (ledger.revision != 0 && ledger.revision == edition.provenance.revision);
+}
+
 }  // namespace
 
 Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
@@ -89,7 +95,7 @@ replica::StartLeave Slot::leave_to_start() {
   const replica::Edition& newest = editions_.newest();
   awaits_consent_ = has_state() && program_ != newest.program.get() &&
                     loss_accepted_for_ != newest.id &&
-                    plan_for(*newest.program).endangers(ByteView(state_).subspan(kLedgerBytes));
+                    plan_for(*newest.program).endangers(ByteView(state_).subspan(kLedgerBytes), has_run(ledger_in(state_), newest));
   return awaits_consent_ ? replica::StartLeave::needs_consent : replica::StartLeave::given;
 }
 

@@ -97,7 +97,7 @@ TEST_F(Backup, OneOfAnEarlierReleaseComesBackWhole) {
 }
 
 TEST_F(Backup, OneWithNoIndexesFillsNoArrayThatHasGrownSince) {
-  const std::string heading = "// Retained values of line, after cycle 36, at 2027-01-05.\n";
+  const std::string heading = "// Retained values of line, after cycle 36, at 2027-01-05. " + std::string(kByPosition) + '\n';
   const std::string value = " := [(Volume := 1.0, Hold := T#1s)];\n";
   const Restoration grown = read_backup(*program_, heading + "Steps" + value);
   EXPECT_THAT(grown.misfits, testing::ElementsAre(HasSubstr("line 2: an array has grown")));
@@ -105,7 +105,6 @@ TEST_F(Backup, OneWithNoIndexesFillsNoArrayThatHasGrownSince) {
   EXPECT_THAT(after_restoring(heading + "Steps[2..2]" + value), HasSubstr("Volume := [0.0, 1.0]"));
   const Restoration whole = read_backup(*program_, heading + "Steps := [2((Hold := T#1s))];");
   EXPECT_THAT(whole.misfits, IsEmpty());
-  EXPECT_THAT(whole.summary(), HasSubstr("begin where they did:\n  Steps"));
 }
 
 TEST_F(Backup, AnEditedFileMeansTheSame) {

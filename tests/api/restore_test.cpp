@@ -1,6 +1,5 @@
 // A restore gives back what was saved, whatever the clock says by then.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <regex>
@@ -48,6 +47,15 @@ struct Running {
     return found.misfits;
   }
 };
+
+/// As releases 0.5.0 and 0.6.0 wrote it.
+std::string without_legend(const std::string& backup) {
+  return backup.substr(0, backup.find("// Here "));
+}
+
+std::string by_position(const std::string& backup) {
+  return fmt::format("{}\n{}\n", backup, kByPosition);
+}
 
 class Restore : public plant::Scratch {
  protected:
@@ -293,6 +301,14 @@ TEST_F(Restore, GivesNoNetworkTheLatchOfAnother) {
   EXPECT_THAT(line.restore(old.back_up()), IsEmpty());
   line.scan();
   EXPECT_EQ(line.get("u.q"), "FALSE");
+
+  const std::string numbered = without_legend(old.back_up());
+  EXPECT_THAT(line.restore(numbered), ElementsAre(HasSubstr("edges and feedback wires")));
+  line.scan();
+  EXPECT_EQ(line.get("u.q"), "FALSE");
+  Running same = latches({{"a", "p"}});
+  EXPECT_THAT(same.restore(by_position(numbered)), IsEmpty());
+  EXPECT_EQ(same.back_up(), old.back_up());
 }
 
 TEST_F(Restore, LeavesAChartWhatItMustTurnOff) {
@@ -347,13 +363,46 @@ TEST_F(Restore, TakesNoNumberForAnEnumerationInAnyKindOfVariable) {
   }
 }
 
-using KnownBugRestore = Restore;
+TEST_F(Restore, FillsAnArrayWithoutIndexesOnlyIfToldTo) {
+  Running line = start("PROGRAM P VAR RETAIN v : ARRAY[0..1] OF INT; n : INT; END_VAR END_PROGRAM");
+  const std::string old = "// Retained values of line, after cycle 9.\nn := 3;\n";
+  EXPECT_THAT(line.restore(old + "v := [1, 2];"), ElementsAre(HasSubstr("add --by-position")));
+  EXPECT_EQ(line.get("v") + line.get("n"), "[0, 0]3");
+  EXPECT_THAT(line.restore(old + "v[1..1] := [1];"), IsEmpty());
+  EXPECT_EQ(line.get("v"), "[0, 1]");
+  EXPECT_THAT(line.restore(by_position(old + "v := [1, 2];")), IsEmpty());
+  EXPECT_EQ(line.get("v"), "[1, 2]");
+}
 
-// old-backup-shifts-an-array.md
-TEST_F(KnownBugRestore, ABackupWithoutIndexesShiftsNoArray) {
-  Running line = start("PROGRAM P VAR RETAIN was_from_1 : ARRAY[0..1] OF INT; END_VAR END_PROGRAM");
-  line.restore("// Retained values of line, after cycle 9.\nwas_from_1 := [1, 2];");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(line.get("was_from_1[1]"), "2"), "was_from_1");
+TEST_F(Restore, TakesAnIndexThatNoLegendExplainsOnlyIfToldTo) {
+  const std::string source =
+      "TYPE E : (A, B); END_TYPE PROGRAM P VAR RETAIN v : ARRAY[E#A..E#B] OF INT; END_VAR "
+      "END_PROGRAM";
+  Running old = start(source);
+  old.set("v", "[1, 2]");
+  const std::string saved = without_legend(old.back_up());
+  Running line = start(source);
+  EXPECT_THAT(line.restore(saved), ElementsAre(HasSubstr("the values of E that choose")));
+  EXPECT_EQ(line.get("v"), "[0, 0]");
+  EXPECT_THAT(line.restore(by_position(saved)), IsEmpty());
+  EXPECT_EQ(line.get("v"), "[1, 2]");
+}
+
+TEST_F(Restore, TellsRenamedEnumerationsApartOnlyWhereTheirNumbersDiffer) {
+  const auto lanes = [&](const char* name, const char* second) {
+    return start(fmt::format(
+        "TYPE {0}In : (North, South); {0}Out : ({1}); END_TYPE PROGRAM P VAR RETAIN "
+        "v : ARRAY[{0}In#North..{0}In#South] OF INT; w : ARRAY[0..1] OF INT; e : {0}Out; END_VAR "
+        "w[e] := 1; END_PROGRAM",
+        name, second));
+  };
+  Running alike = lanes("Lane", "North, South");
+  alike.set("v", "[1, 2]");
+  Running line = lanes("Way", "North, South");
+  EXPECT_THAT(line.restore(alike.back_up()), IsEmpty());
+  EXPECT_EQ(line.get("v"), "[1, 2]");
+  EXPECT_THAT(line.restore(lanes("Lane", "South, North").back_up()),
+              testing::Contains(HasSubstr("several of the backup's")));
 }
 
 using Tags = Restore;

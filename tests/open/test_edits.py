@@ -29,14 +29,6 @@ class RefusalTest(PlantCase):
         with known_bug("stopped-chart-keeps-its-action", "has an action on"):
             self.run_vplc("deploy", self.plant, "--accept-loss")
 
-    def test_a_backup_is_restored_after_two_like_enumerations_were_renamed(self):
-        self.up()
-        self.run_vplc("backup", self.plant, "line", self.folder / "saved.txt")
-        self.edit(lane="Way")
-        self.run_vplc("deploy", self.plant)
-        with known_bug("restore-refuses-twin-enumerations", "several of the backup"):
-            self.run_vplc("restore", self.plant, "line", self.folder / "saved.txt")
-
     def test_a_removed_instance_leaves_no_action_on(self):
         self.up()
         self.wait_for(self.is_lit, "the action")

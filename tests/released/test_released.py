@@ -27,6 +27,7 @@ def is_released_platform() -> bool:
 class Release010(ReleaseCase):
     stored = HERE / "0.1.0"
     newest_edition = 2
+    has_indexes = False
 
     def take(self, name: str, place: str) -> None:
         shutil.copytree(self.stored / name, self.folder / place)
@@ -37,6 +38,13 @@ class Release010(ReleaseCase):
         logs = "".join(log.read_text() for log in self.folder.glob("logs/*.log"))
         self.assertIn("line", logs)
         self.assertNotRegex(logs, "retained_loss|disk_damaged")
+
+    def restore(self, *arguments: object) -> None:
+        if not self.has_indexes:
+            refusal = self.run_vplc("restore", self.plant, *arguments, statuses=(1, 2))
+            self.assertIn("add --by-position", refusal.stderr)
+            self.assertEqual(self.values("Setpoint"), {"Setpoint": "0"})
+        self.run_vplc("restore", self.plant, *arguments, *["--by-position"] * (not self.has_indexes))
 
     def test_a_clean_stop_starts_by_itself(self) -> None:
         self.take("stopped", "data")
@@ -69,7 +77,7 @@ class Release010(ReleaseCase):
 
     def test_a_backup_is_restored(self) -> None:
         plant = self.up()
-        self.run_vplc("restore", self.plant, "line", self.stored / "backup.st")
+        self.restore("line", self.stored / "backup.st")
         self.expect(Starts="1")
         self.interrupt(plant)
 
@@ -122,13 +130,14 @@ class Release040(Release030):
     def test_a_backup_of_the_whole_plant_rebuilds_it(self) -> None:
         shutil.copytree(self.stored / "whole", self.folder, dirs_exist_ok=True)
         plant = self.up()
-        self.run_vplc("restore", self.plant, "--all", self.stored / "whole")
+        self.restore("--all", self.stored / "whole")
         self.expect(Starts="1", Edition=str(self.newest_edition))
         self.interrupt(plant)
 
 
 class Release050(WithEtcd, Release040):
     stored = HERE / "0.5.0"
+    has_indexes = True
 
     def open_whole_plant(self, name: str, edition: int) -> None:
         shutil.rmtree(self.folder / "keys")

@@ -415,11 +415,14 @@ TEST(OnlineChange, AndARestartEndALinkThatHasGone) {
   }
 }
 
-/// What needs consent in a start from a layout that has no notes.
+/// What needs consent in a start from a layout that has no notes. An unedited program needs none.
 std::vector<std::string> risks_after_upgrade(Machine before, const Machine& after) {
   const std::string layout =
       std::regex_replace(before.program().layout(), std::regex("\"notes\":"), "\"unknown\":");
-  return after.program().warm_restart(layout, before.image().size()).risks();
+  const CarryPlan& plan = after.program().warm_restart(layout, before.image().size());
+  EXPECT_FALSE(plan.endangers(before.image(), true));
+  EXPECT_EQ(plan.endangers(before.image(), false), !plan.risks().empty());
+  return plan.risks();
 }
 
 Machine recipes(const std::string& names) {
@@ -429,7 +432,10 @@ Machine recipes(const std::string& names) {
 TEST(Upgrade, AsksBeforeAnEditShiftsWhatWasStoredByNumber) {
   EXPECT_THAT(risks_after_upgrade(recipes("A, Z"), recipes("A, B, Z")),
               ElementsAre(HasSubstr("elements of v")));
-  EXPECT_THAT(risks_after_upgrade(recipes("A, Z"), recipes("A, Z")), IsEmpty());
+  EXPECT_THAT(risks_after_upgrade(recipes("A, B, C, Z"), recipes("A, C, B, Z")),
+              ElementsAre(HasSubstr("elements of v")));
+  EXPECT_THAT(risks_after_upgrade(Machine(retaining("v : ARRAY[1..2] OF INT;")),
+                                  Machine(retaining("v : ARRAY[0..2] OF INT;"))), IsEmpty());
   const auto latches = [](const std::vector<const char*>& motors) {
     Drawing drawn;
     for (const char* motor : motors) {
@@ -439,13 +445,9 @@ TEST(Upgrade, AsksBeforeAnEditShiftsWhatWasStoredByNumber) {
     return Machine(drawn.retained());
   };
   EXPECT_THAT(risks_after_upgrade(latches({"p"}), latches({"q", "p"})),
-              ElementsAre(HasSubstr("feedback wires of Main")));
-  EXPECT_THAT(risks_after_upgrade(latches({"q", "p"}), latches({"q", "p"})), IsEmpty());
-}
-
-TEST(KnownBugUpgrade, AsksBeforeAnEditReordersAnIndex) {
-  const auto risks = risks_after_upgrade(recipes("A, B, C, Z"), recipes("A, C, B, Z"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(risks.empty()), "risks.empty()");
+              ElementsAre(HasSubstr("feedback wires")));
+  EXPECT_THAT(risks_after_upgrade(latches({"p", "q"}), latches({"q", "p"})),
+              ElementsAre(HasSubstr("feedback wires")));
 }
 
 TEST(OnlineChange, LeavesTheNamesakeOfARemovedActionOfCode) {

@@ -181,9 +181,9 @@ TEST(Upgrade, KeepsRetainedBitsAndCountsAndNeedsConsentOnlyBelowZero) {
   before.set("s", "(a := TRUE, c := TRUE, n := 9)");
   before.set("up.CV", "1234");
   const CarryPlan& plan = warm_restart(before.program(), after.program());
-  EXPECT_FALSE(plan.endangers(before.image()));
+  EXPECT_FALSE(plan.endangers(before.image(), true));
   before.set("down.CV", "-3");
-  EXPECT_TRUE(plan.endangers(before.image()));
+  EXPECT_TRUE(plan.endangers(before.image(), true));
   plan.apply(before.image(), after.image(), nullptr);
   EXPECT_EQ(after.get_all("s up.PV up.CV down.CV"),
             "(a := TRUE, b := FALSE, c := TRUE, n := 9) 40000 1234 0");

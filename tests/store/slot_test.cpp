@@ -7,6 +7,7 @@
 #include "eventually.hpp"
 #include "plant/scratch.hpp"
 #include "replica/start/save_times.hpp"
+#include "st/wrapped_program.hpp"
 #include "store/flusher.hpp"
 #include "store/memory_disk.hpp"
 
@@ -101,6 +102,50 @@ TEST_F(SlotTest, RestoresOnlyWhatIsRetainedAfterARestart) {
   EXPECT_EQ(slot_->restore(25s)->state[offsetof(replica::Ledger, time)], 1);
   EXPECT_EQ(slot_->restore(25s)->age, 15s);
   EXPECT_EQ(slot_->restore(5s)->age, -5s);
+}
+
+/// A program as releases up to 0.6.0 described it.
+struct WithoutNotes : st::WrappedProgram {
+  explicit WithoutNotes(const std::shared_ptr<const st::Program>& program)
+      : WrappedProgram(program), text(program->layout()) {
+    text.replace(text.find("\"notes\""), 7, "\"other\"");
+  }
+  [[nodiscard]] const std::string& layout() const override { return text; }
+  std::string text;
+};
+
+TEST_F(SlotTest, GivesValuesThatWereStoredByNumberOnlyToTheProgramThatStoredThem) {
+  const auto edition = [&](const std::string& names, const std::string& body) {
+    write_file(folder_ / "p.st", "TYPE E : (" + names + "); END_TYPE PROGRAM P VAR RETAIN "
+               "v : ARRAY[E#A..E#Z] OF INT; END_VAR " + body + " END_PROGRAM");
+    const auto program = st::compile({folder_ / "p.st"}, {.cache_folder = folder_ / "cache"});
+    const ByteView image = program->initial_image();
+    return replica::make_edition(program, std::make_shared<Bytes>(image.begin(), image.end()));
+  };
+  const replica::Edition old = edition("A, B, C, Z", "v[B] := 1;");
+  slot_.emplace(kId, std::make_shared<WithoutNotes>(old.program), old.initial_image, *log_);
+  const replica::Ledger ledger{.edition = old.id, .revision = 3};
+  Bytes state(kLedgerBytes + old.initial_image->size());
+  std::memcpy(state.data(), &ledger, sizeof ledger);
+  ASSERT_TRUE(slot_->save(kCheckpoint, state, {}));
+  flush();
+  const auto may_start = [&](const replica::Edition& next, std::uint64_t revision) {
+    Slot slot(kId, next.program, next.initial_image, Log(disk_));
+    struct : replica::Request {
+      void finish(replica::Outcome /*outcome*/) noexcept override {}
+    } offer;
+    offer.kind = replica::Request::Kind::offer;
+    offer.offered = next;
+    offer.offered.provenance.revision = revision;
+    offer.as_newest = true;
+    slot.take_offer(offer);
+    return slot.leave_to_start() == replica::StartLeave::given;
+  };
+  EXPECT_TRUE(may_start(old, 0));
+  EXPECT_FALSE(may_start(edition("A, C, B, Z", "v[B] := 1;"), 0));
+  EXPECT_FALSE(may_start(edition("A, C, B, Z", "v[B] := 1;"), 4));
+  // As when a later release compiles the same revision to other code.
+  EXPECT_TRUE(may_start(edition("A, B, C, Z", "v[B] := 2;"), 3));
 }
 
 TEST_F(SlotTest, WritesOnlyRetainedChangesUntilTheRunEnds) {

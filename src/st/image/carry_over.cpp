@@ -161,9 +161,9 @@ class Carrier {
   }
 
   void warn_of_numbers(const std::string& what) {
-    plan.warn(
-        fmt::format("an earlier release stored the {} by number, so they may shift: undo the edit, "
-                    "and deploy it once the controller has run",
+    plan.warn_if_edited(
+        fmt::format("an earlier release stored the {} by number, so an edit may shift them: deploy "
+                    "any edit only once the controller has run without it",
                     what));
   }
 
@@ -176,8 +176,6 @@ class Carrier {
       const std::vector<Naming> after = namings_of(to.type, list);
       known->second = find_successors_within(before, after);
       if (leaves_doubt(before, after, known->second)) note_doubt(to.type.at("name"));
-      if (from.retained && lacks_notes() && adds_numbered_state(before, after))
-        warn_of_numbers("edges and feedback wires of " + to.type.at("name").get<std::string>());
     }
     for (std::size_t at = 0; at < known->second.size(); ++at) {
       const std::optional<std::size_t> next = known->second[at];
@@ -311,6 +309,8 @@ class Carrier {
                   "{} was dropped: it is no longer a variable", name);
     }
     const Item target = item(new_types_, *to, new_whole);
+    if (source.retained && target.retained && to->contains("numbered") && lacks_notes())
+      warn_of_numbers("edges and feedback wires of diagrams");
     if (!from.contains("bit") && !to->contains("bit")) {
       // Each call sets a VAR_IN_OUT again, so only a method can miss it.
       value(source, target, from.contains("in_out") && !must_last(new_whole, *to) ? "" : name);
@@ -513,7 +513,7 @@ class Carrier {
             name + "[]");
     };
     const bool is_stored = from.retained || holds_retained(from.type);
-    if (is_stored && before != after && to.type.value("named_bounds", false) && lacks_notes() &&
+    if (is_stored && to.type.contains("indexes") && lacks_notes() &&
         std::ranges::none_of(
             old_types_, [&](const json& type) { return type.at("name") == to.type["indexed_by"]; }))
       warn_of_numbers("elements of " + name);
@@ -758,7 +758,10 @@ CarryPlan CarryPlan::between(const std::string& old_layout, std::size_t old_byte
     take_link_notes(to);
     const bool same_layout = are_alike(from, to);
     CarriedWires wires(from, to);
-    if (same_layout && !from.contains("declared")) from = to;
+    if (same_layout && !from.contains("declared")) {
+      from = to;
+      from["declared"].erase("notes");
+    }
     from = unfold(std::move(from));
     to = unfold(std::move(to));
     Carrier carrier(from, old_bytes, to, new_bytes, carry, same_layout);

@@ -178,15 +178,6 @@ bool leaves_doubt(const std::vector<Naming>& before, const std::vector<Naming>& 
   return false;
 }
 
-bool adds_numbered_state(const std::vector<Naming>& before, const std::vector<Naming>& after) {
-  std::set<std::string> names;
-  for (const Naming& each : before) names.insert(each.name);
-  return std::ranges::any_of(after, [&](const Naming& each) {
-    return !each.keys.empty() && !names.contains(each.name) &&
-           names.contains(each.name.substr(0, each.name.rfind('_')));
-  });
-}
-
 Successors find_successors(std::vector<Naming> before, const std::vector<Naming>& after) {
   follow_instances(before, after);
   Matcher matcher(before, after);

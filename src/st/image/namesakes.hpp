@@ -37,7 +37,5 @@ Successors find_successors_within(const std::vector<Naming>& before,
 /// Whether some hidden state has no successor only because several are alike.
 bool leaves_doubt(const std::vector<Naming>& before, const std::vector<Naming>& after,
                   const Successors& successors);
-/// Whether some new hidden state differs from an old one only by its running number.
-bool adds_numbered_state(const std::vector<Naming>& before, const std::vector<Naming>& after);
 
 }  // namespace vplc::st

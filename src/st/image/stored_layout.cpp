@@ -23,10 +23,13 @@ void mark_wires(const json& wires, json& variables) {
   }
 }
 
-void mark_actions(const json& notes, json& variables) {
-  const auto names = notes.value("never_stored", std::set<std::string>());
+void mark_members(const json& notes, json& variables) {
+  const auto never_stored = notes.value("never_stored", std::set<std::string>());
+  const auto keys = notes.find("keys");
   for (json& each : variables) {
-    if (names.contains(each.at("name"))) each["never_stored"] = true;
+    const auto name = each.at("name").get<std::string>();
+    if (never_stored.contains(name)) each["never_stored"] = true;
+    if (keys != notes.end() && keys->contains(name) && is_hidden(name)) each["numbered"] = true;
   }
 }
 
@@ -96,9 +99,9 @@ json unfold(json layout) {
   for (const json& type : declared.at("types")) layout.at("types").push_back(type);
   const json notes = declared.value("notes", json::array());
   for (std::size_t at = 0; at < notes.size(); ++at) layout["types"].at(at).update(notes[at]);
-  mark_actions(declared, variables);
+  mark_members(declared, variables);
   for (json& type : layout["types"]) {
-    if (type.contains("members")) mark_actions(type, type["members"]);
+    if (type.contains("members")) mark_members(type, type["members"]);
   }
   if (declared.contains("keys")) layout["keys"] = declared["keys"];
   return layout;
