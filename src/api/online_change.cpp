@@ -158,7 +158,7 @@ client::Reply plan_change(const Backend& backend, const plant::Controller& contr
     const std::optional<deploy::Target> target = installer.target(revision, controller.name);
     if (!target) return refusal("that revision does not have " + controller.name);
     const plant::Loaded& next = target->loaded;
-    const replica::ProgramChange& change = request.change.emplace(replica::ProgramChange{
+    replica::ProgramChange& change = request.change.emplace(replica::ProgramChange{
         host::edition_of(next).id, plan_between(running.program, next.program)});
     if (change.to == request.edition) return client::Reply{.result = client::Result::done};
     // The call's own plant may be older than the revision.
@@ -177,6 +177,8 @@ client::Reply plan_change(const Backend& backend, const plant::Controller& contr
       // By its text, since the names of an enumeration may have other numbers now.
       request.carried_forces.push_back(force_on(*next.program, next.program->find_tag(tag), value));
     }
+    change.plan.give_up_steps(
+        [&](const std::string& loss) { return target->consent.losses.contains(loss); });
     if (const auto risks = target->consent.beyond(change.plan.risks()); !risks.empty()) {
       return refusal("no deploy with --accept-loss has shown that " + risks.front());
     }

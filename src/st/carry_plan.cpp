@@ -143,7 +143,8 @@ std::string RemovedStep::objection() const {
   if (keeps_on) {
     return "has an action on (by " + tag +
            ") that the new program lacks, and its variable would stay TRUE. Wait until that has "
-           "ended, or first deploy the action with the qualifier R";
+           "ended, or first deploy the action with the qualifier R. To leave it TRUE, stop the "
+           "controller and add --accept-loss";
   }
   if (is_action) {
     return "has stored an action (" + tag +
@@ -153,6 +154,16 @@ std::string RemovedStep::objection() const {
   return "is in the step " + tag +
          ", which the new program lacks. Wait until it has left that step, or keep the step" +
          (with_all_others ? ". To remove the whole chart, first stop the controller" : "");
+}
+
+std::string RemovedStep::loss() const {
+  return "an action that the new program lacks is on (by " + tag +
+         "), so its variable stays TRUE until the program or a write resets it";
+}
+
+void CarryPlan::give_up_steps(const std::function<bool(const std::string& loss)>& is_accepted) {
+  for (RemovedStep& step : removed_steps_)
+    step.is_given_up = step.keeps_on && is_accepted(step.loss());
 }
 
 const RemovedStep* CarryPlan::step_in_the_way(ByteView old_image, bool is_stopped,

@@ -22,14 +22,19 @@ struct RemovedStep {
   bool with_all_others = false;
   /// The step itself may stay, but it has turned on a BOOL that nothing would turn off.
   bool keeps_on = false;
+  /// Somebody has agreed to its `loss`.
+  bool is_given_up = false;
 
   /// A chart is always in some step, so a stopped controller may lose a whole one. A faulted one
   /// leaves no step, and its resume forgets all that is not retained.
   [[nodiscard]] bool must_rest(bool is_stopped, bool is_faulted) const {
-    return !(is_stopped && (with_all_others || is_action)) && !(is_faulted && !is_retained);
+    return !(is_stopped && (with_all_others || is_action || is_given_up)) &&
+           !(is_faulted && !is_retained);
   }
   /// Why a change is refused while it is active, to follow the name of the controller.
   [[nodiscard]] std::string objection() const;
+  /// If it `keeps_on`: what a stopped controller needs consent for while it is active.
+  [[nodiscard]] std::string loss() const;
 };
 
 /// One dimension of an array, each element of which is carried as the first is.
@@ -90,6 +95,8 @@ class CarryPlan {
 
   void remove_steps(std::vector<RemovedStep> steps) { removed_steps_ = std::move(steps); }
   [[nodiscard]] const std::vector<RemovedStep>& removed_steps() const { return removed_steps_; }
+  /// Gives up each whose loss `is_accepted`.
+  void give_up_steps(const std::function<bool(const std::string& loss)>& is_accepted);
   /// The first of those that forbids the change in this image, or null. Never allocates.
   [[nodiscard]] const RemovedStep* step_in_the_way(ByteView old_image, bool is_stopped,
                                                    bool is_faulted) const;

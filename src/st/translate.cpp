@@ -103,6 +103,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
   result.late_sources = find_late_sources(*result.module);
   result.module->lasting_in_outs = find_lasting_in_outs(*result.module);
   result.module->loose_indexes = find_loose_indexes(*result.module);
+  result.module->lent = std::move(result.emitted.lent);
   result.slow_tasks = list_slow_tasks(*result.module, result.plan);
   // Only the declarations are needed from here on, and a host keeps them for as long as it runs.
   for (Pou& pou : result.module->pous) pou.body = Block();

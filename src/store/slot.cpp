@@ -93,9 +93,10 @@ void Slot::take_offer(replica::Request& request) {
 replica::StartLeave Slot::leave_to_start() {
   if (starts_held_) return replica::StartLeave::not_yet;
   const replica::Edition& newest = editions_.newest();
-  awaits_consent_ = has_state() && program_ != newest.program.get() &&
-                    loss_accepted_for_ != newest.id &&
-                    plan_for(*newest.program).endangers(ByteView(state_).subspan(kLedgerBytes), has_run(ledger_in(state_), newest));
+  awaits_consent_ =
+      has_state() && program_ != newest.program.get() && loss_accepted_for_ != newest.id &&
+      plan_for(*newest.program)
+          .endangers(ByteView(state_).subspan(kLedgerBytes), has_run(ledger_in(state_), newest));
   return awaits_consent_ ? replica::StartLeave::needs_consent : replica::StartLeave::given;
 }
 

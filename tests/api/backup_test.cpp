@@ -97,7 +97,8 @@ TEST_F(Backup, OneOfAnEarlierReleaseComesBackWhole) {
 }
 
 TEST_F(Backup, OneWithNoIndexesFillsNoArrayThatHasGrownSince) {
-  const std::string heading = "// Retained values of line, after cycle 36, at 2027-01-05. " + std::string(kByPosition) + '\n';
+  const std::string heading = "// Retained values of line, after cycle 36, at 2027-01-05. " +
+                              std::string(kByPosition) + '\n';
   const std::string value = " := [(Volume := 1.0, Hold := T#1s)];\n";
   const Restoration grown = read_backup(*program_, heading + "Steps" + value);
   EXPECT_THAT(grown.misfits, testing::ElementsAre(HasSubstr("line 2: an array has grown")));

@@ -44,7 +44,8 @@ class Release010(ReleaseCase):
             refusal = self.run_vplc("restore", self.plant, *arguments, statuses=(1, 2))
             self.assertIn("add --by-position", refusal.stderr)
             self.assertEqual(self.values("Setpoint"), {"Setpoint": "0"})
-        self.run_vplc("restore", self.plant, *arguments, *["--by-position"] * (not self.has_indexes))
+            arguments += ("--by-position",)
+        self.run_vplc("restore", self.plant, *arguments)
 
     def test_a_clean_stop_starts_by_itself(self) -> None:
         self.take("stopped", "data")

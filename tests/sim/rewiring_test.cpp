@@ -44,9 +44,9 @@ class Rewired : public Scenario {
         to_(world.setup().other_programs[0]) {}
 
   void tell_field() { machine().rewire(kNumbered, kBefore ^ to_.rewired, revision_); }
-  void tell_hosts() {
+  void tell_hosts(std::size_t numbered = kNumbered) {
     for (std::uint32_t i = 0; i < world.host_count(); ++i)
-      host(i).install({to_, from_, kNumbered, revision_});
+      host(i).install({to_, from_, numbered, revision_});
     run_periods(1);
   }
   void turn_back() {
@@ -147,6 +147,56 @@ TEST(Rewiring, WaitsForAnAddedCouplerThatTheProgramCannotDoWithout) {
   plant.machine().set_power(4, false);
   plant.run_periods(10);
   EXPECT_TRUE(plant.stays_safe());
+}
+
+/// The third coupler holds its inputs and is off. Only the new program reads them.
+class ReadingFurther : public Rewired {
+ public:
+  ReadingFurther() : Rewired(kShape, widening()) {
+    world.excuse_deadlines();
+    machine().set_power(2, false);
+    run_periods(30);
+    tell_hosts(kShape.couplers);
+  }
+
+ private:
+  static constexpr Shape kShape{.clients = 0, .deploys = Deploys::careful, .unmarked = true};
+
+  static sim::Setup widening() {
+    sim::Setup setup = small_plant(kShape, 1);
+    setup.plant.controllers[0].io.couplers[2].hold_inputs = true;
+    setup.other_programs = {std::exchange(setup.programs[0], setup.other_programs.back())};
+    return setup;
+  }
+};
+
+TEST(FurtherInputs, OfASilentCouplerHoldUpTheChangeOfARunningProgram) {
+  ReadingFurther plant;
+  plant.ask();
+  ASSERT_FALSE(plant.changes_within(70));
+  EXPECT_TRUE(plant.machine().driven(0b011));
+  plant.machine().set_power(2, true);
+  ASSERT_TRUE(plant.world.run_until([&] { return plant.machine().driven(); }, 1s));
+  plant.ask();
+  ASSERT_TRUE(plant.changes_within(5));
+  EXPECT_TRUE(has_bit(plant.valid(), 2));
+}
+
+TEST(FurtherInputs, OfASilentCouplerHoldUpTheStartAfterAChangeInAStop) {
+  ReadingFurther plant;
+  write_tag(plant.world, 0, "Churn", 1, replica::RunCommand::stop);
+  plant.ask();
+  ASSERT_TRUE(plant.changes_within(5));
+  // The tags have moved, so this writes nothing.
+  const auto start = [&](Request& request) {
+    request.kind = Request::Kind::write;
+    request.id = plant.world.random().next() | 1;
+    request.command = replica::RunCommand::start;
+  };
+  plant.host(0).submit({0, start, plant.periods(40), [](Outcome, const Request&) {}});
+  EXPECT_TRUE(plant.stays_safe());
+  plant.machine().set_power(2, true);
+  EXPECT_TRUE(plant.world.run_until([&] { return plant.machine().driven(); }, 1s));
 }
 
 TEST(Rewiring, ALargeChangeThatWaitsForACouplerDelaysNoTakeover) {

@@ -1,6 +1,5 @@
 // A change keeps what is the same, and asks about all else.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include <regex>
@@ -122,13 +121,12 @@ TEST(OnlineChange, APointerThatStartsAfreshIsSetAgain) {
 
 TEST(OnlineChange, AReferenceToATemporaryLeadsToNoOther) {
   Edit edit(
-      "PROGRAM Main VAR r : REFERENCE TO INT; was : BOOL; END_VAR VAR_TEMP <<|u : INT;>> t : INT; "
-      "END_VAR "
-      "was := __ISVALIDREF(r); <<|r REF= u;>> r REF= t; END_PROGRAM");
+      "PROGRAM Main VAR r : REFERENCE TO INT; was : INT; END_VAR VAR_TEMP <<|u : INT;>> t : INT; "
+      "END_VAR t := 1; <<|u := 2; was := r; r REF= u;>> r REF= t; END_PROGRAM");
   edit.before.scan();
   edit.deploy();
-  edit.after.scan();
-  EXPECT_EQ(edit.after.get("was"), "FALSE");
+  EXPECT_EQ(edit.after.scan(), "");
+  EXPECT_EQ(edit.after.get("was"), "1");
 }
 
 TEST(OnlineChange, AsksBeforeItMovesVariablesUnderAnAddressInAnInteger) {
@@ -435,7 +433,8 @@ TEST(Upgrade, AsksBeforeAnEditShiftsWhatWasStoredByNumber) {
   EXPECT_THAT(risks_after_upgrade(recipes("A, B, C, Z"), recipes("A, C, B, Z")),
               ElementsAre(HasSubstr("elements of v")));
   EXPECT_THAT(risks_after_upgrade(Machine(retaining("v : ARRAY[1..2] OF INT;")),
-                                  Machine(retaining("v : ARRAY[0..2] OF INT;"))), IsEmpty());
+                                  Machine(retaining("v : ARRAY[0..2] OF INT;"))),
+              IsEmpty());
   const auto latches = [](const std::vector<const char*>& motors) {
     Drawing drawn;
     for (const char* motor : motors) {
@@ -519,13 +518,41 @@ TEST(OnlineChange, FollowsAReferenceIntoAValueOfAnotherType) {
   EXPECT_EQ(edit.after.get("n"), "172");
 }
 
-TEST(KnownBugOnlineChange, FollowsAReferenceToATemporaryOfAProgram) {
-  Edit edit(
-      program_of("<<|added : LINT;>> r : REFERENCE TO INT; n : INT; END_VAR VAR_TEMP t : INT;",
-                 "IF n = 0 THEN r REF= t; END_IF t := 4; n := r;"));
-  edit.before.scan();
-  EXPECT_THAT(edit.deploy(), IsEmpty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edit.after.scan(), ""), "NULL");
+TEST(OnlineChange, FollowsAReferenceToATemporaryOfAProgram) {
+  for (const char* added : {"", "<<|added : ARRAY[1..99] OF LINT;>>"}) {
+    for (const char* temporaries : {"t, u : INT;", "<<t, u|u, t>> : INT;"}) {
+      Edit edit(
+          program_of(fmt::format("{} r, other : REFERENCE TO INT; n : INT; END_VAR VAR_TEMP {}",
+                                 added, temporaries),
+                     "IF n = 0 THEN r REF= t; END_IF other REF= u; t := <<4|5>>; n := r;"));
+      edit.before.scan();
+      EXPECT_THAT(edit.deploy(), IsEmpty());
+      EXPECT_EQ(edit.after.scan(), "");
+      EXPECT_EQ(edit.after.get("n"), "5") << added << temporaries;
+    }
+  }
+  Edit renamed(
+      program_of("r : REFERENCE TO INT; END_VAR VAR_TEMP <<t|u>> : INT;", "r REF= <<t|u>>;"));
+  EXPECT_THAT(renamed.deploy(), ElementsAre(HasSubstr("r is made NULL")));
+}
+
+TEST(OnlineChange, FollowsAViewOfAStructureOrAsks) {
+  const auto edit_of = [](const std::string& members) {
+    Edit edit(
+        "{tool 'codesys'} TYPE Pair : STRUCT a, b : INT; END_STRUCT END_TYPE TYPE Raw : STRUCT " +
+        members + " END_STRUCT END_TYPE " +
+        program_of("<<|added : LINT;>> own : Raw := (y := 7); view : REFERENCE TO Pair; "
+                   "n : INT; END_VAR VAR_TEMP p : POINTER TO Pair;",
+                   "IF n = 0 THEN p := ADR(own); view REF= p^; END_IF n := view.b;"));
+    edit.before.scan();
+    return edit;
+  };
+  Edit moved = edit_of("x, y : INT;");
+  EXPECT_THAT(moved.deploy(), IsEmpty());
+  EXPECT_EQ(moved.after.scan(), "");
+  EXPECT_EQ(moved.after.get("n"), "7");
+  EXPECT_THAT(edit_of("<<x, y|y, x>> : INT;").deploy(),
+              ElementsAre(HasSubstr("view is made NULL")));
 }
 
 TEST(OnlineChange, AsksBeforeAMethodMayMissItsInOut) {
@@ -558,9 +585,80 @@ TEST(ChangedTask, MovesNoOther) {
   EXPECT_EQ(change_one_of_two_tasks().after.get("Hourly.n"), "1");
 }
 
-TEST(KnownBugTask, BesideAnotherWaitsNoLongerThanItsOldIntervalOrItsNew) {
-  const std::string runs = change_one_of_two_tasks().after.get("P.n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "2"), "\"1\"");
+/// From a task's last run before the change to its first after it, if it comes after `scans`.
+int gap_of(Edit edit, const char* count, int scans) {
+  int gap = 0;
+  for (; scans > 0; --scans) {
+    const std::string runs = edit.before.get(count);
+    edit.before.scan();
+    gap = runs == edit.before.get(count) ? gap + 1 : 0;
+  }
+  edit.deploy();
+  for (const std::string runs = edit.after.get(count); runs == edit.after.get(count); ++gap)
+    edit.after.scan();
+  return gap;
+}
+
+TEST(ChangedTask, WaitsLongerThanEitherIntervalOnlyAsLongAsThePlanSays) {
+  const auto edit_of = [](const std::string& intervals, const std::string& others) {
+    return Edit(program_of("n : INT;", "n := n + 1;") + " CONFIGURATION C TASK T(INTERVAL := T#" +
+                intervals +
+                "ms); TASK H(INTERVAL := T#1h); TASK F(INTERVAL := T#20ms); "
+                "PROGRAM Quick : Main; PROGRAM P WITH T : Main; " +
+                others + " END_CONFIGURATION");
+  };
+  const char* hourly = "PROGRAM Hourly WITH H : Main;";
+  struct Case {
+    const char* intervals;
+    const char* others;
+    int longest;
+    bool asks;
+  };
+  for (const auto [intervals, others, longest, asks] :
+       {Case{"<<80|50>>", hourly, 12, true}, Case{"<<80|40>>", hourly, 8, false},
+        Case{"<<80|50>>", "", 8, false},
+        Case{"80", "<<|PROGRAM Fast WITH F : Main;>>", 8, false}}) {
+    int seen = 0;
+    for (int scans = 9; scans < 49; ++scans)
+      seen = std::max(seen, gap_of(edit_of(intervals, others), "P.n", scans));
+    EXPECT_EQ(seen, longest) << intervals << others;
+    std::vector<std::string> risks;
+    if (asks)
+      risks.push_back(
+          fmt::format("the task of P may once wait up to {} periods between two runs", longest));
+    std::vector<std::string> said = edit_of(intervals, others).deploy();
+    std::erase_if(said,
+                  [](const std::string& risk) { return !risk.starts_with("the task of P "); });
+    EXPECT_EQ(said, risks);
+  }
+}
+
+TEST(OnlineChange, LeavesNoActionOfARemovedInstanceOnUnasked) {
+  const auto edit_of = [](const char* section, const char* instances, const char* calls) {
+    Edit edit(
+        fmt::format("VAR_GLOBAL Lamp : BOOL; END_VAR FUNCTION_BLOCK F {} Lamp : BOOL; END_VAR "
+                    "INITIAL_STEP A: Lamp(N); END_STEP END_FUNCTION_BLOCK {}",
+                    section, program_of(instances, calls)));
+    edit.before.scan();
+    EXPECT_EQ(edit.before.get("Lamp"), "TRUE");
+    return edit;
+  };
+  Edit global = edit_of("VAR_EXTERNAL", "n : INT; <<one : F;|>>", "<<one();|>>");
+  EXPECT_THAT(global.deploy(), IsEmpty());
+  EXPECT_EQ(global.after.get("Lamp"), "FALSE");
+  for (const auto& [instances, calls] :
+       {std::pair{"n : INT; <<one : F;|>>", "<<one(Lamp := Lamp);|>>"},
+        {"one : <<F|INT>>;", "<<one(Lamp := Lamp);|>>"},
+        {"all : ARRAY[1..<<2|1>>] OF F;", "<<all[2](Lamp := Lamp);|>>"},
+        {"n : INT; <<all : ARRAY[1..2] OF F;|>>", "<<all[2](Lamp := Lamp);|>>"}}) {
+    Edit edit = edit_of("VAR_IN_OUT", instances, calls);
+    CarryPlan plan = plan_online_change(edit.before.program(), edit.after.program());
+    const RemovedStep* step = plan.step_in_the_way(edit.before.image(), true, false);
+    ASSERT_TRUE(step != nullptr && step->keeps_on) << instances;
+    plan.give_up_steps([agreed = step->loss()](const std::string& loss) { return loss == agreed; });
+    EXPECT_EQ(plan.step_in_the_way(edit.before.image(), true, false), nullptr) << instances;
+    EXPECT_NE(plan.step_in_the_way(edit.before.image(), false, false), nullptr) << instances;
+  }
 }
 
 TEST(OnlineChange, NamesTheElementWhoseRemovedActionIsOn) {

@@ -116,8 +116,10 @@ struct WithoutNotes : st::WrappedProgram {
 
 TEST_F(SlotTest, GivesValuesThatWereStoredByNumberOnlyToTheProgramThatStoredThem) {
   const auto edition = [&](const std::string& names, const std::string& body) {
-    write_file(folder_ / "p.st", "TYPE E : (" + names + "); END_TYPE PROGRAM P VAR RETAIN "
-               "v : ARRAY[E#A..E#Z] OF INT; END_VAR " + body + " END_PROGRAM");
+    write_file(folder_ / "p.st", "TYPE E : (" + names +
+                                     "); END_TYPE PROGRAM P VAR RETAIN "
+                                     "v : ARRAY[E#A..E#Z] OF INT; END_VAR " +
+                                     body + " END_PROGRAM");
     const auto program = st::compile({folder_ / "p.st"}, {.cache_folder = folder_ / "cache"});
     const ByteView image = program->initial_image();
     return replica::make_edition(program, std::make_shared<Bytes>(image.begin(), image.end()));

@@ -80,6 +80,22 @@ void note_consent(const Preview& shown, const Rollout& rollout, Revision& wanted
   }
 }
 
+/// Adds the actions that stopped controllers would leave on to the losses. Returns why any other
+/// step forbids the change, or nothing.
+std::string review_steps(const Rollout& rollout, Preview& shown) {
+  std::string objection;
+  for (const auto& [name, steps] : shown.removed_steps) {
+    for (const st::RemovedStep& step : rollout.steps_in_the_way(name, steps)) {
+      if (!step.is_given_up) {
+        if (objection.empty()) objection = fmt::format("{} {}", name, step.objection());
+      } else if (shown.losses[name].insert(step.loss()).second) {
+        shown.text += fmt::format("{}:\n  ! {}\n", name, step.loss());
+      }
+    }
+  }
+  return objection;
+}
+
 /// The controllers that have these lines wait for a deploy by this release.
 std::string describe_new_meanings(const Proposal& proposal) {
   std::optional<Revision> goal;
@@ -106,8 +122,8 @@ bool review(Proposal& proposal) {
   // A new controller has no program to compare with.
   for (const std::string& name : change.added) with_added.value().take(wanted, name);
   const Revision& running = with_added ? *with_added : proposal.running;
-  const Preview shown =
-      preview(proposal.before, proposal.balanced(), running, wanted, change.rebuilt);
+  Preview shown = preview(proposal.before, proposal.balanced(), running, wanted, change.rebuilt);
+  const std::string active_step = review_steps(*proposal.rollout, shown);
   std::string text = change.text + shown.text + describe_new_meanings(proposal);
   // A controller that waits for consent holds up no deploy that has other work.
   const std::string waiting = describe_unaccepted(*proposal.rollout);
@@ -138,7 +154,7 @@ bool review(Proposal& proposal) {
   }
   proposal.programs = shown.programs;
   require_forces_kept(proposal);
-  for (const auto& [name, steps] : shown.removed_steps) proposal.rollout->require_rest(name, steps);
+  if (!active_step.empty()) throw std::runtime_error("nothing was changed: " + active_step);
   return !text.empty();
 }
 

@@ -365,11 +365,11 @@ void Rollout::require_forces_kept(const std::string& controller, const OnlineCha
   }
 }
 
-void Rollout::require_rest(const std::string& controller,
-                           std::span<const st::RemovedStep> steps) const {
-  if (steps.empty()) return;
+std::vector<st::RemovedStep> Rollout::steps_in_the_way(
+    const std::string& controller, std::span<const st::RemovedStep> steps) const {
+  if (steps.empty()) return {};
   const std::uint32_t index = plant_.controller_index(controller);
-  if (!status_.controllers[index].primary) return;
+  if (!status_.controllers[index].primary) return {};
   const client::State state = status_.controllers[index].state;
   std::vector<std::string> tags;
   std::vector<const st::RemovedStep*> owners;
@@ -378,17 +378,19 @@ void Rollout::require_rest(const std::string& controller,
     for (const auto& [mark, offset] : step.marks) tags.push_back(step.tag + '.' + mark);
     owners.resize(tags.size(), &step);
   }
+  std::vector<st::RemovedStep> active;
   for (std::size_t first = 0; first < tags.size(); first += client::kMaxTagsPerRead) {
     const auto some =
         std::span(tags).subspan(first, std::min(tags.size() - first, client::kMaxTagsPerRead));
     const client::Reply reply = client_.read(index, {some.begin(), some.end()});
-    if (!reply.done()) return;
+    if (!reply.done()) break;
     for (std::size_t at = 0; at < std::min(some.size(), reply.values.size()); ++at) {
-      if (reply.values[at] == "TRUE")
-        throw std::runtime_error(
-            fmt::format("nothing was changed: {} {}", controller, owners[first + at]->objection()));
+      if (reply.values[at] != "TRUE") continue;
+      st::RemovedStep& step = active.emplace_back(*owners[first + at]);
+      step.is_given_up = step.keeps_on && state == client::State::stopped;
     }
   }
+  return active;
 }
 
 std::string Rollout::losses() const {

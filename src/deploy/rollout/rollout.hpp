@@ -47,9 +47,11 @@ class Rollout {
   void require_shared_folder(std::uint64_t newest, bool changes);
   /// Throws if the controller has a force that cannot outlive this change of its program.
   void require_forces_kept(const std::string& controller, const OnlineChange& change) const;
-  /// Throws if the controller is in one of these steps. This only spares the plant a revision that
-  /// cannot take effect yet: the scan of the change decides.
-  void require_rest(const std::string& controller, std::span<const st::RemovedStep> steps) const;
+  /// Those of these steps that the controller is in, with `is_given_up` set where consent would do.
+  /// This only spares the plant a revision that cannot take effect yet: the scan of the change
+  /// decides.
+  [[nodiscard]] std::vector<st::RemovedStep> steps_in_the_way(
+      const std::string& controller, std::span<const st::RemovedStep> steps) const;
   /// Has every host that is up compile the revision, and then changes each running controller that
   /// has another program. Returns how many that were. Throws, after trying all, if any failed.
   /// A host that is down or falls silent is left out, and catches up when it is back. But no

@@ -385,12 +385,16 @@ class Transaction {
     require_not_replaced();
     // A host cannot say why a change has timed out.
     const auto gains = [&](const plant::Controller& each) {
-      return proposal_.change.new_couplers.contains(each.name);
+      const auto programs = proposal_.programs.find(each.name);
+      return proposal_.change.new_couplers.contains(each.name) ||
+             (programs != proposal_.programs.end() &&
+              programs->second[1]->inputs().size > programs->second[0]->inputs().size);
     };
     if (std::ranges::none_of(proposal_.before.controllers, gains)) throw;
     throw std::runtime_error(fmt::format(
         "{}\nA controller keeps its old program until each new coupler answers that "
-        "has inputs, and neither `status_at` nor `substitute`. See the log of its field",
+        "has inputs, and neither `status_at` nor `substitute`, and each of which it is to read "
+        "further inputs. See the log of its field",
         error.what()));
   }
 

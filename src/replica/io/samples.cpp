@@ -461,6 +461,17 @@ void Samples::note_differences(Image& image) const {
   image.mark(differences.region());
 }
 
+CouplerSet Samples::read_further(const Edition& running, const Edition& next) const {
+  CouplerSet couplers = 0;
+  if (next.inputs.size <= running.inputs.size) return couplers;
+  for (const std::size_t coupler : Bits(running.couplers & next.couplers)) {
+    const Region part = context_.wiring_of(coupler).inputs;
+    if (std::max(part.offset, running.inputs.size) < std::min(part.end(), next.inputs.size))
+      couplers |= only(coupler);
+  }
+  return couplers;
+}
+
 void Samples::unwire(Image& image, CouplerSet couplers) const {
   static constexpr std::array<std::uint8_t, kMaxCouplerBytes> kZeros{};
   const Region area = context_.program_of(image.ledger()).inputs();

@@ -79,6 +79,8 @@ class Samples {
   /// These two are st::InputDifferences' `put_back`, and its `note` for the edition's couplers.
   void put_back(Image& image) const;
   void note_differences(Image& image) const;
+  /// The couplers of both editions of which `next` reads inputs that an image of `running` lacks.
+  [[nodiscard]] CouplerSet read_further(const Edition& running, const Edition& next) const;
   /// Makes the inputs and status bytes of these couplers 0, as those of no coupler are.
   void unwire(Image& image, CouplerSet couplers) const;
 

@@ -186,19 +186,24 @@ CouplerSet Primary::await_couplers(const Edition& running, Instant now) {
   const CouplerSet joining = newest.couplers & ~running.couplers;
   Clients::Hold hold = Clients::Hold::no;
   CouplerSet ready = 0;
+  CouplerSet fresh = 0;
   if (copy_.context.devices != nullptr) {
     ready = copy_.context.devices->ready(copy_.ledger(), now);
   } else if (newest.id != running.id) {
-    const CouplerSet fresh = copy_.samples.with_news(copy_.ledger(), copy_.held.cycle, now);
+    fresh = copy_.samples.with_news(copy_.ledger(), copy_.held.cycle, now);
     ready = copy_.agreed.members() & copy_.roster().members() & fresh &
             copy_.samples.heard_at(copy_.held.cycle);
-    // The image lacks the inputs past the old program's last, so they must come with that scan.
-    for (const std::size_t coupler : Bits(running.couplers & newest.couplers & ~fresh)) {
-      const Region part = copy_.context.wiring_of(coupler).inputs;
-      const bool grows = std::max(part.offset, running.inputs.size) <
-                         std::min(part.offset + part.size, newest.inputs.size);
-      if (grows && copy_.image.valid_for(coupler) > 0) hold = Clients::Hold::for_half_its_time;
-    }
+  }
+  // The image lacks the inputs past the old program's last, so they must come with that scan.
+  const CouplerSet members = copy_.roster().members();
+  for (const std::size_t coupler :
+       Bits(copy_.samples.read_further(running, newest) & ~(fresh & members))) {
+    // A device's last reading is at hand. A halted program can wait for the first one instead.
+    const bool holds = copy_.image.valid_for(coupler) > 0
+                           ? copy_.context.devices == nullptr
+                           : copy_.context.spec.io.couplers[coupler].is_needed_to_start() &&
+                                 !copy_.ledger().halted();
+    if (holds) hold = Clients::Hold::to_its_end;
   }
   for (const std::size_t coupler : Bits(joining & ~ready)) {
     // The new program could not tell its inputs from zeros, so the old one goes on.

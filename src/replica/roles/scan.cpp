@@ -18,12 +18,15 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   std::optional<std::uint32_t> widened_from;
   if (!clients.empty()) {
     const Context& context = copy.context;
-    const CouplerSet couplers = context.edition_of(ledger).couplers;
-    const std::uint32_t inputs = context.edition_of(ledger).inputs.size;
+    const Edition& before = context.edition_of(ledger);
     clients.queue_surplus();
     clients.change_program(image, context.editions);
-    if (context.edition_of(ledger).inputs.size > inputs) widened_from = inputs;
-    removed = couplers & ~context.edition_of(ledger).couplers;
+    const Edition& after = context.edition_of(ledger);
+    if (after.inputs.size > before.inputs.size) {
+      widened_from = before.inputs.size;
+      image.set_unheard(image.unheard() | copy.samples.read_further(before, after));
+    }
+    removed = before.couplers & ~after.couplers;
   }
   copy.samples.put_back(image);
   if (removed != 0) copy.samples.unwire(image, removed);

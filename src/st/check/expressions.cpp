@@ -91,6 +91,12 @@ Expression part(Expression whole, const syntax::Expression& source) {
   return result;
 }
 
+Expression note_followed(Module& module, Expression pointer) {
+  module.follows_pointers = true;
+  module.has_views |= pointer.type->binding == Binding::raw;
+  return pointer;
+}
+
 /// `pointer[index]`, which counts in elements from the one that it points to.
 Expression pointed_element(Expression pointer, Expression index) {
   const Type& type = *pointer.type;
@@ -231,8 +237,7 @@ Expression Checker::bare(const syntax::Expression& source, const Type* hint) {
       return index(source);
     case Form::dereference:
       if (is_own(source, "THIS")) return own_instance(source.position);
-      module_.follows_pointers = true;
-      return dereference(expression(source.operands[0], nullptr));
+      return dereference(note_followed(module_, expression(source.operands[0], nullptr)));
     case Form::call:
       return call(source, hint);
     default:
@@ -550,8 +555,8 @@ Expression Checker::index(const syntax::Expression& source) {
   for (std::size_t next = 1; next < source.operands.size();) {
     const Type& type = *array.type;
     if (type.is(Kind::pointer) && !type.is_interface()) {
-      module_.follows_pointers = true;
-      array = pointed_element(std::move(array), expression(source.operands[next++], nullptr));
+      array = pointed_element(note_followed(module_, std::move(array)),
+                              expression(source.operands[next++], nullptr));
       continue;
     }
     if (type.element == nullptr || type.is_scalar()) {

@@ -205,7 +205,10 @@ struct Module {
   std::set<std::string> lasting_in_outs;
   /// See find_loose_indexes.
   std::set<std::string> loose_indexes;
+  /// The offsets of the variables of calls that a reference may lead to.
+  std::map<const Variable*, std::uint32_t> lent;
   bool follows_pointers = false;  ///< With `^` or an index.
+  bool has_views = false;         ///< A plain pointer is among them, and may lead anywhere.
   bool has_phases = false;        ///< Some task is not due in the first scan.
   bool counts_scans = false;      ///< Some task is not due in every scan.
   /// `scan` and all that it can reach, each after those that it calls. Those of a cycle are

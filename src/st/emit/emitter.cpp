@@ -48,8 +48,10 @@ EmittedProgram Emitter::emit() {
   if (!wire_lists_.empty()) header += embedded::wires_h;
   CProgram code{header + declarations_, divide_into_units(functions_), has_diagrams_};
   code.units.back() += fmt::format("ENTRY(code{})\n", functions_.size() - 1);
-  return {std::move(code),         size, std::move(sites_), std::move(causes_), reads_calendar_,
-          std::move(stack_frames_)};
+  return {std::move(code),   size,
+          std::move(sites_), std::move(causes_),
+          reads_calendar_,   std::move(stack_frames_),
+          std::move(lent_)};
 }
 
 void Emitter::find_starting() {
@@ -157,6 +159,8 @@ std::string Emitter::declare_variable(const Variable& variable, std::string& clo
   const Place& local = locals_[&variable] = in_register         ? register_place(type)
                                             : is_lent(variable) ? loan(type)
                                                                 : scratch(type);
+  if (!in_register && is_lent(variable) && pou_->cycle == 0)
+    lent_[&variable] = loans_.at(pou_).offset + lent_bytes_ - type.size;
   if (variable.section == Section::input) {
     if (type.is_scalar() || type.is(Kind::string)) {
       if (type.is(Kind::string) && variable.address_taken) initialise(local, Bytes(type.size));

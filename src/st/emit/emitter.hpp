@@ -26,6 +26,8 @@ struct EmittedProgram {
   std::map<std::uint32_t, std::string> causes;
   bool reads_calendar = false;
   StackFrames stack_frames;
+  /// See Module::lent.
+  std::map<const Variable*, std::uint32_t> lent;
 };
 
 class Emitter {
@@ -230,6 +232,7 @@ class Emitter {
   std::string declarations_;
   /// The scratch space begins with the variables that a reference may lead to: see references.h.
   std::map<const Pou*, Region> loans_;
+  std::map<const Variable*, std::uint32_t> lent_;
   std::uint32_t loans_end_ = 0;
   std::uint32_t first_frame_ = 0;
   bool reads_calendar_ = false;

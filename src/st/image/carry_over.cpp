@@ -50,40 +50,56 @@ class Carrier {
     return std::move(*all.moves_);
   }
 
+  /// From the old layout to that one, for all that a reference must be helped to follow.
+  [[nodiscard]] std::vector<Move> targets_in(const json& layout, std::size_t bytes) const {
+    std::vector<Move> moves;
+    if (!same_layout_) moves = moves_between(old_layout_, old_bytes_, layout, bytes);
+    const auto temporaries = "/declared/temporaries"_json_pointer;
+    if (!old_layout_.contains(temporaries) || !layout.contains(temporaries)) return moves;
+    for (const Move& each :
+         moves_between(old_layout_[temporaries], old_bytes_, layout[temporaries], bytes))
+      moves.push_back(each);
+    return moves;
+  }
+
   /// Call last. A reference follows its variable, if that fits it before and after.
   void move_references() {
-    std::vector<Move> kept;
-    std::vector<Move> there;
     const bool keeps_addresses = old_layout_.contains("/declared/keeps_addresses"_json_pointer);
-    if (!same_layout_ && (!references_.empty() || keeps_addresses)) {
-      kept = moves_between(old_layout_, old_bytes_, new_layout_, new_bytes_);
-      there = moves_between(old_layout_, old_bytes_, old_layout_, old_bytes_);
-    }
-    const auto moves = [](const Move& each) { return each.from.offset != each.to.offset; };
+    if (references_.empty() && !keeps_addresses) return;
+    const std::vector<Move> kept = targets_in(new_layout_, new_bytes_);
+    const std::vector<Move> there = targets_in(old_layout_, old_bytes_);
+    const std::size_t scratch = old_layout_.value("/declared/scratch"_json_pointer, old_bytes_);
+    const auto moves = [&](const Move& each) {
+      return each.from.offset != each.to.offset && each.from.offset < scratch;
+    };
     if (keeps_addresses && carry_ == Carry::everything && std::ranges::any_of(kept, moves)) {
       plan.warn(
           "variables move, so an address that the program keeps in an integer would lead to "
           "another one: keep it in a POINTER TO, or take it anew in each scan");
     }
+    const bool has_views = old_layout_.contains("/declared/has_views"_json_pointer);
     std::set<std::string> at_risk;
     const Type& stored = any_pointer_type();
     std::map<std::string, std::shared_ptr<ReferenceTargets>> by_type;
     for (const auto& [from, to, name] : references_) {
       if (from.type.at("size") != stored.size || to.type.at("size") != stored.size)
         throw InputError("a saved layout is damaged");
-      if (same_layout_) {
-        keep_reference(from, to);
+      if (same_layout_ && carry_ != Carry::everything) {
+        plan.copy(read(from), write(to).offset);
         continue;
       }
       const std::string key = from.type.dump() + to.type.dump();
       std::shared_ptr<ReferenceTargets>& known = by_type[key];
       if (!known) {
-        known = std::make_shared<ReferenceTargets>(from.type, to.type, kept);
+        known = std::make_shared<ReferenceTargets>(from.type, to.type, kept, has_views);
         // A plain pointer may lead anywhere.
-        if (!from.type.contains("target") || !known->covers(from.type, there)) at_risk.insert(key);
+        if (from.type.contains("target") ? !known->covers(from.type, there) : !same_layout_)
+          at_risk.insert(key);
       }
-      const auto follow = [&stored, targets = known](ByteView before, ByteSpan after) {
-        const auto target = targets->follow(static_cast<std::size_t>(load(stored, before).integer));
+      const auto follow = [&stored, targets = known, stays = same_layout_, scratch,
+                           end = old_bytes_](ByteView before, ByteSpan after) {
+        const auto old = static_cast<std::size_t>(load(stored, before).integer);
+        const auto target = stays && (old < scratch || old >= end) ? old : targets->follow(old);
         store(stored, {target.value_or(0)}, after);
         return target.has_value();
       };
@@ -199,18 +215,6 @@ class Carrier {
                                            '.' + entry.value("name", "")));
   }
 
-  /// No layout has the variables of calls, so nothing says where those have gone.
-  void keep_reference(const Item& from, const Item& to) {
-    if (carry_ != Carry::everything) return plan.copy(read(from), write(to).offset);
-    const std::size_t scratch = old_layout_.value("/declared/scratch"_json_pointer, old_bytes_);
-    plan.convert(
-        read(from), write(to), [scratch, end = old_bytes_](ByteView before, ByteSpan after) {
-          const Integer target = load(any_pointer_type(), before).integer;
-          store(any_pointer_type(), {target >= scratch && target < end ? 0 : target}, after);
-          return true;
-        });
-  }
-
   /// For each byte of a structure, the bits that no member has.
   static Bytes gaps_in(const json& type, const json& types) {
     Bytes gaps(type.at("size").get<std::size_t>(), UINT8_MAX);
@@ -305,6 +309,7 @@ class Carrier {
     const Item source = item(old_types_, from, old_whole);
     if (to == nullptr && is_action(source.type)) drop_action(from, old_whole, source.retained);
     if (to == nullptr || to->at("constant")) {
+      drop_actions_in(source);
       return note(source.retained || holds_retained(source.type),
                   "{} was dropped: it is no longer a variable", name);
     }
@@ -336,6 +341,25 @@ class Carrier {
     }
   }
 
+  /// For a value that is not carried, such as a removed instance.
+  void drop_actions_in(const Item& whole) {
+    if (!has_individuals(whole.type)) return;
+    if (whole.type.contains("element")) {
+      const json& element = old_types_.at(whole.type["element"].get<std::size_t>());
+      const std::uint32_t stride = part(old_bytes_, {element, 0}).size;
+      const Region all = part(old_bytes_, whole);
+      for (std::size_t offset = all.offset; offset < all.end(); offset += stride)
+        drop_actions_in({element, offset, whole.retained});
+    }
+    if (!whole.type.contains("members")) return;
+    for (const json& each : whole.type["members"]) {
+      const Item member{old_types_.at(each.at("type").get<std::size_t>()),
+                        whole.offset + each.at("offset").get<std::size_t>(),
+                        whole.retained || each.at("retained").get<bool>()};
+      is_action(member.type) ? drop_action(each, whole, member.retained) : drop_actions_in(member);
+    }
+  }
+
   /// One that stayed stored where nothing resets it would be on for good.
   void action(const Item& from, const Item& to, bool is_never_stored) {
     if (!is_never_stored) {
@@ -363,6 +387,7 @@ class Carrier {
   }
 
   void note_changed(const Item& from, const Item& to, const std::string& name) {
+    drop_actions_in(from);
     if (from.retained || holds_retained(from.type)) plan.lose(type_change(from, to, name));
   }
 
@@ -426,7 +451,7 @@ class Carrier {
     const auto both = [&](const char* key) {
       return from.type.contains(key) && to.type.contains(key);
     };
-    if (moves_) moves_->push_back({from, to, repeats_});
+    if (moves_) moves_->push_back({from, to, repeats_, keeps_bytes(from.type, to.type)});
     if (is_passed_over_ && !both("members") && !both("element")) return;
     if (both("points_to")) {
       references_.emplace_back(from, to, name);
@@ -449,6 +474,32 @@ class Carrier {
     } else {
       note_changed(from, to, name);
     }
+  }
+
+  /// Whether each byte of a value of the old type means the same in one of the new.
+  [[nodiscard]] bool keeps_bytes(const json& from, const json& to) {
+    const auto [known, is_new] = keeps_bytes_.try_emplace({&from, &to});
+    if (!is_new) return known->second;
+    const auto agree = [](const json& one, const json& other,
+                          std::initializer_list<const char*> keys) {
+      return std::ranges::all_of(keys, [&](const char* key) {
+        return one.value(key, json()) == other.value(key, json());
+      });
+    };
+    const auto inner = [&](const json& one, const json& other, const char* key) {
+      return keeps_bytes(old_types_.at(one.at(key).get<std::size_t>()),
+                         new_types_.at(other.at(key).get<std::size_t>()));
+    };
+    if (!agree(from, to, {"size", "range", "indexes", "values", "stored_as", "points_to"}) ||
+        from.contains("members") != to.contains("members"))
+      return false;
+    if (from.contains("element")) return known->second = inner(from, to, "element");
+    if (!from.contains("members")) return known->second = true;
+    const auto is_kept = [&](const json& one, const json& other) {
+      return agree(one, other, {"name", "offset", "bit"}) && inner(one, other, "type");
+    };
+    return known->second = !are_unrelated(from, old_layout_, to, new_layout_) &&
+                           std::ranges::equal(from["members"], to["members"], is_kept);
   }
 
   /// Whether it has a part that the carrier must know by its own offset.
@@ -512,6 +563,10 @@ class Carrier {
             {to_element, to.offset + (new_index - after.first) * new_stride, to.retained},
             name + "[]");
     };
+    const auto drop = [&](std::int64_t index) {
+      drop_actions_in(
+          {from_element, from.offset + (index - before.first) * old_stride, from.retained});
+    };
     const bool is_stored = from.retained || holds_retained(from.type);
     if (is_stored && to.type.contains("indexes") && lacks_notes() &&
         std::ranges::none_of(
@@ -531,6 +586,7 @@ class Carrier {
         if (next && *next >= after.first && *next <= after.second) {
           element(index, *next);
         } else {
+          drop(index);
           note(is_stored,
                "{}[{}] was dropped: the array no longer has that value of its enumeration", name,
                index);
@@ -549,8 +605,12 @@ class Carrier {
          after.second);
     const std::int64_t low = std::max(before.first, after.first);
     const std::int64_t high = std::min(before.second, after.second);
+    const bool goes_one_by_one = has_individuals(from_element);
+    for (std::int64_t index = before.first; goes_one_by_one && index <= before.second; ++index) {
+      if (index < low || index > high) drop(index);
+    }
     if (low > high) return;
-    if (has_individuals(from_element) || wires.touch(part(old_bytes_, from), write(to))) {
+    if (goes_one_by_one || wires.touch(part(old_bytes_, from), write(to))) {
       for (std::int64_t index = low; index <= high; ++index) element(index, index);
       return;
     }
@@ -740,6 +800,7 @@ class Carrier {
   std::optional<std::vector<Move>> moves_;
   /// Those of the members, for each pair of an old type and a new one.
   std::map<std::pair<const json*, const json*>, Successors> successors_;
+  std::map<std::pair<const json*, const json*>, bool> keeps_bytes_;
   std::vector<std::tuple<Item, Item, std::string>> references_;
 };
 

@@ -151,6 +151,26 @@ json untagged_targets(const Module& module, LayoutWriter& writer) {
   return targets;
 }
 
+/// The temporaries of PROGRAMs and blocks that a stored reference may lead to, as a layout of their
+/// own. Null if there are none.
+json describe_temporaries(const Module& module) {
+  LayoutWriter writer(false);
+  json variables;
+  for (const Pou& pou : module.pous) {
+    if (pou.kind != PouKind::program && pou.kind != PouKind::block) continue;
+    for (const Variable& variable : pou.variables) {
+      const auto lent = module.lent.find(&variable);
+      if (lent == module.lent.end()) continue;
+      variables.push_back(writer.variable(pou.name + '.' + variable.name, *variable.type,
+                                          lent->second, false, false));
+    }
+  }
+  if (variables.is_null()) return nullptr;
+  for (std::size_t at = 0; at < writer.notes.size(); ++at)
+    writer.types[at].update(writer.notes[at]);
+  return {{"types", writer.types}, {"variables", variables}};
+}
+
 /// Null unless it is located.
 json place_of(const Tag& tag) {
   if (tag.located == nullptr) return nullptr;
@@ -186,6 +206,9 @@ Layout describe_layout(const Module& module, const std::vector<Tag>& tags,
   declared["notes"] = writer.notes;
   declared["scratch"] = scratch;
   if (module.keeps_addresses) declared["keeps_addresses"] = true;
+  if (module.has_views && module.has_references) declared["has_views"] = true;
+  if (json temporaries = describe_temporaries(module); !temporaries.is_null())
+    declared["temporaries"] = std::move(temporaries);
   if (!module.loose_indexes.empty()) declared["loose_indexes"] = module.loose_indexes;
   if (!module.lasting_in_outs.empty()) declared["lasting_in_outs"] = module.lasting_in_outs;
   if (!module.rhythms.empty()) declared["rhythms"] = module.rhythms;

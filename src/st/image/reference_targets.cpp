@@ -21,25 +21,11 @@ bool may_lead_to(const json& reference, const json& type) {
          target->at("stored_as") == type["stored_as"] && target->at("size") <= type.at("size");
 }
 
-/// Whether each byte of a string, a number or an array of those means what it did.
-bool keeps_its_bytes(const Move& move) {
-  const auto shape_of = [](const json& type) -> std::string {
-    return type.value("shape", type.at("name"));
-  };
-  const std::string shape = shape_of(move.from.type);
-  // Elements follow the names of their indexes, and only the outermost ones are at hand.
-  if (shape.find("..") != shape.rfind("..") ||
-      move.from.type.value("indexes", json()) != move.to.type.value("indexes", json()))
-    return false;
-  const std::size_t element = shape.find_first_not_of("'-.0123456789 ");
-  return shape == shape_of(move.to.type) && element != std::string::npos &&
-         find_elementary(shape.substr(element)) != nullptr;
-}
-
 }  // namespace
 
-ReferenceTargets::ReferenceTargets(const json& from, const json& to,
-                                   const std::vector<Move>& kept) {
+ReferenceTargets::ReferenceTargets(const json& from, const json& to, const std::vector<Move>& kept,
+                                   bool has_views)
+    : has_views_(has_views) {
   for (const Move& move : kept) {
     if (!may_lead_to(from, move.from.type) || !may_lead_to(to, move.to.type)) continue;
     if (move.repeats.empty()) {
@@ -53,10 +39,25 @@ ReferenceTargets::ReferenceTargets(const json& from, const json& to,
   const std::size_t size = from["target"].at("size");
   for (const Move& move : kept) {
     const std::size_t room = move.from.type.at("size");
-    const bool may_hold = move.from.type.contains("range") || from["target"].contains("stored_as");
-    if (may_hold && room >= size && keeps_its_bytes(move))
-      runs_.push_back({move.from.offset, move.to.offset, move.repeats, room - size});
+    const bool is_viewed = may_view(from, move.from.type);
+    // Layouts of earlier releases do not say whether their program has views.
+    const bool may_hold =
+        is_viewed || move.from.type.contains("range") || from["target"].contains("stored_as");
+    if (!may_hold || room < size || !move.keeps_bytes) continue;
+    runs_.push_back({move.from.offset, move.to.offset, move.repeats, room - size});
+    if (is_viewed) viewed_.emplace(move.from.offset, room);
   }
+}
+
+bool ReferenceTargets::may_view(const json& reference, const json& type) const {
+  // An interface has no such note.
+  if (!reference.contains("target_shape") || type.at("size") < reference.at("target").at("size"))
+    return false;
+  const Type* const letter = find_elementary(type.value("stored_as", ""));
+  const bool is_string = letter != nullptr && letter->is(Kind::character) && type.contains("range");
+  const std::string target = reference["target"].value("stored_as", "");
+  return has_views_ ||
+         (is_string && (target == letter->name || target == (letter->size == 1 ? "BYTE" : "WORD")));
 }
 
 std::optional<std::size_t> ReferenceTargets::follow(std::size_t offset) const {
@@ -80,6 +81,9 @@ bool ReferenceTargets::covers(const json& from, const std::vector<Move>& there) 
     std::size_t last = move.from.offset;
     for (const Repeat& repeat : move.repeats)
       last += std::size_t{repeat.count - 1} * repeat.old_stride;
+    if (may_view(from, move.from.type) &&
+        !viewed_.contains({move.from.offset, move.from.type.at("size")}))
+      return false;
     return !may_lead_to(from, move.from.type) || (follow(move.from.offset) && follow(last));
   });
 }

@@ -1,5 +1,9 @@
 #include "st/image/scan_count.hpp"
 
+#include <fmt/format.h>
+
+#include <numeric>
+
 #include "st/check/module.hpp"
 
 namespace vplc::st {
@@ -33,13 +37,36 @@ std::uint64_t best_count(const Rhythms& before, const Rhythms& after, std::uint6
     const std::uint64_t shift = wait - std::min(wait, allowance(task));
     const auto is_disturbed = [&](const Rhythms::value_type& other) {
       const auto old = before.find(other.first);
-      return old != before.end() && old->second.first == other.second.first &&
-             shift % other.second.first != 0;
+      return old != before.end() && other.second != task.second &&
+             old->second.first == other.second.first && shift % other.second.first != 0;
     };
     if (std::ranges::none_of(after, is_disturbed) && lateness(count + shift) < lateness(best))
       best = count + shift;
   }
   return best;
+}
+
+/// The most scans from the last run in one rhythm to the first in another, if the count stays.
+std::uint64_t longest_gap(const Rhythms::mapped_type& before, const Rhythms::mapped_type& after) {
+  const std::uint64_t common = std::gcd(before.first, after.first);
+  const std::uint64_t offset = (after.second + common - before.second % common) % common;
+  return before.first + after.first - common + offset;
+}
+
+/// The count can be moved for the sake of one rhythm, but not of several.
+void warn_of_gaps(const Rhythms& before, const Rhythms& after, CarryPlan& plan) {
+  std::set<std::pair<Rhythms::mapped_type, Rhythms::mapped_type>> changes;
+  for (const auto& [name, rhythm] : after) {
+    if (before.contains(name)) changes.emplace(before.at(name), rhythm);
+  }
+  if (changes.size() < 2) return;
+  for (const auto& [name, rhythm] : after) {
+    if (!before.contains(name)) continue;
+    const std::uint64_t gap = longest_gap(before.at(name), rhythm);
+    if (gap <= std::max(before.at(name).first, rhythm.first)) continue;
+    plan.warn(
+        fmt::format("the task of {} may once wait up to {} periods between two runs", name, gap));
+  }
 }
 
 }  // namespace
@@ -48,6 +75,7 @@ void carry_scan_count(const nlohmann::json& from, const nlohmann::json& to, Carr
   const Rhythms before = from.value("/declared/rhythms"_json_pointer, Rhythms());
   const Rhythms after = to.value("/declared/rhythms"_json_pointer, Rhythms());
   if (before == after) return plan.copy(kScanCount, kScanCount.offset);
+  warn_of_gaps(before, after, plan);
   plan.convert(kScanCount, kScanCount, [=](ByteView old, ByteSpan now) {
     const Type& type = elementary("ULINT");
     store(type, {best_count(before, after, load(type, old).integer)}, now);
