@@ -138,6 +138,7 @@ mtype = {
   joint_quorum, joint_frames, joint_seal, one_change_at_a_time, abstainers_in_rescue,
   primary_releases_for_two, wait_after_swap,
   answer_if_applied, applied_by_primary, heir_keeps_up, member_majority, alone_before_voters,
+  halt_if_sealed,
   wait_for_uninformed, duty_if_informed, informed_by_version, rising_versions,
   sibling_with_scan, secure_for_all, wait_for_stayer, grow_after_roster,
   roster_if_informed, roster_for_both, member_joint_quorum, joint_through_repeats,

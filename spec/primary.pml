@@ -209,8 +209,10 @@ inline send_records(c) {
   }
 }
 
-/* It goes on scanning and sends no frame, so its heir can rescue however far it falls behind. */
+/* It goes on scanning and sends no frame, so its heir can rescue however far it falls behind. Once
+ * it is sealed there is no heir, and it may send the frames that make the outputs safe. */
 #define IS_IDLE(c) (WAITS && copy[c].paired == 0)
+#define MAY_HALT(c) (IS_SEALED(c) || !KEEPS(halt_if_sealed))
 
 inline send_as_primary(c) {
   send_records(c);
@@ -219,7 +221,12 @@ inline send_as_primary(c) {
   :: else
   fi;
   if
-  :: IS_IDLE(c) -> protected = protected && copy[c].heir != NO_SEAT
+  :: IS_IDLE(c) ->
+     protected = protected && copy[c].heir != NO_SEAT;
+     if
+     :: MAY_HALT(c) -> SEND(FRAME_OF(copy[c].base, copy[c].held, KNOWN_VOTERS(c), copy[c].heir))
+     :: else
+     fi
   :: !IS_IDLE(c) && (MAY_RELEASE(c) || !KEEPS(wait_for_ack)) ->
      SEND(FRAME_OF(copy[c].base, copy[c].held, KNOWN_VOTERS(c), copy[c].heir));
      if

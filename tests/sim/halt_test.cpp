@@ -51,6 +51,58 @@ TEST(Halts, OneThatWaitsForAStandbyCanBeReadAndStopped) {
   }
 }
 
+/// Its couplers would hold their outputs for a minute.
+Setup with_long_watchdogs(std::uint64_t seed = 1) {
+  Setup setup = small_plant(kNeedsStandby, seed);
+  for (CouplerMap& coupler : setup.plant.controllers[0].io.couplers) coupler.watchdog = 1min;
+  return setup;
+}
+
+TEST(Halts, AStopInTheWaitForAStandbyReachesTheCouplersAtOnce) {
+  for (const std::uint32_t dying : {0, 1}) {
+    Scenario plant(kNeedsStandby, with_long_watchdogs());
+    plant.world.excuse_deadlines();
+    plant.host(dying).crash();
+    plant.run_periods(10);
+    ASSERT_TRUE(plant.machine().driven());
+    ASSERT_EQ(write_tag(plant.world, 0, "BatchTarget", 1, RunCommand::stop), Outcome::done);
+    plant.run_periods(2);
+    EXPECT_TRUE(plant.machine().safe());
+  }
+}
+
+TEST(Halts, TheWaitForAStandbyMakesOutputsSafeWhateverTheirWatchdog) {
+  for (const std::uint32_t dying : {0, 1}) {
+    Scenario plant(kNeedsStandby, with_long_watchdogs());
+    plant.world.excuse_deadlines();
+    plant.host(dying).crash();
+    plant.world.run_for(500ms + plant.periods(10));
+    EXPECT_TRUE(plant.machine().safe());
+    plant.host(dying).start();
+    EXPECT_TRUE(plant.becomes_healthy());
+  }
+}
+
+TEST(Halts, AShutdownInTheWaitForAStandbyMakesOutputsSafe) {
+  Scenario plant(kNeedsStandby, with_long_watchdogs());
+  plant.world.excuse_deadlines();
+  plant.host(1).crash();
+  plant.run_periods(10);
+  EXPECT_TRUE(plant.world.stop_cleanly());
+  plant.run_periods(2);
+  EXPECT_TRUE(plant.machine().safe());
+}
+
+TEST(Halts, AShortWaitForAStandbyCostsNoOutputsAndLeavesTheHeirItsRescue) {
+  Scenario plant(kNeedsStandby, with_long_watchdogs());
+  plant.world.excuse_deadlines();
+  plant.host(1).freeze(100ms);
+  EXPECT_FALSE(plant.world.run_until([&] { return !plant.machine().driven(); }, 90ms));
+  plant.host(0).crash();
+  plant.world.run_for(100ms);
+  EXPECT_EQ(plant.world.primary(0), 1U);
+}
+
 TEST(Halts, AStartDoesNotOverruleTheWaitForAStandby) {
   Scenario plant(kNeedsStandby);
   plant.world.excuse_deadlines();

@@ -104,8 +104,8 @@ void Primary::submit(Request& request) {
 bool Primary::may_scan(Instant now) const {
   if (copy_.ledger().final != 0) return false;
   if (group_.size() > 0) return true;
-  // Most standbys are back at once. A longer wait has scans that run no program and release
-  // nothing, so that clients are served and ages go on.
+  // Most standbys are back at once. A longer wait has scans that run no program, so that clients
+  // are served, ages go on and outputs go safe.
   return now >= first_scan_by_ &&
          (!awaits_standby() || now >= began_ + copy_.context.timing.heirs_wait) &&
          copy_.may_scan_alone();
@@ -113,6 +113,14 @@ bool Primary::may_scan(Instant now) const {
 
 bool Primary::awaits_standby() const {
   return group_.size() == 0 && copy_.context.spec.stop_on_standby_loss;
+}
+
+/// Once it is sealed, no heir depends on what the couplers have applied. A standby that is back
+/// within a moment is to cost no outputs, so a mere wait is told to them only after that.
+bool Primary::may_halt_alone(Instant now) const {
+  const Ledger& ledger = copy_.ledger();
+  return group_.sealed() && ledger.halted() &&
+         (!ledger.awaits_inputs() || now >= began_ + copy_.context.timing.abandonment);
 }
 
 /// Inputs would be too old for the outputs, or lapse, only because no scan has asked for them.
@@ -348,7 +356,7 @@ Turn Primary::proceed(Instant now) {
   const bool needs_lease = !may_release && copy_.context.devices != nullptr &&
                            copy_.ledger().halted() &&
                            std::ranges::any_of(copy_.ledger().devices, &DeviceRecord::may_be_on);
-  if (frames_ != Frames::sent && (may_release || needs_lease)) release(now);
+  if (frames_ != Frames::sent && (may_release || needs_lease || may_halt_alone(now))) release(now);
   copy_.storage.keep(copy_.image, copy_.held, copy_.highest, now);
   // While voters apply its scans, clients need no seal, and the heir keeps its chance to rescue.
   const bool is_applied = applied_ + 1 >= copy_.held.cycle && may_release;

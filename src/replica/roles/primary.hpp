@@ -47,6 +47,8 @@ class Primary {
     return scans_ahead_ && copy_.held.cycle == inherited_;
   }
   [[nodiscard]] bool awaits_standby() const;
+  /// Whether the couplers may be sent safe, though it awaits a standby.
+  [[nodiscard]] bool may_halt_alone(Instant now) const;
   [[nodiscard]] bool lacks_inputs_after_gap(Instant now) const;
   [[nodiscard]] bool should_end_run(Instant now) const;
   /// It should, and has waited for its devices.

@@ -1,9 +1,8 @@
-"""The open bug of a stop while the program waits for a standby."""
+"""A stop reaches another maker's coupler while the program waits for a standby."""
 
 import signal
 
 from calls import test_order
-from known_bug import known_bug
 from plant_case import own_network
 
 WATCHDOG_MS = "50000"
@@ -30,6 +29,5 @@ couplers = [{{ name = "io", inputs = 2, outputs = 2, watchdog = "{WATCHDOG_MS}ms
         self.wait_for(lambda: events() and not events()[-1]["safe"], "the outputs")
         (standby,) = {"host1", "host2"} - {self.primary_of("line")}
         self.signal_host(standby, signal.SIGKILL)
-        self.try_vplc("stop", self.plant, "line")
-        with known_bug("stop-in-a-wait-for-a-standby", "still on"):
-            self.assertTrue(events()[-1]["safe"], "the motor is still on")
+        self.wait_for(lambda: "Stopped" in str(self.try_vplc("stop", self.plant, "line")), "a stop")
+        self.assertTrue(events()[-1]["safe"], "the motor is still on")
