@@ -59,6 +59,18 @@ TEST(KnownBugStatus, AProtectedLineOutlivesADeathJustAfterItsFieldsRestart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_its_word(plant, 0)), "keeps_its_word");
 }
 
+TEST(Status, AProtectedLineOutlivesADeathAtAnyTimeAfterItsRestartedFieldHasAnswered) {
+  for (const std::uint32_t standbys : {1, 2}) {
+    for (int steps = 0; steps < 100; ++steps) {
+      Scenario plant({.standbys = standbys, .period = 20ms, .clients = 0});
+      plant.machine().reboot();
+      // Its first frame is due within a period.
+      plant.run_periods(1.05 + steps / 20.0);
+      EXPECT_TRUE(keeps_its_word(plant, 0)) << standbys << " standbys, step " << steps;
+    }
+  }
+}
+
 TEST(Status, AProtectedLineOutlivesADeathTenPeriodsAfterItsFieldsRestart) {
   Scenario plant({.period = 20ms, .clients = 0});
   plant.judged = false;

@@ -63,6 +63,7 @@ bool Samples::on_answer(const wire::Answer& heard, const Image& image, Cycle cyc
   // Readings of two clocks have no order. The one that the scans use wins while it is heard.
   const bool outranked =
       is_recent(sample, cycle, arrived) && answer.clock != image.ledger().clocks[answer.post];
+  if (answer.clock != sample.clock) sample.is_contested = true;
   if (answer.clock == sample.clock ? answer.sampled <= sample.sampled : outranked) return false;
 
   const CouplerSet voters = context_.voters_at(answer.post);
@@ -83,6 +84,7 @@ bool Samples::on_answer(const wire::Answer& heard, const Image& image, Cycle cyc
   sample.arrived = arrived;
   sample.asked = answer.asked;
   sample.applied = answer.applied;
+  sample.is_contested = false;
   sample.silent_scans = 0;
   sample.present = present;
   sample.lives = lives;
@@ -122,6 +124,16 @@ bool Samples::has_restarted_witness(Cycle cycle, const Roster& roster) const {
       return true;
   }
   return false;
+}
+
+bool Samples::has_restarted_couplers(Cycle cycle, const Roster& roster) const {
+  CouplerSet restarted = 0;
+  for (const wire::PostIndex post : Bits(context_.segment_posts())) {
+    const Sample& sample = segments_[post];
+    if (sample.asked + kOldestAnswerCycles + 1 < cycle) continue;
+    restarted |= sample.present & ~(sample.is_contested ? 0 : members_at(post, roster));
+  }
+  return (restarted & roster.members()) != 0 && !roster.is_majority(~restarted);
 }
 
 bool Samples::member_heard_at(Cycle cycle, const Roster& roster) const {

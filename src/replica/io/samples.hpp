@@ -51,6 +51,8 @@ class Samples {
   [[nodiscard]] bool member_heard_at(Cycle cycle, const Roster& roster) const;
   /// One of its witnesses has answered with another life, and so could not vote.
   [[nodiscard]] bool has_restarted_witness(Cycle cycle, const Roster& roster) const;
+  /// So many of its couplers have that the others could elect nobody.
+  [[nodiscard]] bool has_restarted_couplers(Cycle cycle, const Roster& roster) const;
 
   /// The ledger's roster with the silent dropped and the trusted admitted, for the scan after
   /// `cycle`. It is to have only those `couplers`. `copies` has the seats of learners too.
@@ -93,6 +95,8 @@ class Samples {
     Instant arrived = Instant::min();
     Cycle asked = 0;
     Cycle applied = 0;
+    /// An answer with another clock has come since, and was passed over.
+    bool is_contested = false;
     std::uint32_t silent_scans = 0;
     /// The same in periods, and an answer that was too old by the next scan does not count.
     std::uint32_t unfed_periods = 0;

@@ -819,8 +819,9 @@ void Primary::describe(SeatStatus& status) const {
     status.state = RunState::stopped;
   } else {
     const bool is_cut_off = has_bit(status.cut_off, copy_.context.spec.seat);
-    status.state =
-        in_sync && !status.lacks_witness && !is_cut_off ? RunState::protected_ : RunState::degraded;
+    const bool is_protected = in_sync && !status.lacks_witness && !is_cut_off &&
+                              !copy_.samples.has_restarted_couplers(copy_.held.cycle, copy_.agreed);
+    status.state = is_protected ? RunState::protected_ : RunState::degraded;
   }
 }
 
