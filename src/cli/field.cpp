@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/error.hpp"
+#include "cli/left_on.hpp"
 #include "cli/session.hpp"
 #include "deploy/agent/own_description.hpp"
 #include "deploy/archive/archive.hpp"
@@ -144,6 +145,8 @@ int run_field() {
                         counters.count(wire::Receipt::forged),
                         counters.count(wire::Receipt::replayed)));
   }
+  admin.reset();
+  require_none_left_on(field.stop());
   return kDone;
 }
 

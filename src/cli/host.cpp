@@ -8,6 +8,7 @@
 #include "api/server.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "cli/left_on.hpp"
 #include "client/credentials.hpp"
 #include "deploy/agent/converger.hpp"
 #include "deploy/agent/installer.hpp"
@@ -88,10 +89,7 @@ void require_safe_devices(const host::Snapshot& last, const plant::Plant& plant)
     for (const std::size_t number : Bits(seat.devices_left_on & found->io.all()))
       names.push_back(found->name + '/' + found->io.couplers[number].name);
   }
-  if (names.empty()) return;
-  throw std::runtime_error(fmt::format(
-      "{} took no safe values. Outputs may be on until a device's own watchdog drops them",
-      fmt::join(names, ", ")));
+  require_none_left_on(names);
 }
 
 /// Returns whether there are any.

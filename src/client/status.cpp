@@ -133,6 +133,14 @@ bool may_go_on(const plant::Controller& controller, const replica::SeatStatus& s
          (stuck.awaited_copies != 0 && (stuck.awaited_copies & ~copies) == 0);
 }
 
+/// It drives stock devices with outputs, and some host of it answers, so the plant is not just off.
+bool may_have_left_outputs_on(const plant::Controller& controller, const PlantStatus& plant) {
+  const auto has_outputs = [](const CouplerMap& each) { return each.outputs.size > 0; };
+  const auto answers = [&](std::uint32_t host) { return plant.hosts[host].has_value(); };
+  return controller.io.is_direct() && std::ranges::any_of(controller.io.couplers, has_outputs) &&
+         std::ranges::any_of(controller.seats, answers);
+}
+
 ControllerStatus judge(const plant::Controller& controller, const std::vector<Witness>& witnesses,
                        const PlantStatus& plant) {
   const auto newest = [&](Role role) {
@@ -170,6 +178,8 @@ ControllerStatus judge(const plant::Controller& controller, const std::vector<Wi
     status.state = State::degraded;
   } else if (newest(Role::starting) != nullptr && newest(Role::lost) == nullptr) {
     status.state = State::starting;
+  } else {
+    status.outputs_unknown = may_have_left_outputs_on(controller, plant);
   }
   return status;
 }
@@ -472,6 +482,7 @@ void mark_undeployed(const plant::Plant& plant, PlantStatus& status) {
     if (seated.contains(plant.controllers[index].id)) continue;
     status.controllers[index].state = State::undeployed;
     status.controllers[index].awaited.clear();
+    status.controllers[index].outputs_unknown = false;
   }
 }
 

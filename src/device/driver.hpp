@@ -36,7 +36,8 @@ class Driver {
   virtual void hurry() = 0;
   /// The device has taken a connection that another host began at that time.
   virtual void vouch(Instant /*begun*/, Instant /*now*/) {}
-  /// Has it make the device safe, if it writes, and then let go of it.
+  /// Has it make the device safe, if it writes, and then let go of it. That can take as long as
+  /// Orders::own_watchdog.
   virtual void leave() = 0;
 
   /// Adds its descriptors, and the time at which it is due.
@@ -45,6 +46,8 @@ class Driver {
   virtual void step(Waits& waits, Instant now) = 0;
 
   [[nodiscard]] virtual bool has_left() const = 0;
+  /// The device may still have outputs of this driver's, and no timeout is known to end them.
+  [[nodiscard]] virtual bool owes_safe_values(Instant /*now*/) const { return false; }
   /// Since when the device has owed it a word, or kNever.
   [[nodiscard]] virtual Instant silent_since() const = 0;
   /// How many answers were malformed, late or another's.

@@ -37,6 +37,8 @@ struct Orders {
   bool may_have_rival = false;
   /// It may still have the outputs of an earlier driver.
   bool may_be_on = false;
+  /// The time of the device's own watchdog, or 0 if that is not known.
+  Duration own_watchdog{};
 };
 
 struct Reading {

@@ -40,7 +40,10 @@ Bank::Bank(const plant::Plant& plant, std::uint32_t index, const std::vector<Key
       services_(rigs_.size()),
       crews_(rigs_, rings_, options, shared) {
   crews_.set_networks(plant);
-  for (const plant::Controller& controller : plant.controllers) note_machines(controller);
+  for (const plant::Controller& controller : plant.controllers) {
+    note_machines(controller);
+    note_own_watchdogs(controller);
+  }
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
     set_switches(rig, staying_safe(rig), Switch::lock);
     set_switches(rig, io_of(rig).removed, Switch::withdraw);
@@ -56,16 +59,32 @@ void Bank::release_devices() {
   for (std::size_t rig = 0; rig < rigs_.size(); ++rig) {
     for (const std::size_t coupler : Bits(services_[rig].couplers)) stop_device(rig, coupler);
   }
+  for (const Device& device : releasing_) device.work->request_prompt_stop();
 }
 
-void Bank::drop_released(bool waits) {
+std::vector<std::string> Bank::drop_released(bool waits) {
+  std::vector<std::string> left_on;
   releasing_.remove_if([&](const Device& device) {
     if (!waits && !device.work->has_ended()) return false;
     const std::string name = names_of(device.described).front();
     left_safe_.erase(name);
     if (device.work->leaves_it_safe()) left_safe_.insert(name);
+    if (std::string coupler = device.work->left_on(); !coupler.empty())
+      left_on.push_back(std::move(coupler));
     return true;
   });
+  return left_on;
+}
+
+void Bank::note_own_watchdogs(const plant::Controller& controller) {
+  const std::optional<std::size_t> rig = rig_of(controller.id);
+  if (!rig) return;
+  Service& service = services_[*rig];
+  for (const std::size_t number : Bits(controller.io.in_use())) {
+    const Duration time = service.own_watchdogs[number] = controller.own_watchdog_of(number);
+    if (const auto device = service.devices.find(number); device != service.devices.end())
+      device->second.work->set_own_watchdog(time);
+  }
 }
 
 std::optional<std::size_t> Bank::rig_of(std::uint32_t controller_id) const {
@@ -184,6 +203,8 @@ void Bank::follow(const Mandate& mandate, const DeviceTest& taken) {
       // A removed coupler keeps its device until its program has changed.
       if (is_confirmed && (!is_released || has_bit(io.removed, number))) continue;
       if (operator_draft_.standing_of(rig, number).driven) continue;
+      // Another field may be waiting for it, or have it.
+      service.devices.at(number).work->request_prompt_stop();
       stop_device(rig, number);
       os::log(fmt::format(
           "{}/{} is made safe and then left alone, {}", spec.controller.name,
@@ -355,6 +376,7 @@ void Bank::start_device(std::size_t rig, const DeviceMap& device, bool may_write
   Rings::Ring ring = rings_.take_small();
   auto work = std::make_unique<DeviceKeeper>(rigs_, ring.get(), rig, device.coupler, may_write,
                                              shortfalls_);
+  work->set_own_watchdog(services_[rig].own_watchdogs[device.coupler]);
   services_[rig].devices[device.coupler] = {std::move(ring), std::move(work), device};
 }
 

@@ -52,7 +52,8 @@ class Bank {
   /// Has its devices sent safe, all at once.
   void release_devices();
   /// Notes which of the devices that it has let go of were left safe. It `waits` for the others.
-  void drop_released(bool waits);
+  /// Names those whose outputs may be on.
+  std::vector<std::string> drop_released(bool waits);
 
   /// For the coupler of that name, or for all if it is empty.
   Operated operate(std::uint32_t controller_id, std::string_view coupler, Switch position);
@@ -62,6 +63,8 @@ class Bank {
 
   /// Gives a controller a map that extends its own. Its couplers and its machine carry on.
   void rewire(const plant::Controller& controller);
+  /// For the couplers that it has in use. Removed ones keep theirs.
+  void note_own_watchdogs(const plant::Controller& controller);
   /// `keys` is by the controller's name. See Draft::rekey.
   void rekey(const std::map<std::string, plant::CouplerKeys>& keys);
   /// Puts into service what it can of the couplers in use, and notes why it cannot do more. A
@@ -126,6 +129,7 @@ class Bank {
     std::uint64_t awaited_revision = 0;
     /// All by coupler.
     std::vector<std::string> machines;
+    std::map<std::size_t, Duration> own_watchdogs;
     std::map<std::size_t, Device> devices;
   };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "device/modbus/debt.hpp"
 #include "os/clock.hpp"
 #include "os/log.hpp"
 #include "plant/description/awaited_address.hpp"
@@ -31,6 +32,7 @@ class DeviceKeeper::Task final : public device::Loop::Task, device::Listener {
 
   void await(device::Waits& waits) const override {
     waits.until(tend_at_);
+    waits.until(judge_at_);
     if (driver_) driver_->await(waits);
   }
 
@@ -54,7 +56,14 @@ class DeviceKeeper::Task final : public device::Loop::Task, device::Listener {
       if (stops) driver_->leave();
       driver_->step(waits, now);
     }
-    if (driver_ ? !driver_->has_left() : !stops) return true;
+    const bool owes = stops && driver_ && driver_->owes_safe_values(now);
+    const Instant limit = gives_up_at;
+    judge_at_ = now < limit ? limit : kNever;
+    if (driver_ ? !driver_->has_left() && !(owes && now >= limit) : !stops) return true;
+    if (owes) {
+      left_on = controller_.name + '/' + controller_.io.couplers[number_].name;
+      on_state("in ALARM: it took no safe values, and is left alone now. Its outputs may be on");
+    }
     driver_.reset();
     has_ended = true;
     has_ended.notify_all();
@@ -66,7 +75,10 @@ class DeviceKeeper::Task final : public device::Loop::Task, device::Listener {
   std::unique_ptr<Draft> draft;
   std::atomic<bool> may_write = false;
   std::atomic<bool> is_stopping = false;
+  std::atomic<Instant> gives_up_at = kNever;
+  std::atomic<Duration> own_watchdog{};
   std::atomic<bool> has_ended = false;
+  std::string left_on;
   /// Since its last reading.
   bool has_failed = false;
 
@@ -96,6 +108,7 @@ class DeviceKeeper::Task final : public device::Loop::Task, device::Listener {
                                         : device::Writing::outputs;
     orders_.until = duty.absent_at;
     orders_.watchdog = duty.watchdog;
+    orders_.own_watchdog = own_watchdog;
     if (driver_) driver_->order(orders_);
   }
 
@@ -138,6 +151,7 @@ class DeviceKeeper::Task final : public device::Loop::Task, device::Listener {
   device::Orders orders_;
   /// The coupler's watchdog may expire then.
   Instant tend_at_ = Instant::min();
+  Instant judge_at_ = kNever;
   std::string reported_;
 };
 
@@ -152,7 +166,7 @@ DeviceKeeper::DeviceKeeper(Rigs& rigs, record::Sink* sink, std::size_t rig, std:
 }
 
 DeviceKeeper::~DeviceKeeper() {
-  request_stop();
+  request_prompt_stop();
   task_->has_ended.wait(false);
   task_->draft.reset();
 }
@@ -166,6 +180,15 @@ bool DeviceKeeper::may_write() const {
   return task_->may_write;
 }
 
+void DeviceKeeper::set_own_watchdog(Duration time) {
+  task_->own_watchdog = time;
+}
+
+void DeviceKeeper::request_prompt_stop() {
+  task_->gives_up_at = std::min(task_->gives_up_at.load(), os::now() + modbus::Debt::kLeastEffort);
+  request_stop();
+}
+
 void DeviceKeeper::request_stop() {
   task_->is_stopping = true;
   place_.loop().ring();
@@ -174,6 +197,11 @@ void DeviceKeeper::request_stop() {
 bool DeviceKeeper::leaves_it_safe() const {
   task_->has_ended.wait(false);
   return task_->may_write && !task_->has_failed;
+}
+
+std::string DeviceKeeper::left_on() const {
+  task_->has_ended.wait(false);
+  return task_->left_on;
 }
 
 bool DeviceKeeper::has_ended() const {

@@ -19,11 +19,16 @@ class DeviceKeeper {
 
   void let_write();
   [[nodiscard]] bool may_write() const;
-  /// It ends by writing the safe values.
+  /// 0 if it is not stated.
+  void set_own_watchdog(Duration time);
+  /// It ends by writing the safe values, and goes on trying while the device may be on.
   void request_stop();
+  /// The same, for some seconds at most.
+  void request_prompt_stop();
   [[nodiscard]] bool has_ended() const;
-  /// Waits until it has.
+  /// These two wait until it has. The second names a device whose outputs may be on, or is empty.
   [[nodiscard]] bool leaves_it_safe() const;
+  [[nodiscard]] std::string left_on() const;
 
  private:
   class Task;

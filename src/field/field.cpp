@@ -83,12 +83,16 @@ Field::~Field() {
   stop();
 }
 
-void Field::stop() {
+std::vector<std::string> Field::stop() {
+  std::vector<std::string> left_on;
+  if (std::exchange(has_stopped_, true)) return left_on;
   for (Bank& bank : banks_) bank.stop_frames();
   for (Bank& bank : banks_) bank.release_devices();
   permits_.store();
-  for (Bank& bank : banks_) bank.drop_released(true);
+  for (Bank& bank : banks_)
+    std::ranges::move(bank.drop_released(true), std::back_inserter(left_on));
   safe_note_.leave(left_safe_);
+  return left_on;
 }
 
 void Field::reshape(const plant::Plant& plant, std::uint64_t revision, Machines released) {
@@ -103,6 +107,7 @@ void Field::reshape(const plant::Plant& plant, std::uint64_t revision, Machines 
     Served& served = found->second;
     if (!extends(controller.io, served.io)) continue;
     staying.insert(controller.id);
+    served.bank->note_own_watchdogs(controller);
     if (controller.io == served.io || awaits_name(controller)) continue;
     served.bank->rewire(controller);
     served.io = controller.io;

@@ -35,8 +35,11 @@ class Field {
   /// what it should.
   Field(const plant::Plant& plant, std::uint32_t index, const Options& options,
         Position position = {}, PastPlant past = {});
-  /// Sends the real devices safe, all at once.
   ~Field();
+
+  /// Sends the real devices safe, all at once, and names those whose outputs may still be on. It
+  /// serves nothing afterwards.
+  std::vector<std::string> stop();
 
   /// Takes up the couplers that another plant gives this field, and switches off those that it
   /// does not. A controller whose lasting build stays the same, and whose map is only extended,
@@ -84,7 +87,6 @@ class Field {
   /// Gives the error, if a key is missing.
   std::exception_ptr take_up(const plant::Plant& plant, const Options& options, LaterCrew* shared);
   void serve();
-  void stop();
 
   std::string name_;
   std::filesystem::path key_file_;
@@ -106,6 +108,7 @@ class Field {
   Instant confirmed_at_;
   Troubles awaited_;
   Troubles unserved_;
+  bool has_stopped_ = false;
 };
 
 }  // namespace vplc::field

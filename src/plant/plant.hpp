@@ -65,6 +65,12 @@ struct InitialValue {
   bool operator==(const InitialValue&) const = default;
 };
 
+/// After so long with no request, that coupler's Modbus device drops its outputs by itself.
+struct OwnWatchdog {
+  std::string coupler;
+  Duration time{};
+};
+
 /// Whether a controller's program comes from files, or from a revision.
 enum class Deployed : std::uint8_t { never, by_earlier_release, by_this_release };
 
@@ -102,6 +108,8 @@ struct Controller {
   /// Expected bytes of state that one scan changes, for capacity. 0: not given.
   std::uint32_t scan_bytes = 0;
   IoMap io;
+  /// Those that are stated. They are no part of `io`, since a deploy may change them freely.
+  std::vector<OwnWatchdog> own_watchdogs;
   std::uint32_t field = 0;
   ModelChoice model;
   /// The hosts that may hold a copy, best first: the usual primary, the usual standby, then
@@ -128,6 +136,12 @@ struct Controller {
   [[nodiscard]] double share_of_core(Duration cost) const { return to_ms(cost) / to_ms(period); }
   /// That of the program alone. `cpu_of_copies` adds the protocol's.
   [[nodiscard]] double scan_load() const { return share_of_core(scan_cost); }
+  /// 0 if it is not stated.
+  [[nodiscard]] Duration own_watchdog_of(std::size_t coupler) const {
+    const auto found =
+        std::ranges::find(own_watchdogs, io.couplers[coupler].name, &OwnWatchdog::coupler);
+    return found != own_watchdogs.end() ? found->time : Duration();
+  }
   /// For each seat's number, its host.
   [[nodiscard]] std::vector<std::optional<std::uint32_t>> numbered_seats() const;
   /// Nothing if the seat is empty, or there is no such seat.

@@ -29,8 +29,9 @@ std::string device(std::string_view keys = "", std::string_view table = "device"
       table, keys, unit);
 }
 
-const std::string kBehindField = "[[controller.segment]]\naddress = '127.0.0.8:5000'\n" +
-                                 device("name = 'pump'", "segment.couplers", 2);
+const std::string kBehindField =
+    "[[controller.segment]]\naddress = '127.0.0.8:5000'\n" +
+    device("name = 'pump'\nown_watchdog = '1s'", "segment.couplers", 2);
 
 class DirectDevices : public Scratch {
  protected:
@@ -50,6 +51,15 @@ TEST_F(DirectDevices, HaveOneStandbyAndAWatchdogThatCoversATakeover) {
   EXPECT_EQ(plant.controllers[0].standbys, 1);
   EXPECT_EQ(plant.controllers[0].io.couplers[0].watchdog, 120ms);
   EXPECT_THAT(warn_of_devices(plant), testing::IsEmpty());
+}
+
+TEST_F(DirectDevices, ThoseWithOutputsAndNoStatedWatchdogOfTheirOwnAreNamed) {
+  const Plant plant = described(hosts(3) + controller() + device("name = 'belt'") +
+                                device("own_watchdog = '1s'", "device", 2) +
+                                "[[controller.device]]\nmodbus = { address = '127.0.0.7:502', "
+                                "read = { table = 'coils', first = 0, count = 8 } }");
+  EXPECT_THAT(warn_of_devices(plant), testing::ElementsAre(HasSubstr("fails: press/belt. ")));
+  EXPECT_EQ(plant.controllers[0].own_watchdog_of(1), 1s);
 }
 
 TEST_F(DirectDevices, RefuseWatchdogsThatCannotWork) {
@@ -78,7 +88,7 @@ TEST_F(DirectDevices, ShareNeitherAControllerWithSegmentsNorAnAddressWithAnother
 
 TEST_F(DirectDevices, MayHaveTheirTwinAsASecondAddressAndAreNamedWithNone) {
   const std::string line = "networks = ['127.0.0.0/24', '127.0.1.0/24']\n" + hosts(3) +
-                           controller() + device("name = 'belt'");
+                           controller() + device("name = 'belt'\nown_watchdog = '1s'");
   EXPECT_THAT(warn_of_devices(described(line)), testing::ElementsAre(HasSubstr("press/belt")));
   EXPECT_THAT(warn_of_devices(described(line + "second_address = '127.0.1.9:502'")),
               testing::IsEmpty());

@@ -18,8 +18,6 @@ constexpr int kConnectionsPerWatchdog = 16;
 constexpr Duration kShortestQuiet = 2s;
 constexpr Duration kLongestQuiet = 64s;
 constexpr int kWatchdogsOfQuiet = 4;
-/// How long a driver that is to leave goes on with requests that get no answer.
-constexpr Duration kLastAttempt = 10s;
 /// A reading must last until the next is in, so an exchange may take half of the watchdog time. To
 /// come back it must be quicker, or a device that is only just too slow would come and go.
 constexpr int kQuickExchangesPerWatchdog = 3;
@@ -54,6 +52,7 @@ void Driver::order(const device::Orders& orders) {
   const bool drives = orders.writing == Writing::outputs;
   if (orders.writing != orders_.writing || (drives && orders.outputs != orders_.outputs)) hurry();
   orders_ = orders;
+  debt_.set_own_watchdog(orders.own_watchdog);
   if (drives || !orders.may_have_rival) rivals_.forget();
   if (user_) user_->reconnect_after(time_to_reconnect());
   const auto* exchange = std::get_if<Exchange>(&job_);
@@ -68,7 +67,9 @@ void Driver::vouch(Instant begun, Instant now) {
 void Driver::leave() {
   has_left_ = has_left_ || rivals_.is_proven();
   const bool has_successors = orders_.lease_length != Duration();
-  order({.writing = writes() ? Writing::safe : Writing::nothing, .watchdog = orders_.watchdog});
+  order({.writing = writes() ? Writing::safe : Writing::nothing,
+         .watchdog = orders_.watchdog,
+         .own_watchdog = orders_.own_watchdog});
   is_leaving_ = true;
   // A host lets go only of a device that is owed nothing.
   has_left_ = has_left_ || (!writes() && has_successors);
@@ -106,7 +107,7 @@ void Driver::await(device::Waits& waits) const {
 }
 
 void Driver::step(device::Waits& waits, Instant now) {
-  if (is_leaving_) give_up_at_ = std::min(give_up_at_, now + kLastAttempt);
+  if (is_leaving_ && give_up_at_ == kNever) give_up_at_ = now + Debt::kLeastEffort;
   if (now >= lease_) lease_ = Instant::min();
   for (bool has_begun = false;;) {
     if (now >= connect_by()) {
@@ -129,6 +130,7 @@ void Driver::begin_job(Instant now) {
   if (is_leaving_ && !writes()) {
     has_left_ = true;
   } else if (is_leaving_ || (recovery_.is_due && orders_.writing == Writing::safe)) {
+    debt_.review(now);
     // The last attempt leaves nothing out.
     job_.emplace<SafeAttempt>(
         device_, safe_, is_leaving_ ? std::nullopt : std::optional(recovery_.probe), is_set_up_);
@@ -139,6 +141,7 @@ void Driver::begin_job(Instant now) {
     if (!rivals_.has_had_an_answer()) look_ends_at_ = now + orders_.watchdog / kLooksPerWatchdog;
   } else {
     job_.emplace<Exchange>(device_, orders_, safe_, feeds_, now);
+    if (orders_.writing == Writing::outputs && orders_.outputs != safe_) debt_.incur(now);
     exchange_at_ = now + (orders_.watchdog < watchdog_
                               ? std::min(device_.poll, orders_.watchdog / kPollsPerWatchdog)
                               : device_.poll);
@@ -180,6 +183,7 @@ void Driver::ask(Request request, Instant until, Instant now) {
 
 void Driver::take(const Outcome& outcome, Instant now) {
   if (!outcome.answer.empty() || outcome.kind == Outcome::unsent) silent_since_ = kNever;
+  if (outcome.was_answered()) debt_.note_answer(now);
   if (outcome.kind == Outcome::refused && !is_exception(outcome.answer)) ++dropped_;
   if (outcome.has_failed() && !outcome.was_answered()) disconnect();
   if (auto* setup = std::get_if<Setup>(&job_)) {
@@ -240,7 +244,9 @@ void Driver::finish(Exchange& exchange, Instant now) {
   // With nothing to read or write, it has asked nothing.
   if (reading.inputs.empty() && reading.written == Writing::nothing && writes()) return;
   recovery_.is_due = false;
-  exchanged_at_ = now;
+  if (reading.written == Writing::safe ||
+      (reading.written == Writing::outputs && reading.outputs == safe_))
+    debt_.settle();
   reading.ended = now;
   if (orders_.may_have_rival && orders_.writing == Writing::safe &&
       reading.written == Writing::safe && !device_.writes.empty()) {
@@ -281,14 +287,17 @@ void Driver::finish(const Rivals::Look& /*look*/, Instant /*now*/) {
 void Driver::finish(const SafeAttempt& attempt, Instant now) {
   const bool is_safe = attempt.failure().empty();
   disconnect();
-  // One that turns connections away may keep its outputs meanwhile. One that has long been off
-  // must not hold up a field's restart.
-  const bool is_owed = recovery_.is_due && !is_safe && !attempt.was_answered();
-  has_left_ = is_last_job_ && (!is_owed || now - kLastAttempt > exchanged_at_);
+  if (is_safe) debt_.settle();
   // It may only have been busy.
   recovery_.quiet = std::max(recovery_.quiet, kReconnectAfter);
   paused_until_ = now + kReconnectAfter;
   if (std::exchange(recovery_.was_only_late, false) && is_safe) paused_until_ = now;
+  if (is_last_job_) {
+    const std::optional<Duration> pause = debt_.pause(attempt.was_answered(), now);
+    has_left_ = !pause;
+    paused_until_ = now + pause.value_or(Duration());
+    give_up_at_ = std::max(give_up_at_, paused_until_ + kShortestTimeout);
+  }
   if (is_safe) {
     if (std::exchange(recovery_.is_due, false)) listener_.on_state("absent: " + recovery_.cause);
     return;
@@ -303,7 +312,7 @@ void Driver::finish(const SafeAttempt& attempt, Instant now) {
              : "absent: ") +
         attempt.failure());
   }
-  if (!attempt.was_answered()) return;
+  if (!attempt.was_answered() || is_last_job_) return;
   // Any request may feed that watchdog, whose time is not known. So each pause is longer.
   paused_until_ = now + recovery_.quiet;
   recovery_.quiet = std::max({std::min(2 * recovery_.quiet, kLongestQuiet), kShortestQuiet,

@@ -4,6 +4,7 @@
 
 #include "base/io_map.hpp"
 #include "device/driver.hpp"
+#include "device/modbus/debt.hpp"
 #include "device/modbus/exchange.hpp"
 #include "device/modbus/line.hpp"
 #include "device/modbus/rivals.hpp"
@@ -26,6 +27,7 @@ class Driver final : public device::Driver {
   void step(device::Waits& waits, Instant now) override;
 
   [[nodiscard]] bool has_left() const override { return has_left_; }
+  [[nodiscard]] bool owes_safe_values(Instant now) const override { return debt_.is_open(now); }
   [[nodiscard]] Instant silent_since() const override { return silent_since_; }
   [[nodiscard]] std::uint64_t dropped() const override { return dropped_; }
 
@@ -90,14 +92,15 @@ class Driver final : public device::Driver {
   /// The silence that began then is no reboot.
   Instant excused_ = kNever;
   std::uint64_t dropped_ = 0;
+  Debt debt_{watchdog_};
   Rivals rivals_;
   Instant look_ends_at_ = kNever;
 
   bool is_leaving_ = false;
   /// The job began after `leave`.
   bool is_last_job_ = false;
+  /// That job makes no new connection after this.
   Instant give_up_at_ = kNever;
-  Instant exchanged_at_ = Instant::min();
   bool has_left_ = false;
 };
 

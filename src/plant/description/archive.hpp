@@ -44,11 +44,12 @@ void visit_members(Part& part, auto& io) {
     io(couplers, segments, devices, added, removed);
   } else if constexpr (std::is_same_v<Type, Controller>) {
     auto& [name, id, line, period, phase, period_class, files, program, steps, dialect, unwired,
-           given_events, deployed, values, standbys, stop, restarts, cost, bytes, wiring, field,
-           model, seats, source_line, pinned, empty, numbers, closed, links, ring, flows] = part;
+           given_events, deployed, values, standbys, stop, restarts, cost, bytes, wiring, watchdogs,
+           field, model, seats, source_line, pinned, empty, numbers, closed, links, ring, flows] =
+        part;
     io(name, id, line, period, phase, period_class, files, program, steps, dialect, unwired, values,
-       standbys, stop, restarts, cost, bytes, wiring, field, model, seats, source_line, pinned,
-       empty, numbers, closed, links, ring, flows);
+       standbys, stop, restarts, cost, bytes, wiring, watchdogs, field, model, seats, source_line,
+       pinned, empty, numbers, closed, links, ring, flows);
   } else if constexpr (std::is_same_v<Type, st::Dialect>) {
     auto& [addresses, wired_tags, rules] = part;
     io(addresses, wired_tags, rules);

@@ -48,14 +48,24 @@ void check_direct_addresses(const Plant& plant) {
 std::vector<std::string> warn_of_devices(const Plant& plant) {
   std::map<std::string, std::vector<std::string>> by_field;
   std::vector<std::string> one_address;
+  std::vector<std::string> holding;
   for (const Controller& controller : plant.controllers) {
     for (const DeviceMap& device : controller.io.devices) {
       const std::string name = controller.name + '/' + controller.io.couplers[device.coupler].name;
       if (!controller.io.is_direct()) by_field[plant.fields[controller.field].name].push_back(name);
       if (plant.networks.are_two() && device.second_address.port == 0) one_address.push_back(name);
+      if (!device.writes.empty() && controller.own_watchdog_of(device.coupler) == Duration())
+        holding.push_back(name);
     }
   }
   std::vector<std::string> warnings;
+  if (!holding.empty()) {
+    warnings.push_back(fmt::format(
+        "nothing shows that these devices drop their outputs when their cable fails: {}. Switch "
+        "each one's own watchdog on, pull its cable to try that, and give its time as "
+        "'own_watchdog'",
+        fmt::join(holding, ", ")));
+  }
   if (!one_address.empty()) {
     warnings.push_back(fmt::format("one switch can cut off the devices that have one address: {}",
                                    fmt::join(one_address, ", ")));

@@ -13,7 +13,7 @@ void check_direct(const Value& where, const Table& table, Controller& controller
 /// Throws InputError if another controller uses the address of such a device too.
 void check_direct_addresses(const Plant& plant);
 
-/// Names the devices that hang on one field.
+/// Names the devices that hang on one field or switch, or that state no watchdog of their own.
 std::vector<std::string> warn_of_devices(const Plant& plant);
 
 }  // namespace vplc::plant

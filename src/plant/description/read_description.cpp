@@ -230,7 +230,7 @@ class Reader {
     controller.period = table.require("period").duration(kShortestPeriod, kLongestPeriod);
     read_program(table, controller);
     read_redundancy(table, controller);
-    controller.io = read_io(table, controller.period, eds_files_, addresses_);
+    read_io(table, controller, eds_files_, addresses_);
     if (const auto field = table.find("field")) {
       controller.field = look_up(*field, &Plant::field_index);
     }

@@ -129,7 +129,10 @@ class IoReader {
     read_coupler(value, addresses);
   }
 
-  IoMap finish() && { return std::move(io_); }
+  void finish(Controller& controller) && {
+    controller.io = std::move(io_);
+    controller.own_watchdogs = std::move(own_watchdogs_);
+  }
 
  private:
   [[nodiscard]] Duration read_watchdog(const Value& value) const {
@@ -137,9 +140,10 @@ class IoReader {
   }
 
   /// Outputs that the device has dropped by itself must not come on again without a trip.
-  void check_own_watchdog(const Value& value, const CouplerMap& coupler) const {
+  void read_own_watchdog(const Value& value, const CouplerMap& coupler) {
     const Duration least = coupler.watchdog + kWatchdogPeriods * period_;
-    if (value.duration(Duration(1), std::chrono::hours(24)) >= least) return;
+    own_watchdogs_.push_back({coupler.name, value.duration(Duration(1), std::chrono::hours(24))});
+    if (own_watchdogs_.back().time >= least) return;
     value.refuse(
         fmt::format("the device's own watchdog must be at least {}, which is two periods more than "
                     "its 'watchdog' of {}. Lengthen it, or shorten the period",
@@ -219,7 +223,7 @@ class IoReader {
       coupler.outputs.size = size->integer(0, kMaxCouplerBytes);
     }
     if (const auto time = table.find("watchdog")) coupler.watchdog = read_watchdog(*time);
-    if (const auto own = table.find("own_watchdog")) check_own_watchdog(*own, coupler);
+    if (const auto own = table.find("own_watchdog")) read_own_watchdog(*own, coupler);
     if (const auto device = table.find("modbus")) {
       io_.devices.push_back(read_modbus(*device, coupler, addresses));
       io_.devices.back().coupler = io_.couplers.size();
@@ -263,16 +267,17 @@ class IoReader {
   Area inputs_{"%IB"};
   Area outputs_{"%QB"};
   IoMap io_;
+  std::vector<OwnWatchdog> own_watchdogs_;
 };
 
 }  // namespace
 
-IoMap read_io(const Table& controller, Duration period, const EdsFiles& eds_files,
-              AddressBook& addresses) {
-  IoReader reader(controller, period, eds_files);
-  for (const Value& segment : controller.list("segment")) reader.read_segment(segment, addresses);
-  for (const Value& device : controller.list("device")) reader.read_device(device, addresses);
-  return std::move(reader).finish();
+void read_io(const Table& table, Controller& controller, const EdsFiles& eds_files,
+             AddressBook& addresses) {
+  IoReader reader(table, controller.period, eds_files);
+  for (const Value& segment : table.list("segment")) reader.read_segment(segment, addresses);
+  for (const Value& device : table.list("device")) reader.read_device(device, addresses);
+  std::move(reader).finish(controller);
 }
 
 }  // namespace vplc::plant

@@ -5,8 +5,9 @@
 
 namespace vplc::plant {
 
-/// Reads a controller's `segment`, `device`, `status_at`, `hold_inputs` and `watchdog`.
-IoMap read_io(const Table& controller, Duration period, const EdsFiles& eds_files,
-              AddressBook& addresses);
+/// Reads a controller's `segment`, `device`, `status_at`, `hold_inputs` and `watchdog`. It must
+/// have its period.
+void read_io(const Table& table, Controller& controller, const EdsFiles& eds_files,
+             AddressBook& addresses);
 
 }  // namespace vplc::plant
