@@ -36,6 +36,10 @@ std::string Drivers::prepare(const IoMap& io, std::size_t coupler, Address addre
   return "";
 }
 
+enip::Stations& Drivers::stations() {
+  return shared_->stations;
+}
+
 Filters& Drivers::filters() {
   return shared_->filters;
 }

@@ -6,6 +6,10 @@
 #include "device/driver.hpp"
 #include "device/filters.hpp"
 
+namespace vplc::enip {
+class Stations;
+}  // namespace vplc::enip
+
 namespace vplc::device {
 
 /// Makes the drivers of one thread, and has what they share. It must outlast them.
@@ -20,6 +24,7 @@ class Drivers {
   /// Sets up what a driver would need of this machine, and sends nothing. Returns any obstacle.
   std::string prepare(const IoMap& io, std::size_t coupler, Address address);
   [[nodiscard]] Filters& filters();
+  [[nodiscard]] enip::Stations& stations();
 
  private:
   struct Shared;

@@ -90,7 +90,11 @@ MovingAddress::MovingAddress(std::uint32_t ip, const Route& route) : ip_(ip) {
 }
 
 void MovingAddress::ask_for(std::uint32_t ip, Instant lease) const {
-  send({.target_ip = htonl(ip)}, lease);
+  send({.sender_ip = htonl(ip_), .target_ip = htonl(ip)}, lease);
+}
+
+void MovingAddress::seek(std::uint32_t own_ip, Instant until) const {
+  send({.sender_ip = htonl(own_ip), .target_ip = htonl(ip_)}, until);
 }
 
 void MovingAddress::answer(Instant lease) const {
@@ -100,7 +104,10 @@ void MovingAddress::answer(Instant lease) const {
     if (size < 0) return;
     if (size == sizeof asked && asked.kind == Arp().kind && asked.operation == Arp().operation &&
         asked.target_ip == htonl(ip_) && asked.sender_ip != asked.target_ip) {
-      send({.operation = htons(ARPOP_REPLY), .target = asked.sender, .target_ip = asked.sender_ip},
+      send({.operation = htons(ARPOP_REPLY),
+            .sender_ip = htonl(ip_),
+            .target = asked.sender,
+            .target_ip = asked.sender_ip},
            lease);
     }
   }
@@ -112,7 +119,6 @@ void MovingAddress::send(Arp message, Instant lease) const {
   auto* const name = reinterpret_cast<sockaddr*>(&link);
   if (os::now() >= lease || getsockname(socket_.get(), name, &size) != 0) return;
   std::copy_n(link.sll_addr, ETH_ALEN, message.sender.begin());
-  message.sender_ip = htonl(ip_);
   std::fill_n(link.sll_addr, ETH_ALEN, UINT8_MAX);
   if (message.operation == htons(ARPOP_REPLY)) std::ranges::copy(message.target, link.sll_addr);
   set_expiry(socket_, lease);

@@ -25,6 +25,8 @@ class MovingAddress {
   /// tells all who heed that. Neither of these sends anything after `lease`.
   void ask_for(std::uint32_t ip, Instant lease) const;
   void answer(Instant lease) const;
+  /// Asks in this machine's own name where the address is, so that its kernel learns that anew.
+  void seek(std::uint32_t own_ip, Instant until) const;
 
  private:
   struct Arp;

@@ -18,9 +18,14 @@ struct Paths {
   /// stays so until it has reached the devices `to_prove` many times in a row.
   std::uint64_t suspects = 0;
   CouplerSet to_prove = 0;
+  /// Of a question, as in replica::PortOrders. The second needs the first.
+  bool knocks = false;
+  CouplerSet knocks_answered = 0;
 
   static void fields(auto& m, auto& io) {
     io(m.seat, m.ticket, m.step, m.devices, m.suspects, m.to_prove);
+    io.trailer(m.knocks);
+    io.trailer(m.knocks_answered);
   }
 };
 

@@ -46,14 +46,6 @@ class Firewall(AdapterLine):
                         f"type filter hook {hook} priority 0; udp dport 2222 drop;", "}; }"],
                        check=True)
 
-    def test_a_standby_that_gets_no_inputs_is_no_protection(self):
-        self.reset_motor()
-        self.drop_io_packets(self.hosts_of_copies("line")[1], "input")
-        self.wait_for_scans(100)
-        states = {self.status_of("line")["state"] for _ in range(10)}
-        with known_bug("standby-without-adapter-inputs", "protected"):
-            self.assertNotIn("protected", states)
-
     def test_an_adapter_that_gets_no_outputs_is_noticed(self):
         self.reset_motor()
         for host in self.machines:

@@ -94,6 +94,11 @@ void Driver::work(device::Waits& waits, Instant now) {
   }
   if (!link_) return;
   if (now >= link_->fails_at) {
+    if (link_->knows_input_number && !safe_.empty()) {
+      const bool has_starved =
+          link_->starves_from <= silent_since_ && silent_since_ < link_->proven_at;
+      doubt_ = std::max(doubt_, has_starved ? Doubt::starved : Doubt::timed_out);
+    }
     throw std::runtime_error(link_->knows_input_number
                                  ? "its inputs have stopped"
                                  : "it takes the connection, but no inputs come to UDP port 2222");
@@ -160,7 +165,12 @@ void Driver::follow_session(device::Waits& waits, Instant now) {
            static_cast<std::uint32_t>(output_interval / 1us), port},
           std::max(watchdog_, kPatienceForFirstInputs), now);
   link_->may_hold = (may_hold_ || orders_.may_be_on) && !safe_.empty() ? 1 : 0;
+  link_->starves_from = now + first_timeout() * 3 / 4;
   reading_.is_reopened = true;
+}
+
+Duration Driver::first_timeout() const {
+  return std::max(kFirstTimeout, granted_timeout());
 }
 
 Duration Driver::granted_timeout() const {
@@ -169,7 +179,7 @@ Duration Driver::granted_timeout() const {
 
 void Driver::link_up(const Legacy& legacy, Duration patience, Instant now) {
   link_ = Link{legacy, station_->open(), now, now + patience, now, now};
-  link_->proven_at = now + std::max(kFirstTimeout, granted_timeout()) * 5 / 4;
+  link_->proven_at = now + first_timeout() * 5 / 4;
   reading_.written = Writing::nothing;
   silent_since_ = now + legacy.input_interval_us * 1us;
 }
@@ -205,16 +215,31 @@ void Driver::take(const Inputs& inputs, Instant now) {
   link_->fails_at = now + watchdog_;
   if (inputs.is_idle) return listener_.on_state("absent: it marks its inputs as idle");
   link_->has_had_inputs = true;
-  const bool was_steady = link_->readings == kReadingsToReturn;
-  if (!was_steady) ++link_->readings;
-  reading_.steady = link_->readings == kReadingsToReturn;
+  bool is_news = link_->readings < kReadingsToReturn && ++link_->readings == kReadingsToReturn;
+  if (link_->emptied_at >= link_->proven_at) {
+    link_->may_hold = 0;
+    is_news = std::exchange(doubt_, Doubt::none) != Doubt::none || is_news;
+  }
+  reading_.steady = link_->readings == kReadingsToReturn && doubt_ != Doubt::starved;
   reading_.began =
       std::min(link_->emptied_at, reading_.written == Writing::nothing ? kNever : sent_at_);
-  if (link_->emptied_at >= link_->proven_at) link_->may_hold = 0;
   reading_.is_unconfirmed = link_->may_be_on();
   reading_.inputs.assign(inputs.data.begin(), inputs.data.end());
   listener_.on_reading(reading_);
-  if (reading_.steady && !was_steady) listener_.on_state("in service");
+  if (is_news) tell_of_service();
+}
+
+void Driver::tell_of_service() {
+  if (doubt_ == Doubt::none) return listener_.on_state("in service");
+  const std::string proof = format_duration(first_timeout() * 5 / 4);
+  listener_.on_state(
+      doubt_ == Doubt::starved
+          ? fmt::format("absent: it seems to get no outputs at UDP port 2222. It returns once a "
+                        "connection has lasted {}",
+                        proof)
+          : fmt::format("in ALARM: it is back, but its outputs are unproven until its new "
+                        "connection has lasted {}",
+                        proof));
 }
 
 void Driver::send(Instant now) {

@@ -67,20 +67,35 @@ class Driver final : public device::Driver {
     Instant clear_from = Instant::min();
     /// A connection that lasts until then has had a packet.
     Instant proven_at = kNever;
+    /// One that this driver has opened, and that falls silent from then until that, may have had
+    /// none.
+    Instant starves_from = kNever;
 
     [[nodiscard]] bool may_be_on() const { return may_hold != 0 || emptied_at < clear_from; }
+  };
+
+  /// Whether outputs reach the adapter. Its first timeout is long, so a new connection runs
+  /// without.
+  enum class Doubt : std::uint8_t {
+    none,
+    /// The last connection fell silent, which it also does for want of outputs.
+    timed_out,
+    /// It did so just when one that has had no packet at all would.
+    starved
   };
 
   [[nodiscard]] bool writes() const { return orders_.writing != device::Writing::nothing; }
   [[nodiscard]] Instant next_packet_at() const;
   /// It counts the intervals that the adapter has granted.
   [[nodiscard]] Duration granted_timeout() const;
+  [[nodiscard]] Duration first_timeout() const;
   void work(device::Waits& waits, Instant now);
   void begin(device::Waits& waits, Instant now);
   void follow_session(device::Waits& waits, Instant now);
   void link_up(const Legacy& legacy, Duration patience, Instant now);
   void receive(Instant now);
   void take(const Inputs& inputs, Instant now);
+  void tell_of_service();
   void send(Instant now);
   void fail(const std::string& cause, Instant now);
 
@@ -107,6 +122,7 @@ class Driver final : public device::Driver {
   /// A connection has ended while the adapter may have had outputs, and its fault action may be to
   /// hold.
   bool may_hold_ = false;
+  Doubt doubt_ = Doubt::none;
   bool is_hurried_ = false;
   bool is_leaving_ = false;
   /// Between readings, it has what was last sent.

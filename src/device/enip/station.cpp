@@ -11,6 +11,8 @@ namespace {
 /// DSCP 47, which EtherNet/IP gives to scheduled I/O.
 constexpr int kScheduledTraffic = 47 << 2;
 constexpr int kMostStraysAtOnce = 16;
+/// More than a knock has.
+constexpr std::size_t kRoomForStray = 8;
 
 os::Descriptor udp_socket() {
   return os::Descriptor(
@@ -40,6 +42,22 @@ Station::Station(std::uint32_t ip, const std::optional<net::Route>& route)
     : ip_(ip), strays_(io_socket(ip)) {
   // Last, since it would stall the thread if a later failure ended it.
   if (route) moving_.emplace(ip, *route);
+}
+
+void Station::knock(Instant now) {
+  if (!knocker_.is_due(now)) return;
+  os::Descriptor socket;
+  try {
+    // A new one each time, since this machine's own address may change.
+    const std::uint32_t own_ip = own_ip_towards(ip_);
+    // This host may have missed the word that the address has moved.
+    if (moving_ && !knocker_.was_answered()) moving_->seek(own_ip, now + kKnockEvery);
+    socket = io_socket(own_ip);
+    os::checked(device::connect_to(socket, {ip_, kIoPort}), "route");
+  } catch (const std::system_error&) {
+    socket = {};
+  }
+  knocker_.knock(std::move(socket), now);
 }
 
 Station::User::User(Station& station, std::uint32_t adapter)
@@ -75,8 +93,10 @@ std::uint64_t Station::User::step(device::Waits& waits, Instant lease) const {
   if (!waits.take(station_.strays_.get())) return 0;
   std::uint64_t strangers = 0;
   for (int count = 0; count < kMostStraysAtOnce; ++count) {
-    const std::optional<device::Arrival> stray = device::receive_from(station_.strays_, {});
+    std::array<std::uint8_t, kRoomForStray> room{};
+    const std::optional<device::Arrival> stray = device::receive_from(station_.strays_, room);
     if (!stray) break;
+    if (station_.door_.hear(*stray, station_.strays_, station_.lease_, waits.woke_at())) continue;
     // An adapter's first inputs can overtake its answer to Forward_Open.
     if (!station_.users_.contains(stray->sender)) ++strangers;
   }
@@ -100,6 +120,11 @@ Station& Stations::towards(std::uint32_t adapter, std::uint32_t originator) {
   const auto [station, is_new] = stations_.try_emplace(key, originator, route);
   if (is_new) filters_.also_renew([originator, way = *route] { net::let_in(originator, way); });
   return station->second;
+}
+
+Station* Stations::moving_at(std::uint32_t originator) {
+  const auto found = stations_.upper_bound({originator, 0});
+  return found != stations_.end() && found->first.first == originator ? &found->second : nullptr;
 }
 
 }  // namespace vplc::enip

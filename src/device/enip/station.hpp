@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/address.hpp"
+#include "device/enip/knock.hpp"
 #include "device/filters.hpp"
 #include "device/waits.hpp"
 #include "net/moving_address.hpp"
@@ -41,6 +42,11 @@ class Station {
   /// The address moves if there is a `route`.
   Station(std::uint32_t ip, const std::optional<net::Route>& route);
 
+  /// For a host that does not have the moving address: see knock.hpp.
+  void knock(Instant now);
+  [[nodiscard]] const Knocker& knocker() const { return knocker_; }
+  [[nodiscard]] const Door& door() const { return door_; }
+
  private:
   std::uint32_t ip_;
   std::optional<net::MovingAddress> moving_;
@@ -51,6 +57,8 @@ class Station {
   /// The latest that a user has had. They are all of one controller, if the address moves.
   Instant lease_ = Instant::min();
   Instant announced_at_ = Instant::min();
+  Knocker knocker_;
+  Door door_;
 };
 
 /// They last as long as their thread, since the end of one would stall it.
@@ -60,6 +68,8 @@ class Stations {
 
   /// `originator` is 0 for this machine's own address. Throws std::runtime_error.
   Station& towards(std::uint32_t adapter, std::uint32_t originator);
+  /// Null unless that address moves, and `towards` has made its station.
+  Station* moving_at(std::uint32_t originator);
 
  private:
   device::Filters& filters_;

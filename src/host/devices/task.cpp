@@ -11,6 +11,7 @@ namespace {
 /// For so long past its `watchdog`, a device waits for a queue in this machine.
 constexpr Duration kLongestBacklog = std::chrono::seconds(1);
 constexpr int kPeriodsOfTakeover = 4;
+constexpr const char* kClosedPort = "UDP port 2222 is closed here. Open it in this host's firewall";
 
 bool is_trouble(const std::string& state) {
   return state.starts_with("absent") || state.starts_with("in ALARM");
@@ -20,6 +21,7 @@ bool is_trouble(const std::string& state) {
 
 void DeviceTask::await(device::Waits& waits) const {
   steward_.await(waits);
+  knocks_.await(waits);
   waits.until(std::min(test_judged_at_, silence_judged_at_));
   for (const auto& [addresses, server] : servers_) {
     server.ways.await(waits);
@@ -45,6 +47,8 @@ bool DeviceTask::step(device::Drivers& drivers, device::Waits& waits, Instant no
   steward_.describe(report_);
   judge_silences(waits.woke_at());
   orders.value().test != report_.test ? begin_test(now) : follow_test(waits, now);
+  knocks_.step(drivers.stations(), orders.value(), tested_at_, now);
+  report_.answers_knocks = knocks_.answered();
   paths.store(report_);
   troubles_.clear_if(
       [&](std::size_t device) { return report_.silent_since[device] == Instant::min(); });
@@ -136,9 +140,14 @@ void DeviceTask::tell(const IoMap& io, std::size_t device, const std::string& st
 bool DeviceTask::prepare(std::size_t device, Instant now) {
   const IoMap& io = *orders.value().io;
   const std::optional<Address> address = ways_to(device).in_use(now);
-  const std::string obstacle = address ? drivers_->prepare(io, device, *address) : "";
+  std::string obstacle = address ? drivers_->prepare(io, device, *address) : "";
+  if (obstacle.empty() && would_get_no_inputs(device)) obstacle = kClosedPort;
   if (!obstacle.empty()) tell(io, device, "out of reach: " + obstacle);
   return obstacle.empty();
+}
+
+bool DeviceTask::would_get_no_inputs(std::size_t device) const {
+  return has_bit(knocks_.unanswered() & orders.value().knocks_answered, device);
 }
 
 void DeviceTask::note_failed_way(std::size_t device, Instant now) {
@@ -147,8 +156,10 @@ void DeviceTask::note_failed_way(std::size_t device, Instant now) {
   const Ways& ways = ways_to(device);
   // A driver gives its own reasons.
   if (ways.has_failed(now) && !has_bit(orders.value().served, device)) {
-    failed_ways_.set(device, fmt::format("it does not reach {}/{}, and could not take it over",
-                                         controller_, name));
+    failed_ways_.set(
+        device,
+        fmt::format("it does not reach {}/{}, and could not take it over{}", controller_, name,
+                    would_get_no_inputs(device) ? fmt::format(": {}", kClosedPort) : ""));
   } else if (const std::optional<std::size_t> spare = ways.failed_spare(now)) {
     failed_ways_.set(device,
                      fmt::format("{}/{} does not answer at its spare address {}", controller_, name,

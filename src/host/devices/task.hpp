@@ -3,6 +3,7 @@
 #include <map>
 
 #include "device/loop.hpp"
+#include "host/devices/knocks.hpp"
 #include "host/devices/lookout.hpp"
 #include "host/devices/troubles.hpp"
 #include "host/devices/ways.hpp"
@@ -51,6 +52,8 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   Ways& ways_to(std::size_t device);
   /// Whether this host has what it takes to drive the device.
   bool prepare(std::size_t device, Instant now);
+  /// The primary answers knocks at that adapter's moving address, but none of this host's.
+  [[nodiscard]] bool would_get_no_inputs(std::size_t device) const;
   void look_out(device::Waits& waits, Instant now);
   void begin_test(Instant now);
   void note_failed_way(std::size_t device, Instant now);
@@ -69,6 +72,7 @@ class DeviceTask final : public device::Loop::Task, replica::Steward::Outside {
   std::array<plant::NameCheck, kMaxDirectDevices> name_checks_;
   std::array<Ways*, kMaxDirectDevices> ways_{};
   std::map<std::size_t, std::string> told_;
+  Knocks knocks_;
   DeviceTroubles troubles_;
   DeviceTroubles failed_ways_;
   /// The devices whose test goes on, when it began, and when it has had its least time.

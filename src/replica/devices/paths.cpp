@@ -89,6 +89,7 @@ void DevicePaths::look(const CouplerSet& devices, const CouplerSet& valid, Insta
   counts_ = {};
   concluded_ = better_ = 0;
   question_.reset();
+  orders_.knocks = false;
   proofs_ = 0;
   prove_at_ = kNever;
   // The first shows the port how long a connection usually takes.
@@ -101,7 +102,8 @@ void DevicePaths::ask() {
       suspects_ | ((doubted_ & devices_) != 0 ? bit(context_.spec.seat) : 0);
   for (const SeatIndex seat : Bits(context_.other_seats() & ~concluded_)) {
     context_.to_seat(seat, wire::Paths{context_.spec.seat, ticket_, Step::question, devices_,
-                                       named | (suspects() & bit(seat)), devices_ & ~doubted_});
+                                       named | (suspects() & bit(seat)), devices_ & ~doubted_, true,
+                                       port_.paths().answers_knocks});
   }
 }
 
@@ -121,6 +123,8 @@ void DevicePaths::on(const wire::Paths& message) {
   // If that leads to a swap, the controller must not move straight back.
   suspects_ = message.suspects & context_.other_seats();
   cut_off_ = suspects_ & bit(message.seat);
+  orders_.knocks = message.knocks;
+  orders_.knocks_answered = message.knocks_answered;
   test(message.devices & context_.spec.io.all());
 }
 

@@ -41,6 +41,10 @@ struct PortOrders {
   /// A new number has it connect to the `tested` devices, and send them nothing.
   std::uint32_t test = 0;
   CouplerSet tested = 0;
+  /// Another host is the primary, and would answer the knocks of device/enip/knock.hpp. It has
+  /// answered some for these adapters, so they are out of reach if this host's get no answer.
+  bool knocks = false;
+  CouplerSet knocks_answered = 0;
   /// Silent devices that another seat has reached, in a test that began at that time.
   CouplerSet vouched = 0;
   Instant vouched_from = Instant::min();
@@ -81,6 +85,8 @@ struct PathReport {
   CouplerSet reached = 0;
   /// The test has had PortOrders::least_test.
   bool has_waited = false;
+  /// The adapters for which it has lately answered other hosts' knocks.
+  CouplerSet answers_knocks = 0;
   /// As device::Driver::silent_since. Instant::min() for one that is not served.
   std::array<Instant, kMaxDirectDevices> silent_since{};
   /// As device::Driver::dropped, in all.

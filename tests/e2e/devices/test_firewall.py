@@ -1,0 +1,65 @@
+"""A firewall drops the packets of EtherNet/IP adapters, while their TCP connections work."""
+
+import subprocess
+
+from adapter_line import AdapterLine
+from stock_line import HOSTS, disorder_in
+
+
+class Firewall(AdapterLine):
+    def nft(self, host, *words):
+        subprocess.run([*self.machines[host].enter, "nft", *words], check=True)
+
+    def filter(self, host, hook, rule):
+        self.nft(host, f"table ip wall {{ chain wall {{ type filter hook {hook} priority 0;",
+                 f"{rule}; }}; }}")
+
+    def alarms(self):
+        return "\n".join(alarm for host in self.status()["hosts"].values()
+                         for alarm in host.get("alarms", []))
+
+
+class NoInputs(Firewall):
+    def test_a_standby_that_would_get_none_is_no_protection(self):
+        self.reset_motor()
+        primary, standby = self.hosts_of_copies("line")
+        (third,) = set(HOSTS) - {primary, standby}
+        for host in standby, third:
+            self.filter(host, "input", "udp dport 2222 drop")
+        alarm = "line/motor, and could not take it over: UDP port 2222"
+        self.wait_for(lambda: self.alarms().count(alarm) == 2, "both alarms")
+        self.assertNotIn("protected", {self.status_of("line")["state"] for _ in range(10)})
+        self.nft(third, "delete table ip wall")
+        self.wait_for(lambda: self.status_of("line")["standbys"] == [third], "the sound standby")
+        self.wait_for_state("protected")
+        with self.dead(primary):
+            self.wait_for_scans()
+        self.assertEqual(disorder_in(self.logs["motor"]()), [])
+
+    def test_firewalls_that_let_in_only_the_adapters_raise_no_alarm(self):
+        self.reset_motor()
+        for host in HOSTS:
+            self.filter(host, "input", "ip saddr 198.18.1.1-198.18.1.3 udp dport 2222 drop")
+        self.wait_for_scans(180)
+        self.assertNotIn("2222", self.alarms())
+        self.wait_until_whole()
+
+
+class NoOutputs(Firewall):
+    watchdog_ms = 1000
+
+    def test_an_adapter_that_gets_none_stays_out_of_service_until_it_does(self):
+        def connections():
+            return [event["event"] for event in self.valves_events()].count("opened")
+
+        self.wait_for(lambda: self.count("valves"), "outputs")
+        for host in HOSTS:
+            self.filter(host, "output", "ip daddr 198.18.1.61 udp dport 2222 udp dport set 9")
+        self.wait_for(lambda: "its outputs are unproven" in self.alarms(), "the first alarm")
+        self.wait_for(lambda: "seems to get no outputs" in self.alarms(), "the second")
+        self.assertIn("valves", self.status_of("line")["silent_couplers"])
+        before = connections()
+        for host in HOSTS:
+            self.nft(host, "delete table ip wall")
+        self.wait_for(lambda: self.count("valves"), "outputs again")
+        self.assertLessEqual(connections(), before + 1)
