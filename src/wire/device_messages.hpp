@@ -50,8 +50,13 @@ struct DeviceWord {
   What what = What::leaves;
   CouplerSet devices = 0;
   Cycle cycle = 0;
+  /// With `failed`, from a primary whose term has ended: see replica/devices/late_edges.hpp.
+  ByteView late_edges{};
 
-  static void fields(auto& m, auto& io) { io(m.seat, m.what, m.devices, m.cycle); }
+  static void fields(auto& m, auto& io) {
+    io(m.seat, m.what, m.devices, m.cycle);
+    io.trailer(m.late_edges);
+  }
 };
 
 }  // namespace vplc::wire

@@ -68,6 +68,25 @@ void Devices::inherit(const Image& image, const ScanFacts& scan) {
       neighbours_ |= only(other);
     }
   }
+  late_edges_.expect(was_halted_ ? 0 : latching(), scan.previous, scan.began);
+}
+
+CouplerSet Devices::latching() const {
+  CouplerSet devices = 0;
+  for (const std::size_t number : Bits(valid_)) {
+    if (!context_.spec.io.couplers[number].latched_bits.empty()) devices |= only(number);
+  }
+  return devices;
+}
+
+Duration Devices::usual_pause(std::size_t number) const {
+  return std::min(2 * context_.spec.io.device_of(number)->poll, context_.spec.period * 3 / 2);
+}
+
+EdgeCounts Devices::Seen::new_edges() const {
+  EdgeCounts counts{};
+  std::ranges::transform(report->edges, edges, counts.begin(), std::minus{});
+  return counts;
 }
 
 void Devices::begin_scan(const Image& image, const ScanFacts& scan, const CouplerSet& joining) {
@@ -83,14 +102,16 @@ void Devices::begin_scan(const Image& image, const ScanFacts& scan, const Couple
   if (joining_ != 0) joining_ &= context_.editions.newest().couplers & ~in_use_;
   suspected_ = std::exchange(failed_.devices, 0);
   if (scan.scan.cycle > failed_.cycle + ordered_.size()) suspected_ = 0;
-  is_first_ = !std::exchange(has_scanned_, true);
-  if (is_first_) inherit(image, scan);
+  const bool is_first = !std::exchange(has_scanned_, true);
+  if (is_first) inherit(image, scan);
   for (std::size_t number = 0; number < seen_.size(); ++number) {
     Seen& seen = seen_[number];
     seen.was_valid = image.valid_for(number) > 0;
     fetch(number);
     const device::Reading& reading = seen.report->reading;
     const CouplerMap& map = context_.spec.io.couplers[number];
+    if (!is_first && !map.latched_bits.empty())
+      seen.late = late_edges_.take(number, *seen.report, usual_pause(number), scan.began);
     // A read need not feed the device's own watchdog.
     const bool needs_feeding = map.outputs.size > 0 && !has_bit(joining_, number);
     const Instant heard_at = needs_feeding ? seen.report->fed_at : reading.began;
@@ -200,13 +221,12 @@ void Devices::take_inputs(Image& image, std::size_t number, DeviceRecord& record
   if (is_new) put_inputs(image, area, map.inputs.offset, seen.report->reading.inputs);
   if (!map.latched_bits.empty()) {
     const std::uint8_t news = record.news;
-    EdgeCounts edges{};
-    std::ranges::transform(seen.report->edges, seen.edges, edges.begin(), std::minus{});
-    if (is_new) queue_edges(record, map.latched_bits, edges, seen.report->reading.inputs);
+    queue_edges(record, seen.late.edges);
+    if (is_new)
+      queue_edges(record, map.latched_bits, seen.new_edges(), seen.report->reading.inputs);
     const bool is_idle = was_halted_ && now - map.watchdog - kLongestLatchedWait > ran_at_;
     if (is_idle || !seen.was_valid) drop_pulses(record);
-    // No host has read it for a while, and the last one has kept the edges that it saw late.
-    if (is_first_ && seen.was_valid && !was_halted_) record.news |= kStatusLostEdges;
+    if (seen.late.may_have_lost) record.news |= kStatusLostEdges;
     // No program misses what happened before it first ran.
     if (image.ledger().unrun != 0) record.news = news;
     show_edges(record, map.latched_bits, change_inputs(image, area, map.inputs));
@@ -371,7 +391,15 @@ void Devices::watch_for_reboots(const Ledger& ledger) {
 }
 
 void Devices::end_term() {
-  tell_of_failures();
+  LateEdges::Room room;
+  wire::Writer edges(room);
+  for (const std::size_t number : Bits(latching())) {
+    fetch(number);
+    const Seen& seen = seen_[number];
+    if (seen.report->readings > 0)
+      late_edges_.write(edges, number, seen.new_edges(), context_.now() - seen.report->read_at);
+  }
+  tell_of_failures(edges.written());
   has_halted_ = false;
   overruns_ = 0;
   ++orders_.term;
@@ -435,14 +463,14 @@ void Devices::on_secure(Image& image, ScanId scan, Instant next_scan) {
   if (!is_first && !is_ending()) paths.look(in_use_, valid_, now);
 }
 
-void Devices::tell_of_failures() {
-  wire::DeviceWord word{context_.spec.seat, Word::failed, 0, scan_.cycle};
+void Devices::tell_of_failures(ByteView late_edges) {
+  wire::DeviceWord word{context_.spec.seat, Word::failed, 0, scan_.cycle, late_edges};
   for (const std::size_t number : Bits(orders_.served)) {
     fetch(number);
     if (seen_[number].report->failures != seen_[number].failures) word.devices |= only(number);
   }
   word.devices &= valid_;
-  if (word.devices == 0) return;
+  if (word.devices == 0 && late_edges.empty()) return;
   for (const SeatIndex seat : Bits(context_.other_seats())) context_.to_seat(seat, word);
 }
 
@@ -450,7 +478,8 @@ void Devices::on(const wire::DeviceWord& word, const Ledger* own) {
   const Instant now = context_.now();
   const SeatIndex seat = context_.spec.seat;
   if (word.what == Word::failed) {
-    failed_ = word;
+    late_edges_.on(word);
+    if (word.devices != 0) failed_ = {word.seat, word.what, word.devices, word.cycle};
   } else if (word.what == Word::leaves) {
     const Word answer = context_.departing() ? Word::leaves_too : Word::stays;
     context_.to_seat(word.seat, wire::DeviceWord{seat, answer});

@@ -7,7 +7,7 @@
 //    go on until no device is owed its safe values.
 #pragma once
 
-#include "replica/devices/latches.hpp"
+#include "replica/devices/late_edges.hpp"
 #include "replica/devices/lease.hpp"
 #include "replica/devices/parting.hpp"
 #include "replica/devices/paths.hpp"
@@ -82,6 +82,11 @@ class Devices {
     std::uint32_t recorded = 0;
     /// Before the present scan.
     bool was_valid = false;
+    /// For the present scan.
+    LateEdges::Share late{};
+
+    /// Those that no scan has taken.
+    [[nodiscard]] EdgeCounts new_edges() const;
   };
 
   /// Gives the newest report to `seen_`, and to any recorder.
@@ -90,6 +95,10 @@ class Devices {
   void judge(Image& image, std::size_t number, DeviceRecord& record, const ScanFacts& scan) const;
   void take_inputs(Image& image, std::size_t number, DeviceRecord& record, bool is_new,
                    Instant now) const;
+  /// The longest pause in reading that a handover may cost without an alarm.
+  [[nodiscard]] Duration usual_pause(std::size_t number) const;
+  /// Those in service that have a `latch`.
+  [[nodiscard]] CouplerSet latching() const;
   [[nodiscard]] bool is_safe(std::size_t number) const;
   [[nodiscard]] bool was_sent_safe(std::size_t number) const;
   /// Whether it is in service in a scan that begins `now`.
@@ -106,7 +115,7 @@ class Devices {
   void watch_for_reboots(const Ledger& ledger);
   void inherit(const Image& image, const ScanFacts& scan);
   /// Tells the other seats of failures that no scan knows of, in case one of them makes the next.
-  void tell_of_failures();
+  void tell_of_failures(ByteView late_edges = {});
   void note_trip(std::uint8_t number, const ScanFacts& scan);
   /// For Ledger::device_permit.
   [[nodiscard]] std::uint64_t permit() const;
@@ -118,9 +127,9 @@ class Devices {
   /// The scans of the last few orders, by their cycles.
   std::array<ScanId, 4> ordered_{};
   std::vector<Seen> seen_;
-  /// It has scanned in this term, and the present scan is its first.
+  LateEdges late_edges_;
+  /// It has scanned in this term.
   bool has_scanned_ = false;
-  bool is_first_ = false;
   /// The newest that it began, and whether the program stood still before that.
   ScanId scan_;
   bool was_halted_ = false;

@@ -2,16 +2,22 @@
 
 namespace vplc::replica {
 
-void queue_edges(DeviceRecord& record, std::span<const std::uint16_t> bits, const EdgeCounts& edges,
-                 ByteView inputs) {
-  for (std::size_t i = 0; i < bits.size(); ++i) {
-    const bool differs = has_bit(inputs[bits[i] / 8], bits[i] % 8) != has_bit(record.shown, i);
-    std::uint64_t count = std::uint64_t{record.edges[i]} + edges[i];
-    if ((count % 2 != 0) != differs) ++count;
+void queue_edges(DeviceRecord& record, const EdgeCounts& edges) {
+  for (std::size_t i = 0; i < edges.size(); ++i) {
+    const std::uint64_t count = std::uint64_t{record.edges[i]} + edges[i];
     // A full queue drops whole pulses, so that the last level shown is still the true one.
     if (count > UINT8_MAX) record.news |= kStatusLostEdges;
     record.edges[i] = std::min<std::uint64_t>(count, UINT8_MAX - 1 + count % 2);
   }
+}
+
+void queue_edges(DeviceRecord& record, std::span<const std::uint16_t> bits, EdgeCounts edges,
+                 ByteView inputs) {
+  for (std::size_t i = 0; i < bits.size(); ++i) {
+    const bool differs = has_bit(inputs[bits[i] / 8], bits[i] % 8) != has_bit(record.shown, i);
+    if (((record.edges[i] + edges[i]) % 2 != 0) != differs) ++edges[i];
+  }
+  queue_edges(record, edges);
 }
 
 void drop_pulses(DeviceRecord& record) {

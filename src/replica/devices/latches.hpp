@@ -8,8 +8,9 @@ namespace vplc::replica {
 
 using EdgeCounts = std::array<std::uint32_t, kMaxLatchedBits>;
 
-/// Queues so many edges, and one more where that would not end at the level in `inputs`.
-void queue_edges(DeviceRecord& record, std::span<const std::uint16_t> bits, const EdgeCounts& edges,
+void queue_edges(DeviceRecord& record, const EdgeCounts& edges);
+/// The same, with one more where that would not end at the level in `inputs`.
+void queue_edges(DeviceRecord& record, std::span<const std::uint16_t> bits, EdgeCounts edges,
                  ByteView inputs);
 /// Drops the whole pulses that wait.
 void drop_pulses(DeviceRecord& record);

@@ -66,6 +66,9 @@ struct DeviceReport {
   /// The newest since the last failure, and how many there have been in all.
   device::Reading reading;
   std::uint32_t readings = 0;
+  /// When the first of the term came in, and the newest.
+  Instant first_read_at = kNever;
+  Instant read_at = Instant::min();
   /// When the newest that had written anything began.
   Instant fed_at = Instant::min();
   /// Those of a device that was connected.

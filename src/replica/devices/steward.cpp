@@ -70,6 +70,7 @@ Instant Steward::idle_at(const Charge& charge) const {
 }
 
 void Steward::step(device::Waits& waits, Instant now) {
+  now_ = now;
   void_leases_of_a_sleep(now);
   pass_on_orders(now);
   for (Charge& charge : charges_) {
@@ -133,6 +134,8 @@ void Steward::Charge::on_reading(const device::Reading& reading) {
   }
   report.reading = reading;
   ++report.readings;
+  report.read_at = steward.now_;
+  report.first_read_at = std::min(report.first_read_at, report.read_at);
   if (reading.written != device::Writing::nothing) report.fed_at = reading.began;
   publish();
 }

@@ -73,6 +73,8 @@ class Steward {
 
   Outside& outside_;
   PortOrders orders_;
+  /// When the present step began.
+  Instant now_;
   /// The cycle whose orders the drivers have.
   std::uint64_t passed_on_ = 0;
   /// A lease that ends by then may be from before a sleep.

@@ -1,0 +1,51 @@
+# Evidence for what the status says of devices
+
+Four answers were given for want of bad news, or an alarm for want of good news. Each now rests on something that was seen. None needs a level: hosts of 0.7.0 skip the new fields, and are then treated as before.
+
+## A standby's UDP port 2222
+
+[A standby was called sound](bugs/standby-without-adapter-inputs.md) on a TCP connection, while inputs come by UDP, and only to the primary.
+
+| Option | Why not, or why |
+|---|---|
+| Learn it at the takeover, and move back | The adapter has tripped by then |
+| A datagram to itself | It comes in by loopback, which firewalls let pass |
+| ListIdentity from port 2222, so that the adapter answers there | It needs UDP 44818, which the manual never asked firewalls to open |
+| Multicast inputs | Not every adapter offers it, and it is a larger change |
+| A knock at the moving address, which the primary answers | Chosen. Both datagrams go from port 2222 to 2222 in the adapters' network, and no host needs to know another's address there |
+
+A firewall that lets in only the adapters would fail every knock on a line that works. So silence counts only while the primary has been answering some host's knocks for a second. With such a firewall on all hosts, the port stays untested.
+A host that missed the announcement of a move would knock at the old primary for up to a minute, so an unanswered knock also asks by ARP.
+With `originator = "host"` nothing is tested, since every takeover trips the adapters anyway.
+
+## An adapter's outputs
+
+[Nothing acknowledges them](bugs/adapters-outputs-are-unproven.md). An adapter that gets none times out, but its next connection lasts 10 s without any. So the program ran nearly all the time, on one connection after the other.
+
+| Option | Why not, or why |
+|---|---|
+| Keep every new connection out of service for 12.5 s | Each start and each trip would cost that, where ten periods do now |
+| Read the Identity object's status, or the output assembly | Untried. With no hardware to try, a device that reports it wrongly would stop a sound line |
+| A configured echo word | Untried. It is the only proof of the inputs' age too, but needs a device that echoes, and a program can do it today |
+| An alarm after a timeout, and no service after a connection that ended just when a starved one would | Chosen. The program runs blind for 10 s once, under an alarm |
+
+The first connection of a run has no alarm, since every start would have one.
+
+## Rebooted couplers
+
+[`protected` was false for 2.7 periods](bugs/protected-after-a-field-restarts.md). The first period is the wait for the next frame's answer. The rest had not been traced: answers with a new clock are passed over while the old clock's last is under two periods old, and then the standbys need the new roster.
+An answer that is passed over now still marks its segment. The test kills the primary at each twentieth of a period for five periods after that answer.
+
+## Pulses in a handover
+
+[Each change of primary raised `edges_lost`](bugs/takeover-loses-a-devices-pulse.md), and a drain did lose what the old primary read after its last scan, which is a whole period's edges.
+
+| Option | Why not, or why |
+|---|---|
+| Put them into the offer | The old primary reads on for most of a period after it |
+| Let both hosts read for a while | They would count an edge twice, and reads may feed a watchdog |
+| Send them as the old primary takes its successor's first scan | Chosen. That is when it stops reading, and the successor has not begun |
+
+An edge in the pause between the two is found from the levels, as before. A whole pulse in it cannot be, so the pause is measured, and the alarm stays if it is longer than two polls or 1.5 periods.
+The rule does not ask whether the handover was planned. A death sends no word, so its alarm comes one scan later than it did.
+A device with a `setup` is not read until the successor may write. With a short `poll` its handovers still raise the alarm, and rightly.
