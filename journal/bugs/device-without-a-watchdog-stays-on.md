@@ -1,7 +1,7 @@
 # A device with no watchdog of its own holds its outputs for good
 
 - **Ids.** U13
-- **State.** Open for two deaths. No fix is possible for a cut cable.
+- **State.** No fix is possible. The manual has it as an assumption, and [devices-without-a-fix.md](../devices-without-a-fix.md) has the argument.
 - **Found by** a model's review of the manual's limits.
 - **How it showed.** After a cut cable or two deaths, the outputs stayed on.
 - **Cause.** No host can or may write then, and `own_watchdog` is neither required nor tested.

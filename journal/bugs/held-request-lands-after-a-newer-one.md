@@ -1,7 +1,7 @@
 # A request that is held up lands after the next primary's
 
 - **Ids.** J5, U8
-- **State.** No fix is possible.
+- **State.** No fix is possible. The manual has it as an assumption, and [devices-without-a-fix.md](../devices-without-a-fix.md) has the argument.
 - **Found by** a model's review of the journal.
 - **How it showed.** A device got scan 14 after scan 19.
 - **Cause.** A stock device obeys any writer. The kernel's filter acts before a packet is queued, so nothing bounds its time in the host's queue, the card, a switch or the device.

@@ -1,7 +1,7 @@
 # A host whose clock stood still writes old outputs
 
 - **Ids.** U7
-- **State.** Open for a pause that only the calendar or the hypervisor shows. A suspend is fixed.
+- **State.** No fix is possible. The manual has it as an assumption, and [devices-without-a-fix.md](../devices-without-a-fix.md) has the argument.
 - **Found by** a model's review of the manual's limits.
 - **How it showed.** By reading: after a pause of its virtual machine, it writes beside the new primary for up to 1.15 periods.
 - **Cause.** The lease and the filter go by `CLOCK_MONOTONIC`.

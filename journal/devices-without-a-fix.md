@@ -1,0 +1,39 @@
+# Stock devices: what has no fix
+
+Each argument names two histories that look the same to whoever must act, and need opposite actions. They are here for another reader to check. The manual states the results under [what vplc assumes](../docs/faults.md#what-vplc-assumes).
+
+## A device with no watchdog
+
+After a cut cable nothing reaches the device, so only the device can drop its outputs. After two deaths the survivor does reach it, but hears just what a host hears that is cut from two sound ones, whose line its `safe` would stop after a single fault.
+
+The device itself could tell the two apart, if the primary wrote a count that the survivor read. That was not built. It needs a register that a device with no watchdog has no reason to offer, the survivor's reads would feed the watchdog of every device that has one of the kind `"none"`,
+and its write would have no lease. Whoever set it up would still have no cover for the cable, which a watchdog gives along with the rest.
+Modbus has no standard register for a watchdog, so vplc can neither read nor set one unasked.
+
+Nearest safe thing: `vplc check` names each device that states no `own_watchdog`, and a `lost` controller's status says that outputs may be on. It said nothing before.
+
+## A request that is held up
+
+In one history the dead primary's last request is lost. In the other a switch keeps it for longer than any wait. The successor sees the same, and must write in the first. Modbus has no condition on a write, and no client can close another's connection.
+The argument holds. Reading the outputs back would find the old value no sooner than the next scan overwrites it. An EtherNet/IP adapter drops the older sequence number, so it concerns Modbus alone.
+
+## A machine that is paused with its clocks
+
+A pause between the last check and the send leaves the machine in the state that it has without one, and there it must send. The argument holds.
+The entry left open whether the calendar or the hypervisor could show other pauses. A calendar that has stood still is put right only later, by an agent or by NTP, while the lease ends 1.15 periods after waking. A hypervisor's flag would narrow the window for one kind of hypervisor, and leave the advice the same. Neither was tried.
+
+## A refusal just before a death
+
+The refusal reaches only the primary, perhaps after its death, and the device keeps no record. The successor sees a plain death, in which a lock would stop the line for one server's fault. The argument holds.
+An option to lock at every takeover was not added. It would give up the main promise to cover a refusal that the device itself has got over within a period.
+
+## A pulse during a death
+
+A pulse that no living host has read leaves the inputs as they were, and so equals no pulse. The argument holds only while one host reads at a time, and so covers deaths alone: [handovers are fixed](evidence-from-devices.md#pulses-in-a-handover).
+A standby that read all the time would close the gap for devices whose watchdog reads do not feed, and for adapters with multicast inputs. It would have to match its edges with those that the dead primary had already put into scans. That is untried.
+
+## A field that has missed a move
+
+In one history the field dies with a motor on, and the hosts go down too. In the other the motor is then moved and started, and the field is cut off. Its disk, its network and the device's answers are the same, and only the first needs `safe`.
+With `own_watchdog` known, the field could wait that out instead of writing. But that was [tried and undone](bugs/outdated-field-drops-outputs.md): the motor stays on for the whole time, and safe values other than the device's own are never sent. So it errs towards safe.
+A pair of hosts whose couplers were wrongly declared off sees only a cut, which it must ride through. Both arguments hold.
