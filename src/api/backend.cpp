@@ -82,6 +82,8 @@ class HostBackend final : public Backend {
                               .alarms = describe(snapshot.alarms),
                               .editions = host_.editions()};
     report.release = VPLC_VERSION;
+    report.level = snapshot.level;
+    report.newest_level = kNewestLevel;
     add_keys(host_, snapshot.seats, report);
     report.disk_damaged = snapshot.alarms.damaged;
     if (snapshot.new_disk_at) {

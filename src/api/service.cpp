@@ -280,7 +280,8 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   if (!wanted()) return respond(caller_gone());
   // Every deploy begins with this call.
   if (call.verb == client::Verb::programs && !request.header(client::kDirectHeader).empty() &&
-      request.header(client::kProtocolHeader) != std::to_string(wire::kHostProtocol)) {
+      (request.header(client::kProtocolHeader) != std::to_string(wire::kHostProtocol) ||
+       (plant_.level > Level::k0_7 && request.header(client::kLevelHeader).empty()))) {
     return respond(client::Result::refused,
                    "this command is of another release than the host, which runs " VPLC_VERSION);
   }

@@ -196,6 +196,12 @@ int run() {
   const deploy::Revision stored = deploy::newest_known(plant);
   if (stored.number == 0) deploy::require_plain_name(plant);
   const bool starts = review(plant, stored);
+  if (stored.number > 0 && stored.level < kNewestLevel) {
+    fmt::print(
+        "This checks by the rules of {}. Deploys go by those of {} until `vplc upgrade "
+        "--commit`.\n",
+        name_of(kNewestLevel), name_of(stored.level));
+  }
   std::vector<Duration> longest(plant.controllers.size());
   const std::vector<std::string> warnings = try_programs(plant, longest);
   plant::create_keys(plant);

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "deploy/agent/own_description.hpp"
 #include "deploy/archive/watch.hpp"
 #include "lab/drill/cpu_plan.hpp"
 #include "os/housekeeping.hpp"
@@ -95,7 +96,9 @@ plant::Plant with_deployed_controllers(plant::Plant plant) {
 int run() {
   if (duration < 100ms || duration > 10min) throw InputError("--duration: give 100ms to 10m");
   const os::CpuList cpus = cpu_list.empty() ? os::allowed_cpus() : os::parse_cpu_list(cpu_list);
-  const plant::Plant plant = plant_file.empty() ? plant::Plant{} : plant::load(plant_file);
+  const plant::Plant plant = plant_file.empty()
+                                 ? plant::Plant{}
+                                 : deploy::read_edited(plant_file, plant::every_controller).plant;
 
   os::Shortfalls shortfalls = os::lock_memory();
   const host::Stalls stalls = host::measure_stalls(cpus, duration);

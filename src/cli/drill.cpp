@@ -81,7 +81,9 @@ int run_drill() {
     throw InputError(record_folder + " holds a recording already. Choose another folder");
   options.recording = recording();
   options.recording.check_live = check_live;
-  const plant::Plant described = plant::load(plant_file);
+  const plant::Plant described = plant::load_text(
+      plant_file, plant::read_text(plant_file), plant::every_controller, plant::resolve_by_system,
+      options.upgrade_from.empty() ? kNewestLevel : Level::k0_7);
   std::optional<drill::Ethernet> ethernet;
   if (on_ethernet) options.ethernet = &ethernet.emplace(described, xdp);
   const plant::Plant& plant = ethernet ? ethernet->plant() : described;
@@ -123,6 +125,9 @@ const Registration kDrill({
          "hosts die"},
         {"--rolling-restart", &options.rolling_restart,
          "Drain, stop, start and undrain every host in turn"},
+        {"--upgrade-from", &options.upgrade_from,
+         "With --rolling-restart: begin on this program of the last release, and commit at the "
+         "end"},
         {"--ethernet", &on_ethernet,
          "Give each host and field a network namespace, and join them by a switch"},
         {"--check-live", &check_live,

@@ -2,6 +2,8 @@
 
 #include "cli/command.hpp"
 #include "client/client.hpp"
+#include "deploy/agent/level_of_files.hpp"
+#include "deploy/agent/own_description.hpp"
 #include "deploy/archive/watch.hpp"
 #include "lab/drill/clients.hpp"
 #include "lab/verify/chronicle.hpp"
@@ -45,7 +47,8 @@ void run_clients(const plant::Plant& plant, verify::Monitor& monitor,
 
 int run() {
   const os::Descriptor stop = os::catch_stop_signals();
-  deploy::Watch watch(plant::load(plant_file));
+  const plant::Plant local = deploy::read_edited(plant_file, plant::every_controller).plant;
+  deploy::Watch watch(deploy::newest_known(local).number > 0 ? local : deploy::files_as_run(local));
   const plant::Plant plant =
       deploy::plant_of(watch.first(), watch.local(), plant::every_controller);
   verify::Monitor monitor(plant, {.ring_folder = ring_folder,

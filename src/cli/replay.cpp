@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.hpp"
+#include "deploy/agent/own_description.hpp"
 #include "lab/verify/chronicle.hpp"
 #include "lab/verify/recorded_editions.hpp"
 
@@ -18,7 +19,8 @@ std::uint64_t cycle = 0;
 int run() {
   const std::vector<std::filesystem::path> paths(folders.begin(), folders.end());
   const record::Recording recording(paths);
-  const verify::RecordedPlant recorded(plant::load(plant_file), recording, paths);
+  const verify::RecordedPlant recorded(
+      deploy::read_edited(plant_file, plant::every_controller).plant, recording, paths);
   const plant::Plant& plant = recorded.lineage().plant;
   const std::uint32_t index = plant.controller_index(controller_name);
   verify::Subject subject{&plant, &plant.controllers[index], index};

@@ -61,6 +61,8 @@ std::string summary_of(const Revision& from, const Revision& to, const std::stri
   add_names(parts, "changes", changed);
   add_names(parts, "adds", added);
   add_names(parts, "removes", removed);
+  if (to.level != from.level) parts.push_back(fmt::format("turns level {} on", name_of(to.level)));
+  if (to.rules != from.rules) parts.push_back(fmt::format("the rules of {}", name_of(to.rules)));
   if (parts.empty()) parts.emplace_back("no change to programs or the description");
   if (to.rollback_goal != 0) parts.insert(parts.begin(), "rollback");
   if (to.accepts_loss) parts.emplace_back("with --accept-loss");

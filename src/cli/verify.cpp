@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "deploy/agent/own_description.hpp"
 #include "lab/drill/fault_plan.hpp"
 #include "lab/verify/chronicle.hpp"
 #include "lab/verify/offline.hpp"
@@ -46,7 +47,9 @@ int run() {
                                                  folders.end());
   const record::Recording recording(paths);
   const verify::RecordedPlant recorded =
-      described ? verify::RecordedPlant(plant::load(folders.front()), recording, paths)
+      described ? verify::RecordedPlant(
+                      deploy::read_edited(folders.front(), plant::every_controller).plant,
+                      recording, paths)
                 : verify::RecordedPlant(recording, paths);
   const verify::Circumstances circumstances = read_circumstances(recorded.lineage().plant, paths);
   std::vector<verify::Subject> subjects = verify::subjects_of(recorded.lineage());

@@ -20,6 +20,8 @@ inline constexpr const char* kUserHeader = "Vplc-User";
 inline constexpr const char* kDirectHeader = "Vplc-Direct";
 /// The wire::kHostProtocol of a vplc that asks for a host's programs.
 inline constexpr const char* kProtocolHeader = "Vplc-Protocol";
+/// The name of the newest Level that it knows. Release 0.7.0 does not send it.
+inline constexpr const char* kLevelHeader = "Vplc-Level";
 /// Call::expires, in ns.
 inline constexpr const char* kExpiresHeader = "Vplc-Expires";
 /// Call::has_fresh_id.

@@ -119,6 +119,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagInfo, name, type, retained, writable, cons
 
 void to_json(Json& json, const SeatReport& seat) {
   json = seat.status;
+  json["level"] = seat.status.level;
   put_unless_empty(json, "fault", seat.fault);
   put_unless_empty(json, "silent_couplers", seat.silent_couplers);
   put_unless_empty(json, "silent_links", seat.silent_links);
@@ -145,6 +146,7 @@ void to_json(Json& json, const SeatReport& seat) {
 
 void from_json(const Json& json, SeatReport& seat) {
   json.get_to(seat.status);
+  take_if_present(json, "level", seat.status.level);
   take_if_present(json, "edition", seat.status.edition);
   take_if_present(json, "second_standby", seat.status.second_standby);
   take_if_present(json, "members", seat.status.members);
@@ -185,6 +187,8 @@ void to_json(Json& json, const HostReport& report) {
           {"counters", report.counters}, {"alarms", report.alarms},     {"seats", report.seats}};
   json["protocol"] = wire::kHostProtocol;
   put_unless_empty(json, "release", report.release);
+  json["level"] = report.level;
+  json["newest_level"] = report.newest_level;
   put_unless_empty(json, "editions", report.editions);
   put_unless_empty(json, "revision_id", report.revision_id);
   if (report.awaited_revision != 0) json["awaited_revision"] = report.awaited_revision;
@@ -218,6 +222,8 @@ void from_json(const Json& json, HostReport& report) {
   json.at("alarms").get_to(report.alarms);
   json.at("seats").get_to(report.seats);
   take_if_present(json, "release", report.release);
+  take_if_present(json, "level", report.level);
+  take_if_present(json, "newest_level", report.newest_level);
   take_if_present(json, "editions", report.editions);
   take_if_present(json, "revision_id", report.revision_id);
   take_if_present(json, "awaited_revision", report.awaited_revision);

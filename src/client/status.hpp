@@ -78,6 +78,10 @@ struct HostReport {
   std::vector<VacantSeat> vacant;
   /// As `vplc --version` gives it.
   std::string release;
+  /// The plant's as far as it knows, and the newest that it can follow. Release 0.7.0 gives
+  /// neither.
+  Level level = Level::k0_7;
+  Level newest_level = Level::k0_7;
   /// Equal for equal host keys, and tells nothing else of them. Empty: not known.
   std::string key_id;
   /// While the key is being replaced: the plant::KeyStep, the id of the other key that it takes,

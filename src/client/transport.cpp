@@ -30,6 +30,7 @@ Fetch fetch_of(const plant::Plant& plant, const Credentials& own, std::uint32_t 
     constexpr std::size_t kMostBytes = 384U << 20;
     fetch.max_bytes = kMostBytes;
     fetch.headers.emplace_back(kProtocolHeader, std::to_string(wire::kHostProtocol));
+    fetch.headers.emplace_back(kLevelHeader, name_of(kNewestLevel));
   }
   if (is_change(call.verb)) {
     fetch.method = method_of(call.verb);

@@ -40,6 +40,10 @@ auto standing(const SeatStatus& seat) {
 }  // namespace
 
 std::string describe(const replica::OtherProtocol& other) {
+  if (other.version == wire::kHostProtocol) {
+    return "it hears a host of an earlier release, which takes no copy since the upgrade was "
+           "committed. `vplc upgrade` names it";
+  }
   return fmt::format(
       "it hears a host of {} release, and cannot pair with it (protocol {}, not {}). Stop the "
       "plant, and give every host the same release",

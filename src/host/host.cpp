@@ -379,6 +379,7 @@ Host::Host(const plant::Plant& plant, std::uint32_t host_index, const Options& o
   }
   os::merge(parts_->shortfalls, parts_->link.shortfalls);
   if (exists(drain_mark(plant.hosts[host_index]))) set_presence(replica::Presence::draining);
+  parts_->log.raise_level(plant.level);
   std::map<std::uint32_t, Place> places = places_on(plant, host_index);
   load_programs(plant, places, options.allow_stand_ins);
   std::map<std::uint32_t, LaneSetup> setups;
@@ -411,6 +412,7 @@ Host::~Host() = default;
 void Host::reshape(const plant::Plant& plant, std::uint32_t host_index) {
   Parts& parts = *parts_;
   parts.follow_networks(plant);
+  parts.log.raise_level(plant.level);
   std::map<std::uint32_t, Place> arriving = places_on(plant, host_index);
   const auto stays = [&](std::uint32_t id, const Place& place) {
     const auto found = arriving.find(id);
@@ -495,6 +497,7 @@ Snapshot Host::snapshot(Instant since) const {
   const std::shared_lock lock(parts_->mutex);
   Snapshot snapshot{.alarms = parts_->flusher->alarms(), .disk_error = parts_->flusher->error()};
   if (parts_->log.is_new()) snapshot.new_disk_at = parts_->began;
+  snapshot.level = parts_->log.level();
   snapshot.paths = parts_->path_health();
   snapshot.is_formatted = parts_->log.origin() == wire::LogOrigin::formatted;
   for (const auto& [number, lane] : parts_->lanes) {

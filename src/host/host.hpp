@@ -63,6 +63,8 @@ struct Snapshot {
   /// See LaneThread::stands_still.
   bool lane_stands_still = false;
   PathHealth paths;
+  /// The plant's, as far as this host knows.
+  Level level = Level::k0_7;
 };
 
 /// A seat cannot be dropped, since the program of its copy runs or would go on by itself.

@@ -41,7 +41,9 @@ Context::Context(Spec controller_spec, Services& lane_services)
       timing(timing_of(spec)),
       fingerprint(fingerprint_of(spec)),
       editions(wired(first_edition(spec))),
+      levels(lane_services.config.newest_level),
       services(lane_services) {
+  levels.learn_of(spec.level);
   move_seats(spec.seats);
   follow_wiring();
 }
@@ -118,7 +120,13 @@ void Context::note_far_posts() {
   }
 }
 
+void Context::rebuff(SeatIndex seat, Instant time) {
+  services.counters.other_protocol = {wire::kHostProtocol, time};
+  if (address_of(seat).ip != 0) services.outbox.send_stranger(seat_channels_[seat]);
+}
+
 void Context::take_offer(const Request& offer) {
+  levels.learn_of(offer.offered.provenance.level);
   if (offer.io) take_addresses(*offer.io);
   if (offer.io && offer.io->couplers.size() > spec.io.couplers.size()) {
     spec.io = *offer.io;

@@ -3,6 +3,7 @@
 #include "base/coupler_identity.hpp"
 #include "replica/edition.hpp"
 #include "replica/io/audience.hpp"
+#include "replica/levels.hpp"
 #include "replica/services.hpp"
 #include "replica/state/ledger.hpp"
 #include "schedule/timetable.hpp"
@@ -42,11 +43,9 @@ class Context {
   [[nodiscard]] std::uint64_t all_seats() const { return bit(spec.seats.size()) - 1; }
   [[nodiscard]] std::uint64_t other_seats() const { return all_seats() & ~bit(spec.seat); }
   [[nodiscard]] bool closed() const { return spec.seats[spec.seat].closed; }
-  /// The plant's, as far as this host knows. Every seat can follow it. A rule that all copies must
-  /// take up in the same scan goes by Ledger::level instead.
-  [[nodiscard]] Level level() const {
-    return std::max(spec.level, editions.newest().provenance.level);
-  }
+  /// The plant's, as far as this host knows. A rule that all copies must take up in the same scan
+  /// goes by Ledger::level instead.
+  [[nodiscard]] Level level() const { return levels.known(); }
   /// How many standbys a primary should have.
   [[nodiscard]] std::size_t wanted_standbys() const { return wanted_standbys_; }
   /// This seat would take a copy, and keep the one that it has.
@@ -73,7 +72,9 @@ class Context {
   }
 
   template <typename Message>
-  void to_seat(SeatIndex seat, const Message& message) {
+  void to_seat(SeatIndex seat, Message message) {
+    if constexpr (requires { message.ability; })
+      message.ability = static_cast<wire::Ability>(levels.newest());
     // An empty seat has no address. That of a host whose name has none is only a port.
     if (address_of(seat).ip != 0) services.outbox.post(seat_channels_[seat], spec.id, message);
   }
@@ -123,6 +124,9 @@ class Context {
     to_posts(posts, wire::Frame{.scan = {.cycle = cycle}, .primary = address()});
   }
 
+  /// Raises the alarm of another release, here and at that seat.
+  void rebuff(SeatIndex seat, Instant time);
+
   /// Asks that seat's lane to speak up if it is inside a long scan, of any controller.
   void knock(SeatIndex seat, Instant time);
 
@@ -161,6 +165,7 @@ class Context {
   /// Covers what two copies must agree on besides the edition: the period and the original wiring.
   const wire::Digest fingerprint;
   Editions editions;
+  Levels levels;
   Services& services;
   Activity activity;
   /// The seat's. Null unless the controller has links, or no segments.

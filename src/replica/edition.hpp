@@ -24,7 +24,7 @@ struct Provenance {
   CouplerSet released = 0;
   /// In place of Spec::restarts_unasked.
   std::optional<bool> restarts_unasked;
-  /// The plant's, if that is above Spec::level.
+  /// The plant's, as of that revision.
   Level level = Level::k0_7;
 };
 

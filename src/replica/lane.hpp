@@ -39,6 +39,8 @@ struct LaneConfig {
   /// So many hosts share what the link has for filling copies. Records keep their pace, since
   /// outputs wait for them.
   std::size_t link_sharers = 1;
+  /// A lower one makes a simulated lane act as one of an earlier release.
+  Level newest_level = kNewestLevel;
 };
 
 enum class Presence : std::uint8_t {

@@ -106,6 +106,7 @@ struct OnDisk {
   std::uint32_t revision = 0;
   wire::Pedigree pedigree;
   std::uint64_t move = 0;
+  Level level = Level::k0_7;
 };
 
 }  // namespace vplc::replica

@@ -20,6 +20,7 @@ Seat::Seat(Spec spec, const OnDisk& on_disk, Services& services)
       witness_(context_),
       starter_(context_, storage_),
       recall_(context_, storage_) {
+  context_.levels.learn_of(on_disk.level);
   provide_exchange();
   if (context_.spec.io.is_direct()) devices_ = std::make_unique<Devices>(context_);
   context_.devices = devices_.get();
@@ -66,6 +67,14 @@ bool Seat::handle(ByteView body, bool from_field, Instant arrived) {
             (message->place.sibling == wire::kNoSeat || is_other_seat(message->place.sibling));
   } else if constexpr (Message::kKind == wire::Kind::dismiss) {
     valid = valid && is_other_seat(wire::seat_of(message->epoch));
+  }
+  if constexpr (requires { message->ability; }) {
+    if (valid) context_.levels.hear(message->seat, message->ability);
+    // A copy that it has already must go on until it is replaced.
+    if (valid && Message::kKind != wire::Kind::ack && context_.levels.shuts_out(message->ability)) {
+      context_.rebuff(message->seat, arrived);
+      return true;
+    }
   }
   if (valid) on(*message, arrived);
   // Or its next claim would go above the later run.
@@ -154,6 +163,8 @@ void Seat::on(const wire::Vote& vote, Instant arrived) {
 }
 
 void Seat::on(const wire::Sync& sync, Instant arrived) {
+  if (sync.level > context_.levels.newest()) return;
+  context_.levels.learn_of(sync.level);
   context_.note_heard(wire::seat_of(sync.epoch), arrived);
   if (turns_away(sync.epoch)) return;
   hear_of(sync.epoch, {});
@@ -163,7 +174,7 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
     if (!dismissed->second_hand()) return context_.to_seat(wire::seat_of(sync.epoch), *dismissed);
   }
   // To both sides this is a broken link, which every rule allows for.
-  if (context_.editions.find(sync.edition.value) == nullptr) return;
+  if (context_.editions.find(wire::masked(sync.edition, sync.level).value) == nullptr) return;
   // So is this. A primary may not have heard yet that the seat is about to get another host.
   // If it has paired this copy just now, though, silence would cost it a claim.
   const bool is_paired =

@@ -154,7 +154,8 @@ inline bool is_news(SeatStatus before, const SeatStatus& after) {
   return before != after;
 }
 
-/// The latest datagram from a host of the plant that speaks another wire::kHostProtocol.
+/// The latest datagram from a host of the plant that speaks another wire::kHostProtocol, or that
+/// speaks this one and cannot follow the plant's level.
 struct OtherProtocol {
   std::uint8_t version = 0;
   std::optional<Instant> heard_at;

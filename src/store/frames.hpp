@@ -11,10 +11,16 @@
 #include <string_view>
 
 #include "base/bytes.hpp"
+#include "base/level.hpp"
 
 namespace vplc::store {
 
-inline constexpr std::uint32_t kFormatVersion = 4;
+/// Each level has a format of its own, so that a release which cannot follow it refuses the file.
+constexpr std::uint32_t format_at(Level level) {
+  return 4 + static_cast<std::uint32_t>(level);
+}
+
+inline constexpr std::uint32_t kFormatVersion = format_at(kNewestLevel);
 /// Its frames are the same, and its records are still understood.
 inline constexpr std::uint32_t kOldestFormatVersion = 1;
 inline constexpr std::size_t kFrameHeaderBytes = 20;

@@ -264,12 +264,16 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id)
     is_new_ = was_foreign_ = true;
     return;
   }
+  version_ = found.version;
+  if (version_ == kFormatVersion) found_level_ = kNewestLevel;
+  // A host that had nothing to go by may have guessed it.
+  if (!moves().empty()) level_ = found_level_;
   condition_ = sensible ? found.condition : Condition::damaged;
   // Hosts made the logs of earlier formats when no folder needed formatting.
   if (found.version < kFirstLabelledVersion) origin_ = wire::LogOrigin::formatted;
   if (condition_ == Condition::damaged) origin_ = wire::LogOrigin::unknown;
   if (condition_ == Condition::intact) {
-    if (found.version == kFormatVersion && found_id_ == plant_id_) file_bytes_ = file->size();
+    if (found_id_ == plant_id_) file_bytes_ = file->size();
     return;
   }
   for (auto& [controller, entry] : entries_) {
@@ -279,6 +283,11 @@ Log::Log(Disk& disk, std::size_t slack_bytes, std::string plant_id)
     if (condition_ != Condition::damaged) continue;
     start.memory = wire::Memory::lost;
     start.abandoned = wire::Epoch::none;
+  }
+}
+
+void Log::raise_level(Level level) {
+  for (Level seen = level_; seen < level && !level_.compare_exchange_weak(seen, level);) {
   }
 }
 
@@ -351,7 +360,7 @@ void Log::set_aside(std::uint32_t controller) {
   const Entry* const entry = find(controller);
   if (entry == nullptr || !entry->has_state()) return;
   Bytes& file = aside_[fmt::format("retained.aside-{}-{}", controller, entry->saved_at.count())];
-  file = preamble();
+  file = preamble(format_at(level_));
   append_frame(file, 0, 1, {start_record(controller, *entry), whole_record(controller, *entry)});
 }
 
@@ -368,6 +377,8 @@ Entry& Log::entry_of(std::uint32_t controller, wire::Birth birth, const wire::Pe
 void Log::put_state(std::uint32_t controller, const replica::Checkpoint& checkpoint,
                     Duration saved_at, std::string_view layout, ByteView image,
                     const replica::Ledger& ledger, const std::vector<Region>* parts) {
+  // The host may have missed the revision of the commit.
+  if (ledger.level == kNewestLevel) raise_level(kNewestLevel);
   saved_at = std::clamp(saved_at, -kLatestTime, kLatestTime);
   Entry& entry = entry_of(controller, checkpoint.birth, ledger.pedigree);
   entry.on_disk.checkpoint = checkpoint;
@@ -468,6 +479,7 @@ std::error_code Log::flush() {
     state_bytes += entry.image.size() + entry.ledger_record.size() + entry.layout.size();
   }
   const std::size_t limit = slack_bytes_ + room_for(state_bytes);
+  if (version_ != format_at(level_)) file_bytes_.reset();
   std::error_code error = write_aside();
   if (!error) error = !file_bytes_ || *file_bytes_ > limit ? rewrite() : write_batch();
   // After a failed sync the kernel may have dropped the pages, and will not say so again.
@@ -478,6 +490,7 @@ std::error_code Log::flush() {
 
 std::error_code Log::rewrite() {
   ++generation_;
+  version_ = format_at(level_);
   const Bytes id(plant_id_.begin(), plant_id_.end());
   std::uint64_t offset = 0;
   auto next = entries_.begin();
@@ -486,7 +499,7 @@ std::error_code Log::rewrite() {
   const std::error_code error = disk_.replace([&]() -> ByteView {
     if (offset != 0 && next == entries_.end()) return {};
     if (offset == 0) {
-      batch_ = preamble();
+      batch_ = preamble(version_);
       append_frame(batch_, offset, generation_,
                    {{.kind = Record::Kind::label, .bytes = id, .origin = origin_}});
     } else {

@@ -62,6 +62,12 @@ class Log {
   [[nodiscard]] bool was_foreign() const { return was_foreign_; }
   /// Safe from any thread.
   [[nodiscard]] bool has_set_aside() const { return has_set_aside_; }
+  /// The level whose format the file had when it was read.
+  [[nodiscard]] Level found_level() const { return found_level_; }
+  /// That one if a controller has run here, or any higher one since. Safe from any thread.
+  [[nodiscard]] Level level() const { return level_; }
+  /// From the next flush on, an earlier release cannot read the file. Safe from any thread.
+  void raise_level(Level level);
   /// How the file was found.
   [[nodiscard]] Condition condition() const { return condition_; }
 
@@ -106,6 +112,10 @@ class Log {
   std::string found_id_;
   bool was_foreign_ = false;
   std::atomic<wire::LogOrigin> origin_ = wire::LogOrigin::unknown;
+  Level found_level_ = Level::k0_7;
+  std::atomic<Level> level_ = Level::k0_7;
+  /// That of the file.
+  std::uint32_t version_ = 0;
   std::map<std::uint32_t, Entry> entries_;
   /// Files that are yet to be written, by name.
   std::map<std::string, Bytes> aside_;

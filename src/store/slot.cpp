@@ -42,6 +42,7 @@ Slot::Slot(std::uint32_t controller, std::shared_ptr<const st::Program> program,
   state_.reserve(state_bytes() + kRoomToGrow);
   const Entry* const entry = log.find(controller);
   on_disk_.origin = log.origin();
+  on_disk_.level = log.level();
   if (entry == nullptr) return;
   on_disk_.start = entry->on_disk.start;
   birth_ = on_disk_.start.birth;

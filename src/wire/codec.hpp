@@ -63,6 +63,13 @@ class Writer {
     if (!value.empty()) put(value);
   }
 
+  /// A field that a later release has put at the end of a message between hosts. It is always
+  /// written, so that more can follow. From an earlier release it reads as zero.
+  template <typename Value>
+  void added(const Value& value) {
+    put(value);
+  }
+
   /// Room for the caller to fill. Empty if there is not enough.
   ByteSpan reserve(std::size_t size) {
     ok_ = ok_ && size <= buffer_.size() - size_;
@@ -151,6 +158,11 @@ class Reader {
   template <typename Value>
   void trailer(Value& value) {
     if (more()) get(value);
+  }
+
+  template <typename Value>
+  void added(Value& value) {
+    value = more() ? next<Value>() : Value{};
   }
 
   ByteView raw(std::size_t size) {

@@ -17,7 +17,7 @@ namespace vplc::wire {
 /// The version of datagrams to and from couplers, as docs/wire.md has it.
 inline constexpr std::uint8_t kCouplerProtocol = 1;
 /// The version of datagrams between hosts: 1 up to 0.5.0, 2 in 0.6.0. Hosts of different versions
-/// do not pair, so raising it costs every plant a stop. See message.hpp for changes that do not.
+/// do not pair, so it never changes again. See message.hpp and base/level.hpp for what may.
 inline constexpr std::uint8_t kHostProtocol = 3;
 /// What a 1,500-byte MTU leaves for UDP over IPv4.
 inline constexpr std::size_t kMaxDatagramBytes = 1472;

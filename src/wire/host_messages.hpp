@@ -1,6 +1,7 @@
 // What the hosts of one controller say to each other. docs/internals/protocol.md has the rules.
 #pragma once
 
+#include "base/level.hpp"
 #include "wire/message.hpp"
 #include "wire/pedigree.hpp"
 
@@ -46,6 +47,17 @@ struct Place {
 
 inline constexpr std::size_t kFragmentBytes = 1300;
 
+/// The newest Level that a sender can follow, as a number, since the receiver may not know that
+/// one.
+using Ability = std::uint8_t;
+inline constexpr auto kOwnAbility = static_cast<Ability>(kNewestLevel);
+
+/// Hides Sync::edition, or shows it again. Release 0.7.0 skips Sync::level, but this way it lacks
+/// the program, and so takes no copy.
+inline Digest masked(Digest edition, Level level) {
+  return {edition.value ^ static_cast<std::uint64_t>(level)};
+}
+
 /// From the primary: one fragment of the changes that lead from `from` to `scan`, or, with no
 /// fragments, just where the primary stands. Either way it asks for an Ack.
 struct Sync {
@@ -57,7 +69,7 @@ struct Sync {
   Standing standing = Standing::learner;
   Duty duty = Duty::none;
   ScanId scan;
-  /// The program that `scan` belongs to. A seat that lacks it ignores the message.
+  /// The program that `scan` belongs to, `masked`. A seat that lacks it ignores the message.
   Digest edition;
   /// Nothing, if the changes are a whole image.
   ScanId from;
@@ -76,12 +88,15 @@ struct Sync {
   ByteView bytes;
   /// Sent until it is acknowledged.
   Place place;
+  /// The one in force. A seat that cannot follow it ignores the message.
+  Level level = Level::k0_7;
 
   static void fields(auto& m, auto& io) {
     io(m.epoch, m.primary_life, m.life, m.standing, m.duty, m.scan, m.edition, m.from, m.checksum,
        m.next_scan, m.scan_allowance, m.handover, m.fragments, m.bytes);
     if (m.fragments > 1) io(m.encoding, m.fragment);
     io.optional(m.place);
+    io.added(m.level);
   }
 };
 
@@ -120,6 +135,7 @@ struct Ack {
   ByteView missing;
   /// The version of the copy's Place, if the Sync had one.
   std::uint32_t version = 0;
+  Ability ability = kOwnAbility;
 
   static void fields(auto& m, auto& io) {
     io(m.seat, m.life, m.epoch, m.progress, m.asked, m.held, m.fallback, m.paired);
@@ -127,6 +143,7 @@ struct Ack {
     io(m.unsaved, m.couplers_heard);
     if (m.progress == Progress::partial) io(m.missing);
     io.optional(m.version);
+    io.added(m.ability);
   }
 };
 
@@ -242,12 +259,14 @@ struct Survey {
   bool found_lost = false;
   /// The asker is about to make its run's first scan with no standby, so the seat is idle no more.
   bool goes_alone = false;
+  Ability ability = kOwnAbility;
 
   /// It asks the seat to record a start that this has already, to see whether its disk works.
   [[nodiscard]] bool tests_disk() const { return start != Epoch::none && start == known_start; }
 
   static void fields(auto& m, auto& io) {
     io(m.seat, m.ticket, m.start, m.known_start, m.edition, m.descent, m.found_lost, m.goes_alone);
+    io.added(m.ability);
   }
 };
 
@@ -343,13 +362,15 @@ struct Report {
   /// A coupler has obeyed its run since it first saw this ticket. See replica::Tenure.
   bool obeyed = false;
   Disk disk;
+  Ability ability = kOwnAbility;
 
   static void fields(auto& m, auto& io) {
     io(m.seat, m.ticket, m.live, m.starting);
     io.flags(m.willing, m.disk_fails, m.may_claim);
     io(m.program, m.started, m.start_saved, m.abandoned, m.stored, m.stored_epoch, m.stored_final,
        m.obeyed, m.disk);
-    io.trailer(m.disk.receipt);
+    io.added(m.disk.receipt);
+    io.added(m.ability);
   }
 };
 

@@ -215,9 +215,9 @@ TEST_F(LogTest, AFullDiskKeepsTheOldStateAndCatchesUpLater) {
 }
 
 TEST_F(LogTest, RefusesAnotherVersion) {
-  disk_.file = preamble(5);
+  disk_.file = preamble(6);
   EXPECT_THAT([&] { return Log(disk_); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("memory: written in format 5")));
+              ThrowsMessage<std::runtime_error>(HasSubstr("memory: written in format 6")));
 }
 
 using FolderDiskTest = plant::Scratch;

@@ -31,10 +31,21 @@ TEST(Messages, KeepCyclesPast32BitsAndNegativeDurations) {
 
 TEST(Messages, AreRefusedIfShort) {
   Bytes body = encoded(Ack{.asked = 300});
-  for (std::size_t size = 0; size < body.size(); ++size) {
+  for (std::size_t size = 0; size < body.size() - sizeof(Ability); ++size) {
     EXPECT_FALSE(decode<Ack>(ByteView(body).first(size))) << size;
   }
   EXPECT_TRUE(decode<Ack>(body));
+}
+
+TEST(Messages, OfTheLastReleaseStateNoAbilityAndNoLevel) {
+  const auto without_last_byte = [](const auto& message) {
+    Bytes body = encoded(message);
+    body.pop_back();
+    return body;
+  };
+  EXPECT_EQ(decode<Ack>(encoded(Ack{})).value().ability, kOwnAbility);
+  EXPECT_EQ(decode<Ack>(without_last_byte(Ack{})).value().ability, 0);
+  EXPECT_EQ(decode<Sync>(without_last_byte(Sync{.level = Level::k0_8})).value().level, Level::k0_7);
 }
 
 TEST(Messages, MayHaveMoreFieldsUnlessCouplersKnowThem) {

@@ -8,6 +8,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "deploy/agent/level_of_files.hpp"
 #include "deploy/agent/peers.hpp"
 #include "deploy/agent/started_since.hpp"
 #include "deploy/archive/acceptance.hpp"
@@ -105,6 +106,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
   for (const auto& [name, number] : holds_under(revision))
     first_stops_[plant::controller_id(name)] = number;
   layout_ = layout_digest(revision);
+  if (revision.description.empty()) take_rules(revision);
   plant_ = plant_for(revision);
   if (!plant_) {
     if (!trouble_.empty()) throw ArchiveDown(trouble_);
@@ -150,6 +152,14 @@ Installer::Installer(OwnDescription own, std::string host_name,
   }
 }
 
+void Installer::take_rules(const Revision& revision) {
+  if (std::ranges::count(local_.hosts, host_name_, &plant::Host::name) == 0) return;
+  const Level rules =
+      number_ > 0 ? revision.rules : level_of_files(peers_of(local_, host_name_), data_folder_);
+  if (rules != local_.rules)
+    local_ = read_beside(local_, own_description_, plant::seated_on(host_name_), rules);
+}
+
 void Installer::join_running_plant() {
   const std::optional<std::string> running =
       running_description(peers_of(local_, host_name_), plant::Access::read_only, own_description_);
@@ -159,7 +169,7 @@ void Installer::join_running_plant() {
     throw ArchiveDown("the other hosts run a revision, which this one cannot get: " +
                       (trouble_.empty() ? "it is not in " + archive_->place() : trouble_));
   }
-  plant::Plant theirs = read_beside(local_, *running, plant::seated_on(host_name_));
+  plant::Plant theirs = read_beside(local_, *running, plant::seated_on(host_name_), local_.rules);
   if (std::ranges::count(theirs.hosts, host_name_, &plant::Host::name) == 0) {
     throw ArchiveDown(
         "the running hosts were started from a description without it. Add it with `vplc deploy`");
@@ -848,7 +858,8 @@ void Installer::install(const Revision& revision, bool newest) {
                   .stopped_by = mark_of(name, stopped_by),
                   .reseated_in = mark_of(name, revision.reseated_in),
                   .released = couplers_among(revision.released, *now, name),
-                  .restarts_unasked = restarts_unasked(*now, name)});
+                  .restarts_unasked = restarts_unasked(*now, name),
+                  .level = revision.level});
   }
   const std::scoped_lock lock(mutex_);
   if (newest)

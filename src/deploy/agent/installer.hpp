@@ -157,6 +157,8 @@ class Installer {
   /// From the host's own disk, where a damaged copy is replaced. Throws ArchiveDown if it cannot
   /// be.
   Revision kept_copy(std::uint64_t number);
+  /// For a revision with no description: reads its own by the rules that the plant goes by.
+  void take_rules(const Revision& revision);
   /// Before the first deploy, takes the description that running hosts go by.
   void join_running_plant();
   /// Takes their programs too, where the files differ or have gone with the edit. Throws

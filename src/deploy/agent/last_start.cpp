@@ -12,6 +12,7 @@
 #include "deploy/archive/archive.hpp"
 #include "deploy/archive/field_copy.hpp"
 #include "deploy/plan/lost_seats.hpp"
+#include "deploy/revision/layout.hpp"
 #include "deploy/revision/packing.hpp"
 #include "os/synced_file.hpp"
 
@@ -63,7 +64,7 @@ std::optional<std::string> description_in(const fs::path& data_folder) try {
 
 bool describes(const plant::Plant& local, const std::string& text) {
   try {
-    return plant::load_text(local.file, text, plant::seated_on({})).name == local.name;
+    return read_by_any_rules(local.file, text, plant::seated_on({})).name == local.name;
   } catch (const InputError&) {
     return false;
   }
@@ -178,6 +179,10 @@ Editions last_editions(const fs::path& data_folder) {
   std::ifstream lines(editions_in(data_folder));
   for (std::string name; lines >> name;) lines >> editions[name];
   return editions;
+}
+
+bool has_started_from_files(const fs::path& data_folder) {
+  return description_in(data_folder).has_value();
 }
 
 Revision last_sole_programs(const fs::path& data_folder) {

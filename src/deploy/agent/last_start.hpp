@@ -12,6 +12,7 @@ namespace vplc::deploy {
 /// other host could give them back.
 void note_start(const std::filesystem::path& data_folder, const std::string& packed,
                 const Revision& sole = {});
+bool has_started_from_files(const std::filesystem::path& data_folder);
 /// Those programs. None if their copy is missing or damaged.
 Revision last_sole_programs(const std::filesystem::path& data_folder);
 

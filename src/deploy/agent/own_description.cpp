@@ -6,6 +6,7 @@
 #include "base/file.hpp"
 #include "deploy/agent/last_start.hpp"
 #include "deploy/archive/watch.hpp"
+#include "deploy/revision/layout.hpp"
 #include "os/log.hpp"
 
 namespace vplc::deploy {
@@ -19,7 +20,7 @@ fs::path copy_of(const fs::path& file) {
 }
 
 OwnDescription read_as(const fs::path& file, std::string text, const plant::Wanted& wanted) {
-  plant::Plant plant = plant::load_text(file, text, wanted);
+  plant::Plant plant = read_by_any_rules(file, text, wanted);
   return {std::move(text), std::move(plant)};
 }
 
@@ -80,7 +81,7 @@ std::string unheeded_data_folder(const Revision& revision, const plant::Plant& l
   // The search spares most hosts a second reading.
   if (revision.description.find("data") == std::string::npos) return "";
   const plant::Plant deployed =
-      plant::load_text(local.file, revision.description, plant::seated_on({}));
+      read_by_any_rules(local.file, revision.description, plant::seated_on({}));
   const auto theirs = std::ranges::find(deployed.hosts, host, &plant::Host::name);
   const auto own = std::ranges::find(local.hosts, host, &plant::Host::name);
   if (theirs == deployed.hosts.end() || own == local.hosts.end()) return "";
@@ -105,7 +106,7 @@ void require_fit_name(const plant::Plant& local) {
   std::string text = last_kept(local).description;
   if (text.empty() && exists(copy_of(local.file))) text = read_file(copy_of(local.file), SIZE_MAX);
   if (text.empty()) return;
-  plant::Plant former = plant::load_text(local.file, text, plant::seated_on({}));
+  plant::Plant former = read_by_any_rules(local.file, text, plant::seated_on({}));
   const auto is_shared = [&](const plant::Host& host) {
     return std::ranges::count(local.hosts, host.address, &plant::Host::address) > 0;
   };

@@ -11,7 +11,7 @@ struct OwnDescription {
   plant::Plant plant;
 };
 
-/// The file as it is. Throws InputError.
+/// The file as it is, by any rules that take it. Throws InputError.
 OwnDescription read_edited(const std::filesystem::path& file, const plant::Wanted& wanted);
 
 /// The file, or if it has a mistake and the plant runs from revisions, the file as it was when it

@@ -12,7 +12,35 @@ namespace {
 
 constexpr Duration kLookEvery = std::chrono::seconds(1);
 
+std::string sign_of_release(std::string_view field) {
+  return fmt::format("field {} runs release " VPLC_VERSION, field);
+}
+
 }  // namespace
+
+bool has_couplers(const plant::Plant& plant, const plant::Field& field) {
+  return std::ranges::any_of(plant.controllers, [&](const plant::Controller& each) {
+    return !each.io.segments.empty() && plant.fields[each.field].name == field.name;
+  });
+}
+
+std::set<std::string> fields_of_unknown_release(const plant::Plant& plant) {
+  std::set<std::string> names;
+  Signs signs;
+  for (const plant::Field& field : plant.fields) {
+    if (!has_couplers(plant, field)) continue;
+    names.insert(field.name);
+    signs.insert(sign_of_release(field.name));
+  }
+  try {
+    signs = shown_of(plant, signs);
+  } catch (const std::runtime_error&) {
+    return names;
+  }
+  std::erase_if(names,
+                [&](const std::string& name) { return signs.contains(sign_of_release(name)); });
+  return names;
+}
 
 std::string sign_of_progress(std::string_view field, const Revision& revision,
                              std::string_view device) {
@@ -32,6 +60,7 @@ FieldSigns::FieldSigns(const plant::Plant& plant, std::string field, bool answer
   showing_ = show_signs(local_, sign, [this, sign] {
     const std::scoped_lock lock(mutex_);
     Signs signs = progress_;
+    signs.insert(sign_of_release(field_));
     if (driven_) signs.insert(sign);
     return signs;
   });

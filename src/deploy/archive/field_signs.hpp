@@ -15,6 +15,11 @@ namespace vplc::deploy {
 std::string sign_of_progress(std::string_view field, const Revision& revision,
                              std::string_view device = {});
 
+/// Whether the field has work to do. Every plant has one by name.
+bool has_couplers(const plant::Plant& plant, const plant::Field& field);
+/// Those with couplers that do not show this release. They run another, or are not seen at all.
+std::set<std::string> fields_of_unknown_release(const plant::Plant& plant);
+
 /// Only the constructor and `follow` wait for etcd, and only if that `answers`.
 class FieldSigns {
  public:

@@ -5,6 +5,7 @@
 
 #include "base/file.hpp"
 #include "client/client.hpp"
+#include "deploy/revision/layout.hpp"
 #include "os/synced_file.hpp"
 
 namespace vplc::deploy {
@@ -21,7 +22,7 @@ bool is_another_plants(const Revision& revision, const plant::Plant& local) {
   if (revision.origin.empty() || revision.origin == own || revision.description.empty())
     return false;
   const plant::Plant theirs =
-      plant::load_text(local.file, revision.description, plant::seated_on({}));
+      read_by_any_rules(local.file, revision.description, plant::seated_on({}));
   // A name that is not stated is that of the folder, which may have been moved.
   const bool same_name = theirs.name == local.name;
   if (same_name && revision.origin.ends_with(own.substr(own.find('/')))) return false;

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "base/bits.hpp"
+#include "base/error.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -80,9 +81,22 @@ Revision revision_of_files(const plant::Plant& plant) {
   return revision;
 }
 
+plant::Plant read_by_any_rules(const std::filesystem::path& file, std::string_view text,
+                               const plant::Wanted& wanted) try {
+  return plant::load_text(file, text, wanted);
+} catch (const InputError& by_newest) {
+  try {
+    return plant::load_text(file, text, wanted, plant::resolve_by_system, Level::k0_7);
+  } catch (const InputError&) {
+    throw InputError(by_newest.what());
+  }
+}
+
 plant::Plant read_beside(const plant::Plant& local, std::string_view text,
-                         const plant::Wanted& wanted, Level rules) {
-  plant::Plant plant = plant::load_text(local.file, text, wanted, plant::resolve_by_system, rules);
+                         const plant::Wanted& wanted, std::optional<Level> rules) {
+  plant::Plant plant =
+      rules ? plant::load_text(local.file, text, wanted, plant::resolve_by_system, *rules)
+            : read_by_any_rules(local.file, text, wanted);
   plant.name = local.name;
   plant.keys_folder = local.keys_folder;
   plant.cache_folder = local.cache_folder;

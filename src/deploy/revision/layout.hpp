@@ -20,10 +20,15 @@ IoMap with_addresses(IoMap stored, const IoMap& described);
 /// What the files of a plant that was just loaded say. It has no number. Throws InputError.
 Revision revision_of_files(const plant::Plant& plant);
 
+/// For a text whose rules are not known, and matter little: it is read by the newest that take it.
+/// If none does, this throws what the newest say.
+plant::Plant read_by_any_rules(const std::filesystem::path& file, std::string_view text,
+                               const plant::Wanted& wanted);
+
 /// The plant of a description's text, placed as if it had no past. What belongs to this machine
 /// comes from `local`: its folders, and where the revisions are.
 plant::Plant read_beside(const plant::Plant& local, std::string_view text,
-                         const plant::Wanted& wanted, Level rules = kNewestLevel);
+                         const plant::Wanted& wanted, std::optional<Level> rules = {});
 
 /// `local` itself if the revision has no description. `wanted` sees the revision's seats. Programs
 /// still name the user's files: see `apply`.

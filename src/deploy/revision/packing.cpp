@@ -120,6 +120,7 @@ std::string layout_digest(const Revision& revision) {
   }
   for (const auto& [name, moves] : revision.moves)
     writer(name, moves.move, moves.replaced_in, moves.restarts_since);
+  if (revision.level != Level::k0_7) writer(revision.level, revision.rules);
   return hex_digest(writer.bytes);
 }
 

@@ -7,9 +7,7 @@
 
 #include "base/parallel.hpp"
 #include "deploy/plan/silent_hosts.hpp"
-#include "deploy/rollout/proposal.hpp"
-#include "deploy/rollout/shipping.hpp"
-#include "deploy/rollout/transaction.hpp"
+#include "deploy/rollout/repeat.hpp"
 #include "replica/state/holds.hpp"
 
 namespace vplc::deploy {
@@ -19,18 +17,13 @@ constexpr Duration kTimeForSeat = std::chrono::seconds(8);
 /// A start that is under way may yet fail.
 constexpr int kMostRounds = 5;
 
-Revision holding(const Proposal& found, const std::string& controller, std::uint64_t number) {
-  const Revision& newest = found.newest;
-  Revision next = found.runs_unrecorded() ? found.running : newest;
+Revision holding(const Proposal& found, const std::string& controller) {
+  Revision next = repeat_of(found);
   if (!next.controllers.contains(controller))
     throw std::runtime_error(
         "its hosts are off, and only a revision could tell them. Give `vplc deploy --stopped`, and "
         "then repeat the stop");
-  if (!found.runs_unrecorded() && next.repeats == 0) next.repeats = newest.number;
-  next.origin = origin_of(found.own.plant);
-  next.stopped_by = found.running.stopped_by;
-  next.stopped_by[controller] = number;
-  if (next.rollback_goal != 0 && next.rollback_goal == newest.number) next.rollback_goal = number;
+  next.stopped_by[controller] = found.newest.number + 1;
   return next;
 }
 
@@ -75,17 +68,6 @@ client::Reply unconfirmed(const std::string& controller, const std::string& doub
           .unsaved = true};
 }
 
-void record(const Proposal& found, const std::string& controller, const std::string& user) {
-  Rollout& hosts = *found.rollout;
-  const Revision next = holding(found, controller, found.newest.number + 1);
-  hosts.require_shared_folder(found.newest.number, true);
-  // Hosts load only the two newest revisions, so none may be left behind on the one before.
-  const auto lags = [](const auto& each) { return !each.second.outdated.empty(); };
-  if (std::ranges::any_of(hosts.holdings(), lags)) hosts.finish(found.newest.number);
-  const Revision recorded = record_after(found.newest, next, *found.archive, user);
-  carry_code_over(found.before, *found.archive, recorded.number);
-}
-
 /// It begins anew whenever another revision has got in its way.
 void record_amid_others(const OwnDescription& own, const std::string& controller,
                         const std::string& user) {
@@ -95,7 +77,9 @@ void record_amid_others(const OwnDescription& own, const std::string& controller
   for (;;) {
     const std::uint64_t newest = archive->newest();
     try {
-      return record(Proposal(own), controller, user);
+      const Proposal found(own);
+      record_repeat(found, holding(found, controller), user);
+      return;
     } catch (const std::runtime_error&) {
       if (archive->newest() == newest) throw;
     }

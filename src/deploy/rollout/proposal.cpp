@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "client/credentials.hpp"
 #include "deploy/agent/last_start.hpp"
+#include "deploy/agent/level_of_files.hpp"
 #include "deploy/agent/started_since.hpp"
 #include "deploy/archive/watch.hpp"
 #include "deploy/plan/device_moves.hpp"
@@ -28,6 +29,7 @@ struct Files {
 Files from_files(const plant::Plant& plant, std::string description) {
   // Not in one initialiser: g++ 12 destroys a nested aggregate twice if a later member throws.
   Files files;
+  files.revision.rules = plant.rules;
   files.revision.description = std::move(description);
   files.programs = plant::check_programs(plant);
   files.revision.take_files(plant, plant.all_controllers());
@@ -103,7 +105,7 @@ Revision rolled_back(const Archive& archive, std::uint64_t goal, const Revision&
 
 /// Leaves out the sources of controllers that the plant does not have.
 Revision narrowed(const Revision& revision, const plant::Plant& plant) {
-  Revision part{.description = revision.description};
+  Revision part{.rules = revision.rules, .description = revision.description};
   for (const plant::Controller& controller : plant.controllers) {
     if (revision.controllers.contains(controller.name)) part.take(revision, controller.name);
   }
@@ -193,16 +195,20 @@ Proposal::Proposal(Options given)
     find_what_runs();
     rollback_goal = goal_of_rollback(*archive, newest, options.undo);
     wanted = rolled_back(*archive, rollback_goal, running);
-    after = read_beside(local, wanted.description, plant::every_controller);
+    after = read_beside(local, wanted.description, plant::every_controller, wanted.rules);
     wanted = narrowed(wanted, after);
   } else {
     // None of this depends on what runs, and in a large plant each part takes a while.
     auto files = std::async(std::launch::async, from_files, std::cref(local), own.text);
     auto described = std::async(std::launch::async, [&] { return plant::Plant(local); });
     find_what_runs();
-    wanted = with_warnings(files.get(), local, running);
-    after = described.get();
+    // New programs get the rules of the plant's level, which was not known until now.
+    const bool fits = local.rules == newest.level;
+    after = fits ? described.get()
+                 : read_beside(local, own.text, plant::every_controller, newest.level);
+    wanted = with_warnings(fits ? files.get() : from_files(after, own.text), after, running);
   }
+  wanted.level = after.level = newest.level;
   plan_change();
 }
 
@@ -210,6 +216,7 @@ void Proposal::find_what_runs() {
   const plant::Plant& local = own.plant;
   newest = archive->get(archive->newest());
   if (newest.number == 0) require_fit_name(local);
+  if (newest.number == 0) newest.level = newest.rules = level_of_files(local);
   std::optional<Revision> described;
   if (newest.description.empty()) described = with_description(newest, local, own.text);
   const Revision last = options.stopped ? last_kept(local) : Revision();
@@ -227,6 +234,9 @@ void Proposal::find_what_runs() {
   }
   rollout = std::make_unique<Rollout>(before);
   running = rollout->running(base, stopped_by);
+  // The archive may have been put back, or an earlier release may have written to it.
+  running.level = newest.level =
+      std::max(newest.level, level_of_hosts(rollout->status()).value_or(newest.level));
   running.former_maps = std::move(former_maps);
   require_places(places, running, local);
   rollout->require_agreement(newest);

@@ -27,7 +27,7 @@ struct Proposal {
   const Options options;
   const OwnDescription own;
   const std::unique_ptr<Archive> archive;
-  /// As the archive has it.
+  /// As the archive has it, but with the level that the hosts know of, if that is higher.
   Revision newest;
   Maps places;
 

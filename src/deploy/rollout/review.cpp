@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/error.hpp"
+#include "deploy/archive/field_signs.hpp"
 #include "deploy/plan/kept_forces.hpp"
 #include "deploy/plan/lost_seats.hpp"
 #include "deploy/plan/objections.hpp"
@@ -10,6 +12,7 @@
 #include "deploy/plan/silent_hosts.hpp"
 #include "deploy/plan/upgrade.hpp"
 #include "deploy/revision/difference.hpp"
+#include "deploy/revision/layout.hpp"
 #include "plant/description/stop_values.hpp"
 #include "st/syntax/source.hpp"
 
@@ -109,6 +112,19 @@ std::string describe_new_meanings(const Proposal& proposal) {
   return text;
 }
 
+/// A field reads the whole description, and refuses any key that its release lacks.
+void warn_of_earlier_fields(const Proposal& proposal) try {
+  if (proposal.wanted.rules == Level::k0_7 || proposal.options.stopped) return;
+  if (fields_of_unknown_release(proposal.before).empty()) return;
+  read_beside(proposal.own.plant, proposal.wanted.description, plant::seated_on({}), Level::k0_7);
+} catch (const InputError&) {
+  fmt::print(stderr,
+             "warning: a field of release 0.7.0 cannot read this description, so it would keep "
+             "its couplers as they are, and not start again until it is upgraded. These are not "
+             "seen to run a later one: {}\n",
+             fmt::join(fields_of_unknown_release(proposal.before), ", "));
+}
+
 }  // namespace
 
 bool review(Proposal& proposal) {
@@ -125,6 +141,9 @@ bool review(Proposal& proposal) {
   Preview shown = preview(proposal.before, proposal.balanced(), running, wanted, change.rebuilt);
   const std::string active_step = review_steps(*proposal.rollout, shown);
   std::string text = change.text + shown.text + describe_new_meanings(proposal);
+  if (wanted.rules != running.rules)
+    text += fmt::format("> The plant goes by the rules of {} from now on\n", name_of(wanted.rules));
+  if (!text.empty() || wanted.description != running.description) warn_of_earlier_fields(proposal);
   // A controller that waits for consent holds up no deploy that has other work.
   const std::string waiting = describe_unaccepted(*proposal.rollout);
   const bool only_consent = text.empty() && !waiting.empty();

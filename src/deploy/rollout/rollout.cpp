@@ -210,6 +210,8 @@ Revision Rollout::running(const Revision& newest,
       .number = newest.number, .description = newest.description, .placements = newest.placements};
   running.seats_unchecked = newest.seats_unchecked && holdings_.empty();
   running.release = newest.release;
+  running.rules = newest.rules;
+  running.level = newest.level;
   running.reseated_in = newest.reseated_in;
   running.left_in_epoch = newest.left_in_epoch;
   running.moves = newest.moves;

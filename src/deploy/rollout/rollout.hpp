@@ -28,6 +28,8 @@ class Rollout {
   /// Looks again, a few times, while some controller is between two primaries, or has an unaware
   /// host or unsaved writes.
   [[nodiscard]] const client::PlantStatus& settled_status();
+  /// As of the last look.
+  [[nodiscard]] const client::PlantStatus& status() const { return status_; }
   /// Renews the status. It waits long only for a host that has never been silent.
   void survey();
   /// Throws if a host runs another plant, unless it has yet to catch up with `newest`.

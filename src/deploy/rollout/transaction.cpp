@@ -418,6 +418,7 @@ Revision record_after(const Revision& newest, Revision revision, Archive& archiv
                       const std::string& user) {
   revision.number = newest.number + 1;
   name_holds(newest, revision);
+  if (newest.number > 0) revision.level = std::max(revision.level, newest.level);
   revision.id = fmt::format("{:08x}", std::random_device()());
   revision.ancestors = ancestors_after(newest);
   revision.user = user.empty() ? client::login_name() : user;

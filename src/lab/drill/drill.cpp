@@ -13,6 +13,7 @@
 #include "lab/drill/recording_news.hpp"
 #include "lab/drill/rolling_restart.hpp"
 #include "lab/drill/scratch.hpp"
+#include "lab/drill/upgrade_commit.hpp"
 #include "lab/drill/vigil.hpp"
 #include "lab/verify/chronicle.hpp"
 #include "os/clock.hpp"
@@ -73,8 +74,12 @@ class Drill {
         changed_(options.deploys > 0 ? std::optional(ChangedPrograms(plant)) : std::nullopt),
         sandbox_(std::filesystem::temp_directory_path()),
         rings_(place_for_rings(plant)),
-        launch_{plan_cpus(plant, os::most_interrupted_first(os::allowed_cpus()), true),
-                sandbox_.path(), rings_.path(), sandbox_.path(), options.ethernet},
+        launch_{.cpus = plan_cpus(plant, os::most_interrupted_first(os::allowed_cpus()), true),
+                .log_folder = sandbox_.path(),
+                .ring_folder = rings_.path(),
+                .sandbox = sandbox_.path(),
+                .ethernet = options.ethernet,
+                .earlier_release = options.upgrade_from},
         client_(plant, plant::Access::operate),
         monitor_(plant, monitor_options(options, launch_, changed_, shapes_.get())),
         supervisor_(plant, launch_, stop),
@@ -124,6 +129,7 @@ class Drill {
   Attendant attendant_;
   std::optional<Canary> canary_;
   std::optional<RollingRestart> rolling_;
+  std::optional<UpgradeCommit> commit_;
   std::optional<verify::Chronicle> chronicle_;
 };
 
@@ -190,13 +196,15 @@ std::string Drill::inject(Instant start, Injector& injector, Campaign& campaign)
     }
     if (rolling_) rolling_->advance();
     if (rolling_ && !rolling_->complaint().empty()) return rolling_->complaint();
+    if (commit_ && rolling_->finished()) commit_->advance();
+    if (commit_ && !commit_->complaint().empty()) return commit_->complaint();
     Instant next = std::min(campaign.advance(), injector.advance());
     if (!campaign.complaint().empty()) return campaign.complaint();
     if (!script_.empty()) next = std::min(next, start + script_.back().at);
     const Instant healed = std::max(injector.healed_since(), campaign.quiet_since());
     const bool waits = (must_recover || !campaign.finished()) && !watcher_.protected_since(healed);
-    const bool all_done =
-        script_.empty() && campaign.finished() && (!rolling_ || rolling_->finished());
+    const bool all_done = script_.empty() && campaign.finished() &&
+                          (!rolling_ || rolling_->finished()) && (!commit_ || commit_->finished());
     if (os::now() >= end && all_done && !waits) return "";
     if (os::now() >= line_due) {
       const char* const awaited = line_due <= end    ? ""
@@ -245,6 +253,7 @@ Outcome Drill::run() {
                     {start, options_.duration, options_.kills, options_.chaos, options_.deploys,
                      options_.reshapes, options_.seed});
   if (options_.rolling_restart) rolling_.emplace(plant_, supervisor_, client_, watcher_, start);
+  if (!options_.upgrade_from.empty()) commit_.emplace(plant_, launch_.revisions_folder(), start);
   const std::string cut_short = inject(start, injector, campaign);
 
   vigil_.await("the last answers and events");
@@ -316,6 +325,10 @@ std::vector<PlannedFault> read_script(const plant::Plant& plant, const Options& 
         "--rolling-restart goes with --fault, but not with --kills, --chaos, --deploys or "
         "--reshapes");
   }
+  if (!options.upgrade_from.empty() && !options.rolling_restart)
+    throw InputError("--upgrade-from needs --rolling-restart");
+  if (!options.upgrade_from.empty() && !std::filesystem::is_regular_file(options.upgrade_from))
+    throw InputError("--upgrade-from: there is no program " + options.upgrade_from);
   if (plant.controllers.empty()) throw InputError("the plant has no controller to drill");
   std::vector<PlannedFault> script;
   for (const std::string& text : options.faults) {

@@ -18,6 +18,9 @@ struct Options {
   std::vector<std::string> faults;
   /// Drain, stop, start and undrain every host in turn.
   bool rolling_restart = false;
+  /// With that: the plant begins on this program, each host comes back on the present one, and then
+  /// the upgrade is committed. The plant must have been read by that release's rules.
+  std::string upgrade_from;
   std::uint64_t seed = 1;
   /// Null for loopback. If it is given, the plant must be its own.
   Ethernet* ethernet = nullptr;

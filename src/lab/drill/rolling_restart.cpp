@@ -77,6 +77,7 @@ bool RollingRestart::finish_step() {
     }
     case Step::stop:
       if (supervisor_.runs(host_)) return false;
+      supervisor_.upgrade(host_);
       supervisor_.restart(host_, false);
       return true;
     case Step::start: {

@@ -206,6 +206,8 @@ void Supervisor::kill_all() {
 std::vector<std::string> Supervisor::command(const std::string& role, const std::string& name,
                                              const os::CpuList& cpus) const {
   std::vector<std::string> words{program_, role, std::filesystem::absolute(plant_.file), name};
+  if (!launch_.earlier_release.empty() && !upgraded_.contains(name))
+    words.front() = launch_.earlier_release;
   if (!launch_.ring_folder.empty()) words.insert(words.end(), {"--record", launch_.ring_folder});
   if (!launch_.sandbox.empty() && (!launch_.share || plant_.etcd.empty()))
     words.insert(words.end(), {"--revisions", launch_.revisions_folder()});

@@ -32,6 +32,8 @@ struct Launch {
   /// What this machine runs of a plant on several. Its hosts are started only by `restart`, and go
   /// by the revisions in etcd if the plant has that.
   std::optional<Share> share;
+  /// If given, the program that fields run, and hosts until they are upgraded.
+  std::filesystem::path earlier_release;
 
   [[nodiscard]] std::filesystem::path data_folder(std::uint32_t host) const;
   [[nodiscard]] std::filesystem::path fault_board(std::uint32_t host) const;
@@ -65,6 +67,8 @@ class Supervisor {
   /// Sends SIGTERM. If the host then ends with status 0, it has not died unasked.
   void ask_to_stop(std::uint32_t host);
   [[nodiscard]] bool runs(std::uint32_t host) const { return hosts_[host].process != nullptr; }
+  /// From its next start on, it runs this program and not Launch::earlier_release.
+  void upgrade(std::uint32_t host) { upgraded_.insert(hosts_[host].name); }
   /// Kills the host if need be, and starts it again.
   void restart(std::uint32_t host, bool wipe_disk);
   /// Kills the host, and starts one of that name in its place, with its CPUs and an empty disk.
@@ -119,6 +123,7 @@ class Supervisor {
   Launch launch_;
   const os::Descriptor& stop_;
   std::string program_;
+  std::set<std::string> upgraded_;
   std::vector<Child> fields_;
   std::vector<Child> hosts_;
   Usage former_hosts_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "deploy/agent/level_of_files.hpp"
 #include "deploy/archive/watch.hpp"
 #include "lab/drill/cpu_note.hpp"
 #include "lab/drill/recording_news.hpp"
@@ -67,8 +68,8 @@ void follow_start(const plant::Plant& plant, const Supervisor& supervisor, Insta
 
 plant::Plant plant_to_start(const deploy::Watch& watch) {
   const deploy::Revision& revision = watch.first();
+  if (revision.description.empty()) return deploy::files_as_run(watch.local());
   plant::Plant plant = deploy::plant_of(revision, watch.local(), plant::every_controller);
-  if (revision.description.empty()) return plant;
   deploy::apply(revision, plant.cache_folder / "sources", plant.controllers);
   const bool edited = revision.description != plant::read_text(plant.file);
   say(fmt::format("Running revision {}{}", revision.number,
@@ -114,7 +115,8 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, UpOptio
     recording.reader_cpus = launch.cpus.readers;
     recording.check = false;
     news.emplace(monitor.emplace(plant, recording));
-    chronicle.emplace(described, recording.keep_folder, watch.first());
+    chronicle.emplace(watch.first().description.empty() ? plant : described, recording.keep_folder,
+                      watch.first());
     say(fmt::format("Recording up to {} MB in {}", recording.keep_bytes >> 20,
                     recording.keep_folder.string()));
   }

@@ -36,6 +36,7 @@ struct LayoutRevision {
   std::map<std::string, std::uint64_t> reseated_in;
   std::map<std::string, std::uint64_t> left_in_epoch;
   std::map<std::string, std::uint64_t> holds;
+  Level level = Level::k0_7;
 };
 
 class Worker;
@@ -66,6 +67,8 @@ class Host {
   void set_calendar_back(Duration by) { calendar_behind_ = by; }
   [[nodiscard]] const Clock& clock() const { return clock_; }
   void set_drift(double drift) { clock_.set_drift(around_.timeline.now(), drift); }
+  /// From its next start on, it acts as a release that can follow no later level.
+  void set_release(Level newest) { newest_level_ = newest; }
   /// Ends whatever makes it slow, and calls off a strike.
   void mend();
   /// In the copy's program image. Null if there is no copy.
@@ -123,6 +126,7 @@ class Host {
   Duration frozen_until_{};
   Duration sluggishness_{};
   double slowdown_ = 1;
+  Level newest_level_ = kNewestLevel;
   Duration calendar_behind_{};
   std::optional<Strike> strike_;
   std::optional<Revisions> revisions_;

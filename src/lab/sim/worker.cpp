@@ -89,6 +89,7 @@ void Worker::start() {
   sink_.emplace(host_.around_.auditor.checker(),
                 record::Source{record::Role::host, host_.index_, host_.incarnation_ + 1});
   config_.seed = host_.random_.next();
+  config_.newest_level = host_.newest_level_;
   if (host_.around_.setup.new_tape) config_.tape = host_.around_.setup.new_tape();
   lane_ = std::make_unique<replica::Lane>(config_, static_cast<Platform&>(*this),
                                           static_cast<Observer*>(this));
@@ -185,7 +186,8 @@ void Worker::offer(const LayoutRevision& revision) {
           {.revision = revision.number,
            .left_in_epoch = among(revision.left_in_epoch),
            .stopped_by = among(revision.holds),
-           .reseated_in = among(revision.reseated_in)});
+           .reseated_in = among(revision.reseated_in),
+           .level = revision.level});
   }
 }
 

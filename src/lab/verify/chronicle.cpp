@@ -28,7 +28,8 @@ std::vector<plant::Plant> kept_plants(const plant::Plant& described,
     const auto archive = deploy::folder_archive(revisions_in(folder));
     for (std::uint64_t number = 1, newest = archive->newest(); number <= newest; ++number) {
       const deploy::Revision revision = archive->get(number);
-      const deploy::Revision layout{.description = revision.description,
+      const deploy::Revision layout{.rules = revision.rules,
+                                    .description = revision.description,
                                     .placements = revision.placements};
       if (revision.description.empty() || !layouts.insert(encode(layout)).second) continue;
       plants.push_back(deploy::plant_of(revision, described, plant::every_controller));

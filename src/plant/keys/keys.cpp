@@ -25,6 +25,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxKeyFileBytes = 8U << 20;
+/// How the id of a plant begins whose keys were made at level 0.8. The rest is random.
+constexpr std::string_view kIdMark = "76706c6308";
 
 fs::path token_file(const Plant& plant, Access access) {
   return plant.keys_folder / (access == Access::operate ? "operate.token" : "read.token");
@@ -189,7 +191,9 @@ void create_keys(const Plant& plant) {
     fs::permissions(plant.keys_folder, fs::perms::owner_all);
   }
   // Beside keys that exist, each machine would make an id of its own.
-  if (!has_host_key(plant) && !has_token(plant, Access::operate)) create_if_missing(id_file(plant));
+  if (!has_host_key(plant) && !has_token(plant, Access::operate))
+    create_if_missing(id_file(plant),
+                      [] { return make_key().replace(0, kIdMark.size(), kIdMark); });
   create_if_missing(host_key_file(plant.keys_folder));
   create_if_missing(token_file(plant, Access::read_only));
   create_if_missing(token_file(plant, Access::operate));
@@ -241,6 +245,11 @@ void create_plant_id(const Plant& plant) try {
 
 std::string read_plant_id(const Plant& plant) {
   return fs::exists(id_file(plant)) ? to_hex(read_key(id_file(plant))) : "";
+}
+
+Level level_of_keys(const Plant& plant) {
+  const bool is_new = !has_token(plant, Access::operate) && !has_host_key(plant);
+  return is_new || read_plant_id(plant).starts_with(kIdMark) ? Level::k0_8 : Level::k0_7;
 }
 
 Key read_host_key(const Plant& plant) {

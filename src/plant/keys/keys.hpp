@@ -32,6 +32,8 @@ bool has_host_key(const Plant& plant);
 Key read_host_key(const Plant& plant);
 /// Tells this plant's logs from another's. It is empty if the keys have none.
 std::string read_plant_id(const Plant& plant);
+/// That of the release which made the plant's first keys.
+Level level_of_keys(const Plant& plant);
 Key derive_coupler_key(const Key& host_key, std::uint32_t controller_id);
 /// For comparing keys without giving them away.
 std::string key_id(const Key& key);

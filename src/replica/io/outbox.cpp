@@ -68,6 +68,15 @@ void Outbox::gather_runs() {
   }
 }
 
+void Outbox::send_stranger(ChannelIndex channel) {
+  flush();
+  channels_[channel].envelope.advance();
+  wire::Envelope envelope = channels_[channel].envelope;
+  ++envelope.version;
+  wire::seal(datagrams_[0], 0, envelope, channels_[channel].key);
+  platform_.send({datagrams_.data(), 1});
+}
+
 void Outbox::flush() {
   if (count_ == 0) return;
   gather_runs();

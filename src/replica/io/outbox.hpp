@@ -28,6 +28,9 @@ class Outbox {
     VPLC_INVARIANT(append(start_datagram(channel), controller, message));
   }
 
+  /// Sends an empty datagram in a later protocol, which every release answers with an alarm.
+  void send_stranger(ChannelIndex channel);
+
   void flush();
   void outline(Footprint& lines, ChannelIndex channel) const;
 

@@ -100,9 +100,10 @@ wire::Sync Copy::announcement(Rival to, wire::Standing standing, Instant now) co
           .life = to.life,
           .standing = standing,
           .scan = held,
-          .edition = {ledger().edition},
+          .edition = wire::masked({ledger().edition}, ledger().level),
           .next_scan = due + usual_wait - now,
-          .scan_allowance = scan_allowance + postponed};
+          .scan_allowance = scan_allowance + postponed,
+          .level = ledger().level};
 }
 
 void Copy::ask_to_give_up(Rival rival, Epoch asking_epoch) {

@@ -131,7 +131,7 @@ void Feed::send_fragment(std::uint16_t index, Instant now) {
   sync.duty = transfer_.duty;
   sync.place = transfer_.place;
   sync.scan = transfer_.scan;
-  sync.edition = transfer_.edition;
+  sync.edition = wire::masked(transfer_.edition, sync.level);
   sync.from = transfer_.from;
   sync.checksum = transfer_.checksum;
   sync.encoding = transfer_.encoding;

@@ -33,7 +33,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   Exchange* const exchange = copy.context.exchange;
   if (exchange != nullptr) exchange->recall(copy);
   input.edition = ledger.edition;
-  image.set(ledger.level, std::max(ledger.level, copy.context.level()));
+  image.set(ledger.level, copy.context.levels.next(ledger.level, copy.rivals.seats()));
   if (const Edition& newest = copy.context.editions.newest();
       newest.provenance.revision > ledger.revision && newest.id == ledger.edition) {
     image.set(ledger.revision, static_cast<std::uint32_t>(newest.provenance.revision));

@@ -1,0 +1,121 @@
+// The command that shows how far an upgrade has got, and ends it.
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "cli/survey.hpp"
+#include "cli/table.hpp"
+#include "client/credentials.hpp"
+#include "deploy/agent/level_of_files.hpp"
+#include "deploy/archive/field_signs.hpp"
+#include "deploy/rollout/commit.hpp"
+
+namespace vplc::cli {
+namespace {
+
+constexpr std::string_view kNewest = name_of(kNewestLevel);
+
+std::string plant_file;
+bool commits = false;
+
+void print_machines(const plant::Plant& plant, const client::PlantStatus& status) {
+  std::vector<Row> rows{{"NAME", "KIND", "RELEASE", "LEVEL"}};
+  for (std::uint32_t host = 0; host < plant.hosts.size(); ++host) {
+    Row& row = rows.emplace_back(Row{plant.hosts[host].name, "host", "no answer"});
+    if (const std::optional<client::HostReport>& report = status.hosts[host]) {
+      row.back() = report->release;
+      row.emplace_back(name_of(report->level));
+    }
+  }
+  const std::set<std::string> others = deploy::fields_of_unknown_release(plant);
+  for (const plant::Field& field : plant.fields) {
+    if (!deploy::has_couplers(plant, field)) continue;
+    rows.push_back(
+        {field.name, "field", others.contains(field.name) ? "earlier, or not seen" : VPLC_VERSION});
+  }
+  print_table(rows);
+  for (const std::string& refusal : status.refusals) fmt::print("{}\n", refusal);
+}
+
+void print_unswitched(const deploy::UpgradeProgress& progress) {
+  if (!progress.waiting_hosts.empty()) {
+    fmt::print("These hosts have yet to take up the level, and `vplc status` says why: {}\n",
+               fmt::join(progress.waiting_hosts, ", "));
+  }
+  if (!progress.waiting_controllers.empty()) {
+    fmt::print("These controllers switch once all their copies are on hosts that can follow: {}\n",
+               fmt::join(progress.waiting_controllers, ", "));
+  }
+}
+
+std::string next_step(const deploy::UpgradeProgress& progress, bool is_committed, Level rules) {
+  if (!progress.old_hosts.empty()) {
+    return fmt::format("while `vplc status` shows all protected, drain {}, install " VPLC_VERSION
+                       " there, restart it and undo the drain",
+                       progress.old_hosts.front());
+  }
+  if (!progress.silent_hosts.empty()) return "start " + progress.silent_hosts.front();
+  if (!is_committed) {
+    return fmt::format("`vplc upgrade {} --commit`. After that there is no way back", plant_file);
+  }
+  if (!progress.is_switched()) return "wait, and look again";
+  if (rules == kNewestLevel) return "none";
+  return fmt::format("none is needed. Programs keep the rules of {} until the next deploy",
+                     name_of(rules));
+}
+
+int show() {
+  const Survey survey = survey_plant(plant_file, plant::Access::read_only);
+  const plant::Plant& plant = survey.session->plant;
+  const bool is_deployed = deploy::newest_known(plant, deploy::Share{}).number > 0 ||
+                           std::ranges::any_of(survey.status.hosts, [](const auto& report) {
+                             return report && report->revision > 0;
+                           });
+  const Level level =
+      is_deployed
+          ? std::max(plant.level, deploy::level_of_hosts(survey.status).value_or(plant.level))
+          : deploy::level_of_files(plant);
+  const bool is_committed = level == kNewestLevel;
+  const deploy::UpgradeProgress progress = deploy::progress_of(plant, survey.status);
+  print_machines(plant, survey.status);
+  fmt::print("\nThe plant is at level {}{}.\n", name_of(level),
+             is_committed ? ", the newest. Hosts of an earlier release take no copy"
+                          : ". Each host can still go back to its earlier release");
+  for (const std::string& line : progress.obstacles()) fmt::print("In the way: {}.\n", line);
+  if (is_committed) print_unswitched(progress);
+  fmt::print("Next step: {}.\n",
+             next_step(progress, is_committed, is_deployed ? plant.rules : level));
+  survey.require_no_doubt();
+  return kDone;
+}
+
+int commit() {
+  if (client::uses_named_token())
+    throw InputError("--commit needs operate.token, and takes no named token");
+  const auto [revision, is_first, progress] =
+      deploy::commit_upgrade(deploy::read_own(plant_file, plant::every_controller));
+  if (revision == 0) {
+    fmt::print("The plant is at level {} already.\n", kNewest);
+  } else {
+    fmt::print(
+        "Revision {} turns level {} on. There is no way back to an earlier release now.\n"
+        "Programs keep their meanings until the next deploy.\n",
+        revision, kNewest);
+  }
+  if (is_first) fmt::print("From now on, edits to the files take effect only by `vplc deploy`.\n");
+  for (const std::string& line : progress.obstacles()) fmt::print("{}.\n", line);
+  print_unswitched(progress);
+  return progress.is_switched() ? kDone : kFailed;
+}
+
+const Registration kUpgrade({
+    "upgrade",
+    "Show each machine's release and the next step of an upgrade, or commit it",
+    {
+        plant_argument(plant_file),
+        {"--commit", &commits, "Turn the new level on. There is then no way back"},
+    },
+    [] { return commits ? commit() : show(); },
+});
+
+}  // namespace
+}  // namespace vplc::cli

@@ -1,0 +1,29 @@
+#include "deploy/rollout/repeat.hpp"
+
+#include "deploy/rollout/shipping.hpp"
+#include "deploy/rollout/transaction.hpp"
+
+namespace vplc::deploy {
+
+Revision repeat_of(const Proposal& found) {
+  const Revision& newest = found.newest;
+  Revision next = found.runs_unrecorded() ? found.running : newest;
+  if (!found.runs_unrecorded() && next.repeats == 0) next.repeats = newest.number;
+  next.origin = origin_of(found.own.plant);
+  next.stopped_by = found.running.stopped_by;
+  if (next.rollback_goal != 0 && next.rollback_goal == newest.number) ++next.rollback_goal;
+  return next;
+}
+
+std::uint64_t record_repeat(const Proposal& found, const Revision& next, const std::string& user) {
+  Rollout& hosts = *found.rollout;
+  hosts.require_shared_folder(found.newest.number, true);
+  // Hosts load only the two newest revisions, so none may be left behind on the one before.
+  const auto lags = [](const auto& each) { return !each.second.outdated.empty(); };
+  if (std::ranges::any_of(hosts.holdings(), lags)) hosts.finish(found.newest.number);
+  const Revision recorded = record_after(found.newest, next, *found.archive, user);
+  carry_code_over(found.before, *found.archive, recorded.number);
+  return recorded.number;
+}
+
+}  // namespace vplc::deploy

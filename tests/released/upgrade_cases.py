@@ -1,0 +1,210 @@
+"""What else may happen in an upgrade from the program that $RELEASED names to $VPLC."""
+
+import json
+import shutil
+import signal
+import urllib.request
+
+from plant_case import VPLC, own_network
+from release_case import AS_READ, HERE, WRITTEN, WithLine
+from two_releases import RELEASED, TwoReleases, with_release
+from with_etcd import WithEtcd
+
+HOSTS = ("host1", "host2", "host3")
+
+
+class LineCase(WithLine, TwoReleases):
+    """The release runs a line from its files."""
+
+    def write_plant(self):
+        address = f"{own_network(self.folder)}9:4200"
+        segment = f'[[controller.segment]]\naddress = "{address}"\ncouplers = ["2/2"]\n'
+        keys = 'period = "100ms"\nwatchdog = "20s"\nstandbys = 2\n'
+        self.write_small_plant((HERE / "line.st").read_text(), keys + segment)
+
+    def prepare(self):
+        pass
+
+    def setUp(self):
+        self.hosts = {}
+        with with_release():
+            super().setUp()
+            self.prepare()
+            for host in HOSTS:
+                self.format_once(self.plant, host)
+            self.start_plant(RELEASED)
+            self.wait_until_whole()
+            self.write(WRITTEN)
+
+    def start_plant(self, program):
+        self.launch(program, "field", "field")
+        for host in HOSTS:
+            self.launch(program, host)
+        self.wait_for_hosts()
+
+    def restart_plant(self, program, by=signal.SIGTERM):
+        self.end(*HOSTS, by=by)
+        self.end("field", by=by)
+        self.start_plant(program)
+
+    def expect(self, starts, edition=1):
+        self.wait_until_whole()
+        expected = AS_READ | {"Starts": str(starts), "Edition": str(edition)}
+        self.assertEqual(self.values(*expected), expected)
+
+    def edition(self):
+        """The id of the program that runs."""
+        token = (self.folder / "keys" / "read.token").read_text().strip()
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        direct.addheaders = [("Authorization", f"Bearer {token}")]
+        found = []
+
+        def ask_primary():
+            address = f"{own_network(self.folder)}{self.primary_of('line')[-1]}:4100"
+            with direct.open(f"http://{address}/v1/host", timeout=30) as answer:
+                seats = json.load(answer)["seats"]
+            found.extend(seat["edition"] for seat in seats if "edition" in seat)
+            return found
+
+        self.wait_for(ask_primary, "the program's id")
+        return found[0]
+
+    def replace_disk(self, host, program):
+        self.end(host, by=signal.SIGKILL)
+        shutil.rmtree(self.folder / "data" / host)
+        self.launch(program, host)
+
+
+class FromFiles(LineCase):
+    def test_it_keeps_its_programs_and_gets_a_revision_with_the_commit(self):
+        program = self.edition()
+        self.roll(VPLC, "host1")
+        self.replace_disk("host2", VPLC)
+        self.wait_until_whole()
+        self.assertRegex(self.upgrade(), r"host2 +host +0.8.0 +0.7\nhost3 +host +0.7.0")
+        self.roll(VPLC, "host3")
+        # What the hosts run counts, and not what the file has by now.
+        (self.folder / "line.st").write_text("PROGRAM Other END_PROGRAM")
+        self.assertIn("only by `vplc deploy`", self.commit())
+        self.assertIn("already", self.upgrade("--commit"))
+        self.expect(starts=1)
+        self.restart_plant(VPLC)
+        self.expect(starts=2)
+        self.assertEqual(self.edition(), program)
+
+    def test_a_stopped_plant_goes_forward_and_back_with_everything(self):
+        with with_release():
+            self.issue_tokens()
+            self.keep_listings(self.folder)
+        self.restart_plant(VPLC)
+        self.expect(starts=2)
+        self.expect_listings(self.folder)
+        self.assertIn("--commit", self.upgrade())
+        self.deploy(2)
+        self.keep_listings(self.folder)
+        with with_release():
+            self.restart_plant(RELEASED)
+            self.expect(starts=3, edition=2)
+            self.expect_listings(self.folder)
+            self.expect_tokens_to_hold()
+
+    def test_an_empty_disk_that_starts_first_does_not_take_the_plant_for_new(self):
+        self.end(*HOSTS)
+        shutil.rmtree(self.folder / "data" / "host1")
+        self.launch(VPLC, "host1")
+        self.wait_for(lambda: self.status()["hosts"]["host1"]["up"], "host1")
+        for host in HOSTS[1:]:
+            self.launch(RELEASED, host)
+        self.expect(starts=2)
+        self.roll(RELEASED, "host1")
+
+    def test_a_stop_and_a_drain_outlast_a_power_cut_and_the_upgrade(self):
+        with with_release():
+            self.run_vplc("drain", self.plant, "host1")
+            self.run_vplc("stop", self.plant, "line")
+        self.restart_plant(VPLC, by=signal.SIGKILL)
+        self.wait_for_state("lost")
+        self.commit()
+        self.run_vplc("resume", self.plant, "line")
+        self.wait_for_state("stopped")
+        self.run_vplc("start", self.plant, "line")
+        self.assertIn("drained", self.run_vplc("status", self.plant, statuses=(0, 1)).stdout)
+        self.run_vplc("drain", self.plant, "host1", "--undo")
+        self.expect(starts=2)
+
+
+class Deployed(LineCase):
+    def setUp(self):
+        super().setUp()
+        with with_release():
+            self.deploy(2)
+
+    def test_a_rollback_goes_back_to_the_old_program_on_both_sides_of_the_commit(self):
+        program = self.edition()
+        self.roll(VPLC, "host1", "host2")
+        self.deploy(3)
+        with with_release():
+            self.run_vplc("deploy", self.plant, "--rollback")
+        self.assertEqual(self.edition(), program)
+        self.roll(VPLC, "host3")
+        self.commit()
+        self.deploy(4)
+        self.assertIn("rules of 0.7", self.run_vplc("deploy", self.plant, "--rollback").stdout)
+        self.assertEqual(self.edition(), program)
+        self.assertIn("The plant is at level 0.8", self.upgrade())
+        self.expect(starts=1, edition=2)
+
+    def test_a_hold_keeps_the_level_and_the_rules(self):
+        program = self.edition()
+        self.roll(VPLC, *HOSTS)
+        for starts, level in ((2, "0.7"), (3, "0.8")):
+            self.end(*HOSTS)
+            self.run_vplc("stop", self.plant, "line", statuses=(1, 3))
+            for host in HOSTS:
+                self.launch(VPLC, host)
+            self.wait_for_state("stopped")
+            self.assertIn(f"The plant is at level {level}", self.upgrade())
+            self.upgrade("--commit")
+            self.assertEqual(self.status_of("line")["state"], "stopped")
+            self.run_vplc("start", self.plant, "line")
+            self.expect(starts, edition=2)
+            self.assertEqual(self.edition(), program)
+
+    def test_a_commit_needs_every_host_and_then_shuts_the_release_out(self):
+        self.roll(VPLC, *HOSTS)
+        self.end("host3")
+        self.assertIn("host3 does not answer", self.upgrade("--commit", status=1))
+        self.launch(VPLC, "host3")
+        self.wait_until_whole()
+        self.commit()
+        with with_release():
+            said = self.run_vplc("deploy", self.plant, statuses=(1,)).stderr
+            self.assertIn("this command is of another release", said)
+            self.end("host3")
+            said = self.run_vplc("host", self.plant, "host3", statuses=(1,)).stderr
+            self.assertIn("written in format 5", said)
+
+        shutil.rmtree(self.folder / "data" / "host3")
+        self.launch(RELEASED, "host3")
+        for host, alarm in (("host3", "of a later release"), ("host1", "takes no copy")):
+            self.wait_for(lambda: alarm in str(self.status()["hosts"][host]), "the alarm")
+        self.assertIn("host3 runs an earlier release", self.upgrade())
+        cycle = self.status_of("line")["cycle"]
+        self.wait_for(lambda: self.status_of("line")["cycle"] > cycle + 30, "time to take a copy")
+        self.assertEqual(len(self.status_of("line")["standbys"]), 1)
+        self.end("host3")
+        self.launch(VPLC, "host3")
+        self.expect(starts=1, edition=2)
+
+
+class Drill(TwoReleases):
+    def test_every_scan_of_a_generated_plant_is_right(self):
+        report = self.drill("--duration", "2s", "--rolling-restart", "--upgrade-from", RELEASED)
+        self.assertEqual(report["hosts_restarted"], 4)
+
+
+class DeployedWithEtcd(WithEtcd, Deployed):
+    def prepare(self):
+        self.rewrite_plant('name = "upgraded"\n' + self.place_etcd() + self.plant.read_text())
+        self.start_etcd()
+        self.run_vplc("check", self.plant)
