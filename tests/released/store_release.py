@@ -22,6 +22,8 @@ class StoreRelease(WithEtcd, ReleaseCase):
         if self.version >= "0.6.0":
             shutil.copy(self.folder / "keys" / "plant.id", self.kept)
         shutil.rmtree(self.folder / "data")
+        for host in HOSTS if self.version >= "0.7.0" else ():
+            self.run_vplc("format", self.plant, host)
         self.deploy_and_record()
         if self.version >= "0.5.0":
             self.keep_plant("plant", deploys=0)

@@ -182,3 +182,7 @@ class Release060(Release050):
         """Its logs name their plant."""
         shutil.copyfile(self.stored / "plant.id", self.folder / "keys" / "plant.id")
         super().take(name, place)
+
+
+class Release070(Release060):
+    stored = HERE / "0.7.0"
