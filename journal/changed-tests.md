@@ -98,7 +98,7 @@ Two hosts with no couplers are now `degraded`, so `BootTest` in `test_converge.p
 
 | Test | Change |
 |---|---|
-| The rolling upgrade | `upgrade_from_release.py` replaces it. It stops the plant, checks no deadline, and has no excuse |
+| The rolling upgrade | An upgrade with a stop replaced it. That checked no deadline, and had no excuse |
 | Two tests of what a seat tells a starter of 0.4.0, and one of odd lives | `protocol_test.cpp` checks that no such host is followed |
 | A message with bytes left over was refused | Between hosts it is now taken. A coupler's is still refused |
 | Holdings and reports of earlier releases were read | The upgrade test checks that their hosts are refused |
