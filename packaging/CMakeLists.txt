@@ -23,6 +23,7 @@ install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${CMAKE_CURRENT_BINARY_DIR}/cha
 install(FILES systemd/vplc-host@.service systemd/vplc-field@.service systemd/vplc-etcd.service
         DESTINATION lib/systemd/system)
 install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/vplc)
+install(PROGRAMS patch-in-turn DESTINATION ${CMAKE_INSTALL_DATADIR}/vplc)
 install(FILES systemd/vplc.conf DESTINATION lib/sysusers.d)
 install(FILES sysctl/60-vplc-arp.conf DESTINATION lib/sysctl.d)
 
@@ -38,8 +39,9 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
 # Only a host of a plant that has been deployed can do without it.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS gcc)
-# For `vplc setup` on three hosts, one address for panels, and `vplc drill --ethernet`.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, keepalived, iproute2, nftables")
+# For `vplc setup` on three hosts, one address for panels, `vplc drill --ethernet`, and
+# patch-in-turn.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, keepalived, iproute2, nftables, python3")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/postrm)

@@ -29,10 +29,13 @@ struct Server::Term {
 
 Server::Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
                bool demo, std::vector<std::function<std::string()>> alarms,
-               history::History* history)
+               history::History* history, Departure* departure)
     : host_name_(plant.hosts[host].name),
       demo_(demo),
-      lasting_{.alarms = std::move(alarms), .history = history, .writes = &writes_} {
+      lasting_{.alarms = std::move(alarms),
+               .history = history,
+               .writes = &writes_,
+               .departure = departure} {
   if (host::Host* const real = backend->host()) {
     deploy::Installer* const installer = backend->installer();
     lasting_.listings = &listings_;

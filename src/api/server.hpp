@@ -16,7 +16,7 @@ class Server {
  public:
   Server(const plant::Plant& plant, std::uint32_t host, std::unique_ptr<Backend> backend,
          bool demo = false, std::vector<std::function<std::string()>> alarms = {},
-         history::History* history = nullptr);
+         history::History* history = nullptr, Departure* departure = nullptr);
 
  private:
   struct Term;

@@ -6,6 +6,7 @@
 
 #include "api/caller.hpp"
 #include "api/captures.hpp"
+#include "api/departure.hpp"
 #include "api/expiry.hpp"
 #include "api/exposed.hpp"
 #include "api/failed_disks.hpp"
@@ -305,6 +306,9 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
                         subject_of(call.verb) == client::Subject::controller;
   const std::shared_ptr<void> way =
       is_large ? writes_.committer.make_way(plant_.controllers[call.subject].id) : nullptr;
+  const std::shared_ptr<const void> stay = call.verb == client::Verb::shutdown && lasting_.departure
+                                               ? lasting_.departure->stay()
+                                               : nullptr;
   client::Reply reply;
   try {
     reply = refusal ? *refusal : answer_here(call, grant);
@@ -312,7 +316,9 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
     reply = {.result = client::Result::bad_input, .message = error.what()};
   }
   if (lasting_.history != nullptr) history::record_call(*lasting_.history, plant_, call, reply);
-  return respond(reply);
+  HttpResponse response = respond(reply);
+  response.held = stay;
+  return response;
 }
 
 client::Reply Service::relay_stop(client::Call call, const client::Caller::Wanted& wanted) {
@@ -393,6 +399,7 @@ client::Reply Service::answer_here(const client::Call& call, const client::Grant
       return audit_.record(call, [&] { return hold(backend_, plant_, call); });
     if (call.verb == client::Verb::keep_hold)
       return audit_.record(call, [&] { return keep_hold(backend_, call.value); });
+    if (call.verb == client::Verb::shutdown) return shut_down(call);
     if (call.verb != client::Verb::prepare) return drain(call);
     const std::uint64_t revision = revision_of(call);
     const client::Reply reply = audit_.record(call, [&] { return prepare(backend_, revision); });
@@ -459,8 +466,18 @@ client::Reply Service::drain(const client::Call& call) {
   });
 }
 
+client::Reply Service::shut_down(const client::Call& call) {
+  if (lasting_.departure == nullptr) {
+    return {.result = client::Result::refused, .message = "this host cannot be shut down"};
+  }
+  return audit_.record(call, [&] {
+    return is_expired(call) ? expired() : lasting_.departure->shut_down(history::author_of(call));
+  });
+}
+
 client::HostReport Service::report() const {
   client::HostReport report = backend_.report();
+  report.claims_turn = lasting_.departure != nullptr && lasting_.departure->claims_turn;
   if (audit_.failing()) report.alarms.emplace_back("its audit log cannot be written");
   for (const std::string& alarm : {tokens_.alarm(), own_tokens_.alarm()}) {
     if (!alarm.empty()) report.alarms.push_back(alarm);

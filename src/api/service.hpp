@@ -18,6 +18,7 @@
 
 namespace vplc::api {
 
+class Departure;
 class Listings;
 class Subscriptions;
 
@@ -39,6 +40,7 @@ struct Lasting {
   Writes* writes = nullptr;
   /// Null if there is no real host.
   Listings* listings = nullptr;
+  Departure* departure = nullptr;
 };
 
 /// Thread-safe.
@@ -87,6 +89,7 @@ class Service {
   /// If it finds no running copy, it has this host hold the next run.
   client::Reply relay_stop(client::Call call, const client::Caller::Wanted& wanted);
   client::Reply drain(const client::Call& call);
+  client::Reply shut_down(const client::Call& call);
   [[nodiscard]] client::HostReport report() const;
 
   const plant::Plant& plant_;

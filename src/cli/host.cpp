@@ -1,6 +1,6 @@
 #include "host/host.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <csignal>
 #include <utility>
@@ -8,7 +8,7 @@
 #include "api/server.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
-#include "cli/left_on.hpp"
+#include "cli/host_stop.hpp"
 #include "client/credentials.hpp"
 #include "deploy/agent/converger.hpp"
 #include "deploy/agent/installer.hpp"
@@ -39,11 +39,7 @@ constexpr Duration kLeastBetweenLooks = 50ms;
 constexpr Duration kMostBetweenLooks = 200ms;
 constexpr Duration kReadKeysEvery = 500ms;
 constexpr Duration kTryEvery = 1s;
-constexpr Duration kLongestShutdown = 3s;
-constexpr Duration kLongestDeparture = 1s;
-/// So many more are allowed while stock devices are being made safe.
-constexpr int kDeparturesForDevices = 11;
-constexpr Duration kLongestExit = 20s;
+constexpr std::uint32_t kLargestStatus = 255;
 /// For the log and the API: below every lane.
 constexpr int kBackgroundNice = 10;
 
@@ -58,86 +54,8 @@ bool xdp = false;
 std::uint32_t polled_classes = 0;
 bool demo = false;
 bool accept_loss = false;
-
-void await_vacancy(host::Host& host, replica::Presence presence, Duration longest) {
-  host.set_presence(presence);
-  // Counted in steps, so that a stall of this host does not use up the time for its handovers.
-  constexpr Duration kStep = 5ms;
-  for (Duration waited{}; !host.vacated() && waited < longest; waited += kStep) {
-    os::sleep_until(os::now() + kStep);
-  }
-}
-
-/// Returns whether every copy was handed over, given up or ended in time.
-bool shut_down(host::Host& host) {
-  await_vacancy(host, replica::Presence::shutting_down, kLongestShutdown);
-  await_vacancy(host, replica::Presence::departing, kLongestDeparture);
-  const auto awaits_devices = [&] {
-    return std::ranges::any_of(host.snapshot().seats, &replica::SeatStatus::awaits_safe_devices);
-  };
-  for (int turn = 0; turn < kDeparturesForDevices && !host.vacated() && awaits_devices(); ++turn)
-    await_vacancy(host, replica::Presence::departing, kLongestDeparture);
-  return host.vacated();
-}
-
-void require_safe_devices(const host::Snapshot& last, const plant::Plant& plant) {
-  std::vector<std::string> names;
-  for (const replica::SeatStatus& seat : last.seats) {
-    const auto found =
-        std::ranges::find(plant.controllers, seat.controller, &plant::Controller::id);
-    if (found == plant.controllers.end()) continue;
-    for (const std::size_t number : Bits(seat.devices_left_on & found->io.all()))
-      names.push_back(found->name + '/' + found->io.couplers[number].name);
-  }
-  require_none_left_on(names);
-}
-
-/// Returns whether there are any.
-bool tell_of_unended_runs(const host::Snapshot& last, const plant::Plant& plant) {
-  bool any = false;
-  for (const replica::SeatStatus& seat : last.seats) {
-    const bool is_stuck =
-        seat.role == replica::Role::lost &&
-        (seat.stranded || seat.awaited_copies != 0 || seat.awaited_witnesses != 0);
-    if (!is_stuck && seat.role != replica::Role::primary && seat.role != replica::Role::candidate)
-      continue;
-    const auto found =
-        std::ranges::find(plant.controllers, seat.controller, &plant::Controller::id);
-    if (found == plant.controllers.end()) continue;
-    os::log(fmt::format(
-        "vplc: {0} could neither hand {1} over nor end its run. Unless another host runs it, it "
-        "will need `vplc resume {1}`",
-        host_name, found->name));
-    any = true;
-  }
-  return any;
-}
-
-void require_ends_stored(const host::Snapshot& last, std::error_code disk_error) {
-  constexpr auto kEnds = static_cast<std::size_t>(replica::Milestone::stopped_cleanly);
-  if (!disk_error || last.counters.milestones[kEnds] == 0) return;
-  throw std::runtime_error(fmt::format(
-      "{} could not store the last states of the controllers that ended here: {}. Unless a standby "
-      "has them, those will need `vplc resume`, and go back to older ones",
-      host_name, disk_error.message()));
-}
-
-/// Several threads write to the data folder as they end, and a disk that hangs would hold each.
-void limit_time_to_exit() try {
-  std::thread([name = host_name] {
-    for (Duration waited{}; waited < kLongestExit; waited += kTryEvery)
-      os::sleep_until(os::now() + kTryEvery);
-    // The log may be on that disk too.
-    os::log(
-        fmt::format("vplc: {} ends without waiting for its disk, which hangs. Controllers that "
-                    "ended here may need `vplc resume`",
-                    name));
-    os::sleep_until(os::now() + kTryEvery);
-    std::_Exit(kFailed);
-  }).detach();
-} catch (const std::system_error&) {
-  // With no thread to spare, it waits for as long as the disk takes.
-}
+Duration turn_wait{};
+std::uint32_t shutdown_status = kDone;
 
 /// Only for the programs that the host has started with.
 void accept_every_loss(host::Host& host) {
@@ -200,10 +118,10 @@ Duration time_between_looks(const plant::Plant& plant) {
 /// Until the host is asked to stop, or is removed from the plant.
 void keep_log(host::EventLog& log, history::Recorder& recorder, std::span<ServerAlarm> alarms,
               host::Host& host, const deploy::Installer& installer,
-              std::shared_ptr<const plant::Plant>& logged_plant, const os::Descriptor& stop) {
+              std::shared_ptr<const plant::Plant>& logged_plant, StopGate& gate) {
   Instant read_keys_at;
   Duration pause = time_between_looks(*installer.plant());
-  for (std::uint64_t logged = 0; !os::asked_to_stop(stop, pause); recorder.look(log.update())) {
+  for (std::uint64_t logged = 0; !gate.opens_within(pause); recorder.look(log.update())) {
     os::refresh_time_zone();
     for (ServerAlarm& alarm : alarms) alarm.follow(recorder);
     if (installer.dismissed()) return log.write("removed");
@@ -226,6 +144,9 @@ int run() {
   client::use_no_named_token();
   if (polled_classes > plant::kPeriodClasses) {
     throw InputError(fmt::format("--poll must be from 0 to {}", plant::kPeriodClasses));
+  }
+  if (shutdown_status > kLargestStatus) {
+    throw InputError(fmt::format("--shutdown-status must be from 0 to {}", kLargestStatus));
   }
   host::Options options{.record_folder = record_folder,
                         .cpus = cpu_list.empty() ? os::CpuList{} : os::parse_cpu_list(cpu_list),
@@ -276,32 +197,43 @@ int run() {
   mqtt::Publisher publisher(description, host_name,
                             [&](const std::string& pairs) { log.write("mqtt", pairs); });
   const deploy::EtcdAlarm etcd(plant);
+  api::Departure departure;
+  StopGate gate(stop, turn_wait, installer, host_name, departure);
   std::array alarms{ServerAlarm{"modbus", [&] { return modbus.alarm(); }},
                     ServerAlarm{"mqtt", [&] { return publisher.alarm(); }},
                     ServerAlarm{"etcd", [&] { return etcd.text(); }},
                     ServerAlarm{"devices", host::DeviceTroubles::alarm},
+                    ServerAlarm{"awaits_turn", [&] { return gate.alarm(); }},
                     ServerAlarm{"program_refused", [&] { return describe_refusals(installer); }}};
-  const api::Server server(plant, index, api::backend_of(plant, host, &installer), demo,
-                           {alarms[0].cause, alarms[1].cause, alarms[2].cause, alarms[3].cause},
-                           &history);
+  const api::Server server(
+      plant, index, api::backend_of(plant, host, &installer), demo,
+      {alarms[0].cause, alarms[1].cause, alarms[2].cause, alarms[3].cause, alarms[4].cause},
+      &history, &departure);
+  // The server waits for its requests as it ends, also if an error ends this host.
+  const std::unique_ptr<api::Departure, void (*)(api::Departure*)> last_answer(
+      &departure, [](api::Departure* left) { left->conclude({.message = "it has failed"}); });
   installer.release_starts();
   const std::jthread converger = deploy::converge(installer);
 
   std::shared_ptr<const plant::Plant> logged_plant;
-  keep_log(log, recorder, alarms, host, installer, logged_plant, stop);
+  keep_log(log, recorder, alarms, host, installer, logged_plant, gate);
   // A pulse must end while its controller still runs.
   publisher.end();
-  const bool vacated = shut_down(host);
-  limit_time_to_exit();
+  const bool vacated = vacate(host);
+  limit_time_to_exit(host_name);
   recorder.look(log.update());
-  const bool has_unended = tell_of_unended_runs(host.snapshot(), *installer.plant());
   log.write("stopped", vacated ? "vacated=true" : "vacated=false");
+  const std::optional<std::string> orderer = departure.ordered_by();
   history.close(installer.dismissed() ? "was removed from the plant"
-                : vacated             ? "stopped"
-                                      : "stopped while a controller still needed it");
-  require_ends_stored(host.snapshot(), host.await_flush());
-  require_safe_devices(host.snapshot(), *installer.plant());
-  return has_unended ? kFailed : kDone;
+                : !vacated            ? "stopped while a controller still needed it"
+                : orderer             ? "was shut down by " + *orderer
+                                      : "stopped");
+  const std::vector<std::string> troubles = troubles_of_stop(host, *installer.plant(), host_name);
+  for (const std::string& trouble : troubles) os::log("vplc: " + trouble);
+  departure.conclude(
+      {.result = client::Result::done, .message = fmt::to_string(fmt::join(troubles, ". "))});
+  if (departure.ordered_by() && shutdown_status != kDone) return static_cast<int>(shutdown_status);
+  return troubles.empty() ? kDone : kFailed;
 }
 
 const Registration kHost({
@@ -313,6 +245,10 @@ const Registration kHost({
         {"--accept-loss", &accept_loss, "Start even if an edit drops stored values"},
         {"--data", &data_folder, "Keep retained state here, not where the description says"},
         {"--revisions", &revisions_folder, "Read revisions here, not where the description says"},
+        {"--turn-wait", &turn_wait,
+         "Once told to stop, go on for up to this long while the plant cannot spare this host"},
+        {"--shutdown-status", &shutdown_status,
+         "Exit with this after `vplc shutdown`, so that a supervisor does not start it again"},
         {"--record", &record_folder, "Report every scan to a checker that reads this folder"},
         {"--cpus", &cpu_list, "Run only on these CPUs, such as 2-5,8"},
         {"--poll", &polled_classes,

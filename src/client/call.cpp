@@ -56,6 +56,7 @@ constexpr std::array kRoutes{
     Route{"host-id", "GET", "/v1/hosts/", Subject::host, "/id", Role::read},
     Route{"drain", "POST", "/v1/hosts/", Subject::host, "/drain", Role::operate},
     Route{"undrain", "POST", "/v1/hosts/", Subject::host, "/undrain", Role::operate},
+    Route{"shutdown", "POST", "/v1/hosts/", Subject::host, "/shutdown", Role::operate},
     Route{"programs", "GET", "/v1/hosts/", Subject::host, "/programs", Role::read},
     Route{"prepare", "PUT", "/v1/hosts/", Subject::host, "/revision", Role::deploy},
     Route{"description", "GET", "/v1/hosts/", Subject::host, "/description", Role::read},

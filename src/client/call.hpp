@@ -72,6 +72,7 @@ enum class Verb : std::uint8_t {
   host_id,
   drain,
   undrain,
+  shutdown,
   programs,
   prepare,
   description,

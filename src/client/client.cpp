@@ -160,6 +160,10 @@ Reply Client::drain(std::uint32_t host, Duration timeout) const {
   return caller_->call(change(Verb::drain, host), timeout);
 }
 
+Reply Client::shut_down(std::uint32_t host, Duration timeout) const {
+  return caller_->call(change(Verb::shutdown, host), timeout);
+}
+
 Reply Client::undrain(std::uint32_t host, Duration timeout) const {
   return caller_->call(change(Verb::undrain, host), timeout);
 }

@@ -94,6 +94,8 @@ class Client {
   /// Returns once the host has begun. Its `report` says when it is vacated.
   [[nodiscard]] Reply drain(std::uint32_t host, Duration timeout = kCallTimeout) const;
   [[nodiscard]] Reply undrain(std::uint32_t host, Duration timeout = kCallTimeout) const;
+  /// Returns once the host has ended its runs. A message says what it had to leave undone.
+  [[nodiscard]] Reply shut_down(std::uint32_t host, Duration timeout) const;
 
  private:
   std::unique_ptr<Caller> caller_;

@@ -206,6 +206,7 @@ void to_json(Json& json, const HostReport& report) {
   json["overflows"] = report.overflows;
   put_unless_empty(json, "networks", report.networks);
   if (report.revision != 0) json["revision"] = report.revision;
+  if (report.claims_turn) json["claims_turn"] = true;
   if (report.behind) json["behind"] = true;
   if (!report.start_awaits.empty()) json["start_awaits"] = report.start_awaits;
   if (!report.refused.empty()) json["refused"] = report.refused;
@@ -241,6 +242,7 @@ void from_json(const Json& json, HostReport& report) {
   take_if_present(json, "overflows", report.overflows);
   take_if_present(json, "networks", report.networks);
   take_if_present(json, "revision", report.revision);
+  take_if_present(json, "claims_turn", report.claims_turn);
   take_if_present(json, "behind", report.behind);
   take_if_present(json, "start_awaits", report.start_awaits);
   take_if_present(json, "refused", report.refused);

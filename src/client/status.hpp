@@ -116,6 +116,8 @@ struct HostReport {
   std::string description_id;
   /// Empty with one network.
   std::vector<net::NetworkHealth> networks;
+  /// It was told to stop, and is about to. See deploy/rollout/turn.hpp.
+  bool claims_turn = false;
   /// What its alarm kCannotStart is about.
   SeatsByController start_awaits;
 };

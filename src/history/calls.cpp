@@ -38,6 +38,10 @@ std::string outcome_of(const client::Call& call, const client::Reply& reply) {
 
 }  // namespace
 
+std::string author_of(const client::Call& call) {
+  return call.holder.empty() ? call.user : fmt::format("{} ({})", call.holder, call.user);
+}
+
 void record_call(History& history, const plant::Plant& plant, const client::Call& call,
                  const client::Reply& reply) {
   if (!is_change(call.verb) || reply.result == Result::busy ||
@@ -47,14 +51,14 @@ void record_call(History& history, const plant::Plant& plant, const client::Call
   const bool refused = !reply.done() && reply.result != Result::unknown;
   const bool routine = call.verb == Verb::write || call.verb == Verb::write_several ||
                        call.verb == Verb::prepare || call.verb == Verb::record;
-  if (routine && !refused) return;
+  // The last event of a host that was shut down says so.
+  if ((routine || call.verb == Verb::shutdown) && !refused) return;
   const bool is_made = reply.done() || reply.unsaved;
 
-  Event event{
-      .kind = std::string(refused ? "refused" : kind_for(call.verb)),
-      .message = cut(outcome_of(call, reply), is_made ? kMostBytesOfAnswer : kMostBytes),
-      .user = call.holder.empty() ? call.user : fmt::format("{} ({})", call.holder, call.user),
-      .tag = call.tags.empty() ? "" : cut(call.tags.front())};
+  Event event{.kind = std::string(refused ? "refused" : kind_for(call.verb)),
+              .message = cut(outcome_of(call, reply), is_made ? kMostBytesOfAnswer : kMostBytes),
+              .user = author_of(call),
+              .tag = call.tags.empty() ? "" : cut(call.tags.front())};
   const client::Subject subject = subject_of(call.verb);
   if (subject == client::Subject::controller) {
     event.controller = plant.controllers[call.subject].name;

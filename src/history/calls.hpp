@@ -7,6 +7,9 @@
 
 namespace vplc::history {
 
+/// Who made the call, as an event names them.
+std::string author_of(const client::Call& call);
+
 /// For a call that this host has answered itself. What an operator has changed is on disk when this
 /// returns, and on another host too, unless none took it within a moment.
 void record_call(History& history, const plant::Plant& plant, const client::Call& call,

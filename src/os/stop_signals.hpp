@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -29,6 +30,12 @@ inline bool asked_to_stop(const Descriptor& stop, Duration wait) {
   pollfd asked{stop.get(), POLLIN};
   const timespec limit = to_timespec(wait);
   return ppoll(&asked, 1, &limit, nullptr) > 0;
+}
+
+/// Once `asked_to_stop` has said so. It then says so again only after another signal.
+inline void take_stop_signal(const Descriptor& stop) {
+  signalfd_siginfo signal{};
+  checked(static_cast<int>(read(stop.get(), &signal, sizeof signal)), "read");
 }
 
 /// For a helper thread, since the process's signals are for its main thread.

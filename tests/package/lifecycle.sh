@@ -41,15 +41,25 @@ ask write tank Setpoint 1234
 before=$(pids)
 dpkg --install /new.deb
 [[ $(pids) == "$before" ]]
-systemctl stop vplc-host@{a,b,c}
-systemctl restart vplc-field@field
-systemctl start vplc-host@{a,b,c}
-await protected
-keeps_setting
 for host in "${hosts[@]}"; do
   systemctl restart "vplc-host@$host"
   await protected
 done
+keeps_setting
+ask upgrade --commit
+
+# Hosts that are told at once take turns.
+systemctl restart vplc-host@{a,b,c}
+await protected
+ask shutdown
+sleep 3 # Longer than RestartSec.
+[[ $(systemctl is-active vplc-host@{a,b,c} | sort -u) == inactive ]]
+systemctl restart vplc-field@field
+mkdir /etc/systemd/system/vplc-host@.service.d
+printf '[Service]\nEnvironment=TURN_WAIT=3s\n' >/etc/systemd/system/vplc-host@.service.d/wait.conf
+systemctl daemon-reload
+systemctl start vplc-host@{a,b,c}
+await protected
 keeps_setting
 
 runuser -u nobody -- sh -c 'cd /tmp && vplc generate small --hosts 3 --controllers 100ms=3'
@@ -72,6 +82,7 @@ keeps_setting
 await serves_setting
 
 dpkg --purge vplc
+rm -r /etc/systemd/system/vplc-host@.service.d
 [[ $(pids | tr -d '0\n') == "" ]]
 [[ $(find /etc/systemd -name 'vplc*') == "" ]]
 [[ $(systemctl list-units --all --no-legend 'vplc-*') == "" ]]

@@ -17,6 +17,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// The exit status of a host after `vplc shutdown`.
+constexpr int kShutDown = 4;
 constexpr Duration kLookEvery = 20ms;
 constexpr Duration kTimeForField = 30s;
 /// A host ends its runs within a few of their periods, and then flushes its disk.
@@ -222,6 +224,7 @@ void Supervisor::start_host(std::uint32_t host) {
   std::vector<std::string> words =
       command("host", hosts_[host].name, planned ? launch_.cpus.hosts[host] : launch_.cpus.spare);
   if (planned) words.insert(words.end(), {"--poll", std::to_string(launch_.cpus.polled_classes)});
+  words.insert(words.end(), {"--shutdown-status", std::to_string(kShutDown)});
   if (launch_.demo) words.emplace_back("--demo");
   if (launch_.accept_loss) words.emplace_back("--accept-loss");
   if (!launch_.sandbox.empty()) {
@@ -242,12 +245,23 @@ bool Supervisor::wait_until(Instant deadline) {
   return true;
 }
 
+bool Supervisor::is_shut_down() const {
+  return has_shutdown_begun_ &&
+         std::ranges::none_of(hosts_, [](const Child& host) { return host.process != nullptr; });
+}
+
 void Supervisor::notice_deaths() {
   for (Child& host : hosts_) {
     const std::optional<int> status = host.process ? host.process->ended() : std::nullopt;
     if (!status) continue;
     host.process.reset();
     if (std::exchange(host.asked_to_stop, false) && *status == 0) continue;
+    if (*status == W_EXITCODE(kShutDown, 0)) {
+      say(host.name + " was shut down");
+      has_shutdown_begun_ = true;
+      host.died = kNever;
+      continue;
+    }
     say(obituary(host.name, *status, host.log));
     ++deaths_;
     failures_ += WIFEXITED(*status) && WEXITSTATUS(*status) != 0 ? 1 : 0;
@@ -288,7 +302,7 @@ void Supervisor::replace(std::uint32_t host, const std::string& name) {
 
 void Supervisor::revive_hosts(Duration downtime) {
   for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
-    if (hosts_[host].process || hosts_[host].removed || os::now() < hosts_[host].died + downtime)
+    if (hosts_[host].process || hosts_[host].removed || os::now() - downtime < hosts_[host].died)
       continue;
     say("Starting " + hosts_[host].name + " again");
     start_host(host);
@@ -339,7 +353,9 @@ bool Supervisor::stop_all(std::vector<Child>& children, Duration patience) {
   for (const Child& child : children) {
     const std::optional<int> status = child.process->ended_by(deadline);
     // One that has only just started dies of the signal, with nothing to lose.
-    if (status && (*status == 0 || *status == W_EXITCODE(0, SIGTERM))) continue;
+    if (status &&
+        (*status == 0 || *status == W_EXITCODE(0, SIGTERM) || *status == W_EXITCODE(kShutDown, 0)))
+      continue;
     say(status ? obituary(child.name, *status, child.log) : child.name + " did not stop in time");
     clean = false;
   }

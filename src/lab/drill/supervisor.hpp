@@ -61,6 +61,8 @@ class Supervisor {
   /// Hosts that have died unasked, and those of them that exited with an error of their own.
   [[nodiscard]] std::size_t deaths() const { return deaths_; }
   [[nodiscard]] std::size_t failures() const { return failures_; }
+  /// `vplc shutdown` has ended its hosts.
+  [[nodiscard]] bool is_shut_down() const;
 
   /// Does nothing to a dead host.
   void signal(std::uint32_t host, int number);
@@ -129,6 +131,7 @@ class Supervisor {
   Usage former_hosts_;
   std::size_t deaths_ = 0;
   std::size_t failures_ = 0;
+  bool has_shutdown_begun_ = false;
 };
 
 Duration longest_period(const plant::Plant& plant);

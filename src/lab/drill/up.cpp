@@ -131,7 +131,7 @@ bool up(const plant::Plant& described, verify::MonitorOptions recording, UpOptio
       take_up(*revision, described, supervisor);
     }
     if (news) news->say_what_is_new();
-    return supervisor.wait_until(os::now() + kLookEvery);
+    return supervisor.wait_until(os::now() + kLookEvery) && !supervisor.is_shut_down();
   };
   follow_start(plant, supervisor, launched, look);
   while (look()) {

@@ -457,6 +457,13 @@ paths:
       summary: Puts a host back in service
       parameters: *change
       responses: *reply
+  /v1/hosts/{host}/shutdown:
+    parameters: *on_host
+    post:
+      operationId: shutdown
+      summary: Stops a host, with no wait for its turn. A `message` says what it left undone
+      parameters: *change
+      responses: *reply
   /v1/hosts/{host}/programs:
     parameters: *on_host
     get:
@@ -746,6 +753,7 @@ components:
         pid: {type: integer}
         draining: {type: boolean}
         vacated: {type: boolean}
+        claims_turn: {type: boolean, description: "It was told to stop, and is about to"}
         alarms: *texts
         send_errors: *refused
         networks: *networks
