@@ -143,13 +143,14 @@ std::vector<Assignment> assignments_in(std::string_view text) {
   return assignments;
 }
 
+/// A primary of 0.7.0 demands two more flags, which would exempt the write from its order.
 std::string text_of(const replica::PanelCommand& panel) {
-  return fmt::format("{} {} {} {} {} {} {:d} {:d} {:d} {:d} {} {} {} {:d} {:d} {:d}", panel.address,
+  return fmt::format("{} {} {} {} {} {} {:d} {:d} {:d} {:d} {} {} {} {:d} 0 0", panel.address,
                      panel.connection, panel.host, panel.opened.time_since_epoch().count(),
                      panel.heard.time_since_epoch().count(),
                      panel.arrived.time_since_epoch().count(), panel.stops, panel.starts,
                      panel.sets, panel.retired, panel.written.offset, panel.written.size, panel.map,
-                     panel.idle, panel.cyclic, panel.prompt);
+                     panel.idle);
 }
 
 replica::PanelCommand panel_command_in(const std::string& text) {
@@ -161,8 +162,9 @@ replica::PanelCommand panel_command_in(const std::string& text) {
     words >> count;
     *time = Instant(std::max(Duration(count), Duration()));
   }
+  bool unused = false;
   words >> panel.stops >> panel.starts >> panel.sets >> panel.retired >> panel.written.offset >>
-      panel.written.size >> panel.map >> panel.idle >> panel.cyclic >> panel.prompt;
+      panel.written.size >> panel.map >> panel.idle >> unused >> unused;
   if (!words || !words.eof()) throw InputError(fmt::format("{} is only for hosts", kPanelHeader));
   return panel;
 }

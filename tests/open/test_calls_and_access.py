@@ -2,7 +2,6 @@
 
 import ctypes
 import itertools
-import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -24,19 +23,6 @@ class CallsTest(OrderCase):
         with known_bug("repeat-is-forgotten-soon", "too many changes"):
             repeat = self.try_vplc(*write)
             self.assertEqual(repeat.returncode, 0, repeat.stderr)
-
-    def test_a_panels_delayed_setpoint_overwrites_no_later_one_of_its_own(self):
-        def setpoint(value):
-            return struct.pack(">HHHBBHH", 1, 0, 6, 1, 6, 1, value)
-
-        def are_both_made():
-            held = self.panel("host1", "101")
-            return (self.is_made(self.panel("host1", "101"), setpoint(2))
-                    and self.is_made(held, setpoint(1)))
-
-        self.up()
-        with known_bug("panel-setpoint-is-delayed", "came last"):
-            self.assertFalse(any(are_both_made() for _ in range(20)), "the held one came last")
 
     def test_a_second_host_has_the_event_of_a_confirmed_force(self):
         libc = ctypes.CDLL(None)

@@ -37,7 +37,7 @@ class WaitingWrites : public testing::Test {
   }
   void scan() {
     clients_.queue_surplus();
-    clients_.apply_writes(image_, nullptr);
+    clients_.apply_writes(image_, nullptr, {});
     clients_.joined({}, {});
   }
 

@@ -1,6 +1,8 @@
 // A start ends only a stop that was given before it, whichever copy gets either.
 #include "replica/calls/stop_order.hpp"
 #include "sim/outage.hpp"
+#include "st/lost_scans.hpp"
+#include "wire/patch.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -110,6 +112,17 @@ struct Connection {
     });
   }
 
+  /// It writes a byte of the image that no scan changes.
+  bool set(std::uint8_t value) const {
+    return give(plant, [&](Request& request) {
+      const Instant now =
+          plant.host(plant.world.primary(0).value()).clock().read(plant.world.now());
+      const Instant since = now - (plant.world.now() - opened);
+      request.panel = {address, number, since, false, false, true, false, 0, since, now, {0, 1}};
+      wire::append_patch(request.bytes, {.offset = st::kLostScans.offset, .bytes = {&value, 1}});
+    });
+  }
+
   Scenario& plant;
   std::uint32_t address = 1;
   std::uint32_t number = static_cast<std::uint32_t>(plant.world.random().next() | 1);
@@ -146,6 +159,20 @@ TEST(OvertakenStart, OfAPanelIsNotOneWhoseConnectionCameBetweenTheStopAndATakeov
   plant.host(0).crash();
   ASSERT_TRUE(plant.becomes_healthy());
   EXPECT_TRUE(later.send(kStart));
+}
+
+TEST(OvertakenSetpoint, IsOneFromBeforeAnotherConnectionsThroughAnyChangeOfPrimary) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario plant({.standbys = 2, .period = 20ms, .clients = 0}, seed);
+    plant.world.excuse_deadlines();
+    const Connection held{plant};
+    EXPECT_TRUE(Connection{plant}.set(2));
+    change_primary(plant, false);
+    EXPECT_FALSE(held.set(1));
+    plant.world.run_for(100ms);
+    EXPECT_TRUE(Connection{plant}.set(3));
+  }
 }
 
 TEST(OvertakenStart, OfAPanelIsOneFromBeforeARestart) {

@@ -17,23 +17,15 @@ using Kind = replica::Request::Kind;
 
 client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
   if (request.missed_write) {
-    return {.result = client::Result::refused,
-            .message =
-                "it may have been sent before a write from the same address through another host. "
-                "The panel must connect anew and repeat it",
-            .overtaken = true};
-  }
-  if (request.missed_setpoint) {
     // The connection stays, since this answer shows that a repeat on it is the later one.
     return {.result = client::Result::refused,
-            .message = "it may have been sent before another panel wrote that setpoint. Repeat it"};
+            .message = "it may have been sent before another connection wrote that value. Repeat it"};
   }
   if (request.panel) {
     return {.result = client::Result::refused,
             .message =
                 "this start may have been sent before a stop from a panel, or a restart. The panel "
-                "must "
-                "connect anew to start",
+                "must connect anew to start",
             .overtaken = true};
   }
   return {.result = client::Result::refused,

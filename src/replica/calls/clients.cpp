@@ -72,31 +72,15 @@ bool missed_other_stop(const PanelCommand& panel, Image& image) {
   return ledger.run_from != 0 && dates.of_run(ledger) >= sent_after;
 }
 
-bool missed_write(const PanelCommand& panel, Image& image) {
-  const Ledger& ledger = image.ledger();
-  const std::size_t place = place_of(ledger.panel_writes, panel.address);
-  const PanelStop& write = ledger.panel_writes[place];
-  // The write of another address that shares the place does not count.
-  if (write.address != panel.address) return false;
-  // Nor does one that came after this had arrived, or a heartbeat could keep out every repeat.
-  const Instant made = image.write_dates().of_panel_write(ledger, place);
-  if (made < panel.heard || made >= panel.arrived) return false;
-  const bool overlaps =
-      write.first < panel.written.end() && panel.written.offset < write.first + write.count;
-  // This may have been held up together with a write through its own host.
-  return overlaps && (write.seen_by != panel.host || write.missed != 0);
-}
-
-void note_panel(const PanelCommand& panel, std::uint32_t mark, Image& image) {
-  const std::uint8_t missed = missed_write(panel, image) ? 1 : 0;
+void note_panel(const PanelCommand& panel, std::uint32_t mark, bool missed, Image& image) {
   const auto note = [&](const PanelStops& stops, std::uint32_t seen_by, bool idle) {
     image.set(stops[place_of(stops, panel.address)],
               PanelStop{panel.address, seen_by, mark, panel.written.offset,
-                        static_cast<std::uint16_t>(panel.written.size), missed,
+                        static_cast<std::uint16_t>(panel.written.size), static_cast<std::uint8_t>(missed),
                         static_cast<std::uint8_t>(idle)});
   };
   const Ledger& ledger = image.ledger();
-  note(ledger.panel_writes, panel.host, !panel.sets || panel.cyclic);
+  note(ledger.panel_writes, panel.host, !panel.sets);
   if (!panel.stops) return;
   const Instant pressed =
       image.write_dates().of_pressed_stop(ledger, place_of(ledger.panel_stops, panel.address));
@@ -104,30 +88,21 @@ void note_panel(const PanelCommand& panel, std::uint32_t mark, Image& image) {
        panel.idle && pressed != kNever);
 }
 
-bool is_overtaken(const PanelCommand& panel, Request& request, Image& image) {
-  if (panel.starts &&
-      (panel.retired || !has_seen_stop(panel, image) || missed_other_stop(panel, image)))
-    return true;
-  request.missed_write = panel.sets && (panel.retired || missed_write(panel, image));
-  // The kernel may date a connection's opening late by a tick.
-  constexpr Duration kTick = std::chrono::milliseconds(10);
-  request.missed_setpoint =
-      panel.sets && !panel.cyclic && !panel.prompt &&
-      image.write_dates().has_later_setpoint(panel, earliest_sending(panel) - kTick) &&
-      !wire::change_nothing(request.bytes, image.program());
-  return request.missed_write || request.missed_setpoint;
+bool is_overtaken(const PanelCommand& panel, Image& image) {
+  if (panel.retired) return !panel.only_stops();
+  return panel.starts && (!has_seen_stop(panel, image) || missed_other_stop(panel, image));
 }
 
 /// A stop waits for no other call, so it may have got ahead of a start that was given before it.
-bool is_overtaken(Request& request, Image& image) {
+bool is_overtaken(const Request& request, Image& image) {
   const Ledger& ledger = image.ledger();
-  if (request.panel) return is_overtaken(*request.panel, request, image);
+  if (request.panel) return is_overtaken(*request.panel, image);
   const bool starts = request.command == RunCommand::start || request.command == RunCommand::run;
   return starts && request.stop_mark && request.stop_mark != ledger.stop_mark;
 }
 
 /// For a write that is no repeat.
-MaybeOutcome refusal_of(Request& request, Image& image) {
+MaybeOutcome refusal_of(const Request& request, Image& image) {
   const Ledger& ledger = image.ledger();
   const auto shares_id = [&](std::uint64_t id) { return ((id ^ request.id) & kClientIdMask) == 0; };
   if (std::ranges::any_of(ledger.writes, shares_id)) return Outcome::id_in_use;
@@ -294,7 +269,19 @@ void Clients::change_program(Image& image, const Editions& editions) {
   });
 }
 
-std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices) {
+bool Clients::gives_way(Request& request, Image& image, Instant now) {
+  if (!request.panel || request.panel->only_stops()) return false;
+  const bool changes = !wire::change_nothing(request.bytes, image.program());
+  request.missed_write = changes && panels_.may_undo_another(*request.panel);
+  if (request.missed_write) {
+    panels_.note_refused(*request.panel, now);
+  } else {
+    panels_.note_made(*request.panel, changes, now);
+  }
+  return request.missed_write;
+}
+
+std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices, Instant now) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
   for (Entry& entry : entries()) {
@@ -303,6 +290,8 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
     request.repeated = is_repeat(request, ledger);
     request.began_run = request.repeated && ledger.resumed_by == request.id;
     entry.refusal = request.repeated ? std::nullopt : refusal_of(request, image);
+    if (!request.repeated && !entry.refusal && gives_way(request, image, now))
+      entry.refusal = Outcome::overtaken;
     if (entry.refusal) continue;
     if (request.reset && devices != nullptr) devices->reset(image, *request.reset);
     if (!request.repeated && request.force_command != ForceCommand::none) {
@@ -334,7 +323,7 @@ void Clients::obey(const Request& request, Image& image) const {
   const Ledger& ledger = image.ledger();
   // A stop that a takeover has undone gets another mark when it is repeated.
   const std::uint32_t mark = stop_mark_from(request.id ^ began_.time_since_epoch().count());
-  if (request.panel) note_panel(*request.panel, mark, image);
+  if (request.panel) note_panel(*request.panel, mark, panels_.may_undo_another(*request.panel), image);
   if (request.command == RunCommand::none) return;
   if (request.command == RunCommand::run) return image.set(ledger.fault_kind, st::FaultKind::none);
   const bool stops = request.command == RunCommand::stop;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/calls/panel_writes.hpp"
 #include "replica/calls/request.hpp"
 #include "replica/state/image.hpp"
 
@@ -12,8 +13,9 @@ struct Copy;
 /// secure: it cannot be lost, and shows that the primary was current after the request came.
 class Clients {
  public:
-  /// Of a primary that `began` then.
-  explicit Clients(Instant began = Instant::min()) : began_(began), order_(began) {}
+  /// Of a primary that `began` then, and whose forerunners took panels' writes until `written`.
+  explicit Clients(Instant began = Instant::min(), Instant written = Instant::min())
+      : began_(began), order_(began), panels_(written) {}
   Clients(const Clients&) = delete;
   Clients& operator=(const Clients&) = delete;
   /// Tells whoever still waits to ask elsewhere.
@@ -36,7 +38,7 @@ class Clients {
   /// writes that were meant for another program than the image has then.
   void change_program(Image& image, const Editions& editions);
   /// Applies the writes that the image has not had, and returns their patches.
-  std::span<const ByteView> apply_writes(Image& image, const Devices* devices);
+  std::span<const ByteView> apply_writes(Image& image, const Devices* devices, Instant now);
   /// Every waiting request has joined `scan`.
   void joined(ScanId scan, Instant next_due);
   /// The image holds a secure scan.
@@ -74,6 +76,8 @@ class Clients {
   [[nodiscard]] std::span<const Entry> entries() const { return {entries_.data(), count_}; }
   /// Finishes each request for which `outcome_of` gives an outcome.
   void finish_where(auto&& outcome_of);
+  /// Whether a panel's write is refused for another connection's.
+  bool gives_way(Request& request, Image& image, Instant now);
   void obey(const Request& request, Image& image) const;
 
   Instant began_;
@@ -81,6 +85,7 @@ class Clients {
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples + kMostQueuedWrites> entries_{};
   std::array<ByteView, kMostWaiting + kRoomForStops> applied_{};
   WriteOrder order_;
+  PanelWrites panels_;
 };
 
 }  // namespace vplc::replica

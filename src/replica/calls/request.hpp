@@ -177,10 +177,8 @@ class Request {
   ScanId first_entered;
   /// With `repeated`: that attempt was the restart that began this run.
   bool began_run = false;
-  /// Result of a `panel`'s write: it is refused since it may undo a later setpoint.
+  /// Result of a `panel`'s write: it is refused since it may undo another connection's.
   bool missed_write = false;
-  /// The same, where that is another panel's.
-  bool missed_setpoint = false;
   /// Result of a read: the time that the timers saw in that scan.
   Duration time{};
   /// Result: how many copies hold that scan.

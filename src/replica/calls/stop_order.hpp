@@ -9,8 +9,7 @@
 // connection must also have been heard from since the stops of other addresses, and since a
 // restart.
 //
-// A setpoint stops nothing, so it may be refused too: if its address has written the same place
-// through another host since its connection was last heard from, or any other has written it.
+// panel_writes.hpp orders the writes of one value.
 #pragma once
 
 #include <algorithm>
@@ -59,10 +58,6 @@ struct PanelCommand {
   std::uint64_t map = 0;
   /// Its stops only repeat those that the panel writes in a cycle, so other panels may miss them.
   bool idle = false;
-  /// The panel writes this in a cycle, so its setpoints have no order among other panels'.
-  bool cyclic = false;
-  /// The network cannot have held it up.
-  bool prompt = false;
 
   [[nodiscard]] bool only_stops() const { return stops && !starts && !sets; }
 };
@@ -76,10 +71,11 @@ struct PanelStop {
   /// Its PanelCommand::written.
   std::uint32_t first = 0;
   std::uint16_t count = 0;
-  /// 1 if it may itself have been sent before a write to that place through another host.
+  /// In Ledger::panel_writes, and only read by 0.7.0: 1 if it may itself have been sent before
+  /// another connection's write to that place.
   std::uint8_t missed = 0;
   /// 1 if each stop of this address in that scan was PanelCommand::idle. In Ledger::panel_writes:
-  /// 1 unless it writes a setpoint, and not in a cycle.
+  /// 1 unless it writes a setpoint.
   std::uint8_t idle = 0;
 
   bool operator==(const PanelStop&) const = default;

@@ -33,20 +33,10 @@ class WriteDates {
     const bool is_new = of_panel_stop(ledger, place) == kNever;
     return is_new && ledger.panel_stops[place].idle == 0 ? kNever : pressed_[place];
   }
-  [[nodiscard]] Instant of_panel_write(const Ledger& ledger, std::size_t place) const {
-    return panel_writes_[place].of(ledger.panel_writes[place].mark);
-  }
-  /// Whether another panel has written a setpoint that this one writes, between `after` and its
-  /// arrival.
-  [[nodiscard]] bool has_later_setpoint(const PanelCommand& panel, Instant after) const;
+  /// The same for the latest write by any panel.
+  [[nodiscard]] Instant of_panel_writes() const { return panel_writes_.first; }
 
  private:
-  struct Setpoint {
-    std::uint32_t address = 0;
-    Region written;
-    Instant made;
-  };
-
   struct Date {
     std::uint64_t id = 0;
     ScanId scan;
@@ -65,16 +55,13 @@ class WriteDates {
   };
 
   void take_news(const Ledger& ledger, ScanId scan, bool is_next, Instant now);
-  void note_setpoint(const PanelStop& write, Instant now);
 
   std::uint64_t write_count_ = 0;
   Sighting stop_;
   Sighting run_;
   std::array<Sighting, kPanelStops> panel_stops_{};
-  std::array<Sighting, kPanelStops> panel_writes_{};
+  Sighting panel_writes_{.first = Instant::min()};
   std::array<Instant, kPanelStops> pressed_{};
-  /// The latest changes by panels, one for each address and place.
-  std::array<Setpoint, 32> setpoints_{};
   std::array<Date, kRememberedWrites> dates_{};
 };
 

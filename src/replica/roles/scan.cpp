@@ -54,7 +54,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
                          : copy.samples.take(image, copy.held.cycle, input.missed, input.began);
   input.refreshed = taken.refreshed;
   input.valid = taken.valid;
-  input.writes = clients.apply_writes(image, devices);
+  input.writes = clients.apply_writes(image, devices, input.began);
   if (exchange != nullptr) exchange->take(image, input);
   copy.samples.note_differences(image);
   input.forces = force_bytes(ledger);

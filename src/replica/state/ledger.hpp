@@ -68,8 +68,8 @@ struct Ledger {
   /// Changes with each operator's stop and each run. See calls/stop_order.hpp.
   std::uint32_t stop_mark = 0;
   PanelStops panel_stops{};
-  /// The latest write of any kind from each panel, since it may be a stop. Here `seen_by` is the
-  /// host that it came through.
+  /// The latest write of any kind from each panel. It tells a new primary when the last was made.
+  /// Here `seen_by` is the host that it came through.
   PanelStops panel_writes{};
   /// That of the run.
   wire::Pedigree pedigree;

@@ -153,20 +153,13 @@ void ModbusSession::serve() {
     if (!receive(frame.subspan(kHeaderBytes), os::now() + kRestOfRequest)) return;
     if (first || os::now() - used_at_.load() > kPause) since_ = os::now();
     origin_.arrived = os::now();
-    rhythm_.note_request(origin_.arrived -
-                         (first ? origin_.opened - net::kLongestTick : used_at_.load()));
     int code = request.parse(frame.subspan(kHeaderBytes));
     if (code == 0 && (request.writes || !origin_.retired)) code = perform(request);
     used_at_ = os::now();
     if (origin_.retired) continue;
     pollfd next{socket_.get(), POLLIN};
     // A repeat may follow its refusal at once, so the quiet has to come before that answer.
-    if (poll(&next, 1, request.is_to_be_repeated ? kQuietMs : 0) != 0) {
-      rhythm_.note_backlog();
-    } else if (request.is_to_be_repeated) {
-      origin_.heard = used_at_;
-      rhythm_.note_refused(origin_.written.offset, request.words, origin_.arrived);
-    }
+    if (request.is_to_be_repeated && poll(&next, 1, kQuietMs) == 0) origin_.heard = used_at_;
     const int sent = code == 0 ? request.confirm(context.get(), frame)
                                : modbus_reply_exception(context.get(), frame.data(), code);
     if (sent < 0) return;
@@ -261,8 +254,6 @@ int ModbusSession::write(const Description& description, const ModbusMap& map,
   if (writable != request.words.size()) return MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS;
   origin_.written = {request.first + (request.bits ? UINT16_MAX + 1 : 0),
                      static_cast<std::uint32_t>(request.words.size())};
-  origin_.cyclic = rhythm_.is_cyclic(origin_.written.offset, request.words, origin_.arrived);
-  origin_.prompt = rhythm_.is_prompt();
   PanelWrite change(description, "modbus " + peer_, origin_);
   for (const Slot& slot : slots) {
     const Value value = map.get(slot, std::span(request.words).subspan(slot.first - request.first));
@@ -288,8 +279,6 @@ int ModbusSession::write(const Description& description, const ModbusMap& map,
   const PanelWrite::Answer answer =
       change.make([this] { return is_awaited(); }, until, [this] { note_arrivals(); });
   since_ = os::now();
-  if (answer.exception == 0)
-    rhythm_.note_made(origin_.written.offset, request.words, origin_.arrived);
   request.is_to_be_repeated =
       answer.exception == MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY && !change.only_stops();
   // Only a new connection can start anything now, so the panel is told that this one has ended.

@@ -10,7 +10,6 @@
 #include "stream/modbus/arrivals.hpp"
 #include "stream/modbus/feed.hpp"
 #include "stream/modbus/idle_buttons.hpp"
-#include "stream/modbus/rhythm.hpp"
 
 namespace vplc::stream {
 
@@ -57,7 +56,6 @@ class ModbusSession {
   FeedSource feed_;
   Arrivals arrivals_;
   IdleButtons buttons_;
-  Rhythm rhythm_;
   /// The panel may have heard another host until then, or has written something.
   Instant since_;
   std::atomic<Instant> used_at_;

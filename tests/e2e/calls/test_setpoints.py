@@ -28,6 +28,21 @@ class SetpointsTest(OrderCase):
 
         self.assertFalse(any(are_both_made(n % 2) for n in range(20)), "the held one came last")
 
+    def test_a_panels_delayed_setpoint_overwrites_no_later_one_of_its_own(self):
+        def are_both_made():
+            held = self.panel("host1", "101")
+            return (self.is_made(self.panel("host1", "101"), setpoint(2))
+                    and self.is_made(held, setpoint(1)))
+
+        self.assertFalse(any(are_both_made() for _ in range(20)), "the held one came last")
+
+    def test_a_delayed_write_of_a_cycle_overwrites_no_later_one(self):
+        held = self.panel("host1", "101")
+        self.wait_for(lambda: all([self.is_made(held, setpoint(1)) for _ in range(3)]), "a cycle")
+        time.sleep(0.1)
+        self.wait_for(lambda: self.is_made(self.panel("host2", "102"), setpoint(2)), "a setpoint")
+        self.assertFalse(self.is_made(held, setpoint(1)), "the held one came last")
+
     def test_a_refused_setpoint_can_be_repeated_on_its_connection(self):
         held = self.panel("host1", "101")
         self.wait_for(lambda: self.is_made(self.panel("host2", "102"), setpoint(2)), "a setpoint")
@@ -79,8 +94,16 @@ class SetpointsTest(OrderCase):
         self.wait_for(stops, "the stop")
         self.assertEqual(self.value("Speed"), "2")
 
-    def test_panels_that_write_in_a_cycle_do_not_refuse_each_other(self):
+    def test_panels_that_write_one_value_in_a_cycle_do_not_refuse_each_other(self):
         panels = [self.panel("host1", "101"), self.panel("host2", "102")]
-        for value_of in (lambda n: 5, lambda n: n % 2):
-            self.wait_for(lambda: all([self.is_made(panels[n % 2], setpoint(value_of(n)))
-                                       for n in range(6)]), "three cycles with no refusal")
+        self.wait_for(lambda: all([self.is_made(panels[n % 2], setpoint(5)) for n in range(6)]),
+                      "three cycles with no refusal")
+
+    def test_panels_that_write_different_values_in_a_cycle_are_told_and_take_turns(self):
+        panels, made = [self.panel("host1", "101"), self.panel("host2", "102")], []
+
+        def has_each_both_answers():
+            made.extend((n, self.is_made(panels[n], setpoint(n + 1))) for n in range(2))
+            return all(made.count((n, answer)) >= 2 for n in range(2) for answer in (True, False))
+
+        self.wait_for(has_each_both_answers, "two writes and two refusals for each")

@@ -116,7 +116,9 @@ class PanelCommandsTest(CommandsCase):
 
     def test_a_delayed_setpoint_or_command_overwrites_no_later_one(self):
         self.assertTrue(self.is_made(self.link_from_before(("Speed", 3)), "Open", 1))
-        self.assertFalse(self.is_made(self.link_from_before(("Speed", 3)), "Speed", 1))
+        held = self.link_from_before(("Speed", 3))
+        self.send(held, "Speed", 1)
+        self.assertEqual(held.recv(100)[7], 0x80 | WRITE_REGISTER)
         self.assertFalse(self.is_made(self.link_from_before(("Command", 2)), "Command", 1))
         self.assertEqual((self.is_on("Trip"), self.is_on("Pump")), (True, False))
         self.assertEqual(self.read("line", "Drive"), 3)

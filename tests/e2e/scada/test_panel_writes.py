@@ -128,7 +128,8 @@ class PanelWritesTest(PanelCase):
                     return False
                 onward.sendall(network.recv(100))
                 answer = onward.recv(100)
-            return answer[7:] not in (bytes([0x86, BUSY]), bytes([0x86, NOT_GOOD]))
+            self.assertEqual(answer[7], 0x86, "the held one came last")
+            return answer[8] == BUSY
 
         self.wait_for(overtaken, "an answer to both")
         self.assertEqual(self.read("line", "Recipe[2]"), 2)
@@ -213,7 +214,8 @@ class PanelWritesTest(PanelCase):
             with socket.create_connection((ip, PORT), PATIENCE_SECONDS) as link:
                 self.send(link, value)
                 answer = link.recv(100)
-            self.assertTrue(answer or time.monotonic() - began > pause, "it was refused")
+            self.assertTrue(answer[7:] not in (b"", bytes([0x86, BUSY]))
+                            or time.monotonic() - began > pause, "it was refused")
             if answer[7:] == bytes([0x86, NOT_GOOD]):
                 # It may yet be made, so the pause begins after one that is confirmed.
                 self.command(1, value)
@@ -237,12 +239,13 @@ class PanelWritesTest(PanelCase):
         self.wait_for(all_are_made, "both writes with no exception")
         self.assertEqual(self.read("line", "Recipe[2]"), 5)
 
-    def test_connections_to_one_host_may_take_turns(self):
+    def test_connections_to_one_host_may_take_turns_if_each_repeats_once(self):
         def all_are_made():
             links = [self.link(), self.link()] * 3
-            return all(self.is_made(link, value) for value, link in enumerate(links))
+            return all(self.is_made(link, value) or self.is_made(link, value)
+                       for value, link in enumerate(links))
 
-        self.wait_for(all_are_made, "six writes with no exception")
+        self.wait_for(all_are_made, "six writes")
         self.assertEqual(self.read("line", "Recipe[2]"), 5)
 
     def test_a_panel_whose_host_has_died_stops_on_an_idle_connection(self):
