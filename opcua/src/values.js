@@ -163,6 +163,7 @@ const STATUSES = new Map(
     faulted: StatusCodes.BadDeviceFailure,
     silent_coupler: StatusCodes.BadSensorFailure,
     bad_tag: StatusCodes.BadConfigurationError,
+    no_room: StatusCodes.BadResourceUnavailable,
     stale: StatusCodes.BadNoCommunication,
   }),
 );

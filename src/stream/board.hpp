@@ -36,7 +36,7 @@ class Board {
     std::optional<std::size_t> lacks;
   };
 
-  /// A large value that `share` has no room for is a `bad_tag` until it has.
+  /// A large value that `share` has no room for is `no_room` until it has.
   Board(const std::vector<plant::TagName>& tags, Instant now, Share* share = nullptr);
 
   [[nodiscard]] const std::vector<Group>& groups() const { return groups_; }

@@ -20,10 +20,12 @@ enum class Quality : std::uint8_t {
   faulted,
   /// An input whose coupler does not answer.
   silent_coupler,
-  /// The running program has no such tag, or too much of it is asked for.
+  /// The running program has no such tag.
   bad_tag,
   /// A retained number, such as a count, of a program that only waits for inputs or a standby.
   held,
+  /// The tag exists, but the subscription or its host has no room for the value.
+  no_room,
 };
 
 /// Whether a running program has this value now, or will go on from it by itself.
@@ -53,7 +55,7 @@ struct Reading {
   std::string type;
   std::string elementary;
   Quality quality = Quality::stale;
-  /// For `bad_tag`: why.
+  /// For `bad_tag` and `no_room`: why.
   std::string problem;
   /// When the value or quality was first seen, since 1970. It never goes back.
   Duration time{};

@@ -84,7 +84,7 @@ Sample read_sample(const Json& json) {
     const auto marks = whole_number(flat.at(at + 1)).get<unsigned>();
     const unsigned quality = marks & ~kLatin1;
     entry.is_latin1 = marks != quality;
-    const bool known = quality <= static_cast<unsigned>(Quality::held);
+    const bool known = quality <= static_cast<unsigned>(Quality::no_room);
     entry.quality = known ? static_cast<Quality>(quality) : Quality::stale;
     entry.value = read_value(flat.at(at + 2));
     if (!sample.whole) continue;

@@ -57,9 +57,11 @@ bool Selection::look_up(Instant until) {
 void Selection::choose(const std::string& name) {
   const st::Program& program = *loaded_.program;
   Chosen& chosen = chosen_.emplace_back();
+  bool exists = false;
   try {
     chosen.tag =
         problems_ < kMostSuggestions ? program.find_tag(name) : program.find_tag_quickly(name);
+    exists = true;
     client::check_tag_bytes(tag_bytes_ + chosen.tag.region.size);
     const std::size_t weight = Share::weight_of_text(kMostTextPerByte * chosen.tag.region.size);
     if (!share_.resize(share_.size() + weight)) {
@@ -68,7 +70,7 @@ void Selection::choose(const std::string& name) {
     }
     weight_ += weight;
   } catch (const InputError& error) {
-    chosen = {.problem = error.what()};
+    chosen = {.problem = error.what(), .lacks_room = exists};
     ++problems_;
     return;
   }
@@ -132,7 +134,7 @@ void Selection::prepare(replica::Request& request) const {
 
 Quality Selection::quality_of(const Chosen& chosen, const replica::Request& request) {
   const replica::Sampling& sampling = request.sampling.value();
-  if (!chosen.problem.empty()) return Quality::bad_tag;
+  if (!chosen.problem.empty()) return chosen.lacks_room ? Quality::no_room : Quality::bad_tag;
   if (sampling.waits && chosen.is_stored) return Quality::held;
   if (sampling.halted) return sampling.faulted ? Quality::faulted : Quality::stopped;
   bool partly_forced = false;

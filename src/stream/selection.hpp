@@ -11,7 +11,7 @@ namespace vplc::stream {
 class Selection {
  public:
   /// `names` must outlive it. One that the program lacks becomes a `bad_tag`.
-  /// So does a large value that `share` has no room for.
+  /// A large value that `share` has no room for is `no_room`.
   Selection(plant::Loaded loaded, const IoMap& io, std::span<const std::string> names,
             Share& share);
   Selection(const Selection&) = delete;
@@ -42,6 +42,7 @@ class Selection {
     st::Tag tag;
     /// If not empty, there is no tag.
     std::string problem;
+    bool lacks_room = false;
     /// Where its bytes are in a copy.
     std::uint32_t at = 0;
     /// Where forces and couplers act on it: in place, and at the addresses of wired members.

@@ -159,7 +159,7 @@ TEST(Share, ALargeValueIsABadTagUntilThereIsRoom) {
     board.take(0, 1, {.scan = {wire::Epoch{8}, cycle}, .whole = true, .entries = {entry}}, {}, {});
     return board.reading(0).quality;
   };
-  EXPECT_EQ(take(1), Quality::bad_tag);
+  EXPECT_EQ(take(1), Quality::no_room);
   other.resize(0);
   EXPECT_EQ(take(2), Quality::good);
 }

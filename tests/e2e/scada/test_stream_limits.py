@@ -124,5 +124,5 @@ class RoomTest(StreamCase):
 
         with open_large(), open_large():
             table = self.enterContext(open_stream(host, self.token, "line.Table"))
-            await_quality(table, "bad_tag")
+            await_quality(table, "no_room")
         await_quality(table, "good")

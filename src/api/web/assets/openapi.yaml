@@ -215,7 +215,7 @@ paths:
                         latin1: {type: boolean, description: The program holds this text as Latin-1}
                         elementary: {type: string, description: The standard type of a single value whose type has another name}
                         quality:
-                          enum: [stale, good, forced, stopped, faulted, silent_coupler, bad_tag, held]
+                          enum: [stale, good, forced, stopped, faulted, silent_coupler, bad_tag, held, no_room]
                         problem: {type: string}
         default: *failure
     post:
