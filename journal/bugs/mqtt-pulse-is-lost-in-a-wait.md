@@ -1,9 +1,9 @@
 # An MQTT pulse is lost while the program waits for a coupler
 
 - **Ids.** clients5 7
-- **State.** Tried and failed.
+- **State.** Fixed.
 - **Found by** a model tester of the clients and connectors.
 - **How it showed.** A pulse of a Stop button came in a wait of under a second. Both parts were made, the program saw neither, and the motor came on again.
 - **Cause.** A part lasts for a time, whether or not the program runs.
-- **Fix.** Both attempts are undone. Retrying the pulse until the program ran held up a lasting stop behind it (fixes9 3). Refusing it at once also refused a lasting stop in the same command (fixes9 4). To hold the first part until the program runs would give a late jog. To try: make it, and raise an alarm.
-- **Test.** `test_a_pulse_is_not_lost_while_the_program_waits_for_a_coupler`, as an expected failure.
+- **Fix.** [A press](../presses.md) is refused with an alarm while the program does not run, and the command's lasting values are still made. One that its `stop_value` declares a stop is kept until the program runs. Two earlier attempts failed: retrying the pulse held up a lasting stop behind it (fixes9 3), and refusing the whole command also refused a lasting stop in it (fixes9 4).
+- **Test.** `WaitTest` and `StopInAWaitTest` in `tests/mqtt/test_pulses.py`.

@@ -1,5 +1,7 @@
 # A pulse over MQTT stayed on
 
+**Since 0.8.0** a pulse is [a press](../presses.md). The code that this entry describes is gone, and `tests/mqtt/test_pulses.py` has its tests.
+
 - **Ids.** clients 10, dataleads 23
 - **State.** Fixed.
 - **Found by** a model tester of the clients and connectors.

@@ -6,4 +6,4 @@
 - **How it showed.** One MQTT command had a jog, its release and a speed out of range. The motor stayed on.
 - **Cause.** The primary saw one write at a time.
 - **Fix.** The first write carries the later values, which the primary only checks. To make the release alone would be wrong where the last part is a start with its recipe.
-- **Test.** `test_a_pulse_is_not_begun_if_its_end_has_a_bad_value`.
+- **Test.** `test_a_pulse_is_not_made_beside_a_bad_value`.

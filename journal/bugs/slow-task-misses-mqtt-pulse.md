@@ -1,5 +1,7 @@
 # A slow task missed MQTT pulses
 
+**Since 0.8.0** a pulse is [a press](../presses.md). The code that this entry describes is gone, and `tests/mqtt/test_pulses.py` has its tests.
+
 - **Ids.** clients3 10
 - **State.** Fixed.
 - **Found by** a model tester of the clients.

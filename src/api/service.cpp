@@ -75,7 +75,7 @@ void add_origin(const HttpRequest& request, client::Call& call) {
   call.via = via.substr(0, space);
   call.revision = parse_number<std::uint64_t>(via.substr(space + 1)).value_or(0);
   call.holder = "no token";
-  call.ends_pulse = !request.header(client::kEndsPulseHeader).empty();
+  call.needs_no_standby = !request.header(client::kNoStandbyHeader).empty();
   if (const std::string panel = request.header(client::kPanelHeader); !panel.empty())
     call.panel = client::panel_command_in(panel);
 }
@@ -117,10 +117,10 @@ struct Admission {
 std::optional<client::Reply> vet_exposed(const Backend& backend, const plant::Plant& plant,
                                          client::Call& call) try {
   const plant::Controller& controller = plant.controllers[call.subject];
-  const std::vector<client::Assignment> later = stream::take_later_parts(call);
+  stream::take_pulse_ends(call);
   if (const std::shared_ptr<const plant::Loaded> loaded = backend.loaded(controller.id)) {
     stream::convert_values(call, *loaded->program, plant);
-    std::ignore = patches_of(*loaded->program, later);
+    std::ignore = patches_of(*loaded->program, call.pulse_ends);
   }
   const deploy::Installer* const installer = backend.installer();
   if (installer == nullptr) return std::nullopt;

@@ -1,5 +1,6 @@
 #include "capture/edges.hpp"
 
+#include "base/bits.hpp"
 #include "base/footprint.hpp"
 #include "capture/replay.hpp"
 #include "listing/names.hpp"
@@ -84,18 +85,30 @@ void Edges::play(const Strip& strip, Cycle released, State& state) {
       state.play_with(codec, frame, left - frame.bytes.size(), [&](std::size_t line) {
         if (line + 1 < firsts.size() && firsts[line] != firsts[line + 1]) *end++ = line;
       });
+      const bool presses = follow_presses(state.bytes());
       for (const std::uint32_t line : std::span(changed.data(), end))
         look(firsts[line], firsts[line + 1], state.bytes(), scan);
-      if (has_moved_ || frame.whole) look(0, words_.size(), state.bytes(), scan);
+      if (has_moved_ || frame.whole || presses) look(0, words_.size(), state.bytes(), scan);
       has_moved_ = false;
     });
   });
 }
 
+bool Edges::follow_presses(ByteView state) {
+  if (state.size() < replica::kLedgerBytes + st::kLineBytes) return false;
+  const ByteView image = state.subspan(replica::kLedgerBytes);
+  if (pressed_.empty() && !st::Presses::any_in(image)) return false;
+  const bool had_any = !std::exchange(pressed_, st::Presses(image).shown()).empty();
+  return had_any || !pressed_.empty();
+}
+
 void Edges::look(std::size_t first, std::size_t end, ByteView state, const Frame* scan) {
   for (Word& word : std::span(words_).subspan(first, end - first)) {
-    const std::uint64_t value =
-        word.offset < state.size() ? replica::word_at(&state[word.offset]) : 0;
+    std::uint64_t value = word.offset < state.size() ? replica::word_at(&state[word.offset]) : 0;
+    for (const st::Button button : pressed_) {
+      const std::uint32_t at = 8 * (replica::kLedgerBytes - word.offset) + button.bit;
+      if (at < 64) value = button.value != 0 ? value | bit(at) : value & ~bit(at);
+    }
     if (((std::exchange(word.value, value) ^ value) & word.mask) != 0 || has_moved_)
       spread(word, scan);
   }

@@ -4,6 +4,7 @@
 
 #include "capture/film.hpp"
 #include "capture/signal.hpp"
+#include "st/presses.hpp"
 
 namespace vplc::capture {
 
@@ -44,6 +45,8 @@ class Edges {
   void follow(const Strip& strip);
   /// At those of `words_`. The scan is as for `spread`.
   void look(std::size_t first, std::size_t end, ByteView state, const Frame* scan);
+  /// Whether that scan or the one before it had a button pressed.
+  bool follow_presses(ByteView state);
   void add(Bit bit);
   /// Gives its bits their values. The scan is null if their changes are not to count.
   [[gnu::noinline]] void spread(const Word& word, const Frame* scan);
@@ -60,6 +63,8 @@ class Edges {
   /// For each line of a state up to the last that has any, and one more: its first of `words_`.
   std::vector<std::uint16_t> firsts_;
   std::vector<Recent> recent_;
+  /// No state has their values.
+  std::vector<st::Button> pressed_;
   /// The released scan that the values are from, or 0.
   Cycle cycle_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "replica/calls/shown_forces.hpp"
 #include "replica/state/ledger.hpp"
+#include "st/presses.hpp"
 
 namespace vplc::capture {
 namespace {
@@ -30,9 +31,12 @@ Probe::Probe(Region region, const Names& names, std::uint32_t ledger_bytes)
 }
 
 ByteView Probe::read(State& state) {
+  const bool has_presses = st::Presses::any_in(state.read(ledger_bytes_, st::kLineBytes));
   const ByteView own = state.read(ledger_bytes_ + region_.offset, region_.size);
-  if (twins_.empty()) return own;
+  if (twins_.empty() && !has_presses) return own;
   value_.assign(own.begin(), own.end());
+  st::show_presses(state.read(ledger_bytes_, st::kLineBytes), region_, value_);
+  if (twins_.empty()) return value_;
   for (const st::Twin& twin : twins_) {
     if (!twin.is_input) continue;
     const ByteView input = state.read(ledger_bytes_ + twin.address, twin.member.size);
@@ -45,6 +49,8 @@ ByteView Probe::read(State& state) {
 
 std::vector<Region> Probe::sources() const {
   std::vector<Region> all{{ledger_bytes_ + region_.offset, region_.size}};
+  for (const Region place : st::Presses::kPlaces)
+    all.push_back({ledger_bytes_ + place.offset, place.size});
   for (const st::Twin& twin : twins_)
     all.push_back({ledger_bytes_ + twin.address, twin.member.size});
   if (!twins_.empty()) all.insert(all.end(), {kForceCount, kForces});

@@ -1,5 +1,6 @@
 // Reads a tag in recorded scans as `vplc read` would have. Only a scan that runs to its end copies
 // an input to a wired member, and a force is never copied, so both are taken from the address.
+// A press is shown in the scans that saw it.
 #pragma once
 
 #include "capture/film.hpp"

@@ -38,7 +38,8 @@ void check_beginning(const stream::Subscription& subscription,
                      const std::vector<std::uint32_t>& changed) {
   for (const std::uint32_t tag : changed) {
     const stream::Reading& reading = subscription.reading(tag);
-    if (reading.quality == stream::Quality::bad_tag || reading.quality == stream::Quality::no_room) {
+    if (reading.quality == stream::Quality::bad_tag ||
+        reading.quality == stream::Quality::no_room) {
       throw InputError(subscription.tags()[tag].controller + ": " + reading.problem);
     }
     if (reading.quality == stream::Quality::stale && !subscription.refusal().empty()) {

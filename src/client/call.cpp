@@ -145,12 +145,11 @@ std::vector<Assignment> assignments_in(std::string_view text) {
 
 /// A primary of 0.7.0 demands two more flags, which would exempt the write from its order.
 std::string text_of(const replica::PanelCommand& panel) {
-  return fmt::format("{} {} {} {} {} {} {:d} {:d} {:d} {:d} {} {} {} {:d} 0 0", panel.address,
-                     panel.connection, panel.host, panel.opened.time_since_epoch().count(),
-                     panel.heard.time_since_epoch().count(),
-                     panel.arrived.time_since_epoch().count(), panel.stops, panel.starts,
-                     panel.sets, panel.retired, panel.written.offset, panel.written.size, panel.map,
-                     panel.idle);
+  return fmt::format(
+      "{} {} {} {} {} {} {:d} {:d} {:d} {:d} {} {} {} {:d} 0 0", panel.address, panel.connection,
+      panel.host, panel.opened.time_since_epoch().count(), panel.heard.time_since_epoch().count(),
+      panel.arrived.time_since_epoch().count(), panel.stops, panel.starts, panel.sets,
+      panel.retired, panel.written.offset, panel.written.size, panel.map, panel.idle);
 }
 
 replica::PanelCommand panel_command_in(const std::string& text) {

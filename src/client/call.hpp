@@ -30,7 +30,7 @@ inline constexpr const char* kFreshIdHeader = "Vplc-Fresh-Id";
 inline constexpr const char* kTicketHeader = "Vplc-Ticket";
 /// Call::panel, as the numbers of `text_of`.
 inline constexpr const char* kPanelHeader = "Vplc-Panel";
-inline constexpr const char* kEndsPulseHeader = "Vplc-Ends-Pulse";
+inline constexpr const char* kNoStandbyHeader = "Vplc-Ends-Pulse";
 /// Call::via, a space and Call::revision.
 inline constexpr const char* kViaHeader = "Vplc-Via";
 inline constexpr const char* kExposedHeader = "Vplc-Only-Exposed";
@@ -90,6 +90,11 @@ enum class Verb : std::uint8_t {
 
 enum class Subject : std::uint8_t { none, controller, host };
 
+struct Assignment {
+  std::string tag;
+  std::string value;
+};
+
 struct Call {
   Verb verb = Verb::report;
   /// The index of its controller or host.
@@ -130,13 +135,10 @@ struct Call {
   std::uint64_t revision = 0;
   /// Of a panel's write. An attempt has its times by the calendar of the host that it goes to.
   std::optional<replica::PanelCommand> panel;
-  /// See replica::Request::ends_pulse.
-  bool ends_pulse = false;
-};
-
-struct Assignment {
-  std::string tag;
-  std::string value;
+  /// See replica::Request::needs_no_standby.
+  bool needs_no_standby = false;
+  /// See stream::ExposedWrite::pulse_ends.
+  std::vector<Assignment> pulse_ends;
 };
 
 /// The value of a `write_several`: a line for each, with a tab between the tag and its value.

@@ -281,7 +281,7 @@ Json describe(const Reply& reply) {
   if (reply.not_lost) json["not_lost"] = true;
   if (reply.clock) json["clock"] = reply.clock->count();
   if (reply.ticket) json["ticket"] = reply.ticket->time_since_epoch().count();
-  if (reply.seen_within != Duration()) json["seen_within"] = reply.seen_within.count();
+
   if (reply.passed) json["passed"] = true;
   if (reply.stopped_for) json["stopped_for"] = reply.stopped_for->count();
   return json;

@@ -3,67 +3,44 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <span>
 #include <system_error>
 #include <utility>
 
 #include "base/error.hpp"
 #include "mqtt/election.hpp"
 #include "os/clock.hpp"
+#include "st/presses.hpp"
 #include "stream/background.hpp"
 
 namespace vplc::mqtt {
-namespace {
 
-client::Reply make(const stream::ExposedWrite& write, const client::Caller::Wanted& wanted,
-                   const client::Caller::Lease& lease) {
-  try {
-    return stream::write_exposed(write, wanted, lease);
-  } catch (const std::exception& error) {
-    return {.result = client::Result::refused, .message = error.what()};
-  }
-}
-
-using Parts = std::span<const stream::ExposedWrite>;
-
-/// The last value that these parts give each of their tags.
-stream::ExposedWrite joined(Parts parts) {
-  stream::ExposedWrite all = parts.back();
-  for (const stream::ExposedWrite& part : parts) {
-    for (const client::Assignment& each : part.assignments) {
-      std::erase_if(all.assignments, [&](const auto& other) { return other.tag == each.tag; });
-      all.assignments.push_back(each);
-    }
-  }
-  return all;
-}
-
-}  // namespace
-
-void Errands::add(std::vector<stream::ExposedWrite> writes, Instant taken_at) {
+void Errands::add(Errand errand, Instant taken_at) {
   const std::scoped_lock lock(mutex_);
   if (is_closed_) throw InputError("this host is stopping");
   std::erase_if(queues_, [](const auto& each) { return !each.second.is_served; });
-  if (values_waiting() >= kMaxWaiting) {
+  if (values_waiting() >= (errand.stops ? 2 : 1) * kMaxWaiting) {
     throw InputError(fmt::format("{} writes are waiting already", kMaxWaiting));
   }
-  Queue& queue = queues_[writes.front().controller];
+  Queue& queue = queues_[errand.write.controller];
   try {
     if (!queue.is_served) queue.worker = std::jthread([this, &queue] { work(queue); });
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("this host can start no thread for it: {}", error.what()));
   }
   queue.is_served = true;
-  queue.waiting.push_back({std::move(writes), taken_at});
+  for (auto each = queue.waiting.begin(); errand.stops && each != queue.waiting.end(); ++each) {
+    if (!std::exchange(each->errand.presses, false)) continue;
+    failures_.push_back({std::exchange(each->errand.write, each->errand.remainder),
+                         "a stop came while its press was waiting"});
+  }
+  queue.waiting.push_back({std::move(errand), taken_at});
   changed_.notify_all();
 }
 
 std::size_t Errands::values_waiting() const {
   std::size_t values = 0;
   for (const auto& [controller, queue] : queues_) {
-    for (const Errand& errand : queue.waiting) {
-      for (const stream::ExposedWrite& write : errand.writes) values += write.assignments.size();
-    }
+    for (const Waiting& each : queue.waiting) values += each.errand.write.assignments.size();
   }
   return values;
 }
@@ -71,7 +48,6 @@ std::size_t Errands::values_waiting() const {
 void Errands::allow_until(Instant time) {
   const std::scoped_lock lock(mutex_);
   allowed_until_ = time;
-  last_allowed_ = std::max(last_allowed_, time);
   changed_.notify_all();
 }
 
@@ -79,13 +55,9 @@ void Errands::cancel() {
   std::unique_lock lock(mutex_);
   allowed_until_ = Instant::min();
   ++cancellations_;
-  cancelled_at_ = os::now();
   for (auto& [controller, queue] : queues_) {
-    for (const Errand& errand : std::exchange(queue.waiting, {})) {
-      for (const stream::ExposedWrite& write : errand.writes) {
-        failures_.push_back({write, "this host is no longer the edge node"});
-      }
-    }
+    for (const Waiting& each : std::exchange(queue.waiting, {}))
+      failures_.push_back({each.errand.write, "this host is no longer the edge node"});
   }
   changed_.notify_all();
   changed_.wait(lock, [&] {
@@ -106,95 +78,98 @@ std::vector<Errands::Failure> Errands::take_failures() {
   return std::exchange(failures_, {});
 }
 
+/// Presses can take long, and what waits behind them may be a stop that must not grow too old.
+Instant Errands::begin_by(const Queue& queue) {
+  const auto presses = [](const Waiting& each) { return each.errand.presses; };
+  const Waiting& next = queue.waiting.front();
+  const bool holds_up = presses(next) && !std::ranges::all_of(queue.waiting, presses);
+  return next.taken_at + kMaxAge - (holds_up ? 3 * st::kLongestPress : Duration());
+}
+
 void Errands::work(Queue& queue) {
   stream::enter_background("mqtt-write");
   std::unique_lock lock(mutex_);
   while (!queue.waiting.empty()) {
+    const Instant latest = begin_by(queue);
     // One that is too old is only refused, which needs no lease.
-    if (os::now() > allowed_until_ && os::now() <= queue.waiting.front().taken_at + kMaxAge) {
+    if (os::now() > allowed_until_ && os::now() <= latest) {
       changed_.wait(lock);
       continue;
     }
-    const Errand errand = std::move(queue.waiting.front());
+    const Waiting next = std::move(queue.waiting.front());
     queue.waiting.pop_front();
+    if (os::now() > latest) {
+      failures_.push_back({next.errand.write, "it has waited too long"});
+      continue;
+    }
     const std::uint64_t before = cancellations_;
     lock.unlock();
-    perform(errand, before);
+    perform(next.errand, next.taken_at + kMaxAge, before);
     lock.lock();
   }
   queue.is_served = false;
   changed_.notify_all();
 }
 
-void Errands::perform(const Errand& errand, std::uint64_t before) {
-  const Instant begin_by = errand.taken_at + kMaxAge;
-  bool has_begun = false;
-  Instant awake_until = os::now() + Election::kSilence;
-  // A pulse that may have begun must end, so only its first part needs the node's lease. The rest
-  // is given up if this host has stood still for so long that another may have made later commands.
-  const auto lease = [&] {
-    const std::scoped_lock lock(mutex_);
-    if (const Instant now = os::now(); now <= awake_until) awake_until = now + Election::kSilence;
-    const Instant as_node = cancellations_ == before ? allowed_until_ : Instant::min();
-    return has_begun ? std::max(as_node, awake_until) : std::min(as_node, begin_by);
-  };
+void Errands::perform(const Errand& errand, Instant begin_by, std::uint64_t before) {
+  const client::Result result = make(errand.write, begin_by, before).result;
+  if (errand.presses && (result == client::Result::refused || result == client::Result::bad_input))
+    make(errand.remainder, begin_by, before);
+}
+
+client::Reply Errands::make(const stream::ExposedWrite& write, Instant begin_by,
+                            std::uint64_t before) {
   const auto wanted = [&] {
     const std::scoped_lock lock(mutex_);
-    return cancellations_ == before ||
-           (errand.writes.size() > 1 && os::now() < cancelled_at_ + kMaxAge);
+    return cancellations_ == before;
   };
-  Parts rest = errand.writes;
-  const bool is_pulse = rest.size() > 1;
-  const std::string& controller = rest.front().controller;
-  const auto attempt = [&](const stream::ExposedWrite& write) {
-    const client::Reply reply = make(write, wanted, lease);
-    lease();  // It notes that this host is awake.
-    const bool is_unknown = reply.result == client::Result::unknown;
-    if (!reply.done())
-      fail({&write, 1}, (is_unknown ? "the outcome is unknown: " : "") + reply.message);
+  const auto lease = [&] {
     const std::scoped_lock lock(mutex_);
-    if (is_pulse) seen_by_[controller] = os::now() + reply.seen_within;
-    return reply.done() || is_unknown;
+    return cancellations_ == before ? std::min(allowed_until_, begin_by) : Instant::min();
   };
-  for (; !rest.empty(); rest = rest.subspan(1)) {
-    if (is_pulse) await_tasks(controller, has_begun);
-    if (!has_begun && os::now() > begin_by) return fail(rest, "it has waited too long");
-    // The next node's commands must come after all of this one.
-    const bool must_end = has_begun && may_be_replaced(before);
-    stream::ExposedWrite part = must_end ? joined(rest) : rest.front();
-    if (must_end) {
-      fail(rest.first(rest.size() - 1),
-           "this host is no longer the edge node, so it went on to the command's last values");
-    }
-    part.ends_pulse = has_begun;
-    if (!attempt(part)) {
-      fail(rest.subspan(1), "an earlier part of its command was refused");
-      return;
-    }
-    if (must_end) return;
-    has_begun = true;
+  if (!write.pulse_ends.empty() && write.description.plant->level < Level::k0_8)
+    return make_and_end_pulses(write, lease);
+  return attempt(write, wanted, lease);
+}
+
+client::Reply Errands::attempt(const stream::ExposedWrite& write,
+                               const client::Caller::Wanted& wanted,
+                               const client::Caller::Lease& lease) {
+  client::Reply reply;
+  try {
+    reply = stream::write_exposed(write, wanted, lease);
+  } catch (const std::exception& error) {
+    reply = {.result = client::Result::refused, .message = error.what()};
   }
-}
-
-void Errands::await_tasks(const std::string& controller, bool has_begun) {
-  std::unique_lock lock(mutex_);
-  // A command of one part may be a stop, so the pauses between the pulses before it are left out.
-  changed_.wait_for(lock, std::max(seen_by_[controller] - os::now(), Duration()), [&] {
-    return !has_begun &&
-           std::ranges::any_of(queues_.at(controller).waiting,
-                               [](const Errand& each) { return each.writes.size() == 1; });
-  });
-}
-
-bool Errands::may_be_replaced(std::uint64_t before) {
+  if (reply.done()) return reply;
+  const bool is_unknown = reply.result == client::Result::unknown;
   const std::scoped_lock lock(mutex_);
-  return cancellations_ != before ||
-         os::now() - (Election::kSilence - Election::kLease) > last_allowed_;
+  failures_.push_back({write, (is_unknown ? "the outcome is unknown: " : "") + reply.message});
+  return reply;
 }
 
-void Errands::fail(std::span<const stream::ExposedWrite> writes, const std::string& cause) {
-  const std::scoped_lock lock(mutex_);
-  for (const stream::ExposedWrite& write : writes) failures_.push_back({write, cause});
+/// A primary of 0.7.0 knows no presses, and leaves them on. To end them needs no lease, but is
+/// given up if this host has stood still for so long that another may have made later commands.
+client::Reply Errands::make_and_end_pulses(const stream::ExposedWrite& write,
+                                           const client::Caller::Lease& lease) {
+  Instant awake_until = os::now() + Election::kSilence;
+  const auto while_awake = [&] {
+    if (os::now() <= awake_until) awake_until = os::now() + Election::kSilence;
+    return awake_until;
+  };
+  const auto wanted = [&] { return os::now() <= while_awake(); };
+  client::Reply reply = attempt(write, wanted, lease);
+  if (!reply.done() && reply.result != client::Result::unknown) return reply;
+  while_awake();
+  std::this_thread::sleep_for(reply.seen_within);
+  stream::ExposedWrite ends = write;
+  ends.assignments = std::exchange(ends.pulse_ends, {});
+  ends.needs_no_standby = true;
+  const auto still_awake = [&] { return std::max(while_awake(), lease()); };
+  std::this_thread::sleep_for(attempt(
+                                  ends, [] { return true; }, still_awake)
+                                  .seen_within);
+  return reply;
 }
 
 }  // namespace vplc::mqtt

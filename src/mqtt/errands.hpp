@@ -5,17 +5,16 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
-#include <span>
 #include <thread>
 
-#include "stream/write.hpp"
+#include "mqtt/command.hpp"
 
 namespace vplc::mqtt {
 
 /// Thread-safe.
 class Errands {
  public:
-  /// Values. A command that finds fewer waiting is taken whole.
+  /// Values. A command that finds fewer waiting is taken whole. Stops have as much room again.
   static constexpr std::size_t kMaxWaiting = 1000;
   /// A command that could not be begun by then is no longer what its sender wants.
   static constexpr Duration kMaxAge = std::chrono::seconds(10);
@@ -27,10 +26,8 @@ class Errands {
 
   ~Errands() { cancel(); }
 
-  /// The parts of one command, at least one and all for one controller. Once one is refused, so
-  /// are the rest, but pulses that have begun are ended. Throws InputError if there is no room for
-  /// it.
-  void add(std::vector<stream::ExposedWrite> writes, Instant taken_at);
+  /// A stop takes the place of the presses that wait. Throws InputError if there is no room for it.
+  void add(Errand errand, Instant taken_at);
   /// No command is begun after this time. Call it often, so that those that grow too old are
   /// refused.
   void allow_until(Instant time);
@@ -41,35 +38,34 @@ class Errands {
   std::vector<Failure> take_failures();
 
  private:
-  struct Errand {
-    std::vector<stream::ExposedWrite> writes;
+  struct Waiting {
+    Errand errand;
     Instant taken_at;
   };
   struct Queue {
-    std::deque<Errand> waiting;
+    std::deque<Waiting> waiting;
     bool is_served = false;
     std::jthread worker;
   };
 
   void work(Queue& queue);
-  /// `before` is the count of cancellations when its turn came. Call it without the lock.
-  void perform(const Errand& errand, std::uint64_t before);
-  /// Waits until slow tasks have seen the last part of a pulse. Call these three without the lock.
-  void await_tasks(const std::string& controller, bool has_begun);
-  [[nodiscard]] bool may_be_replaced(std::uint64_t before);
-  void fail(std::span<const stream::ExposedWrite> writes, const std::string& cause);
+  static Instant begin_by(const Queue& queue);
+  /// `before` is the count of cancellations when its turn came. Call these without the lock.
+  void perform(const Errand& errand, Instant begin_by, std::uint64_t before);
+  client::Reply make(const stream::ExposedWrite& write, Instant begin_by, std::uint64_t before);
+  client::Reply attempt(const stream::ExposedWrite& write, const client::Caller::Wanted& wanted,
+                        const client::Caller::Lease& lease);
+  client::Reply make_and_end_pulses(const stream::ExposedWrite& write,
+                                    const client::Caller::Lease& lease);
   [[nodiscard]] std::size_t values_waiting() const;
 
   std::mutex mutex_;
   std::condition_variable changed_;
   Instant allowed_until_ = Instant::min();
-  Instant last_allowed_;
   bool is_closed_ = false;
   std::uint64_t cancellations_ = 0;
-  Instant cancelled_at_;
   std::vector<Failure> failures_;
   /// By controller.
-  std::map<std::string, Instant> seen_by_;
   std::map<std::string, Queue> queues_;
 };
 

@@ -1,14 +1,12 @@
 #include "mqtt/session.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "base/error.hpp"
 #include "client/limits.hpp"
 #include "mqtt/scada_state.hpp"
 #include "mqtt/topics.hpp"
 #include "os/clock.hpp"
-#include "st/syntax/source.hpp"
 
 namespace vplc::mqtt {
 namespace {
@@ -166,39 +164,41 @@ void Session::obey(const std::string& device, const std::vector<Command>& comman
     if (commands.size() > client::kMaxTagsPerWrite) {
       throw InputError(fmt::format("a command may have {} metrics", client::kMaxTagsPerWrite));
     }
-    std::vector<stream::ExposedWrite> writes;
-    std::set<std::string> named;
+    std::vector<Metric> metrics;
     for (const Command& command : commands) {
       name.tag = command.name;
-      // The program is to see each value of a metric that is named again, as in a pulse.
-      if (!named.insert(st::upper(name.tag)).second || writes.empty()) {
-        writes.push_back({description_, stream::kViaMqtt, "mqtt", device});
-        named = {st::upper(name.tag)};
-      }
-      writes.back().assignments.push_back(assignment_for(name, command));
+      metrics.push_back(metric_for(name, command));
     }
-    // Or a pulse could begin that cannot end.
-    for (const stream::ExposedWrite& write : std::span(writes).subspan(1))
-      std::ranges::copy(write.assignments, std::back_inserter(writes.front().later));
-    errands_.add(std::move(writes), os::now());
+    Errand errand = errand_for({description_, stream::kViaMqtt, "mqtt", device}, metrics);
+    if (errand.cut_short != nullptr) {
+      refused_(errand.cut_short->name.full(),
+               "a command is one write, so not all of its values are made. The tag gets the last. "
+               "Send the others as commands of their own");
+    }
+    errands_.add(std::move(errand), os::now());
+    // A press changes no value, and SCADA may show what it has sent until it hears another.
+    for (const Metric& metric : metrics) {
+      if (metric.tag->momentary) repeat(metric.tag->name);
+    }
   } catch (const InputError& error) {
     refused_(name.full(), error.what());
     for (const Command& command : commands) repeat(plant::TagName{device, command.name});
   }
 }
 
-client::Assignment Session::assignment_for(const plant::TagName& name,
-                                           const Command& command) const {
+Metric Session::metric_for(const plant::TagName& name, const Command& command) const {
   if (!devices_ || !subscription_) throw InputError("the node is not born yet");
   const std::optional<std::uint32_t> tag = devices_->find(name);
   if (!tag) throw InputError("it is not exposed");
-  if (!devices_->scada().tags[*tag].writable) throw InputError("it is not exposed as writable");
+  if (!description_.plant->scada.tags[*tag].writable)
+    throw InputError("it is not exposed as writable");
   std::optional<Devices::Form> type = devices_->born_as(name);
   if (former_ && (!type || births_.holds(topic_of(mqtt_, "DBIRTH", name.controller))))
     type = former_->born_as(name);
   if (!type) throw InputError("its controller is out of sight");
-  return {name.tag, stream::literal_of(command.value_for(data_type_of(type->elementary)),
-                                       type->elementary, type->is_latin1)};
+  return {&description_.plant->scada.tags[*tag],
+          stream::literal_of(command.value_for(data_type_of(type->elementary)), type->elementary,
+                             type->is_latin1)};
 }
 
 void Session::repeat(const stream::ExposedWrite& write) {

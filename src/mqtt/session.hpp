@@ -62,8 +62,7 @@ class Session {
   void hear_state(std::string_view payload);
   void obey(const std::string& device, const std::vector<Command>& commands);
   /// Throws InputError.
-  [[nodiscard]] client::Assignment assignment_for(const plant::TagName& name,
-                                                  const Command& command) const;
+  [[nodiscard]] Metric metric_for(const plant::TagName& name, const Command& command) const;
   void repeat(const plant::TagName& name);
 
   stream::DescriptionSource source_;

@@ -12,6 +12,7 @@
 #include "st/image/tags.hpp"
 #include "st/image/variables.hpp"
 #include "st/input_differences.hpp"
+#include "st/presses.hpp"
 #include "st/runtime/native_code.hpp"
 #include "st/study.hpp"
 #include "st/translate.hpp"
@@ -71,7 +72,14 @@ class CompiledProgram final : public Program {
   }
 
   Fault scan(std::uint8_t* image, Duration time, std::uint8_t* marks) const noexcept override {
-    return fault_of(code_.scan(image, time.count(), marks));
+    const ByteSpan all(image, image_.size());
+    if (!Presses::any_in(all)) [[likely]]
+      return fault_of(code_.scan(image, time.count(), marks));
+    Presses presses(all);
+    presses.begin_scan(all, has_slow_tasks());
+    const Fault fault = fault_of(code_.scan(image, time.count(), marks));
+    presses.end_scan(all, marks_writes_ ? marks : nullptr);
+    return fault;
   }
 
   [[nodiscard]] ByteView initial_image() const override { return image_; }

@@ -82,7 +82,8 @@ void Board::make_room(Group& group, Reading& reading, Sample::Entry& entry) {
   const std::size_t others = share_->size() - weight_of(reading.value);
   const std::size_t wanted = others + weight_of(entry.value);
   if (wanted == share_->size() || share_->resize(wanted)) {
-    if (entry.quality != Quality::bad_tag && entry.quality != Quality::no_room) reading.problem.clear();
+    if (entry.quality != Quality::bad_tag && entry.quality != Quality::no_room)
+      reading.problem.clear();
     return;
   }
   share_->resize(others);

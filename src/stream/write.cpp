@@ -17,7 +17,7 @@
 namespace vplc::stream {
 namespace {
 
-/// Goes before the name of each tag of ExposedWrite::later.
+/// Goes before the name of each tag of ExposedWrite::pulse_ends.
 constexpr char kLater = '?';
 
 std::u16string units_of(const std::string& text) {
@@ -102,7 +102,7 @@ std::uint64_t digest_of(const plant::Exposed& each) {
   const auto text = [](auto number) { return number ? std::to_string(*number) : "-"; };
   return client::hash_of(fmt::format("{} {} {} {} {} {}", each.name.full(), each.writable,
                                      text(place.coil), text(place.first_register),
-                                     static_cast<int>(place.type), text(place.stop_value)));
+                                     static_cast<int>(place.type), text(each.stop_value)));
 }
 
 }  // namespace
@@ -123,29 +123,14 @@ std::string literal_of(const Value& value, std::string_view elementary, bool is_
   return elementary == "STRING" ? narrow_literal(is_latin1 ? as_latin1(*text) : *text) : *text;
 }
 
-std::vector<client::Assignment> take_later_parts(client::Call& call) {
-  if (call.via != kViaMqtt || call.verb != client::Verb::write_several) return {};
+void take_pulse_ends(client::Call& call) {
+  if (call.via != kViaMqtt || call.verb != client::Verb::write_several) return;
   std::vector<client::Assignment> now;
-  std::vector<client::Assignment> later;
   for (const auto& [tag, value] : assignments_of(call)) {
     const bool is_later = tag.starts_with(kLater);
-    (is_later ? later : now).push_back({tag.substr(is_later ? 1 : 0), value});
+    (is_later ? call.pulse_ends : now).push_back({tag.substr(is_later ? 1 : 0), value});
   }
-  if (!later.empty()) assign(call, now);
-  return later;
-}
-
-Duration time_to_be_seen(const client::Call& write, const st::Program& program, Duration period) {
-  // A task that only logs a jog now and then must not make it last.
-  constexpr Duration kLongestPulse = std::chrono::seconds(1);
-  Duration longest{};
-  if (write.via != kViaMqtt || !program.has_slow_tasks()) return longest;
-  for (const client::Assignment& each : assignments_of(write)) {
-    for (const std::int64_t scans : program.slow_tasks_of(program.find_tag(each.tag))) {
-      if (scans <= kLongestPulse / period) longest = std::max(longest, scans * period);
-    }
-  }
-  return longest;
+  if (!call.pulse_ends.empty()) assign(call, now);
 }
 
 void convert_values(client::Call& call, const st::Program& program, const plant::Plant& plant) {
@@ -206,9 +191,9 @@ client::Reply write_exposed(const ExposedWrite& write, const client::Caller::Wan
                     .revision = write.description.revision,
                     .panel = write.panel};
   if (call.panel) call.panel->map = map_of(write.assignments, write.controller, plant);
-  call.ends_pulse = write.ends_pulse;
+  call.needs_no_standby = write.needs_no_standby;
   std::vector<client::Assignment> all = write.assignments;
-  for (const auto& [tag, value] : write.later) all.push_back({kLater + tag, value});
+  for (const auto& [tag, value] : write.pulse_ends) all.push_back({kLater + tag, value});
   assign(call, all);
   return client::Caller(plant, plant::Access::operate)
       .call(std::move(call), client::kRelayTimeout, wanted, lease);

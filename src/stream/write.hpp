@@ -23,17 +23,14 @@ struct ExposedWrite {
   std::vector<client::Assignment> assignments;
   /// Only for Modbus.
   std::optional<replica::PanelCommand> panel;
-  /// What later parts of its command will write. It is refused if any of those could not be made.
-  std::vector<client::Assignment> later;
-  /// See replica::Request::ends_pulse.
-  bool ends_pulse = false;
+  /// The value that a BOOL of `assignments` is to keep. The other is then only a press.
+  std::vector<client::Assignment> pulse_ends;
+  /// See replica::Request::needs_no_standby.
+  bool needs_no_standby = false;
 };
 
-/// For client::Reply::seen_within.
-Duration time_to_be_seen(const client::Call& write, const st::Program& program, Duration period);
-
-/// Takes ExposedWrite::later out of a call that has come from a host.
-std::vector<client::Assignment> take_later_parts(client::Call& call);
+/// Takes ExposedWrite::pulse_ends out of the value of a call that has come from a host.
+void take_pulse_ends(client::Call& call);
 
 /// The value as a literal for a tag of that Reading::elementary type. Throws InputError for
 /// nothing, and for a Compound.

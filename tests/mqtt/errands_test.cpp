@@ -1,5 +1,6 @@
 #include "mqtt/errands.hpp"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "eventually.hpp"
@@ -7,27 +8,79 @@
 namespace vplc::mqtt {
 namespace {
 
-TEST(Errands, ARefusedWriteEndsItsCommandAndNoOther) {
-  const auto write = [plant = std::make_shared<plant::Plant>()](const char* tag) {
-    return stream::ExposedWrite{.description = {.plant = plant}, .assignments = {{tag, "1"}}};
-  };
-  Errands errands;
-  errands.add({write("Setpoint"), write("Go")}, Instant::clock::now() + std::chrono::hours(1));
-  errands.add({write("Other")}, Instant::clock::now() + std::chrono::hours(1));
-  errands.allow_until(kNever);
+using testing::ElementsAre;
+
+const plant::Exposed kSpeed{.name = {"line", "Speed"}, .stop_value = 0};
+const plant::Exposed kRun{.name = {"line", "Run"}, .stop_value = 0};
+const plant::Exposed kLoad{.name = {"line", "Load"}};
+const plant::Exposed kJog{.name = {"line", "Jog"}, .momentary = true, .stop_value = 0};
+const plant::Exposed kHalt{.name = {"line", "Halt"}, .momentary = true, .stop_value = 1};
+
+/// Its plant exposes nothing, so each write is refused with the name of its first tag.
+Errand errand(const std::vector<Metric>& metrics) {
+  return errand_for({.description = {.plant = std::make_shared<plant::Plant>()}}, metrics);
+}
+
+std::string text_of(const stream::ExposedWrite& write) {
+  std::string text;
+  for (const auto& [tag, value] : write.assignments) text += fmt::format("{}={} ", tag, value);
+  for (const auto& [tag, value] : write.pulse_ends) text += fmt::format("then {}={} ", tag, value);
+  return text;
+}
+
+std::vector<std::string> causes_of(Errands& errands, std::size_t count) {
   std::vector<std::string> causes;
-  ASSERT_TRUE(eventually([&] {
+  EXPECT_TRUE(eventually([&] {
     for (const Errands::Failure& failure : errands.take_failures()) causes.push_back(failure.cause);
-    return causes.size() == 3;
+    return causes.size() >= count;
   }));
-  EXPECT_THAT(causes, testing::ElementsAre("Setpoint is not exposed as writable",
-                                           "an earlier part of its command was refused",
-                                           "Other is not exposed as writable"));
+  return causes;
+}
+
+TEST(Errand, PressesABoolThatHasBothValuesAndKeepsItsLastingValuesIfThatIsRefused) {
+  const Errand made = errand(
+      {{&kLoad, "TRUE"}, {&kSpeed, "3"}, {&kLoad, "FALSE"}, {&kJog, "TRUE"}, {&kHalt, "TRUE"}});
+  EXPECT_EQ(text_of(made.write), "Load=TRUE Speed=3 Jog=TRUE Halt=TRUE then Load=FALSE ");
+  EXPECT_EQ(text_of(made.remainder), "Load=FALSE Speed=3 Jog=FALSE Halt=TRUE ");
+  EXPECT_TRUE(made.presses);
+  EXPECT_FALSE(made.stops);
+  EXPECT_EQ(made.cut_short, nullptr);
+}
+
+TEST(Errand, PressesNothingThatCouldGoWithANumberWhichIsLeftOut) {
+  const Errand made = errand({{&kSpeed, "3"}, {&kLoad, "TRUE"}, {&kLoad, "FALSE"}, {&kSpeed, "0"}});
+  EXPECT_EQ(text_of(made.write), "Speed=0 Load=FALSE ");
+  EXPECT_EQ(made.cut_short, &kSpeed);
+}
+
+TEST(Errand, IsAStopOnlyWithNothingButStopValues) {
+  EXPECT_TRUE(errand({{&kSpeed, "0"}, {&kRun, "FALSE"}, {&kHalt, "TRUE"}}).write.needs_no_standby);
+  EXPECT_TRUE(errand({{&kHalt, "TRUE"}, {&kHalt, "FALSE"}}).stops);
+  EXPECT_FALSE(errand({{&kSpeed, "1"}, {&kRun, "FALSE"}}).stops);
+  EXPECT_FALSE(errand({{&kJog, "FALSE"}}).stops);
+}
+
+TEST(Errands, ARefusedWriteEndsItsCommandAndNoOther) {
+  Errands errands;
+  errands.add(errand({{&kSpeed, "1"}, {&kRun, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.add(errand({{&kLoad, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.allow_until(kNever);
+  EXPECT_THAT(causes_of(errands, 2),
+              ElementsAre("Speed is not exposed as writable", "Load is not exposed as writable"));
+}
+
+TEST(Errands, AStopTakesThePlaceOfThePressesThatWait) {
+  Errands errands;
+  errands.add(errand({{&kJog, "TRUE"}}), kNever - 2 * Errands::kMaxAge);
+  errands.add(errand({{&kJog, "FALSE"}}), kNever - 2 * Errands::kMaxAge);
+  EXPECT_THAT(errands.take_failures(), testing::IsEmpty());
+  errands.add(errand({{&kRun, "FALSE"}}), kNever - 2 * Errands::kMaxAge);
+  EXPECT_THAT(causes_of(errands, 1), ElementsAre("a stop came while its press was waiting"));
 }
 
 TEST(Errands, OneThatIsTooOldIsRefusedThoughNoLeaseComes) {
   Errands errands;
-  errands.add({{.assignments = {{"Go", "1"}}}}, Instant::clock::now() - Errands::kMaxAge);
+  errands.add(errand({{&kRun, "TRUE"}}), Instant::clock::now() - Errands::kMaxAge);
   std::vector<Errands::Failure> failures;
   ASSERT_TRUE(eventually([&] {
     errands.allow_until(Instant::min());

@@ -1,48 +1,57 @@
-"""Pulses stay apart, end whatever else fails, and come before the next node's commands."""
+"""Pulses stay apart, and nothing that fails leaves one on."""
 
 import signal
 
-from known_bug import known_bug
 from pulse_case import PROGRAM, PULSE, PulseCase, flag, mark
 
 
 class PulsesTest(PulseCase):
-    def test_a_slow_task_sees_the_end_of_each(self):
-        for _ in range(3):
+    def begin_pulse(self):
+        self.send(*PULSE, mark(7))
+        self.wait_for_press()
+
+    def assert_ends(self):
+        self.wait_for(lambda: self.value("Presses") == "1", "the press")
+        self.wait_for(lambda: self.value("Motor") == "FALSE", "the end of the jog")
+        self.assertEqual(self.value("Jog"), "FALSE")
+
+    def test_a_slow_task_sees_each_though_another_command_waits_behind_them(self):
+        self.send(*PULSE)
+        self.send(flag("Step", True))
+        self.send(*PULSE)
+        self.settle(3)
+        self.assertEqual(self.read("line", "Presses"), 3)
+
+    def test_a_stop_does_not_wait_for_them(self):
+        for _ in range(7):
             self.send(*PULSE)
-        self.wait_for(lambda: self.read("line", "Presses") == 3, "three presses")
+        self.send(flag("Run", False))
+        self.settle(3)
+        self.assertLessEqual(self.read("line", "Presses"), 2)
+        self.assertIn("a stop came while its press was waiting", self.logs())
 
     def test_a_node_that_is_stopped_cuts_none_short(self):
         node = self.hosts[self.node()]
-        self.send(*PULSE)
-        self.wait_for_press()
+        self.begin_pulse()
         self.interrupt(node)
-        self.wait_for(lambda: self.read("line", "Presses") == 1, "the press")
+        self.assert_ends()
 
-    def test_a_start_is_not_made_without_the_rest_of_its_part(self):
-        other, third = sorted(self.hosts.keys() - {self.node()})
-        self.run_vplc("drain", self.plant, third)
-        self.wait_for_state("protected")
-        self.send(flag("Jog", True), flag("Run", False), flag("Jog", False), flag("Run", True),
-                  mark(5))
-        self.wait_for_press()
-        self.hosts[other].kill()
-        self.wait_for(lambda: self.value("Jog") == "FALSE", "the end of the jog")
-        self.assertEqual(self.read("line", "Speed"), 5)
-        self.wait_for(lambda: self.value("Run") == "TRUE", "the start")
+    def test_one_ends_though_the_node_dies(self):
+        node = self.hosts[self.node()]
+        self.begin_pulse()
+        node.kill()
+        self.assert_ends()
 
     def test_one_ends_though_the_standby_dies(self):
         other, third = sorted(self.hosts.keys() - {self.node()})
         self.run_vplc("drain", self.plant, third)
         self.wait_for_state("protected")
-        self.send(*PULSE)
-        self.wait_for_press()
+        self.begin_pulse()
         self.hosts[other].kill()
-        self.wait_for(lambda: self.value("Jog") == "FALSE", "the end of the jog")
+        self.assert_ends()
 
     def test_one_ends_in_a_clean_shutdown(self):
-        self.send(*PULSE)
-        self.wait_for_press()
+        self.begin_pulse()
         for host in self.hosts.values():
             host.send_signal(signal.SIGTERM)
         for host in self.hosts.values():
@@ -52,8 +61,9 @@ class PulsesTest(PulseCase):
 
     def test_a_former_node_undoes_no_later_stop(self):
         births = len(self.scada.births)
-        self.send(*PULSE, *PULSE, flag("Run", True), mark(3))
-        self.wait_for_press()
+        self.send(*PULSE, mark(7))
+        self.send(*PULSE, flag("Run", True), mark(3))
+        self.wait_for(lambda: self.read("line", "Speed") != 2, "the press")
         self.broker.stop()
         self.broker.start()
         self.wait_for(lambda: len(self.scada.births) > births, "the next node")
@@ -69,12 +79,28 @@ class WaitTest(PulseCase):
     program = PROGRAM.replace("Edge : R_TRIG;", "Edge : R_TRIG; Guard AT %IX0.0 : BOOL;")
     coupler = "outputs = 1\ninputs = 1"
 
-    def test_a_pulse_is_not_lost_while_the_program_waits_for_a_coupler(self):
+    def wait_for_a_coupler(self):
         self.field.send_signal(signal.SIGSTOP)
         self.wait_for_tag("Run", condition="stopped")
+
+    def test_a_pulse_is_refused_with_an_alarm_and_its_lasting_values_are_made(self):
+        self.wait_for_a_coupler()
+        self.send(*PULSE, mark(3))
+        self.wait_for(lambda: self.read("line", "Speed") == 3, "the lasting value")
+        self.wait_for(lambda: "takes no press" in self.alarms(), "the alarm")
+        self.field.send_signal(signal.SIGCONT)
+        self.settle(4)
+        self.assertEqual(self.read("line", "Presses"), 0)
+
+
+class StopInAWaitTest(PulseCase):
+    program, coupler = WaitTest.program, WaitTest.coupler
+    jog = "stop_value = true"
+
+    def test_a_pulse_that_stops_is_not_lost_while_the_program_waits_for_a_coupler(self):
+        WaitTest.wait_for_a_coupler(self)
         self.send(*PULSE, mark(3))
         self.wait_for(lambda: self.read("line", "Speed") == 3, "the end of the pulse")
         self.field.send_signal(signal.SIGCONT)
         self.settle(4)
-        with known_bug("mqtt-pulse-is-lost-in-a-wait", "missed"):
-            self.assertEqual(self.read("line", "Presses"), 1, "the program missed it")
+        self.assertEqual(self.read("line", "Presses"), 1, "the program missed it")

@@ -13,13 +13,14 @@ constexpr Instant kStart(1h);
 
 TEST(PanelWriteBesideADeploy, IsRefusedOnlyIfItsTagsAreExposedInAnotherWay) {
   plant::Plant plant;
-  plant.scada.tags = {{{"line", "Run"}, true, {.coil = 3}}};
+  plant.scada.tags = {{.name = {"line", "Run"}, .writable = true, .modbus = {.coil = 3}}};
   const client::Call call{.verb = client::Verb::write,
                           .tags = {"Run"},
                           .via = kViaModbus,
                           .revision = 1,
                           .panel = replica::PanelCommand{.map = map_of({{"Run"}}, "line", plant)}};
-  plant.scada.tags.push_back({{"line", "Speed"}, true, {.first_register = 3}});
+  plant.scada.tags.push_back(
+      {.name = {"line", "Speed"}, .writable = true, .modbus = {.first_register = 3}});
   EXPECT_FALSE(judge_write(call, "line", 2, 0, plant));
   plant.scada.tags[0].modbus.coil = 4;
   EXPECT_TRUE(judge_write(call, "line", 2, 0, plant));
@@ -89,15 +90,15 @@ TEST_F(ExposedLimits, AStopValueMustBeOneThatAPanelCanWrite) {
                "expose = {tag = 'p.Run', " +
                keys + "}\n")
         .scada.tags.at(0)
-        .modbus.stop_value;
+        .stop_value;
   };
   write_file(folder_ / "p.st", "");
   EXPECT_EQ(read("writable = true, coil = 0, stop_value = true"), 1);
   EXPECT_EQ(read("writable = true, register = 0, as = 'REAL', stop_value = -1"), -1);
-  for (const char* keys : {"coil = 0, stop_value = false", "writable = true, stop_value = false",
-                           "writable = true, coil = 0, stop_value = 2",
-                           "writable = true, coil = 0, stop_value = 'false'",
-                           "writable = true, register = 0, as = 'UINT', stop_value = -1"}) {
+  for (const char* keys :
+       {"coil = 0, stop_value = false", "writable = true, coil = 0, stop_value = 2",
+        "writable = true, coil = 0, stop_value = 'false'",
+        "writable = true, register = 0, as = 'UINT', stop_value = -1"}) {
     EXPECT_THAT([&] { read(keys); },
                 testing::ThrowsMessage<InputError>(testing::HasSubstr("stop_value")))
         << keys;

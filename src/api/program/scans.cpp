@@ -9,6 +9,7 @@
 #include "listing/changes.hpp"
 #include "replica/state/ledger.hpp"
 #include "st/links.hpp"
+#include "st/presses.hpp"
 
 namespace vplc::api {
 namespace {
@@ -50,10 +51,11 @@ listing::Scan FilmedScans::at(capture::Cycle cycle) {
   }
   if (after_.empty()) throw capture::NotHere("has not recorded that scan");
   const replica::Ledger ledger = ledger_of(after_);
-  listing::Scan scan{.after = ByteView(after_).subspan(kLedgerBytes),
-                     .ran = !ledger.halted(),
-                     .time = ledger.time};
-  if (!before_.empty()) {
+  const ByteSpan after = ByteSpan(after_).subspan(kLedgerBytes);
+  st::show_presses(after, {0, static_cast<std::uint32_t>(size)}, after);
+  listing::Scan scan{.after = after, .ran = !ledger.halted(), .time = ledger.time};
+  // A press is a write before each scan that it lasts.
+  if (!before_.empty() && !st::Presses(ByteView(before_).subspan(kLedgerBytes)).is_held()) {
     const replica::Ledger earlier = ledger_of(before_);
     if (earlier.write_count == ledger.write_count && earlier.run_began == ledger.run_began)
       scan.before = ByteView(before_).subspan(kLedgerBytes);

@@ -56,7 +56,7 @@ client::Reply answer(SeatVisit& visit) {
       return read_tags(visit);
     case Verb::write:
     case Verb::write_several:
-      return visit.change(patches_of_write(visit), replica::RunCommand::none);
+      return write_tags(visit);
     case Verb::backup:
       return back_up(visit);
     case Verb::restore:

@@ -18,8 +18,9 @@ using Kind = replica::Request::Kind;
 client::Reply overtaken(SeatVisit& visit, const replica::Request& request) {
   if (request.missed_write) {
     // The connection stays, since this answer shows that a repeat on it is the later one.
-    return {.result = client::Result::refused,
-            .message = "it may have been sent before another connection wrote that value. Repeat it"};
+    return {
+        .result = client::Result::refused,
+        .message = "it may have been sent before another connection wrote that value. Repeat it"};
   }
   if (request.panel) {
     return {.result = client::Result::refused,
@@ -85,6 +86,17 @@ client::Reply describe_failure(SeatVisit& visit, const replica::Request& request
                                                            : client::Result::unavailable,
                      "has no standby, and takes no write that only one disk would have. Bring "
                      "another of its hosts back");
+    case Outcome::not_running:
+      return failure(
+          client::Result::refused,
+          "does not run its program now, so it takes no press. Press again once it runs");
+    case Outcome::forced:
+      return failure(client::Result::refused,
+                     "has a force on the tag that this presses. Release that first");
+    case Outcome::press_cut_short:
+      return failure(client::Result::refused,
+                     "was halted, or took a stop, before all its tasks had seen this press. The "
+                     "write's other values were made");
     case Outcome::running:
       return failure(client::Result::unavailable, "has a running copy, which did not answer");
     case Outcome::newer_elsewhere:

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "api/backup.hpp"
+#include "api/seat/presses.hpp"
 #include "api/tag_value.hpp"
 #include "base/error.hpp"
 #include "replica/calls/shown_forces.hpp"
@@ -97,13 +98,20 @@ client::Reply read_tags(SeatVisit& visit) {
   return reply;
 }
 
-Bytes patches_of_write(SeatVisit& visit) {
+void prepare_write(const SeatVisit& visit, replica::Request& request) {
   const client::Call& call = visit.call();
   const std::vector<client::Assignment> assignments =
       call.verb == client::Verb::write
           ? std::vector<client::Assignment>{{call.tags.front(), call.value}}
           : client::assignments_in(call.value);
-  return patches_of(visit.program(), assignments);
+  request.bytes = patches_of(visit.program(), assignments);
+  find_presses(visit, request);
+}
+
+client::Reply write_tags(SeatVisit& visit) {
+  const auto request = visit.new_request(Kind::write);
+  prepare_write(visit, *request);
+  return visit.submit(request, [&] { return visit.perform(request); });
 }
 
 Bytes patches_of(const st::Program& program, const std::vector<client::Assignment>& assignments) {

@@ -11,7 +11,9 @@ client::Reply read_tags(SeatVisit& visit);
 client::Reply back_up(SeatVisit& visit);
 client::Reply restore(SeatVisit& visit);
 /// For a `write` or `write_several`. Throws InputError.
-Bytes patches_of_write(SeatVisit& visit);
+/// Gives the request what the call writes and presses.
+void prepare_write(const SeatVisit& visit, replica::Request& request);
+client::Reply write_tags(SeatVisit& visit);
 Bytes patches_of(const st::Program& program, const std::vector<client::Assignment>& assignments);
 
 }  // namespace vplc::api

@@ -11,7 +11,6 @@
 #include "host/spec.hpp"
 #include "os/clock.hpp"
 #include "st/syntax/source.hpp"
-#include "stream/write.hpp"
 #include "wire/patch.hpp"
 
 namespace vplc::api {
@@ -150,7 +149,7 @@ void SeatVisit::label(replica::Request& request) const {
   // mistake.
   if (!call_.has_fresh_id || !is_stop(call_)) request.anchor = id.anchor;
   request.stop_mark = id.stop_mark;
-  request.ends_pulse = call_.ends_pulse;
+  request.needs_no_standby = call_.needs_no_standby;
   request.place = place_of(request);
   if (request.place.size != 0) request.ticket = call_.ticket;
   // In this order, a pause between the two readings can only make a time earlier.
@@ -180,7 +179,6 @@ client::Reply SeatVisit::reply_to(const replica::Request& request, replica::Outc
       .scan = request.repeated && !request.change ? request.first_entered : request.scan,
       .copies = request.copies};
   if (call_.verb != client::Verb::write && call_.verb != client::Verb::write_several) return reply;
-  reply.seen_within = stream::time_to_be_seen(call_, program(), controller_.period);
   return confirm_on_two_disks(std::move(reply), "write");
 }
 

@@ -75,7 +75,7 @@ std::optional<client::Reply> Committer::prepare(Job& job) try {
   SeatVisit& visit = *job.visit;
   if (visit.seat().role != replica::Role::primary) return elsewhere(controller, visit.seat());
   job.request = visit.new_request(replica::Request::Kind::write);
-  job.request->bytes = patches_of_write(visit);
+  prepare_write(visit, *job.request);
   job.request->may_queue = true;
   job.request->bell = bell_;
   visit.label(*job.request);

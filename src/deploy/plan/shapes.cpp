@@ -11,7 +11,8 @@ bool differ_for_scada(const plant::Plant& one, const plant::Plant& other) {
     return std::tie(scada.modbus.port, scada.modbus.low_word_first, scada.mqtt);
   };
   const auto meaning = [](const plant::Exposed& tag) {
-    return std::tie(tag.name, tag.writable, tag.modbus);
+    return std::tie(tag.name, tag.writable, tag.momentary, tag.stop_value, tag.is_setpoint,
+                    tag.modbus);
   };
   return served_by(one.scada) != served_by(other.scada) ||
          !std::ranges::equal(one.scada.tags, other.scada.tags, {}, meaning, meaning);

@@ -13,6 +13,7 @@
 #include "replica/calls/force.hpp"
 #include "replica/io/overridden_inputs.hpp"
 #include "st/input_differences.hpp"
+#include "st/presses.hpp"
 #include "st/types/type.hpp"
 #include "wire/patch.hpp"
 
@@ -376,6 +377,7 @@ void Reference::run_scan(const Reported& reported) {
                                     scan.forces, image_);
   const st::Fault fault =
       scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
+  if (!scan.ran) st::interrupt_presses(image_);
   if (fault) {
     case_.found(Violation::wrong_output, "{} ran through, but the reference faults: {}",
                 describe(scan.scan), program.describe(fault));

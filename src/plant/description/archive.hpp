@@ -63,14 +63,14 @@ void visit_members(Part& part, auto& io) {
     io(name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
        networks, one_port, rules, level);
   } else if constexpr (std::is_same_v<Type, Scada>) {
-    auto& [tags, modbus, mqtt] = part;
-    io(tags, modbus, mqtt);
+    auto& [tags, modbus, mqtt, momentary] = part;
+    io(tags, modbus, mqtt, momentary);
   } else if constexpr (std::is_same_v<Type, Mqtt>) {
     auto& [machine, port, tls, user, group, node, primary_host, interval] = part;
     io(machine, port, tls, user, group, node, primary_host, interval);
   } else if constexpr (std::is_same_v<Type, Exposed>) {
-    auto& [name, writable, modbus, source_line] = part;
-    io(name, writable, modbus, source_line);
+    auto& [name, writable, momentary, stop_value, is_setpoint, modbus, source_line] = part;
+    io(name, writable, momentary, stop_value, is_setpoint, modbus, source_line);
   } else {
     auto& [first, second] = part;
     io(first, second);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/error.hpp"
@@ -62,20 +63,25 @@ ModbusPlace read_place(const Table& table, Addresses& coils, Addresses& register
   return place;
 }
 
-void read_stop_value(const Value& value, Exposed& exposed) {
-  ModbusPlace& place = exposed.modbus;
-  if (!exposed.is_for_panels_to_write()) {
-    value.refuse("'stop_value' needs 'writable = true', and a 'coil' or a 'register'");
-  }
+void read_stop_value(const Value& value, Level rules, Exposed& exposed) {
+  const ModbusPlace& place = exposed.modbus;
+  if (!exposed.writable) value.refuse("'stop_value' needs 'writable = true'");
+  if (!exposed.is_for_panels_to_write()) value.require_rules(rules, Level::k0_8);
   if (value.node().is_string()) {
-    place.is_setpoint = value.choice({"none"}) == 0;
-  } else if (place.coil || value.node().is_boolean()) {
-    place.stop_value = value.boolean() ? 1 : 0;
+    exposed.is_setpoint = value.choice({"none"}) == 0;
+  } else if (place.coil || exposed.momentary || value.node().is_boolean()) {
+    exposed.stop_value = value.boolean() ? 1 : 0;
   } else if (place.type == RegisterType::uint16 || place.type == RegisterType::uint32) {
-    place.stop_value = value.integer(0, UINT16_MAX);
+    exposed.stop_value = value.integer(0, UINT16_MAX);
   } else {
-    place.stop_value = value.integer(INT16_MIN, INT16_MAX);
+    exposed.stop_value = value.integer(INT16_MIN, INT16_MAX);
   }
+}
+
+void read_momentary(const Value& value, Level rules, Exposed& exposed) {
+  value.require_rules(rules, Level::k0_8);
+  exposed.momentary = value.boolean();
+  if (exposed.momentary && !exposed.writable) value.refuse("'momentary' needs 'writable = true'");
 }
 
 }  // namespace
@@ -88,11 +94,12 @@ Scada read_scada(const Table& document, const Plant& plant) {
   Addresses coils;
   Addresses registers;
   for (const Value& value : document.list("expose")) {
-    const Table table = value.table(
-        {"tag", "writable", "coil", "register", "as", "quality_register", "stop_value"});
+    const Table table = value.table({"tag", "writable", "momentary", "coil", "register", "as",
+                                     "quality_register", "stop_value"});
     Exposed exposed{.modbus = read_place(table, coils, registers)};
     if (const auto writable = table.find("writable")) exposed.writable = writable->boolean();
-    if (const auto stop = table.find("stop_value")) read_stop_value(*stop, exposed);
+    if (const auto key = table.find("momentary")) read_momentary(*key, plant.rules, exposed);
+    if (const auto stop = table.find("stop_value")) read_stop_value(*stop, plant.rules, exposed);
     const std::vector<Value> names = table.require("tag").list();
     if (exposed.modbus != ModbusPlace{}) {
       if (scada.modbus.port == 0) value.refuse("a Modbus address needs a [modbus_server] table");
@@ -101,6 +108,7 @@ Scada read_scada(const Table& document, const Plant& plant) {
     for (const Value& name : names) {
       exposed.name.tag = name.text();
       exposed.source_line = name.line();
+      if (exposed.momentary) scada.momentary.push_back(scada.tags.size());
       scada.tags.push_back(exposed);
     }
     if (scada.tags.size() > kMaxExposedTags) {
@@ -127,6 +135,9 @@ void find_exposed_controllers(Plant& plant) {
           fmt::format("{}:{}: {}", plant.file.string(), exposed.source_line, error.what()));
     }
   }
+  std::ranges::stable_sort(plant.scada.momentary, {}, [&](std::uint32_t place) {
+    return std::string_view(plant.scada.tags[place].name.controller);
+  });
 }
 
 }  // namespace vplc::plant

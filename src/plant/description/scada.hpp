@@ -36,10 +36,6 @@ struct ModbusPlace {
   std::optional<std::uint16_t> first_register;
   RegisterType type = RegisterType::int16;
   std::optional<std::uint16_t> quality_register;
-  /// A panel stops something by writing this value, and may start it by writing any other.
-  std::optional<std::int32_t> stop_value;
-  /// `stop_value = "none"`: no value stops anything.
-  bool is_setpoint = false;
 
   bool operator==(const ModbusPlace&) const = default;
 };
@@ -50,6 +46,12 @@ struct Exposed {
   /// Off, since these protocols do not say who is writing. Set it for setpoints and commands that
   /// the program checks before it acts on them. See journal/subscriptions.md.
   bool writable = false;
+  /// A write of TRUE is a press: see st/presses.hpp.
+  bool momentary = false;
+  /// A client stops something by writing this value, and may start it by writing any other.
+  std::optional<std::int32_t> stop_value;
+  /// `stop_value = "none"`: no value stops anything.
+  bool is_setpoint = false;
   ModbusPlace modbus;
   std::uint32_t source_line = 0;
 
@@ -87,6 +89,8 @@ struct Scada {
   ModbusServer modbus;
   /// Only with tags.
   Mqtt mqtt;
+  /// The places in `tags` of the momentary ones, in the order of their controllers' names.
+  std::vector<std::uint32_t> momentary;
 
   [[nodiscard]] bool empty() const { return tags.empty() && modbus.port == 0; }
 };

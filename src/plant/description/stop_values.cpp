@@ -8,8 +8,7 @@ namespace vplc::plant {
 namespace {
 
 bool lacks_stop_value(const Exposed& exposed) {
-  return exposed.is_for_panels_to_write() && !exposed.modbus.stop_value &&
-         !exposed.modbus.is_setpoint;
+  return exposed.is_for_panels_to_write() && !exposed.stop_value && !exposed.is_setpoint;
 }
 
 }  // namespace
@@ -19,8 +18,8 @@ void borrow_stop_values(Plant& plant, const Plant& own) {
     if (!lacks_stop_value(exposed)) continue;
     const auto same = std::ranges::find(own.scada.tags, exposed.name, &Exposed::name);
     if (same == own.scada.tags.end()) continue;
-    exposed.modbus.stop_value = same->modbus.stop_value;
-    exposed.modbus.is_setpoint = same->modbus.is_setpoint;
+    exposed.stop_value = same->stop_value;
+    exposed.is_setpoint = same->is_setpoint;
   }
 }
 

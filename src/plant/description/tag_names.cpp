@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "st/links.hpp"
+#include "st/presses.hpp"
 #include "st/types/type.hpp"
 
 namespace vplc::plant {
@@ -25,6 +26,24 @@ void check_use(const Exposed& exposed, const st::Program& program, const st::Tag
                          type.is(st::Kind::enumeration) || type.is(st::Kind::duration);
   if (exposed.modbus.first_register && !is_number) {
     throw InputError(fmt::format("registers hold a number, and this is {}", tag.type_name));
+  }
+}
+
+void check_momentary(const Controller& controller, const st::Program& program, const st::Tag& tag) {
+  const st::Button button = st::button_for(program, tag);
+  const auto names_it = [&](const InitialValue& value) {
+    return program.find_tag(value.tag).name == tag.name;
+  };
+  if ((program.initial_image()[button.offset()] & button.mask()) != 0 ||
+      std::ranges::any_of(controller.initial_values, names_it)) {
+    throw InputError("a momentary tag rests at FALSE, so give it no initial value");
+  }
+  const std::int64_t scans = st::scans_to_see(program, tag, INT64_MAX);
+  if (scans > 1 && scans * controller.period > st::kLongestPress) {
+    throw InputError(fmt::format(
+        "a task of {} may use it, and a press lasts at most {}. Latch it in a quicker task, and "
+        "have the slow one use that latch",
+        format_duration(scans * controller.period), format_duration(st::kLongestPress)));
   }
 }
 
@@ -106,6 +125,7 @@ void check_exposed(const Plant& plant,
       const std::uint32_t index = plant.controller_index(exposed.name.controller);
       const st::Tag tag = programs[index]->find_tag(exposed.name.tag);
       check_use(exposed, *programs[index], tag);
+      if (exposed.momentary) check_momentary(plant.controllers[index], *programs[index], tag);
       if (plant.scada.mqtt.port != 0 || exposed.modbus != ModbusPlace{})
         demand.add(index, exposed.name.tag, tag);
       list_bytes += exposed.name.full().size() + 1;

@@ -76,8 +76,8 @@ void note_panel(const PanelCommand& panel, std::uint32_t mark, bool missed, Imag
   const auto note = [&](const PanelStops& stops, std::uint32_t seen_by, bool idle) {
     image.set(stops[place_of(stops, panel.address)],
               PanelStop{panel.address, seen_by, mark, panel.written.offset,
-                        static_cast<std::uint16_t>(panel.written.size), static_cast<std::uint8_t>(missed),
-                        static_cast<std::uint8_t>(idle)});
+                        static_cast<std::uint16_t>(panel.written.size),
+                        static_cast<std::uint8_t>(missed), static_cast<std::uint8_t>(idle)});
   };
   const Ledger& ledger = image.ledger();
   note(ledger.panel_writes, panel.host, !panel.sets);
@@ -101,6 +101,16 @@ bool is_overtaken(const Request& request, Image& image) {
   return starts && request.stop_mark && request.stop_mark != ledger.stop_mark;
 }
 
+bool is_forced(st::Button button, const Ledger& ledger) {
+  return std::ranges::any_of(ledger.active_forces(), [&](const Force& force) {
+    return button.offset() - force.offset < force.size && (force.mask & button.mask()) != 0;
+  });
+}
+
+bool presses_only_stops(const Request& request) {
+  return std::ranges::all_of(request.presses, [](st::Button each) { return each.stops != 0; });
+}
+
 /// For a write that is no repeat.
 MaybeOutcome refusal_of(const Request& request, Image& image) {
   const Ledger& ledger = image.ledger();
@@ -109,6 +119,10 @@ MaybeOutcome refusal_of(const Request& request, Image& image) {
   if (request.anchor && !has_anchor(ledger, *request.anchor)) return Outcome::forgotten;
   if (is_overtaken(request, image)) return Outcome::overtaken;
   if (request.command == RunCommand::start && ledger.fault()) return Outcome::faulted;
+  if (ledger.halted() && !presses_only_stops(request)) return Outcome::not_running;
+  if (std::ranges::any_of(request.presses,
+                          [&](st::Button each) { return is_forced(each, ledger); }))
+    return Outcome::forced;
   return std::nullopt;
 }
 
@@ -180,7 +194,8 @@ bool Clients::hold_changes(const Ledger& ledger, const Edition& newest, Hold hol
 void Clients::refuse_values(Image& image) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
     Request& request = *entry.request;
-    if (entry.stage == Stage::waiting) entry.is_alone = is_stop(request) || request.ends_pulse;
+    if (entry.stage == Stage::waiting)
+      entry.is_alone = is_stop(request) || request.needs_no_standby;
     if (entry.stage != Stage::waiting || !writes_values(request) || entry.is_alone ||
         is_repeat(request, image.ledger()) || refusal_of(request, image)) {
       return std::nullopt;
@@ -210,6 +225,22 @@ void Clients::pass_on_resets(Copy& copy, Instant now) {
     }
     entry.stage = Stage::held;
     request.enter_by = kNever;  // It has been begun.
+  }
+}
+
+void Clients::wait_for_presses(Image& image) {
+  const Ledger& ledger = image.ledger();
+  st::Presses presses(image.program());
+  for (Entry& entry : entries()) {
+    const Request& request = *entry.request;
+    if (entry.stage != Stage::waiting) continue;
+    if (request.change || request.force_command == ForceCommand::set) {
+      if (presses.is_held() && !ledger.halted()) entry.stage = Stage::held;
+    } else if (!request.presses.empty() && !is_repeat(request, ledger) &&
+               !refusal_of(request, image) &&
+               !presses.add(request.presses, request.press_scans, ledger.halted())) {
+      entry.stage = Stage::queued;
+    }
   }
 }
 
@@ -271,7 +302,8 @@ void Clients::change_program(Image& image, const Editions& editions) {
 
 bool Clients::gives_way(Request& request, Image& image, Instant now) {
   if (!request.panel || request.panel->only_stops()) return false;
-  const bool changes = !wire::change_nothing(request.bytes, image.program());
+  const bool changes =
+      !request.presses.empty() || !wire::change_nothing(request.bytes, image.program());
   request.missed_write = changes && panels_.may_undo_another(*request.panel);
   if (request.missed_write) {
     panels_.note_refused(*request.panel, now);
@@ -284,6 +316,8 @@ bool Clients::gives_way(Request& request, Image& image, Instant now) {
 std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* devices, Instant now) {
   const Ledger& ledger = image.ledger();
   std::size_t applied = 0;
+  st::Presses presses(image.program());
+  bool has_pressed = false;
   for (Entry& entry : entries()) {
     Request& request = *entry.request;
     if (entry.stage != Stage::waiting || request.kind != Request::Kind::write) continue;
@@ -293,6 +327,15 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
     if (!request.repeated && !entry.refusal && gives_way(request, image, now))
       entry.refusal = Outcome::overtaken;
     if (entry.refusal) continue;
+    if (!request.presses.empty()) {
+      if (!request.repeated &&
+          !presses.add(request.presses, request.press_scans, ledger.halted())) {
+        entry.stage = Stage::queued;
+        continue;
+      }
+      has_pressed |= !request.repeated;
+      entry.is_pressing = true;
+    }
     if (request.reset && devices != nullptr) devices->reset(image, *request.reset);
     if (!request.repeated && request.force_command != ForceCommand::none) {
       request.force_refused = !change_forces(image, request.force_command, request.force_entry);
@@ -316,14 +359,41 @@ std::span<const ByteView> Clients::apply_writes(Image& image, const Devices* dev
     applied_[applied++] = patches;
     obey(request, image);
   }
+  if (has_pressed) applied_[applied++] = begin(presses, image);
   return {applied_.data(), applied};
+}
+
+ByteView Clients::begin(const st::Presses& presses, Image& image) {
+  presses.put(image.program());
+  wire::Writer writer(press_patches_);
+  for (const Region place : st::Presses::kPlaces) {
+    image.mark(place);
+    const wire::Patch patch{.offset = place.offset,
+                            .bytes = image.program().subspan(place.offset, place.size)};
+    writer(patch);
+  }
+  return writer.written();
+}
+
+void Clients::follow_presses(Image& image, bool ran) {
+  const st::Presses presses(image.program());
+  for (Entry& entry : entries()) {
+    if (!entry.is_pressing) continue;
+    const Request& request = *entry.request;
+    const bool goes_on = ran && presses.has(request.presses.front());
+    entry.is_pressing = goes_on && presses.is_held();
+    // A stop stays until the program runs. Of a repeat, nothing more is known than that it began.
+    if (!goes_on && !request.repeated && !presses_only_stops(request))
+      entry.refusal = Outcome::press_cut_short;
+  }
 }
 
 void Clients::obey(const Request& request, Image& image) const {
   const Ledger& ledger = image.ledger();
   // A stop that a takeover has undone gets another mark when it is repeated.
   const std::uint32_t mark = stop_mark_from(request.id ^ began_.time_since_epoch().count());
-  if (request.panel) note_panel(*request.panel, mark, panels_.may_undo_another(*request.panel), image);
+  if (request.panel)
+    note_panel(*request.panel, mark, panels_.may_undo_another(*request.panel), image);
   if (request.command == RunCommand::none) return;
   if (request.command == RunCommand::run) return image.set(ledger.fault_kind, st::FaultKind::none);
   const bool stops = request.command == RunCommand::stop;
@@ -346,7 +416,7 @@ void Clients::joined(ScanId scan, Instant next_due) {
 
 void Clients::secured(Image& image, ScanId scan, std::uint8_t copies) {
   finish_where([&](Entry& entry) -> MaybeOutcome {
-    if (entry.stage != Stage::in_scan) return std::nullopt;
+    if (entry.stage != Stage::in_scan || entry.is_pressing) return std::nullopt;
     if (entry.refusal) return entry.refusal;
     entry.stage = Stage::secure;
     Request& request = *entry.request;

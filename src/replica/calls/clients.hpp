@@ -32,6 +32,9 @@ class Clients {
   /// Sends waiting resets to their segments, and keeps each out of the scans until its couplers are
   /// released or half of its time is over. Must follow `hold_changes`.
   void pass_on_resets(Copy& copy, Instant now);
+  /// Keeps out of the next scan the presses that must wait for earlier ones, and the forces and
+  /// changes of program that would cut a press short. Must follow `hold_changes`.
+  void wait_for_presses(Image& image);
   /// Keeps out of the next scan those that may queue, and that it has no room for.
   void queue_surplus();
   /// Makes the first waiting change of program that fits the settled image, and turns away the
@@ -39,6 +42,8 @@ class Clients {
   void change_program(Image& image, const Editions& editions);
   /// Applies the writes that the image has not had, and returns their patches.
   std::span<const ByteView> apply_writes(Image& image, const Devices* devices, Instant now);
+  /// The image holds a new scan, which `ran` the program or did not.
+  void follow_presses(Image& image, bool ran);
   /// Every waiting request has joined `scan`.
   void joined(ScanId scan, Instant next_due);
   /// The image holds a secure scan.
@@ -70,6 +75,8 @@ class Clients {
     bool queues = false;
     /// It has found no standby, so its answer does not wait for a second disk.
     bool is_alone = false;
+    /// Some task has yet to see its press.
+    bool is_pressing = false;
   };
 
   [[nodiscard]] std::span<Entry> entries() { return {entries_.data(), count_}; }
@@ -78,12 +85,16 @@ class Clients {
   void finish_where(auto&& outcome_of);
   /// Whether a panel's write is refused for another connection's.
   bool gives_way(Request& request, Image& image, Instant now);
+  /// Puts them into the image, and gives the patches that do the same.
+  ByteView begin(const st::Presses& presses, Image& image);
   void obey(const Request& request, Image& image) const;
 
   Instant began_;
   std::size_t count_ = 0;
   std::array<Entry, kMostWaiting + kRoomForStops + kRoomForSamples + kMostQueuedWrites> entries_{};
-  std::array<ByteView, kMostWaiting + kRoomForStops> applied_{};
+  std::array<ByteView, kMostWaiting + kRoomForStops + 1> applied_{};
+  /// The last of those, in a scan in which presses begin.
+  std::array<std::uint8_t, st::kLineBytes> press_patches_{};
   WriteOrder order_;
   PanelWrites panels_;
 };

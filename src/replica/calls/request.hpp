@@ -8,6 +8,7 @@
 #include "replica/devices/record.hpp"
 #include "replica/edition.hpp"
 #include "replica/spec.hpp"
+#include "st/presses.hpp"
 
 namespace vplc::replica {
 
@@ -48,6 +49,12 @@ enum class Outcome : std::uint8_t {
   step_active,
   /// Only one disk could have had the write, since there is no standby. Nothing was done.
   no_standby,
+  /// It presses a button, and the program does not run. Nothing was done.
+  not_running,
+  /// It presses a button that is forced. Nothing was done.
+  forced,
+  /// Its values were written, but a halt or a stop ended its press before all tasks had seen that.
+  press_cut_short,
   /// For `restart`: the controller is running.
   running,
   /// For `restart`: the host in `seat` has a newer state, so ask there.
@@ -141,8 +148,11 @@ class Request {
   std::optional<std::uint32_t> stop_mark;
   /// Write: it is a panel's start or stop.
   std::optional<PanelCommand> panel;
-  /// Write: it is a later part of a pulse that has begun, so like a stop it needs no standby.
-  bool ends_pulse = false;
+  /// Write: it stops something, or ends a pulse, so it is made even if only one disk will have it.
+  bool needs_no_standby = false;
+  /// Write: the buttons that it presses, and for how many scans. It ends only once those have run.
+  std::vector<st::Button> presses;
+  std::uint16_t press_scans = 0;
   /// Write: it releases locks of couplers or devices.
   std::optional<LockReset> reset;
   /// Write: what to do with `force_entry`.

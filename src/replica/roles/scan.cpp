@@ -19,6 +19,7 @@ void take_input_image(Copy& copy, Clients& clients, const ScanOrders& orders, Sc
   if (!clients.empty()) {
     const Context& context = copy.context;
     const Edition& before = context.edition_of(ledger);
+    clients.wait_for_presses(image);
     clients.queue_surplus();
     clients.change_program(image, context.editions);
     const Edition& after = context.edition_of(ledger);
@@ -185,6 +186,8 @@ std::optional<Record> run_scan(Copy& copy, Clients& clients, const ScanOrders& o
     pass_time(copy, input, was_halted);
     context.note(Milestone::faulted, copy.epoch, input.scan.cycle);
   }
+  if (!input.ran && st::interrupt_presses(image.program())) image.mark({0, st::kLineBytes});
+  if (!clients.empty()) clients.follow_presses(image, input.ran);
   if (edition.has_slow_tasks && input.ran) note_lost_pulse(copy, edition, now);
   hold_forces(image);
   copy.samples.note_differences(image);

@@ -86,8 +86,8 @@ ModbusMap::ModbusMap(const plant::Scada& scada) : low_word_first_(scada.modbus.l
       coils_[*at] = {.tag = tag,
                      .first = *at,
                      .writable = exposed.writable,
-                     .stop_value = place.stop_value,
-                     .is_setpoint = place.is_setpoint};
+                     .stop_value = exposed.stop_value,
+                     .is_setpoint = exposed.is_setpoint};
     }
     if (const auto at = place.first_register) {
       registers_[*at] = {tag,
@@ -95,8 +95,8 @@ ModbusMap::ModbusMap(const plant::Scada& scada) : low_word_first_(scada.modbus.l
                          place.type,
                          *at,
                          exposed.writable,
-                         place.stop_value,
-                         place.is_setpoint};
+                         exposed.stop_value,
+                         exposed.is_setpoint};
     }
     if (const auto at = place.quality_register) {
       registers_[*at] = {.tag = tag, .holds = Slot::Holds::quality, .first = *at};

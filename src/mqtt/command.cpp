@@ -1,0 +1,83 @@
+#include "mqtt/command.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "base/number.hpp"
+
+namespace vplc::mqtt {
+namespace {
+
+constexpr std::string_view kTrue = "TRUE";
+constexpr std::string_view kFalse = "FALSE";
+
+/// The values of one tag, none of which equals the one before it.
+struct Series {
+  const plant::Exposed* tag = nullptr;
+  std::vector<std::string> values;
+
+  [[nodiscard]] bool is_flag() const { return values.back() == kTrue || values.back() == kFalse; }
+  /// The value that it presses the tag to.
+  [[nodiscard]] std::optional<std::string> press() const {
+    if (tag->momentary) {
+      if (values.size() > 1 || values.back() == kTrue) return std::string(kTrue);
+    } else if (values.size() > 1 && is_flag()) {
+      return values[values.size() - 2];
+    }
+    return std::nullopt;
+  }
+  [[nodiscard]] bool is_stop(const std::string& value) const {
+    // The release of a button is no command.
+    if (!tag->stop_value || (tag->momentary && value == kFalse)) return false;
+    return (is_flag() ? (value == kTrue ? 1 : 0) : parse_number<double>(value)) == *tag->stop_value;
+  }
+  [[nodiscard]] bool has_other_press() const {
+    const std::optional<std::string> pressed = press();
+    return pressed && !is_stop(*pressed);
+  }
+
+  void add_to(stream::ExposedWrite& write, bool with_any_press) const {
+    const std::optional<std::string> pressed =
+        with_any_press || !has_other_press() ? press() : std::nullopt;
+    if (pressed) {
+      write.assignments.push_back({tag->name.tag, *pressed});
+      if (!tag->momentary) write.pulse_ends.push_back({tag->name.tag, values.back()});
+    } else {
+      write.assignments.push_back(
+          {tag->name.tag, tag->momentary ? std::string(kFalse) : values.back()});
+    }
+  }
+};
+
+std::vector<Series> series_in(std::span<const Metric> metrics) {
+  std::vector<Series> all;
+  std::map<const plant::Exposed*, std::size_t> places;
+  for (const auto& [tag, value] : metrics) {
+    const auto [place, is_new] = places.try_emplace(tag, all.size());
+    if (is_new) all.push_back({tag});
+    std::vector<std::string>& values = all[place->second].values;
+    if (is_new || values.back() != value) values.push_back(value);
+  }
+  return all;
+}
+
+}  // namespace
+
+Errand errand_for(const stream::ExposedWrite& blank, std::span<const Metric> metrics) {
+  const std::vector<Series> all = series_in(metrics);
+  // A press could go with a value that is left out, as when it loads a recipe's number.
+  const bool may_press = std::ranges::all_of(
+      all, [](const Series& each) { return each.is_flag() || each.values.size() == 1; });
+  Errand errand{.write = blank, .remainder = blank, .stops = true};
+  for (const Series& each : all) {
+    each.add_to(errand.write, may_press);
+    each.add_to(errand.remainder, false);
+    errand.presses |= may_press && each.has_other_press();
+    errand.stops &= each.is_stop(each.press().value_or(each.values.back()));
+    if (each.values.size() > (each.is_flag() ? 2 : 1)) errand.cut_short = each.tag;
+  }
+  errand.write.needs_no_standby = errand.stops;
+  return errand;
+}
+
+}  // namespace vplc::mqtt

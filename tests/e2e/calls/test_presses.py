@@ -1,0 +1,100 @@
+"""Momentary tags, through the API and from a panel."""
+
+import csv
+import struct
+
+from calls.test_order import OrderCase
+from plant_case import own_network
+
+PROGRAM = """PROGRAM Line
+VAR Motor AT %QX0.0 : BOOL; Total AT %QW2 : INT; Edge : R_TRIG; Speed : INT; END_VAR
+VAR RETAIN Start, Halt, Run : BOOL; Presses, Loaded : INT; END_VAR
+Edge(CLK := Start);
+IF Edge.Q THEN Presses := Presses + 1; Loaded := Loaded + Speed; END_IF;
+Run := (Run OR Start) AND NOT Halt;
+Motor := Run;
+Total := Presses;
+END_PROGRAM
+CONFIGURATION C RESOURCE R ON PLC TASK T(INTERVAL := T#200ms);
+PROGRAM Main WITH T : Line; END_RESOURCE END_CONFIGURATION
+"""
+TABLES = """period = "50ms"
+[[controller.segment]]
+address = "{network}20:4200"
+couplers = [{{ name = "io", outputs = 4, watchdog = "20s" }}]
+[modbus_server]
+port = 5020
+[[expose]]
+tag = "line.Start"
+coil = 0
+writable = true
+momentary = true
+stop_value = "none"
+[[expose]]
+tag = "line.Halt"
+writable = true
+momentary = true
+stop_value = true
+"""
+PRESS = struct.pack(">HHHBBHH", 1, 0, 6, 1, 5, 0, 0xFF00)
+
+
+class PressesTest(OrderCase):
+    def write_plant(self):
+        self.write_small_plant(PROGRAM, TABLES.format(network=own_network(self.folder)))
+
+    def press(self, tag, **more):
+        return self.run_vplc("write", self.plant, "line", tag, "TRUE", **more)
+
+    def test_each_press_is_seen_with_its_own_values_and_a_recording_agrees(self):
+        record = self.folder / "record"
+        up = self.up("--record", record)
+        for speed in 1, 10, 100:
+            key = {"Idempotency-Key": self.run_vplc("id", self.plant, "line").stdout.strip()}
+            self.wait_for(lambda: self.call(self.link("host1"), "PUT", "tags",
+                                            f"Speed\t{speed}\nStart\tTRUE\n",
+                                            **key)["result"] == "done", "a press")
+        self.assertEqual([self.value(tag) for tag in ("Presses", "Loaded", "Start")],
+                         ["3", "111", "FALSE"])
+        self.assertEqual(self.interrupt(up), 0)
+        self.run_vplc("verify", self.plant, record, statuses=(0, 3))
+        self.assertIn("Loaded := 111;", self.run_vplc("replay", self.plant, "line", record).stdout)
+
+    def test_a_panels_press_is_seen_and_a_capture_shows_it(self):
+        self.up()
+
+        def is_captured():
+            if not self.is_made(self.panel("host1", "101"), PRESS):
+                return False
+            done = self.run_vplc("capture", self.plant, "line", "Start", statuses=(0, 1))
+            shown = "".join(row["Start"][0] for row in csv.DictReader(done.stdout.splitlines()))
+            return "011110" in shown.replace("T", "1").replace("F", "0")
+
+        self.wait_for(is_captured, "a press of four scans")
+        self.assertEqual([self.value("Run"), self.value("Start")], ["TRUE", "FALSE"])
+        self.wait_for(lambda: "Start" in str(self.call(self.link("host1"), "GET", "captures")
+                                             .get("signals")), "its last changes")
+
+    def test_a_stopped_program_refuses_a_press_with_an_event_and_keeps_a_stop(self):
+        self.up()
+        self.press("Start")
+        self.run_vplc("stop", self.plant, "line")
+        self.assertIn("takes no press", self.press("Start", statuses=(1,)).stderr)
+        self.wait_for(lambda: "takes no press" in self.run_vplc("events", self.plant).stdout,
+                      "the event")
+        self.press("Halt")
+        self.run_vplc("start", self.plant, "line")
+        self.wait_for(lambda: self.value("Run") == "FALSE", "the stop")
+        self.assertEqual([self.value("Presses"), self.value("Halt")], ["1", "FALSE"])
+
+    def test_a_tag_that_cannot_be_pressed_is_refused_with_its_cause(self):
+        text, source = self.plant.read_text(), self.folder / "line.st"
+        for tag, program, cause in [
+                ("Speed", PROGRAM, "only a BOOL"),
+                ("Motor", PROGRAM, "goes to an output"),
+                ("Halt", PROGRAM.replace("Run : BOOL", "Run : BOOL := TRUE"), "rests at FALSE"),
+                ("Halt", PROGRAM.replace("T#200ms", "T#2s"), "a task of 2s")]:
+            with self.subTest(cause=cause):
+                source.write_text(program)
+                self.rewrite_plant(text.replace("line.Halt", f"line.{tag}"))
+                self.assertIn(cause, self.run_vplc("check", self.plant, statuses=(2,)).stderr)
