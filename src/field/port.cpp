@@ -44,6 +44,18 @@ bool Port::receive(Arrival& arrival, os::CalendarOffset& calendar) const {
   return read(arrival, calendar, 0);
 }
 
+void Port::reply(const wire::Datagram& datagram) const {
+  const sockaddr_in destination = net::to_sockaddr(datagram.destination);
+  const Port* port = this;
+  do {
+    if (!port->is_for_group() && port->socket_.aim(datagram.destination) == datagram.destination) {
+      sendto(port->socket_.descriptor(), datagram.buffer.data(), datagram.size, MSG_DONTROUTE,
+             reinterpret_cast<const sockaddr*>(&destination), sizeof destination);
+    }
+    port = port->next_;
+  } while (port != this);
+}
+
 bool Port::has_one_before(Instant time, os::CalendarOffset& calendar) const {
   Arrival first;
   return read(first, calendar, MSG_PEEK) && first.arrived < time;

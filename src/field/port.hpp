@@ -78,6 +78,9 @@ class Port {
   [[nodiscard]] bool has_one_before(Instant time, os::CalendarOffset& calendar) const;
 
   [[nodiscard]] bool receive(Arrival& arrival, os::CalendarOffset& calendar) const;
+  /// Sends from the segment's own address in the destination's network, so that a firewall there
+  /// knows it for a reply.
+  void reply(const wire::Datagram& datagram) const;
 
   [[nodiscard]] const net::UdpSocket& socket() const { return socket_; }
   [[nodiscard]] bool is_for_group() const { return is_multicast(socket_.address()); }

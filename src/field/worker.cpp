@@ -190,7 +190,7 @@ std::optional<Instant> Worker::serve(auto& source) {
   }
   const std::optional<wire::Receipt> receipt = apply(arrival);
   source.end_turn(began);
-  if (receipt) answer(*receipt, arrival.arrived);
+  if (receipt) answer(*receipt, arrival);
   return arrival.arrived;
 }
 
@@ -210,13 +210,18 @@ std::optional<wire::Receipt> Worker::apply(const Arrival& arrival) {
   return draft_->receive(port.rig(), port.post(), datagram, arrival.arrived, arrival.taken);
 }
 
-void Worker::answer(wire::Receipt receipt, Instant arrived) {
+void Worker::answer(wire::Receipt receipt, const Arrival& arrival) {
   if (has_twins_ && receipt == wire::Receipt::replayed) return;
   ++counters_.received.at(static_cast<std::size_t>(receipt));
   ++counters_.effects.at(static_cast<std::size_t>(draft_->effect()));
   sender_->send(draft_->replies());
+  // A host's test of its paths comes from a port that no firewall lists.
+  const coupler::Effect effect = draft_->effect();
+  if (has_twins_ && (effect == coupler::Effect::probe || effect == coupler::Effect::other)) {
+    for (const wire::Datagram& reply : draft_->replies()) arrival.port->reply(reply);
+  }
   counters_.send_errors = sender_->counters().send_errors;
-  note_wait(arrived);
+  note_wait(arrival.arrived);
 }
 
 void Worker::catch_up(const Arrival& arrival) {
@@ -225,7 +230,7 @@ void Worker::catch_up(const Arrival& arrival) {
     while (other->has_one_before(arrival.arrived, calendar_) &&
            other->receive(earlier, calendar_)) {
       beat();
-      if (const auto receipt = apply(earlier)) answer(*receipt, earlier.arrived);
+      if (const auto receipt = apply(earlier)) answer(*receipt, earlier);
     }
   }
 }

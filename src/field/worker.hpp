@@ -77,7 +77,7 @@ class Worker {
   std::optional<Instant> serve(auto& source);
   /// Nothing if it is for other segments of the group.
   std::optional<wire::Receipt> apply(const Arrival& arrival);
-  void answer(wire::Receipt receipt, Instant arrived);
+  void answer(wire::Receipt receipt, const Arrival& arrival);
   /// Serves what reached its segment earlier, by another port.
   void catch_up(const Arrival& arrival);
   /// Whether all that arrived before `time` has then been handled.

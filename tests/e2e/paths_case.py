@@ -7,7 +7,7 @@ from two_networks import TwoNetworks
 
 PROGRAM = "PROGRAM Line VAR Count AT %QD0 : UDINT; END_VAR Count := Count + 1; END_PROGRAM"
 FIREWALL = """table ip wall { chain input { type filter hook input priority 0;
-ct state established accept; udp dport != { 9, 4100-4102, 4200 } drop; }; }"""
+%s udp dport != { 9, 4100-4102, 4200 } drop; }; }"""
 
 
 class PathsCase(TwoNetworks, PlantCase):
@@ -20,8 +20,7 @@ class PathsCase(TwoNetworks, PlantCase):
         goal = self.status_of("line")["cycle"] + 80
         self.wait_for(lambda: self.status_of("line")["cycle"] > goal, "some rounds of tests")
 
-    def start_behind_firewall(self):
-        subprocess.run(["nft", FIREWALL], check=True)
+    def start_behind_firewall(self, first_rules):
+        subprocess.run(["nft", FIREWALL % first_rules], check=True)
         self.addCleanup(subprocess.run, ["nft", "delete table ip wall"], check=True)
         self.up()
-        self.let_paths_be_tested()

@@ -37,6 +37,17 @@ TEST_F(Paths, AMachineThatIsSilentOnBothBlamesNeither) {
   EXPECT_EQ(book_.health().networks[1].paths_up, 0);
 }
 
+TEST_F(Paths, AMachineThatIsHeardButAnswersNoTestIsAnAlarm) {
+  const PathBook::Round silent{{"heard", {}}, {"dead", {}}};
+  for (std::uint32_t round = 0; round < PathBook::kRoundsUntested; ++round) {
+    EXPECT_THAT(book_.health().alarms, IsEmpty());
+    book_.add(silent, net::Cabling::sound, {"heard"});
+  }
+  EXPECT_THAT(book_.health().alarms,
+              ElementsAre(Pair("network_untested", HasSubstr("its paths to heard, so"))));
+  EXPECT_THAT(alarms_after(1, silent), IsEmpty());
+}
+
 TEST_F(Paths, CablesThatAreBeingMovedRaiseNoAlarm) {
   EXPECT_THAT(alarms_after(2, {}, net::Cabling::joined), IsEmpty());
   EXPECT_THAT(alarms_after(2, {}, net::Cabling::swapped), IsEmpty());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "net/cabling_watch.hpp"
 #include "net/network_health.hpp"
@@ -20,10 +21,13 @@ class PathBook {
  public:
   /// So many rounds in a row raise an alarm.
   static constexpr std::uint32_t kRounds = 3;
+  /// So many do for a machine that scans reach and probes do not. By then a dead one is not heard.
+  static constexpr std::uint32_t kRoundsUntested = 8;
   /// For each machine that was probed, by name: whether it answered on each network.
   using Round = std::map<std::string, std::array<bool, 2>>;
 
-  void add(const Round& round, net::Cabling cabling);
+  /// `heard` names those whose scans' datagrams arrive.
+  void add(const Round& round, net::Cabling cabling, const std::set<std::string>& heard = {});
   [[nodiscard]] PathHealth health() const;
 
  private:
@@ -32,6 +36,8 @@ class PathBook {
     std::array<std::uint32_t, 2> misses{};
     /// Rounds since any answer.
     std::uint32_t silence = kRounds;
+    /// The last of those, in which it was heard all the same.
+    std::uint32_t untested = 0;
   };
 
   std::map<std::string, Path> paths_;

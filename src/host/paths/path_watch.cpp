@@ -96,15 +96,17 @@ void PathWatch::run_round(const std::stop_token& stop) {
   }
   listen_after(kRound);
   PathBook::Round round;
+  std::set<std::string> heard;
   for (const auto& [ip, asked] : asked_) {
     round[asked.name] = asked.answered;
+    if (asked.is_heard) heard.insert(asked.name);
     if (!asked.listens) continue;
     const bool has_both = asked.answered == std::array{true, true};
     round[asked.name + " by multicast"] = has_both ? asked.answered_by_group : kNeither;
   }
   const net::Cabling cabling = check_cabling(brief);
   const std::scoped_lock lock(mutex_);
-  book_.add(round, cabling);
+  book_.add(round, cabling, heard);
 }
 
 void PathWatch::choose(const Brief& brief) {
@@ -114,11 +116,15 @@ void PathWatch::choose(const Brief& brief) {
   std::erase_if(asked_, [&](const auto& each) { return !machines.contains(each.first); });
   for (const auto& [ip, peers] : machines) {
     Asked& asked = asked_[ip];
-    if (std::exchange(asked.answered, {}) == kNeither) {
+    const bool was_silent = std::exchange(asked.answered, {}) == kNeither;
+    if (was_silent) {
       ++asked.turn;
       asked.listens = false;
     }
     asked.answered_by_group = {};
+    asked.is_heard = std::ranges::any_of(peers, &Peer::is_heard);
+    while (was_silent && asked.is_heard && !peers[asked.turn % peers.size()]->is_heard)
+      ++asked.turn;
     asked.peer = *peers[asked.turn % peers.size()];
     if (!asked.peer.is_host())
       asked.key = plant::derive_coupler_key(brief.coupler_key, asked.peer.controller);

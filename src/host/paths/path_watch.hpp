@@ -40,6 +40,8 @@ class PathWatch {
     /// Which of the machine's peers it is. One that is silent on both networks gives way to the
     /// next.
     std::size_t turn = 0;
+    /// Of any of its machine's peers.
+    bool is_heard = false;
     std::array<bool, 2> answered{};
     /// It has answered a hail to its own address, so those that follow go to its group.
     bool listens = false;

@@ -1,5 +1,6 @@
 #include "host/paths/peers.hpp"
 
+#include "plant/placement/exposure.hpp"
 #include "wire/group_messages.hpp"
 
 namespace vplc::host {
@@ -12,6 +13,7 @@ std::vector<Peer> peers_of(const plant::Plant& plant, const plant::Controller& c
       peers.push_back({.address = plant::lane_address(host, seated),
                        .name = host.name,
                        .first_port = host.address.port});
+      if (&seated == &controller) peers.back().seats = plant::seat_mask(controller, index);
     }
   };
   add_seats(controller);
@@ -26,12 +28,22 @@ std::vector<Peer> peers_of(const plant::Plant& plant, const plant::Controller& c
     if ((segment.couplers & controller.io.in_use()) != 0) {
       peers.push_back(
           {{segment.address.ip, segment.address.port}, controller.name, controller.id, post});
+      peers.back().couplers = segment.couplers;
       if (plant.tuning.multicast && controller.io.segments.size() > 1)
         peers.back().group = wire::group_of(controller.id, controller.io, post);
     }
     ++post;
   }
   return peers;
+}
+
+bool hears(const replica::SeatStatus& seat, const Peer& peer) {
+  const auto is_at = [&](wire::SeatIndex other) {
+    return other != wire::kNoSeat && has_bit(peer.seats, other);
+  };
+  if (seat.role == replica::Role::standby) return is_at(seat.primary);
+  return is_at(seat.standby) || is_at(seat.second_standby) ||
+         (seat.valid_couplers & peer.couplers) != 0;
 }
 
 }  // namespace vplc::host
