@@ -49,6 +49,7 @@ HttpResponse EventRoutes::list(const HttpRequest& request, history::History& his
   }
   std::vector<history::Event> events =
       history::newest_events(history.log(), limit + 1, since, controller);
+  history.keep();
   // A misspelt name must not look like a quiet night, but one that was removed keeps its events.
   if (events.empty() && !controller.empty() &&
       !plant.has_controller(plant::controller_id(controller)))

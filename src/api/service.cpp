@@ -315,7 +315,8 @@ HttpResponse Service::admit(const HttpRequest& request, const client::Grant& gra
   } catch (const InputError& error) {
     reply = {.result = client::Result::bad_input, .message = error.what()};
   }
-  if (lasting_.history != nullptr) history::record_call(*lasting_.history, plant_, call, reply);
+  if (lasting_.history != nullptr)
+    reply = history::record_call(*lasting_.history, plant_, call, std::move(reply));
   HttpResponse response = respond(reply);
   response.held = stay;
   return response;
@@ -343,8 +344,8 @@ HttpResponse Service::write_later(const HttpRequest& request, client::Call call,
   const auto note = [this, relayed, connection, kept = std::move(kept), path = request.path](
                         const client::Call& made, const client::Reply& reply) {
     if (lasting_.history == nullptr) return;
-    if (!relayed) return history::record_call(*lasting_.history, plant_, made, reply);
-    if (reply.result != client::Result::denied) return;
+    if (!relayed) history::record_call(*lasting_.history, plant_, made, reply);
+    if (!relayed || reply.result != client::Result::denied) return;
     history::record_denial(*lasting_.history, plant_,
                            {"PUT", path, made.holder, connection->peer(), reply.message});
   };

@@ -207,7 +207,10 @@ Film Recorder::Parts::find(const std::string& controller, Cycle saved) {
     throw NotHere(fmt::format("cannot read {}: {}", id, error.what()));
   }
   const std::string problem = shelf.problem(controller, saved);
-  throw NotHere(problem.empty() ? "has no capture " + id : problem);
+  if (!problem.empty()) throw NotHere(problem);
+  throw NotHere("has no capture " + id +
+                ". A host loses one if it dies or loses power within seconds of the cause, and "
+                "drops old ones for room");
 }
 
 Listing Recorder::Parts::survey(const std::string& controller) {

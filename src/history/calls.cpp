@@ -42,17 +42,17 @@ std::string author_of(const client::Call& call) {
   return call.holder.empty() ? call.user : fmt::format("{} ({})", call.holder, call.user);
 }
 
-void record_call(History& history, const plant::Plant& plant, const client::Call& call,
-                 const client::Reply& reply) {
+client::Reply record_call(History& history, const plant::Plant& plant, const client::Call& call,
+                          client::Reply reply) {
   if (!is_change(call.verb) || reply.result == Result::busy ||
       reply.result == Result::unavailable) {
-    return;
+    return reply;
   }
   const bool refused = !reply.done() && reply.result != Result::unknown;
   const bool routine = call.verb == Verb::write || call.verb == Verb::write_several ||
                        call.verb == Verb::prepare || call.verb == Verb::record;
   // The last event of a host that was shut down says so.
-  if ((routine || call.verb == Verb::shutdown) && !refused) return;
+  if ((routine || call.verb == Verb::shutdown) && !refused) return reply;
   const bool is_made = reply.done() || reply.unsaved;
 
   Event event{.kind = std::string(refused ? "refused" : kind_for(call.verb)),
@@ -77,9 +77,14 @@ void record_call(History& history, const plant::Plant& plant, const client::Call
   const bool in_doubt = reply.result == Result::unknown;
   history.record({.event = std::move(event), .id = in_doubt ? id_in_doubt(id) : id}, series);
   // A deploy makes its calls one after another, and its revision is on record anyway.
-  if (!is_made || call.verb == Verb::deploy) return;
+  if (!is_made || call.verb == Verb::deploy) return reply;
   history.save();
-  history.await_copy(reply.copies > 1);
+  if (history.await_copy(reply.copies > 1) || plant.hosts.size() == 1) return reply;
+  if (!reply.message.empty()) reply.message += reply.message.ends_with('.') ? " " : ". ";
+  reply.message +=
+      fmt::format("Only {} has this in its history so far, since no other host has fetched it.",
+                  history.host());
+  return reply;
 }
 
 void record_denial(History& history, const plant::Plant& plant, const Denial& denial) {

@@ -11,9 +11,10 @@ namespace vplc::history {
 std::string author_of(const client::Call& call);
 
 /// For a call that this host has answered itself. What an operator has changed is on disk when this
-/// returns, and on another host too, unless none took it within a moment.
-void record_call(History& history, const plant::Plant& plant, const client::Call& call,
-                 const client::Reply& reply);
+/// returns, and on another host too. If none took it within a moment, the reply that it gives says
+/// so.
+client::Reply record_call(History& history, const plant::Plant& plant, const client::Call& call,
+                          client::Reply reply);
 
 /// A request that its token does not allow.
 struct Denial {

@@ -64,7 +64,7 @@ void History::record(Note note, std::string series) {
     const Note* const held = repeats_.held(series);
     if ((held != nullptr ? held->state : log_.topic(note.topic).state) == note.state) return;
   }
-  if (note.event.kind.empty()) {
+  if (note.event.kind.empty() || note.is_single) {
     append_folded(repeats_.take(series));
   } else if (!series.empty() && !repeats_.passes(series, note, os::now())) {
     return;
@@ -161,6 +161,7 @@ FeedPage History::feed(const FeedRequest& request) {
   lock.unlock();
   if (request.waits) log_.await(from, kFeedWait);
   Page page = log_.read(from, request.since, request.own ? host_ : "");
+  if (!request.keeps && !page.lines.empty()) keep();
   return {{life_, page.next}, page.more, caught_up, std::move(page.lines)};
 }
 
@@ -169,12 +170,21 @@ void History::expect_keeper() {
   copied_at_ = os::now();
 }
 
-void History::await_copy(bool another_is_up) const {
+bool History::await_copy(bool another_is_up) const {
   const Position end = log_.end();
   std::unique_lock lock(mutex_);
-  if (!another_is_up && copied_at_ < os::now() - 2 * kFeedWait) return;
-  changed_.wait_for(lock, another_is_up ? kPatienceWithBusyKeeper : kPatienceWithKeeper,
-                    [&] { return copied_ >= end; });
+  const Duration patience = another_is_up                            ? kPatienceWithBusyKeeper
+                            : copied_at_ < os::now() - 2 * kFeedWait ? Duration()
+                                                                     : kPatienceWithKeeper;
+  return changed_.wait_for(lock, patience, [&] { return copied_ >= end; });
+}
+
+void History::keep() {
+  const Position end = log_.end();
+  std::unique_lock lock(mutex_);
+  if (copied_ >= end) return;
+  lock.unlock();
+  save();
 }
 
 void History::tidy() {

@@ -12,7 +12,7 @@ inline std::filesystem::path folder_of(const plant::Host& host) {
   return host.data_folder / "history";
 }
 
-/// Thread-safe. No call waits for the disk, except `save`, `tidy` and `close`.
+/// Thread-safe. No call waits for the disk, except `save`, `keep`, `tidy` and `close`.
 class History {
  public:
   /// Records the host's start.
@@ -39,12 +39,16 @@ class History {
   void set_caught_up();
   bool await_caught_up(Duration timeout) const;
 
+  /// For any reader but a keeper, it calls `keep`.
   FeedPage feed(const FeedRequest& request);
   /// Another host will soon ask, so `await_copy` is to wait for it.
   void expect_keeper();
   /// Waits a moment for another host to have all that is recorded so far, if any is asking. If one
-  /// is known to be up, it waits longer, even if none has asked lately.
-  void await_copy(bool another_is_up = false) const;
+  /// is known to be up, it waits longer, even if none has asked lately. Says whether one has it.
+  bool await_copy(bool another_is_up = false) const;
+  /// Call before showing what has been read, so that it outlives this process. Unless another host
+  /// has all that is recorded so far, this does as `save`.
+  void keep();
 
   /// Waits for the disk to have all that is recorded so far, unless it hangs.
   void save() { saver_.run(); }

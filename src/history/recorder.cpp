@@ -179,7 +179,8 @@ void Recorder::look_for_losses() try {
     const plant::Controller& controller = plant->controllers[index];
     if (std::ranges::find_first_of(controller.seats, wards) == controller.seats.end()) continue;
     const client::ControllerStatus& seen = status.controllers[index];
-    all_run = all_run && seen.primary;
+    if (seen.primary) continue;
+    all_run = false;
     const bool is_unknown = seen.state == client::State::unknown;
     const bool has_no_copy = seen.state == client::State::lost ||
                              (is_unknown && seen.unasked.empty() && seen.stranded.empty());

@@ -7,8 +7,8 @@ namespace vplc::history {
 
 bool Repeats::passes(const std::string& series, const Note& note, Instant now) {
   Series& seen = series_[series];
-  seen.last = now;
-  if (++seen.count <= kUnfolded) return true;
+  const bool has_paused = std::exchange(seen.last, now) + kPause <= now && seen.held.empty();
+  if (++seen.count <= kUnfolded || has_paused) return true;
   if (seen.held.empty()) seen.due = now + seen.hold;
   Note folded = note;
   const auto alike = std::ranges::find_if(

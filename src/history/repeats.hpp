@@ -16,11 +16,12 @@ struct Note {
   std::string state;
   /// Nothing: the next of this process's.
   std::optional<Id> id;
+  /// It is never held back to be folded, since its host may die meanwhile.
+  bool is_single = false;
 };
 
-/// The first few notes of a series pass. Later ones are folded into the newest of their kind.
-/// Those are let go
-/// at doubling intervals, and once the series pauses.
+/// The first few notes of a series pass, and the first after a pause. Others are folded into the
+/// newest of their kind. Those are let go at doubling intervals, and once the series pauses.
 class Repeats {
  public:
   static constexpr std::uint64_t kUnfolded = 20;

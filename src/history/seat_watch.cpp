@@ -229,8 +229,10 @@ void SeatWatch::record_counts(History& history, const Look& look) const {
     }
     if (seat.unattended && seat.halts.by_operator) event.message += ". It is stopped";
     if (seat.restored != 0) event.cycle = seat.restored;
-    history.record({std::move(event), run_topic(look.controller),
-                    fmt::format("started {}", look.time.count())});
+    history.record({.event = std::move(event),
+                    .topic = run_topic(look.controller),
+                    .state = fmt::format("started {}", look.time.count()),
+                    .is_single = true});
   }
   record_moves(history, look, "takeover", seat.activity.takeovers, activity_.takeovers);
   record_moves(history, look, "handover", seat.activity.handovers, activity_.handovers);

@@ -345,9 +345,42 @@ TEST_F(HistoryTest, ALongAnswerIsKeptWhole) {
 
 TEST_F(HistoryTest, ACommandWaitsForAHostThatIsUpThoughItHasNotAskedLately) {
   const Instant began = Instant::clock::now();
-  record_call(a_, plant_, {.verb = client::Verb::stop},
-              {.result = client::Result::done, .copies = 2});
+  const client::Reply reply =
+      record_call(a_, plant_, {.verb = client::Verb::stop},
+                  {.result = client::Result::done, .message = "Stopped.", .copies = 2});
   EXPECT_GE(Instant::clock::now() - began, 3s);
+  EXPECT_THAT(reply.message, testing::StartsWith("Stopped. Only a has this in its history"));
+}
+
+TEST_F(HistoryTest, ACommandThatAnotherHostHasFetchedIsAnsweredPlainly) {
+  const std::jthread keeper([&](const std::stop_token& stop) {
+    for (Cursor cursor; !stop.stop_requested(); std::this_thread::sleep_for(1ms))
+      cursor = a_.feed({.after = cursor, .keeps = true}).next;
+  });
+  const client::Reply done{.result = client::Result::done, .message = "Stopped.", .copies = 2};
+  EXPECT_EQ(record_call(a_, plant_, {.verb = client::Verb::stop}, done).message, done.message);
+}
+
+TEST_F(HistoryTest, AnEventThatAReaderWasShownOutlivesItsHost) {
+  a_.record({{.kind = "handover", .message = "handed over"}});
+  ASSERT_THAT(a_.feed({}).lines, testing::HasSubstr("handed over"));
+  EXPECT_THAT(Log(folder_of(host("a"))).newest(SIZE_MAX, {}), testing::HasSubstr("handed over"));
+}
+
+TEST_F(HistoryTest, AStartIsNotHeldBackAfterManyFaults) {
+  for (std::uint64_t count = 0; count <= Repeats::kUnfolded; ++count) {
+    ++seat_.activity.faults;
+    look(a_, on_a_, 100ms);
+  }
+  seat_.started = wire::Epoch{8};
+  look(a_, on_a_, 50ms);
+  EXPECT_THAT(told(events()), testing::Contains("started: started from initial values"));
+}
+
+TEST(Repeats, ANoteThatComesAloneIsNotHeldBack) {
+  Repeats repeats;
+  for (Instant now; now < Instant(10min); now += Repeats::kPause)
+    ASSERT_TRUE(repeats.passes("handover", {}, now));
 }
 
 TEST(Repeats, ANightOfTripsTakesFewEvents) {

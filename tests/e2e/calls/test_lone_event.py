@@ -1,0 +1,38 @@
+"""A command whose event no other host can fetch."""
+
+import ctypes
+import itertools
+import subprocess
+
+from access.test_access import HOSTS
+from calls.test_order import OrderCase
+from loopback import CLONE_NEWNET
+from plant_case import own_network
+
+
+class LoneEventTest(OrderCase):
+    def test_a_force_says_so_if_no_other_host_has_its_event(self):
+        libc = ctypes.CDLL(None)
+        former = self.enterContext(open("/proc/self/ns/net"))
+        if libc.unshare(CLONE_NEWNET) != 0:
+            self.skipTest("it needs a network namespace")
+        self.addCleanup(libc.setns, former.fileno(), CLONE_NEWNET)
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        self.up()
+        own = own_network(self.folder) + "101"
+        subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip cut {{
+            chain input {{ type filter hook input priority 0
+                ip saddr != {own} tcp dport 4100 drop
+                ip daddr != {own} tcp sport 4100 drop\n}}\n}}""")
+
+        def force():
+            link = self.link(next(hosts))
+            link.source_address = (own, 0)
+            replies.append(self.call(link, "PUT", "forces/Speed", "4711", **{"Vplc-Direct": "1"}))
+            return replies[-1]["result"] == "done"
+
+        hosts, replies = itertools.cycle(HOSTS), []
+        self.wait_for(force, "a force")
+        [log] = [each for each in self.folder.glob("data/*/history/*.log")
+                 if '"4711"' in each.read_text()]
+        self.assertIn(f"Only {log.parts[-3]} has this in its history", replies[-1]["message"])
