@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 /// After this long without progress, it looks for a cause.
 constexpr Duration kLongestPause = 2s;
+/// A primary has tested a host that was cut off again by then.
+constexpr Duration kTimeToRetest = 6s;
 
 std::string plant_file;
 std::string host_name;
@@ -50,8 +52,15 @@ void require_way_out(const Session& session, std::uint32_t host) {
   }
 }
 
-void await_vacancy(const Session& session, std::uint32_t host) {
-  const Instant deadline = Instant::clock::now() + timeout;
+/// The cut may have healed since.
+void await_retest_of_cuts(const Session& session, std::uint32_t host) {
+  const Instant deadline = Instant::clock::now() + std::min(timeout, kTimeToRetest);
+  while (deploy::only_cuts_forbid_draining(session.plant, session.client.status(), host) &&
+         Instant::clock::now() < deadline)
+    std::this_thread::sleep_for(100ms);
+}
+
+void await_vacancy(const Session& session, std::uint32_t host, Instant deadline) {
   Instant stuck_at = kNever;
   for (std::string shown; Instant::clock::now() < deadline; std::this_thread::sleep_for(100ms)) {
     const std::optional<client::HostReport> report =
@@ -72,6 +81,22 @@ void await_vacancy(const Session& session, std::uint32_t host) {
   give_up(" after " + format_duration(timeout));
 }
 
+/// The copies that have taken its place may be late for a while, as on a busy network.
+void await_protection(const Session& session, std::uint32_t host, Instant deadline) {
+  const Instant stuck_at = Instant::clock::now() + kLongestPause;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    const client::PlantStatus status = session.client.status();
+    const std::vector<std::string> names = deploy::unprotected_beside(session.plant, status, host);
+    if (names.empty()) return;
+    const auto objection = deploy::objection_to_draining(session.plant, status, host);
+    if (Instant::clock::now() < (objection ? std::min(stuck_at, deadline) : deadline)) continue;
+    throw std::runtime_error(fmt::format(
+        "{} is empty, but {}{} has no standby{}. It stays drained unless you use --undo", host_name,
+        names.front(), names.size() > 1 ? fmt::format(", like {} more,", names.size() - 1) : "",
+        objection ? ": " + *objection : " after " + format_duration(timeout)));
+  }
+}
+
 /// A host that has just been started opens its port only once it has loaded its programs.
 client::Reply undrain_once_up(const Session& session, std::uint32_t host) {
   const Instant deadline = Instant::clock::now() + timeout;
@@ -87,6 +112,7 @@ client::Reply undrain_once_up(const Session& session, std::uint32_t host) {
 int run() {
   const Session session(plant_file, plant::Access::operate);
   const std::uint32_t host = session.plant.host_index(host_name);
+  if (!undo) await_retest_of_cuts(session, host);
   const client::Reply reply =
       require_done(undo ? undrain_once_up(session, host) : session.client.drain(host));
   if (!reply.message.empty()) fmt::print(stderr, "vplc: {}\n", reply.message);
@@ -94,7 +120,9 @@ int run() {
     fmt::print("{} is back in service\n", host_name);
     return kDone;
   }
-  await_vacancy(session, host);
+  const Instant deadline = Instant::clock::now() + timeout;
+  await_vacancy(session, host, deadline);
+  await_protection(session, host, deadline);
   fmt::print("{} is drained, and may be stopped\n", host_name);
   return kDone;
 }
@@ -107,7 +135,7 @@ const Registration kDrain({
         {"HOST", &host_name, "The host's name", true},
         {"--undo", &undo, "Let the host take copies again"},
         {"--timeout", &timeout,
-         "How long to wait for the host to be empty, or with --undo to start"},
+         "How long to wait for the copies to move, or with --undo for the host to start"},
     },
     run,
 });

@@ -179,8 +179,8 @@ void Seat::on(const wire::Sync& sync, Instant arrived) {
   // If it has paired this copy just now, though, silence would cost it a claim.
   const bool is_paired =
       copy_ && sync.life == copy_->life && sync.standing == wire::Standing::paired;
-  const bool is_drained = !copy_ && context_.services.presence == Presence::draining;
-  const bool takes_no_copy = context_.closed() || context_.departing() || is_drained;
+  const bool takes_no_copy =
+      context_.closed() || context_.departing() || context_.services.presence == Presence::draining;
   if (takes_no_copy && !(copy_ && copy_->has_base()) && !is_paired) return;
   // And this. A primary may remember this seat from before a revision rebuilt it.
   if (!copy_ && has_bit(built_otherwise_, wire::seat_of(sync.epoch))) {

@@ -381,6 +381,21 @@ TEST_F(StatusTest, AHostThatCannotReachTheCouplersHasAnAlarmAndAllowsNoDrain) {
   EXPECT_THAT(deploy::objection_to_draining(plant_, status, 0),
               Optional(HasSubstr("no standby, with b cut off from its couplers")));
   EXPECT_EQ(deploy::objection_to_draining(plant_, status, 1), std::nullopt);
+  EXPECT_TRUE(deploy::only_cuts_forbid_draining(plant_, status, 0));
+  EXPECT_FALSE(deploy::only_cuts_forbid_draining(plant_, status, 1));
+  EXPECT_FALSE(deploy::only_cuts_forbid_draining(plant_, seen_as({{}, {}}), 0));
+}
+
+TEST_F(StatusTest, ADrainIsNotOverWhileAControllerLacksItsStandby) {
+  const auto awaited = [&](std::vector<replica::SeatStatus> seats) {
+    return deploy::unprotected_beside(plant_, seen_as(std::move(seats)), 2);
+  };
+  EXPECT_THAT(awaited({{.role = Role::primary}, {.role = Role::learner}, {}}),
+              testing::ElementsAre("mixer"));
+  EXPECT_THAT(awaited({{}, {.role = Role::candidate}, {}}), testing::ElementsAre("mixer"));
+  EXPECT_THAT(awaited({{.role = Role::primary, .standby = 1}, {.role = Role::standby}, {}}),
+              testing::IsEmpty());
+  EXPECT_THAT(awaited({{.role = Role::lost}, {}, {}}), testing::IsEmpty());
 }
 
 TEST_F(StatusTest, ADrainMustNotOverloadAnotherHost) {

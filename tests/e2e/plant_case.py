@@ -27,8 +27,7 @@ from processes import STALL_SECONDS, Process, await_effect, is_running, naming
 VPLC = os.environ.get("VPLC", str(pathlib.Path(__file__).parents[2] / "build" / "vplc"))
 PATIENCE_SECONDS = 120
 # A drain and a reset are rightly refused during a stall.
-PASSING_REFUSAL = re.compile(
-    "would have no .* (down or draining|cut off from its couplers)|A reset does not count while")
+PASSING_REFUSAL = re.compile("would have no .* down or draining|A reset does not count while")
 # Checking globals and leaks takes most of a short command's time, so most polls leave it out.
 QUICK_START = ("/usr/bin/env", "ASAN_OPTIONS=report_globals=0:detect_leaks=0")
 HELD, LATE = 0, 3

@@ -1,4 +1,5 @@
 #include "sim/scenario.hpp"
+#include "sim/stock_line.hpp"
 
 namespace vplc::sim {
 namespace {
@@ -40,6 +41,21 @@ TEST(Drain, EveryMoveOfARollingRestartIsAHandover) {
     EXPECT_EQ(plant.count(Milestone::handed_over), 2 * plant.shape.controllers) << seed;
     EXPECT_EQ(plant.count(Milestone::claimed), 0) << seed;
     EXPECT_EQ(plant.count(Milestone::took_over), 0) << seed;
+  }
+}
+
+// Hosts test their paths to stock devices every 2 s.
+TEST(Drain, IsNotHeldUpByACutFromDevicesThatHasHealed) {
+  for (const std::uint32_t host : {0, 1, 2}) {
+    for (const Duration length : {1s, 3s, 4s}) {
+      stock::Line line;
+      line.cut_from_devices(bit(host));
+      line.world.run_for(length);
+      EXPECT_EQ(line.world.status(0).cut_off & ~bit(host), 0U);
+      line.cut_from_devices(0);
+      line.world.run_for(2400ms);
+      EXPECT_EQ(line.world.status(0).cut_off, 0U) << host << " for " << to_ms(length);
+    }
   }
 }
 

@@ -256,9 +256,9 @@ TEST(Group, ADrainedHostTakesNoCopyAtTheNextTakeover) {
   EXPECT_FALSE(has_standby_after_a_drain_and_a_death(15s));
 }
 
-TEST(KnownBugDrain, AHostTakesNoCopyInTheSecondsAfterIt) {
-  const bool has_standby = has_standby_after_a_drain_and_a_death(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_standby), "has_standby");
+TEST(Group, ADrainedHostTakesNoCopyInTheSecondsAfterItsDrain) {
+  for (const Duration apart : {300ms, 1000ms, 3000ms, 9000ms})
+    EXPECT_FALSE(has_standby_after_a_drain_and_a_death(apart)) << to_ms(apart);
 }
 
 TEST(Group, ADeathWhileTheSecondMemberJoinsCostsNoDeadline) {

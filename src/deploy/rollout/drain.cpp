@@ -91,4 +91,24 @@ std::optional<std::string> objection_to_draining(const plant::Plant& plant,
   return overloads.empty() ? std::nullopt : std::optional(overloads.front());
 }
 
+bool only_cuts_forbid_draining(const plant::Plant& plant, client::PlantStatus status,
+                               std::uint32_t host) {
+  if (!objection_to_draining(plant, status, host)) return false;
+  for (client::ControllerStatus& each : status.controllers) each.cut_off_seats = 0;
+  return !objection_to_draining(plant, status, host);
+}
+
+std::vector<std::string> unprotected_beside(const plant::Plant& plant,
+                                            const client::PlantStatus& status, std::uint32_t host) {
+  std::vector<std::string> names;
+  for (const std::uint32_t index : plant.all_controllers()) {
+    const client::ControllerStatus& seen = status.controllers[index];
+    const bool has_copy = seen.primary || seen.state == client::State::degraded;
+    if (plant.controllers[index].seat_of(host) && has_copy && seen.standbys_wanted > 0 &&
+        seen.standbys.empty())
+      names.push_back(plant.controllers[index].name);
+  }
+  return names;
+}
+
 }  // namespace vplc::deploy

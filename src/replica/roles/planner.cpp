@@ -19,6 +19,11 @@ constexpr Duration kNoticeTime = 100ms;
 /// When disks fail or recover together, all have said so within this time.
 constexpr Duration kDiskNoticeTime = 1500ms;
 
+/// Every seat is tested for that, so a seat with no copy need not wait for kCutOffTime.
+bool misses_devices(const Context& context, SeatIndex seat) {
+  return context.devices != nullptr && has_bit(context.devices->paths.cut_off(), seat);
+}
+
 }  // namespace
 
 void Planner::recall(const Ledger& ledger) {
@@ -67,15 +72,14 @@ bool Planner::late_lately(SeatIndex seat) const {
 }
 
 void Planner::note_reach(SeatIndex seat, bool has_reach) {
-  if (context_.devices != nullptr && has_bit(context_.devices->paths.cut_off(), seat))
-    has_reach = false;
-  cut_off_ = has_reach ? cut_off_ & ~bit(seat) : cut_off_ | bit(seat);
+  const bool is_cut_off = !has_reach || misses_devices(context_, seat);
+  cut_off_ = is_cut_off ? cut_off_ | bit(seat) : cut_off_ & ~bit(seat);
   if (!has_reach) cut_off_until_[seat] = context_.now() + kCutOffTime;
 }
 
 void Planner::retry_cut_off(Instant now) {
   for (const SeatIndex seat : Bits(cut_off_)) {
-    if (now >= cut_off_until_[seat]) cut_off_ &= ~bit(seat);
+    if (now >= cut_off_until_[seat] && !misses_devices(context_, seat)) cut_off_ &= ~bit(seat);
   }
 }
 
