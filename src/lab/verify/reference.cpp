@@ -8,10 +8,10 @@
 #include <utility>
 
 #include "base/bits.hpp"
+#include "lab/verify/overrides.hpp"
 #include "lab/verify/turns.hpp"
 #include "record/same_bytes.hpp"
 #include "replica/calls/force.hpp"
-#include "replica/io/overridden_inputs.hpp"
 #include "st/input_differences.hpp"
 #include "st/presses.hpp"
 #include "st/types/type.hpp"
@@ -373,8 +373,7 @@ void Reference::run_scan(const Reported& reported) {
   inputs_.note_differences(image_);
   replica::apply_forces(scan.forces, image_, [](Region) {});
   if (scan.ran)
-    replica::drop_overridden_pulses(program, case_.controller.io, case_.couplers() & ~scan.valid,
-                                    scan.forces, image_);
+    empty_overridden_queues(program, case_.controller.io, case_.couplers(), scan, image_);
   const st::Fault fault =
       scan.ran ? program.scan(image_.data(), scan.time, marks_.data()) : st::Fault{};
   if (!scan.ran) st::interrupt_presses(image_);

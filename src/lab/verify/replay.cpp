@@ -9,9 +9,9 @@
 
 #include "base/bits.hpp"
 #include "base/error.hpp"
+#include "lab/verify/overrides.hpp"
 #include "record/events.hpp"
 #include "replica/calls/force.hpp"
-#include "replica/io/overridden_inputs.hpp"
 #include "st/presses.hpp"
 #include "wire/patch.hpp"
 
@@ -184,8 +184,7 @@ Replayed run_chain(const History& history, const Subject& subject,
     marks.resize(image.size() / st::kLineBytes + 1);
     const IoMap& map = subject.controller->io;
     if (same && scan->ran)
-      replica::drop_overridden_pulses(
-          program, map, map.driven_by(edition->loaded.rewired) & ~scan->valid, scan->forces, image);
+      empty_overridden_queues(program, map, map.driven_by(edition->loaded.rewired), *scan, image);
     same = same && run_scan(program, *scan, image, marks);
     for (auto [frame, end] = history.frames.equal_range(scan->scan); same && frame != end;
          ++frame) {
