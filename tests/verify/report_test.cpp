@@ -86,8 +86,8 @@ TEST(Report, GivesTheLongestWaitInTimeAndInPeriods) {
   report.counts.scans = 1;
   report.of_period(100ms).gap_max = 873ms;
   report.of_period(1s).gap_max = 3s;
-  EXPECT_THAT(flowed(report), HasSubstr("outputs was 3.00 scan periods (3000.0 ms)"));
-  EXPECT_THAT(flowed(report), HasSubstr("A faster controller waited 8.73 scan periods"));
+  EXPECT_THAT(flowed(report), HasSubstr("outputs was 8.73 scan periods (873.0 ms), and the limit"));
+  EXPECT_THAT(flowed(report), HasSubstr("fewer of its periods: 3.00 scan periods (3000.0 ms)"));
 }
 
 void expect_nothing_shown(const Report& report, std::string_view why) {

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/error.hpp"
 #include "lab/drill/attendant.hpp"
@@ -26,6 +27,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLookEvery = 20ms;
 constexpr Duration kTimeToStart = 30s;
 constexpr Duration kTimeToRecover = 30s;
+constexpr Duration kTimeToCatchUp = 10s;
 constexpr int kProgressLines = 30;
 constexpr Duration kCheckingLineEvery = 10s;
 constexpr std::uint32_t kMostRandomFaults = 100'000;
@@ -33,6 +35,14 @@ constexpr std::uint32_t kMostRandomFaults = 100'000;
 constexpr std::uint32_t kMostReshapes = 100;
 /// The injector's ids begin at 1.
 constexpr std::uint32_t kStartUpId = 0;
+
+/// A field that is behind has yet to report the trips up to `end`. Gives how far all have come.
+Instant await_watchdogs(const Supervisor& supervisor, Instant end) {
+  for (;; std::this_thread::sleep_for(kLookEvery)) {
+    const Instant watched = supervisor.field_counters().watched_until;
+    if (watched >= end || os::now() >= end + kTimeToCatchUp) return watched;
+  }
+}
 
 verify::MonitorOptions monitor_options(const Options& options, const Launch& launch,
                                        const std::optional<ChangedPrograms>& changed,
@@ -258,8 +268,9 @@ Outcome Drill::run() {
 
   vigil_.await("the last answers and events");
   const Meter last(supervisor_, watcher_);
-  monitor_.tell(verify::Watched{last.field_counters.watched_until});
   const Clients::Totals calls = clients.stop();
+  const Instant watched = await_watchdogs(supervisor_, last.time);
+  monitor_.tell(verify::Watched{watched});
   // A host may have died since the last look.
   supervisor_.wait_until(last.time);
   monitor_.stop_reading(last.time);
@@ -281,6 +292,9 @@ Outcome Drill::run() {
   news_.say_what_is_new();
   if (news_.failed()) complaints.push_back(news_.summary());
   if (supervisor_.deaths() > 0) complaints.emplace_back("a host died unasked");
+  // A field that gives no answer may be down by a fault, which the checker judges.
+  if (watched < last.time && watched != Instant())
+    complaints.emplace_back("a field stopped checking its watchdogs before the end");
   outcome.report.replication_bytes = costs.replication_bytes;
   outcome.report.extra = costs.extra;
   replica::HostWork work = last.traffic.work;

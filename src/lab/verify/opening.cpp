@@ -136,14 +136,16 @@ std::string timing_of(const Report& report) {
   const auto gap_of = [&](const PeriodReport& each) {
     return fmt::format("{:.2f} scan periods ({:.1f} ms)", in_periods(each), to_ms(each.gap_max));
   };
-  const PeriodReport& longest =
+  const PeriodReport& slowest =
       *std::ranges::max_element(report.periods, {}, &PeriodReport::gap_max);
   const PeriodReport& worst = *std::ranges::max_element(report.periods, {}, in_periods);
   std::uint64_t excused = 0;
   for (const PeriodReport& period : report.periods) excused += period.excused_trips;
-  std::string text = fmt::format(" The longest wait for fresh outputs was {}, and the limit is 2.",
-                                 gap_of(longest));
-  if (&worst != &longest) text += fmt::format(" A faster controller waited {}.", gap_of(worst));
+  std::string text =
+      fmt::format(" The longest wait for fresh outputs was {}, and the limit is 2.", gap_of(worst));
+  if (&worst != &slowest)
+    text += fmt::format(" A slower controller waited longer, but fewer of its periods: {}.",
+                        gap_of(slowest));
   if (const Duration stood = longest_excused_gap(report); stood != Duration()) {
     text += fmt::format(
         " Apart from that, outputs stood still for up to {:.1f} s at start-up, or in faults that "
