@@ -38,11 +38,18 @@ std::string EtcdAlarm::text() const {
 }
 
 void EtcdAlarm::look() {
-  Member& member = members_[looks_++ % members_.size()];
-  const std::optional<bool> is_full = ask_if_full(member.gateway);
+  // Those that are known to answer take turns.
+  std::vector<std::pair<Member*, std::optional<bool>>> answers;
+  for (Member& member : members_) {
+    if (looks_ == 0 || member.misses > 0 || &member == &members_[looks_ % members_.size()])
+      answers.emplace_back(&member, ask_if_full(member.gateway));
+  }
+  ++looks_;
   const std::scoped_lock lock(mutex_);
-  is_full_ = is_full.value_or(is_full_);
-  member.misses = is_full.has_value() ? 0 : member.misses + 1;
+  for (const auto& [member, is_full] : answers) {
+    is_full_ = is_full.value_or(is_full_);
+    member->misses = is_full.has_value() ? 0 : member->misses + 1;
+  }
   // An etcd that is down as a whole has its own alarm, and no member is blamed as it comes back.
   if (std::ranges::count(members_, 0, &Member::misses) == 0) {
     for (Member& each : members_) each.misses = kMissesForAlarm - 1;
