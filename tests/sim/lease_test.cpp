@@ -112,6 +112,7 @@ TEST(KnownBugLease, AStallInADrainAddsNoPause) {
 TEST(KnownBugLease, AHostThatLosesFewPacketsSeldomStopsTheLine) {
   const int stops = stops_at_loss(0, 0.05, 3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(stops, 2), "stops");
+  EXPECT_LE(stops, 75) << "the known bug has grown";
 }
 
 TEST(Lease, AStandbyThatCannotReachTheDevicesIsReplaced) {
