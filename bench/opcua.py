@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -29,6 +30,9 @@ VPLC = str(BUILD / "vplc")
 HOSTS = [f"127.0.77.{each}:4100" for each in (1, 2, 3)]
 # A value's last five digits are its index, so that one at a wrong node shows.
 STEP = 100_000
+# Of a status, such as the mark of a queue that has overflowed.
+INFO_BITS = 0xFFFF
+PATIENCE_SECONDS = 60
 PROGRAM = """PROGRAM Main
 VAR Value : ARRAY[1..{size}] OF DINT; Scans : DINT; Place : DINT; Setpoint : DINT; END_VAR
     Scans := Scans + 1;
@@ -47,12 +51,13 @@ class Tally:
     end: float
     ages: list[float] = field(default_factory=list)
     wrong: int = 0
-    not_good: int = 0
+    not_good: Counter[str] = field(default_factory=Counter)
+    missing: int = 0
     last: dict[str, int] = field(default_factory=dict)
 
     def note(self, name: str, data: Any) -> None:
         if not data.StatusCode.is_good():
-            self.not_good += 1
+            self.not_good[ua.StatusCode(data.StatusCode.value & ~INFO_BITS).name] += 1
             return
         value, sampled = data.Value.Value, data.SourceTimestamp.timestamp()
         self.wrong += not name.endswith(f"[{value % STEP}]") or value < self.last.get(name, 0)
@@ -97,7 +102,11 @@ async def subscribe(server: Instance, names: list[str], sampling: int, tally: Ta
     await client.uaclient.create_monitored_items(ua.CreateMonitoredItemsParameters(
         subscription.SubscriptionId, ua.TimestampsToReturn.Source, items))
     await asyncio.sleep(tally.end + 2 - time.time())
-    tally.wrong += len(names) - len(tally.last)
+    # On a starved machine, a client may have subscribed only after the end.
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while len(tally.last) < len(names) and time.monotonic() < deadline:
+        await asyncio.sleep(0.1)
+    tally.missing = len(names) - len(tally.last)
     client.disconnect_socket()
     return tally
 
@@ -137,10 +146,12 @@ def measure(server: Instance, pid: int, names: list[str], options: argparse.Name
         (before, _), (after, memory) = use_at(blank.begin, pid), use_at(blank.end, pid)
         tallies = [each.result() for each in parts]
     ages = [age * 1000 for each in tallies for age in each.ages]
+    not_good = sum((each.not_good for each in tallies), Counter[str]())
     percentiles = statistics.quantiles(ages, n=100)
     return (f"{len(ages) / options.seconds:.0f} of {len(names) * options.changing * 10:.0f} changes"
             f" a second, {sum(each.wrong for each in tallies)} wrong,"
-            f" {sum(each.not_good for each in tallies)} not good, age {percentiles[49]:.0f} ms"
+            f" {sum(each.missing for each in tallies)} missing,"
+            f" {dict(not_good) or 0} not good, age {percentiles[49]:.0f} ms"
             f" (99%: {percentiles[98]:.0f}), {(after - before) / options.seconds:.2f} cores,"
             f" {memory:.0f} MB, {calls}")
 
