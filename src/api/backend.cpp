@@ -13,6 +13,7 @@
 #include "deploy/agent/installer.hpp"
 #include "host/event_log.hpp"
 #include "plant/keys/keys.hpp"
+#include "replica/maybe_locked.hpp"
 #include "st/links.hpp"
 
 namespace vplc::api {
@@ -37,6 +38,23 @@ std::vector<std::string> describe(const store::Alarms& disk) {
         "retained.aside-* of its data folder");
   }
   return alarms;
+}
+
+constexpr Duration kAlarmingStandstill = std::chrono::seconds(3);
+constexpr Duration kTimeToWake = std::chrono::milliseconds(100);
+
+Duration longest_standstill(const host::Snapshot& snapshot) {
+  Duration longest{};
+  for (const auto& [controller, time] : snapshot.standstills) longest = std::max(longest, time);
+  return longest;
+}
+
+/// The whole host may just have woken, and its lanes will then soon have news.
+host::Snapshot fresh_snapshot(const host::Host& host) {
+  host::Snapshot snapshot = host.snapshot();
+  if (longest_standstill(snapshot) <= client::kStatusTimeout) return snapshot;
+  std::this_thread::sleep_for(kTimeToWake);
+  return host.snapshot();
 }
 
 client::Totals totals_of(const replica::Activity& activity) {
@@ -73,7 +91,7 @@ class HostBackend final : public Backend {
   }
 
   [[nodiscard]] client::HostReport report() const override {
-    const host::Snapshot snapshot = host_.snapshot();
+    const host::Snapshot snapshot = fresh_snapshot(host_);
     const bool draining = host_.presence() != Presence::serving;
     client::HostReport report{.pid = getpid(),
                               .draining = draining,
@@ -109,7 +127,10 @@ class HostBackend final : public Backend {
     if (installer_ != nullptr) add_program_alarms(*installer_, report);
     add_start_alarm(plant_, snapshot.seats, report);
     add_multicast_alarm(snapshot.seats, report);
-    if (snapshot.lane_stands_still) add_standstill_alarm(report);
+    if (longest_standstill(snapshot) > kAlarmingStandstill) {
+      report.alarms.emplace_back(
+          "a scan thread has stood still for over 3 s, so its controllers may not be running");
+    }
     if (!snapshot.is_formatted) add_format_alarm(snapshot.seats, report);
     for (const SeatStatus& seat : snapshot.seats) {
       if (seat.role == replica::Role::vacant) {
@@ -117,6 +138,9 @@ class HostBackend final : public Backend {
             {seat.controller, totals_of(seat.activity), seat.epoch != wire::Epoch::none});
       } else {
         report.seats.push_back(explain(seat));
+        const auto still = snapshot.standstills.find(seat.controller);
+        report.seats.back().stands_still =
+            still != snapshot.standstills.end() && still->second > client::kStatusTimeout;
         add_coupler_alarms(seat, report);
       }
     }
@@ -150,15 +174,6 @@ class HostBackend final : public Backend {
   [[nodiscard]] deploy::Installer* installer() const override { return installer_; }
 
  private:
-  void add_standstill_alarm(client::HostReport& report) const {
-    // The whole host may just have woken.
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    if (!host_.snapshot().lane_stands_still) return;
-    report.alarms.emplace_back(
-        "a scan thread has stood still for over 3 s, so its controllers may not be running, "
-        "whatever their state says");
-  }
-
   void add_multicast_alarm(const std::vector<SeatStatus>& seats, client::HostReport& report) const {
     std::size_t count = 0;
     std::string example;
@@ -222,6 +237,12 @@ class HostBackend final : public Backend {
     for (const std::size_t index :
          Bits(io.driven_by(loaded->rewired) & seat.activity.locked_couplers)) {
       report.locked_couplers.push_back(io.couplers[index].name);
+    }
+    // The locks of the devices that it drives itself are in its state.
+    const CouplerSet watched = io.is_direct() ? CouplerSet() : io.driven_by(loaded->rewired);
+    for (const std::size_t index : Bits(maybe_locked(seat.activity, watched & ready))) {
+      if (io.couplers[index].stay_safe)
+        report.maybe_locked_couplers.push_back(io.couplers[index].name);
     }
     return report;
   }

@@ -68,11 +68,14 @@ void print_controllers(const plant::Plant& plant, const client::PlantStatus& sta
     };
     note_couplers(now.silent_couplers, "silent");
     note_couplers(now.locked_couplers, "locked safe");
+    note_couplers(now.maybe_locked_couplers, "safe, and may be locked");
     if (!now.silent_links.empty()) {
       notes.push_back(
           fmt::format("links from {} are not valid", fmt::join(now.silent_links, ", ")));
     }
-    if (!now.unasked.empty()) {
+    if (now.stands_still) {
+      notes.push_back("its scan thread stands still on " + host_name(now.primary));
+    } else if (!now.unasked.empty()) {
       notes.push_back("it may be running on " + host_names(now.unasked, " or "));
     }
     if (!now.stranded.empty()) {

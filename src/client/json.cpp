@@ -128,6 +128,8 @@ void to_json(Json& json, const SeatReport& seat) {
   if (seat.status.owes_removed) json["owes_removed"] = true;
   if (seat.status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", seat.locked_couplers);
+  put_unless_empty(json, "maybe_locked_couplers", seat.maybe_locked_couplers);
+  if (seat.stands_still) json["stands_still"] = true;
   put_totals(json, seat.totals);
   if (seat.status.role == replica::Role::primary) json["edition"] = seat.status.edition;
   if (seat.status.second_standby != wire::kNoSeat)
@@ -167,6 +169,8 @@ void from_json(const Json& json, SeatReport& seat) {
   take_if_present(json, "owes_removed", seat.status.owes_removed);
   take_if_present(json, "outputs_unknown", seat.status.outputs_unknown);
   take_if_present(json, "locked_couplers", seat.locked_couplers);
+  take_if_present(json, "maybe_locked_couplers", seat.maybe_locked_couplers);
+  take_if_present(json, "stands_still", seat.stands_still);
   take_totals(json, seat.totals);
 }
 
@@ -373,6 +377,7 @@ Json describe(const plant::Plant& plant, const plant::Controller& controller,
   if (status.stops_with_rack) json["stops_with_rack"] = *status.stops_with_rack;
   if (status.outputs_unknown) json["outputs_unknown"] = true;
   put_unless_empty(json, "locked_couplers", status.locked_couplers);
+  put_unless_empty(json, "maybe_locked_couplers", status.maybe_locked_couplers);
   for (const std::uint32_t host : status.unasked) json["unasked"].push_back(host_name(host));
   for (const std::uint32_t host : status.awaited) json["awaited"].push_back(host_name(host));
   for (const std::uint32_t host : status.stranded) json["stranded"].push_back(host_name(host));

@@ -72,6 +72,8 @@ ControllerStatus believe_primary(const plant::Controller& controller, const Witn
                           .writes_unsaved = seat.writes_unsaved,
                           .locked_couplers = primary.seat->locked_couplers};
   status.silent_links = primary.seat->silent_links;
+  status.maybe_locked_couplers = primary.seat->maybe_locked_couplers;
+  status.stands_still = primary.seat->stands_still;
   if (!is_running(seat.state)) status.halts = seat.halts;
   status.cut_off_seats = seat.cut_off;
   status.witness_seats = seat.witnesses;
@@ -443,6 +445,10 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
 void mark_unknown(const plant::Plant& plant, PlantStatus& status) {
   for (std::size_t index = 0; index < plant.controllers.size(); ++index) {
     ControllerStatus& controller = status.controllers[index];
+    if (controller.stands_still) {
+      controller.state = State::unknown;
+      controller.unasked = {controller.primary.value()};
+    }
     const std::vector<std::uint32_t>& hosts = plant.controllers[index].seats;
     const auto is_unasked = [&](std::uint32_t host) {
       return !status.hosts[host] && !status.not_running.contains(host);

@@ -48,6 +48,10 @@ struct SeatReport {
   std::vector<std::string> locked_couplers;
   /// The senders whose links are not valid.
   std::vector<std::string> silent_links;
+  /// See replica::maybe_locked.
+  std::vector<std::string> maybe_locked_couplers;
+  /// Its lane is more than kStatusTimeout behind, so all this may no longer be so.
+  bool stands_still = false;
 };
 
 /// One of a host's alarms.
@@ -170,6 +174,9 @@ struct ControllerStatus {
   std::vector<std::string> silent_links;
   bool outputs_unknown = false;
   std::vector<std::string> locked_couplers;
+  std::vector<std::string> maybe_locked_couplers;
+  /// As in its primary's SeatReport.
+  bool stands_still = false;
   /// For `unknown`, the hosts that could not be asked.
   std::vector<std::uint32_t> unasked;
   /// For `unknown`, the hosts that are down or still starting. Any of them may have ended the run
@@ -217,7 +224,7 @@ PlantStatus merge(const plant::Plant& plant, std::vector<std::optional<HostRepor
 
 /// For people: a controller is lost only if none of its hosts can run or start it by itself, and
 /// one of them has found that out. `merge` says `lost` of any that has no copy in sight, and so
-/// leaves that question to its caller.
+/// leaves that question to its caller. A primary that stands still is as good as unasked.
 void mark_unknown(const plant::Plant& plant, PlantStatus& status);
 
 /// For people: a controller that no host has is not lost, if every host answers. Until the first

@@ -312,17 +312,20 @@ std::vector<Peer> Host::Parts::peers() {
   const std::shared_lock lock(mutex);
   std::vector<replica::SeatStatus> seats;
   for (const auto& [number, lane] : lanes) lane.append_seats(seats, Instant::min());
-  std::set<std::uint32_t> copies;
+  std::map<std::uint32_t, const replica::SeatStatus*> copies;
   for (const replica::SeatStatus& seat : seats) {
-    if (seat.role != replica::Role::vacant) copies.insert(seat.controller);
+    if (seat.role != replica::Role::vacant) copies[seat.controller] = &seat;
   }
   std::vector<Peer> found;
-  std::set<Address> known;
+  std::map<Address, std::size_t> places;
   for (const auto& [id, seat] : seated) {
     const bool has_copy = copies.contains(id);
     if (!has_copy && !copies.empty()) continue;
     for (const Peer& peer : seat.place.peers) {
-      if ((has_copy || peer.is_host()) && known.insert(peer.address).second) found.push_back(peer);
+      if (!has_copy && !peer.is_host()) continue;
+      const auto [place, is_new] = places.try_emplace(peer.address, found.size());
+      if (is_new) found.push_back(peer);
+      found[place->second].is_heard |= has_copy && hears(*copies.at(id), peer);
     }
   }
   return found;
@@ -501,10 +504,13 @@ Snapshot Host::snapshot(Instant since) const {
   snapshot.paths = parts_->path_health();
   snapshot.is_formatted = parts_->log.origin() == wire::LogOrigin::formatted;
   for (const auto& [number, lane] : parts_->lanes) {
+    const std::size_t first = snapshot.seats.size();
+    const Duration standstill = lane.standstill();
     lane.append_seats(snapshot.seats, since);
+    for (std::size_t seat = first; standstill > Duration() && seat < snapshot.seats.size(); ++seat)
+      snapshot.standstills[snapshot.seats[seat].controller] = standstill;
     const LaneReport report = lane.report();
     add(snapshot, report);
-    snapshot.lane_stands_still |= lane.stands_still();
     if (!report.work) continue;
     snapshot.work.lanes.resize(plant::kPeriodClasses);
     snapshot.work.lanes[plant::class_of_lane(number)].add(*report.work);

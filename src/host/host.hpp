@@ -60,8 +60,8 @@ struct Snapshot {
   /// Datagrams were lost in the last minute, before they left or after they had arrived.
   bool sends_fail = false;
   bool overflowing = false;
-  /// See LaneThread::stands_still.
-  bool lane_stands_still = false;
+  /// By controller, any LaneThread::standstill of its seat's lane.
+  std::map<std::uint32_t, Duration> standstills;
   PathHealth paths;
   /// The plant's, as far as this host knows.
   Level level = Level::k0_7;

@@ -15,7 +15,6 @@ constexpr Duration kLongestSweep = std::chrono::seconds(1);
 constexpr Duration kIdleBetweenLooks = std::chrono::microseconds(3);
 /// A pass that takes longer than this part of a period is recorded as a stall.
 constexpr int kStallsPerPeriod = 4;
-constexpr Duration kStandstill = std::chrono::seconds(3);
 /// Reads of the socket in one pass, so that a flood cannot keep scans from running.
 constexpr int kMaxReads = 32;
 constexpr Duration kPeriodWithTimeForFaults = std::chrono::milliseconds(50);
@@ -140,10 +139,10 @@ void LaneThread::run() {
   }
 }
 
-bool LaneThread::stands_still() const {
+Duration LaneThread::standstill() const {
   const Instant due = pass_due_;
-  const Instant long_ago = os::now() - kStandstill;
-  return due < long_ago && long_ago - due > longest_pass_.load();
+  const Instant now = os::now();
+  return std::max(now - std::min(due, now) - longest_pass_.load(), Duration());
 }
 
 void LaneThread::note_progress() {

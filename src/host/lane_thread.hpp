@@ -77,8 +77,8 @@ class LaneThread final : private replica::Platform {
   /// Makes the lane look at its slots, calls and presence.
   void notify();
   [[nodiscard]] LaneReport report() const { return report_.load(); }
-  /// Whether it is seconds behind, so that what it has published may no longer be so.
-  [[nodiscard]] bool stands_still() const;
+  /// How far it is behind, less a period. What it has published is that much out of date.
+  [[nodiscard]] Duration standstill() const;
   /// `since` is as for Host::snapshot.
   void append_seats(std::vector<replica::SeatStatus>& seats, Instant since) const;
   [[nodiscard]] replica::SeatStatus seat(std::uint32_t controller) const;

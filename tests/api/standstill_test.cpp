@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "api/backend.hpp"
+#include "client/json.hpp"
 #include "eventually.hpp"
 #include "host/host.hpp"
 #include "plant/scratch.hpp"
@@ -32,7 +33,7 @@ void hold_lanes() {
   }
 }
 
-TEST_F(Standstill, IsAnAlarmUntilTheLaneRunsAgain) {
+TEST_F(Standstill, MakesItsSeatsUnknownAndIsAnAlarmUntilTheLaneRunsAgain) {
   const std::string ip = fmt::format("127.255.{}.{}", getpid() / 256 % 255, getpid() % 256);
   const plant::Plant plant = generated(
       {.hosts = 3, .controllers = "100ms=1", .host_addresses = {ip}, .field_addresses = {ip}});
@@ -43,12 +44,24 @@ TEST_F(Standstill, IsAnAlarmUntilTheLaneRunsAgain) {
       return alarm.starts_with("a scan thread has stood still");
     });
   };
+  // A host by itself starts no run.
+  const auto state_as_primary = [&] {
+    client::HostReport report = backend->report();
+    report.seats.at(0).status.role = replica::Role::primary;
+    report.seats.at(0).status.state = replica::RunState::stopped;
+    client::PlantStatus status =
+        client::merge(plant, {client::decode_report(client::encode(report)), {}, {}});
+    client::mark_unknown(plant, status);
+    return status.controllers.at(0).state;
+  };
   ASSERT_TRUE(eventually([&] { return host.snapshot().counters.datagrams_sent > 0; }));
 
   hold_lanes();
   EXPECT_TRUE(eventually(has_alarm));
+  EXPECT_EQ(state_as_primary(), client::State::unknown);
   is_holding = false;
   EXPECT_TRUE(eventually([&] { return !has_alarm(); }));
+  EXPECT_TRUE(eventually([&] { return state_as_primary() == client::State::stopped; }));
 }
 
 }  // namespace

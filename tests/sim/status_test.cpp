@@ -1,6 +1,7 @@
 // A status around stops and takeovers: journal/bugs/status-lags-or-leads.md.
 #include <gtest/gtest-spi.h>
 
+#include "replica/maybe_locked.hpp"
 #include "sim/scenario.hpp"
 
 namespace vplc::sim {
@@ -16,7 +17,7 @@ void give(Scenario& plant, replica::RunCommand command, std::uint64_t id) {
       .submit({0, fill, plant.periods(10), [](auto, const auto&) {}});
 }
 
-TEST(KnownBugStatus, NamesALockedCouplerThroughATakeover) {
+TEST(Status, NamesALockedCouplerThroughATakeover) {
   Scenario plant({.clients = 0, .stay_safe = true});
   World& world = plant.world;
   world.excuse_deadlines();
@@ -27,8 +28,10 @@ TEST(KnownBugStatus, NamesALockedCouplerThroughATakeover) {
   plant.host(world.primary(0).value()).crash();
   plant.run_periods(4);
   ASSERT_TRUE(world.primary(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.status(0).activity.locked_couplers, 0b111U), "locked");
-  plant.run_periods(6);
+  for (int look = 0; look < 24; ++look, plant.run_periods(0.25)) {
+    const replica::Activity seen = world.status(0).activity;
+    EXPECT_EQ(seen.locked_couplers | maybe_locked(seen, 0b111), 0b111U) << look;
+  }
   EXPECT_EQ(world.status(0).activity.locked_couplers, 0b111U);
 }
 

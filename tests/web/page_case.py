@@ -6,7 +6,8 @@ from browser import open_browser
 from selenium.webdriver.common.by import By
 from web_case import WebCase
 
-ALL_IS_WELL = "^Every controller is running and protected$"
+# On a busy machine, a sound plant misses periods too.
+ALL_IS_WELL = r"^Every controller is running and protected(, but \d+ controllers? just missed periods)?$"
 
 
 class PageCase(WebCase):

@@ -58,7 +58,7 @@ class ActionsTest(PageCase):
         self.browser.switch_to.active_element.send_keys(Keys.ENTER)
         self.assertEqual(self.texts("#question"), [])
         self.ask("reset")
-        self.answer("Not locked: head")
+        self.answer("Released: head")
         self.wait_for(lambda: not self.is_locked(), "the release")
         self.assertNotEqual(self.status_of(self.name)["state"], "stopped")
 
@@ -94,7 +94,7 @@ class ActionsTest(PageCase):
         self.wait_for(self.is_locked, "the new lock")
         self.wait_for_a_new_overview()
         self.ask("reset")
-        self.answer("Not locked: head")
+        self.answer("Released: head")
 
         self.run_vplc("stop", self.plant, self.name)
         self.ask("start")

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/number.hpp"
+#include "replica/maybe_locked.hpp"
 
 namespace vplc::api {
 namespace {
@@ -41,6 +42,8 @@ client::Reply reset_locks(SeatVisit& visit) {
   const auto request = visit.new_request(replica::Request::Kind::write);
   const replica::LockReset& reset = request->reset.emplace(
       reset_in(visit.call().value, io, io.driven_by(visit.loaded().rewired)));
+  const replica::Activity& activity = visit.seat().activity;
+  const CouplerSet was_locked = activity.locked_couplers | maybe_locked(activity, reset.devices);
   return visit.submit(request, [&] {
     client::Reply made = visit.perform(request);
     if (!made.done() || reset.devices == 0)
@@ -51,14 +54,21 @@ client::Reply reset_locks(SeatVisit& visit) {
       return names;
     };
     const CouplerSet free = reset.devices & ~reset.still_locked;
-    if (free != 0) made.message = fmt::format("Not locked: {}.", fmt::join(names_of(free), ", "));
+    std::vector<std::string> sentences;
+    const auto tell = [&](std::string_view what, const CouplerSet& devices) {
+      if (devices == 0) return;
+      sentences.push_back(fmt::format("{}: {}.", what, fmt::join(names_of(devices), ", ")));
+    };
+    tell("Released", free & was_locked);
+    tell("Not locked", free & ~was_locked);
+    tell("Still locked", reset.still_locked);
+    made.message = fmt::to_string(fmt::join(sentences, " "));
     if (reset.still_locked == 0) return made;
     made.values = names_of(reset.still_locked);
     if (free == 0) made.result = client::Result::refused;
     made.message += fmt::format(
-        "{}Still locked: {}. A reset does not count for a later lock, for a silent coupler, or "
-        "while the program waits for inputs.{}",
-        free != 0 ? " " : "", fmt::join(made.values, ", "),
+        " A reset does not count for a later lock, for a silent coupler, or while the program "
+        "waits for inputs.{}",
         io.is_direct() ? "" : " Another maker's coupler may need its own reset.");
     return made;
   });

@@ -65,6 +65,7 @@ struct Seat {
   replica::SeatStatus status;
   /// Those that it has counted, even if it has no copy now.
   std::uint64_t trips = 0;
+  bool stands_still = false;
 };
 
 std::vector<Seat> seats_of(const plant::Plant& plant, std::uint32_t host,
@@ -79,6 +80,7 @@ std::vector<Seat> seats_of(const plant::Plant& plant, std::uint32_t host,
                                  label("line", controller.line)),
                      found != report.seats.end() ? found->status : replica::SeatStatus{}});
     seats.back().trips = seats.back().status.activity.trips;
+    seats.back().stands_still = found != report.seats.end() && found->stands_still;
     const auto vacant =
         std::ranges::find(report.vacant, controller.id, &client::VacantSeat::controller);
     if (vacant != report.vacant.end()) seats.back().trips = vacant->totals.trips;
@@ -141,7 +143,9 @@ void add_host(Exposition& out, const client::HostReport& report) {
 void add_states(Exposition& out, const std::vector<Seat>& primaries) {
   out.begin("controller_state", "1 for the state that the primary is in.");
   for (const Seat& seat : primaries) {
-    out.sample(1, seat.labels + "," + label("state", name_of(client::state_of(seat.status.state))));
+    const client::State state =
+        seat.stands_still ? client::State::unknown : client::state_of(seat.status.state);
+    out.sample(1, seat.labels + "," + label("state", name_of(state)));
   }
   out.begin("controller_halted", "1 for each reason why its program does not run, and else 0.");
   for (const Seat& seat : primaries) {

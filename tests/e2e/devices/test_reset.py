@@ -68,7 +68,7 @@ class ResetTest(test_field.FieldCase):
         audit = [json.loads(line) for log in self.folder.glob("data/*/audit.log")
                  for line in log.read_text().splitlines()]
         self.assertEqual({line["holder"] for line in audit if line["action"] == "reset"}, {"shift"})
-        self.wait_for(lambda: "Not locked: a." in self.run_vplc("events", self.plant).stdout,
+        self.wait_for(lambda: "Released: a." in self.run_vplc("events", self.plant).stdout,
                       "the event")
 
         for words in ([""], ["line", ""], ["line", "c"], ["--line", "west"],

@@ -26,6 +26,8 @@ let hosts = [];
 let controllers = [];
 /** By controller, when its count of late outputs last grew. */
 const missedAt = new Map();
+/** By controller and primary, the last such count and its time. */
+const lateGaps = new Map();
 /** By host: its process when it last answered, and when that last came back from two silences. */
 const returns = new Map();
 let current = location.host;
@@ -42,13 +44,18 @@ export const source = () => nameOf(current);
 async function request(address, path, { method, headers, body, timeoutMs = TIMEOUT_MS, signal } = {}) {
   // Each refused request would be an event in the history.
   if (!hasToken()) throw new Error('nobody is signed in');
+  // Each browser has words of its own for these, which name no host.
+  const explain = (error) => {
+    if (error.name === 'SyntaxError') throw new Error(`${nameOf(address)} gave an answer that cannot be read`);
+    throw new Error(`${nameOf(address)} ${error.name === 'TypeError' ? 'cannot be reached' : 'did not answer in time'}`);
+  };
   const response = await fetch(`${location.protocol}//${address}${path}`, {
     method,
     body,
     headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem('token')}` },
     signal: signal ?? AbortSignal.timeout(timeoutMs),
-  });
-  if (response.ok) return response.json();
+  }).catch(explain);
+  if (response.ok) return response.json().catch(explain);
   const { message = response.statusText } = await response.json().catch(() => ({}));
   throw new Refusal(response.status, message, nameOf(address));
 }
@@ -87,10 +94,12 @@ export const fetchOverview = async () => remember(await askAnyHost('/v1/overview
 
 /** Each primary has a count of its own, so only two counts of the same one are compared. */
 function markMisses(latest) {
-  const earlier = new Map(controllers.map((each) => [each.name, each]));
   for (const each of latest) {
-    const before = earlier.get(each.name);
-    if (before?.primary === each.primary && each.late_gaps > (before.late_gaps ?? 0)) missedAt.set(each.name, Date.now());
+    const key = `${each.name} ${each.primary}`;
+    const before = lateGaps.get(key);
+    const isRecent = Date.now() - before?.time < MISS_SHOWN_FOR_MS;
+    if (isRecent && each.late_gaps > before.count) missedAt.set(each.name, Date.now());
+    lateGaps.set(key, { count: each.late_gaps ?? 0, time: Date.now() });
     if (Date.now() - missedAt.get(each.name) < MISS_SHOWN_FOR_MS) each.missed_lately = true;
   }
 }

@@ -13,6 +13,7 @@ const REFRESH_MS = 1000;
 const HIDDEN_REFRESH_MS = 10_000;
 /** From a request for an overview, since a hidden tab seldom makes one. */
 const STALE_AFTER_MS = 3000;
+const WAITING_AFTER_MS = 1000;
 const NO_TOKEN = "That is not one of this plant's tokens, or it has been revoked.";
 const LONGEST_TOKEN = 1000;
 
@@ -64,6 +65,7 @@ function draw() {
 function drawFreshness() {
   const stale = overview && Date.now() - askingSince > STALE_AFTER_MS;
   document.body.classList.toggle('stale', Boolean(stale));
+  if (overview && Date.now() - askingSince > WAITING_AFTER_MS) write(byId('source'), `Waiting since ${clock(overview.time)}`);
   if (!stale) return;
   overview.stale = true;
   write(byId('source'), `${overview.refusal ? 'No overview' : 'No host has answered'} since ${clock(overview.time)}`);
@@ -102,6 +104,8 @@ async function refresh() {
     if (!overview) byId('source').textContent = `No overview yet: ${error.message}`;
     else overview.refusal = error.status && { host: error.host, message: error.message };
     if (error.status === 401) signOut(NO_TOKEN);
+    // Every host has been tried.
+    else if (!error.status) askingSince = -Infinity;
     drawFreshness();
     return;
   }

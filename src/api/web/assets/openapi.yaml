@@ -732,6 +732,7 @@ components:
         stops_with_rack: {type: string, description: "A rack that has all its copies, or a copy and most of its witnesses, though it has hosts in racks enough"}
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         locked_couplers: *texts
+        maybe_locked_couplers: {type: array, items: {type: string}, description: "Safe, in too few scans to tell whether they are locked"}
         unasked: {type: array, items: {type: string}, description: "If unknown, the hosts that may run it"}
         restarts_by_itself: {type: boolean, description: "Its after_power_loss is restart, so it may run again at any moment while it is lost"}
         awaited: {type: array, items: {type: string}, description: "If unknown, the hosts that are down or starting, and may start it by themselves"}
@@ -832,6 +833,8 @@ components:
         outputs_unknown: {type: boolean, description: A silent Modbus device may have outputs on}
         owes_removed: {type: boolean, description: It still tries to send safe values to a device that a deploy has removed}
         locked_couplers: *texts
+        maybe_locked_couplers: *texts
+        stands_still: {type: boolean, description: "Its scan thread is over 0.6 s and a period behind, so the rest may no longer be so"}
         edition: {type: integer, description: "From the owner: the id of the program that runs"}
         writes_unsaved: {type: boolean, description: "From the owner: its disk may lack a confirmed write, or with three hosts or more no standby has saved one"}
         forces: *count

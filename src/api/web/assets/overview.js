@@ -51,7 +51,12 @@ function headline(lines, controllers, hosts) {
   const alone = controllers.filter((each) => each.state === 'degraded').length;
   if (alone > 0) return `Every controller is running, with ${count(alone, 'controller')} unprotected`;
   const down = hosts.filter((host) => !host.up).length;
-  return `Every controller is running and protected${down > 0 ? `, with ${count(down, 'host')} down` : ''}`;
+  const doubts = [
+    [total(controllers, 'maybe_locked_couplers'), 'coupler', 'may be locked'],
+    [hosts.filter((host) => host.often_silent).length, 'host', 'kept falling silent'],
+    [controllers.filter((each) => each.missed_lately).length, 'controller', 'just missed periods'],
+  ].filter(([amount]) => amount > 0).map(([amount, noun, what]) => `${count(amount, noun)} ${what}`);
+  return `Every controller is running and protected${down > 0 ? `, with ${count(down, 'host')} down` : ''}${doubts.length > 0 ? `, but ${doubts.join(', and ')}` : ''}`;
 }
 
 function drawVerdict(lines, controllers, hosts) {
@@ -165,7 +170,7 @@ function drawPanels() {
 function drawMachines() {
   const line = chosenLine ?? (latest.demo ? latest.controllers.map(lineOf)[0] : undefined);
   const members = latest.controllers.filter((each) => lineOf(each) === line);
-  write(byId('machines-line'), `Live, one of each kind on ${line}`);
+  write(byId('machines-line'), `${latest.stale ? 'Out of date' : 'Live'}, one of each kind on ${line}`);
   reveal(byId('machines-panel'), showMachines(byId('machines'), members));
 }
 

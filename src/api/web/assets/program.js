@@ -5,20 +5,18 @@ import { askCopies, listTags, repeat } from './api.js';
 import { drawCapture, findCapturesElsewhere, forgetConditions, listCaptures, readCapture } from './captures.js';
 import { drawCode } from './code.js';
 import { byId, clock, controllerLink, figure, html, number, set, show, write } from './dom.js';
+import { watchLateness } from './lateness.js';
 import { drawVariable } from './variable.js';
 
 const READ_EVERY_MS = 500;
 const LIST_EVERY_MS = 3000;
-/** A host that was frozen answers with its last scan before that, and may freeze again at once. */
-const LATE_AFTER_MS = 1000;
-const LATE_SHOWN_FOR_MS = 3000;
 const BAD_INPUT = 400;
 const BUSY = 429;
 const MOST_SUGGESTED = 50;
 
 /**
  * The controller on show: its `name`, its `tags` once they are wanted, the `stops` of its timers, the
- * `latest` live page and its `place`, when an answer was last late, and the place that is `unmarked`.
+ * `latest` live page and its `place`, the `lateness` of its answers, and the place that is `unmarked`.
  */
 let open;
 /** The address that was last asked for, what has been drawn, and where the code was scrolled to. */
@@ -28,10 +26,9 @@ let reading = false;
 const queryOf = (all) => Object.fromEntries(Object.entries(all).filter(([key]) => key !== 'program' && key !== 'plot'));
 const placeOf = ({ program, unit, instance, at, number: line }) => JSON.stringify([program, unit, instance, at, line]);
 
-function drawScan(page, { saved }) {
+function drawScan(page, { saved }, failed = false) {
   const ms = String(Math.floor(page.time_us / 1000) % 1000).padStart(3, '0');
-  const isLate = performance.now() - open.lateAt < LATE_SHOWN_FOR_MS;
-  const age = saved || !page.live ? 'recorded' : isLate ? 'delayed' : 'live';
+  const age = saved || !page.live ? 'recorded' : failed ? 'old' : open.lateness.isLate() ? 'delayed' : 'live';
   const isOld = age !== 'live';
   set(byId('program-summary'), { class: `panel ${!page.ran ? 'alarm' : isOld ? 'warning' : 'normal'}` });
   show(byId('scan'), [
@@ -53,6 +50,7 @@ function draw(page, wanted, key) {
   if (failed) {
     // What was last drawn is of another time than this capture.
     if (wanted.saved && page.status !== BUSY) for (const id of ['code', 'scan', 'variable']) show(byId(id), []);
+    else if (!wanted.saved && open.latest) drawScan(open.latest, wanted, true);
     return;
   }
   drawScan(page, wanted);
@@ -79,19 +77,13 @@ function followDeploy(page, wanted) {
 }
 
 /** Says that the values are delayed as soon as the host keeps the page waiting. */
-async function askForPage(wanted) {
+function askForPage(wanted) {
   const shown = open;
-  let isLate = false;
-  const timer = setTimeout(() => {
-    if (wanted.saved) return;
-    isLate = true;
-    shown.lateAt = performance.now();
-    if (open === shown && shown.latest && !view().saved) drawScan(shown.latest, wanted);
-  }, LATE_AFTER_MS);
-  const page = await askCopies(wanted.program, 'program', queryOf(wanted)).catch((error) => error);
-  clearTimeout(timer);
-  if (isLate) shown.lateAt = performance.now();
-  return page;
+  const reading = askCopies(wanted.program, 'program', queryOf(wanted)).catch((error) => error);
+  if (wanted.saved) return reading;
+  return shown.lateness.time(reading, () => {
+    if (open === shown && shown.latest && drawn && !view().saved) drawScan(shown.latest, wanted);
+  });
 }
 
 async function readOnce() {
@@ -131,7 +123,7 @@ export function showProgram({ name }) {
     write(byId('program-name'), `${name}: program`);
     set(byId('to-controller'), { href: controllerLink(name) });
     write(byId('to-controller'), `← ${name}`);
-    open = { name };
+    open = { name, lateness: watchLateness() };
     findCapturesElsewhere(name);
     open.stops = [repeat(read, READ_EVERY_MS), repeat(listCaptures, LIST_EVERY_MS)];
   }

@@ -1,8 +1,9 @@
 // One controller's live tags, each with its trend.
 
 import { listForces, listTags, readTags, repeat, statusOf } from './api.js';
-import { byId, html, show, write } from './dom.js';
+import { byId, html, set, show, write } from './dom.js';
 import { isRunning } from './health.js';
+import { watchLateness } from './lateness.js';
 import { timeAxis, trend, valueOf } from './trend.js';
 
 const READ_EVERY_MS = 500;
@@ -29,6 +30,12 @@ function noteFor(status) {
   return isRunning(status)
     ? 'Each trend spans its lowest and highest value'
     : 'The program does not run. The couplers hold their safe values, and not these outputs';
+}
+
+function showAge(title, note, tone = 'normal') {
+  write(byId('tags-title'), title);
+  set(byId('tags-title'), { class: tone });
+  write(byId('tags-note'), note);
 }
 
 /** Throws if the controller cannot say just now. */
@@ -119,8 +126,16 @@ export function watchTags(controller, favourites) {
 
   show(byId('tags'), []);
   byId('tag-problem').textContent = '';
+  showAge('Tags', '');
+  const lateness = watchLateness();
+  let failure;
+  const showDelay = () => {
+    if (!stopped && !failure) showAge('Delayed tags', 'The host keeps this page waiting, so these values may be old', 'warning');
+  };
   const stop = repeat(async () => {
-    const failure = await read().catch((error) => error);
+    // A read waits for a scan.
+    const graceMs = 2 * (statusOf(controller)?.period_ms ?? 0);
+    failure = await lateness.time(read().catch((error) => error), showDelay, graceMs);
     if (stopped) return;
     // A deploy has taken one of the tags away.
     if (failure?.status === BAD_INPUT) {
@@ -128,7 +143,9 @@ export function watchTags(controller, favourites) {
       listed = false;
     }
     byId('tags').classList.toggle('unread', Boolean(failure));
-    write(byId('tags-note'), failure ? `Not read: ${failure.message}` : noteFor(statusOf(controller)));
+    if (failure) showAge('Old tags', `Not read: ${failure.message}`, 'warning');
+    else if (lateness.isLate()) showDelay();
+    else showAge('Live tags', noteFor(statusOf(controller)));
   }, READ_EVERY_MS);
   return () => {
     stopped = true;
