@@ -18,11 +18,11 @@ Class A loses confirmed data, B gives a wrong output or value, C crashes, hangs 
 These ran on 56394d70, on a busy machine. The mends of held rings, of pulses and of references came later.
 
 - **The testers' 442 scripts.** 405 passed, 33 showed a bug, and four could not set their case up. Of their controls, 440 passed and two could not set up.
-  - Two of the 33 are of rows that count as fixed. That of diagnosis 17 reads another metric than the fix added. That of pilot 14 follows the old runbook, and still sees no alarm within its 5 s. That is not traced.
-  - The scripts of dataleads 7, devices 28 and diagnosis 31 could not set up, so only the project's own tests show those fixes.
+  - Two of the 33 are of rows that count as fixed. That of diagnosis 17 reads another metric than the fix added. That of pilot 14 follows the old runbook, and still sees no alarm within its 5 s. [That is traced and mended](unproven-answers.md#scripts-that-no-longer-set-up).
+  - The scripts of dataleads 7, devices 28 and diagnosis 31 could not set up, so only the project's own tests showed those fixes. The first and the last [pass once ported](unproven-answers.md#scripts-that-no-longer-set-up).
 - **The 226 scripts of earlier releases.** 220 passed, and three could not set up. J28 and J64 showed, and one expects a sign to be guessed, which is now refused.
 - **A model tester's record of clients' requests.** It had 302 faults, 68,989 confirmed writes and 170 resumes, with devices, two networks, power cuts, bad disks and changes of hosts. No write was lost, and no output was wrong.
-  Its verdict was `broken`, for [a drained host that had a copy](bugs/drained-host-takes-a-copy.md). Its softer notes are not traced: eight needless MQTT deaths, four resumes that were needed, three starts that the history lacked, and one exit status.
+  Its verdict was `broken`, for [a drained host that had a copy](bugs/drained-host-takes-a-copy.md). Its softer notes are not traced: eight needless MQTT deaths, four resumes that were needed, and one exit status. Three starts that the history lacked have [a likely cause](unproven-answers.md#events-that-vanished).
 - **The packages** of a fresh clone passed `scripts/test-package` at 8d37f5d3, with an upgrade from 0.5.0.
 
 ## State

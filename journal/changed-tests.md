@@ -548,10 +548,10 @@ A model that wrote none of them read the removed and changed lines. It ran no te
 | No couplers on two hosts | **Still a refusal,** with [a checked proof](bugs/kb22-two-hosts.md) |
 | `vital` 38001986 and `crossed` 81530971 | **Still no seeded test.** A scripted one marks the first one's bug |
 | `Multicast.AHostMayDieAsItFails` | **Still 2.1 periods, and 8 seeds excused.** `KnownBugMulticast` marks the excused case |
-| The burst after a pause, and the two `Lag` tests with no multicast | **Still loose** |
+| The burst after a pause, and the two `Lag` tests with no multicast | The burst may be 1.6 times the usual, where 2 passed. The first draft's 1.5 is still missed. Both `Lag` tests run with multicast too, with limits just above what it takes |
 | The simulated operator's forced resumes, starts and resets, and its excuse for a removed host | **Still loose** |
-| The checker's last 5 s, and `slow:2x` | **Still loose** |
-| Repeated drains, resets and statuses | **Still loose.** `test_first_attempts.py` catches only a steady failure |
+| The checker's last 5 s, and `slow:2x` | A drill waits until each field has checked its watchdogs up to the end, and has no result if one that answers never does. `slow:2x` does what the manual says, and no test's limit depends on it |
+| Repeated drains, resets and statuses | A drain that is refused for a cut is no longer repeated, since that was a bug. The rest is **still loose.** `test_first_attempts.py` catches only a steady failure |
 | Longer watchdogs and periods, status 3 of a move, panels that connect again, `test_wire`, the time for names, and folders in memory | **Still loose.** On a busy machine the old timings fail with no bug |
 | The rolling upgrade | Gone with its promise |
 ## A dead field's device
@@ -565,3 +565,10 @@ The new tests of held rings ask only for a start, since that part of their fix w
 `test_an_old_or_empty_disk_does_not_bring_it_back` deletes the note that all its hosts would now share, as the other tests of lost revocations do. Its assertions are the same.
 
 `test_missing_code` deployed while its last host did not answer yet, which rightly exits with 3. That showed in 8 of 12 runs with sanitizers. It now demands the alarm of every host first, and passed 36 of 36.
+
+## Answers that need evidence
+
+- The expected failure of a command's event demanded a second copy of it. It now demands that the answer says there is none. That of a lock in a takeover demands "locked" or "may be locked" at every quarter of a period, and "locked" at the end.
+- The page's tests take a headline that tells of missed periods for "all is well", since a busy machine causes those. The page showed them before too, below the headline.
+- `Report.GivesTheLongestWaitInTimeAndInPeriods` demands both waits, in the other order. The tests of resets demand "Released".
+- `KnownBugLease.AHostThatLosesFewPacketsSeldomStopsTheLine` now fails if its bug grows.

@@ -94,6 +94,20 @@ So 100,000 need about a whole core. The 3,400 above did not recur. It is a multi
 
 `writable` is still checked when a Write comes, and not by the primary. That is left so: the token decides what its holder may write, and could make the same write through the API.
 
+## The 3,400 values
+
+At that time the benchmark had one count for four things: a value at the wrong node, one that went back, a status that was not Good, and an item with no value by the end.
+25 runs of 0.7.0 on three shared CPUs, at load averages of 39 to 200, kept each apart. **None had a value at a wrong node, or one that went back.**
+
+| What came | When |
+|---|---|
+| 100, 700 and 4,650 of `BadNoCommunication` | With no fault, in starved runs. The last was for 14 controllers |
+| 1,850, 3,600 and 9,000 of the same | One or two hosts were frozen for 2.5 s. The 3,600 were for about as many controllers as one host has |
+| 1,000 items with no value | With no fault. That is one client's share. In later runs, clients logged in up to 15 s after the measurement had ended, and then got all their values |
+
+So the 3,400 fit controllers that were rightly stale, in multiples of one client's 50 tags of a controller. The old output is gone, so that is the likely cause and no proof.
+Some of those statuses first showed as plain `Bad`, which is asyncua's name for any code with the overflow bits. The benchmark now names each status, counts missing items apart, and waits for late clients.
+
 ## Tests
 
 asyncua is not in Debian 12. `scripts/install-opcua-tests` gets it through micromamba if that is there, and else through pip. Only the first way has been run, also by four callers at once in a fresh clone.

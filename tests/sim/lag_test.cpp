@@ -44,13 +44,13 @@ void delay_field(Scenario& plant) {
   }
 }
 
-/// With or without multicast. That saves two thirds of the usual datagrams, but no repeats.
-using LagOfAll = testing::TestWithParam<bool>;
-INSTANTIATE_TEST_SUITE_P(Multicast, LagOfAll, testing::Bool());
+/// Seeds, with and without multicast. That saves two thirds of the usual datagrams, but no repeats.
+constexpr std::array<std::pair<std::uint64_t, bool>, 6> kRuns{
+    {{1, false}, {2, false}, {3, false}, {1, true}, {2, true}, {3, true}}};
 
-TEST_P(LagOfAll, HostsThatAllSlowDownSendHardlyMoreAndMoveNoCopy) {
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Busy plant(seed, GetParam());
+TEST(Lag, HostsThatAllSlowDownSendHardlyMoreAndMoveNoCopy) {
+  for (const auto& [seed, multicast] : kRuns) {
+    Busy plant(seed, multicast);
     plant.run_periods(200);
     const std::uint64_t yielded = plant.count(Milestone::yielded);
     for (int spell = 0; spell < 5; ++spell) {
@@ -61,7 +61,7 @@ TEST_P(LagOfAll, HostsThatAllSlowDownSendHardlyMoreAndMoveNoCopy) {
       plant.run_periods(30);
       slow_all(plant, 1);
       // A round that takes longer is split, and each part has datagrams of its own.
-      EXPECT_LT(datagrams(plant) - start - usual, GetParam() ? usual * 7 / 4 : usual * 4 / 3);
+      EXPECT_LT(datagrams(plant) - start - usual, multicast ? usual * 7 / 4 : usual * 4 / 3);
       plant.run_periods(30.3);
     }
     EXPECT_EQ(plant.count(Milestone::claimed), 0U);
@@ -69,9 +69,9 @@ TEST_P(LagOfAll, HostsThatAllSlowDownSendHardlyMoreAndMoveNoCopy) {
   }
 }
 
-TEST_P(LagOfAll, AFieldThatIsLateForAllIsNotFloodedWithRepeats) {
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Busy plant(seed, GetParam());
+TEST(Lag, AFieldThatIsLateForAllIsNotFloodedWithRepeats) {
+  for (const auto& [seed, multicast] : kRuns) {
+    Busy plant(seed, multicast);
     plant.run_periods(200);
     const std::uint64_t start = datagrams(plant);
     plant.run_periods(3);
@@ -79,7 +79,7 @@ TEST_P(LagOfAll, AFieldThatIsLateForAllIsNotFloodedWithRepeats) {
     plant.world.excuse_deadlines();
     delay_field(plant);
     plant.run_periods(3);
-    EXPECT_LT(datagrams(plant) - start - usual, GetParam() ? usual * 11 / 2 : usual * 4) << seed;
+    EXPECT_LT(datagrams(plant) - start - usual, multicast ? usual * 11 / 2 : usual * 4) << seed;
   }
 }
 

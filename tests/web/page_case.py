@@ -7,7 +7,8 @@ from selenium.webdriver.common.by import By
 from web_case import WebCase
 
 # On a busy machine, a sound plant misses periods too.
-ALL_IS_WELL = r"^Every controller is running and protected(, but \d+ controllers? just missed periods)?$"
+ALL_IS_WELL = (r"^Every controller is running and protected"
+               r"(, but \d+ controllers? just missed periods)?$")
 
 
 class PageCase(WebCase):

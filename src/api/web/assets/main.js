@@ -90,6 +90,11 @@ function stopAsking() {
   askingSince = undefined;
 }
 
+/** Every host has been tried, so there is nothing to wait for. */
+function giveUp() {
+  askingSince = -Infinity;
+}
+
 async function refresh() {
   if (!hasToken()) return;
   askingSince ??= Date.now();
@@ -104,8 +109,7 @@ async function refresh() {
     if (!overview) byId('source').textContent = `No overview yet: ${error.message}`;
     else overview.refusal = error.status && { host: error.host, message: error.message };
     if (error.status === 401) signOut(NO_TOKEN);
-    // Every host has been tried.
-    else if (!error.status) askingSince = -Infinity;
+    else if (!error.status) giveUp();
     drawFreshness();
     return;
   }
