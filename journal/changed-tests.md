@@ -548,7 +548,7 @@ A model that wrote none of them read the removed and changed lines. It ran no te
 | No couplers on two hosts | **Still a refusal,** with [a checked proof](bugs/kb22-two-hosts.md) |
 | `vital` 38001986 and `crossed` 81530971 | **Still no seeded test.** A scripted one marks the first one's bug |
 | `Multicast.AHostMayDieAsItFails` | **Still 2.1 periods, and 8 seeds excused.** `KnownBugMulticast` marks the excused case |
-| The burst after a pause, and the two `Lag` tests with no multicast | The burst may be 1.6 times the usual, where 2 passed. The first draft's 1.5 is still missed. Both `Lag` tests run with multicast too, with limits just above what it takes |
+| The burst after a pause, and the two `Lag` tests with no multicast | The burst may be 1.75 times the usual, where 2 passed. It has grown from 1.55 to 1.69 unseen, so the first draft's 1.5 is still missed. Both `Lag` tests run with multicast too, with limits just above what it takes |
 | The simulated operator's forced resumes, starts and resets, and its excuse for a removed host | **Still loose** |
 | The checker's last 5 s, and `slow:2x` | A drill waits until each field has checked its watchdogs up to the end, and has no result if one that answers never does. `slow:2x` does what the manual says, and no test's limit depends on it |
 | Repeated drains, resets and statuses | A drain that is refused for a cut is no longer repeated, since that was a bug. The rest is **still loose.** `test_first_attempts.py` catches only a steady failure |

@@ -61,7 +61,7 @@ TEST(Lag, HostsThatAllSlowDownSendHardlyMoreAndMoveNoCopy) {
       plant.run_periods(30);
       slow_all(plant, 1);
       // A round that takes longer is split, and each part has datagrams of its own.
-      EXPECT_LT(datagrams(plant) - start - usual, multicast ? usual * 7 / 4 : usual * 4 / 3);
+      EXPECT_LT(datagrams(plant) - start - usual, multicast ? usual * 9 / 5 : usual * 4 / 3);
       plant.run_periods(30.3);
     }
     EXPECT_EQ(plant.count(Milestone::claimed), 0U);

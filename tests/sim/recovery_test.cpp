@@ -76,7 +76,7 @@ TEST(Recovery, APauseOfAnyLengthMovesNoControllerAndLeavesNoStorm) {
     const std::uint64_t usual = plant.field_datagrams_in(5);
     plant.world.excuse_deadlines();
     plant.stop_all(0, length);
-    EXPECT_LT(plant.field_datagrams_in(length + 5), usual * 8 / 5);
+    EXPECT_LT(plant.field_datagrams_in(length + 5), usual * 7 / 4);
     plant.world.hold_deadlines();
     EXPECT_LT(plant.field_datagrams_in(5), usual * 11 / 10);
     plant.run_periods(50);

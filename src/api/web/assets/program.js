@@ -28,7 +28,7 @@ const placeOf = ({ program, unit, instance, at, number: line }) => JSON.stringif
 
 function drawScan(page, { saved }, failed = false) {
   const ms = String(Math.floor(page.time_us / 1000) % 1000).padStart(3, '0');
-  const age = saved || !page.live ? 'recorded' : failed ? 'old' : open.lateness.isLate() ? 'delayed' : 'live';
+  const age = saved || !page.live ? 'recorded' : open.lateness.isLate() ? 'delayed' : failed ? 'old' : 'live';
   const isOld = age !== 'live';
   set(byId('program-summary'), { class: `panel ${!page.ran ? 'alarm' : isOld ? 'warning' : 'normal'}` });
   show(byId('scan'), [
