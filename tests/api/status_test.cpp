@@ -387,8 +387,8 @@ TEST_F(StatusTest, AHostThatCannotReachTheCouplersHasAnAlarmAndAllowsNoDrain) {
 }
 
 TEST_F(StatusTest, ADrainIsNotOverWhileAControllerLacksItsStandby) {
-  const auto awaited = [&](std::vector<replica::SeatStatus> seats) {
-    return deploy::unprotected_beside(plant_, seen_as(std::move(seats)), 2);
+  const auto awaited = [&](const std::vector<replica::SeatStatus>& seats) {
+    return deploy::unprotected_beside(plant_, seen_as(seats), 2);
   };
   EXPECT_THAT(awaited({{.role = Role::primary}, {.role = Role::learner}, {}}),
               testing::ElementsAre("mixer"));
