@@ -20,13 +20,13 @@ The programs seek out corners, so these shares say little of a plant's code. Wel
 | `OR` and `XOR` bind alike | Refused without brackets, since TwinCAT may differ |
 | An edge on a coil has no effect | Refused |
 | An instance's initial value for a pointer wins over the block's own | Refused. The first call had overwritten it |
-| Reals out of range, wide shifts, negative times, the text of reals, mixed signs, sizes | At first left, on the wrong guess that most would need a second set of types. See [what still differs](#what-still-differs) |
+| Reals out of range, wide shifts, negative times, the text of reals, mixed signs, sizes | At first left, on the wrong guess that most would need a second set of types. See [the second comparison](#the-second-comparison) |
 
 The recorded runs of `BLINK` agree with our rule, by reading.
 
 To give `F_TRIG` a second block, as counters have, would have kept one file from passing its instance to another. It is an alias with another initial value.
 
-## What still differs
+## The second comparison
 
 A second reader compared 3,824 programs with a new script, which allows reals a rounding error and leaves out six that read the clock. 2,824 agreed before that review, and 2,952 after it.
 The kinds were sorted by the programs' names, and how often a plant meets each is a model's judgement.
@@ -66,6 +66,39 @@ The first `FOR` that read its end again did so before it had stepped, and at fir
 | `SHL` into a wider variable | That manual computes in 32 bits or more, but both vendors' pages on `SHL` go by the operand's type. The recording decides |
 | `F_TRIG` | A blog on TwinCAT reports that it starts unlike a negated `R_TRIG`. Only its opening could be read |
 | First values, a `PT` of 0, and the flow charts of Logix | None was found |
+
+## What still differs
+
+A third comparison, of 3,809 programs, followed what was left. Reals had to be exactly equal this time. The new results belong to [the rules of 0.8](rules-of-a-revision.md), and `strings` was `"utf-8"`, as in the recorded project.
+
+| | Release 0.7.0 | The rules of 0.8 |
+|---|---|---|
+| Agree | 3,128 | 3,219 |
+| Refused, mostly for what is not supported | 507 | 511 |
+| Fault | 14 | 3, for the budget of steps |
+| Differ in a value that is now followed, or is refused | 97 | 0 |
+| Sizes and addresses | 19 | 19 |
+| Last digits, and the bits of a not-a-number | 17 | 17 |
+| Bytes after a string's closing zero | 1 | 12. The others had faulted or been refused, for an index at that zero |
+| A `BOOL` above 1 | 9 | 9 |
+| `STRING_TO_TIME('1500')`, which gave 67 ms, and the date of a `TOD` that changes between two calls | Among the 97 | 3 |
+| Only how a value is shown, or the comparison's own `addresses` | 16 | 16 |
+
+A wrong guess was that the 124 reals out of range were still open, as the table above says. Release 0.7.0 already wrapped them, and only `TRUNC` beyond a `DINT` was left.
+
+| Choice | Why |
+|---|---|
+| `LIMIT` of a not-a-number gives its top | It is less safe than the bottom, but it is what the program did on its own controller. The manual says so in bold, and the deploy names each place |
+| A `FOR` goes round only if it has an `EXIT` or `RETURN` | Any other hangs in CODESYS. To copy that would only turn a loop that ends into a fault. With constant limits it is refused, since a large step can go round and still end |
+| `DT_TO_DATE` calls twice | To refuse it would need an edit of the vendor's file, for the usual case of a function that only reads a clock. The recorded value is the first result less the hours of the second |
+| An `LTIME` has no sign only in operations | Its bits were right already. A second type would have changed tags, links and stored values |
+| `strings` is asked for only where it matters | To ask of every program with an umlaut would refuse those that only show a message, whose UTF-8 every client reads well. To assume the vendor's default would be a guess, and the recorded project itself has the other setting |
+| A shift of a plain number by a constant counts modulo 64 | Modulo 32 was tried first, and broke `SHL(1, 40)` into a `DWORD`, which CODESYS works out as 0 |
+| The eighth digit is left | 1.2345679E-08 has it, and 0.0001234568, of the same digits, does not |
+| A `BOOL` above 1, and bytes after a closing zero, are left | Every read of a `BOOL` and every copy of a string would change, for code that relies on an accident. `vplc check` names the pointers and literals that lead there |
+
+With the option off, 13 of the 16 recordings agree under `"windows-1252"`. The others differ only after the closing zero.
+With no `strings`, 51 of the programs are refused until it is chosen.
 
 ## Real networks
 

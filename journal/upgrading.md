@@ -18,7 +18,7 @@ and is followed by the checker. So a release with a better emitter keeps the old
 is stored with a controller's sources. Hosts roll under the old id, and the operator deploys the new C afterwards. A fix to
 a wrong result then also arrives at a chosen moment, and not in the middle of a takeover.
 
-The price is that old branches of the emitter stay. There is only one kind of C so far, so the setting does not exist yet.
+The price is that old branches of the emitter stay. The setting is [a revision's rules](rules-of-a-revision.md).
 `tests/released` holds the ids and results of 45 programs, which makes the first such change a deliberate one.
 It cannot see a change to a construct that none of them uses.
 

@@ -21,6 +21,7 @@
 #include "plant/placement/capacity.hpp"
 #include "plant/placement/machines.hpp"
 #include "plant/placement/placement.hpp"
+#include "st/meanings.hpp"
 #include "st/syntax/source.hpp"
 
 namespace vplc::cli {
@@ -54,10 +55,35 @@ bool review(const plant::Plant& plant, const deploy::Revision& stored) {
   return refusals.empty();
 }
 
-/// Compiles the programs, and measures what the description does not say. Returns warnings.
+using Programs = std::vector<std::shared_ptr<const st::Program>>;
+
+void print_meanings(const plant::Plant& plant, const Programs& programs) {
+  constexpr std::size_t kMostNamed = 6;
+  std::map<std::string, std::vector<std::string_view>> users;
+  std::set<std::string> unconfirmed;
+  for (const std::uint32_t index : plant.all_controllers()) {
+    const st::Meanings& meanings = st::meanings_of(*programs[index]);
+    users[meanings.describe()].push_back(plant.controllers[index].name);
+    unconfirmed.insert(meanings.unconfirmed.begin(), meanings.unconfirmed.end());
+  }
+  for (const auto& [text, names] : users) {
+    const std::size_t named = std::min(names.size(), kMostNamed);
+    fmt::print("{}{} {} {}.\n", fmt::join(std::span(names).first(named), ", "),
+               named < names.size() ? fmt::format(" and {} more", names.size() - named) : "",
+               names.size() == 1 ? "has" : "have", text);
+  }
+  const auto shows_no_tool = [](const auto& program) {
+    return st::meanings_of(*program).files.contains(st::Tool::unknown);
+  };
+  if (std::ranges::any_of(programs, shows_no_tool))
+    fmt::print("If text comes from CODESYS, TwinCAT or OpenPLC, set its controller's `tool`.\n");
+  for (const std::string& text : unconfirmed) fmt::print("unconfirmed: {}\n", text);
+}
+
+/// Measures what the description does not say. Returns warnings.
 /// `longest` gets each controller's longest scan, if it was measured.
-std::vector<std::string> try_programs(plant::Plant& plant, std::span<Duration> longest) {
-  const auto programs = plant::check_programs(plant);
+std::vector<std::string> try_programs(plant::Plant& plant, const Programs& programs,
+                                      std::span<Duration> longest) {
   std::vector<std::string> faults(programs.size());
   std::vector<std::string> warnings(programs.size());
   std::vector<std::vector<plant::Stirring>> sent(programs.size());
@@ -203,7 +229,8 @@ int run() {
         name_of(kNewestLevel), name_of(stored.level));
   }
   std::vector<Duration> longest(plant.controllers.size());
-  const std::vector<std::string> warnings = try_programs(plant, longest);
+  const Programs programs = plant::check_programs(plant);
+  const std::vector<std::string> warnings = try_programs(plant, programs, longest);
   plant::create_keys(plant);
   // A machine with no host key may have deployed controllers that this file lacks.
   if (stored.number > 0)
@@ -216,6 +243,7 @@ int run() {
   print_periods(plant, longest);
   print_hosts(plant, hosts);
   fmt::print("\n");
+  print_meanings(plant, programs);
   const std::vector<std::string> shared = plant::warn_of_shared_machines(plant);
   for (const auto& texts :
        {warnings, warn_of_names(plant), plant::warn_of_devices(plant), warn_of_single_ports(plant),
@@ -251,7 +279,7 @@ const Registration kCheck({
         plant_argument(plant_file),
         {"--measure", &measure_all, "Time every program, even where scan_cost is given"},
         {"--changes", &list_changes,
-         "Warn of each line of the files that meant something else in 0.5.0 or 0.6.0"},
+         "Warn of each line of the files that meant something else in 0.5.0, 0.6.0 or 0.7.0"},
     },
     run,
 });

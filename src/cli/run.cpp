@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
 #include <iostream>
 
 #include "base/error.hpp"
+#include "base/number.hpp"
 #include "cli/command.hpp"
 
 namespace vplc::cli {
@@ -13,18 +15,33 @@ namespace {
 std::vector<std::string> files;
 std::string inputs;
 std::string expected;
-std::string addresses = "bytes";
+std::string tolerance;
+std::map<std::string, std::string> settings{{"addresses", "bytes"}};
 st::CompileOptions options{.mark_writes = false, .runs_blocks = true};
 st::OfflineRun offline;
+
+st::Tolerance read_tolerance() {
+  if (expected.empty()) throw InputError("--tolerance needs --expect");
+  const bool is_share = tolerance.ends_with('%');
+  const auto amount = parse_number<double>(
+      std::string_view(tolerance).substr(0, tolerance.size() - (is_share ? 1 : 0)));
+  if (!amount || !std::isfinite(*amount) || *amount < 0)
+    throw InputError("--tolerance must be a difference such as 0.001, or a share such as 0.1%");
+  return is_share ? st::Tolerance{.share = *amount / 100} : st::Tolerance{.difference = *amount};
+}
 
 int run() {
   if (inputs.empty() ? offline.scans == 0 && expected.empty() : offline.scans != 0)
     throw InputError("give either --inputs FILE, with a row for each scan, or --scans N");
   if (options.period <= Duration::zero()) throw InputError("--period must be more than 0");
-  if (addresses != "bytes" && addresses != "words" && addresses != "openplc")
-    throw InputError("--addresses must be bytes, words or openplc");
-  if (addresses == "words") options.dialect.addresses = st::Addresses::words;
-  if (addresses == "openplc") options.dialect.addresses = st::Addresses::openplc;
+  for (const auto& [setting, word] : settings) {
+    try {
+      if (!word.empty()) options.dialect.choose(setting, word);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("--{} {}", setting, error.what()));
+    }
+  }
+  if (!tolerance.empty()) offline.tolerance = read_tolerance();
   offline.period = options.period;
   offline.inputs = inputs;
   offline.expected = expected;
@@ -42,12 +59,18 @@ const Registration kRun({
      {"--period", &options.period, "Time from one scan to the next"},
      {"--inputs", &inputs, "CSV with a row for each scan, whose header names input variables"},
      {"--expect", &expected, "CSV of the right results. The first that differs ends the run"},
+     {"--tolerance", &tolerance, "How far a real may be from the expected one, as 0.001 or 0.1%"},
      {"--scans", &offline.scans, "Run this many scans with no inputs"},
      {"--clock", &offline.clock, "The date and time of the first scan"},
      {"--watch", &offline.watched, "Print this variable too"},
      {"--program", &options.program_name,
       "Which PROGRAM or FUNCTION_BLOCK to run, if there are several"},
-     {"--addresses", &addresses, "What the 3 of %QW3 counts: bytes, words, or openplc"},
+     {"--addresses", &settings["addresses"], "What the 3 of %QW3 counts: bytes, words, or openplc"},
+     {"--tool", &settings["tool"],
+      "Whose meanings plain text has: codesys, twincat, openplc, beremiz or standard"},
+     {"--order", &settings["order"], "How the rungs of a plc.xml run: by file, or by position"},
+     {"--strings", &settings["strings"],
+      "How CODESYS or TwinCAT stores text: windows-1252 or utf-8"},
      {"--step-budget", &options.step_budget, "Loop rounds that one scan may take"}},
     run,
 });

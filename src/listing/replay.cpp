@@ -38,18 +38,10 @@ void write(const Place& place, Integer value, ByteSpan bytes) {
   bytes[0] = value != 0 ? bytes[0] | mask : bytes[0] & ~mask;
 }
 
-template <typename Number>
-Known compare(std::string_view name, Number left, Number right) {
-  if (name == "EQ" || name == "NE") return (left == right) == (name == "EQ");
-  if (name == "LT" || name == "GE") return (left < right) == (name == "LT");
-  if (name == "GT" || name == "LE") return (left > right) == (name == "GT");
-  return name == "NONZERO" ? Known(left != 0) : std::nullopt;
-}
-
 Known apply(std::string_view name, const st::Type& type, const st::Type& from, Integer left,
             Integer right) {
   if (from.is_real()) {
-    if (!type.is_real()) return compare(name, real_of(left), real_of(right));
+    if (!type.is_real()) return st::fold_comparison(name, real_of(left), real_of(right));
     return bits_of_real(st::fold_reals(name, real_of(left), real_of(right)), type);
   }
   if (type.is_real()) {
@@ -57,7 +49,8 @@ Known apply(std::string_view name, const st::Type& type, const st::Type& from, I
     return bits_of_real(type.size == 4 ? static_cast<float>(left) : static_cast<double>(left),
                         type);
   }
-  if (type.is(st::Kind::boolean)) return name == "XOR" ? left ^ right : compare(name, left, right);
+  if (type.is(st::Kind::boolean))
+    return name == "XOR" ? left ^ right : st::fold_comparison(name, left, right);
   if (name == "EXACT" || name == "LOGIX__INDEX") return left;
   if (name == "SHR" && right >= 0 && right < 8 * type.size) return st::wrap(left, type) >> right;
   if (name == "QUOTIENT" || name == "REMAINDER") name = name == "QUOTIENT" ? "DIV" : "MOD";

@@ -210,7 +210,8 @@ void Tracer::loop(const st::Statement& source) {
 bool Tracer::unroll(const st::Statement& source) {
   constexpr st::Integer kMostRounds = 1000;
   const std::vector<Expression>& heading = source.operands;
-  if (source.kind != StatementKind::for_loop || source.assigns_counter || compositor_ == nullptr ||
+  if (source.kind != StatementKind::for_loop || source.assigns_counter || source.goes_round ||
+      compositor_ == nullptr ||
       !std::ranges::all_of(std::span(heading).subspan(1), &Expression::is_constant) ||
       heading[0].op != st::Op::variable || heading[0].variable->address_taken ||
       heading[0].variable->storage == st::Storage::global ||

@@ -119,7 +119,7 @@ Place Tracer::element(const Expression& source) {
     const Term bytes = macro("MUL", wide_, count, constant(size, wide_));
     found.shift = macro("ADD", wide_, found.shift, bytes);
     found.stride = std::gcd(found.stride, size);
-    found.spread += (array.count() - 1) * size;
+    found.spread += (array.count() - 1 + static_cast<std::uint32_t>(source.value.integer)) * size;
   }
   found.type = source.type;
   return found;

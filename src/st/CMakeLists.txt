@@ -6,6 +6,7 @@ vplc_library(st vplc_base PkgConfig::PUGIXML PkgConfig::SLEEF PkgConfig::xxhash 
 set(embedded "#pragma once\n#include <string_view>\nnamespace vplc::st::embedded {\n")
 foreach(path library/blocks.st library/clocks.st library/counters.st library/pid.st
              library/logix.st library/logix_pid.st runtime/logix.h runtime/codesys.h
+             runtime/codesys_pc.h
              library/annex.st library/charts.st library/timers.st library/utilities.st
              runtime/abi.h runtime/prelude.h runtime/maths.h runtime/text.h runtime/calendar.h
              runtime/phases.h runtime/references.h runtime/ties.h runtime/wires.h runtime/words.h)

@@ -41,6 +41,7 @@ class CompiledProgram final : public Program {
         causes_(std::move(translation.emitted.causes)),
         warnings_(std::move(translation.warnings)),
         changes_(std::move(translation.changes)),
+        meanings_(std::move(translation.meanings)),
         unwired_(std::move(translation.unwired_inputs)),
         late_sources_(std::move(translation.late_sources)),
         code_(translation.emitted.code, options),
@@ -146,6 +147,7 @@ class CompiledProgram final : public Program {
   }
 
   [[nodiscard]] const Origin& origin() const { return origin_; }
+  [[nodiscard]] const Meanings& meanings() const { return meanings_; }
   [[nodiscard]] const ImagePlan& plan() const { return plan_; }
   [[nodiscard]] const TagIndex& index() const { return tags_; }
 
@@ -246,6 +248,7 @@ class CompiledProgram final : public Program {
   std::map<std::uint32_t, std::string> causes_;
   std::vector<std::string> warnings_;
   std::vector<std::string> changes_;
+  Meanings meanings_;
   std::vector<std::string> unwired_;
   std::vector<LateSource> late_sources_;
   NativeCode code_;
@@ -270,6 +273,10 @@ const CompiledProgram* compiled_in(const Program* program) {
 
 Bytes set_up_with(const Program& program, std::span<const GivenValue> values) {
   return dynamic_cast<const CompiledProgram&>(program).set_up_with(values);
+}
+
+const Meanings& meanings_of(const Program& program) {
+  return dynamic_cast<const CompiledProgram&>(program).meanings();
 }
 
 const Origin& origin_of(const Program& program) {

@@ -45,7 +45,9 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
                                               excerpts[file].emplace_back().passages);
       continue;
     }
-    excerpts[file] = excerpts_of(sources[file], file, excluded, diagnostics);
+    excerpts[file] =
+        excerpts_of(sources[file], file, excluded,
+                    file + 1 < sources.size() ? options.dialect : Dialect(), diagnostics);
     for (Excerpt& excerpt : excerpts[file]) {
       std::vector<Token> tokens = tokenize(excerpt, diagnostics);
       const bool is_text = !is_xml(sources[file].text);
@@ -58,6 +60,16 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
   if (std::ranges::any_of(sources, is_openplc_project, &Source::name))
     std::replace(tools.begin(), tools.end() - 1, Tool::unknown, Tool::openplc);
   diagnostics.throw_if_broken();
+  for (std::uint32_t file = 0; file + 1 < sources.size(); ++file) {
+    if (excerpts[file].empty() || logix::is_export(sources[file].text)) continue;
+    result.meanings.files[tools[file] == Tool::in_doubt ? Tool::unknown : tools[file]].push_back(
+        std::filesystem::path(sources[file].name).filename());
+  }
+  if (options.dialect.tool != Tool::unknown &&
+      !result.meanings.files.contains(options.dialect.tool)) {
+    diagnostics.warn({}, "`tool` has no effect, since each file shows its own; the program has " +
+                             result.meanings.describe());
+  }
   drop_unused_utilities(library, user);
   const CounterNeeds known = needs;
   try {
@@ -96,6 +108,7 @@ std::optional<Translation> translate_with(std::vector<Source> sources,
     std::ranges::move(passage->diagrams, std::back_inserter(result.diagrams));
   result.warnings = diagnostics.warnings();
   result.unwired_inputs = diagnostics.unwired();
+  result.meanings.unconfirmed = diagnostics.unconfirmed();
   result.changes = diagnostics.changes();
   for (const Position site : result.emitted.fault_sites) {
     if (site.place != 0) result.places[site.place] = diagnostics.place_of(site);

@@ -5,6 +5,7 @@
 #include "st/front/diagram/diagram.hpp"
 #include "st/front/l5x/l5x.hpp"
 #include "st/image/late_sources.hpp"
+#include "st/meanings.hpp"
 
 namespace vplc::st {
 
@@ -16,6 +17,7 @@ struct Translation {
   EmittedProgram emitted;
   std::vector<std::string> warnings;
   std::vector<std::string> changes;
+  Meanings meanings;
   std::vector<std::string> unwired_inputs;
   /// See find_late_sources.
   std::vector<LateSource> late_sources;

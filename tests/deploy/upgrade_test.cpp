@@ -29,5 +29,34 @@ TEST_F(Upgrade, ListsWhatIsRefusedOrChangedAndLetsADeployMendIt) {
               HasSubstr("this release refuses its old program"));
 }
 
+TEST_F(Upgrade, PlanNamesAMeaningThatChangesThoughNoFileDoes) {
+  write_file(folder_ / "bits.st",
+             "{tool 'codesys'} PROGRAM P VAR d : DWORD; END_VAR\nd := SHL(d, 32);");
+  write_file(folder_ / "same.st", "PROGRAM P VAR r : REAL; n : INT; END_VAR n := TO_INT(r);");
+  const auto with = [&](const std::string& settings) {
+    return described(R"(
+      host = [{ name = "a", address = "127.0.0.1:4100" }]
+      controller = [{ name = "bits", period = "10ms", program = "bits.st" },
+                    { name = "same", period = "10ms", program = "same.st")" +
+                     settings + " }]");
+  };
+  const plant::Plant plant = with("");
+  const Revision present = revision_of_files(plant);
+  Revision earlier = present;
+  for (auto& [name, sources] : earlier.controllers) sources.dialect.rules = Level::k0_7;
+  EXPECT_EQ(preview(plant, plant, earlier, present, {}).text,
+            "bits:\n  compiled by the rules of 0.8, and no longer by those of 0.7\n"
+            "  > bits.st:2:6: this now takes its number of places modulo 32, as in CODESYS\n");
+  EXPECT_THAT(preview(plant, plant, present, earlier, {}).text, HasSubstr("undone at bits.st:2:6"));
+
+  const plant::Plant stated = with(R"(, tool = "twincat", order = "file", strings = "utf-8")");
+  const Revision stored = decode_revision(encode(revision_of_files(stated)));
+  EXPECT_EQ(stored.controllers.at("same").dialect, (st::Dialect{.tool = st::Tool::codesys,
+                                                                .order = st::Order::by_file,
+                                                                .strings = st::Strings::utf8}));
+  EXPECT_THAT(preview(plant, stated, present, stored, {}).text,
+              StartsWith("same:\n  the tool whose meanings its files have\n"));
+}
+
 }  // namespace
 }  // namespace vplc::deploy

@@ -7,9 +7,8 @@
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
+#include "released/platform.hpp"
 #include "replica/edition.hpp"
-#include "st/runtime/c_compiler.hpp"
-#include "st/runtime/services.hpp"
 #include "st/runtime/temporary_folder.hpp"
 
 namespace vplc {
@@ -34,12 +33,6 @@ std::vector<Released> released_programs() {
   return rows;
 }
 
-/// An id covers these two as well, so that elsewhere only the results can be compared.
-bool is_released_platform() {
-  return st::c_dialect().starts_with("x86_64 ") &&
-         st::services_identity().starts_with("sleef 3.5.1,");
-}
-
 /// A digest of the whole image after each of 300 scans.
 std::string results_of(const st::Program& program) {
   Bytes image(program.initial_image().begin(), program.initial_image().end());
@@ -53,7 +46,8 @@ std::string results_of(const st::Program& program) {
 }
 
 void expect_as_released(const Released& released, std::uint64_t rewired = 0) {
-  const auto program = st::compile({fs::path(VPLC_ROOT) / released.file}, {});
+  const auto program =
+      st::compile({fs::path(VPLC_ROOT) / released.file}, {.dialect = {.rules = Level::k0_7}});
   EXPECT_EQ(results_of(*program), released.results)
       << released.file << " would compute other values after a takeover from a released host";
   if (!is_released_platform()) return;

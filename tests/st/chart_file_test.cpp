@@ -156,6 +156,7 @@ TEST(ChartFile, AMacroStepRunsAsIfItsStepsWereInItsPlace) {
   Machine machine(project("0201", whole));
   EXPECT_EQ(machine.trace("go", "0 0 1 0 0 0", "q"), "0 0 0 1 0 0");
   EXPECT_EQ(machine.get_all("A.X B.X C.X D.X"), "FALSE TRUE FALSE FALSE");
+  EXPECT_THAT(machine.unconfirmed(), HasSubstr("this macro step"));
 }
 
 TEST(ChartFile, AJoinDoesNotWaitForABranchThatEndsInAJump) {
@@ -167,6 +168,7 @@ TEST(ChartFile, AJoinDoesNotWaitForABranchThatEndsInAJump) {
   EXPECT_EQ(machine.trace("go", "0 0 0", "D.x"), "0 0 1");
   EXPECT_EQ(machine.get_all("B.x C.x"), "FALSE TRUE");
   EXPECT_EQ(machine.trace("go", "1 0", "A.x"), "0 1");
+  EXPECT_THAT(machine.unconfirmed(), HasSubstr("ends in a jump"));
 }
 
 TEST(ChartFile, WhatIsLooseOrUnknownIsRefused) {
@@ -226,6 +228,7 @@ TEST(ChartFile, TwinCatsParallelBranchMayEndInAJump) {
   Machine machine(file(object("Jump", "A")));
   EXPECT_EQ(machine.trace("q", "0 0 0", "D.x"), "0 0 1");
   EXPECT_EQ(machine.trace("q", "1 0", "A.x"), "0 1");
+  EXPECT_THAT(machine.unconfirmed(), HasSubstr("ends in a jump"));
   EXPECT_THAT(errors_of(file("")), HasSubstr("ends in a step or a jump"));
 }
 

@@ -195,6 +195,14 @@ TEST(Fbd, LiteralsTakeTheTypeAtTheFarEndOfAConnector) {
   EXPECT_EQ(Machine(d.project()).trace("a", "1 0", "n"), "-3 4");
 }
 
+TEST(Ladder, BranchesThatMeetAtAConnectorAreNamedSinceBeremizCanDropTheirBrackets) {
+  Drawing d;
+  const Wires rail = d.rail();
+  d.add("connector", "name='any'", Drawing::point(d.contact(rail, "a") + d.contact(rail, "b")));
+  d.coil(d.add("continuation", "name='any'"), "q");
+  EXPECT_THAT(Machine(d.project()).unconfirmed(), testing::HasSubstr("their brackets"));
+}
+
 TEST(Fbd, BeremizConvertsTimesInSeconds) {
   Drawing d;
   d.write(d.block("TIME_TO_INT", {{"IN", d.read("INT_TO_TIME(m) + T#1999ms")}})[0], "n");

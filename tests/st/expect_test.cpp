@@ -22,7 +22,9 @@ class Expect : public testing::Test {
   /// What the run prints, or else why it ends.
   std::string run(const std::string& results, const std::string& more = "END_FUNCTION_BLOCK",
                   const std::string& name = "") {
-    OfflineRun run{.inputs = folder_.path() / "in.csv", .expected = folder_.path() / "out.csv"};
+    OfflineRun run{.inputs = folder_.path() / "in.csv",
+                   .expected = folder_.path() / "out.csv",
+                   .tolerance = tolerance_};
     std::ofstream(run.inputs) << "n\n2\n1\n3\n";
     std::ofstream(run.expected) << results;
     std::ostringstream out;
@@ -35,11 +37,24 @@ class Expect : public testing::Test {
     return out.str();
   }
 
+  Tolerance tolerance_;
+
  private:
   TemporaryFolder folder_;
 };
 
 constexpr const char* kPrinted = "cycle,sum,half,odd\n1,2,1.0,0\n2,3,1.5,1\n3,6,3.0,0\n";
+
+TEST_F(Expect, AllowsOnlyRealsTheirTolerance) {
+  EXPECT_THAT(run("cycle,half\n3,3.01\n"), HasSubstr("3.01 was expected"));
+  tolerance_ = {.difference = 0.02};
+  EXPECT_EQ(run("cycle,half\n3,3.01\n"), kPrinted);
+  EXPECT_THAT(run("cycle,half\n3,2.97\n"), HasSubstr("2.97 was expected"));
+  tolerance_ = {.share = 0.5};
+  EXPECT_EQ(run("cycle,half\n3,5.9\n"), kPrinted);
+  EXPECT_THAT(run("cycle,half\n3,1.9\n"), HasSubstr("1.9 was expected"));
+  EXPECT_THAT(run("cycle,sum\n3,7\n"), HasSubstr("7 was expected"));
+}
 
 TEST_F(Expect, PassesWhatWasPrintedAndWhatASpreadsheetMakesOfIt) {
   EXPECT_EQ(run(kPrinted), kPrinted);

@@ -341,6 +341,7 @@ TEST(Logix, SequencersStepOnEachEdgeAndWrapToTheirFirstStep) {
 
 TEST(Logix, ALoopStopsIntegratingAtItsLimitAndLeavesManualWithNoBump) {
   Machine machine = scanned({tags("L:PID PV,CV:REAL"), ladder({"PID(L,PV,0,CV,0,0,0)"})});
+  EXPECT_THAT(machine.unconfirmed(), testing::HasSubstr("test this loop"));
   machine.set("L",
               "(SP := 100, KP := 2, KI := 1, UPD := 0.5, MAXS := 200, MAXI := 400, MAXO := 32, "
               "MAXCV := 1000)");

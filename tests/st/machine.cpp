@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "listing/listing.hpp"
+#include "st/meanings.hpp"
 #include "st/translate.hpp"
 
 namespace vplc::st {
@@ -79,6 +80,12 @@ std::string Machine::get(std::string_view tag) const {
 
 std::string Machine::get_all(const std::string& tags) const {
   return map_words(tags, [this](const std::string& tag) { return get(tag); });
+}
+
+std::string Machine::unconfirmed() const {
+  std::string all;
+  for (const std::string& line : meanings_of(program()).unconfirmed) all += line + '\n';
+  return all;
 }
 
 std::string Machine::trace(std::string_view input, const std::string& values,

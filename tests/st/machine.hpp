@@ -28,6 +28,8 @@ class Machine {
   std::string trace(std::string_view input, const std::string& values, std::string_view output);
 
   [[nodiscard]] const Program& program() const { return *marking_; }
+  /// What `vplc check` lists as unconfirmed, in one text.
+  [[nodiscard]] std::string unconfirmed() const;
   Bytes& image() { return image_; }
   [[nodiscard]] std::size_t marked_lines() const { return marked_lines_; }
 

@@ -187,7 +187,7 @@ std::string rungs_upwards(std::string_view source, std::string_view comment,
 }
 
 TEST(OrderOfRungs, MustBeStatedWhereTheEditorsWouldGiveOtherValues) {
-  EXPECT_THAT(errors_of(rungs_upwards("p", "")), HasSubstr("{order 'file'} for OpenPLC"));
+  EXPECT_THAT(errors_of(rungs_upwards("p", "")), HasSubstr("set order = \"file\""));
   EXPECT_THAT(errors_of(rungs_upwards("p", "{order 'file'} {order 'position'}")),
               HasSubstr("one {order}"));
   EXPECT_EQ(errors_of(rungs_upwards("a", "")), "");
@@ -196,6 +196,24 @@ TEST(OrderOfRungs, MustBeStatedWhereTheEditorsWouldGiveOtherValues) {
   Machine saved(rungs_upwards("p", "{order 'file'}"));
   EXPECT_EQ(saved.trace("a", "1 1", "q"), "1 1");
   expect_listed(saved);
+}
+
+TEST(OrderOfRungs, MayBeStatedOutsideTheFile) {
+  const auto stated = [](std::string_view setting, std::string_view word) {
+    CompileOptions options;
+    options.dialect.choose(setting, word);
+    return options;
+  };
+  const std::string project = rungs_upwards("p", "");
+  EXPECT_EQ(Machine(project, stated("order", "position")).trace("a", "1 1", "q"), "0 1");
+  EXPECT_EQ(Machine(project, stated("tool", "beremiz")).trace("a", "1 1", "q"), "0 1");
+  EXPECT_EQ(Machine(project, stated("order", "file")).trace("a", "1 1", "q"), "1 1");
+  EXPECT_EQ(
+      Machine(rungs_upwards("p", "", "2021-06-01"), stated("order", "file")).trace("a", "1 1", "q"),
+      "1 1");
+  EXPECT_THAT(errors_of(rungs_upwards("p", "{order 'file'}"), stated("order", "position")),
+              HasSubstr("one {order}"));
+  EXPECT_THROW(stated("order", "top"), InputError);
 }
 
 TEST(Table, HasItsRowsOfEmptyCellsUpToTheLastValue) {

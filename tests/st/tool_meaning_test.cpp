@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "st/machine.hpp"
+#include "st/meanings.hpp"
 #include "st/translate.hpp"
 
 namespace vplc::st {
@@ -79,8 +80,8 @@ TEST(Tools, DifferInWhereAStringBegins) {
                        "s[0] := s[2] + 1; w[0] := 121;"));
   EXPECT_EQ(machine.scan(), "");
   EXPECT_EQ(machine.get_all("s w"), "'DBC' \"y\"");
-  EXPECT_THAT(errors_of(from("codesys", "s : STRING(3);", "s[3] := 1;")),
-              HasSubstr("3 is outside 0..2"));
+  EXPECT_THAT(errors_of(from("codesys", "s : STRING(3);", "s[4] := 1;")),
+              HasSubstr("4 is outside 0..3"));
 }
 
 TEST(Tools, DifferInWhatIsShiftedIntoAWiderVariable) {
@@ -214,37 +215,18 @@ TEST(Codesys, NeedsAValueWhereItDropsThatOfAType) {
 }
 
 TEST(KnownBugCodesys, RareCornersGiveItsValues) {
-  const std::string variables =
-      "zero : REAL; t : TOD := TOD#23:00:00; i : INT := -1; u : ULINT := 4; f : R_TRIG;";
   for (const Example& example :
-       std::vector<Example>{{"REAL", "MAX(SQRT(zero - 1), 2)", "2.0"},
-                            {"UDINT", "TO_UDINT(t + T#2h)", "90000000"},
-                            {"BOOL", "TO_LTIME(i) > LTIME#0s", "TRUE"},
-                            {"LINT", "u / i", "-4"},
-                            {"INT", "LEN('Tür')", "3"},
-                            {"INT", "STRING_TO_INT('-16#F')", "-16"},
-                            {"STRING", "REAL_TO_STRING(1.0 / 9)", "'0.11111111'"},
+       std::vector<Example>{{"STRING", "REAL_TO_STRING(1.0 / 9)", "'0.11111111'"},
                             {"BOOL", "SIZEOF(f) > 8", "TRUE"}})
-    EXPECT_NONFATAL_FAILURE(expect_in_codesys(variables, {example}),
+    EXPECT_NONFATAL_FAILURE(expect_in_codesys("f : R_TRIG;", {example}),
                             std::string(example.expression));
 }
 
-TEST(KnownBugCodesys, RareStatementsAndDeclarationsGiveItsValues) {
-  const auto gives = [](std::string_view variables, std::string_view body,
-                        const std::string& units) {
-    Machine machine(from("codesys", fmt::format("n : INT; {}", variables), body) + units);
-    return machine.scan().empty() ? machine.get("n") : "a fault";
-  };
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(
-          gives("i : USINT;",
-                "FOR i := 254 TO 255 DO n := n + 1; IF n = 5 THEN EXIT; END_IF; END_FOR;", ""),
-          "5"),
-      "\"2\"");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gives("b : BOOL; p : POINTER TO BYTE;",
-                                          "p := ADR(b); p^ := 2; n := TO_INT(NOT b);", ""),
-                                    "1"),
-                          "\"0\"");
+TEST(KnownBugCodesys, ABoolKeepsAByteAboveOne) {
+  Machine machine(from("codesys", "n : INT; b : BOOL; p : POINTER TO BYTE;",
+                       "p := ADR(b); p^ := 2; n := TO_INT(NOT b);"));
+  ASSERT_EQ(machine.scan(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine.get("n"), "1"), "\"0\"");
 }
 
 TEST(Tools, DifferInTheOrderOfOrAndXorSoThatNeedsBrackets) {
@@ -348,15 +330,45 @@ TEST(OpenPlc3, LimitsToAMinimumThatIsAboveItsMaximum) {
   EXPECT_EQ(by_tool("t : TIME := T#2s;", "n := TO_DINT(LIMIT(t, T#0s, T#1s) = t);"), "0 1 0");
 }
 
-TEST(KnownBugOpenPlc, LimitsConstantsToAMinimumThatIsAboveItsMaximum) {
-  const std::string got = by_tool("", "n := LIMIT(5, 1, 3);");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(got, "3 5 3"), "3 3 3");
+TEST(OpenPlc3, LimitsConstantsToAMinimumThatIsAboveItsMaximum) {
+  EXPECT_EQ(by_tool("", "n := LIMIT(5, 1, 3);"), "3 5 3");
+  EXPECT_EQ(by_tool("END_VAR VAR CONSTANT k : INT := LIMIT(5, 1, 3);", "n := k;"), "3 5 3");
 }
 
-TEST(KnownBugCodesys, PastedTextRoundsAsItDidThere) {
-  Machine machine(program_of("r : REAL := 2.5; n : INT;", "n := REAL_TO_INT(r);"));
-  machine.scan();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(machine.get("n"), "3"), "\"2\"");
+TEST(Tools, OfPastedTextAreThoseThatTheControllerStates) {
+  const std::string rounds = program_of("r : REAL := 2.5; n : INT;", "n := REAL_TO_INT(r);");
+  const auto result = [](const std::string& text, Tool tool) {
+    Machine machine(text, {.dialect = {.tool = tool}});
+    machine.scan();
+    return fmt::format("{} by {}, {} warnings", machine.get("n"),
+                       meanings_of(machine.program()).describe(),
+                       machine.program().warnings().size());
+  };
+  const std::string standard = "2 by the meanings of the standard, ";
+  const std::string codesys = "3 by the meanings of CODESYS and TwinCAT, 0 warnings";
+  EXPECT_EQ(result(rounds, Tool::unknown), standard + "0 warnings");
+  EXPECT_EQ(result(rounds, Tool::codesys), codesys);
+  EXPECT_EQ(result("{attribute 'hide'}" + rounds, Tool::codesys), codesys);
+  EXPECT_EQ(result("{attribute 'hide'}" + rounds, Tool::standard), standard + "0 warnings");
+  EXPECT_EQ(result("{tool 'standard'}" + rounds, Tool::codesys), standard + "1 warnings");
+}
+
+TEST(Tools, HaveWhatNoRecordingConfirmsNamed) {
+  const std::string rivals =
+      "INITIAL_STEP A: END_STEP STEP B: END_STEP TRANSITION FROM A TO B := go; END_TRANSITION "
+      "TRANSITION FROM A TO A := go; END_TRANSITION";
+  EXPECT_THAT(Machine(from("openplc", "go : BOOL;", rivals)).unconfirmed(),
+              HasSubstr("the newest Beremiz differs"));
+  EXPECT_EQ(Machine(from("standard", "go : BOOL;", rivals)).unconfirmed(), "");
+  const std::string blocks =
+      "{attribute 'call_after_init'} FUNCTION_BLOCK Pump VAR_INPUT Most : INT; END_VAR METHOD "
+      "FB_init VAR_INPUT bInitRetains, bInCopyCode : BOOL; END_VAR END_METHOD {attribute "
+      "'call_after_init'} METHOD M END_METHOD END_FUNCTION_BLOCK FUNCTION_BLOCK Skid VAR_INPUT P : "
+      "Pump; END_VAR END_FUNCTION_BLOCK";
+  EXPECT_THAT(
+      Machine(from("codesys", "S : Skid := (P := (Most := 3));", "") + blocks).unconfirmed(),
+      HasSubstr("FB_init sees this value"));
+  EXPECT_EQ(Machine(from("codesys", "P : Pump := (Most := 3);", "") + blocks).unconfirmed(), "");
 }
 
 TEST(SetUp, LeavesAnAddressThatDependsOnInputsToTheFirstCall) {

@@ -62,6 +62,7 @@ listing::Scan scan_in(const Json& json) {
 
 Json json_of(const st::Program& program) {
   const auto& [files, digests, options] = st::origin_of(program);
+  const auto& [addresses, wired_tags, rules, tool, order, strings] = options.dialect;
   Json events = Json::array();
   for (const auto& [latched, news] : options.input_events)
     events.push_back({{"latched", latched}, {"news", news}});
@@ -70,8 +71,7 @@ Json json_of(const st::Program& program) {
           {"program", options.program_name},
           {"period", options.period.count()},
           {"step_budget", options.step_budget},
-          {"addresses", options.dialect.addresses},
-          {"wired_tags", options.dialect.wired_tags},
+          {"dialect", std::tie(addresses, wired_tags, rules, tool, order, strings)},
           {"input_events", events},
           {"mark_writes", options.mark_writes},
           {"cache", options.cache_folder.string()},
@@ -94,10 +94,12 @@ std::shared_ptr<const st::Program> program_in(const Json& json) {
   std::vector<st::InputEvents> events;
   for (const Json& each : json.at("input_events"))
     events.push_back({each.at("latched"), each.at("news")});
+  const Json& dialect = json.at("dialect");
   return st::compile(origin.files, {.program_name = json.at("program"),
                                     .period = Duration(json.at("period").get<Duration::rep>()),
                                     .step_budget = json.at("step_budget"),
-                                    .dialect = {json.at("addresses"), json.at("wired_tags")},
+                                    .dialect = {dialect.at(0), dialect.at(1), dialect.at(2),
+                                                dialect.at(3), dialect.at(4), dialect.at(5)},
                                     .input_events = events,
                                     .mark_writes = json.at("mark_writes"),
                                     .cache_folder = json.at("cache").get<std::string>(),

@@ -8,6 +8,7 @@
 #include "st/carry_plan.hpp"
 #include "st/image/namesakes.hpp"
 #include "st/runtime/temporary_folder.hpp"
+#include "st/study.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -47,10 +48,31 @@ std::string describe_sources(const Sources& from, const Sources& to) {
   if (from.step_budget != to.step_budget) text += "  the step budget\n";
   if (from.dialect.addresses != to.dialect.addresses) text += "  what its addresses count\n";
   if (from.dialect.wired_tags != to.dialect.wired_tags) text += "  the addresses of its tags\n";
+  if (from.dialect.tool != to.dialect.tool) text += "  the tool whose meanings its files have\n";
+  if (from.dialect.order != to.dialect.order) text += "  the order of its rungs\n";
+  if (from.dialect.strings != to.dialect.strings) {
+    text += "  the bytes of its text outside ASCII, which a string that is carried over keeps\n";
+  }
   if (from.initial_values != to.initial_values) {
     text += "  initial values, which a variable that is carried over does not take\n";
   }
   return text + describe_links(from.links, to.links);
+}
+
+/// The places that the rules of one side's revision give another meaning than those of the other's.
+std::string describe_rules(const st::Program& from, const st::Program& to) {
+  const Level before = st::origin_of(from).options.dialect.rules;
+  const Level after = st::origin_of(to).options.dialect.rules;
+  if (before == after || from.fingerprint() == to.fingerprint()) return "";
+  std::string text = fmt::format("  compiled by the rules of {}, and no longer by those of {}\n",
+                                 name_of(after), name_of(before));
+  for (std::string_view line : (after > before ? to : from).changes()) {
+    if (!line.ends_with(st::kNewRule)) continue;
+    line.remove_suffix(st::kNewRule.size());
+    line.remove_prefix(line.rfind('/', line.find(": ")) + 1);
+    text += fmt::format("  > {}{}\n", after > before ? "" : "undone at ", line);
+  }
+  return text;
 }
 
 std::string describe_variables(const st::Program& from, const st::Program& to) {
@@ -95,7 +117,8 @@ struct Comparison {
 
 Comparison describe_programs(const st::Program& from, const st::Program& to, bool ends_run) {
   const st::CarryPlan plan = st::plan_online_change(from, to);
-  Comparison found{describe_variables(from, to), plan.risks(), plan.removed_steps()};
+  Comparison found{describe_rules(from, to) + describe_variables(from, to), plan.risks(),
+                   plan.removed_steps()};
   if (ends_run) {
     for (const std::string& risk : st::warm_restart(from, to).risks()) {
       if (std::ranges::count(found.risks, risk) == 0) found.risks.push_back(risk);

@@ -88,6 +88,9 @@ Json additions_of(const Sources& sources) {
   if (!sources.dialect.wired_tags.empty()) json["tags"] = sources.dialect.wired_tags;
   if (!sources.links.empty()) json["links"] = json_of(sources.links);
   put_level(json, "rules", sources.dialect.rules);
+  if (sources.dialect.tool != st::Tool::unknown) json["tool"] = sources.dialect.tool;
+  if (sources.dialect.order != st::Order::unstated) json["order"] = sources.dialect.order;
+  if (sources.dialect.strings != st::Strings::unstated) json["strings"] = sources.dialect.strings;
   return json;
 }
 
@@ -97,6 +100,9 @@ void read_additions(const Json& json, Sources& sources) {
   if (json.contains("tags")) json["tags"].get_to(sources.dialect.wired_tags);
   if (json.contains("links")) sources.links = links_of(json["links"]);
   sources.dialect.rules = level_in(json, "rules");
+  sources.dialect.tool = json.value("tool", st::Tool::unknown);
+  sources.dialect.order = json.value("order", st::Order::unstated);
+  sources.dialect.strings = json.value("strings", st::Strings::unstated);
 }
 
 /// Many controllers share a program, and so its losses.

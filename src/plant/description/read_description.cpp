@@ -203,6 +203,9 @@ class Reader {
                                      "program_name",
                                      "step_budget",
                                      "addresses",
+                                     "tool",
+                                     "order",
+                                     "strings",
                                      "tags",
                                      "unwired",
                                      "initial",
@@ -262,6 +265,17 @@ class Reader {
           static_cast<st::Addresses>(unit->choice({"bytes", "words", "openplc"}));
     }
     controller.dialect.rules = plant_.rules;
+    for (const char* setting : {"tool", "order", "strings"}) {
+      const auto word = table.find(setting);
+      if (!word) continue;
+      word->require_rules(plant_.rules, Level::k0_8);
+      const std::string& text = word->text();
+      try {
+        controller.dialect.choose(setting, text);
+      } catch (const InputError& error) {
+        word->refuse(fmt::format("'{}' {}", setting, error.what()));
+      }
+    }
     if (const auto tags = table.find("tags")) read_wired_tags(*tags, "", controller.dialect);
     for (const Value& pattern : table.list("unwired")) controller.unwired.push_back(pattern.text());
     if (const auto cost = table.find("scan_cost")) {

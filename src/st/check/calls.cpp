@@ -68,9 +68,7 @@ bool may_be_crossed(const StandardCall& call) {
   const auto is_ordered = [](const Expression& each) {
     return each.type->is_number() || each.type->is_time();
   };
-  if (!std::ranges::all_of(call.operands, is_ordered) ||
-      std::ranges::all_of(call.operands, &Expression::is_constant))
-    return false;
+  if (!std::ranges::all_of(call.operands, is_ordered)) return false;
   const Expression& low = call.operands[0];
   const Expression& high = call.operands[2];
   const auto number = [](const Expression& each) {
@@ -431,6 +429,7 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
   for (Expression& operand : checked.operands) {
     if (compares) round_for_comparison(operand);
   }
+  note_text_use(*standard, checked);
   const auto is_time = [](const Expression* operand) { return operand->type->is_time(); };
   const bool keeps_order =
       std::ranges::is_sorted(as_written) &&
@@ -456,17 +455,20 @@ Expression Checker::call_standard(const syntax::Expression& function, const Argu
                       "this counts milliseconds, as OpenPLC does since June 2026; for the seconds "
                       "of earlier versions, give the project's plc.xml");
   }
+  const bool is_constant = std::ranges::all_of(checked.operands, &Expression::is_constant);
   if (key == "LIMIT" && tool_at(position) == Tool::openplc && !is_of_openplc4(position) &&
-      may_be_crossed(checked)) {
-    diagnostics_.note_new_change(
-        position, "if MN is above MX, this now gives MN for any IN up to MN, as in OpenPLC 3");
+      (!is_constant || dialect_.rules >= Level::k0_8) && may_be_crossed(checked)) {
+    const char* const change =
+        "if MN is above MX, this now gives MN for any IN up to MN, as in OpenPLC 3";
+    is_constant ? diagnostics_.note_new_rule(position, change)
+                : diagnostics_.note_new_change(position, change);
     for (Expression& operand : checked.operands) {
       if (!operand.is_constant()) first.push_back(hold(operand));
     }
     return after(std::move(first), limit_as_matiec(*standard, checked));
   }
   Expression result = tool_at(position) == Tool::codesys
-                          ? CodesysRules(diagnostics_, position).call(*standard, checked)
+                          ? CodesysRules(diagnostics_, position, dialect_).call(*standard, checked)
                           : standard->check(checked);
   result.position = position;
   return after(std::move(first), std::move(result));

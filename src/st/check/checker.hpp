@@ -2,6 +2,7 @@
 // of declarations and of files does not matter.
 #pragma once
 
+#include "st/check/functions/functions.hpp"
 #include "st/check/module.hpp"
 #include "st/library/blocks.hpp"
 #include "st/program.hpp"
@@ -87,6 +88,15 @@ class Checker {
     bool is_field = false;  ///< Of a structure.
   };
 
+  /// What decides whether the program depends on `Dialect::strings`.
+  struct TextUses {
+    /// Those outside ASCII, in the files of CODESYS.
+    std::set<Position> literals;
+    std::set<Position> wide_literals;
+    bool counts = false;   ///< Something goes by the bytes of a STRING.
+    bool narrows = false;  ///< Something makes a STRING of a WSTRING.
+  };
+
   /// A call's arguments, with EN and ENO set apart.
   struct Arguments {
     std::vector<const syntax::Expression*> list;
@@ -164,6 +174,8 @@ class Checker {
   [[nodiscard]] bool can_start_from(const Expression& value) const;
   [[nodiscard]] bool has_late_part(const syntax::Expression& value) const;
   void assign_late(const Expression& place, const syntax::Expression& value, bool all, Block& into);
+  /// Whether CODESYS would pass over this FB_init, or this method with 'call_after_init'.
+  bool is_never_called(const Pou& block, const Member& member);
   void call_after_init(const Expression& place, Block& into);
 
   // wires.cpp
@@ -193,6 +205,16 @@ class Checker {
   [[nodiscard]] Tool tool_at(Position position) const {
     return position.file < tools_.size() ? tools_[position.file] : Tool::unknown;
   }
+  [[nodiscard]] bool has_codesys_corners(Position position) const {
+    return dialect_.rules >= Level::k0_8 && tool_at(position) == Tool::codesys;
+  }
+
+  // codesys_text.cpp
+  Expression string_literal(const syntax::Expression& source);
+  void note_text_use(const Expression& value);
+  void note_text_use(const StandardFunction& function, const StandardCall& call);
+  void note_text_use(const Expression& value, const Type& receiver);
+  void require_strings();
 
   // counters.cpp
   /// The block that this name of a standard counter stands for.
@@ -233,6 +255,12 @@ class Checker {
   // initial_values.cpp
   /// Writes a constant over `bytes`. What it leaves out stays.
   void write_value(const Type& type, const syntax::Expression& value, ByteSpan bytes);
+  Constant require_constant(Expression value, Position position) const;
+  /// Refuses an integer CONSTANT whose arithmetic leaves its type.
+  void require_exact(const Type& type, const syntax::Expression& value);
+  std::optional<Integer> exact_value(const syntax::Expression& source, const Type& type);
+  /// Whether `item` of the initial value of an instance sets a property, which code then does.
+  bool sets_property(const Type& type, const syntax::Expression& item);
   Constant given_value(const Type& type, const syntax::Expression& value);
   void check_given_constant(const Variable& field, const syntax::Expression& item);
   /// Whether the values that a declaration gives such an instance stay out of the first image.
@@ -306,6 +334,8 @@ class Checker {
   void check_if(const syntax::Statement& source, Statement& result);
   void check_case(const syntax::Statement& source, Statement& result);
   void check_loop(const syntax::Statement& source, Statement& result);
+  /// Where the counter of a FOR would pass the limit of its type.
+  void check_for_limit(Statement& loop);
   void check_for_heading(const syntax::Statement& source, Statement& result);
 
   // actions.cpp
@@ -342,6 +372,7 @@ class Checker {
   std::vector<Tool> tools_;
   CounterNeeds* counter_needs_;
   Dialect dialect_;
+  TextUses text_uses_;
   bool keeps_every_eno_ = false;
   /// Set while the value is a client's, and not the program's own.
   std::optional<OtherConstants> given_;

@@ -3,7 +3,6 @@
 namespace vplc::st {
 namespace {
 
-constexpr std::uint32_t kLongestText = 255;
 constexpr const char* kWraps = "a real outside this integer's range now wraps, as in CODESYS";
 
 bool is_typed_integer(const Type& type) {
@@ -56,12 +55,16 @@ Expression CodesysRules::unary(std::string_view sign, Expression operand, const 
 
 Expression CodesysRules::binary(std::string_view sign, Expression left, Expression right,
                                 const Type* hint) {
+  if (auto result = corners_ ? corners_->binary(sign, left, right) : std::nullopt)
+    return std::move(*result);
   if (is_comparison(sign)) fit_compared(sign, left, right);
   return wrapped_time(apply_binary(sign, position_, std::move(left), std::move(right), hint));
 }
 
 Expression CodesysRules::call(const StandardFunction& function, StandardCall& call) {
   static const FunctionTable of_text = text_functions();
+  if (auto result = corners_ ? corners_->call(function, call) : std::nullopt)
+    return std::move(*result);
   if (function.converts) return wrapped_real(conversion(function, call));
   if (of_text.contains(call.name)) return text_function(function, call);
   std::vector<Expression>& operands = call.operands;
@@ -131,10 +134,11 @@ Expression CodesysRules::conversion(const StandardFunction& function, StandardCa
 Expression CodesysRules::text_function(const StandardFunction& function, StandardCall& call) {
   const auto cut = [&](Expression& text) {
     const Type& type = *text.type;
-    if (!type.is(Kind::string) || type.character_size() > 1 || type.count() <= kLongestText) return;
+    if (!type.is(Kind::string) || type.character_size() > 1 || type.count() <= kLongestCodesysText)
+      return;
     note("this now takes and gives at most 255 characters");
-    text = make_intrinsic("LEFT", string_type(1, kLongestText),
-                          list_of(std::move(text), long_integer(kLongestText, position_)));
+    text = make_intrinsic("LEFT", string_type(1, kLongestCodesysText),
+                          list_of(std::move(text), long_integer(kLongestCodesysText, position_)));
   };
   const bool has_position = call.name == "MID" || call.name == "INSERT" || call.name == "REPLACE";
   if (has_position) note("this now gives other text if its position is outside the string");
@@ -146,6 +150,7 @@ Expression CodesysRules::text_function(const StandardFunction& function, Standar
 }
 
 Expression CodesysRules::wrapped_real(Expression value) {
+  if (corners_) value = corners_->past_midnight(std::move(value));
   if (value.op != Op::intrinsic ||
       (value.name != "ROUND" && (value.name != "TRUNC" || value.type->size >= 4)))
     return value;
@@ -156,6 +161,7 @@ Expression CodesysRules::wrapped_real(Expression value) {
 
 /// It is made of operations that are also worked out for constants.
 Expression CodesysRules::wrapped_time(Expression value) {
+  if (corners_) value = corners_->past_midnight(std::move(value));
   const Type& type = value.type->root();
   if (!is_short_time(type) || type.is(Kind::date)) return value;
   const Integer before = value.value.integer;

@@ -2,7 +2,7 @@
 // journal/recorded-results.md has the evidence for each rule.
 #pragma once
 
-#include "st/check/functions/functions.hpp"
+#include "st/check/codesys_corners.hpp"
 
 namespace vplc::st {
 
@@ -12,8 +12,10 @@ bool codesys_takes_bits(const Expression& value, const Type& to);
 /// Checks one operation, and notes it if an earlier release gave it another meaning.
 class CodesysRules {
  public:
-  CodesysRules(Diagnostics& diagnostics, Position position)
-      : diagnostics_(diagnostics), position_(position) {}
+  CodesysRules(Diagnostics& diagnostics, Position position, const Dialect& dialect)
+      : diagnostics_(diagnostics), position_(position) {
+    if (dialect.rules >= Level::k0_8) corners_.emplace(diagnostics, position, dialect.strings);
+  }
 
   Expression unary(std::string_view sign, Expression operand, const Type* hint);
   Expression binary(std::string_view sign, Expression left, Expression right, const Type* hint);
@@ -31,6 +33,7 @@ class CodesysRules {
 
   Diagnostics& diagnostics_;
   Position position_;
+  std::optional<CodesysCorners> corners_;
 };
 
 }  // namespace vplc::st

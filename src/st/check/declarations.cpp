@@ -180,6 +180,7 @@ void Checker::check(const syntax::Tree& user, const syntax::Tree& library,
     plan_start();
     order_calls();
     check_named_programs();
+    require_strings();
   });
   diagnostics_.throw_if_any();
   refuse_implicit_checks();
@@ -358,6 +359,8 @@ void Checker::resolve_variable(Variable& variable, const syntax::Declaration& de
         variable.storage != Storage::located)
       starts_late_ = &variable;
     variable.initial = make_initial(type, *declaration.initial);
+    if (variable.constant && !is_parameter(variable))
+      require_exact(type.root(), *declaration.initial);
   }
   if (!declaration.stated_bytes.empty()) {
     variable.initial.assign(declaration.stated_bytes.begin(), declaration.stated_bytes.end());

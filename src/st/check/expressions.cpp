@@ -49,14 +49,6 @@ Expression literal(const syntax::Expression& source) {
   if (source.form == Form::boolean) {
     return make_constant(elementary("BOOL"), {upper(text) == "TRUE" ? 1 : 0}, position);
   }
-  if (source.form == Form::string) {
-    const std::uint32_t width = text.front() == '"' ? 2 : 1;
-    const std::string bytes = read_string(text, position);
-    const Type& type = string_type(width, bytes.size() / width);
-    Bytes stored(type.size);
-    store(type, {.bytes = bytes}, stored);
-    return make_constant(type, load(type, stored), position);
-  }
   if (source.form == Form::time) {
     const std::size_t hash = text.find('#');
     const TimePrefix& prefix = *find_time_prefix(upper(text.substr(0, hash)));
@@ -155,6 +147,22 @@ bool has_stated_type(const syntax::Expression& source, const Expression& value) 
          find_conversion(upper(source.operands[0].text));
 }
 
+/// Whether a pointer to BOOLs is made to lead to numbers, or the other way round.
+bool mixes_booleans(const Expression& pointer, const Type& to) {
+  if (!pointer.type->is(Kind::pointer) || !to.is(Kind::pointer) || pointer.is_constant())
+    return false;
+  const auto innermost = [](const Type* type) {
+    while (type != nullptr && type->is(Kind::array)) type = type->element;
+    return type;
+  };
+  const Type* given =
+      innermost(pointer.op == Op::address ? pointer.operands[0].type : pointer.type->element);
+  const Type* wanted = innermost(to.element);
+  return given != nullptr && wanted != nullptr &&
+         ((given->is(Kind::boolean) && wanted->is_integer()) ||
+          (given->is_integer() && wanted->is(Kind::boolean)));
+}
+
 /// Hands on the marks of `source`, and gives a variable one of its own.
 void put_marks(Expression& value, const syntax::Expression& source, Diagnostics& diagnostics) {
   if (!diagnostics.keeps_marks()) return;
@@ -195,6 +203,7 @@ Expression Checker::expression(const syntax::Expression& source, const Type* hin
   }
   real_sizes_ |= of_others;
   note_sign(value);
+  note_text_use(value);
   put_marks(value, source, diagnostics_);
   return value;
 }
@@ -211,9 +220,19 @@ Expression Checker::bare(const syntax::Expression& source, const Type* hint) {
   switch (source.form) {
     case Form::number:
     case Form::boolean:
-    case Form::string:
-    case Form::time:
       return literal(source);
+    case Form::string:
+      return string_literal(source);
+    case Form::time: {
+      Expression time = literal(source);
+      const Integer rest = time.value.integer % time.type->unit;
+      if (rest != 0 && time.type->is(Kind::time_of_day) && has_codesys_corners(source.position)) {
+        diagnostics_.note_new_rule(source.position,
+                                   "this now has whole milliseconds, as in CODESYS");
+        time.value.integer -= rest;
+      }
+      return time;
+    }
     case Form::typed:
       return typed_literal(source, hint);
     case Form::name:
@@ -224,7 +243,7 @@ Expression Checker::bare(const syntax::Expression& source, const Type* hint) {
       Expression operand = expression(source.operands[0], hint);
       if (tool_at(source.position) != Tool::codesys)
         return apply_unary(upper(source.text), std::move(operand), hint);
-      return CodesysRules(diagnostics_, source.position)
+      return CodesysRules(diagnostics_, source.position, dialect_)
           .unary(upper(source.text), std::move(operand), hint);
     }
     case Form::binary:
@@ -249,7 +268,13 @@ Expression Checker::expression_as(const syntax::Expression& source, const Type& 
                                   Receiver receiver) {
   Expression value = type.is_reference() ? follow(designator(source)) : expression(source, &type);
   fit_counters(receiver, value);
+  note_text_use(value, type);
   if (type.is_reference()) return to_reference(std::move(value), type);
+  if (tool_at(source.position) == Tool::codesys && mixes_booleans(value, type)) {
+    diagnostics_.note_unconfirmed(source.position,
+                                  "a BOOL that this pointer makes more than 1 is simply TRUE, and "
+                                  "in CODESYS it is not equal to TRUE");
+  }
   if (tool_at(source.position) == Tool::codesys && codesys_takes_bits(value, type))
     return make_intrinsic("CAST", type.root(), list_of(settle(std::move(value), nullptr)));
   // TRUNC has no type of its own, so it stops at the limits of the one that takes it.
@@ -282,6 +307,7 @@ Expression Checker::writable_place(const syntax::Expression& source) {
 
 Expression Checker::require_writable(Expression value, Position position) {
   if (!is_place(value)) fail(position, "expected a variable that is not a constant");
+  note_text_use(value);
   const Expression* whole = &value;
   while (whole->op == Op::member || whole->op == Op::index || whole->op == Op::part)
     whole = whole->operands.data();
@@ -486,7 +512,7 @@ Expression Checker::binary(const syntax::Expression& source, const Type* hint) {
     if (sign == "+" || sign == "*") first = evaluate_first({&left, &right});
   }
   if (tool_at(source.position) == Tool::codesys) {
-    CodesysRules rules(diagnostics_, source.position);
+    CodesysRules rules(diagnostics_, source.position, dialect_);
     return after(std::move(first), rules.binary(sign, std::move(left), std::move(right), hint));
   }
   return after(std::move(first),
@@ -579,12 +605,18 @@ Expression Checker::index(const syntax::Expression& source) {
                                  make_constant(elementary("LINT"), {1}, source.position), nullptr);
     }
     const bool known = operands[1].is_constant() && !type.is(Kind::open_array);
-    if (known && !type.holds(operands[1].value.integer)) {
+    const int beyond = type.is(Kind::string) && has_codesys_corners(source.position) ? 1 : 0;
+    if (known && !type.holds(operands[1].value.integer) &&
+        operands[1].value.integer != type.high + beyond) {
       const int added = element == type.element ? 0 : 1;
       fail(operands[1].position, "the index {} is outside {}..{}",
-           operands[1].value.integer - added, type.low - added, type.high - added);
+           operands[1].value.integer - added, type.low - added, type.high - added + beyond);
     }
     array = make_node(Op::index, *element, source.position, std::move(operands));
+    if (beyond != 0 && !known)
+      diagnostics_.note_new_rule(source.position,
+                                 "this may now reach a full string's closing zero");
+    array.value.integer = beyond;
     array.can_fault |= !known;
   }
   return array;

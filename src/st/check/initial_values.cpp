@@ -13,34 +13,6 @@ namespace {
 
 using syntax::Form;
 
-/// The bytes of a CONSTANT array or structure, or of a fixed part of one.
-std::optional<Bytes> constant_bytes(const Expression& value) {
-  if (value.op == Op::variable) {
-    const bool known = value.variable->constant && value.variable->storage != Storage::reference;
-    return known ? std::optional(initial_bytes(*value.variable)) : std::nullopt;
-  }
-  if (value.op != Op::member && !(value.op == Op::index && value.operands[1].is_constant()))
-    return {};
-  const Expression& whole = value.operands[0];
-  const std::optional<Bytes> bytes = constant_bytes(whole);
-  if (!bytes) return {};
-  if (value.op == Op::member) {
-    const ByteView part = member_bytes(*value.variable, *bytes);
-    return Bytes(part.begin(), part.end());
-  }
-  const auto offset = static_cast<std::ptrdiff_t>(
-      (value.operands[1].value.integer - whole.type->low) * value.type->size);
-  return Bytes(bytes->begin() + offset, bytes->begin() + offset + value.type->size);
-}
-
-Constant require_constant(Expression value, Position position) {
-  if (value.op == Op::address)
-    fail(position,
-         "REF as an initial value is not supported here; give it where a variable is declared");
-  if (!value.is_constant()) fail(position, "this must be a constant");
-  return std::move(value.value);
-}
-
 /// Whether this initial value of a pointer, reference or interface is left to code.
 bool is_late(const Type& type, const syntax::Expression& value) {
   if (!type.is(Kind::pointer) || value.form == Form::number) return false;
@@ -56,7 +28,62 @@ Expression Checker::folded(const syntax::Expression& source, const Type& type) {
   if (const std::optional<Bytes> bytes = constant_bytes(value)) {
     value = make_constant(*value.type, load(*value.type, *bytes), source.position);
   }
+  note_text_use(value, type);
   return convert(std::move(value), type);
+}
+
+Constant Checker::require_constant(Expression value, Position position) const {
+  if (value.op == Op::address)
+    fail(position,
+         "REF as an initial value is not supported here; give it where a variable is declared");
+  if (dialect_.rules >= Level::k0_8) value = worked_out(std::move(value));
+  if (!value.is_constant()) fail(position, "this must be a constant");
+  return std::move(value.value);
+}
+
+std::optional<Integer> Checker::exact_value(const syntax::Expression& source, const Type& type) {
+  if (source.form != Form::binary ||
+      (source.text != "+" && source.text != "-" && source.text != "*")) {
+    const Expression value = worked_out(expression(source, &type));
+    return value.is_constant() ? std::optional(value.value.integer) : std::nullopt;
+  }
+  const std::optional<Integer> left = exact_value(source.operands[0], type);
+  const std::optional<Integer> right = exact_value(source.operands[1], type);
+  Integer result = 0;
+  if (!left || !right ||
+      (source.text == "*"   ? __builtin_mul_overflow(*left, *right, &result)
+       : source.text == "+" ? __builtin_add_overflow(*left, *right, &result)
+                            : __builtin_sub_overflow(*left, *right, &result)))
+    return std::nullopt;
+  return result;
+}
+
+void Checker::require_exact(const Type& type, const syntax::Expression& value) {
+  if (!has_codesys_corners(value.position) || !type.is_integer() || value.form != Form::binary)
+    return;
+  if (const std::optional<Integer> exact = exact_value(value, type); exact && !type.holds(*exact)) {
+    fail(
+        value.position,
+        "this is {0}, which {1} cannot hold, and CODESYS does not wrap a constant; give it a wider "
+        "type, or put the value in TO_{1}()",
+        *exact, type.name);
+  }
+}
+
+bool Checker::sets_property(const Type& type, const syntax::Expression& item) {
+  if (given_ || dialect_.rules < Level::k0_8 || !type.is(Kind::block)) return false;
+  const auto& members = definition_of(*type.pou).members;
+  const auto setter = members.find(key_of(item.text, syntax::Role::setter));
+  if (setter == members.end()) return false;
+  if (starts_late_ == nullptr)
+    fail(item.position, "a property can be set only where a variable is declared");
+  // This refuses a value that is not known when the instance is set up.
+  const Variable& parameter =
+      complete(*routine_of(*setter->second.origin, setter->second).variables.begin());
+  make_initial(*parameter.type, item.operands[0]);
+  starts_late_->starts_late = true;
+  late_values_.insert(&item);
+  return true;
 }
 
 Constant Checker::constant_of(const syntax::Expression& source, const Type& type) {
@@ -183,6 +210,7 @@ void Checker::write_value(const Type& type, const syntax::Expression& value, Byt
     fail(value.position, "expected {}, but this is a structure", type.name);
   for (const syntax::Expression& item : value.operands) {
     const Variable* field = type.fields->find(item.text);
+    if (field == nullptr && sets_property(type, item)) continue;
     if (field == nullptr || field->storage != Storage::member ||
         (type.class_mark != 0 && field->offset == 0)) {
       fail(item.position, "{} has no member '{}'{}", type.name, item.text,
@@ -211,6 +239,12 @@ void Checker::write_value(const Type& type, const syntax::Expression& value, Byt
     const Type& field_type = *complete(*field).type;
     if (is_int_preset(field))
       fit_counters({field, initialised_}, expression(item.operands[0], &field_type));
+    if (!given_ && type.is(Kind::block) && tool_at(item.position) == Tool::codesys &&
+        definition_of(*type.pou).members.contains("FB_INIT") && !awaits_fb_init(type)) {
+      diagnostics_.note_unconfirmed(item.position,
+                                    "FB_init sees this value, and may not in CODESYS; if it reads "
+                                    "that, pass it as a parameter");
+    }
     if (!field_type.needs_start && awaits_fb_init(type)) {
       diagnostics_.note_new_change(item.position, "FB_init no longer sees this value");
       const Variable* const owner = std::exchange(initialised_, field);

@@ -12,8 +12,10 @@ enum class Op : std::uint8_t {
   constant,
   variable,
   member,  ///< `variable` of operand 0.
-  index,   ///< Operand 0 at one index, or at all of an open array's.
-  part,    ///< Bits of operand 0, from bit `value.integer`.
+  /// Operand 0 at one index, or at all of an open array's. If `value` is 1, it may reach the
+  /// closing zero of a full string.
+  index,
+  part,  ///< Bits of operand 0, from bit `value.integer`.
   dereference,
   address,
   intrinsic,   ///< The macro `name` of the runtime, applied to the operands.
@@ -97,6 +99,7 @@ struct Statement {
   std::uint32_t size = 1;        ///< Nodes in this tree.
   bool assigns_counter = false;  ///< The body of this FOR changes the counter.
   bool rereads_limits = false;   ///< This FOR works out its end and step again after each round.
+  bool goes_round = false;       ///< It does so, and its counter wraps at the limits of its type.
   bool exits = false;            ///< Holds an EXIT or CONTINUE of an enclosing loop.
   bool returns = false;          ///< Holds a RETURN.
   bool is_charged = true;        ///< The rounds of this FOR count towards the budget of steps.

@@ -25,6 +25,12 @@ Expression make_intrinsic(std::string_view name, const Type& type, std::vector<E
                           Op op = Op::intrinsic);
 Expression make_select(Expression selector, std::vector<Expression> choices);
 
+// constant_values.cpp
+/// The bytes of a CONSTANT array or structure, or of a fixed part of one.
+std::optional<Bytes> constant_bytes(const Expression& value);
+/// A constant, if all that `value` is made of is known.
+Expression worked_out(Expression value);
+
 // conversions.cpp
 /// As an assignment converts.
 Expression convert(Expression value, const Type& to);

@@ -48,6 +48,11 @@ const Variable* Checker::find_qualified(const syntax::Expression& source) {
     if (view.variables.find(source.text) != nullptr) {
       const Variable* variable =
           scope_->owner != nullptr ? find_member_variable(source.text) : find_variable(source.text);
+      if (variable != nullptr && variable->section == Section::temporary &&
+          has_codesys_corners(source.position)) {
+        fail(source.position, "in CODESYS, this is not the VAR_TEMP '{}'; write its name alone",
+             variable->name);
+      }
       if (variable != nullptr) return &complete(*variable);
     }
     fail(source.position, "{} has no member '{}'", view.name, source.text);

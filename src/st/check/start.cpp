@@ -54,6 +54,18 @@ void for_each_element(Pou& scope, const Expression& place, Block& into, const Vi
   if (!loop.body.empty()) into.push_back(std::move(loop));
 }
 
+/// For the arguments of the FB_init of a member of `structure`, which see only outer names here.
+void refuse_members(std::span<const syntax::Expression> values, const Type& structure) {
+  for (const syntax::Expression& value : values) {
+    if (value.form == Form::name && structure.fields->find(value.text) != nullptr) {
+      fail(value.position,
+           "a member of {} is not supported as an argument of FB_init; give a constant",
+           structure.name);
+    }
+    refuse_members(value.operands, structure);
+  }
+}
+
 /// Puts the code that gives a variable its initial value before any that reads the variable.
 struct StartOrder {
   Block& into;
@@ -175,6 +187,9 @@ void Checker::start_instances(const Expression& place, const syntax::TypeSpec* s
     if (type.is(Kind::block)) return call_initialisers(element, given, body);
     for (const Variable& field : *type.fields) {
       charge_inheritance(1, place.position);
+      if (const auto entry = declarations_.find(&field);
+          entry != declarations_.end() && has_codesys_corners(field.position))
+        refuse_members(entry->second->type.arguments, type);
       if (field.type != nullptr) start_variable(make_member(element, field), field, body);
     }
   });
@@ -192,7 +207,7 @@ void Checker::call_initialisers(const Expression& instance,
   note_call(members, *members.callee);
   into.push_back(make_call(std::move(members)));
   const auto last = definition.members.find("FB_INIT");
-  if (last == definition.members.end()) return;
+  if (last == definition.members.end() || is_never_called(block, last->second)) return;
   std::vector<syntax::Expression> named{{Form::boolean, position, "TRUE"},
                                         {Form::boolean, position, "FALSE"}};
   named.insert(named.end(), given.begin(), given.end());
@@ -239,7 +254,13 @@ void Checker::assign_late(const Expression& place, const syntax::Expression& val
   if (!all && !has_late_part(value)) return;
   if (value.form == Form::structure_value) {
     for (const syntax::Expression& item : value.operands) {
-      assign_late(make_member(place, *type.fields->find(item.text)), item.operands[0], all, into);
+      if (const Variable* field = type.fields->find(item.text)) {
+        assign_late(make_member(place, *field), item.operands[0], all, into);
+        continue;
+      }
+      Arguments given{{item.operands.data()}};
+      into.push_back(make_call(
+          call_member(make_routine(place, *type.pou, item), syntax::Role::setter, given)));
     }
   } else if (value.form == Form::array_value) {
     std::uint32_t offset = 0;
@@ -265,11 +286,27 @@ void Checker::assign_late(const Expression& place, const syntax::Expression& val
   }
 }
 
+bool Checker::is_never_called(const Pou& block, const Member& member) {
+  const syntax::Pou& method = *member.source;
+  if (!has_codesys_corners(method.name.position)) return false;
+  const auto has_attribute = [](const Definition* each) { return each->source->called_after_init; };
+  if (method.called_after_init ? std::ranges::any_of(lineage_of(block), has_attribute)
+                               : block.kind != PouKind::program)
+    return false;
+  diagnostics_.warn(method.name.position,
+                    method.called_after_init
+                        ? "as in CODESYS, this is not called unless its block has the attribute "
+                          "'call_after_init' too"
+                        : "as in CODESYS, the FB_init of a PROGRAM is never called");
+  diagnostics_.note_new_rule(method.name.position, "this is no longer called, as in CODESYS");
+  return true;
+}
+
 void Checker::call_after_init(const Expression& place, Block& into) {
   const Type& type = innermost(*place.type);
   if (!type.is(Kind::block)) return;
   for (const auto& [key, member] : definition_of(*type.pou).members) {
-    if (!member.source->called_after_init) continue;
+    if (!member.source->called_after_init || is_never_called(*type.pou, member)) continue;
     const Pou& method = routine_of(*type.pou, member);
     for_each_element(*scope_, place, into, [&](const Expression& element, Block& body) {
       Arguments none;

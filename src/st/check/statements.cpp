@@ -12,6 +12,14 @@ void inherit_jumps(Statement& outer, const Block& body) {
   outer.returns |= std::ranges::any_of(body, &Statement::returns);
 }
 
+/// An EXIT of the loop that has this body.
+bool has_exit(const Block& body) {
+  return std::ranges::any_of(body, [](const Statement& each) {
+    return each.kind == StatementKind::exit_loop ||
+           std::ranges::any_of(each.branches, has_exit, &Branch::body);
+  });
+}
+
 bool outlasts_call(const Expression& place) {
   if (place.op == Op::member || place.op == Op::index) return outlasts_call(place.operands[0]);
   return place.op != Op::variable || place.variable->storage != Storage::local;
@@ -187,6 +195,37 @@ void Checker::check_loop(const syntax::Statement& source, Statement& result) {
   result.assigns_counter = counter == nullptr || counter->writes != writes_before ||
                            (counter->storage == Storage::member && self()->is_class);
   result.returns = std::ranges::any_of(result.body, &Statement::returns);
+  if (sound && source.kind == StatementKind::for_loop && has_codesys_corners(source.position))
+    check_for_limit(result);
+}
+
+/// In CODESYS the counter goes round. A loop that nothing else ends would hang there, so it can
+/// just as well end at the limit.
+void Checker::check_for_limit(Statement& loop) {
+  const Type& type = loop.operands[0].type->root();
+  const Expression& start = loop.operands[1];
+  const Expression& end = loop.operands[2];
+  const Expression& step = loop.operands[3];
+  const Integer stride = step.value.integer;
+  const bool has_constant_end = end.is_constant() && step.is_constant();
+  if (has_constant_end) {
+    Integer after = end.value.integer + stride;
+    if (start.is_constant()) after -= (after - start.value.integer) % stride;
+    const bool is_skipped = start.is_constant() &&
+                            (stride > 0) == (start.value.integer > end.value.integer) &&
+                            start.value.integer != end.value.integer;
+    if (is_skipped || (stride > 0 ? after <= type.high : after >= type.low)) return;
+  }
+  if (loop.returns || has_exit(loop.body)) {
+    diagnostics_.note_new_rule(
+        loop.position, "at the limit of its type, this counter now goes round, as in CODESYS");
+    loop.goes_round = loop.rereads_limits = true;
+  } else if (has_constant_end && !loop.assigns_counter) {
+    fail(loop.position,
+         "this counter passes the limit of {}, where CODESYS goes round; give it a wider type, or "
+         "one with a sign",
+         type.name);
+  }
 }
 
 }  // namespace vplc::st

@@ -44,6 +44,7 @@ EmittedProgram Emitter::emit() {
   if (module_.has_phases) header += embedded::phases_h;
   if (rounds_away_) header += embedded::ties_h;
   if (uses_codesys_) header += embedded::codesys_h;
+  if (uses_codesys_pc_) header += embedded::codesys_pc_h;
   if (reads_words_) header += embedded::words_h;
   if (!wire_lists_.empty()) header += embedded::wires_h;
   CProgram code{header + declarations_, divide_into_units(functions_), has_diagrams_};

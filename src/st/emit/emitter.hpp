@@ -240,6 +240,7 @@ class Emitter {
   bool uses_logix_ = false;
   bool rounds_away_ = false;
   bool uses_codesys_ = false;
+  bool uses_codesys_pc_ = false;
   bool has_diagrams_ = false;
   /// Whether a pointer or an address may put any byte into a BOOL that is not located.
   bool copies_bytes_ = false;

@@ -113,6 +113,7 @@ std::string Emitter::intrinsic(const Expression& source) {
     reads_words_ = true;
   if (source.name.starts_with("LOGIX__")) uses_logix_ = true;
   if (source.name.starts_with("CODESYS_")) uses_codesys_ = true;
+  if (source.name.starts_with("PC_")) uses_codesys_pc_ = true;
   if (source.name == "ROUND_AWAY") rounds_away_ = true;
   if (source.name == kCalendarIntrinsic) reads_calendar_ = true;
   if (source.name == "FIND") {

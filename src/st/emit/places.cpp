@@ -137,8 +137,9 @@ Emitter::Place Emitter::element_place(const Expression& source) {
   }
   const std::string wanted = value(index);
   result.lvalue += fmt::format(
-      ".e[{}]", temporary("u64", fmt::format("INDEX({}, {}, {}LL, {}LL)", site(index.position),
-                                             wanted, array.low, array.high)));
+      ".e[{}]",
+      temporary("u64", fmt::format("INDEX({}, {}, {}LL, {}LL)", site(index.position), wanted,
+                                   array.low, array.high + source.value.integer)));
   result.exact = false;
   return result;
 }

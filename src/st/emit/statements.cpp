@@ -247,14 +247,14 @@ void Emitter::rereading_loop(const Statement& source) {
   const std::string label = fresh('l');
   const auto [round, steps] = loop_round(
       source, label,
-      is_private && stride.is_constant()
+      is_private && stride.is_constant() && !source.goes_round
           ? static_cast<std::uint64_t>(std::min<Integer>(most_rounds_of(source) + 1, kUnbounded))
           : kUnbounded,
       [&] {
         write(variable, current);
         const std::string last = temporary(wide, value(source.operands[2]));
         const std::string step = temporary(wide, value(stride));
-        line("{}", end_within(type, wide, step, last));
+        if (!source.goes_round) line("{}", end_within(type, wide, step, last));
         line("if ({0} < 0 ? {1} < {2} : {1} > {2}) break;", step, count, last);
         if (source.is_charged) line("CHARGE({}, {}_steps);", site(source.position), label);
         check_counter(source, count);
@@ -263,6 +263,7 @@ void Emitter::rereading_loop(const Statement& source) {
   line("const i64 {}_steps = {};\nfor (;;) {{\n{}", label, steps, round);
   if (!is_private) line("{} = {};", count, read(variable));
   line("{} += {};", count, value(stride));
+  if (source.goes_round) line("{} = {};", count, current);
   line("}}\n{}_exit:;", label);
 }
 

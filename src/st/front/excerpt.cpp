@@ -11,16 +11,17 @@ namespace vplc::st {
 namespace {
 
 /// OpenPLC's editor ends each program that it generates with these lines.
-Tool tool_of_text(std::string_view text) {
+Tool tool_of_text(std::string_view text, Tool otherwise) {
   const std::size_t resource =
       text.find("RESOURCE Res0 ON PLC", text.find("CONFIGURATION Config0"));
-  return resource != std::string_view::npos ? Tool::openplc : Tool::unknown;
+  return resource != std::string_view::npos ? Tool::openplc : otherwise;
 }
 
 }  // namespace
 
 std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
-                                 const Exclusions& excluded, Diagnostics& diagnostics) {
+                                 const Exclusions& excluded, const Dialect& dialect,
+                                 Diagnostics& diagnostics) {
   std::vector<Excerpt> excerpts;
   if (is_twincat_project(source.name)) return excerpts;
   if (const bool is_unit = is_openplc_unit(source.name);
@@ -34,11 +35,11 @@ std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
   if (!is_xml(source.text)) {
     excerpts.push_back({{{source.text, {file}}},
                         std::filesystem::path(source.name).stem(),
-                        tool_of_text(source.text)});
+                        tool_of_text(source.text, dialect.tool)});
     return excerpts;
   }
   diagnostics.attempt([&] {
-    const XmlFile xml(source.text, file);
+    const XmlFile xml(source.text, file, dialect.tool, dialect.order);
     const std::string_view kind = xml.root().name();
     if (kind == "TcPlcObject") {
       excerpts = read_twincat(xml, excluded, diagnostics);

@@ -1,6 +1,7 @@
 // The Structured Text that a file holds, whichever tool saved it.
 #pragma once
 
+#include "st/dialect.hpp"
 #include "st/front/diagram/diagram.hpp"
 #include "st/front/text/lexer.hpp"
 #include "st/front/twincat/exclusions.hpp"
@@ -28,7 +29,8 @@ struct Excerpt {
 
 /// Tells the kind of file by its content.
 std::vector<Excerpt> excerpts_of(const Source& source, std::uint32_t file,
-                                 const Exclusions& excluded, Diagnostics& diagnostics);
+                                 const Exclusions& excluded, const Dialect& dialect,
+                                 Diagnostics& diagnostics);
 /// The tokens point into `excerpt`.
 std::vector<Token> tokenize(const Excerpt& excerpt, Diagnostics& diagnostics);
 /// What a pragma among its `tokens` states, or else what the file shows. Reports two that disagree.

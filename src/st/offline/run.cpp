@@ -1,10 +1,12 @@
 #include "st/offline/run.hpp"
 
+#include <cmath>
+
 #include "base/error.hpp"
 #include "st/calendar.hpp"
 #include "st/front/text/literals.hpp"
 #include "st/offline/table.hpp"
-#include "st/types/type.hpp"
+#include "st/types/value.hpp"
 
 namespace vplc::st {
 namespace {
@@ -33,17 +35,36 @@ Duration first_time_of(const OfflineRun& run) {
       fmt::format("'{:.40}' is no date and time, such as 2027-03-28-01:59:58", run.clock));
 }
 
+/// Makes each real within `expected` the one that was `found`, if those are near enough.
+void allow_for(Tolerance tolerance, const Type& type, ByteView found, ByteSpan expected) {
+  if (type.is_real()) {
+    const double wanted = load(type, expected).real;
+    if (std::isfinite(wanted) && std::abs(load(type, found).real - wanted) <=
+                                     tolerance.difference + tolerance.share * std::abs(wanted))
+      std::ranges::copy(found.first(type.size), expected.begin());
+  } else if (type.is(Kind::array)) {
+    for (std::uint32_t at = 0; at < type.size; at += type.element->size)
+      allow_for(tolerance, *type.element, found.subspan(at), expected.subspan(at));
+  } else if (type.fields != nullptr) {
+    for (const Variable& field : *type.fields) {
+      if (field.storage != Storage::member) continue;
+      allow_for(tolerance, *field.type, found.subspan(field.offset),
+                expected.subspan(field.offset));
+    }
+  }
+}
+
 /// Values are compared as they print, so what lies behind a string's end does not count.
 void compare(const Program& program, const ValueTable::Row& row, ByteView image,
-             const std::string& where) {
+             Tolerance tolerance, const std::string& where) {
   for (const auto& [tag, parts] : row.values) {
     const ByteView value = image.subspan(tag->region.offset, tag->region.size);
     Bytes expected(value.begin(), value.end());
     put_parts({.bit = tag->bit}, parts, expected);
+    allow_for(tolerance, *tag->type, value, expected);
     const std::string found = program.format(*tag, value);
     const std::string wanted = program.format(*tag, expected);
-    const auto is_zero = [](const std::string& text) { return text == "0.0" || text == "-0.0"; };
-    if (found == wanted || (is_zero(found) && is_zero(wanted))) continue;
+    if (found == wanted) continue;
     throw std::runtime_error(fmt::format("{}: in cycle {}, {} is {}, but {} was expected", where,
                                          row.cycle, tag->name, found, wanted));
   }
@@ -79,7 +100,7 @@ void run_offline(const Program& program, const OfflineRun& run, std::ostream& ou
     for (const Tag& tag : columns) out << ',' << cell_of(program, tag, image);
     out << '\n';
     if (!results || !expected || expected->cycle != cycle) continue;
-    compare(program, *expected, image, results->where());
+    compare(program, *expected, image, run.tolerance, results->where());
     expected = results->next_row();
   }
   // Either table may have been cut short.

@@ -7,6 +7,12 @@
 
 namespace vplc::st {
 
+/// How far a real may be from the expected one.
+struct Tolerance {
+  double difference = 0;
+  double share = 0;  ///< Of the expected value.
+};
+
 struct OfflineRun {
   Duration period = std::chrono::milliseconds(10);
   /// CSV whose header names variables, with a row for each scan. If empty, `scans` are run.
@@ -19,6 +25,7 @@ struct OfflineRun {
   /// CSV of the values that variables must have after each scan. With no `inputs` and no `scans`,
   /// it says how many are run.
   std::filesystem::path expected;
+  Tolerance tolerance;
 };
 
 /// Prints CSV. Throws InputError before it prints anything, and std::runtime_error at a fault

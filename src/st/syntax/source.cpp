@@ -162,9 +162,14 @@ void Diagnostics::note_new_change(Position position, std::string_view message) {
   new_changes_.try_emplace(position, fmt::format("{}{}", message, kNewChange));
 }
 
+void Diagnostics::note_new_rule(Position position, std::string_view message) {
+  new_rules_.try_emplace(position, fmt::format("{}{}", message, kNewRule));
+}
+
 std::vector<std::string> Diagnostics::changes() const {
   std::vector<std::string> lines = lines_of(changes_);
   std::ranges::move(lines_of(new_changes_), std::back_inserter(lines));
+  std::ranges::move(lines_of(new_rules_), std::back_inserter(lines));
   return lines;
 }
 

@@ -92,6 +92,8 @@ struct Mark {
 
 /// Ends each line of Diagnostics::changes that concerns programs of the last release too.
 inline constexpr std::string_view kNewChange = " (since 0.7.0)";
+/// Ends each that the rules of 0.7 give another meaning than those of 0.8.
+inline constexpr std::string_view kNewRule = " (since 0.8.0)";
 
 /// Collects errors, so that several are reported at once.
 class Diagnostics {
@@ -159,7 +161,14 @@ class Diagnostics {
   }
   /// The same, if release 0.6.0 did too.
   void note_new_change(Position position, std::string_view message);
+  /// Notes a place that the rules of 0.7 give another meaning.
+  void note_new_rule(Position position, std::string_view message);
   [[nodiscard]] std::vector<std::string> changes() const;
+  /// Notes a place that may give other values than in its own tool.
+  void note_unconfirmed(Position position, const std::string& message) {
+    unconfirmed_.try_emplace(position, message);
+  }
+  [[nodiscard]] std::vector<std::string> unconfirmed() const { return lines_of(unconfirmed_); }
 
   /// Throws the first CompileError again, if there is one.
   void throw_first() const {
@@ -179,6 +188,8 @@ class Diagnostics {
   std::vector<std::string> unwired_;
   std::map<Position, std::string> changes_;
   std::map<Position, std::string> new_changes_;
+  std::map<Position, std::string> new_rules_;
+  std::map<Position, std::string> unconfirmed_;
   /// Where each name of a library is used, and where each message of what is not supported applies.
   std::map<std::string, std::set<Position>> from_libraries_;
   std::map<std::string, std::set<Position>> unsupported_;

@@ -5,7 +5,7 @@
 namespace vplc::st {
 
 /// The editor that saved a file. It decides the few meanings on which the tools differ. TwinCAT has
-/// the compiler of CODESYS.
+/// the compiler of CODESYS. Revisions store these numbers.
 enum class Tool : std::uint8_t {
   /// Nothing shows a tool, so the standard holds.
   unknown,
@@ -25,6 +25,6 @@ inline constexpr const char* kNoFirstFall = "this falling edge no longer fires a
 /// Ends each refusal of what Tool::in_doubt leaves open.
 inline constexpr const char* kStateTheTool =
     "and this file has their {attribute} pragmas; begin it with {tool 'codesys'} if it comes from "
-    "there, or else with {tool 'standard'}";
+    "there, or else with {tool 'standard'}, or say so with the controller's `tool` or with --tool";
 
 }  // namespace vplc::st

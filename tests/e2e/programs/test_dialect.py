@@ -31,6 +31,24 @@ class DialectTest(PlantCase):
         self.assertIn("--addresses words", self.run_vplc(*run, statuses=(2,)).stderr)
         self.assertIn("1,1000,2000", self.run_vplc(*run, "--addresses", "words").stdout)
 
+    def test_the_tool_of_pasted_text_is_stated_outside_it(self):
+        (self.folder / "line.st").write_text(
+            "PROGRAM Line VAR r : REAL := 2.5; n AT %QW0 : INT; END_VAR n := TO_INT(r);")
+        run = ("run", self.folder / "line.st", "--scans", "1")
+        self.assertIn("1,3", self.run_vplc(*run, "--tool", "twincat").stdout)
+        self.assertIn("--tool must be codesys, twincat, openplc, beremiz or standard",
+                      self.run_vplc(*run, "--tool", "tia", statuses=(2,)).stderr)
+        self.assertIn("line has the meanings of the standard.\nIf text comes from",
+                      self.run_vplc("check", self.plant).stdout)
+        self.up()
+        self.wait_for(lambda: self.values("n") == ["2"], "the standard's rounding")
+        self.rewrite_plant(
+            self.plant.read_text().replace("addresses", 'tool = "codesys"\naddresses'))
+        self.assertIn("line has the meanings of CODESYS and TwinCAT.",
+                      self.run_vplc("check", self.plant).stdout)
+        self.assertIn("the tool whose meanings", self.run_vplc("deploy", self.plant).stdout)
+        self.wait_for(lambda: self.values("n") == ["3"], "the rounding of CODESYS")
+
     def test_a_changed_line_is_listed_although_a_stop_value_is_missing(self):
         (self.folder / "line.st").write_text(
             "PROGRAM Line VAR Run : BOOL; Left : CTD; END_VAR Left(CD := Run); END_PROGRAM")

@@ -10,6 +10,8 @@ struct StandardCall {
   Position position;
   std::vector<Expression> operands;
   const Type* hint = nullptr;
+  /// MIN and MAX give the later of two reals that have no order.
+  bool prefers_last = false;
 };
 
 struct StandardFunction {
@@ -35,6 +37,11 @@ std::optional<StandardFunction> find_standard_function(const std::string& name);
 std::vector<std::string> standard_function_names();
 /// The parameters of a call with `count` arguments, or of the nearest valid call.
 std::vector<std::string> parameter_names(const StandardFunction& function, std::size_t count);
+
+/// The operator that a function such as ADD or GT stands for. Any other name stays.
+std::string_view sign_of(std::string_view name);
+/// Whether a value that is worked out in 32 bits may lie outside the narrower `type`.
+bool may_leave(const Expression& value, const Type& type);
 
 /// The groups of functions.
 FunctionTable numeric_functions();

@@ -6,14 +6,6 @@
 namespace vplc::st {
 namespace {
 
-std::string_view sign_of(std::string_view name) {
-  static const std::map<std::string_view, std::string_view> signs{
-      {"ADD", "+"}, {"SUB", "-"}, {"MUL", "*"}, {"DIV", "/"}, {"EXPT", "**"}, {"EQ", "="},
-      {"NE", "<>"}, {"LT", "<"},  {"GT", ">"},  {"LE", "<="}, {"GE", ">="}};
-  const auto sign = signs.find(name);
-  return sign == signs.end() ? name : sign->second;
-}
-
 Expression check_operator(StandardCall& call) {
   Expression result = std::move(call.operands[0]);
   for (std::size_t at = 1; at < call.operands.size(); ++at) {
@@ -56,23 +48,6 @@ Expression check_absolute(StandardCall& call) {
       make_intrinsic(type.is_real() ? "FABS" : "ABS", type, std::move(call.operands));
   result.narrow_type = narrow_type;
   return result;
-}
-
-/// Whether a value that is worked out in 32 bits may lie outside the narrower `type`.
-bool may_leave(const Expression& value, const Type& type) {
-  if (value.is_constant()) return !type.holds(value.value.integer);
-  if (value.type->size < 4) return false;
-  const auto leaves = [&](const Expression& operand) { return may_leave(operand, type); };
-  if (value.op == Op::select)
-    return std::ranges::any_of(std::span(value.operands).subspan(1), leaves);
-  const auto is_mask = [&](const Expression& operand) {
-    return !may_be_negative(operand) && !leaves(operand);
-  };
-  if (value.name == "AND" && std::ranges::any_of(value.operands, is_mask)) return false;
-  if (value.name == "REMAINDER" && type.low < 0) return leaves(value.operands[1]);
-  static const std::set<std::string_view> within{
-      "CAST", "MIN", "MAX", "ABS", "DIV", "MOD", "QUOTIENT", "REMAINDER", "AND", "OR", "XOR"};
-  return !within.contains(value.name) || std::ranges::any_of(value.operands, leaves);
 }
 
 Expression check_shift(StandardCall& call) {
@@ -142,6 +117,7 @@ Expression extreme(std::string_view name, std::vector<Expression> operands,
     fail(operands[0].position, "{} has no order", type.name);
   const Type& result_type = type.is(Kind::any_real) ? *operands[0].type : type;
   if (type.is(Kind::string)) name = name == "MIN" ? "TEXT_MIN" : "TEXT_MAX";
+  if (type.is_real() && call.prefers_last) name = name == "MIN" ? "PC_MIN" : "PC_MAX";
   Expression result = std::move(operands[0]);
   for (std::size_t at = 1; at < operands.size(); ++at) {
     result = make_intrinsic(name, result_type, list_of(std::move(result), std::move(operands[at])));
@@ -230,6 +206,30 @@ Expression check_bound(StandardCall& call) {
 }
 
 }  // namespace
+
+std::string_view sign_of(std::string_view name) {
+  static const std::map<std::string_view, std::string_view> signs{
+      {"ADD", "+"}, {"SUB", "-"}, {"MUL", "*"}, {"DIV", "/"}, {"EXPT", "**"}, {"EQ", "="},
+      {"NE", "<>"}, {"LT", "<"},  {"GT", ">"},  {"LE", "<="}, {"GE", ">="}};
+  const auto sign = signs.find(name);
+  return sign == signs.end() ? name : sign->second;
+}
+
+bool may_leave(const Expression& value, const Type& type) {
+  if (value.is_constant()) return !type.holds(value.value.integer);
+  if (value.type->size < 4) return false;
+  const auto leaves = [&](const Expression& operand) { return may_leave(operand, type); };
+  if (value.op == Op::select)
+    return std::ranges::any_of(std::span(value.operands).subspan(1), leaves);
+  const auto is_mask = [&](const Expression& operand) {
+    return !may_be_negative(operand) && !leaves(operand);
+  };
+  if (value.name == "AND" && std::ranges::any_of(value.operands, is_mask)) return false;
+  if (value.name == "REMAINDER" && type.low < 0) return leaves(value.operands[1]);
+  static const std::set<std::string_view> within{
+      "CAST", "MIN", "MAX", "ABS", "DIV", "MOD", "QUOTIENT", "REMAINDER", "AND", "OR", "XOR"};
+  return !within.contains(value.name) || std::ranges::any_of(value.operands, leaves);
+}
 
 FunctionTable numeric_functions() {
   FunctionTable table;

@@ -1,6 +1,7 @@
 // A body in Ladder or FBD as it is drawn, whichever tool saved it.
 #pragma once
 
+#include "st/dialect.hpp"
 #include "st/syntax/tree.hpp"
 
 namespace vplc::st::diagram {
@@ -79,7 +80,7 @@ struct Element {
   Effect effect = Effect::none;
   /// If it is the condition of a transition: which steps that leads from and to.
   std::string transition;
-  /// The globals that a block may use by itself. Left empty with Sequence::by_position.
+  /// The globals that a block may use by itself. Left empty with Order::by_position.
   std::vector<std::string> globals;
 };
 
@@ -94,10 +95,6 @@ struct Note {
 /// Whose order of evaluation a diagram has: see docs/ladder.md.
 enum class Rules : std::uint8_t { beremiz, openplc4, codesys };
 
-/// The order of the elements that have no number. Beremiz goes by their positions, and version 3 of
-/// OpenPLC's editor by the file. Both save the same XML.
-enum class Sequence : std::uint8_t { by_position, by_file, in_doubt };
-
 struct Diagram {
   /// Such as "Main" or "Main, action Fill".
   std::string name;
@@ -107,7 +104,7 @@ struct Diagram {
   std::vector<Element> elements;
   Rules rules = Rules::codesys;
   std::vector<Note> notes;
-  Sequence sequence = Sequence::by_position;
+  Order sequence = Order::by_position;
 };
 
 }  // namespace vplc::st::diagram

@@ -62,6 +62,12 @@ bool complete(Diagram& diagram, const syntax::Builder& builder) {
                          "an edge on a coil or output is not supported in a file of CODESYS or "
                          "TwinCAT; put an R_TRIG or F_TRIG before it");
     }
+    if (diagram.rules == Rules::beremiz && is_connector(element) &&
+        element.inputs[0].wires.size() > 1) {
+      diagnostics.note_unconfirmed(element.position,
+                                   "these branches count as one, as drawn. Beremiz can leave out "
+                                   "their brackets, and so give another value");
+    }
     is_sound &= diagnostics.attempt([&] {
       if (element.inputs.size() + element.outputs.size() > kMaxPins)
         fail(element.position, "this has more than the limit of {} inputs and outputs", kMaxPins);

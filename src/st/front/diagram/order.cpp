@@ -102,7 +102,7 @@ void join_connectors(Diagram& diagram) {
   }
 }
 
-std::vector<std::size_t> turns_of(const Diagram& diagram, const Wiring& wiring, Sequence sequence) {
+std::vector<std::size_t> turns_of(const Diagram& diagram, const Wiring& wiring, Order sequence) {
   const std::vector<Element>& elements = diagram.elements;
   // Beremiz has no jumps. With them, a block must run in its own network.
   const bool blocks_wait =
@@ -125,7 +125,7 @@ std::vector<std::size_t> turns_of(const Diagram& diagram, const Wiring& wiring, 
                                            : elements[index].order.value_or(0);
   });
   for (Indexes* list : {&placed, &waiting}) {
-    if (sequence != Sequence::by_file || !blocks_wait) sort_by_position(*list, diagram);
+    if (sequence != Order::by_file || !blocks_wait) sort_by_position(*list, diagram);
     turns.insert(turns.end(), list->begin(), list->end());
   }
   return turns;

@@ -14,6 +14,6 @@ void find_networks(Diagram& diagram);
 void join_connectors(Diagram& diagram);
 
 /// The elements that have a turn of their own. Each evaluates what it needs first.
-std::vector<std::size_t> turns_of(const Diagram& diagram, const Wiring& wiring, Sequence sequence);
+std::vector<std::size_t> turns_of(const Diagram& diagram, const Wiring& wiring, Order sequence);
 
 }  // namespace vplc::st::diagram

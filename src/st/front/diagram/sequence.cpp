@@ -109,9 +109,9 @@ class Flow {
 
 std::vector<std::size_t> settled_turns(const Diagram& diagram, const Wiring& wiring,
                                        Diagnostics& diagnostics) {
-  std::vector<std::size_t> drawn = turns_of(diagram, wiring, Sequence::by_position);
-  if (diagram.sequence == Sequence::by_position) return drawn;
-  const std::vector<std::size_t> saved = turns_of(diagram, wiring, Sequence::by_file);
+  std::vector<std::size_t> drawn = turns_of(diagram, wiring, Order::by_position);
+  if (diagram.sequence == Order::by_position) return drawn;
+  const std::vector<std::size_t> saved = turns_of(diagram, wiring, Order::by_file);
   if (drawn == saved) return drawn;
   const Flow one(diagram, drawn);
   const Flow other(diagram, saved);
@@ -119,17 +119,18 @@ std::vector<std::size_t> settled_turns(const Diagram& diagram, const Wiring& wir
       std::ranges::find_if(drawn, [&](std::size_t index) { return !one.agrees_at(index, other); });
   if (differing != drawn.end()) {
     const Position position = diagram.elements[*differing].position;
-    if (diagram.sequence == Sequence::by_file) {
+    if (diagram.sequence == Order::by_file) {
       diagnostics.note_new_change(position, "this now runs in the order of the file");
     } else {
       diagnostics.refuse(
           position,
           "the order of the rungs matters here, and the editors that save such a file disagree on "
-          "it; add a comment to any diagram of the project: {order 'file'} for OpenPLC Editor 3, "
-          "or {order 'position'} to run from the top down, as Beremiz does");
+          "it; set order = \"file\" for the controller if it comes from OpenPLC Editor 3, or "
+          "\"position\" to run from the top down as Beremiz does, or give `vplc run` --order. A "
+          "comment {order 'file'} or {order 'position'} in any diagram does the same");
     }
   }
-  return diagram.sequence == Sequence::by_file ? saved : drawn;
+  return diagram.sequence == Order::by_file ? saved : drawn;
 }
 
 }  // namespace vplc::st::diagram

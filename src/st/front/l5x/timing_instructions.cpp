@@ -58,6 +58,9 @@ void control_loop(Lowering& at) {
   const DataType& real = atomic("REAL");
   at.write(at.member_of(loop, "EN"), at.power);
   if (at.is_prescan()) return;
+  at.diagnostics().note_unconfirmed(
+      at.here(),
+      "PID agrees with most saved states of real controllers, but not all; test this loop");
   const Expression runs = at.code(
       "_0 AND_THEN LOGIX__PID(_1, _2, _3)",
       {at.power, loop.code, at.convert(at.source(1), real), at.convert(at.source(2), real)});

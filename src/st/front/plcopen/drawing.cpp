@@ -81,10 +81,11 @@ class Reader {
  private:
   void take_sequence(const plcopen::Survey& survey) {
     if (const Node comment = survey.contradiction())
-      builder_.diagnostics().refuse(xml_.position(comment),
-                                    "a project has one {order}; remove the other");
+      builder_.diagnostics().refuse(
+          xml_.position(comment),
+          "a project has one {order}; remove the other, which is a comment or the setting `order`");
     diagram_.sequence = survey.sequence();
-    if (diagram_.sequence == diagram::Sequence::by_position) return;
+    if (diagram_.sequence == Order::by_position) return;
     for (Element& element : diagram_.elements) {
       if (element.kind == Kind::block) element.globals = survey.globals_of(element.text);
     }

@@ -4,9 +4,7 @@
 
 namespace vplc::st::plcopen {
 
-using diagram::Sequence;
-
-Survey::Survey(pugi::xml_node project) {
+Survey::Survey(pugi::xml_node project, Order stated) : sequence_(stated) {
   for (const pugi::xml_node pou : project.child("types").child("pous")) {
     Unit& unit = units_[upper(get(pou, "name"))];
     for (const pugi::xml_node list : pou.child("interface")) {
@@ -21,18 +19,18 @@ Survey::Survey(pugi::xml_node project) {
     read_comment(text.node());
   // OpenPLC's editor went by position too, until it moved to Python 3. It dates all that it saves.
   constexpr std::string_view kPython3 = "2022-12";
-  if (sequence_ == Sequence::in_doubt &&
+  if (sequence_ == Order::unstated &&
       get(project.child("contentHeader"), "modificationDateTime") < kPython3)
-    sequence_ = Sequence::by_position;
+    sequence_ = Order::by_position;
 }
 
 void Survey::read_comment(pugi::xml_node comment) {
   std::string text = upper(comment.value());
   std::erase(text, ' ');
-  for (const auto& [words, stated] : {std::pair{"{ORDER'FILE'}", Sequence::by_file},
-                                      {"{ORDER'POSITION'}", Sequence::by_position}}) {
+  for (const auto& [words, stated] :
+       {std::pair{"{ORDER'FILE'}", Order::by_file}, {"{ORDER'POSITION'}", Order::by_position}}) {
     if (text.find(words) == std::string::npos) continue;
-    if (sequence_ != Sequence::in_doubt && sequence_ != stated) contradiction_ = comment;
+    if (sequence_ != Order::unstated && sequence_ != stated) contradiction_ = comment;
     sequence_ = stated;
   }
 }

@@ -9,10 +9,10 @@ namespace vplc::st::plcopen {
 
 class Survey {
  public:
-  explicit Survey(pugi::xml_node project);
+  Survey(pugi::xml_node project, Order stated);
 
-  [[nodiscard]] diagram::Sequence sequence() const { return sequence_; }
-  /// A comment that states another order than an earlier one, if there is any.
+  [[nodiscard]] Order sequence() const { return sequence_; }
+  /// A comment that states another order than the Dialect or an earlier one, if there is any.
   [[nodiscard]] pugi::xml_node contradiction() const { return contradiction_; }
   /// The globals that a unit names, or the instances within it do.
   [[nodiscard]] std::vector<std::string> globals_of(std::string_view unit) const;
@@ -25,7 +25,7 @@ class Survey {
 
   void read_comment(pugi::xml_node comment);
 
-  diagram::Sequence sequence_ = diagram::Sequence::in_doubt;
+  Order sequence_;
   pugi::xml_node contradiction_;
   std::map<std::string, Unit> units_;
 };

@@ -59,6 +59,9 @@ struct Transition {
   diagram::Point corner;
 };
 
+inline constexpr const char* kJumpFromBranch =
+    "the join does not wait for a branch that ends in a jump, which no recording confirms; test it";
+
 struct Chart {
   Tool tool = Tool::unknown;
   std::string pou;

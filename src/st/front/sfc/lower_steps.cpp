@@ -27,12 +27,25 @@ std::map<std::size_t, std::vector<const Step*>> networks_of(const Chart& chart) 
   return networks;
 }
 
+void note_rival_branches(const Chart& chart, Diagnostics& diagnostics) {
+  std::vector<int> ways_out(chart.steps.size());
+  for (const Transition& transition : chart.transitions) {
+    for (const std::size_t step : transition.from) {
+      if (transition.priority || ++ways_out[step] != 2) continue;
+      diagnostics.note_unconfirmed(chart.steps[step].position,
+                                   "if two branches from here are taken at once, the chart goes on "
+                                   "as in OpenPLC 3, from which the newest Beremiz differs");
+    }
+  }
+}
+
 }  // namespace
 
 Block lower(Chart chart, syntax::Builder& builder) {
   if (chart.steps.empty()) return {};
   if (std::ranges::none_of(chart.steps, &Step::is_initial))
     fail(chart.steps[0].position, "this chart has no initial step");
+  if (chart.tool == Tool::openplc) note_rival_branches(chart, builder.diagnostics());
   builder.keep(outline_of(chart));
   return Lowering(std::move(chart), builder).run();
 }

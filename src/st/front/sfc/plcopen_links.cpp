@@ -75,6 +75,9 @@ void DrawnLinks::index(Node element) {
 }
 
 void DrawnLinks::open_macro(Node macro) {
+  builder_.diagnostics().note_unconfirmed(
+      xml_.position(macro),
+      "this macro step runs as if its steps were drawn here, which no recording confirms; test it");
   std::set<Node> continued;
   for (const Node element : content_of(macro)) {
     if (is(element, "actionBlock")) continue;
@@ -129,8 +132,9 @@ std::vector<pugi::xml_node> DrawnLinks::before(Node element) {
     std::vector<Node> sources = sources_of(passed);
     count_links(links_, sources.size(), builder_.here());
     // A branch that has jumped away leaves the join no step to wait for.
-    if (is(passed, "simultaneousConvergence"))
-      std::erase_if(sources, [](Node source) { return is(source, "jumpStep"); });
+    if (is(passed, "simultaneousConvergence") &&
+        std::erase_if(sources, [](Node source) { return is(source, "jumpStep"); }) > 0)
+      builder_.diagnostics().note_unconfirmed(xml_.position(passed), kJumpFromBranch);
     // A join that lacks a branch would not wait for it.
     for (const Node point : passed.children("connectionPointIn")) {
       if (is(passed, "simultaneousConvergence") && point.child("connection").empty())

@@ -130,6 +130,8 @@ class Reader {
       if (is_parallel ? !own.transitions.empty() : !own.steps.empty() && !all.steps.empty())
         fail(builder_.here(),
              "a parallel branch ends in a step or a jump, and an alternative one in no step");
+      if (is_parallel && own.steps.empty())
+        builder_.diagnostics().note_unconfirmed(builder_.here(), kJumpFromBranch);
       count_links(links_, own.steps.size() + own.transitions.size(), builder_.here());
       all.steps.insert(all.steps.end(), own.steps.begin(), own.steps.end());
       all.transitions.insert(all.transitions.end(), own.transitions.begin(), own.transitions.end());

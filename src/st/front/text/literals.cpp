@@ -212,20 +212,25 @@ std::int64_t read_time(const TimePrefix& prefix, std::string_view text, Position
        examples.at(prefix.separators));
 }
 
-std::string read_string(std::string_view quoted, Position position) {
+std::string read_string(std::string_view quoted, Position position, Strings strings) {
   const bool wide = quoted.front() == '"';
   std::string_view rest = quoted.substr(1, quoted.size() - 2);
   std::string bytes;
   while (!rest.empty()) {
     const std::string_view plain = rest.substr(0, rest.find('$'));
     rest.remove_prefix(plain.size());
-    const std::optional<std::string> converted = wide ? to_utf16(plain) : std::string(plain);
-    if (!converted) fail(position, "this WSTRING is not UTF-8; save the file as UTF-8");
-    bytes += *converted;
+    const std::optional<std::string> units =
+        wide || strings != Strings::unstated ? to_utf16(plain) : "";
+    if (!units)
+      fail(position, "this {} is not UTF-8; save the file as UTF-8", wide ? "WSTRING" : "STRING");
+    bytes += wide                               ? *units
+             : strings == Strings::windows_1252 ? to_windows_1252(*units)
+                                                : std::string(plain);
     if (rest.empty()) break;
     rest.remove_prefix(1);
     const char16_t code = read_escape(rest, wide ? 4 : 2, position);
-    bytes += static_cast<char>(code & 0xFFU);
+    const auto low = static_cast<char>(code & 0xFFU);
+    bytes += !wide && strings == Strings::utf8 ? windows_1252_as_utf8(low) : std::string(1, low);
     if (wide) bytes += static_cast<char>(code >> 8U);
   }
   if (bytes.size() / (wide ? 2 : 1) > kMaxStringLength) {

@@ -34,7 +34,8 @@ std::int64_t read_time(const TimePrefix& prefix, std::string_view text, Position
 std::optional<std::int64_t> try_read_time(const TimePrefix& prefix, std::string_view text);
 
 /// The bytes of a quoted string: as in the file for 'text', and UTF-16LE for "text".
-std::string read_string(std::string_view quoted, Position position);
+std::string read_string(std::string_view quoted, Position position,
+                        Strings strings = Strings::unstated);
 
 enum class Area : std::uint8_t { input, output, memory };
 

@@ -65,7 +65,8 @@ Modifiers Parser::parse_modifiers() {
 
 Pou Parser::parse_pou(PouKind kind, std::string_view closing) {
   saw_pou_ = true;
-  Pou pou{.kind = kind, .modifiers = parse_modifiers()};
+  const bool called_after_init = tokens_[next_ - 1].attributes.after_init;
+  Pou pou{.kind = kind, .modifiers = parse_modifiers(), .called_after_init = called_after_init};
   pou.name = expect_name();
   parse_ancestors(pou);
   if (kind == PouKind::function && accept(":")) pou.result = {{pou.name}, parse_type()};

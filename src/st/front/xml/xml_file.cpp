@@ -39,7 +39,8 @@ void collect_text(pugi::xml_node element, std::string& text, pugi::xml_node& fir
 
 }  // namespace
 
-XmlFile::XmlFile(std::string_view text, std::uint32_t file) : text_(text), milestones_{{file}} {
+XmlFile::XmlFile(std::string_view text, std::uint32_t file, Tool tool, Order order)
+    : text_(text), tool_(tool), order_(order), milestones_{{file}} {
   for (std::size_t at = 0; at < text.size(); at += kMilestoneBytes) {
     milestones_.push_back(after(milestones_.back(), text.substr(at, kMilestoneBytes)));
   }
@@ -88,7 +89,7 @@ Tool XmlFile::tool() const {
   const std::string_view format = root().attribute("xmlns").value();
   if (std::string_view(root().name()) == "TcPlcObject" || format.ends_with("tc6_0200"))
     return Tool::codesys;
-  return format.ends_with("tc6_0201") ? Tool::openplc : Tool::unknown;
+  return format.ends_with("tc6_0201") ? Tool::openplc : tool_;
 }
 
 }  // namespace vplc::st

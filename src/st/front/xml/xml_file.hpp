@@ -10,8 +10,9 @@ namespace vplc::st {
 
 class XmlFile {
  public:
-  /// `text` must outlive this.
-  XmlFile(std::string_view text, std::uint32_t file);
+  /// `text` must outlive this. The last two are the settings of a Dialect.
+  XmlFile(std::string_view text, std::uint32_t file, Tool tool = Tool::unknown,
+          Order order = Order::unstated);
 
   [[nodiscard]] pugi::xml_node root() const { return document_.document_element(); }
   [[nodiscard]] Position position(pugi::xml_node node) const;
@@ -24,13 +25,15 @@ class XmlFile {
   [[nodiscard]] Tool tool() const;
   /// Made when it is first needed.
   [[nodiscard]] const plcopen::Survey& survey() const {
-    return survey_ ? *survey_ : survey_.emplace(root());
+    return survey_ ? *survey_ : survey_.emplace(root(), order_);
   }
 
  private:
   [[nodiscard]] Position position_at(std::ptrdiff_t offset) const;
 
   std::string_view text_;
+  Tool tool_;
+  Order order_;
   /// The positions of evenly spaced bytes, since a file may be one long line.
   std::vector<Position> milestones_;
   pugi::xml_document document_;
