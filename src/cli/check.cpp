@@ -13,6 +13,7 @@
 #include "deploy/plan/upgrade.hpp"
 #include "plant/description/direct_devices.hpp"
 #include "plant/description/link_programs.hpp"
+#include "plant/description/link_rings.hpp"
 #include "plant/description/stop_values.hpp"
 #include "plant/description/unwired.hpp"
 #include "plant/generate/trial.hpp"
@@ -256,6 +257,7 @@ int run() {
   // Last, since a plant that is about to be upgraded may fail these, and needs the warnings.
   std::fflush(stdout);
   plant::require_stop_values(plant);
+  plant::require_no_rings(plant);
   if (const auto needs = plant::needs_of_a_third_host(plant); !needs.empty()) {
     throw std::runtime_error(fmt::format("two hosts are too few:\n  {}", fmt::join(needs, "\n  ")));
   }

@@ -46,6 +46,7 @@ std::uint64_t digest_of(const Links& links, std::uint64_t seed) {
       text += fmt::format("{} {} {} {} {} {};", inlet.key, text_of(inlet.end),
                           text_of(inlet.valid.value_or(LinkEnd{})),
                           fmt::join(inlet.substitute, ","), inlet.watchdog.count(), inlet.vital);
+      if (!inlet.initial.empty()) text += fmt::format("{};", fmt::join(inlet.initial, ","));
     }
   }
   return XXH3_64bits_withSeed(text.data(), text.size(), seed);

@@ -22,6 +22,15 @@ struct Outlet {
   LinkEnd end;
 };
 
+enum class InletState : std::uint8_t {
+  /// The link has given no value in this run. A vital one also comes back to this if its sender
+  /// lacks the variable.
+  unheard,
+  behind,
+  /// The variable has the value of the scan in its feed's note.
+  current,
+};
+
 /// A variable that follows another controller's.
 struct Inlet {
   /// That of the sender's Outlet.
@@ -35,6 +44,8 @@ struct Inlet {
   std::string valid_name;
   /// What it gets while it is not valid. Empty: it keeps its value.
   Bytes substitute;
+  /// What it gets while it is InletState::unheard. Empty: the same.
+  Bytes initial;
   /// The age up to which a value is valid.
   Duration watchdog{};
   /// The program could not tell that the value is old, so it must not run without it.
@@ -46,15 +57,13 @@ struct Inlet {
   std::uint32_t difference_at = 0;
 
   /// The program could not tell its own declared value from the sender's.
-  [[nodiscard]] bool is_needed_to_start() const { return !valid && substitute.empty(); }
-};
-
-enum class InletState : std::uint8_t {
-  /// The sender has not been heard to have the variable.
-  unheard,
-  behind,
-  /// The variable has the value of the scan in its feed's note.
-  current,
+  [[nodiscard]] bool is_needed_to_start() const {
+    return !valid && substitute.empty() && initial.empty();
+  }
+  /// What the description gives it in a state that is not valid. Empty: it keeps its value.
+  [[nodiscard]] const Bytes& stated_for(InletState state) const {
+    return substitute.empty() && state == InletState::unheard ? initial : substitute;
+  }
 };
 
 inline constexpr std::uint32_t kFeedNoteBytes = 40;
@@ -66,6 +75,7 @@ struct Feed {
   /// The sender's.
   Duration period{};
   /// If sender and receiver wait for each other by vital links, how many controllers do. Else 0.
+  /// See plant/description/link_rings.hpp.
   std::uint32_t ring = 0;
   /// Those that share a `valid` stand together.
   std::vector<Inlet> inlets;

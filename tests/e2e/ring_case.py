@@ -1,4 +1,4 @@
-"""Two controllers that wait for each other."""
+"""Two controllers that wait for each other, as in a revision of release 0.7.0."""
 
 from plant_case import PlantCase
 
@@ -19,7 +19,8 @@ TABLES = """period = "50ms"
 name = "cell"
 program = "line.st"
 period = "100ms"
-[[link]]
+"""
+RING = """[[link]]
 from = "cell.Sent"
 to = "line.Got"
 watchdog = "20s"
@@ -33,6 +34,8 @@ watchdog = "20s"
 class RingCase(PlantCase):
     def write_plant(self):
         self.write_small_plant(PROGRAM, TABLES)
+        # Hosts run what `vplc check` refuses.
+        self.rewrite_plant(self.plant.read_text() + RING)
 
     def let_cell_scan(self, count):
         goal = self.status_of("cell")["cycle"] + count

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "plant/description/link_rings.hpp"
 #include "plant/description/unwired.hpp"
 #include "plant/placement/capacity.hpp"
 #include "plant/placement/link_flows.hpp"
@@ -170,6 +171,34 @@ TEST_F(Linked, AHeldLinkClosesARingForTheStart) {
   EXPECT_EQ(held[2].ring, Ring());
   EXPECT_EQ(held[1].links.incoming.at(0).ring, 0U);
   EXPECT_EQ(closed_with("valid = 'Good'")[0].ring, Ring());
+}
+
+TEST_F(Linked, ARingNeedsALinkThatSaysWhatToBeginWith) {
+  const std::string chain = link("a.Speed", "b.Other") + link("b.Speed", "c.1.Other");
+  for (const char* setting : {"", "hold_inputs = true"}) {
+    Plant plant = with(chain + link("b.Speed", "a.Other", setting));
+    EXPECT_THAT([&] { require_no_rings(plant); },
+                testing::AllOf(refuses("plant.toml:5: a.Speed -> b.Other\nChoose"),
+                               refuses("plant.toml:13: b.Speed -> a.Other")));
+    plant.rules = Level::k0_7;
+    EXPECT_NO_THROW(require_no_rings(plant));
+  }
+  for (const char* setting :
+       {"valid = 'Good'", "substitute = 0", "hold_inputs = true\ninitial = 0"})
+    EXPECT_NO_THROW(require_no_rings(with(chain + link("b.Speed", "a.Other", setting)))) << setting;
+}
+
+TEST_F(Linked, AnInitialValueIsForALinkThatHoldsAndIsPartOfTheProgram) {
+  const auto held = [](const std::string& value) {
+    return link("a.Speed", "b.Other", "hold_inputs = true\n" + value);
+  };
+  expect_refusal(link("a.Speed", "b.Other", "initial = 1"), "would never run on `initial`");
+  expect_refusal(link("a.Speed", "b.Other", "initial = 1\nsubstitute = 2"), "takes no `initial`");
+  expect_refusal(held("initial = 'TRUE'"), "link a.Speed -> b.Other");
+  std::set<std::uint64_t> ids;
+  for (const char* value : {"", "initial = 0", "initial = 1"})
+    ids.insert(load_programs(with(held(value)), std::vector{1U})[0].program->fingerprint());
+  EXPECT_EQ(ids.size(), 3U);
 }
 
 TEST_F(Linked, OnlyVitalLinksMakeARing) {

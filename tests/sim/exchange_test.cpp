@@ -214,6 +214,53 @@ TEST(Links, ThatAreVitalHaltAWholeRingWhichThenStartsByItself) {
   EXPECT_FALSE(world.run_until([&] { return halted() != 0; }, 1s));
 }
 
+constexpr Shape kHeld{
+    .hosts = 4, .controllers = 3, .standbys = 2, .clients = 0, .linking = Linking::held};
+
+TEST(Links, ThatAreHeldGiveTheirInitialValuesOnlyUntilTheSenderHasRun) {
+  Scenario plant(kHeld);
+  World& world = plant.world;
+  world.excuse_deadlines();
+  write_tag(world, 1, "BatchTarget", 0, replica::RunCommand::stop);
+  ASSERT_TRUE(world.stop_cleanly());
+  world.start_hosts();
+  world.run_for(3s);
+  // The third waits for the second, and the first begins without the third. It adds 1 to `Heard`.
+  EXPECT_TRUE(world.machine(2).safe());
+  EXPECT_TRUE(world.machine(0).driven());
+  EXPECT_EQ(read_tag(world, 0, "Heard"), 78U);
+  plant.host(world.primary(0).value()).crash();
+  world.run_for(100ms);
+  EXPECT_EQ(read_tag(world, 0, "Heard"), 78U);
+
+  write_tag(world, 1, "BatchTarget", 0, replica::RunCommand::start);
+  ASSERT_TRUE(world.run_until([&] { return is_valid(world, 0); }, 1s));
+  write_tag(world, 2, "BatchTarget", 0, replica::RunCommand::stop);
+  plant.run_periods(6);
+  EXPECT_TRUE(world.machine(0).driven());
+  EXPECT_EQ(read_tag(world, 0, "Heard"), read_tag(world, 2, "Digest").value() + 1);
+}
+
+TEST(Links, ThatAreHeldStartTheirRingThoughAHostDiesMeanwhile) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario plant(kHeld, seed);
+    World& world = plant.world;
+    world.excuse_deadlines();
+    write_tag(world, 0, "BatchTarget", 0, replica::RunCommand::stop);
+    ASSERT_TRUE(world.stop_cleanly());
+    world.start_hosts();
+    world.run_for(3s);
+    EXPECT_TRUE(world.machine(1).safe() && world.machine(2).safe());
+    write_tag(world, 0, "BatchTarget", 0, replica::RunCommand::start);
+    plant.run_periods(4 * world.random().fraction());
+    plant.host(seed % kHeld.hosts).crash();
+    const auto runs = [&] {
+      return is_valid(world, 0) && is_valid(world, 1) && is_valid(world, 2);
+    };
+    EXPECT_TRUE(world.run_until(runs, 1s)) << seed;
+  }
+}
+
 TEST(Links, ThatAreVitalHaltTheReceiverOfALostSender) {
   const Shape shape = linked([](Shape& each) {
     each.linking = Linking::vital;

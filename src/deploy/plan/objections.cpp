@@ -35,7 +35,9 @@ class Objections {
     if (seen.halts.need_operator() || seen.state == client::State::lost) return;
     lines.insert(fmt::format(
         "{} would run on an old value, and not know it, while the link {} changes. Stop it first. "
-        "Or give the link `valid`, `substitute` or `hold_inputs`, both before and after the change",
+        "Or give the link `valid`, `substitute` or `hold_inputs`, both before and after the "
+        "change. "
+        "To hold a new variable, it needs `initial` too",
         receiver, link));
   }
 

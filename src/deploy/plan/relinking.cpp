@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "plant/description/link_programs.hpp"
 #include "st/links.hpp"
 #include "st/runtime/temporary_folder.hpp"
@@ -33,6 +34,14 @@ struct Side {
       return own.sender == link.sender && own.to == link.to && key_of(own) == its_side.key_of(link);
     });
   }
+  /// Whether a change from this side carries a value into the link's variable.
+  [[nodiscard]] bool has_variable_of(const IncomingLink& link, const Side& its_side) const {
+    try {
+      return key_of(link) == its_side.key_of(link);
+    } catch (const InputError&) {
+      return false;
+    }
+  }
 };
 
 }  // namespace
@@ -41,14 +50,14 @@ std::map<std::string, std::string> changed_vital_links(const plant::Plant& befor
                                                        const Revision& from,
                                                        const plant::Plant& after,
                                                        const Revision& to) {
-  const auto has_vital = [](const Sources& sources) {
-    return std::ranges::any_of(sources.links.incoming, &IncomingLink::is_vital);
+  const auto needs_a_link = [](const Sources& sources) {
+    return std::ranges::any_of(sources.links.incoming, &IncomingLink::is_needed_to_start);
   };
   std::set<std::string> receivers;
   for (const auto& [name, next] : to.controllers) {
     const auto old = from.controllers.find(name);
     if (old == from.controllers.end() || old->second == next) continue;
-    if (has_vital(old->second) || has_vital(next)) receivers.insert(name);
+    if (needs_a_link(old->second) || needs_a_link(next)) receivers.insert(name);
   }
   std::map<std::string, std::string> changed;
   if (receivers.empty()) return changed;
@@ -60,7 +69,10 @@ std::map<std::string, std::string> changed_vital_links(const plant::Plant& befor
     const Side old{from.controllers.at(name).links.incoming, *old_programs.at(name)};
     const Side next{to.controllers.at(name).links.incoming, *new_programs.at(name)};
     for (const IncomingLink& link : next.links) {
-      if (link.is_vital() && old.lacks(link, next)) changed.emplace(name, name_of(link, name));
+      const bool holds_nothing = after.rules >= Level::k0_8 && link.is_needed_to_start() &&
+                                 !old.has_variable_of(link, next);
+      if ((link.is_vital() && old.lacks(link, next)) || holds_nothing)
+        changed.emplace(name, name_of(link, name));
     }
     for (const IncomingLink& link : old.links) {
       // A sender that is removed has stopped, so the old program waits.

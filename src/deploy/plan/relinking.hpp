@@ -7,7 +7,7 @@
 namespace vplc::deploy {
 
 /// By the name of a controller that both plants have, a vital link to it that is added, removed or
-/// given another type.
+/// given another type, or a link that would hold the value of a new variable.
 std::map<std::string, std::string> changed_vital_links(const plant::Plant& before,
                                                        const Revision& from,
                                                        const plant::Plant& after,

@@ -12,6 +12,7 @@ Json json_of(const plant::Links& links) {
     incoming.push_back(
         Json::array({link.sender, link.from, link.to, link.valid, link.substitute, link.hold_inputs,
                      link.watchdog.count(), link.senders_period.count(), link.ring}));
+    if (!link.initial.empty()) incoming.back().push_back(link.initial);
   }
   Json outgoing = Json::array();
   for (const plant::OutgoingLink& link : links.outgoing) outgoing.push_back(link.from);
@@ -26,6 +27,7 @@ plant::Links links_of(const Json& json) {
     };
     links.incoming.push_back({link.at(0), link.at(1), link.at(2), link.at(3), link.at(4),
                               link.at(5), time_at(6), time_at(7), link.at(8)});
+    if (link.size() > 9) links.incoming.back().initial = link[9];
   }
   for (const Json& from : json.at("outgoing")) links.outgoing.push_back({from});
   return links;

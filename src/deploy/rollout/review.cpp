@@ -13,6 +13,7 @@
 #include "deploy/plan/upgrade.hpp"
 #include "deploy/revision/difference.hpp"
 #include "deploy/revision/layout.hpp"
+#include "plant/description/link_rings.hpp"
 #include "plant/description/stop_values.hpp"
 #include "st/syntax/source.hpp"
 
@@ -130,6 +131,7 @@ void warn_of_earlier_fields(const Proposal& proposal) try {
 bool review(Proposal& proposal) {
   const Options& options = proposal.options;
   plant::require_stop_values(proposal.after);
+  plant::require_no_rings(proposal.after);
   require_etcd_kept(proposal.before, proposal.after);
   const Reshaping& change = proposal.change;
   Revision& wanted = proposal.wanted;

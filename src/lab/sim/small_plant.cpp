@@ -196,21 +196,25 @@ void add_a_network(const Shape& shape, plant::Plant& plant) {
 
 void link_in_a_ring(const Shape& shape, Setup& setup) {
   const bool vital = shape.linking == Linking::vital;
+  const bool held = shape.linking == Linking::held;
   for (std::uint32_t i = 0; i < shape.controllers; ++i) {
     plant::Controller& controller = setup.plant.controllers[i];
     const plant::Controller& sender =
         setup.plant.controllers[(i + shape.controllers - 1) % shape.controllers];
-    for (const auto& [from, to] :
-         {std::pair{"Closed", "Flags.3"}, {"Digest", "Heard"}, {"Recipe", "Copy"}}) {
+    for (const auto& [from, to, initial] : {std::tuple{"Closed", "Flags.3", "TRUE"},
+                                            {"Digest", "Heard", "77"},
+                                            {"Recipe", "Copy", "[5]"}}) {
       controller.links.outgoing.push_back({from});
       controller.links.incoming.push_back(
           {.sender = sender.name,
            .from = from,
            .to = to,
-           .valid = vital ? "" : "HeardValid",
+           .valid = vital || held ? "" : "HeardValid",
+           .hold_inputs = held,
            .watchdog = plant::shortest_link_watchdog(sender.period, controller.period),
            .senders_period = sender.period,
-           .ring = vital ? shape.controllers : 0});
+           .ring = vital ? shape.controllers : 0,
+           .initial = held && i == 0 ? initial : ""});
     }
     const auto program = plant::with_links(controller, setup.programs[i].program);
     const ByteView image = program->initial_image();

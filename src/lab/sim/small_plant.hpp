@@ -25,8 +25,9 @@ inline constexpr std::uint32_t kMostExtraCouplers = 3;
 /// See Deployer and Reshaper.
 enum class Deploys : std::uint8_t { none, careful, hasty };
 
-/// Links have a validity flag, or else are vital.
-enum class Linking : std::uint8_t { none, flagged, vital };
+/// Links have a validity flag, or else are vital, as in a ring that release 0.7.0 has deployed.
+/// With `held` they hold their values, and those to the first controller have an `initial` one.
+enum class Linking : std::uint8_t { none, flagged, vital, held };
 
 struct Shape {
   /// Host `i` is in rack `i % 3`.

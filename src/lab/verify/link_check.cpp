@@ -48,7 +48,7 @@ void LinkCheck::took(const record::Scanned& scan, ByteView image, const st::Feed
   const replica::FeedNote note = replica::FeedNote::in(image, feed);
   Last& last = last_[feed.sender];
   judge_flags(scan.scan, image, feed, note.halt == 0);
-  for (const st::Inlet& inlet : feed.inlets) judge_held(scan.scan, image, inlet);
+  for (const st::Inlet& inlet : feed.inlets) judge_held(scan, image, inlet);
   if (!note.scan) return;
   if (note.scan < last.note.scan && note.run_began <= last.note.run_began) {
     case_.found(Violation::link_went_back, "{} had {} of {}, after {}", describe(scan.scan),
@@ -68,7 +68,8 @@ void LinkCheck::took(const record::Scanned& scan, ByteView image, const st::Feed
   bool timed_out = false;
   for (const st::Inlet& inlet : feed.inlets) {
     const st::InletState state = state_of(image, inlet);
-    timed_out = timed_out || (state == st::InletState::behind && note.halt == 0);
+    timed_out = timed_out ||
+                (state == st::InletState::behind && note.halt == 0 && note.age > inlet.watchdog);
     if (scan.ran && inlet.vital && note.halt != 0 &&
         (note.halt & ~wire::Origin::kDiffers) < wire::Origin::kRehearsed + feed.ring) {
       case_.found(Violation::wrong_link, "{} ran on the old values of {}, which was halted",
@@ -91,18 +92,23 @@ void LinkCheck::took(const record::Scanned& scan, ByteView image, const st::Feed
   match(post, follower);
 }
 
-void LinkCheck::judge_held(ScanId scan, ByteView image, const st::Inlet& inlet) {
-  const Given now{scan.cycle, digest_of(image, inlet.end)};
+void LinkCheck::judge_held(const record::Scanned& scan, ByteView image, const st::Inlet& inlet) {
+  const Given now{scan.scan.cycle, digest_of(image, inlet.end), scan.ran};
   const auto [known, is_first] = given_.try_emplace(inlet.own_key);
   const Given before = std::exchange(known->second, now);
-  if (state_of(image, inlet) == st::InletState::current) return;
-  const bool holds = inlet.substitute.empty();
+  const st::InletState state = state_of(image, inlet);
+  if (state == st::InletState::current) return;
+  const Bytes& stated = inlet.stated_for(state);
+  const bool holds = stated.empty();
   if (holds && (is_first || before.cycle + 1 != now.cycle)) return;
-  const std::uint64_t expected =
-      holds ? before.digest : XXH3_64bits(inlet.substitute.data(), inlet.substitute.size());
-  if (now.digest == expected) return;
+  if (state == st::InletState::unheard && inlet.is_needed_to_start() && scan.ran && !before.ran &&
+      case_.controller.ring == plant::Ring()) {
+    case_.found(Violation::wrong_link, "{} ended a halt, though {} had no value yet",
+                describe(scan.scan), inlet.name);
+  }
+  if (now.digest == (holds ? before.digest : XXH3_64bits(stated.data(), stated.size()))) return;
   case_.found(Violation::wrong_link, "in {}, {} was not valid, and did not have its {}",
-              describe(scan), inlet.name, holds ? "last value" : "substitute");
+              describe(scan.scan), inlet.name, holds ? "last value" : "stated value");
 }
 
 void LinkCheck::judge_flags(ScanId scan, ByteView image, const st::Feed& feed, bool sender_ran) {

@@ -36,11 +36,12 @@ class LinkCheck {
   struct Given {
     Cycle cycle = 0;
     std::uint64_t digest = 0;
+    bool ran = false;
   };
 
   void took(const record::Scanned& scan, ByteView image, const st::Feed& feed);
-  /// A link that is not valid gives its substitute, or what it gave the scan before.
-  void judge_held(ScanId scan, ByteView image, const st::Inlet& inlet);
+  /// A link that is not valid gives its stated value, or what it gave the scan before.
+  void judge_held(const record::Scanned& scan, ByteView image, const st::Inlet& inlet);
   void judge_flags(ScanId scan, ByteView image, const st::Feed& feed, bool sender_ran);
   /// These three need the post's mutex.
   void match(LinkPost& post, LinkPost::Follower& follower);

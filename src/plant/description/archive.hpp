@@ -54,8 +54,8 @@ void visit_members(Part& part, auto& io) {
     auto& [addresses, wired_tags, rules, tool, order, strings] = part;
     io(addresses, wired_tags, rules, tool, order, strings);
   } else if constexpr (std::is_same_v<Type, IncomingLink>) {
-    auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring, line] = part;
-    io(sender, from, to, valid, substitute, hold, watchdog, period, ring, line);
+    auto& [sender, from, to, valid, substitute, hold, watchdog, period, ring, initial, line] = part;
+    io(sender, from, to, valid, substitute, hold, watchdog, period, ring, initial, line);
   } else if constexpr (std::is_same_v<Type, Plant>) {
     auto& [name, file, keys, cache, tuning, hosts, fields, controllers, revisions, etcd, scada,
            networks, one_port, code_source, ids_left_out, outlines_left_out, pasts, rules, level] =

@@ -67,6 +67,7 @@ void add_inlet(const IncomingLink& link, const st::Program& program, st::Feed& f
                   .watchdog = link.watchdog,
                   .vital = link.is_vital()};
   if (!link.substitute.empty()) inlet.substitute = program.parse(tag, link.substitute);
+  if (!link.initial.empty()) inlet.initial = program.parse(tag, link.initial);
   auto place = feed.inlets.end();
   if (!link.valid.empty()) {
     const st::Tag flag = find_target(program, link.valid);

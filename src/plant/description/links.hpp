@@ -35,10 +35,14 @@ struct IncomingLink {
   Duration senders_period{};
   /// See st::Feed::ring.
   std::uint32_t ring = 0;
+  /// A literal for the time until it has had a value, or empty.
+  std::string initial;
   LinkLine line;
 
   /// As those of CouplerMap.
-  [[nodiscard]] bool is_needed_to_start() const { return valid.empty() && substitute.empty(); }
+  [[nodiscard]] bool is_needed_to_start() const {
+    return valid.empty() && substitute.empty() && initial.empty();
+  }
   [[nodiscard]] bool is_vital() const { return is_needed_to_start() && !hold_inputs; }
   bool operator==(const IncomingLink&) const = default;
 };
@@ -61,7 +65,8 @@ struct Links {
   bool operator==(const Links&) const = default;
 };
 
-/// Controllers that all wait for each other. A controller in none has an empty one.
+/// Controllers that all wait for each other. A controller in none has an empty one. See
+/// link_rings.hpp.
 struct Ring {
   /// The id of one of them.
   std::uint32_t name = 0;

@@ -148,7 +148,7 @@ class Reader {
       read_controller(controller);
       plant_.controllers.back().source_line += lines_before;
     }
-    links_.read(table, lines_before);
+    links_.read(table, lines_before, plant_.rules);
   }
 
   Plant finish() && {

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/error.hpp"
+#include "plant/description/link_rings.hpp"
 #include "plant/description/read_description.hpp"
 #include "plant/description/tag_names.hpp"
 #include "plant/placement/link_flows.hpp"
@@ -15,68 +16,11 @@ namespace vplc::plant {
 namespace {
 
 constexpr Duration kLongestWatchdog = std::chrono::minutes(10);
-constexpr std::uint32_t kNone = UINT32_MAX;
 
-using Indexes = std::unordered_map<std::string_view, std::uint32_t>;
-/// For each controller, some others.
-using Graph = std::vector<std::vector<std::uint32_t>>;
-
-/// Marks all that can be reached from `start` and has no mark yet. Adds each to `finished` after
-/// those that it led to.
-void walk(const Graph& graph, std::uint32_t start, std::vector<std::uint32_t>& marks,
-          std::vector<std::uint32_t>& finished) {
-  if (marks[start] != kNone) return;
-  marks[start] = start;
-  for (std::vector<std::pair<std::uint32_t, std::size_t>> path{{start, 0}}; !path.empty();) {
-    auto& [node, edge] = path.back();
-    if (edge == graph[node].size()) {
-      finished.push_back(node);
-      path.pop_back();
-    } else if (const std::uint32_t next = graph[node][edge++]; marks[next] == kNone) {
-      marks[next] = start;
-      path.emplace_back(next, 0);
-    }
-  }
-}
-
-/// That of each controller. Rings are the strongly connected parts of the graph of links that
-/// count.
-std::vector<Ring> rings_of(const Plant& plant, const Indexes& indexes,
-                           bool (IncomingLink::*counts)() const) {
-  const std::size_t count = plant.controllers.size();
-  Graph senders(count);
-  Graph receivers(count);
-  for (const std::uint32_t index : plant.all_controllers()) {
-    for (const IncomingLink& link : plant.controllers[index].links.incoming) {
-      if (!(link.*counts)()) continue;
-      senders[index].push_back(indexes.at(link.sender));
-      receivers[indexes.at(link.sender)].push_back(index);
-    }
-  }
-  std::vector<std::uint32_t> ring_of(count, kNone);
-  std::vector<std::uint32_t> order;
-  for (const std::uint32_t index : plant.all_controllers()) walk(senders, index, ring_of, order);
-  std::ranges::fill(ring_of, kNone);
-  std::vector<Ring> rings(count);
-  for (auto start = order.rbegin(); start != order.rend(); ++start) {
-    std::vector<std::uint32_t> ring;
-    walk(receivers, *start, ring_of, ring);
-    if (ring.size() < 2) continue;
-    for (const std::uint32_t member : ring)
-      rings[member] = {plant.controllers[*start].id, static_cast<std::uint32_t>(ring.size())};
-  }
-  return rings;
-}
-
-void find_rings(Plant& plant, const Indexes& indexes) {
-  const std::vector<Ring> vital = rings_of(plant, indexes, &IncomingLink::is_vital);
-  const std::vector<Ring> starting = rings_of(plant, indexes, &IncomingLink::is_needed_to_start);
-  for (const std::uint32_t index : plant.all_controllers()) {
-    plant.controllers[index].ring = starting[index];
-    for (IncomingLink& link : plant.controllers[index].links.incoming) {
-      if (vital[indexes.at(link.sender)] == vital[index]) link.ring = vital[index].size;
-    }
-  }
+std::string value_of(const Value& value) {
+  std::string literal = to_literal(value);
+  if (literal.empty()) value.expected("a value. An empty string is \"''\"");
+  return literal;
 }
 
 void connect(IncomingLink link, Controller& sender, Controller& receiver) {
@@ -111,23 +55,31 @@ void connect(IncomingLink link, Controller& sender, Controller& receiver) {
 
 }  // namespace
 
-void LinkReader::read(const Table& table, std::uint32_t lines_before) {
+void LinkReader::read(const Table& table, std::uint32_t lines_before, Level rules) {
   for (const Value& value : table.list("link")) {
     const Table keys =
-        value.table({"from", "to", "valid", "substitute", "hold_inputs", "watchdog"});
+        value.table({"from", "to", "valid", "substitute", "hold_inputs", "initial", "watchdog"});
     IncomingLink link{.from = keys.require("from").text(), .to = keys.require("to").text()};
     if (const auto valid = keys.find("valid")) {
       link.valid = valid->text();
       if (link.valid.empty()) valid->expected("the name of a BOOL of the receiver");
     }
-    if (const auto substitute = keys.find("substitute")) {
-      link.substitute = to_literal(*substitute);
-      if (link.substitute.empty()) substitute->expected("a value. An empty string is \"''\"");
-    }
+    if (const auto substitute = keys.find("substitute")) link.substitute = value_of(*substitute);
     if (const auto hold = keys.find("hold_inputs")) {
       link.hold_inputs = hold->boolean();
       if (link.hold_inputs && !link.substitute.empty()) {
         hold->refuse("a link cannot both hold its value and have a `substitute`");
+      }
+    }
+    if (const auto initial = keys.find("initial")) {
+      initial->require_rules(rules, Level::k0_8);
+      link.initial = value_of(*initial);
+      if (!link.substitute.empty())
+        initial->refuse("a link with a `substitute` begins with that, so it takes no `initial`");
+      if (link.valid.empty() && !link.hold_inputs) {
+        initial->refuse(
+            "this program waits for the link, so it would never run on `initial`. Add "
+            "`hold_inputs = true` or `valid`, or make it a `substitute`");
       }
     }
     if (const auto time = keys.find("watchdog")) {
@@ -141,7 +93,7 @@ void LinkReader::read(const Table& table, std::uint32_t lines_before) {
 void LinkReader::finish(Plant& plant) && {
   if (described_.empty()) return;
   const TagNames names(plant);
-  Indexes indexes;
+  std::unordered_map<std::string_view, std::uint32_t> indexes;
   for (const std::uint32_t index : plant.all_controllers()) {
     indexes[plant.controllers[index].name] = index;
   }
@@ -158,7 +110,7 @@ void LinkReader::finish(Plant& plant) && {
       throw InputError(fmt::format("{}:{}: {}", plant.file.string(), line, error.what()));
     }
   }
-  find_rings(plant, indexes);
+  find_rings(plant);
   for (Controller& controller : plant.controllers) {
     auto& [incoming, outgoing] = controller.links;
     std::ranges::sort(incoming, {}, [](const IncomingLink& link) {

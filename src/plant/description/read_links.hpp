@@ -9,7 +9,7 @@ namespace vplc::plant {
 class LinkReader {
  public:
   /// `table` is the document, or a later piece of it.
-  void read(const Table& table, std::uint32_t lines_before);
+  void read(const Table& table, std::uint32_t lines_before, Level rules);
   /// Gives each controller its ends. Throws InputError.
   void finish(Plant& plant) &&;
 

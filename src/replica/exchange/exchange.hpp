@@ -31,6 +31,7 @@ class Exchange {
   /// In place of a halted program's run. If it waits only for a ring that waits for it, the program
   /// runs on a copy of its variables, whose values go to the ring and nowhere else. A fault may
   /// come from the ring's old values, so it counts only once new ones have had time to arrive.
+  /// Deploys refuse such rings now: see plant/description/link_rings.hpp.
   st::Fault rehearse(const Image& image);
   /// The held scan can no longer be lost.
   void release(const Copy& copy);

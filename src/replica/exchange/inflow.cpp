@@ -127,6 +127,7 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
       std::max(note.halt & ~wire::Origin::kDiffers, wire::Origin::kRehearsed);
   // One whose senders would send what they last sent goes first, if there is one.
   const bool waits = (ledger.stopped & kStoppedForLinks) != 0;
+  const bool is_halted = ledger.halted();
   const std::uint64_t rounds = waits && (note.halt & wire::Origin::kDiffers) != 0 ? 3 : 1;
 
   std::uint32_t offset = 0;
@@ -134,24 +135,30 @@ void Inflow::take_feed(Image& image, const ScanInput& input, std::size_t index,
   for (const st::Inlet& inlet : feed.inlets) {
     const Region part{offset + 1, inlet.end.region.size};
     offset = part.end();
-    // Until the program has run, a link has no last value to hold. In a ring, though, a wait would
-    // end only by rehearsals, whose values no scan has had.
+    InletValue& value = values[&inlet - feed.inlets.data()];
+    const InletState before = value.recalled_state();
+    // A program neither starts nor goes on from a halt without a value to hold. In a ring, though,
+    // a wait would end only by rehearsals, whose values no scan has had.
+    const bool has_none = ledger.unrun != 0 || (before == InletState::unheard && is_halted);
     const bool is_needed =
-        inlet.vital || (ledger.unrun != 0 && inlet.is_needed_to_start() && intake.ring() == 0);
+        inlet.vital || (has_none && inlet.is_needed_to_start() && intake.ring() == 0);
     const bool runs = note.halt == 0 || (is_needed && has_no_cause);
     const bool fresh = note.age <= inlet.watchdog;
-    InletValue& value = values[&inlet - feed.inlets.data()];
-    InletState state = value.recalled_state();
+    InletState state = before;
     if (has_bundle) {
       state = intake.bundle()[part.offset - 1] != 0 ? InletState::current : InletState::unheard;
     }
     if (state == InletState::current && !(fresh && runs)) state = InletState::behind;
+    // Only a value ends the time before the first, and nothing brings that time back.
+    if (!inlet.vital && state != InletState::current)
+      state = before == InletState::unheard ? before : InletState::behind;
     patcher_.put(image, {{inlet.state_at, 1}}, {reinterpret_cast<const std::uint8_t*>(&state), 1});
 
     const bool is_valid = state == InletState::current && note.halt == 0;
-    const bool is_replaced = !is_valid && !inlet.substitute.empty();
+    const Bytes& stated = inlet.stated_for(state);
+    const bool is_replaced = !is_valid && !stated.empty();
     const bool has_news = !is_replaced && state == InletState::current && has_bundle;
-    if (is_replaced) value.give(image, 0, inlet.substitute);
+    if (is_replaced) value.give(image, 0, stated);
     if (has_news) give_news(value, image, intake, part);
     value.tracks_bundle = has_news;
     value.write(image, patcher_);

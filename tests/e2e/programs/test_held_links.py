@@ -1,6 +1,5 @@
 """A link with `hold_inputs` has no last value at a start."""
 
-from known_bug import known_bug
 from plant_case import PlantCase
 
 PROGRAM = """PROGRAM Member VAR Open, Blocked : BOOL; Scans, Unblocked : DINT; END_VAR
@@ -42,10 +41,11 @@ class HeldLinkTest(PlantCase):
         self.let_line_scan(200)
 
     def test_a_ring_runs_on_no_value_that_the_sender_never_had(self):
-        self.rewrite_plant(self.plant.read_text() + BACK + "hold_inputs = true\n")
+        ring = BACK + "hold_inputs = true\n"
+        self.rewrite_plant(self.plant.read_text() + "initial = true\n" + ring)
         self.restart_with_the_guard_stopped()
-        with known_bug("held-link-runs-on-a-declared-value", "unblocked"):
-            self.assertEqual(self.read("line", "Unblocked"), 0, "unblocked")
+        self.assertGreater(self.read("line", "Scans"), 0)
+        self.assertEqual(self.read("line", "Unblocked"), 0)
 
     def test_no_scan_runs_on_a_value_that_the_sender_never_had(self):
         self.restart_with_the_guard_stopped()
