@@ -76,12 +76,12 @@ A third comparison, of 3,809 programs, followed what was left. Reals had to be e
 | Agree | 3,128 | 3,219 |
 | Refused, mostly for what is not supported | 507 | 511 |
 | Fault | 14 | 3, for the budget of steps |
-| Differ in a value that is now followed, or is refused | 97 | 0 |
+| Differ in a value that is now followed, or is refused | 95 | 0 |
 | Sizes and addresses | 19 | 19 |
 | Last digits, and the bits of a not-a-number | 17 | 17 |
 | Bytes after a string's closing zero | 1 | 12. The others had faulted or been refused, for an index at that zero |
 | A `BOOL` above 1 | 9 | 9 |
-| `STRING_TO_TIME('1500')`, which gave 67 ms, and the date of a `TOD` that changes between two calls | Among the 97 | 3 |
+| `STRING_TO_TIME('1500')`, which gave 67 ms, and the date of a `TOD` that changes between two calls | 3 | 3 |
 | Only how a value is shown, or the comparison's own `addresses` | 16 | 16 |
 
 A wrong guess was that the 124 reals out of range were still open, as the table above says. Release 0.7.0 already wrapped them, and only `TRUNC` beyond a `DINT` was left.
