@@ -42,7 +42,7 @@ The first guess, that copies spend their allowances differently, was not needed 
 |---|---|---|
 | dataleads 7 | Its second relocation now needs `resume --force`, since the former hosts are off | It passes, and so does its control |
 | diagnosis 31 | It could not fill 32 MB of history in 68 s | With ten minutes it passes |
-| pilot 14 | Hosts asked one etcd member every 5 s, and needed two misses. So the alarm took up to 30 s | They now ask all at first, and any that has missed again at once |
+| pilot 14 | Hosts asked one etcd member every 5 s, and needed two misses. So the alarm took up to 30 s | They now ask all at first, and any that has missed again at once. The script passes |
 | J28, J64 | They show [two](bugs/kb17-staggered-cut.md) [bugs](bugs/number-of-hosts-needs-a-stop.md) that are open | |
 
 The tester's checker took only a jump of 10¹¹ cycles for a resume, and so gave 62 false findings in the run with several faults. With any large jump taken for one, it saw all 83 resumes.
@@ -50,3 +50,4 @@ The tester's checker took only a jump of 10¹¹ cycles for a resume, and so gave
 ## The checker's own rule for pulses
 
 The reference run and the replay called `drop_overridden_pulses`. They now apply a scan's forces and substitutes to an image of zeros and one of ones, and call an input overridden if both give the same.
+No test had run the checker on such pulses. `test_a_force_and_a_substitute_end_the_pulses_that_wait` now does, and fails on a host that drops them for the force of another variable.

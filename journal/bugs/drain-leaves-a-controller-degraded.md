@@ -5,5 +5,7 @@
 - **Found by** a model tester of the core.
 - **How it showed.** With large records and one standby, a drain can leave a controller degraded for seconds, and still exit with 0.
 - **Cause.** A learner's records make other records late.
-- **Fix.** The command now ends only once each controller has a standby: `StatusTest.ADrainIsNotOverWhileAControllerLacksItsStandby`. To try for the scans: let a learner's records wait for the others.
+- **Fix.** The command now ends only once each controller has a standby: `StatusTest.ADrainIsNotOverWhileAControllerLacksItsStandby`.
+- **Tried, and left out.** A learner's records waited for the others, as a second standby's do. In 16 simulated drains of ten such controllers, that saved 18 flagged outputs in one at 60 Mbit/s. At 50 Mbit/s it left one more controller degraded for good, and mended neither of the two that were. From 75 Mbit/s neither build flagged any.
+  So the order of records is not the whole cause. To try: count the learners and the moved primaries in the drain's forecast of the link, and refuse what cannot fit.
 - **Test.** `KnownBugProtection.ADrainOnABusyLinkDegradesNoScan`.

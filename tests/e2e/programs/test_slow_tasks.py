@@ -9,8 +9,9 @@ Flash := 0;
 IF Left > 0 AND Scans MOD Every = 0 THEN Flash := 1; Left := Left - 1; END_IF;
 END_PROGRAM
 PROGRAM Slow
-VAR Eye AT %IX0.0 : BOOL; Pulses : CTU; END_VAR
+VAR Eye AT %IX0.0 : BOOL; Pulses : CTU; Shown AT %QB1 : BYTE; END_VAR
 Pulses(CU := Eye);
+Shown := INT_TO_BYTE(Pulses.CV);
 END_PROGRAM
 CONFIGURATION Cell RESOURCE Cpu ON PLC
 TASK Seldom(INTERVAL := T#200ms);
@@ -23,7 +24,7 @@ model = "loopback"
 watchdog = "2s"
 [[controller.segment]]
 address = "{}20:4200"
-couplers = [{{ name = "io", inputs = 1, outputs = 1, latch = [0], substitute = [0] }}]
+couplers = [{{ name = "io", inputs = 1, outputs = 2, latch = [0], substitute = [0] }}]
 """
 
 
@@ -44,8 +45,10 @@ class SlowTaskTest(PlantCase):
                       "the alarm")
 
     def test_a_force_and_a_substitute_end_the_pulses_that_wait(self):
-        self.up()
-        self.run_vplc("write", self.plant, "line", "Fast.Every", "2")
+        record = self.folder / "record"
+        plant = self.up("--record", record)
+        # The force of another variable must end none.
+        self.run_vplc("force", self.plant, "line", "Fast.Every", "2")
         for verb, *words in (("force", "Lazy.Eye", "FALSE"), ("coupler", "off")):
             self.run_vplc("write", self.plant, "line", "Fast.Left", "60")
             self.wait_for(lambda: self.read("line", "Fast.Left") == 0, "the pulses")
@@ -55,6 +58,9 @@ class SlowTaskTest(PlantCase):
             self.pass_scans(40)
             self.assertEqual(self.read("line", "Lazy.Pulses.CV"), counted, verb)
             self.run_vplc("force", self.plant, "line", "--release-all")
+        self.interrupt(plant)
+        self.verify(record)
+        self.run_vplc("replay", self.plant, "line", record)
 
     def pass_scans(self, count):
         goal = self.read("line", "Fast.Scans") + count
