@@ -76,6 +76,17 @@ class Release010(ReleaseCase):
         self.expect(Starts="2", Edition=str(self.newest_edition - 1))
         self.interrupt(plant)
 
+    def test_a_commit_leaves_its_program_and_values_alone(self) -> None:
+        self.take("deployed", "data")
+        self.take("revisions", "revisions")
+        plant = self.up()
+        self.assertIn("no way back", self.run_vplc("upgrade", self.plant, "--commit").stdout)
+        self.expect(Starts="2", Edition=str(self.newest_edition))
+        self.assertEqual(self.interrupt(plant), 0)
+        plant = self.up()
+        self.expect(Starts="3", Edition=str(self.newest_edition))
+        self.interrupt(plant)
+
     def test_a_backup_is_restored(self) -> None:
         plant = self.up()
         self.restore("line", self.stored / "backup.st")

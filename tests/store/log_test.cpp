@@ -214,6 +214,32 @@ TEST_F(LogTest, AFullDiskKeepsTheOldStateAndCatchesUpLater) {
   EXPECT_EQ(cycle_of(reopened, kValve), 1);
 }
 
+TEST_F(LogTest, KeepsTheEarlierFormatUntilTheLevelRises) {
+  const auto has_format_of = [&](Level level) {
+    const Bytes expected = preamble(format_at(level));
+    return std::ranges::equal(ByteView(disk_.file.value()).first(expected.size()), expected);
+  };
+  Log log(disk_);
+  log.put_start(7, {.started = wire::Epoch{8}, .birth = 5});
+  ASSERT_FALSE(log.flush());
+  EXPECT_TRUE(has_format_of(Level::k0_7));
+  log.raise_level(Level::k0_8);
+  log.raise_level(Level::k0_7);
+  ASSERT_FALSE(log.flush());
+  EXPECT_TRUE(has_format_of(Level::k0_8));
+  const Log again(disk_);
+  EXPECT_EQ(again.level(), Level::k0_8);
+  EXPECT_NE(again.find(7), nullptr);
+}
+
+TEST_F(LogTest, ALevelCountsOnlyOnceAControllerHasRunThere) {
+  Log log(disk_);
+  log.raise_level(Level::k0_8);
+  ASSERT_FALSE(log.flush());
+  EXPECT_EQ(Log(disk_).found_level(), Level::k0_8);
+  EXPECT_EQ(Log(disk_).level(), Level::k0_7);
+}
+
 TEST_F(LogTest, RefusesAnotherVersion) {
   disk_.file = preamble(6);
   EXPECT_THAT([&] { return Log(disk_); },
