@@ -32,6 +32,8 @@ const Registration kDeploy({
         {"--dry-run", &options.dry_run, "Only show what would change, line by line"},
         {"--accept-loss", &options.accept_loss,
          "Go ahead even if retained values are dropped or narrowed"},
+        {"--overwrite", &options.overwrite,
+         "Go ahead even if that undoes changes which were deployed from another folder"},
         {"--stopped", &options.stopped,
          "Every host is stopped, so allow what a running plant cannot take"},
         {"--off", &options.fields_off,

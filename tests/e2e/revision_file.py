@@ -55,6 +55,14 @@ def renumbered(stored: bytes, number: int) -> bytes:
     return re.sub(rb'"number":\d+', b'"number":%d' % number, stored, count=1)
 
 
+def without(stored: bytes, key: str) -> bytes:
+    """As a release wrote it that had neither that key nor a checksum."""
+    head, _, packed = stored.partition(b"\n")
+    kept = {name: value for name, value in json.loads(head).items()
+            if name not in (key, "checksum", "signature")}
+    return json.dumps(kept).encode() + b"\n" + packed
+
+
 def decode(stored: bytes) -> dict[str, Any]:
     head, _, packed = stored.partition(b"\n")
     revision = json.loads(head)

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "base/utc.hpp"
 #include "deploy/agent/last_start.hpp"
 #include "deploy/archive/watch.hpp"
 #include "deploy/revision/layout.hpp"
@@ -120,6 +121,16 @@ void require_fit_name(const plant::Plant& local) {
       "the one in its own file. Put it back. Or stop the plant, change it on every machine, delete "
       "all in {}, and deploy with --stopped on a host's machine",
       former.name, archive->place()));
+}
+
+std::string time_of_last_deploy(const fs::path& file) {
+  std::error_code missing;
+  const fs::file_time_type time = fs::last_write_time(copy_of(file), missing);
+  // The clock of files may lag by a tick.
+  constexpr Duration kTick = std::chrono::milliseconds(20);
+  return missing
+             ? ""
+             : format_utc_seconds(std::chrono::file_clock::to_sys(time).time_since_epoch() + kTick);
 }
 
 void keep_deployed(const OwnDescription& own) {

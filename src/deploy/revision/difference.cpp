@@ -12,61 +12,12 @@ namespace {
 
 constexpr std::size_t kContextLines = 3;
 
-using Lines = std::vector<std::string_view>;
-
-/// Each keeps its end, so that a change of line ends shows.
-Lines lines_of(std::string_view text) {
-  Lines lines;
-  while (!text.empty()) {
-    const std::size_t length = std::min(text.find('\n'), text.size() - 1) + 1;
-    lines.push_back(text.substr(0, length));
-    text.remove_prefix(length);
-  }
-  return lines;
-}
-
 /// The lines of one side that the other has too. Leaving out the rest makes a rewritten file as
 /// quick to compare as an edited one.
 struct Candidates {
   std::vector<std::size_t> ids;
   std::vector<std::size_t> places;
 };
-
-/// The places of the lines that stay, on both sides, and last the two ends.
-std::vector<std::pair<std::size_t, std::size_t>> kept_lines(const Lines& from, const Lines& to) {
-  std::unordered_map<std::string_view, std::size_t> ids;
-  for (const std::string_view line : from) ids.emplace(line, ids.size());
-  std::vector<bool> shared(ids.size());
-  Candidates before;
-  Candidates after;
-  for (std::size_t place = 0; place < to.size(); ++place) {
-    const auto found = ids.find(to[place]);
-    if (found == ids.end()) continue;
-    shared[found->second] = true;
-    after.ids.push_back(found->second);
-    after.places.push_back(place);
-  }
-  for (std::size_t place = 0; place < from.size(); ++place) {
-    const std::size_t id = ids.at(from[place]);
-    if (!shared[id]) continue;
-    before.ids.push_back(id);
-    before.places.push_back(place);
-  }
-  dtl::Diff<std::size_t> search(before.ids, after.ids);
-  search.compose();
-  std::vector<std::pair<std::size_t, std::size_t>> kept;
-  std::size_t old_at = 0;
-  std::size_t new_at = 0;
-  for (const auto& [id, edit] : search.getSes().getSequence()) {
-    if (edit.type == dtl::SES_COMMON) {
-      kept.emplace_back(before.places.at(old_at), after.places.at(new_at));
-    }
-    if (edit.type != dtl::SES_ADD) ++old_at;
-    if (edit.type != dtl::SES_DELETE) ++new_at;
-  }
-  kept.emplace_back(from.size(), to.size());
-  return kept;
-}
 
 struct Step {
   char mark = ' ';
@@ -115,6 +66,51 @@ std::vector<File> files_only_in(const Sources& one, const Sources& other) {
 }
 
 }  // namespace
+
+Lines lines_of(std::string_view text) {
+  Lines lines;
+  while (!text.empty()) {
+    const std::size_t length = std::min(text.find('\n'), text.size() - 1) + 1;
+    lines.push_back(text.substr(0, length));
+    text.remove_prefix(length);
+  }
+  return lines;
+}
+
+std::vector<std::pair<std::size_t, std::size_t>> kept_lines(const Lines& from, const Lines& to) {
+  std::unordered_map<std::string_view, std::size_t> ids;
+  for (const std::string_view line : from) ids.emplace(line, ids.size());
+  std::vector<bool> shared(ids.size());
+  Candidates before;
+  Candidates after;
+  for (std::size_t place = 0; place < to.size(); ++place) {
+    const auto found = ids.find(to[place]);
+    if (found == ids.end()) continue;
+    shared[found->second] = true;
+    after.ids.push_back(found->second);
+    after.places.push_back(place);
+  }
+  for (std::size_t place = 0; place < from.size(); ++place) {
+    const std::size_t id = ids.at(from[place]);
+    if (!shared[id]) continue;
+    before.ids.push_back(id);
+    before.places.push_back(place);
+  }
+  dtl::Diff<std::size_t> search(before.ids, after.ids);
+  search.compose();
+  std::vector<std::pair<std::size_t, std::size_t>> kept;
+  std::size_t old_at = 0;
+  std::size_t new_at = 0;
+  for (const auto& [id, edit] : search.getSes().getSequence()) {
+    if (edit.type == dtl::SES_COMMON) {
+      kept.emplace_back(before.places.at(old_at), after.places.at(new_at));
+    }
+    if (edit.type != dtl::SES_ADD) ++old_at;
+    if (edit.type != dtl::SES_DELETE) ++new_at;
+  }
+  kept.emplace_back(from.size(), to.size());
+  return kept;
+}
 
 std::string changed_lines(std::string_view from, std::string_view to) {
   const std::vector<Step> steps = steps_between(lines_of(from), lines_of(to));

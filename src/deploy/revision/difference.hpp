@@ -5,6 +5,13 @@
 
 namespace vplc::deploy {
 
+using Lines = std::vector<std::string_view>;
+
+/// Each keeps its end, so that a change of line ends shows.
+Lines lines_of(std::string_view text);
+/// The places of the lines that stay, on both sides, and last the two ends.
+std::vector<std::pair<std::size_t, std::size_t>> kept_lines(const Lines& from, const Lines& to);
+
 /// The changed lines with three on either side, under `@@` headings. Empty if the texts are equal.
 std::string changed_lines(std::string_view from, std::string_view to);
 

@@ -13,8 +13,6 @@ namespace fs = std::filesystem;
 
 /// A name and a digest.
 using File = decltype(Sources::files)::value_type;
-/// The digest of each file, by its place in the copy.
-using Digests = std::map<fs::path, std::string>;
 
 /// For each program file or folder that the description names outside its own folder, its place in
 /// the copy.
@@ -46,6 +44,18 @@ fs::path place_of(const plant::Plant& plant, const Outsiders& outsiders, const f
 /// The files that entries of `program` stand for. Many controllers share an entry.
 class Listings {
  public:
+  Listings() = default;
+  /// The folders that the revision lists have its files, whatever they hold on this machine.
+  Listings(const plant::Plant& plant, const Revision& revision) {
+    if (!revision.folders || revision.folders->empty()) return;
+    for (const fs::path& entry : entries_of(plant)) {
+      const auto listed = revision.folders->find(path_in(plant, entry));
+      if (listed == revision.folders->end()) continue;
+      for (const fs::path file : listed->second)
+        known_[entry].push_back(entry / file.lexically_relative(listed->first));
+    }
+  }
+
   std::vector<fs::path> of(const std::vector<fs::path>& entries, const fs::path& top = {}) {
     std::vector<fs::path> files;
     for (const fs::path& entry : entries) {
@@ -104,31 +114,52 @@ class Sharing {
   std::map<fs::path, Folder> folders_;
 };
 
-/// The likeliest place of each file. One that has none is left out.
-Digests lay_out(const plant::Plant& plant, const Revision& revision, const Outsiders& outsiders) {
+}  // namespace
+
+std::string path_in(const plant::Plant& plant, const fs::path& path) {
+  const fs::path top = fs::absolute(plant.file).lexically_normal().parent_path();
+  fs::path relative = fs::absolute(path).lexically_normal().lexically_relative(top);
+  return as_utf8(relative.has_filename() ? relative : relative.parent_path());
+}
+
+std::set<fs::path> entries_of(const plant::Plant& plant) {
+  std::set<fs::path> entries;
+  for (const plant::Controller& controller : plant.controllers)
+    entries.insert(controller.program_files.begin(), controller.program_files.end());
+  return entries;
+}
+
+Folders folders_of(const plant::Plant& plant) {
+  Folders folders;
+  for (const fs::path& entry : entries_of(plant)) {
+    if (!is_directory(entry)) continue;
+    std::vector<std::string> files;
+    for (const fs::path& file : st::expand_folders({entry})) files.push_back(path_in(plant, file));
+    folders[path_in(plant, entry)] = std::move(files);
+  }
+  return folders;
+}
+
+Digests lay_out(const plant::Plant& plant, const Revision& revision) {
   const Sharing sharing(plant, revision);
-  Listings listings;
+  Listings listings(plant, revision);
   Digests digests;
   for (const plant::Controller& controller : plant.controllers) {
     const auto sources = revision.controllers.find(controller.name);
     if (sources == revision.controllers.end()) continue;
     std::vector<fs::path> named = listings.of(controller.program_files);
     for (const File& file : sources->second.files) {
-      fs::path place;
-      if (const auto found = std::ranges::find(named, fs::path(file.first), &fs::path::filename);
-          found != named.end()) {
-        place = place_of(plant, outsiders, *found);
+      const auto name_of = [](const fs::path& path) { return as_utf8(path.filename()); };
+      if (const auto found = std::ranges::find(named, file.first, name_of); found != named.end()) {
+        digests.emplace(*found, file.second);
         named.erase(found);
       } else if (const fs::path folder = sharing.folder_for(controller, file); !folder.empty()) {
-        place = place_of(plant, outsiders, folder) / file.first;
+        digests.emplace(folder / file.first, file.second);
       }
-      if (!place.empty()) digests.emplace(place.lexically_normal(), file.second);
     }
   }
   return digests;
 }
-
-}  // namespace
 
 fs::path within_plant(const plant::Plant& plant, const fs::path& path) {
   const fs::path top = fs::absolute(plant.file).lexically_normal().parent_path();
@@ -152,7 +183,10 @@ std::map<std::string, std::vector<fs::path>> copy_programs(const plant::Plant& p
     fs::create_directories(file.parent_path());
     write_file(file, revision.texts.at(digest));
   };
-  for (const auto& [place, digest] : lay_out(plant, revision, outsiders)) write(place, digest);
+  for (const auto& [file, digest] : lay_out(plant, revision)) {
+    if (const fs::path place = place_of(plant, outsiders, file); !place.empty())
+      write(place, digest);
+  }
 
   const auto is_it = [&](const fs::path& path, const File& file) {
     const auto found = written.find(path.lexically_normal());

@@ -50,11 +50,6 @@ std::string digest_of(std::string_view text) {
   return blake2b<crypto_generichash_BYTES_MIN>(text);
 }
 
-/// A file's name may be in any encoding, and JSON takes only one.
-std::string as_utf8(const std::string& name) {
-  return Json::parse(Json(name).dump(-1, ' ', false, Json::error_handler_t::replace));
-}
-
 std::vector<std::uint8_t> numbers_of(const Placement& placement) {
   std::vector<std::uint8_t> numbers(placement.seats.size());
   std::iota(numbers.begin(), numbers.end(), 0);
@@ -144,6 +139,7 @@ Json head_of(const Revision& revision, int format) {
   if (!revision.given_up.empty()) head["given_up"] = revision.given_up;
   if (!revision.reseated_in.empty()) head["reseated_in"] = revision.reseated_in;
   if (!revision.left_in_epoch.empty()) head["left_in_epoch"] = revision.left_in_epoch;
+  if (revision.folders) head["folders"] = *revision.folders;
   if (!revision.ancestors.empty()) head["ancestors"] = revision.ancestors;
   put_level(head, "rules", revision.rules);
   put_level(head, "level", revision.level);
@@ -196,6 +192,7 @@ void read_head(const Json& json, Revision& revision) {
   if (json.contains("reseated_in")) json["reseated_in"].get_to(revision.reseated_in);
   read_old_marks(json, revision);
   if (json.contains("left_in_epoch")) json["left_in_epoch"].get_to(revision.left_in_epoch);
+  if (json.contains("folders")) revision.folders = json["folders"].get<Folders>();
   if (json.contains("ancestors")) json["ancestors"].get_to(revision.ancestors);
 }
 
@@ -345,6 +342,10 @@ std::map<std::string, Compiled> compile_with(
 }
 
 }  // namespace
+
+std::string as_utf8(const std::string& name) {
+  return Json::parse(Json(name).dump(-1, ' ', false, Json::error_handler_t::replace));
+}
 
 std::vector<st::InputEvents> Sources::input_events(const plant::Controller& controller) const {
   return io ? plant::input_events(*io, io->in_use())

@@ -61,6 +61,10 @@ using DevicesByController = DevicesByField;
 /// By the controller's name.
 using Maps = std::map<std::string, IoMap>;
 
+/// By the path of each folder that the description names as a program, the paths of its files.
+/// All are relative to the description's folder.
+using Folders = std::map<std::string, std::vector<std::string>>;
+
 struct Revision {
   /// Counts from 1. 0: not recorded.
   std::uint64_t number = 0;
@@ -112,6 +116,8 @@ struct Revision {
   std::map<std::string, Sources> controllers;
   /// By digest.
   std::map<std::string, std::string> texts;
+  /// Nothing, if a release up to 0.7.0 recorded it, or if its programs came from the hosts.
+  std::optional<Folders> folders;
 
   /// The text. Empty in format 1, whose processes go by their own files, and for a Share
   /// that has it already.
@@ -167,6 +173,9 @@ struct Holdings {
   /// See host::Host::unseated.
   std::map<std::uint32_t, std::uint64_t> unseated;
 };
+
+/// A file's name may be in any encoding, and a revision takes only one.
+std::string as_utf8(const std::string& name);
 
 /// A digest of the plant's name, and of that of its description's file.
 std::string origin_of(const plant::Plant& plant);

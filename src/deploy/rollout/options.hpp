@@ -13,6 +13,7 @@ struct Options {
   bool undo = false;
   bool dry_run = false;
   bool accept_loss = false;
+  bool overwrite = false;
   bool stopped = false;
   bool rebalance = false;
   bool keep_seats = false;

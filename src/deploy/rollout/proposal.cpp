@@ -15,6 +15,7 @@
 #include "deploy/plan/relinking.hpp"
 #include "deploy/plan/seat_count.hpp"
 #include "deploy/revision/ancestry.hpp"
+#include "deploy/revision/program_copy.hpp"
 
 namespace vplc::deploy {
 namespace {
@@ -33,6 +34,7 @@ Files from_files(const plant::Plant& plant, std::string description) {
   files.revision.description = std::move(description);
   files.programs = plant::check_programs(plant);
   files.revision.take_files(plant, plant.all_controllers());
+  files.revision.folders = folders_of(plant);
   return files;
 }
 
@@ -106,6 +108,7 @@ Revision rolled_back(const Archive& archive, std::uint64_t goal, const Revision&
 /// Leaves out the sources of controllers that the plant does not have.
 Revision narrowed(const Revision& revision, const plant::Plant& plant) {
   Revision part{.rules = revision.rules, .description = revision.description};
+  part.folders = revision.folders.value_or(Folders());
   for (const plant::Controller& controller : plant.controllers) {
     if (revision.controllers.contains(controller.name)) part.take(revision, controller.name);
   }

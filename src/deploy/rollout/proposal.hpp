@@ -4,6 +4,7 @@
 #include "deploy/agent/own_description.hpp"
 #include "deploy/archive/archive.hpp"
 #include "deploy/archive/saved_places.hpp"
+#include "deploy/folder/snapshot.hpp"
 #include "deploy/plan/preview.hpp"
 #include "deploy/plan/rebalance.hpp"
 #include "deploy/rollout/options.hpp"
@@ -20,6 +21,8 @@ struct Proposal {
   [[nodiscard]] bool runs_unrecorded() const {
     return newest.description.empty() || running.controllers.size() > newest.controllers.size();
   }
+
+  [[nodiscard]] Past past() const { return {own.plant, *archive, newest}; }
 
   /// `after`, once all the moves of `rebalancing` are made.
   [[nodiscard]] const plant::Plant& balanced() const { return moved_ ? *moved_ : after; }

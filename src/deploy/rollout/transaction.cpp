@@ -8,6 +8,7 @@
 #include "deploy/agent/started_since.hpp"
 #include "deploy/archive/etcd_gateway.hpp"
 #include "deploy/archive/watch.hpp"
+#include "deploy/folder/news.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
 #include "deploy/revision/ancestry.hpp"
@@ -75,7 +76,12 @@ class Transaction {
     settle_base();
     changed_at_ = os::now();
     prepare_keys();
-    changes_ ? make_change() : gather_proof(rollout_);
+    if (changes_) {
+      make_change();
+    } else {
+      move_base();
+      gather_proof(rollout_);
+    }
     keep_deployed(proposal_.own);
     // For the commands that follow, if etcd goes down.
     if (!local_.etcd.empty()) std::ignore = newest_known(local_, Share{});
@@ -173,6 +179,17 @@ class Transaction {
     outcome_.revision = last_recorded_.number;
   }
 
+  /// Even a rollout that fails leaves the files deployed.
+  void move_base() const try {
+    if (newest().description.empty()) return;
+    const Snapshot now = snapshot_of(proposal_.after, newest());
+    if (!options_.rollback) return note_base(local_, now);
+    note_rollback(proposal_.past(), snapshot_of(proposal_.before, proposal_.running), now);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "warning: the next deploy may take this one for another's: {}\n",
+               error.what());
+  }
+
   void make_change() {
     // Compiling has taken a while, in which somebody may have started or forced a controller.
     rollout_.survey();
@@ -185,6 +202,7 @@ class Transaction {
     carry_out(proposal_.rebalancing.moves, proposal_.wanted.placements, proposal_.after);
     annotate_wanted(status);
     record(proposal_.wanted);
+    move_base();
     if (!proposal_.places.empty()) forget_places(local_);
     shipment_.discard_the_rest();
     roll_out();
@@ -441,6 +459,8 @@ Result run_deploy(const Options& options) {
   static Transaction* volatile kept_transaction = nullptr;
   kept = new Proposal(options);
   Proposal& proposal = *kept;
+  if (!options.rollback && !options.sign)
+    require_nothing_undone(proposal.past(), proposal.wanted, options.overwrite);
   const bool changes = review(proposal);
   if (options.sign) sign_all(*proposal.archive, proposal.newest, changes, options.dry_run);
   if (!options.dry_run) {

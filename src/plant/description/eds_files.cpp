@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "plant/description/eds_copies.hpp"
 #include "plant/description/read_description.hpp"
 #include "plant/description/toml_text.hpp"
 
@@ -89,10 +90,7 @@ void append_eds_files(const std::filesystem::path& file, std::string& text) {
     read_sheet(value, content);
     std::ostringstream quoted_name;
     quoted_name << toml::toml_formatter(value.node());
-    text += fmt::format(
-        "\n# This copy stands in for the file. Delete the table to take up a newer file.\n"
-        "[[eds_file]]\nname = {}\n{}",
-        quoted_name.str(), entry);
+    text += fmt::format("{}[[eds_file]]\nname = {}\n{}", kEdsCopyBegins, quoted_name.str(), entry);
   }
 }
 

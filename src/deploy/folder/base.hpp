@@ -1,0 +1,29 @@
+// The base of a folder is the revision that its files were last deployed as, or pulled from. What
+// differs from the base in the folder is an edit, and what differs in a later revision is news.
+// It is noted beside the description, so that it goes with any copy of the files.
+#pragma once
+
+#include "deploy/folder/snapshot.hpp"
+
+namespace vplc::deploy {
+
+struct Base : Snapshot {
+  /// A rollback from this folder leaves the files as they were. This has the digests of those.
+  Snapshot withdrawn;
+  /// The folder has none noted, so this is the revision that its files are closest to.
+  bool is_guessed = false;
+  /// The revisions have gone back to before it.
+  bool is_lost = false;
+};
+
+/// Whether the folder has noted that revision, so that there is no news.
+bool is_based_on(const plant::Plant& local, const Revision& revision);
+/// `own` has the folder's files. The newest revision must have a description.
+Base base_of(const Past& past, const Snapshot& own);
+
+/// Throws std::system_error.
+void note_base(const plant::Plant& local, const Snapshot& base, const Snapshot& withdrawn = {});
+/// Whoever rolls back from `before` to `after` knows of that change, but of no other news.
+void note_rollback(const Past& past, const Snapshot& before, const Snapshot& after);
+
+}  // namespace vplc::deploy

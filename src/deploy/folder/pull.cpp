@@ -1,0 +1,272 @@
+#include "deploy/folder/pull.hpp"
+
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "deploy/agent/own_description.hpp"
+#include "deploy/folder/merge.hpp"
+#include "deploy/folder/news.hpp"
+#include "deploy/folder/own_keys.hpp"
+#include "deploy/revision/layout.hpp"
+#include "deploy/revision/program_copy.hpp"
+#include "os/synced_file.hpp"
+#include "plant/description/eds_copies.hpp"
+#include "st/front/folders.hpp"
+#include "st/limits.hpp"
+#include "st/syntax/source.hpp"
+
+namespace vplc::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// What the copy of a file as it runs is called, after that file's name.
+constexpr const char* kRunning = ".running";
+
+bool lies_in(const fs::path& path, const fs::path& folder) {
+  const fs::path relative = path.lexically_relative(folder);
+  return !relative.empty() && *relative.begin() != "..";
+}
+
+std::set<std::string> paths_of_entries(const plant::Plant& plant) {
+  std::set<std::string> paths;
+  for (const fs::path& entry : entries_of(plant)) paths.insert(path_in(plant, entry));
+  return paths;
+}
+
+/// Through a link, and with the mode that the file has.
+void put_file(const fs::path& link, std::string_view content) {
+  const fs::path file = fs::weakly_canonical(fs::absolute(link));
+  fs::create_directories(file.parent_path());
+  replace_file(file, content, [&](const fs::path& draft) {
+    if (exists(file)) permissions(draft, status(file).permissions());
+    os::sync_file(draft);
+  });
+}
+
+/// The user's files, by their paths in a snapshot.
+class Folder {
+ public:
+  explicit Folder(const fs::path& file)
+      : local_(read_edited(file, plant::every_controller).plant),
+        entries_(paths_of_entries(local_)),
+        description_(read_file(file, SIZE_MAX)) {
+    description_ = std::string(plain_text(description_, file.string()));
+    for (auto& [name, content] : plant::take_out_eds_copies(description_))
+      own_.files[path_in(local_, file.parent_path() / name)] = Text::of(std::move(content));
+    own_.files[path_in(local_, file)] = Text::of(without_own_keys(description_));
+    for (const fs::path& entry : entries_of(local_)) {
+      if (!exists(entry) || (is_directory(entry) && fs::is_empty(entry))) continue;
+      for (const fs::path& each : st::expand_folders({entry})) {
+        spelt_[path_in(local_, each)] = each;
+        read(path_in(local_, each));
+      }
+    }
+  }
+
+  [[nodiscard]] const plant::Plant& local() const { return local_; }
+  /// The files that the description names, and those that were `read`.
+  [[nodiscard]] const Snapshot& own() const { return own_; }
+
+  const Text& read(const std::string& path) {
+    if (!own_[path].exists() && exists(file_at(path)))
+      own_.files[path] = Text::of(read_file(file_at(path), st::kMaxExportBytes));
+    return own_[path];
+  }
+
+  [[nodiscard]] fs::path file_at(const std::string& path) const {
+    const auto found = spelt_.find(path);
+    return found != spelt_.end() ? found->second
+                                 : (local_.file.parent_path() / path).lexically_normal();
+  }
+
+  [[nodiscard]] bool is_description(const std::string& path) const {
+    return path == path_in(local_, local_.file);
+  }
+
+  /// A revision must not choose any other place on this machine to write to.
+  [[nodiscard]] bool may_write(const std::string& path) const {
+    return !within_plant(local_, file_at(path)).empty() ||
+           std::ranges::any_of(entries_, [&](const auto& entry) { return lies_in(path, entry); });
+  }
+
+  /// The description names it, or a folder for it, and that is not there.
+  [[nodiscard]] bool misses(const std::string& path) const {
+    return std::ranges::any_of(entries_, [&](const std::string& entry) {
+      return lies_in(path, entry) && (!exists(file_at(entry)) || fs::is_empty(file_at(entry)));
+    });
+  }
+
+  [[nodiscard]] std::string on_disk(const std::string& path, const std::string& content) const {
+    return is_description(path) ? with_own_keys(content, description_) : content;
+  }
+
+ private:
+  plant::Plant local_;
+  std::set<std::string> entries_;
+  /// Without its copies of EDS files.
+  std::string description_;
+  Snapshot own_;
+  /// A name that is not UTF-8 is spelt otherwise in a snapshot.
+  std::map<std::string, fs::path> spelt_;
+};
+
+struct Step {
+  enum Kind : std::uint8_t { none, added, updated, merged, deleted, unsettled };
+
+  Kind kind = none;
+  /// What is written, or why it is unsettled.
+  std::string text;
+};
+
+class Pull {
+ public:
+  Pull(Folder& folder, const Past& past)
+      : folder_(folder),
+        past_(past),
+        running_(past.snapshot(past.newest())),
+        entries_(paths_of_entries(
+            plant_of(past.newest(), folder.local(), plant::every_controller))) {
+    for (const auto& [path, text] : running_.files) folder_.read(path);
+    base_ = base_of(past, folder_.own());
+    if (!base_.is_lost) return;
+    throw std::runtime_error(fmt::format(
+        "nothing was changed: this folder is based on revision {} of {}, which the plant's "
+        "revisions lack. Put those back, or deploy these files",
+        base_.number, base_.time));
+  }
+
+  void plan(const std::vector<std::string>& kept) {
+    for (const auto& [path, text] : running_.files) steps_.try_emplace(path);
+    for (const auto& [path, text] : base_.files) steps_.try_emplace(path);
+    for (const auto& [path, text] : base_.withdrawn.files) steps_.try_emplace(path);
+    for (auto& [path, step] : steps_) step = step_for(path, folder_.read(path));
+    for (const std::string& name : kept) {
+      // As the messages spell it, or as the shell completes it.
+      auto found = steps_.find(name);
+      if (found == steps_.end()) found = steps_.find(path_in(folder_.local(), name));
+      if (found == steps_.end())
+        throw InputError(fmt::format("--keep {}: the plant has no such file", name));
+      found->second = {};
+    }
+  }
+
+  /// Returns the lines on the files that are unsettled.
+  std::string carry_out(bool dry_run) const {
+    std::set<std::string> news = differences(base_, running_);
+    const std::map<std::string, std::string> authors = authors_of(news, base_, past_);
+    std::string unsettled;
+    for (const auto& [path, step] : steps_) {
+      if (!dry_run) take(path, step);
+      const std::string by = authors.contains(path) ? fmt::format(" ({})", authors.at(path)) : "";
+      static constexpr std::array kWords{"", "Added", "Updated", "Merged", "Deleted"};
+      if (step.kind == Step::unsettled) {
+        unsettled += fmt::format("\n  {}{}: {}", path, by, step.text);
+      } else if (step.kind != Step::none) {
+        fmt::print("{} {}{}\n", kWords.at(step.kind), path, by);
+      }
+    }
+    if (dry_run || !unsettled.empty()) return unsettled;
+    note_base(folder_.local(), running_);
+    return "";
+  }
+
+ private:
+  [[nodiscard]] fs::path copy_of(const std::string& path) const {
+    const std::string name = folder_.may_write(path) ? path : fs::path(path).filename().native();
+    return folder_.file_at(name) += kRunning;
+  }
+
+  [[nodiscard]] Step step_for(const std::string& path, const Text& own) const {
+    const Text& running = running_[path];
+    if (own == running) return {};
+    const bool is_unedited = own == base_[path] || (!base_.withdrawn.files.empty() &&
+                                                    own == base_.withdrawn[path]);
+    if (!running.content) return step_for_removed(path, is_unedited);
+    const bool has_news = running != base_[path];
+    const auto left = [&](std::string_view why) {
+      return Step{Step::unsettled,
+                  fmt::format("{}. What runs is in {}", why, copy_of(path).string())};
+    };
+    if (!has_news && !is_unedited && (own.exists() || !(base_.is_guessed || folder_.misses(path))))
+      return {};
+    if (!folder_.may_write(path)) return left("it lies outside this folder");
+    if (!own.content) return {Step::added, *running.content};
+    if (is_unedited) return {Step::updated, *running.content};
+    const std::optional<std::string>& base = base_[path].content;
+    if (base && has_changes_of(*base, *running.content, *own.content)) return {};
+    // Two sound edits of an exported diagram need not make a sound one.
+    const bool is_plain =
+        folder_.is_description(path) || st::upper(fs::path(path).extension().string()) == ".ST";
+    if (!base || !is_plain) return left("you have edited it too");
+    std::optional<std::string> both = merge(*base, *running.content, *own.content);
+    return both ? Step{Step::merged, std::move(*both)}
+                : left("you have edited the same lines, or those beside them");
+  }
+
+  /// It must go only where a program's folder would bring it back.
+  [[nodiscard]] Step step_for_removed(const std::string& path, bool is_unedited) const {
+    const auto has_it = [&](const std::string& entry) { return lies_in(path, entry); };
+    if (std::ranges::none_of(entries_, has_it) || !folder_.may_write(path)) return {};
+    if (is_unedited) return {Step::deleted};
+    if (!base_[path].exists()) return {};
+    return {Step::unsettled, "it was deleted, and you have edited it"};
+  }
+
+  void take(const std::string& path, const Step& step) const {
+    const fs::path file = folder_.file_at(path);
+    if (step.kind == Step::deleted) {
+      fs::remove(file);
+    } else if (step.kind != Step::none && step.kind != Step::unsettled) {
+      put_file(file, folder_.on_disk(path, step.text));
+    } else if (const Text& own = folder_.own()[path]; own.content && !exists(file)) {
+      put_file(file, *own.content);  // The description may lose its copy of this EDS file.
+    }
+    const std::optional<std::string>& running = running_[path].content;
+    if (!running) return;
+    const fs::path copy = copy_of(path);
+    if (step.kind == Step::unsettled) {
+      put_file(copy, folder_.on_disk(path, *running));
+    } else if (exists(copy) && read_file(copy, SIZE_MAX) == folder_.on_disk(path, *running)) {
+      fs::remove(copy);
+    }
+  }
+
+  Folder& folder_;
+  const Past& past_;
+  const Snapshot running_;
+  /// Those of the description that runs.
+  const std::set<std::string> entries_;
+  Base base_;
+  std::map<std::string, Step> steps_;
+};
+
+}  // namespace
+
+void pull(const PullOptions& options) {
+  Folder folder(options.plant_file);
+  const std::unique_ptr<Archive> archive = archive_of(folder.local());
+  const Revision newest = archive->get(archive->newest());
+  if (newest.description.empty()) {
+    throw std::runtime_error(fmt::format(
+        "there is nothing to pull, since {} has no revision with a description. The first `vplc "
+        "deploy` records one",
+        archive->place()));
+  }
+  const Past past(folder.local(), *archive, newest);
+  Pull pull(folder, past);
+  pull.plan(options.kept);
+  const std::string unsettled = pull.carry_out(options.dry_run);
+  if (unsettled.empty()) {
+    return fmt::print("This folder {} based on revision {}\n",
+                      options.dry_run ? "would be" : "is now", newest.number);
+  }
+  std::fflush(stdout);
+  throw std::runtime_error(fmt::format(
+      "these files stay as they are:{}\nBring the change into each, and pull again with `--keep "
+      "FILE`. To give up your edit instead, put what runs in its place and pull again",
+      unsettled));
+}
+
+}  // namespace vplc::deploy

@@ -1,0 +1,279 @@
+"""No deploy undoes one from another folder, and `vplc pull` overwrites no edit."""
+
+import os
+import pathlib
+import shutil
+import time
+
+import revision_file
+from plant_case import PlantCase, own_network
+from with_etcd import WithEtcd
+
+PROGRAM = """PROGRAM Main
+VAR Limit, Speed : INT; END_VAR
+Limit := 101;
+(* Between *)
+Speed := 7;
+END_PROGRAM
+"""
+BLOCK = "FUNCTION_BLOCK {}\nVAR Count : INT; END_VAR\nCount := 1;\nEND_FUNCTION_BLOCK\n"
+
+
+class TwoFoldersCase(PlantCase):
+    """`anna` and `ben` are the folders. Ben's is a copy from before the first deploy."""
+
+    options: tuple[str, ...] = ("--stopped",)
+
+    def place_revisions(self):
+        return ""
+
+    def write_plant(self):
+        self.anna, self.ben = self.folder, self.folder / "ben"
+        text = 'name = "mill"\n' + self.place_revisions()
+        for number in (1, 2, 3):
+            address = f"{own_network(self.folder)}{number}:4100"
+            text += f'[[host]]\nname = "h{number}"\naddress = "{address}"\n'
+        for name, program in (("cap", "cap.st"), ("tank", "tank")):
+            text += f'[[controller]]\nname = "{name}"\nperiod = "50ms"\nprogram = "{program}"\n'
+        self.plant.write_text(text)
+        self.put(self.anna / "cap.st", PROGRAM)
+        self.put(self.anna / "tank/main.st", PROGRAM)
+        self.put(self.anna / "tank/old.st", BLOCK.format("Old"))
+        self.run_vplc("check", self.plant)
+        self.copy(self.anna, self.ben)
+
+    def put(self, file, text):
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(text)
+
+    def copy(self, folder, other, *more):
+        shutil.copytree(folder / "tank", other / "tank")
+        for name in ("cap.st", *more):
+            shutil.copy(folder / name, other)
+        own = 'keys = "../keys"\nrevisions = "../revisions"\ncache = "../cache"\n'
+        (other / "plant.toml").write_text(own + self.plant.read_text())
+
+    def edit(self, file, old, new):
+        self.assertIn(old, file.read_text())
+        file.write_text(file.read_text().replace(old, new, 1))
+
+    def command(self, name, folder, *options, status=0):
+        done = self.run_vplc(name, folder / "plant.toml", *options, statuses=(status,))
+        return done.stdout + done.stderr
+
+    def deploy(self, folder, *options, status=0):
+        return self.command("deploy", folder, *self.options, *options, status=status)
+
+    def pull(self, folder, *options, status=0):
+        return self.command("pull", folder, *options, status=status)
+
+    def assert_refused(self, folder, *names):
+        said = self.deploy(folder, status=1)
+        self.assertIn("would undo newer changes", said)
+        for name in names:
+            self.assertIn(name, said)
+        return said
+
+    def assert_up_to_date(self, folder):
+        self.assertIn("No changes", self.deploy(folder, "--dry-run").replace(
+            "The description changes, but no controller does", "No changes"))
+
+
+class RunningTest(TwoFoldersCase):
+    options = ()
+
+    def test_older_files_do_not_undo_a_fix(self):
+        self.up()
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.deploy(self.anna)
+        self.edit(self.ben / "tank/main.st", "7", "8")
+        author = self.command("revisions", self.anna).splitlines()[-1].split()[2]
+        self.assert_refused(self.ben, f"cap.st: revision 2, by {author} at", "vplc pull")
+        self.assertEqual([self.read("cap", "Limit"), self.read("tank", "Speed")], [50, 7])
+        self.assertIn("Updated cap.st", self.pull(self.ben))
+        self.deploy(self.ben)
+        self.assertEqual([self.read("cap", "Limit"), self.read("tank", "Speed")], [50, 8])
+
+
+class EtcdTest(WithEtcd, RunningTest):
+    def place_revisions(self):
+        return self.place_etcd()
+
+    def setUp(self):
+        super().setUp()
+        self.start_etcd()
+
+
+class StoppedTest(TwoFoldersCase):
+    def setUp(self):
+        """Both are based on revision 1, and Anna has then deployed a limit of 50."""
+        super().setUp()
+        self.deploy(self.anna)
+        self.pull(self.ben)
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.deploy(self.anna)
+
+    def test_one_engineer_may_edit_back_and_forth(self):
+        for old, new in (("50", "101"), ("101", "60")):
+            self.edit(self.anna / "cap.st", old, new)
+            self.deploy(self.anna)
+            self.try_vplc("stop", self.plant, "cap")  # It records a revision.
+        self.deploy(self.anna, "--rollback")
+        self.edit(self.anna / "cap.st", "60", "61")
+        self.deploy(self.anna)
+
+    def test_a_dry_run_is_refused_too_and_going_back_needs_the_option(self):
+        self.assertIn("cap.st: revision 2", self.deploy(self.ben, "--dry-run", status=1))
+        self.assertIn("cap.st: revision 2", self.deploy(self.ben, "--overwrite"))
+        self.assert_refused(self.anna, "cap.st: revision 3")
+
+    def test_a_change_that_came_by_git_is_no_news(self):
+        text = (self.anna / "cap.st").read_text().replace("Between", "Edited")
+        (self.ben / "cap.st").write_bytes(text.replace("\n", "\r\n").encode())
+        self.deploy(self.ben)
+
+    def test_edits_of_one_file_are_merged(self):
+        self.edit(self.ben / "cap.st", "7", "8")
+        self.assert_refused(self.ben, "cap.st")
+        self.assertIn("Merged cap.st", self.pull(self.ben, "--dry-run"))
+        self.assert_refused(self.ben, "cap.st")
+        self.pull(self.ben)
+        self.assertEqual((self.ben / "cap.st").read_text(),
+                         PROGRAM.replace("101", "50").replace("7", "8"))
+        self.deploy(self.ben)
+
+    def test_edits_of_one_line_are_left_to_the_engineer(self):
+        self.edit(self.ben / "cap.st", "101", "70")
+        self.assertIn("--keep", self.pull(self.ben, status=1))
+        self.assertEqual((self.ben / "cap.st").read_text(), PROGRAM.replace("101", "70"))
+        self.assertEqual((self.ben / "cap.st.running").read_text(), PROGRAM.replace("101", "50"))
+        self.assert_refused(self.ben, "cap.st")
+        self.pull(self.ben, "--keep", "cup.st", status=2)
+        self.pull(self.ben, "--keep", "cap.st")
+        self.assertFalse((self.ben / "cap.st.running").exists())
+        self.deploy(self.ben)
+
+    def test_the_description_is_merged_and_keeps_its_own_folders(self):
+        self.put(self.anna / "new/belt.st", PROGRAM)
+        with open(self.plant, "a") as text:
+            text.write('[[controller]]\nname = "belt"\nperiod = "50ms"\nprogram = "new/belt.st"\n')
+        self.deploy(self.anna)
+        self.edit(self.ben / "plant.toml", 'name = "cap"\n', 'name = "cap"\nline = "west"\n')
+        self.assert_refused(self.ben, "plant.toml: revision 3", "new/belt.st", "cap.st: revision 2")
+        self.pull(self.ben)
+        self.assertNotIn("belt", self.deploy(self.ben))
+        self.pull(self.anna)
+        self.assertIn('line = "west"', self.plant.read_text())
+        self.assertNotIn("../keys", self.plant.read_text())
+
+    def test_added_and_removed_files_follow(self):
+        self.put(self.anna / "tank/lib/main.st", BLOCK.format("New"))
+        (self.anna / "tank/old.st").unlink()
+        self.deploy(self.anna)
+        self.put(self.ben / "tank/own.st", BLOCK.format("Own"))
+        said = self.assert_refused(self.ben, "tank/lib/main.st: revision 3", "tank/old.st")
+        self.assertNotIn("own.st", said)
+        self.pull(self.ben)
+        files = {str(each.relative_to(self.ben)) for each in self.ben.glob("tank/**/*.st")}
+        self.assertEqual(files, {"tank/main.st", "tank/lib/main.st", "tank/own.st"})
+
+    def test_a_pull_deletes_no_edit_and_brings_back_no_file_that_was_deleted_here(self):
+        self.pull(self.ben)
+        (self.anna / "tank/old.st").unlink()
+        self.pull(self.anna)
+        self.assertIn("Revision 3", self.deploy(self.anna, "--accept-loss"))
+        self.assertFalse((self.anna / "tank/old.st").exists())
+        self.edit(self.ben / "tank/old.st", "1", "2")
+        self.assertIn("you have edited it", self.pull(self.ben, status=1))
+        self.assertIn("Count := 2", (self.ben / "tank/old.st").read_text())
+
+    def test_an_eds_file_is_a_file_like_any_other(self):
+        sheet = (pathlib.Path(__file__).parents[2] / "plant/mock_adapter.eds").read_bytes()
+        (self.anna / "valves.eds").write_bytes(sheet)
+        self.put(self.anna / "belt.st", PROGRAM)
+        net = own_network(self.folder)
+        with open(self.plant, "a") as text:
+            text.write('[[controller]]\nname = "belt"\nperiod = "50ms"\nprogram = "belt.st"\n'
+                       '[[controller.device]]\n'
+                       f'[controller.device.enip]\naddress = "{net}50:44818"\n'
+                       'originator = "host"\neds = "valves.eds"\n')
+        for comment in (b"", b"$ 20 \xb0C\n"):
+            (self.anna / "valves.eds").write_bytes(comment + sheet)
+            self.deploy(self.anna)
+            self.assert_refused(self.ben, "valves.eds")
+            self.pull(self.ben)
+            self.assertEqual((self.ben / "valves.eds").read_bytes(), comment + sheet)
+        self.assertNotIn("eds_file", (self.ben / "plant.toml").read_text())
+
+    def test_a_rollback_from_elsewhere_is_not_undone(self):
+        self.deploy(self.ben, "--rollback")
+        self.assert_up_to_date(self.ben)
+        self.assert_refused(self.anna, "cap.st: revision 3, a rollback")
+
+    def test_a_rollback_makes_no_older_news_known(self):
+        self.edit(self.anna / "tank/main.st", "7", "8")
+        self.deploy(self.anna)
+        self.deploy(self.ben, "--rollback")
+        self.assert_refused(self.ben, "cap.st: revision 2")
+
+    def test_a_pull_follows_the_folders_own_rollback(self):
+        self.deploy(self.anna, "--rollback")
+        self.pull(self.anna)
+        self.assertEqual((self.anna / "cap.st").read_text(), PROGRAM)
+
+    def test_deleted_revisions_hide_no_news(self):
+        for old, new in (("7", "8"), ("8", "9")):
+            self.edit(self.anna / "tank/main.st", old, new)
+            self.deploy(self.anna, "--keep-revisions", "2")
+        self.assert_refused(self.ben, "cap.st: revision 3")
+        self.pull(self.ben)
+        self.assert_up_to_date(self.ben)
+
+    def test_revisions_that_were_put_back_are_no_news(self):
+        (self.folder / "revisions/2.json").unlink()
+        self.assertIn("revisions lack", self.pull(self.anna, status=1))
+        self.assertIn("50", (self.anna / "cap.st").read_text())
+        self.deploy(self.anna)
+
+    def test_a_clone_with_no_base_goes_by_its_files(self):
+        fresh, stale = self.folder / "fresh", self.folder / "stale"
+        self.copy(self.anna, fresh, ".plant.toml.deployed")
+        self.copy(self.ben, stale)
+        shutil.copy(self.anna / ".plant.toml.deployed", stale)
+        for folder in (fresh, stale):
+            self.edit(folder / "tank/main.st", "7", "8")
+        self.assert_refused(stale, "cap.st: revision 2", "closest to revision 1")
+        self.deploy(fresh)
+
+    def test_a_base_that_git_has_marked_counts_as_none(self):
+        notes = [(each / ".plant.toml.base").read_text() for each in (self.anna, self.ben)]
+        (self.ben / ".plant.toml.base").write_text("<<<<<<<\n{}=======\n{}>>>>>>>\n".format(*notes))
+        self.assert_refused(self.ben, "cap.st: revision 2")
+
+    def test_a_description_alone_pulls_its_programs(self):
+        desk = self.folder / "desk"
+        desk.mkdir()
+        shutil.copy(self.ben / "plant.toml", desk)
+        self.pull(desk)
+        self.assert_up_to_date(desk)
+
+    def test_a_pull_writes_nowhere_outside_the_folder(self):
+        self.put(self.folder / "common/belt.st", PROGRAM)
+        self.put(self.folder / "inner/desk/plant.toml",
+                 (self.ben / "plant.toml").read_text().replace('"../', '"../../'))
+        self.pull(self.ben)
+        self.edit(self.ben / "plant.toml", '"cap.st"', '"../common/belt.st"')
+        self.deploy(self.ben)
+        self.assertIn("lies outside", self.pull(self.folder / "inner/desk", status=1))
+        self.assertFalse((self.folder / "inner/common").exists())
+
+    def test_the_folder_of_an_earlier_release_goes_by_the_time_of_its_last_deploy(self):
+        for file in self.folder.glob("revisions/*.json"):
+            file.write_bytes(revision_file.without(file.read_bytes(), "folders"))
+        for file in [*self.folder.glob("keys/revisions*"), *self.folder.glob("**/.*.base")]:
+            file.unlink()
+        deployed = shutil.copy(self.anna / ".plant.toml.deployed", self.ben)
+        os.utime(deployed, (time.time() - 3600,) * 2)
+        self.assert_refused(self.ben, "cap.st: revision 2")
+        self.edit(self.anna / "cap.st", "50", "101")
+        self.deploy(self.anna)
