@@ -57,7 +57,6 @@ std::string and_more(std::size_t count) {
 void add_program_alarms(const deploy::Installer& installer, client::HostReport& report) {
   report.revision = installer.number();
   report.revision_id = installer.revision_id();
-  report.awaited_revision = installer.awaited_revision();
   report.description_id = installer.description_id();
   if (const std::uint64_t missed = installer.missed_revision(); missed != 0) {
     report.behind = true;

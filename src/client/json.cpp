@@ -195,7 +195,6 @@ void to_json(Json& json, const HostReport& report) {
   json["newest_level"] = report.newest_level;
   put_unless_empty(json, "editions", report.editions);
   put_unless_empty(json, "revision_id", report.revision_id);
-  if (report.awaited_revision != 0) json["awaited_revision"] = report.awaited_revision;
   put_unless_empty(json, "description_id", report.description_id);
   put_unless_empty(json, "key_id", report.key_id);
   if (report.key_step != 0) json["key_step"] = report.key_step;
@@ -231,7 +230,6 @@ void from_json(const Json& json, HostReport& report) {
   take_if_present(json, "newest_level", report.newest_level);
   take_if_present(json, "editions", report.editions);
   take_if_present(json, "revision_id", report.revision_id);
-  take_if_present(json, "awaited_revision", report.awaited_revision);
   take_if_present(json, "description_id", report.description_id);
   take_if_present(json, "key_id", report.key_id);
   take_if_present(json, "key_step", report.key_step);

@@ -110,8 +110,6 @@ struct HostReport {
   std::uint64_t revision = 0;
   /// Tells it from others of that number.
   std::string revision_id;
-  /// A later one that a command on its machine has seen, or 0.
-  std::uint64_t awaited_revision = 0;
   /// It knows that the plant runs a later one, so it starts no program.
   bool behind = false;
   /// By controller, why this release refuses its stored program.

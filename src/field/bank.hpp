@@ -106,6 +106,9 @@ class Bank {
   [[nodiscard]] bool is_releasing() const { return !releasing_.empty(); }
   [[nodiscard]] bool serves_any() const;
   [[nodiscard]] bool is_driven() const;
+  [[nodiscard]] bool has_driven(std::uint32_t controller_id) const {
+    return rigs_.watchdog_due(rig_of(controller_id).value()) != kNever;
+  }
 
   [[nodiscard]] Counters counters() const { return crews_.counters(); }
   /// The real-time rights that were not granted.

@@ -36,6 +36,13 @@ std::size_t hash_of_build(const plant::Plant& plant, const plant::Controller& co
   return std::hash<std::string>{}(fmt::to_string(plant::lasting_build_of(plant, controller)));
 }
 
+std::vector<std::string> hosts_of(const plant::Plant& plant, const plant::Controller& controller) {
+  std::vector<std::string> names;
+  for (const std::optional<std::uint32_t> host : controller.numbered_seats())
+    names.push_back(host ? plant.hosts[*host].name : "");
+  return names;
+}
+
 /// Those of its lanes, and of the segments that are in use, at any field.
 std::set<Address> addresses_in(const plant::Plant& plant) {
   std::set<Address> addresses;
@@ -95,7 +102,33 @@ std::vector<std::string> Field::stop() {
   return left_on;
 }
 
+bool Field::Served::stays_as(const plant::Plant& plant, const plant::Controller& controller) const {
+  return build == hash_of_build(plant, controller) && extends(controller.io, io);
+}
+
+void Field::require_primaries_at(const plant::Plant& plant, std::uint64_t revision) {
+  for (const auto& [id, served] : served_) {
+    const Told told = served.bank->told(id);
+    if (!told.is_recent(os::now()) || told.revision == revision || !served.bank->has_driven(id))
+      continue;
+    const auto next = std::ranges::find(plant.controllers, id, &plant::Controller::id);
+    const bool is_removed = next == plant.controllers.end();
+    if (!is_removed && served.stays_as(plant, *next)) continue;
+    // Nobody could stop a primary whose host has left the plant.
+    const std::size_t seat = wire::seat_of(told.epoch);
+    if (seat >= served.hosts.size() ||
+        std::ranges::count(plant.hosts, served.hosts[seat], &plant::Host::name) == 0) {
+      continue;
+    }
+    throw std::runtime_error(fmt::format(
+        "it {} {}, which {} still runs by revision {}. {}", is_removed ? "removes" : "rebuilds",
+        served.name, served.hosts[seat], told.revision,
+        is_removed ? "Roll back, and stop it first" : "Stop it, with `vplc stop`"));
+  }
+}
+
 void Field::reshape(const plant::Plant& plant, std::uint64_t revision, Machines released) {
+  if (revision != position_.revision) require_primaries_at(plant, revision);
   if (std::exchange(position_.revision, revision) != revision) confirmed_at_ = os::now();
   position_.released = std::move(released);
   addresses_ = addresses_in(plant);
@@ -103,9 +136,9 @@ void Field::reshape(const plant::Plant& plant, std::uint64_t revision, Machines 
   awaited_.clear();
   for (const plant::Controller& controller : plant.controllers) {
     const auto found = served_.find(controller.id);
-    if (found == served_.end() || found->second.build != hash_of_build(plant, controller)) continue;
+    if (found == served_.end() || !found->second.stays_as(plant, controller)) continue;
     Served& served = found->second;
-    if (!extends(controller.io, served.io)) continue;
+    served.hosts = hosts_of(plant, controller);
     staying.insert(controller.id);
     served.bank->note_own_watchdogs(controller);
     if (controller.io == served.io || awaits_name(controller)) continue;
@@ -218,7 +251,8 @@ std::exception_ptr Field::take_up(const plant::Plant& plant, const Options& opti
       continue;
     }
     part.controllers.push_back(controller);
-    arriving[controller.id] = {hash_of_build(plant, controller), controller.io};
+    arriving[controller.id] = {controller.name, hosts_of(plant, controller),
+ hash_of_build(plant, controller), controller.io};
   }
   const std::size_t sockets = plant.networks.are_two() ? 2 * segments : segments;
   allow_sockets(sockets);

@@ -44,6 +44,7 @@ class Field {
   /// Takes up the couplers that another plant gives this field, and switches off those that it
   /// does not. A controller whose lasting build stays the same, and whose map is only extended,
   /// carries on. New segments get threads that do not spin. If this throws, it may be called again.
+  /// It throws while a primary of another revision drives couplers that this one ends.
   void reshape(const plant::Plant& plant, std::uint64_t revision, Machines released);
   /// Call now and then. It switches off the couplers that a running controller has lost, tries
   /// again those that had to wait, and takes up the next step of a replacement from its key file.
@@ -74,12 +75,20 @@ class Field {
 
  private:
   struct Served {
+    std::string name;
+    /// By seat.
+    std::vector<std::string> hosts;
     /// A hash of the controller's lasting build.
     std::size_t build = 0;
     IoMap io;
     Bank* bank = nullptr;
+
+    [[nodiscard]] bool stays_as(const plant::Plant& plant,
+                                const plant::Controller& controller) const;
   };
 
+  /// A host whose copy runs takes no revision that ends its couplers, so the field takes none.
+  void require_primaries_at(const plant::Plant& plant, std::uint64_t revision);
   /// Notes it in `awaited_`, if so.
   bool awaits_name(const plant::Controller& controller);
   void follow_permits(const plant::Plant& plant, std::uint64_t revision);

@@ -1,6 +1,5 @@
 """Open bugs of deploys and revisions."""
 
-import re
 import shutil
 import time
 
@@ -95,26 +94,3 @@ class FolderTest(test_lost_lines.VersionCase):
         self.start_apart()
         with known_bug("late-host-refuses-the-right-files", "unexpectedly found"):
             self.assert_no_alarm_comes("c", "it last ran a deployed program")
-
-
-class EtcdTest(test_lost_lines.VersionCase, test_behind.AlarmEtcdCase):
-    def revision_of_a(self):
-        log = (self.folder / "errors.log").read_text()
-        return max(map(int, re.findall(r'host="a" event=revision number=(\d+)', log)))
-
-    def test_hosts_and_field_go_by_the_same_revision_after_a_late_etcd(self):
-        self.stop_hosts()
-        self.lines["steady"]["period"] = "60ms"
-        self.deploy("--stopped")
-        self.kill_etcd()
-        self.forget_the_deploy()
-        self.start_hosts()
-        self.wait_until_whole()
-        with known_bug("stopped-deploy-and-late-etcd", "1 != 2"):
-            self.assertEqual(self.revision_of_a(), 2)
-        self.start_etcd()
-        self.wait_for_alarm("a", "revision 2 rebuilds steady, which is running")
-        log = self.folder / "errors.log"
-        self.wait_for(lambda: "couplers of revision 2" in log.read_text(), "the field")
-        with known_bug("field-takes-a-refused-revision", "1 != 2"):
-            self.assertEqual(self.revision_of_a(), 2)

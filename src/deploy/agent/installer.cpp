@@ -12,6 +12,7 @@
 #include "deploy/agent/peers.hpp"
 #include "deploy/agent/started_since.hpp"
 #include "deploy/archive/acceptance.hpp"
+#include "deploy/archive/delivery.hpp"
 #include "deploy/archive/watch.hpp"
 #include "deploy/plan/device_moves.hpp"
 #include "deploy/plan/lost_seats.hpp"
@@ -92,17 +93,22 @@ Installer::Installer(OwnDescription own, std::string host_name,
   host::claim_data_folder(local_, data_folder_);
   attempt([&] { archive_->require_signatures(); });
   std::optional<Revision> fetched;
-  attempt([&] { fetched = fetch(); });
+  bool is_down = false;
+  attempt([&] {
+    try {
+      fetched = fetch();
+    } catch (const ArchiveDown&) {
+      is_down = true;
+      throw;
+    }
+  });
   began_without_archive_ = !trouble_.empty();
-  began_with_news_ = fetched.has_value();
+  began_with_news_ = fetched || (is_down && take_delivery(folder_, kept_copy(kept_->newest())));
+  drop_delivery(folder_);
   const Revision revision = fetched ? std::move(*fetched) : kept_copy(kept_->newest());
   number_ = revision.number;
   head_ = head_only(revision);
   awaits_word_ = began_without_archive_ && number_ > 0;
-  if (const auto seen = awaits_word_ && !archive_is_behind_ ? cached(local_) : std::nullopt;
-      seen && seen->number > number_ && !is_of_another_line(*seen, revision)) {
-    awaited_ = seen->number;
-  }
   for (const auto& [name, number] : holds_under(revision))
     first_stops_[plant::controller_id(name)] = number;
   layout_ = layout_digest(revision);
@@ -418,7 +424,7 @@ void Installer::hear_peers() {
 }
 
 void Installer::find_out_if_behind() {
-  host_->standing().hear_of(std::max<std::uint64_t>(uncopied_, awaited_));
+  host_->standing().hear_of(uncopied_);
   try {
     const Revision own = head();
     const WordOfPeers word = revisions_of_peers(*plant(), host_name_, own, left_.apart_from(own));
@@ -705,7 +711,6 @@ void Installer::catch_up() {
   if (newest != number_ || !supplied_) {
     take_up(revision ? *revision : kept_copy(newest), number_ + 1 < newest || !supplied_);
   }
-  awaited_ = 0;
   host_->standing().confirm();
   if (awaits_word_.exchange(false)) release_seats();
 }

@@ -118,9 +118,8 @@ class Installer {
   void note_attendance() { attended_until_ = Instant::clock::now() + kAttendance; }
   [[nodiscard]] bool attended() const { return Instant::clock::now() < attended_until_.load(); }
   [[nodiscard]] std::uint64_t number() const { return number_; }
-  /// These two are as in client::HostReport.
+  /// As in client::HostReport.
   [[nodiscard]] std::string revision_id() const;
-  [[nodiscard]] std::uint64_t awaited_revision() const { return awaited_; }
   /// It started with a revision that it had not had before.
   [[nodiscard]] bool began_with_news() const { return began_with_news_; }
 
@@ -269,7 +268,6 @@ class Installer {
   std::map<std::string, std::uint64_t> stray_holds_;
   /// A sound revision that the host's disk did not take.
   std::atomic<std::uint64_t> uncopied_ = 0;
-  std::atomic<std::uint64_t> awaited_ = 0;
   /// Neither the archive nor any peer has said yet which revision the plant runs.
   std::atomic<bool> awaits_word_ = false;
   std::atomic<bool> dismissed_ = false;

@@ -200,13 +200,16 @@ std::optional<std::string> last_start(const plant::Plant& local) {
   return newest_under(local, parents);
 }
 
+fs::path data_folder_in_use(const plant::Plant& local, const plant::Host& host) {
+  return folder_with_values(option_pointer_of(local, host.name)).value_or(host.data_folder);
+}
+
 Revision last_kept(const plant::Plant& local) {
   Revision last;
   for (const plant::Host& host : local.hosts) {
     try {
-      const fs::path folder =
-          folder_with_values(option_pointer_of(local, host.name)).value_or(host.data_folder);
-      const std::unique_ptr<Archive> kept = folder_archive(folder / "revisions");
+      const std::unique_ptr<Archive> kept =
+          folder_archive(data_folder_in_use(local, host) / "revisions");
       if (kept->newest() > last.number) last = kept->get(kept->newest(), Share{});
     } catch (const std::runtime_error&) {
       // The hosts compare for themselves.

@@ -23,6 +23,9 @@ std::optional<std::string> last_start(const plant::Plant& local,
 /// The same from any data folder that this machine has.
 std::optional<std::string> last_start(const plant::Plant& local);
 
+/// That of its last start on this machine, or else the description's.
+std::filesystem::path data_folder_in_use(const plant::Plant& local, const plant::Host& host);
+
 /// The newest revision that a host on this machine has a copy of. It may lack the programs.
 Revision last_kept(const plant::Plant& local);
 

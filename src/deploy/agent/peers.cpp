@@ -55,7 +55,7 @@ WordOfPeers revisions_of_peers(const plant::Plant& plant, const std::string& hos
     }
     word.answered = true;
     if (!left.contains(report->revision_id))
-      word.highest = std::max({word.highest, report->revision, report->awaited_revision});
+      word.highest = std::max(word.highest, report->revision);
   }
   return word;
 }

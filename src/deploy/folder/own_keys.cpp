@@ -17,7 +17,8 @@ struct Heading {
 
 std::string key_in(std::string_view line) {
   std::string key(line.substr(0, line.find('=')));
-  std::erase_if(key, [](char each) { return each == ' ' || each == '\t' || each == '"' || each == '\''; });
+  std::erase_if(
+      key, [](char each) { return each == ' ' || each == '\t' || each == '"' || each == '\''; });
   return key;
 }
 

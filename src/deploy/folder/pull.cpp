@@ -126,8 +126,8 @@ class Pull {
       : folder_(folder),
         past_(past),
         running_(past.snapshot(past.newest())),
-        entries_(paths_of_entries(
-            plant_of(past.newest(), folder.local(), plant::every_controller))) {
+        entries_(
+            paths_of_entries(plant_of(past.newest(), folder.local(), plant::every_controller))) {
     for (const auto& [path, text] : running_.files) folder_.read(path);
     base_ = base_of(past, folder_.own());
     if (!base_.is_lost) return;
@@ -181,8 +181,8 @@ class Pull {
   [[nodiscard]] Step step_for(const std::string& path, const Text& own) const {
     const Text& running = running_[path];
     if (own == running) return {};
-    const bool is_unedited = own == base_[path] || (!base_.withdrawn.files.empty() &&
-                                                    own == base_.withdrawn[path]);
+    const bool is_unedited =
+        own == base_[path] || (!base_.withdrawn.files.empty() && own == base_.withdrawn[path]);
     if (!running.content) return step_for_removed(path, is_unedited);
     const bool has_news = running != base_[path];
     const auto left = [&](std::string_view why) {

@@ -79,6 +79,9 @@ class Rollout {
   [[nodiscard]] bool may_run(std::uint32_t controller) const {
     return !unseen(false).contains(controller);
   }
+  /// The controllers for which that is false.
+  [[nodiscard]] std::set<std::uint32_t> at_rest() const { return unseen(false); }
+  [[nodiscard]] const plant::Plant& plant() const { return plant_; }
   /// Its primary has yet to change to the newest revision's.
   [[nodiscard]] bool runs_an_older_program(std::uint32_t controller) const;
   /// By name, the controllers that wait for consent to lose retained values, with those values.

@@ -53,8 +53,9 @@ class AlarmEtcdCase(WithEtcd, AlarmCase):
 
     def forget_the_deploy(self):
         """As if it had been made on a machine with no host."""
-        for copy in self.folder.glob("cache/revision-*.json"):
-            copy.unlink()
+        for pattern in ("cache/revision-*.json", "data/*/revisions/delivered.json"):
+            for copy in self.folder.glob(pattern):
+                copy.unlink()
 
 
 class EtcdTest(AlarmEtcdCase):

@@ -248,17 +248,3 @@ class EtcdTest(VersionCase, test_behind.AlarmEtcdCase):
         DIRECT.open(*self.deploy_with_its_request_held()).close()
         self.assertIn("Revision 2 is in effect", self.deploy())
         self.assert_runs(2)
-
-    def test_hosts_wait_for_a_revision_that_one_of_their_machines_has_deployed(self):
-        self.stop_plant()
-        self.edit(2)
-        self.wait_for(lambda: not self.try_vplc("deploy", self.plant, "--stopped").returncode,
-                      "the signs of the hosts to end")
-        self.kill_etcd()
-        self.start("field", self.plant, "field")
-        self.start_hosts()
-        for host in self.hosts:
-            self.wait_for_alarm(host, "it lacks revision 2")
-        self.assertFalse(self.status()["controllers"]["steady"]["primary"])
-        self.start_etcd()
-        self.assert_runs(2)

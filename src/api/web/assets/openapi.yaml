@@ -783,7 +783,6 @@ components:
         key_id: {type: string, description: Equal on hosts that have the same host.key}
         start_awaits: {type: array, items: {}, description: Used between hosts}
         revision_id: {type: string, description: Tells its revision from others of that number}
-        awaited_revision: {type: integer, description: A later one that a command on its machine has seen}
         description_id: {type: string, description: 'Until the first deploy, equal on hosts that go by the same description'}
         key_step: {type: integer, description: 'From 1 to 3 while `vplc rekey` replaces the key'}
         spare_key_id: {type: string, description: The other key that it takes meanwhile}
