@@ -28,3 +28,17 @@ Putting off only the one controller's couplers would let the field take the rest
 The primary's host refuses the whole revision too, so the field does the same.
 
 The first guess was that primaries send notices only for couplers with devices, so that the field would have to ask. They answer any segment with one twice a second, so no message changed.
+
+## Going back to files
+
+Files have no order, so no host can tell newer ones from older. Two guards tried, by the stored state and by the host's last revision, and each refused the right files somewhere.
+A third would have asked peers. Instead the way back is gone: `vplc deploy --stopped` does the same job, and gives every host the same program.
+
+The host's list of its last revision's seats is the mark, since it lies outside the revisions and 0.7.0 deleted it whenever a host went back. Its check moved from files to a first revision that was made with no knowledge of the seats. That had none, so a grown plant could leave values behind.
+
+A host waits rather than serving its controllers as `refused`. A deploy to hosts that answer records their files as the revision before its own, and that would start the old program.
+
+## What still runs from files
+
+A plant that was never deployed does, with borrowing from peers and the poll of exposed maps. `up` and `setup` could record its first revision. But `vplc host` alone, on several machines with no etcd and no shared folder, has nowhere to record one that the others would see, and the manual supports that.
+Those mechanisms can go only together with that way of running.

@@ -165,8 +165,7 @@ int run() {
   const plant::Plant& plant = *first_plant;
   const std::uint32_t index = plant.host_index(host_name);
   drill::follow_note(plant, index, options);
-  // A file can be mended in place, but a revision needs a deploy.
-  options.allow_stand_ins = installer.number() > 0;
+  options.allow_stand_ins = true;
   options.stopped_by = installer.first_stops();
 
   os::set_up_thread({.name = "vplc", .cpus = host::shared_cpus(plant.hosts[index].cores, options)});

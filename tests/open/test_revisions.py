@@ -3,33 +3,16 @@
 import shutil
 import time
 
-from deploy import test_behind, test_lost_lines
+from deploy import test_lost_lines
 from known_bug import known_bug
 
 
 class FolderTest(test_lost_lines.VersionCase):
-    def add_another_program(self):
-        self.lines = {"other": {"port": 2}} | self.lines
-        self.describe()
-        self.rewrite_plant(self.plant.read_text().replace("counter.st", "other.st", 1))
-        (self.folder / "other.st").write_text(test_behind.GOOD.replace("+ 1", "+ 2"))
-
-    def status_of_a_start(self):
-        host = self.start("host", self.plant, "a")
-        self.wait_for(lambda: host.poll() or self.status()["hosts"]["a"]["up"], "its start")
-        return host.poll()
-
     def assert_no_alarm_comes(self, host, words):
         self.wait_for_hosts()
         for _ in range(100):
             self.assertNotIn(words, self.alarms(host))
             time.sleep(0.2)
-
-    def test_a_refused_file_keeps_only_its_own_controller_off(self):
-        self.add_another_program()
-        (self.folder / "other.st").write_text("No program")
-        with known_bug("one-program-keeps-a-host-off", "2 is not None"):
-            self.assertIsNone(self.status_of_a_start())
 
     def test_a_faster_controller_gets_a_thread_of_its_own(self):
         self.lines["steady"]["period"] = "2s"
@@ -79,18 +62,3 @@ class FolderTest(test_lost_lines.VersionCase):
         time.sleep(test_lost_lines.SECONDS_TO_FOLLOW)
         with known_bug("old-folder-refuses-a-new-line", "loses its seat on c"):
             self.assert_no_alarm_comes("a", "does not follow")
-
-    def test_a_host_that_missed_the_last_deploy_takes_its_files(self):
-        self.deploy("--stopped")
-        self.start_apart()
-        self.wait_until_whole()
-        self.interrupt(self.servers.pop("c"))
-        self.wait_for_state("protected")
-        self.edit(2)
-        self.deploy()
-        self.stop_plant()
-        for folder in [self.folder / "revisions", *self.folder.glob("data/*/revisions")]:
-            shutil.rmtree(folder)
-        self.start_apart()
-        with known_bug("late-host-refuses-the-right-files", "unexpectedly found"):
-            self.assert_no_alarm_comes("c", "it last ran a deployed program")

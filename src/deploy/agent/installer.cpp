@@ -68,6 +68,15 @@ bool restarts_unasked(const plant::Plant& plant, const std::string& name) {
   return found != plant.controllers.end() && found->restarts_unasked;
 }
 
+/// A refused file keeps only its own controller off. But a host that can run none of its files is
+/// of no use, so it throws the compiler's messages.
+void require_a_program(const plant::Plant& plant, const std::vector<std::uint32_t>& seated) {
+  const auto is_refused = [&](std::uint32_t index) {
+    return plant::refusal_of(plant::load_with_stand_ins(plant, {index}).front()).has_value();
+  };
+  if (std::ranges::all_of(seated, is_refused)) plant::load_programs(plant, seated);
+}
+
 }  // namespace
 
 Installer::Installer(OwnDescription own, std::string host_name,
@@ -108,6 +117,10 @@ Installer::Installer(OwnDescription own, std::string host_name,
   const Revision revision = fetched ? std::move(*fetched) : kept_copy(kept_->newest());
   number_ = revision.number;
   head_ = head_only(revision);
+  if (number_ == 0 && has_had_a_revision(data_folder_)) {
+    throw ArchiveDown(fmt::format("{}. {}", trouble_.empty() ? "it finds no revision" : trouble_,
+                                  kRunsNoFiles));
+  }
   awaits_word_ = began_without_archive_ && number_ > 0;
   for (const auto& [name, number] : holds_under(revision))
     first_stops_[plant::controller_id(name)] = number;
@@ -156,6 +169,7 @@ Installer::Installer(OwnDescription own, std::string host_name,
     plant::load_programs(plant, from_files);  // Its message says where the file is named.
     throw;
   }
+  if (number_ == 0) require_a_program(plant, seated_in(plant));
 }
 
 void Installer::take_rules(const Revision& revision) {
@@ -285,12 +299,12 @@ std::vector<std::string> Installer::left_seats() const {
 void Installer::require_values_kept(const Revision& revision, const plant::Plant& next) const {
   const bool from_file = revision.description.empty();
   if (accept_loss_ || borrowed_ || !(from_file || revision.seats_unchecked)) return;
-  if (const auto loss = from_file ? seat_lost_since_revision(data_folder_, next) : std::nullopt) {
-    if (began_without_archive_) throw ArchiveDown(trouble());
+  if (const auto loss = seat_lost_since_revision(data_folder_, next)) {
     throw InputError(fmt::format(
-        "the files give other seats than the last revision did: {}. To keep them, give each "
-        "controller its former `hosts`. To give them up, start once with --accept-loss",
-        *loss));
+        "revision {} gives other seats than this host's last did: {}. To keep them, delete the "
+        "revisions, also in the data folders, give each controller its former `hosts`, and deploy "
+        "again. To give them up, start once with --accept-loss",
+        revision.number, *loss));
   }
   const std::optional<std::string> last = last_start(local_, data_folder_);
   if (!last || *last == (from_file ? own_description_ : revision.description)) return;
@@ -316,32 +330,21 @@ std::map<std::string, std::uint64_t> Installer::holds_under(const Revision& revi
   return holds;
 }
 
-std::optional<std::string> Installer::refusal_of(const plant::Controller& controller,
-                                                 const Editions& deployed_editions) const {
-  const std::shared_ptr<const plant::Loaded> loaded = host_->loaded(controller.id);
-  if (!loaded) return std::nullopt;
-  if (auto cause = plant::refusal_of(*loaded)) return cause;
-  const auto deployed = deployed_editions.find(controller.name);
-  if (deployed == deployed_editions.end() || deployed->second == host::edition_of(*loaded).id)
-    return std::nullopt;
-  return "it last ran a deployed program, and this machine's files have another. Copy the right "
-         "ones here and restart this host. To run these, start it once with --accept-loss";
-}
-
 std::jthread Installer::follow(host::Host& host, bool is_drilled) {
   host_ = &host;
   Revision sole;
-  const Editions deployed = number_ > 0 || accept_loss_ ? Editions() : last_editions(data_folder_);
   for (const plant::Controller& controller : plant_->controllers) {
-    if (controller.seats.size() == 1 && unrecorded_.controllers.contains(controller.name))
-      sole.take(unrecorded_, controller.name);
-    if (const auto cause = refusal_of(controller, deployed)) {
+    const std::shared_ptr<const plant::Loaded> loaded = host.loaded(controller.id);
+    if (const auto cause = loaded ? plant::refusal_of(*loaded) : std::nullopt) {
       const std::scoped_lock lock(work_mutex_, mutex_);
       refusals_[controller.name] = *cause;
+      // Neither another host nor a deploy may take a refused file for what runs.
+      unrecorded_.controllers.erase(controller.name);
     }
+    if (controller.seats.size() == 1 && unrecorded_.controllers.contains(controller.name))
+      sole.take(unrecorded_, controller.name);
   }
   note_start(data_folder_, packed_description_, sole);
-  if (number_ == 0 && refusals().empty()) note_editions(data_folder_, {});
   if (!is_drilled) note_data_folder(local_, host_name_, data_folder_, has_described_data_);
   host.standing().take_up(number_);
   if (number_ > 0) {
@@ -764,9 +767,6 @@ void Installer::take_up(const Revision& revision, bool with_predecessor) {
   let_go_of_older_programs();
   // What is left over does no harm, so a failure to delete it is no reason to refuse a revision.
   attempt([&] { discard_older(number); });
-  Editions editions;
-  for (const auto& [name, target] : targets_) editions[name] = target.edition;
-  note_editions(data_folder_, editions);
 }
 
 Consent Installer::consent_for(const std::string& controller) const {

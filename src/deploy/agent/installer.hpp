@@ -174,9 +174,6 @@ class Installer {
   void require_values_kept(const Revision& revision, const plant::Plant& next) const;
   [[nodiscard]] Revision head() const;
   [[nodiscard]] std::map<std::string, std::uint64_t> holds_under(const Revision& revision) const;
-  /// Why a controller must not start the program that the host has started with.
-  [[nodiscard]] std::optional<std::string> refusal_of(const plant::Controller& controller,
-                                                      const Editions& deployed_editions) const;
   /// Lets new seats start runs, once `release_starts` has been called.
   void release_seats();
   /// An archive that has gone back may have given a field its former devices. So controllers with

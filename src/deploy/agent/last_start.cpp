@@ -39,10 +39,6 @@ fs::path seats_in(const fs::path& data_folder) {
   return data_folder / "started-seats.zst";
 }
 
-fs::path editions_in(const fs::path& data_folder) {
-  return data_folder / "started-editions";
-}
-
 fs::path parent_of(const fs::path& folder) {
   return (fs::absolute(folder) / "..").lexically_normal();
 }
@@ -128,7 +124,6 @@ void note_start(const fs::path& data_folder, const std::string& packed, const Re
       fs::remove(copy_in(data_folder));
       return;
     }
-    fs::remove(seats_in(data_folder));
     os::sync_folder(data_folder);
     if (sole.controllers.empty()) return;
     replace_file(programs_in(data_folder), encode(sole), os::sync_file);
@@ -149,6 +144,10 @@ void note_seats(const fs::path& data_folder, const Revision& revision) try {
   // A host must be able to restart on a full disk.
 }
 
+bool has_had_a_revision(const fs::path& data_folder) {
+  return exists(seats_in(data_folder));
+}
+
 std::optional<std::string> seat_lost_since_revision(const fs::path& data_folder,
                                                     const plant::Plant& next) try {
   std::istringstream lines(unpack(read_file(seats_in(data_folder), SIZE_MAX)));
@@ -163,22 +162,6 @@ std::optional<std::string> seat_lost_since_revision(const fs::path& data_folder,
   return std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
-}
-
-void note_editions(const fs::path& data_folder, const Editions& editions) try {
-  if (last_editions(data_folder) == editions) return;
-  std::string lines;
-  for (const auto& [name, edition] : editions) lines += fmt::format("{} {}\n", name, edition);
-  replace_file(editions_in(data_folder), lines, os::sync_file);
-} catch (const std::system_error&) {
-  // A host must be able to restart on a full disk.
-}
-
-Editions last_editions(const fs::path& data_folder) {
-  Editions editions;
-  std::ifstream lines(editions_in(data_folder));
-  for (std::string name; lines >> name;) lines >> editions[name];
-  return editions;
 }
 
 bool has_started_from_files(const fs::path& data_folder) {

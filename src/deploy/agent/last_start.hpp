@@ -38,16 +38,14 @@ bool has_run_here(const plant::Plant& local);
 std::optional<std::string> deserted_data_folder(const plant::Plant& local, const std::string& host,
                                                 const std::filesystem::path& folder);
 
-/// Keeps every controller's hosts, outside the folder of revisions, until a start from files.
+/// Keeps every controller's hosts, outside the folder of revisions.
 void note_seats(const std::filesystem::path& data_folder, const Revision& revision);
+bool has_had_a_revision(const std::filesystem::path& data_folder);
+inline constexpr std::string_view kRunsNoFiles =
+    "A host that has run a revision runs no files. If the revisions are lost, put them back, or "
+    "deploy the files that last ran with `vplc deploy --stopped`";
 /// As `stranded_values`, from those.
 std::optional<std::string> seat_lost_since_revision(const std::filesystem::path& data_folder,
                                                     const plant::Plant& next);
-
-/// By controller, the id of its program.
-using Editions = std::map<std::string, std::uint64_t>;
-/// Keeps those of the host's last revision, outside the folder of revisions too.
-void note_editions(const std::filesystem::path& data_folder, const Editions& editions);
-Editions last_editions(const std::filesystem::path& data_folder);
 
 }  // namespace vplc::deploy

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
+#include "deploy/agent/last_start.hpp"
 #include "deploy/agent/level_of_files.hpp"
 #include "deploy/archive/watch.hpp"
 #include "lab/drill/cpu_note.hpp"
@@ -68,6 +70,13 @@ void follow_start(const plant::Plant& plant, const Supervisor& supervisor, Insta
 
 plant::Plant plant_to_start(const deploy::Watch& watch) {
   const deploy::Revision& revision = watch.first();
+  const auto is_deployed = [](const plant::Host& host) {
+    return deploy::has_had_a_revision(host.data_folder);
+  };
+  if (revision.number == 0 && std::ranges::any_of(watch.local().hosts, is_deployed) &&
+      deploy::last_kept(watch.local()).number == 0) {
+    throw InputError(fmt::format("no revision was found. {}", deploy::kRunsNoFiles));
+  }
   if (revision.description.empty()) return deploy::files_as_run(watch.local());
   plant::Plant plant = deploy::plant_of(revision, watch.local(), plant::every_controller);
   deploy::apply(revision, plant.cache_folder / "sources", plant.controllers);

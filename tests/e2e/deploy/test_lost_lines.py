@@ -113,30 +113,35 @@ class FolderTest(VersionCase):
         (self.archive / "3.json").unlink()
         self.test_a_stop_on_revisions_that_were_put_back_holds_and_changes_no_program()
 
-    def test_the_deployed_files_start_whatever_a_stored_state_has_run(self):
-        self.edit(3)
-        self.deploy("--stopped")
-        for name in self.hosts:  # One at a time, so that nothing runs.
-            host = self.start("host", self.plant, name)
-            self.wait_for(lambda name=name: self.status()["hosts"][name]["up"], name)
-            self.interrupt(host)
+    def lose_every_revision(self):
         for folder in [self.archive, *self.folder.glob("data/*/revisions")]:
             shutil.rmtree(folder)
-        self.start_apart()
-        self.assert_runs(3)
 
-    def test_files_that_are_not_the_deployed_program_start_only_with_consent(self):
-        for folder in [self.archive, *self.folder.glob("data/*/revisions")]:
-            shutil.rmtree(folder)
+    def test_no_host_goes_back_to_files(self):
+        self.lose_every_revision()
         self.edit(1)
+        self.assertIn("runs no files", self.run_vplc("up", self.plant, statuses=(2,)).stderr)
         self.start("field", self.plant, "field")
-        self.start_hosts()
-        self.wait_for_state("refused")
-        for host in self.hosts:
-            self.wait_for_alarm(host, "it last ran a deployed program")
-        self.stop_hosts()
         self.start_hosts("--accept-loss")
-        self.assert_runs(1)
+        log = self.folder / "errors.log"
+        self.wait_for(lambda: log.read_text().count("runs no files") == 3, "all to wait")
+        self.edit(2)
+        self.deploy("--stopped")
+        self.assert_runs(2)
+
+    def test_a_host_that_missed_the_last_deploy_takes_the_files_once_they_are_deployed(self):
+        self.start_apart()
+        self.wait_until_whole()
+        self.interrupt(self.servers.pop("c"))
+        self.wait_for_state("protected")
+        self.edit(3)
+        self.deploy()
+        self.stop_plant()
+        self.lose_every_revision()
+        self.deploy("--stopped")
+        self.start_apart()
+        self.wait_for_copy("steady", "c")
+        self.assert_runs(3)
 
 
 class GrownTest(VersionCase):
@@ -186,10 +191,11 @@ class GrownTest(VersionCase):
         self.run_vplc("deploy", self.plant)
         self.wait_for(lambda: self.read("steady", "Version") == 2, "the new program")
 
-    def test_no_host_starts_from_files_that_leave_values_behind(self):
+    def test_no_host_starts_a_new_first_revision_that_leaves_values_behind(self):
         self.stop_plant()
         for folder in self.folder.glob("data/*/revisions"):
             shutil.rmtree(folder)
+        self.deploy("--stopped")
         self.start_hosts()
         self.wait_for(lambda: all(each.poll() == 2 for each in self.servers.values()), "refusals")
         self.assertIn("loses its seat on", self.last_words())

@@ -88,6 +88,7 @@ class FieldTest(StoppedCase):
         self.lines["other"] = {"port": 2, "hosts": ["d"], "standbys": 0}
 
     def start_apart(self):
+        self.run_vplc("check", self.plant)
         self.field = self.start("field", self.plant, "field")
         self.start_hosts()
 
@@ -104,6 +105,7 @@ class FieldTest(StoppedCase):
         self.kill_etcd()
         self.forget_the_deploy()
         self.rewrite_plant(self.first)
+        self.run_vplc("check", self.plant)
         self.start("field", self.plant, "field")
         for name in "abc":
             self.start("host", self.plant, name)
@@ -121,7 +123,7 @@ class FieldTest(StoppedCase):
         self.run_the_old_revision()
         self.wait_for_alarm("a", "revision 2 rebuilds steady, which is running")
         self.wait_for_field("revision 2 yet: it rebuilds steady")
-        self.assert_steady_never_restarted()
+        self.wait_for_couplers("steady")
         self.assertNotIn("couplers of revision 2", self.log())
         self.run_vplc("stop", self.plant, "steady")
         self.wait_for_field("couplers of revision 2")
