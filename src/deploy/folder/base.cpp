@@ -26,10 +26,15 @@ fs::path note_beside(const plant::Plant& local) {
   return local.file.parent_path() / fmt::format(".{}.base", local.file.filename().native());
 }
 
-fs::path note_to_write(const plant::Plant& local) {
+/// Folders may share a cache.
+fs::path in_cache(const plant::Plant& local, std::string_view what) {
   const fs::path file = fs::absolute(local.file).lexically_normal();
-  if (access(file.parent_path().c_str(), W_OK) == 0) return note_beside(local);
-  return local.cache_folder / fmt::format("base-{:.8}", hex_digest(file.native()));
+  return local.cache_folder / fmt::format("{}-{:.8}", what, hex_digest(file.native()));
+}
+
+fs::path note_to_write(const plant::Plant& local) {
+  const bool may_write = access(fs::absolute(local.file).parent_path().c_str(), W_OK) == 0;
+  return may_write ? note_beside(local) : in_cache(local, "base");
 }
 
 fs::path note_to_read(const plant::Plant& local) {
@@ -38,11 +43,11 @@ fs::path note_to_read(const plant::Plant& local) {
 }
 
 /// It has only digests. Nothing if it is missing or damaged, as by a conflict in git.
-std::optional<Base> noted_base(const plant::Plant& local) {
-  std::ifstream words(note_to_read(local));
+std::optional<Base> read_note(const fs::path& file) {
+  std::ifstream words(file);
   Base base;
   std::string kind;
-  words >> kind >> base.number >> base.identity >> base.time;
+  words >> kind >> base.number >> std::quoted(base.identity) >> std::quoted(base.time);
   if (!words || kind != kRevision) return std::nullopt;
   for (std::string digest, path; words >> kind;) {
     if (!(words >> digest >> std::quoted(path)) || (kind != kFile && kind != kWithdrawn))
@@ -50,6 +55,16 @@ std::optional<Base> noted_base(const plant::Plant& local) {
     (kind == kFile ? base.files : base.withdrawn.files)[path].digest = digest;
   }
   return base;
+}
+
+std::optional<Base> noted_base(const Past& past) {
+  std::optional<Base> attempt = read_note(in_cache(past.local(), "attempt"));
+  if (const auto stored = attempt ? past.revision(attempt->number) : std::nullopt) {
+    Snapshot recorded = past.snapshot(*stored);
+    if (differences(recorded, *attempt).empty())
+      return Base{std::move(recorded), std::move(attempt->withdrawn)};
+  }
+  return read_note(note_to_read(past.local()));
 }
 
 /// Releases up to 0.7.0 noted no base, but left the time of a folder's last deploy. A folder that
@@ -89,21 +104,31 @@ bool has_gone_back(const Revision& newest, const Snapshot& base) {
   return newest.time <= base.time || (newest.repeats != 0 && newest.repeats < base.number);
 }
 
-void write_note(const plant::Plant& local, const std::string& text) {
-  const fs::path file = note_to_write(local);
+void write_note(const fs::path& file, const std::optional<Base>& base) {
+  std::ostringstream lines;
+  const auto add = [&](std::string_view kind, const Snapshot& snapshot) {
+    for (const auto& [path, text] : snapshot.files)
+      lines << kind << ' ' << text.digest << ' ' << std::quoted(path) << '\n';
+  };
+  if (base) {
+    lines << fmt::format("{} {} \"{}\" \"{}\"\n", kRevision, base->number, base->identity,
+                         base->time);
+    add(kFile, *base);
+    add(kWithdrawn, base->withdrawn);
+  }
   if (file.has_parent_path()) fs::create_directories(file.parent_path());
-  replace_file(file, text);
+  replace_file(file, lines.str());
 }
 
 }  // namespace
 
 bool is_based_on(const plant::Plant& local, const Revision& revision) {
-  const std::optional<Base> base = noted_base(local);
+  const std::optional<Base> base = read_note(note_to_read(local));
   return base && base->number == revision.number && base->identity == identity_of(revision);
 }
 
 Base base_of(const Past& past, const Snapshot& own) {
-  std::optional<Base> base = noted_base(past.local());
+  std::optional<Base> base = noted_base(past);
   if (!base) return closest_to(own, past);
   base->is_lost = has_gone_back(past.newest(), *base);
   const std::optional<Revision> stored = past.revision(base->number);
@@ -111,25 +136,22 @@ Base base_of(const Past& past, const Snapshot& own) {
   return std::move(*base);
 }
 
-void note_base(const plant::Plant& local, const Snapshot& base, const Snapshot& withdrawn) {
-  std::ostringstream lines;
-  lines << fmt::format("{} {} {} {}\n", kRevision, base.number, base.identity, base.time);
-  for (const auto& [kind, side] : {std::pair(kFile, &base), std::pair(kWithdrawn, &withdrawn)}) {
-    for (const auto& [path, text] : side->files)
-      lines << kind << ' ' << text.digest << ' ' << std::quoted(path) << '\n';
-  }
-  write_note(local, lines.str());
+std::optional<Base> base_after_rollback(const Past& past, const Snapshot& running,
+                                        Snapshot wanted) {
+  std::optional<Base> base = noted_base(past);
+  if (base ? !differences(*base, running).empty() : !is_no_news(past.newest(), past.local()))
+    return std::nullopt;
+  const bool has_withdrawn = base && !base->withdrawn.files.empty();
+  return Base{std::move(wanted), has_withdrawn ? base->withdrawn : running};
 }
 
-void note_rollback(const Past& past, const Snapshot& before, const Snapshot& after) {
-  const plant::Plant& local = past.local();
-  const std::optional<Base> base = noted_base(local);
-  if (base ? differences(*base, before).empty() : is_no_news(past.newest(), local)) {
-    note_base(local, after, base && !base->withdrawn.files.empty() ? base->withdrawn : before);
-  } else if (!exists(note_to_read(local))) {
-    // Or the time of this rollback would pass for that of a deploy.
-    write_note(local, "");
-  }
+void note_base(const plant::Plant& local, const std::optional<Base>& base) {
+  if (base || !exists(note_to_read(local))) write_note(note_to_write(local), base);
+  if (base) fs::remove(in_cache(local, "attempt"));
+}
+
+void note_attempt(const plant::Plant& local, const Base& base) {
+  write_note(in_cache(local, "attempt"), base);
 }
 
 }  // namespace vplc::deploy

@@ -21,9 +21,15 @@ bool is_based_on(const plant::Plant& local, const Revision& revision);
 /// `own` has the folder's files. The newest revision must have a description.
 Base base_of(const Past& past, const Snapshot& own);
 
-/// Throws std::system_error.
-void note_base(const plant::Plant& local, const Snapshot& base, const Snapshot& withdrawn = {});
-/// Whoever rolls back from `before` to `after` knows of that change, but of no other news.
-void note_rollback(const Past& past, const Snapshot& before, const Snapshot& after);
+/// The base that the folder has once `wanted` is recorded. Whoever rolls back from `running` knows
+/// of that change, but of no other news, and the result is nothing if there are some.
+std::optional<Base> base_after_rollback(const Past& past, const Snapshot& running, Snapshot wanted);
+
+// These throw std::system_error.
+/// With no base it only notes that the folder's last deploy was not by an earlier release.
+void note_base(const plant::Plant& local, const std::optional<Base>& base);
+/// For a command that may die, or get no answer, as it records a revision. If that revision turns
+/// up with these files, it is the base.
+void note_attempt(const plant::Plant& local, const Base& base);
 
 }  // namespace vplc::deploy

@@ -168,7 +168,7 @@ class Pull {
       }
     }
     if (dry_run || !unsettled.empty()) return unsettled;
-    note_base(folder_.local(), running_);
+    note_base(folder_.local(), Base{running_});
     return "";
   }
 

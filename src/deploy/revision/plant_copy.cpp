@@ -7,6 +7,7 @@
 #include "deploy/agent/started_since.hpp"
 #include "deploy/archive/archive.hpp"
 #include "deploy/archive/saved_places.hpp"
+#include "deploy/folder/base.hpp"
 #include "deploy/revision/layout.hpp"
 #include "deploy/revision/program_copy.hpp"
 #include "deploy/rollout/rollout.hpp"
@@ -70,6 +71,10 @@ PlantCopy copy_plant(const fs::path& plant_file, const fs::path& folder,
       folder / local.file.filename(),
       plant::relocate(local.file, revision.description.empty() ? own.text : revision.description,
                       locations));
+  if (newest > 0 && !revision.description.empty()) {
+    note_base({.file = folder / local.file.filename(), .cache_folder = folder},
+              Base{snapshot_of(plant, revision)});
+  }
   std::string text =
       newest > 0 ? fmt::format("The description and programs are those of revision {}.", newest)
                  : "The description and programs are those that the hosts started with: it was "

@@ -180,15 +180,32 @@ class Transaction {
     outcome_.revision = last_recorded_.number;
   }
 
-  /// Even a rollout that fails leaves the files deployed.
-  void move_base() const try {
-    if (newest().description.empty()) return;
-    const Snapshot now = snapshot_of(proposal_.after, newest());
-    if (!options_.rollback) return note_base(local_, now);
-    note_rollback(proposal_.past(), snapshot_of(proposal_.before, proposal_.running), now);
+  /// A rollback must not fail for the sake of the folder, nor any deploy that is recorded.
+  static void or_warn(const std::function<void()>& note) try {
+    note();
   } catch (const std::runtime_error& error) {
     fmt::print(stderr, "warning: the next deploy may take this one for another's: {}\n",
                error.what());
+  }
+
+  [[nodiscard]] std::optional<Base> base_after(const Revision& revision) const {
+    Snapshot wanted = snapshot_of(proposal_.after, revision);
+    if (!options_.rollback) return Base{std::move(wanted)};
+    return base_after_rollback(proposal_.past(), snapshot_of(proposal_.before, proposal_.running),
+                               std::move(wanted));
+  }
+
+  void move_base() const {
+    if (!newest().description.empty()) or_warn([&] { note_base(local_, base_after(newest())); });
+  }
+
+  /// The files count as deployed from here on, even if the rollout fails.
+  void record_wanted() {
+    or_warn([&] {
+      if (const auto base = base_after(proposal_.wanted)) note_attempt(local_, *base);
+    });
+    record(proposal_.wanted);
+    move_base();
   }
 
   void make_change() {
@@ -202,8 +219,7 @@ class Transaction {
     vacate_seats();
     carry_out(proposal_.rebalancing.moves, proposal_.wanted.placements, proposal_.after);
     annotate_wanted(status);
-    record(proposal_.wanted);
-    move_base();
+    record_wanted();
     if (!proposal_.places.empty()) forget_places(local_);
     shipment_.discard_the_rest();
     roll_out();

@@ -250,6 +250,12 @@ class EtcdTest(VersionCase, test_behind.AlarmEtcdCase):
         self.stop_plant()
         self.assertIn("`name` was 'mill'", self.deploy("--stopped", status=1))
 
+    def test_a_deploy_that_got_no_answer_is_not_taken_for_anothers(self):
+        DIRECT.open(*self.deploy_with_its_request_held()).close()
+        self.edit(3)
+        self.deploy()
+        self.assert_runs(3)
+
     def test_a_deploy_whose_request_is_held_up_says_that_it_may_take_effect(self):
         DIRECT.open(*self.deploy_with_its_request_held()).close()
         self.assertIn("Revision 2 is in effect", self.deploy())

@@ -94,6 +94,16 @@ class RunningTest(TwoFoldersCase):
         self.deploy(self.ben)
         self.assertEqual([self.read("cap", "Limit"), self.read("tank", "Speed")], [50, 8])
 
+    def test_a_backup_knows_its_base(self):
+        self.up()
+        self.edit(self.anna / "cap.st", "101", "50")
+        self.deploy(self.anna)
+        saved = self.folder / "saved"
+        self.command("backup", self.anna, "--all", saved)
+        self.copy(saved, self.folder / "desk", ".plant.toml.base")
+        self.edit(self.folder / "desk/cap.st", "50", "101")
+        self.deploy(self.folder / "desk")
+
 
 class EtcdTest(WithEtcd, RunningTest):
     def place_revisions(self):
