@@ -20,6 +20,9 @@ Three known bugs had one cause: a host, or a field, chose for itself between its
 | The deploy writes into the hosts' own copies | It passes by the checks that a host makes on another line of revisions, and the history loses the event |
 | **The deploy leaves the revision beside those copies, and counts the seats** | Chosen. The lines start on the new program with no etcd, and the cache's part is deleted |
 
+A plant that has never run has no data folders, and neither has a desk's folder on the hosts' machine. At first both exited with 3, which broke a test that deploys twice before any start. Now missing folders pass until some deploy has seen a host.
+So a desk on the hosts' machine still gets 0 if every deploy so far was to a stopped plant, from there.
+
 It applies only with etcd. A folder of revisions is on the hosts' machine, or mounted by all.
 
 ## The field

@@ -41,6 +41,8 @@ bool Delivery::reach(const plant::Host& host, const std::string& controller) {
 
 std::optional<Revision> Delivery::leave_with(const plant::Host& host) const try {
   const fs::path data = data_folder_in_use(plant_, host);
+  // No deploy has seen a host of this plant, so it has yet to run.
+  if (newest_.seats_unchecked && !exists(data)) return head_only(newest_);
   const fs::path folder = data / "revisions";
   const std::unique_ptr<Archive> kept = folder_archive(folder);
   Revision own = kept->get(kept->newest());
