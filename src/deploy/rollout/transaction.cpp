@@ -6,7 +6,6 @@
 
 #include "base/utc.hpp"
 #include "deploy/agent/started_since.hpp"
-#include "deploy/archive/delivery.hpp"
 #include "deploy/archive/etcd_gateway.hpp"
 #include "deploy/archive/watch.hpp"
 #include "deploy/folder/news.hpp"
@@ -18,6 +17,7 @@
 #include "deploy/rollout/given_up.hpp"
 #include "deploy/rollout/review.hpp"
 #include "deploy/rollout/shipping.hpp"
+#include "deploy/rollout/stopped_seats.hpp"
 #include "deploy/rollout/summary.hpp"
 #include "os/clock.hpp"
 
@@ -355,35 +355,8 @@ class Transaction {
       }
     }
     changes_ ? doubt_removals() : doubt_last_removals();
-    if (!local_.etcd.empty()) doubt_stopped_seats(rollout);
-  }
-
-  /// Hosts that start while etcd is down go by the newest revision that any of a majority has.
-  void doubt_stopped_seats(const Rollout& rollout) {
-    if (outcome_.absent.empty() || newest().description.empty()) return;
-    const plant::Plant& plant = rollout.plant();
-    const std::set<std::string> absent(outcome_.absent.begin(), outcome_.absent.end());
-    Delivery delivery(proposal_.after, archive_, newest());
-    for (const std::uint32_t index : rollout.at_rest()) {
-      const plant::Controller& controller = plant.controllers[index];
-      // Its hosts may be running after all.
-      if (!options_.stopped && outcome_.unproven.contains(controller.name)) continue;
-      std::vector<std::string> lacking;
-      for (const std::uint32_t seat : controller.seats) {
-        const plant::Host& host = plant.hosts[seat];
-        if (absent.contains(host.name) && !delivery.reach(host, controller.name))
-          lacking.push_back(host.name);
-      }
-      // A controller that is new has no older program to start.
-      if (2 * lacking.size() < controller.seats.size() ||
-          !proposal_.newest.controllers.contains(controller.name)) {
-        continue;
-      }
-      outcome_.unproven.try_emplace(
-          controller.name,
-          fmt::format("it is not on the disk of {}, for a start while etcd is down",
-                      fmt::join(lacking, ", ")));
-    }
+    if (local_.etcd.empty() || newest().description.empty()) return;
+    outcome_.unproven.merge(deliver_to_stopped(proposal_, rollout, newest(), outcome_.unproven));
   }
 
   /// The new plant has no seats for these, so the old one's count, also on hosts that leave.
