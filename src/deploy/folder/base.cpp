@@ -139,8 +139,12 @@ Base base_of(const Past& past, const Snapshot& own) {
 std::optional<Base> base_after_rollback(const Past& past, const Snapshot& running,
                                         Snapshot wanted) {
   std::optional<Base> base = noted_base(past);
-  if (base ? !differences(*base, running).empty() : !is_no_news(past.newest(), past.local()))
-    return std::nullopt;
+  if (base && !differences(*base, running).empty()) return std::nullopt;
+  if (!base) {
+    // A hold, or the commit of an upgrade, may have followed the last deploy.
+    const std::optional<Revision> repeated = past.revision(past.newest().repeats);
+    if (!is_no_news(repeated ? *repeated : past.newest(), past.local())) return std::nullopt;
+  }
   const bool has_withdrawn = base && !base->withdrawn.files.empty();
   return Base{std::move(wanted), has_withdrawn ? base->withdrawn : running};
 }
