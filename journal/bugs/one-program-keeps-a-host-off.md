@@ -8,3 +8,4 @@
 - **Fix.** A refused file gets a stand-in too, and so does a program that lacks its code where there is no gcc. The host does not offer that file to other hosts or to a deploy as what runs, so it cannot spread.
 - **What stays.** A host that has the code of no program, or all of whose files are refused, exits and says why. It could run nothing.
 - **Test.** tests/e2e/deploy/test_missing_code.py and tests/e2e/deploy/test_refused_file.py.
+- **No expected-failure test.** What stays is a host that could run nothing, and those tests assert its message.

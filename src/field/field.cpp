@@ -252,7 +252,7 @@ std::exception_ptr Field::take_up(const plant::Plant& plant, const Options& opti
     }
     part.controllers.push_back(controller);
     arriving[controller.id] = {controller.name, hosts_of(plant, controller),
- hash_of_build(plant, controller), controller.io};
+                               hash_of_build(plant, controller), controller.io};
   }
   const std::size_t sockets = plant.networks.are_two() ? 2 * segments : segments;
   allow_sockets(sockets);

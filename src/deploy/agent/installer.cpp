@@ -68,6 +68,18 @@ bool restarts_unasked(const plant::Plant& plant, const std::string& name) {
   return found != plant.controllers.end() && found->restarts_unasked;
 }
 
+/// For a host whose copies were lost with the archive, so that it has none to compare with.
+void require_seats_kept(const std::filesystem::path& data_folder, const Revision& revision,
+                        const plant::Plant& plant) {
+  const std::optional<std::string> loss = seat_lost_since_revision(data_folder, plant);
+  if (!loss) return;
+  throw InputError(fmt::format(
+      "revision {} gives other seats than this host's last did: {}. To keep them, delete the "
+      "revisions, also in the data folders, give each controller its former `hosts`, and deploy "
+      "again. To give them up, start once with --accept-loss",
+      revision.number, *loss));
+}
+
 /// A refused file keeps only its own controller off. But a host that can run none of its files is
 /// of no use, so it throws the compiler's messages.
 void require_a_program(const plant::Plant& plant, const std::vector<std::uint32_t>& seated) {
@@ -118,8 +130,8 @@ Installer::Installer(OwnDescription own, std::string host_name,
   number_ = revision.number;
   head_ = head_only(revision);
   if (number_ == 0 && has_had_a_revision(data_folder_)) {
-    throw ArchiveDown(fmt::format("{}. {}", trouble_.empty() ? "it finds no revision" : trouble_,
-                                  kRunsNoFiles));
+    throw ArchiveDown(
+        fmt::format("{}. {}", trouble_.empty() ? "it finds no revision" : trouble_, kRunsNoFiles));
   }
   awaits_word_ = began_without_archive_ && number_ > 0;
   for (const auto& [name, number] : holds_under(revision))
@@ -145,6 +157,9 @@ Installer::Installer(OwnDescription own, std::string host_name,
     }
   }
   if (has_described_data_) unheeded_data_ = unheeded_data_folder(revision, local_, host_name_);
+  // One that refuses the archive's revision goes by its own, and has an alarm.
+  if (revision.seats_unchecked && !accept_loss_ && (is_down || !began_without_archive_))
+    require_seats_kept(data_folder_, revision, *plant_);
   require_values_kept(revision, *plant_);
   note_seats(data_folder_, revision);
   if (borrowed_ || !revision.description.empty()) untaken_seats_ = leave_seats(revision, plant_);
@@ -299,13 +314,6 @@ std::vector<std::string> Installer::left_seats() const {
 void Installer::require_values_kept(const Revision& revision, const plant::Plant& next) const {
   const bool from_file = revision.description.empty();
   if (accept_loss_ || borrowed_ || !(from_file || revision.seats_unchecked)) return;
-  if (const auto loss = seat_lost_since_revision(data_folder_, next)) {
-    throw InputError(fmt::format(
-        "revision {} gives other seats than this host's last did: {}. To keep them, delete the "
-        "revisions, also in the data folders, give each controller its former `hosts`, and deploy "
-        "again. To give them up, start once with --accept-loss",
-        revision.number, *loss));
-  }
   const std::optional<std::string> last = last_start(local_, data_folder_);
   if (!last || *last == (from_file ? own_description_ : revision.description)) return;
   std::optional<std::string> loss;

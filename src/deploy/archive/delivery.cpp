@@ -68,7 +68,8 @@ void Delivery::leave_code(const std::string& host, Archive& kept) const {
   for (const auto& [name, program] : compile_accepted(plant_, newest_, seated, sources.path())) {
     const std::string& id = program->machine_code().id;
     if (!kept.get_code(id).empty()) continue;
-    if (const std::string parcel = archive_.get_code(id); !parcel.empty()) kept.put_code(id, parcel);
+    if (const std::string parcel = archive_.get_code(id); !parcel.empty())
+      kept.put_code(id, parcel);
   }
 }
 

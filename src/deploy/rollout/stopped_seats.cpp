@@ -23,7 +23,8 @@ std::map<std::string, std::string> deliver_to_stopped(
     const std::map<std::string, std::string>& doubted) {
   const std::vector<std::string> names = rollout.absent();
   const std::set<std::string> absent(names.begin(), names.end());
-  const std::set<std::uint32_t> at_rest = absent.empty() ? std::set<std::uint32_t>() : rollout.at_rest();
+  const std::set<std::uint32_t> at_rest =
+      absent.empty() ? std::set<std::uint32_t>() : rollout.at_rest();
   if (at_rest.empty()) return {};
   const plant::Plant& plant = rollout.plant();
   // A deploy that has recorded nothing confirms the last one.
